@@ -1,0 +1,1 @@
+//! The library that a console embeds to download from a Tidecast fleet.

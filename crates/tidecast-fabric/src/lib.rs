@@ -1,0 +1,1 @@
+//! A simulated multicast network over real UDP sockets.

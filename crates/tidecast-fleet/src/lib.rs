@@ -1,0 +1,1 @@
+//! What the edges agree on: the replicated log, key epochs and fleet time.

@@ -1,0 +1,1 @@
+//! Sockets for Tidecast: kernel source-specific multicast, or the fabric's.

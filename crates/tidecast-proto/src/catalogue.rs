@@ -1,0 +1,113 @@
+//! What the fleet agrees on. Every edge holds a copy, fed by the replicated log.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{BlockIndex, ConsoleId, EdgeId, Name};
+use crate::layout::Layout;
+use crate::secret::Secret;
+use crate::time::FleetTime;
+
+/// How long one key is in use.
+pub const EPOCH_LENGTH: Duration = Duration::from_secs(10);
+/// How long before its start an epoch is committed.
+pub const EPOCH_LEAD: Duration = Duration::from_secs(9);
+/// The most channels that a title can have.
+pub const MAX_CHANNELS: usize = 256;
+
+/// The state of the replicated log after some prefix of it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Catalogue {
+    /// The edges, and the address at which consoles reach each. Its IP is also its SSM source.
+    pub edges: BTreeMap<EdgeId, SocketAddr>,
+    /// Every title ever published, withdrawn ones too: a name never changes its bytes.
+    pub titles: BTreeMap<Name, Arc<Title>>,
+    /// The last few epochs, oldest first.
+    pub epochs: Vec<Epoch>,
+    /// Consoles that get no further key.
+    pub revoked: Arc<BTreeSet<ConsoleId>>,
+}
+
+impl Catalogue {
+    /// The epoch in use at `now`. With none, the edge's lease has run out.
+    pub fn epoch_at(&self, now: FleetTime) -> Option<&Epoch> {
+        self.epochs.iter().rev().find(|epoch| (epoch.start..epoch.end).contains(&now))
+    }
+
+    /// The first committed epoch that starts after `now`.
+    pub fn epoch_after(&self, now: FleetTime) -> Option<&Epoch> {
+        self.epochs.iter().find(|epoch| epoch.start > now)
+    }
+}
+
+/// A published object and its channels.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Title {
+    /// Counts titles from 0 in the order of publishing, and picks their multicast groups.
+    pub number: u32,
+    /// The object.
+    pub layout: Layout,
+    /// One for each channel.
+    pub stripes: Vec<Stripe>,
+    /// Random. It makes this title's channel IDs and header secrets unlike any other's.
+    pub incarnation: Secret,
+    /// A digest of reference packets. A build that can't reproduce it must not send.
+    pub reference: [u8; 32],
+    /// The edges at the time of publishing. Each channel's sender and standbys are among them.
+    pub senders: Vec<EdgeId>,
+    /// Seconds since 1970 before which consoles are told to come back.
+    pub release_at: Option<u64>,
+    /// Whether the operator has taken it down.
+    pub withdrawn: bool,
+}
+
+/// The run of blocks that one channel loops over, and how fast.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stripe {
+    /// The first block.
+    pub first_block: BlockIndex,
+    /// How many blocks, one at least.
+    pub blocks: u32,
+    /// The channel's constant rate in whole IPv4 packets, parity and repair included.
+    pub rate_bps: u64,
+    /// Tier 0 covers the whole object. Higher tiers close first when the backbone is short.
+    pub tier: u8,
+}
+
+impl Stripe {
+    /// The blocks in the stripe.
+    pub fn range(&self) -> Range<BlockIndex> {
+        self.first_block..self.first_block + self.blocks
+    }
+}
+
+/// A span of fleet time, and the secret from which every channel's key for it is derived.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Epoch {
+    /// The key sequence number: from 1, and one more than the last epoch's.
+    pub sequence: u64,
+    /// When its keys come into use.
+    pub start: FleetTime,
+    /// When they go out of use.
+    pub end: FleetTime,
+    /// Fresh and random. It never leaves the fleet.
+    pub secret: Secret,
+}
+
+/// What an operator knows of the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provider {
+    /// The slowest line on sale.
+    pub slowest_line_bps: u64,
+    /// The fastest line on sale.
+    pub fastest_line_bps: u64,
+    /// The link that all traffic from the edges crosses.
+    pub backbone_bps: u64,
+    /// The slowest link that many consoles share. It may be the backbone.
+    pub narrowest_link_bps: u64,
+}

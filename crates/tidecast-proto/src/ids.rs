@@ -1,0 +1,93 @@
+//! The names of objects, edges, consoles and channels.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// An object's identity: the BLAKE3 hash of its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ObjectId(pub [u8; 32]);
+
+impl fmt::Display for ObjectId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+/// An edge's place in the fleet. A machine that replaces it takes the same one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EdgeId(pub u16);
+
+impl fmt::Display for EdgeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// What a channel packet carries in place of a connection ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct ChannelId(pub [u8; 8]);
+
+/// A channel's place in its title's list of stripes.
+pub type ChannelIndex = u16;
+
+/// A block's place in its object.
+pub type BlockIndex = u32;
+
+/// The name of a title or a console: 1 to 128 bytes of UTF-8 with no control characters.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Name(String);
+
+/// A console's identity, as its token states it.
+pub type ConsoleId = Name;
+
+/// Why a text is not a [`Name`].
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NameError {
+    /// It is empty or too long.
+    #[error("a name takes 1 to {max} bytes, and this one has {0}", max = Name::MAX_BYTES)]
+    Length(usize),
+    /// It has a control character.
+    #[error("a name can't contain the control character {0:?}")]
+    Control(char),
+}
+
+impl Name {
+    /// The longest name.
+    pub const MAX_BYTES: usize = 128;
+
+    /// The name as text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for Name {
+    type Error = NameError;
+
+    fn try_from(text: String) -> Result<Self, NameError> {
+        if text.is_empty() || text.len() > Self::MAX_BYTES {
+            return Err(NameError::Length(text.len()));
+        }
+        match text.chars().find(|c| c.is_control()) {
+            Some(control) => Err(NameError::Control(control)),
+            None => Ok(Self(text)),
+        }
+    }
+}
+
+impl FromStr for Name {
+    type Err = NameError;
+
+    fn from_str(text: &str) -> Result<Self, NameError> {
+        text.to_owned().try_into()
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}

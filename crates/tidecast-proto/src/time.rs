@@ -1,0 +1,53 @@
+//! Points in time. The protocol never reads a clock: its callers pass these in.
+
+use std::ops::{Add, AddAssign, Sub};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! point_in_time {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+        pub struct $name(pub Duration);
+
+        impl Add<Duration> for $name {
+            type Output = Self;
+            fn add(self, span: Duration) -> Self {
+                Self(self.0.saturating_add(span))
+            }
+        }
+
+        impl AddAssign<Duration> for $name {
+            fn add_assign(&mut self, span: Duration) {
+                *self = *self + span;
+            }
+        }
+
+        /// Saturates at the clock's origin.
+        impl Sub<Duration> for $name {
+            type Output = Self;
+            fn sub(self, span: Duration) -> Self {
+                Self(self.0.saturating_sub(span))
+            }
+        }
+
+        /// Saturates at zero.
+        impl Sub for $name {
+            type Output = Duration;
+            fn sub(self, earlier: Self) -> Duration {
+                self.0.saturating_sub(earlier.0)
+            }
+        }
+    };
+}
+
+point_in_time! {
+    /// A reading of this machine's own clock, which never goes back and counts through pauses.
+    Time
+}
+
+point_in_time! {
+    /// A reading of the clock that the fleet shares. Key epochs start and end by it.
+    FleetTime
+}

@@ -1,0 +1,1 @@
+//! Scenario files, and the checks and reports of a lab run.

@@ -1,0 +1,1 @@
+//! An edge's copies of the published objects.

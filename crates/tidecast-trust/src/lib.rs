@@ -1,0 +1,1 @@
+//! Certificates, console tokens and the files that describe a fleet.
