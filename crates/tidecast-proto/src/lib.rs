@@ -1,7 +1,10 @@
 //! The Tidecast protocol, with no I/O, clock or global randomness.
 
+pub mod block_set;
 pub mod catalogue;
 pub mod ids;
 pub mod layout;
+pub mod proof;
 pub mod secret;
 pub mod time;
+pub mod varint;

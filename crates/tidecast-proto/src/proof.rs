@@ -1,0 +1,188 @@
+//! Proof that a block belongs to an object, from the object's BLAKE3 hash alone.
+//!
+//! The blocks' hashes are level 0 of a tree. Each level above pairs the nodes of the one below, and
+//! a last node with no partner moves up unchanged. That is BLAKE3's own tree, so its root is the
+//! object's hash. A proof is the block's sibling at each level, leaf to root, or zeros for none.
+
+use std::fmt;
+
+use blake3::hazmat::{self, HasherExt, Mode};
+
+use crate::ids::{BlockIndex, ObjectId};
+use crate::layout::Layout;
+
+/// A node of the tree below the root: a BLAKE3 chaining value.
+pub type Node = [u8; 32];
+
+/// What a proof holds at a level where the block's ancestor has no sibling.
+pub const NO_SIBLING: Node = [0; 32];
+
+/// A block's source symbols, every byte of which is fixed by the object's hash.
+#[derive(Clone, PartialEq, Eq)]
+pub struct ProvenBlock {
+    layout: Layout,
+    index: BlockIndex,
+    coded: Vec<u8>,
+}
+
+/// Why bytes are not a block of an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    /// The object has no block with this index.
+    #[error("the object has no such block")]
+    NoSuchBlock,
+    /// There are too few or too many bytes.
+    #[error("the block has the wrong length")]
+    Length,
+    /// A byte that the hash doesn't cover is not zero.
+    #[error("the block's padding is not zero")]
+    Padding,
+    /// The block and its proof lead to another hash.
+    #[error("the block doesn't match the object's hash")]
+    Mismatch,
+}
+
+impl ProvenBlock {
+    /// Checks `coded`: the block's bytes, its proof, then zeros up to [`Layout::coded_len`].
+    /// A failure hands the buffer back unchanged.
+    pub fn prove(
+        layout: &Layout,
+        index: BlockIndex,
+        coded: Vec<u8>,
+    ) -> Result<Self, (ProofError, Vec<u8>)> {
+        match check(layout, index, &coded) {
+            Ok(()) => Ok(Self { layout: *layout, index, coded }),
+            Err(error) => Err((error, coded)),
+        }
+    }
+
+    /// The object that it belongs to.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Its place in the object.
+    pub fn index(&self) -> BlockIndex {
+        self.index
+    }
+
+    /// The object's bytes.
+    pub fn data(&self) -> &[u8] {
+        &self.coded[..self.layout.block_len(self.index)]
+    }
+
+    /// All its source symbols.
+    pub fn coded(&self) -> &[u8] {
+        &self.coded
+    }
+
+    /// One source symbol, which must be below [`Layout::source_symbols`].
+    pub fn source_symbol(&self, symbol: usize) -> &[u8] {
+        let size = self.layout.symbol_size();
+        &self.coded[symbol * size..][..size]
+    }
+
+    /// Gives the buffer up, for use with another block.
+    pub fn into_buffer(self) -> Vec<u8> {
+        self.coded
+    }
+}
+
+impl fmt::Debug for ProvenBlock {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "ProvenBlock({} of {})", self.index, self.layout.object())
+    }
+}
+
+/// The leaf for the block at `offset`. An object of one block has no tree: see [`lone_block_hash`].
+pub fn block_hash(offset: u64, bytes: &[u8]) -> Node {
+    blake3::Hasher::new().set_input_offset(offset).update(bytes).finalize_non_root()
+}
+
+/// The node above two siblings, at any level but the top.
+pub fn parent_hash(left: &Node, right: &Node) -> Node {
+    hazmat::merge_subtrees_non_root(left, right, Mode::Hash)
+}
+
+/// The object's hash, from the two nodes of the top level.
+pub fn root_hash(left: &Node, right: &Node) -> ObjectId {
+    ObjectId(hazmat::merge_subtrees_root(left, right, Mode::Hash).into())
+}
+
+/// The hash of an object that fits in one block.
+pub fn lone_block_hash(bytes: &[u8]) -> ObjectId {
+    ObjectId(blake3::hash(bytes).into())
+}
+
+/// The level above `nodes`, which must be more than two.
+pub fn level_above(nodes: &[Node]) -> Vec<Node> {
+    let (pairs, unpaired) = nodes.as_chunks();
+    let parents = pairs.iter().map(|[left, right]| parent_hash(left, right));
+    parents.chain(unpaired.iter().copied()).collect()
+}
+
+/// Every block of an object that is small enough to hold in memory.
+pub fn prove_all(layout: &Layout, object: &[u8]) -> Result<Vec<ProvenBlock>, ProofError> {
+    if object.len() as u64 != layout.length() {
+        return Err(ProofError::Length);
+    }
+    let blocks = || (0..).zip(object.chunks(layout.block_size()));
+    let leaf = |(index, bytes)| block_hash(layout.block_range(index).start, bytes);
+    let mut levels = vec![blocks().map(leaf).collect::<Vec<_>>()];
+    while let Some(top) = levels.last().filter(|top| top.len() > 2) {
+        levels.push(level_above(top));
+    }
+    let prove = |(index, bytes): (BlockIndex, &[u8])| {
+        let mut coded = bytes.to_vec();
+        for (height, level) in levels.iter().enumerate().take(layout.proof_len() / 32) {
+            coded.extend(level.get((index as usize >> height) ^ 1).unwrap_or(&NO_SIBLING));
+        }
+        coded.resize(layout.coded_len(index), 0);
+        ProvenBlock::prove(layout, index, coded).map_err(|(error, _)| error)
+    };
+    blocks().map(prove).collect()
+}
+
+fn check(layout: &Layout, index: BlockIndex, coded: &[u8]) -> Result<(), ProofError> {
+    if index >= layout.blocks() {
+        return Err(ProofError::NoSuchBlock);
+    }
+    if coded.len() != layout.coded_len(index) {
+        return Err(ProofError::Length);
+    }
+    let (data, rest) = coded.split_at(layout.block_len(index));
+    let (proof, padding) = rest.split_at(layout.proof_len());
+    // Padding gets sealed too, so a flipped bit in it would be a second packet for one nonce.
+    if padding.iter().any(|&byte| byte != 0) {
+        return Err(ProofError::Padding);
+    }
+    if climb(layout, index, data, proof.as_chunks().0)? != layout.object() {
+        return Err(ProofError::Mismatch);
+    }
+    Ok(())
+}
+
+/// The root that a block and its proof lead to.
+fn climb(
+    layout: &Layout,
+    index: BlockIndex,
+    data: &[u8],
+    proof: &[Node],
+) -> Result<ObjectId, ProofError> {
+    let Some((top_sibling, siblings)) = proof.split_last() else {
+        return Ok(lone_block_hash(data));
+    };
+    let mut node = block_hash(layout.block_range(index).start, data);
+    let (mut position, mut last) = (index, layout.blocks() - 1);
+    for sibling in siblings {
+        if position % 2 == 1 {
+            node = parent_hash(sibling, &node);
+        } else if position < last {
+            node = parent_hash(&node, sibling);
+        } else if *sibling != NO_SIBLING {
+            return Err(ProofError::Padding);
+        }
+        (position, last) = (position / 2, last / 2);
+    }
+    Ok(if position == 0 { root_hash(&node, top_sibling) } else { root_hash(top_sibling, &node) })
+}
