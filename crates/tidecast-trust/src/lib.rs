@@ -1,1 +1,26 @@
 //! Certificates, console tokens and the files that describe a fleet.
+//!
+//! A [`FleetDir`] is the operator's copy of everything. Each edge gets one folder of it, with an
+//! [`EdgeConfig`] and that edge's own key. A console gets a [`ConsoleProfile`], which holds no
+//! secret, and a token.
+
+mod authority;
+mod edge_config;
+mod error;
+mod files;
+mod fleet_dir;
+mod profile;
+mod provider;
+mod role;
+mod tls;
+mod token;
+pub mod units;
+
+pub use authority::Authority;
+pub use edge_config::{EdgeConfig, Peer};
+pub use error::Error;
+pub use files::{Version, parse_toml, read_text, read_toml, write_private};
+pub use fleet_dir::{EdgeSpec, FleetDir, FleetSpec};
+pub use profile::ConsoleProfile;
+pub use role::{FLEET_SERVER_NAME, Role, edge_server_name, role_of};
+pub use token::{MAX_TOKEN_LEN, TokenError, TokenIssuer, TokenVerifier};

@@ -1,0 +1,168 @@
+use std::collections::BTreeSet;
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use rustls::{ClientConfig, ServerConfig};
+use serde::{Deserialize, Serialize};
+use tidecast_net::Network;
+use tidecast_proto::catalogue::Provider;
+use tidecast_proto::ids::EdgeId;
+
+use crate::files::{folder_of, read_toml, write_toml};
+use crate::tls::{self, Identity};
+use crate::{Authority, Error, Role, TokenVerifier, Version, provider};
+
+/// One edge's `edge.toml`. Paths in the file are relative to it, and here they are absolute.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EdgeConfig {
+    pub(crate) version: Version,
+    /// Its place in the fleet.
+    pub id: EdgeId,
+    /// Where it keeps the log and the objects.
+    pub data_dir: PathBuf,
+    /// Where consoles reach it. The IP is also the source of its multicast.
+    pub console_address: SocketAddr,
+    /// Where it listens for other edges and for admin commands.
+    pub peer_listen: SocketAddr,
+    /// Where it serves metrics and its health check over HTTP.
+    pub metrics_listen: Option<SocketAddr>,
+    /// Past this many members, joins are refused and sent to unicast.
+    pub max_members: Option<u32>,
+    /// Past this many connections, consoles are refused.
+    pub max_connections: Option<u32>,
+    /// Threads that serve consoles.
+    pub threads: Option<usize>,
+    /// For rehearsals: a file to which every channel key is appended.
+    pub key_log: Option<PathBuf>,
+    /// For rehearsals: a file of signed seconds, which are added to the wall clock.
+    pub wall_clock_offset_file: Option<PathBuf>,
+    /// A folder of objects that edges on one machine share.
+    pub shared_objects: Option<PathBuf>,
+    pub(crate) certificate: PathBuf,
+    pub(crate) key: PathBuf,
+    pub(crate) token_public_key: TokenVerifier,
+    pub(crate) authority: Authority,
+    /// How it reaches consoles.
+    pub network: Network,
+    /// What the operator knows of the network.
+    #[serde(with = "provider")]
+    pub provider: Provider,
+    /// Every edge, this one too.
+    pub peers: Vec<Peer>,
+}
+
+/// An edge as another sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Peer {
+    /// Its place in the fleet.
+    pub id: EdgeId,
+    /// Where to reach its peer port.
+    pub peer_address: SocketAddr,
+    /// Where consoles reach it.
+    pub console_address: SocketAddr,
+}
+
+impl EdgeConfig {
+    /// Reads a config, and checks it and the credentials that it names.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
+        let path = path.as_ref();
+        let mut config: Self = read_toml(path)?;
+        let folder = folder_of(path)?;
+        config.paths().for_each(|path| *path = folder.join(&path));
+        config.check().map_err(|cause| Error::invalid(path, cause))?;
+        config.identity()?;
+        Ok(config)
+    }
+
+    /// Writes the config. Paths within the file's folder become relative, so that it can move.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), Error> {
+        let folder = folder_of(path.as_ref())?;
+        let mut config = self.clone();
+        for path in config.paths() {
+            if let Ok(relative) = path.strip_prefix(&folder) {
+                *path = relative.to_owned();
+            }
+        }
+        write_toml(path.as_ref(), &config)
+    }
+
+    /// Mutual TLS among edges, and from admin commands.
+    pub fn peer_tls(&self) -> Result<(ServerConfig, ClientConfig), Error> {
+        let identity = self.identity()?;
+        let server = tls::server(identity.clone(), Some(&self.authority));
+        Ok((server, tls::client(&self.authority, Some(identity))))
+    }
+
+    /// TLS towards consoles, which show a token and no certificate.
+    pub fn console_tls(&self) -> Result<ServerConfig, Error> {
+        Ok(tls::server(self.identity()?, None))
+    }
+
+    /// What checks consoles' tokens.
+    pub fn token_verifier(&self) -> TokenVerifier {
+        self.token_public_key.clone()
+    }
+
+    /// This machine's time of day, shifted by the offset file while that holds a number.
+    pub fn wall_clock(&self) -> SystemTime {
+        let now = SystemTime::now();
+        let shifted = || {
+            let text = fs::read_to_string(self.wall_clock_offset_file.as_ref()?).ok()?;
+            let seconds: f64 = text.trim().parse().ok()?;
+            let span = Duration::try_from_secs_f64(seconds.abs()).ok()?;
+            if seconds < 0.0 { now.checked_sub(span) } else { now.checked_add(span) }
+        };
+        shifted().unwrap_or(now)
+    }
+
+    fn identity(&self) -> Result<Identity, Error> {
+        Identity::load(&self.authority, Role::Edge(self.id), &self.certificate, &self.key)
+    }
+
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let optional =
+            [&mut self.key_log, &mut self.wall_clock_offset_file, &mut self.shared_objects];
+        [&mut self.data_dir, &mut self.certificate, &mut self.key]
+            .into_iter()
+            .chain(optional.into_iter().flatten())
+    }
+
+    fn check(&self) -> Result<(), String> {
+        provider::check(&self.provider)?;
+        check_peers(&self.peers)?;
+        if !self.peers.iter().any(|peer| peer.id == self.id) {
+            return Err(format!("`peers` must list this edge, {}, too", self.id));
+        }
+        if self.threads == Some(0) {
+            return Err("`threads` must be 1 or more".into());
+        }
+        check_reachable(self.console_address)
+    }
+}
+
+pub(crate) fn check_peers(peers: &[Peer]) -> Result<(), String> {
+    let (mut ids, mut addresses) = (BTreeSet::new(), BTreeSet::new());
+    for peer in peers {
+        if !ids.insert(peer.id) {
+            return Err(format!("edge {} is listed twice", peer.id));
+        }
+        for address in [peer.peer_address, peer.console_address] {
+            check_reachable(address)?;
+            if !addresses.insert(address) {
+                return Err(format!("the address {address} is used twice"));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn check_reachable(address: SocketAddr) -> Result<(), String> {
+    if address.ip().is_unspecified() || address.ip().is_multicast() || address.port() == 0 {
+        return Err(format!("{address} is not an address at which an edge can be reached"));
+    }
+    Ok(())
+}

@@ -1,0 +1,78 @@
+//! Reading and writing the small text files that configure a fleet.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// The `version` key of a config file. Only version 1 exists.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u32", into = "u32")]
+pub struct Version;
+
+impl From<Version> for u32 {
+    fn from(_: Version) -> u32 {
+        1
+    }
+}
+
+impl TryFrom<u32> for Version {
+    type Error = String;
+
+    fn try_from(found: u32) -> Result<Self, String> {
+        let known = u32::from(Self);
+        if found == known {
+            Ok(Self)
+        } else {
+            Err(format!("this file has version {found}, and this build reads version {known}"))
+        }
+    }
+}
+
+/// Reads a UTF-8 file, without its byte order mark if it has one.
+pub fn read_text(path: &Path) -> Result<String, Error> {
+    let mut text = fs::read_to_string(path).map_err(|cause| Error::io(path, cause))?;
+    if text.starts_with('\u{feff}') {
+        text.remove(0);
+    }
+    Ok(text)
+}
+
+/// Reads a TOML file. An error names the file, the line and the cause.
+pub fn read_toml<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T, Error> {
+    let path = path.as_ref();
+    parse_toml(path, &read_text(path)?)
+}
+
+/// Parses TOML that was read from `path`.
+pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, Error> {
+    toml::from_str(text).map_err(|cause| Error::invalid(path, cause.to_string().trim_end()))
+}
+
+pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), Error> {
+    write_private(path, &toml::to_string(value).map_err(|cause| Error::invalid(path, cause))?)
+}
+
+/// Replaces a file in one step, durably, with one that only its owner can read.
+pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {
+    let folder = folder_of(path)?;
+    let replace = || -> io::Result<()> {
+        let mut file = tempfile::NamedTempFile::new_in(&folder)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(&folder)?.sync_all()
+    };
+    replace().map_err(|cause| Error::io(path, cause))
+}
+
+/// The absolute folder against which a file's relative paths are resolved.
+pub(crate) fn folder_of(path: &Path) -> Result<PathBuf, Error> {
+    let mut folder = std::path::absolute(path).map_err(|cause| Error::io(path, cause))?;
+    folder.pop();
+    Ok(folder)
+}

@@ -1,0 +1,276 @@
+//! The operator's folder.
+//!
+//! | File | Who needs it |
+//! |---|---|
+//! | `fleet.toml`, `admin.pem`, `admin.key` | Admin commands |
+//! | `authority.key` | Whoever adds or replaces an edge |
+//! | `token.key` | Whoever issues console tokens |
+//! | `console.toml` | Every console |
+//! | `edge-N/` | Edge N |
+
+use std::fs::DirBuilder;
+use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tidecast_net::Network;
+use tidecast_proto::catalogue::Provider;
+use tidecast_proto::ids::EdgeId;
+
+use crate::authority::{Signer, create_key};
+use crate::edge_config::check_peers;
+use crate::files::{folder_of, read_toml, write_toml};
+use crate::tls::{self, Identity};
+use crate::{
+    Authority, ConsoleProfile, EdgeConfig, Error, Peer, Role, TokenIssuer, TokenVerifier, Version,
+    provider,
+};
+
+const MANIFEST: &str = "fleet.toml";
+const AUTHORITY_KEY: &str = "authority.key";
+const TOKEN_KEY: &str = "token.key";
+const ADMIN_CERTIFICATE: &str = "admin.pem";
+const ADMIN_KEY: &str = "admin.key";
+
+/// What a new fleet is to be.
+#[derive(Clone, Debug)]
+pub struct FleetSpec {
+    /// The edges, which are numbered from 0 in this order.
+    pub edges: Vec<EdgeSpec>,
+    /// How edges and consoles reach each other.
+    pub network: Network,
+    /// What the operator knows of the network.
+    pub provider: Provider,
+}
+
+/// The addresses of a new edge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EdgeSpec {
+    /// Where consoles reach it.
+    pub console_address: SocketAddr,
+    /// Where other edges and admin commands reach it.
+    pub peer_address: SocketAddr,
+    /// Where it serves metrics.
+    pub metrics_listen: Option<SocketAddr>,
+}
+
+impl EdgeSpec {
+    /// The edge as others will see it.
+    pub fn peer(&self, id: EdgeId) -> Peer {
+        Peer { id, peer_address: self.peer_address, console_address: self.console_address }
+    }
+}
+
+/// A fleet's authority, credentials and configs. Keys are read only when they are needed.
+#[derive(Clone, Debug)]
+pub struct FleetDir {
+    path: PathBuf,
+    manifest: Manifest,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Manifest {
+    version: Version,
+    /// The ID of a removed edge is not used again, as its certificate still names it.
+    next_edge_id: EdgeId,
+    token_public_key: TokenVerifier,
+    authority: Authority,
+    network: Network,
+    #[serde(with = "provider")]
+    provider: Provider,
+    edges: Vec<Peer>,
+}
+
+impl FleetDir {
+    /// Makes a new fleet in `dir`, which must not hold one already.
+    pub fn create(dir: impl AsRef<Path>, spec: &FleetSpec) -> Result<Self, Error> {
+        let manifest_path = dir.as_ref().join(MANIFEST);
+        let path = folder_of(&manifest_path)?;
+        if manifest_path.exists() {
+            return Err(Error::invalid(&path, "there is a fleet here already"));
+        }
+        let count = u16::try_from(spec.edges.len()).map_err(|_| too_many_edges(&path))?;
+        let edges: Vec<_> = (0..count).zip(&spec.edges).map(|(id, e)| e.peer(EdgeId(id))).collect();
+        check(&edges, &spec.provider).map_err(|cause| Error::invalid(&path, cause))?;
+
+        create_private_folder(&path)?;
+        let authority = Signer::create(&path.join(AUTHORITY_KEY))?;
+        let signer = Signer::load(&path.join(AUTHORITY_KEY))?;
+        signer.issue(Role::Admin, &path.join(ADMIN_CERTIFICATE), &path.join(ADMIN_KEY))?;
+        create_key(&path.join(TOKEN_KEY))?;
+        let manifest = Manifest {
+            version: Version,
+            next_edge_id: EdgeId(count),
+            token_public_key: TokenIssuer::load(&path.join(TOKEN_KEY))?.verifier(),
+            authority,
+            network: spec.network.clone(),
+            provider: spec.provider,
+            edges,
+        };
+        let fleet = Self { path, manifest };
+        for (id, edge) in (0..count).zip(&spec.edges) {
+            fleet.write_edge(&signer, EdgeId(id), edge)?;
+        }
+        fleet.save()?;
+        Ok(fleet)
+    }
+
+    /// Opens a folder that [`create`](Self::create) made, or a copy of it.
+    pub fn open(dir: impl AsRef<Path>) -> Result<Self, Error> {
+        let manifest_path = dir.as_ref().join(MANIFEST);
+        let manifest: Manifest = read_toml(&manifest_path)?;
+        check(&manifest.edges, &manifest.provider)
+            .map_err(|cause| Error::invalid(&manifest_path, cause))?;
+        Ok(Self { path: folder_of(&manifest_path)?, manifest })
+    }
+
+    /// The folder, as an absolute path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The fleet's edges.
+    pub fn edges(&self) -> &[Peer] {
+        &self.manifest.edges
+    }
+
+    /// What the operator knows of the network.
+    pub fn provider(&self) -> Provider {
+        self.manifest.provider
+    }
+
+    /// Where an edge's config is. Its folder holds all that the edge needs.
+    pub fn edge_config_path(&self, id: EdgeId) -> PathBuf {
+        self.edge_folder(id).join("edge.toml")
+    }
+
+    /// What a console needs to reach this fleet.
+    pub fn console_profile(&self) -> ConsoleProfile {
+        ConsoleProfile {
+            version: Version,
+            edges: self.edges().iter().map(|edge| edge.console_address).collect(),
+            authority: self.manifest.authority.clone(),
+            network: self.manifest.network.clone(),
+        }
+    }
+
+    /// Where the console profile is written.
+    pub fn console_profile_path(&self) -> PathBuf {
+        self.path.join("console.toml")
+    }
+
+    /// Mutual TLS for admin commands.
+    pub fn admin_tls(&self) -> Result<rustls::ClientConfig, Error> {
+        let authority = &self.manifest.authority;
+        let (certificate, key) = (self.path.join(ADMIN_CERTIFICATE), self.path.join(ADMIN_KEY));
+        let identity = Identity::load(authority, Role::Admin, &certificate, &key)?;
+        Ok(tls::client(authority, Some(identity)))
+    }
+
+    /// Where admin commands reach each edge.
+    pub fn admin_addresses(&self) -> Vec<(EdgeId, SocketAddr)> {
+        self.edges().iter().map(|edge| (edge.id, edge.peer_address)).collect()
+    }
+
+    /// What signs console tokens.
+    pub fn token_issuer(&self) -> Result<TokenIssuer, Error> {
+        TokenIssuer::load(&self.path.join(TOKEN_KEY))
+    }
+
+    /// The ID that a new edge should take.
+    pub fn next_edge_id(&self) -> EdgeId {
+        self.manifest.next_edge_id
+    }
+
+    /// Writes a folder with fresh credentials for an edge, new or in place of one with that ID.
+    /// The running fleet is not told.
+    pub fn put_edge(&mut self, id: EdgeId, edge: &EdgeSpec) -> Result<(), Error> {
+        let signer = Signer::load(&self.path.join(AUTHORITY_KEY))?;
+        let next = EdgeId(id.0.checked_add(1).ok_or_else(|| too_many_edges(&self.path))?);
+        let mut edges: Vec<_> = self.edges_but(id).chain([edge.peer(id)]).collect();
+        edges.sort_by_key(|edge| edge.id);
+        self.set_edges(edges)?;
+        self.manifest.next_edge_id = self.manifest.next_edge_id.max(next);
+        self.write_edge(&signer, id, edge)?;
+        self.save()
+    }
+
+    /// Takes an edge out of `fleet.toml` and the console profile. The running fleet is not told.
+    pub fn remove_edge(&mut self, id: EdgeId) -> Result<(), Error> {
+        self.set_edges(self.edges_but(id).collect())?;
+        self.save()
+    }
+
+    /// Records that the whole fleet now uses another network, as a local one does on each start.
+    pub fn set_network(&mut self, network: Network) -> Result<(), Error> {
+        self.manifest.network = network;
+        self.save()
+    }
+
+    fn edges_but(&self, id: EdgeId) -> impl Iterator<Item = Peer> {
+        self.edges().iter().copied().filter(move |edge| edge.id != id)
+    }
+
+    fn set_edges(&mut self, edges: Vec<Peer>) -> Result<(), Error> {
+        check(&edges, &self.manifest.provider)
+            .map_err(|cause| Error::invalid(&self.path, cause))?;
+        self.manifest.edges = edges;
+        Ok(())
+    }
+
+    fn edge_folder(&self, id: EdgeId) -> PathBuf {
+        self.path.join(Role::Edge(id).name())
+    }
+
+    fn write_edge(&self, signer: &Signer, id: EdgeId, edge: &EdgeSpec) -> Result<(), Error> {
+        let folder = self.edge_folder(id);
+        create_private_folder(&folder)?;
+        let config = EdgeConfig {
+            version: Version,
+            id,
+            data_dir: folder.join("data"),
+            console_address: edge.console_address,
+            peer_listen: edge.peer_address,
+            metrics_listen: edge.metrics_listen,
+            max_members: None,
+            max_connections: None,
+            threads: None,
+            key_log: None,
+            wall_clock_offset_file: None,
+            shared_objects: None,
+            certificate: folder.join("edge.pem"),
+            key: folder.join("edge.key"),
+            token_public_key: self.manifest.token_public_key.clone(),
+            authority: self.manifest.authority.clone(),
+            network: self.manifest.network.clone(),
+            provider: self.manifest.provider,
+            peers: self.edges().to_vec(),
+        };
+        signer.issue(Role::Edge(id), &config.certificate, &config.key)?;
+        config.save(self.edge_config_path(id))
+    }
+
+    /// The manifest goes last: a folder without one is an unfinished `create`, which may be redone.
+    fn save(&self) -> Result<(), Error> {
+        self.console_profile().save(self.console_profile_path())?;
+        write_toml(&self.path.join(MANIFEST), &self.manifest)
+    }
+}
+
+fn check(edges: &[Peer], provider: &Provider) -> Result<(), String> {
+    if edges.is_empty() {
+        return Err("a fleet needs one edge at least".into());
+    }
+    check_peers(edges)?;
+    provider::check(provider)
+}
+
+fn too_many_edges(path: &Path) -> Error {
+    Error::invalid(path, format!("edge IDs end at {}", u16::MAX - 1))
+}
+
+fn create_private_folder(path: &Path) -> Result<(), Error> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(|e| Error::io(path, e))
+}

@@ -1,0 +1,42 @@
+//! Who a certificate belongs to. The role is one of its DNS names.
+
+use rustls::pki_types::{CertificateDer, ServerName};
+use tidecast_proto::ids::EdgeId;
+
+/// The name in every edge's certificate, which consoles verify. Short, as each handshake has it.
+pub const FLEET_SERVER_NAME: &str = "tidecast";
+
+const ADMIN_NAME: &str = "admin";
+const EDGE_PREFIX: &str = "edge-";
+
+/// What the holder of a certificate from the fleet's authority is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// One of the edges.
+    Edge(EdgeId),
+    /// The operator's commands.
+    Admin,
+}
+
+impl Role {
+    pub(crate) fn name(self) -> String {
+        match self {
+            Self::Edge(id) => format!("{EDGE_PREFIX}{id}"),
+            Self::Admin => ADMIN_NAME.to_owned(),
+        }
+    }
+}
+
+/// The role that a certificate states. It means something only once TLS has verified the chain.
+pub fn role_of(certificate: &CertificateDer<'_>) -> Option<Role> {
+    webpki::EndEntityCert::try_from(certificate).ok()?.valid_dns_names().find_map(|name| match name
+    {
+        ADMIN_NAME => Some(Role::Admin),
+        _ => Some(Role::Edge(EdgeId(name.strip_prefix(EDGE_PREFIX)?.parse().ok()?))),
+    })
+}
+
+/// The name to verify when connecting to one particular edge.
+pub fn edge_server_name(id: EdgeId) -> ServerName<'static> {
+    ServerName::try_from(Role::Edge(id).name()).expect("a word, a hyphen and digits are a DNS name")
+}
