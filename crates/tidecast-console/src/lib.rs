@@ -1,1 +1,11 @@
 //! The library that a console embeds to download from a Tidecast fleet.
+
+mod sink;
+
+pub use sink::{Sink, SinkError};
+pub use tidecast_proto::block_set::BlockSet;
+pub use tidecast_proto::console::{Event, Progress, TimeSpent};
+pub use tidecast_proto::ids::Name;
+pub use tidecast_proto::layout::Layout;
+pub use tidecast_proto::proof::ProvenBlock;
+pub use tidecast_proto::refusal::Refusal;

@@ -2,9 +2,12 @@
 
 pub mod block_set;
 pub mod catalogue;
+pub mod console;
+pub mod edge;
 pub mod ids;
 pub mod layout;
 pub mod proof;
+pub mod refusal;
 pub mod secret;
 pub mod time;
 pub mod varint;

@@ -1,0 +1,97 @@
+//! What a download tells its application.
+
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::ChannelId;
+use crate::refusal::Refusal;
+use crate::secret::Secret;
+use crate::time::Time;
+
+/// Something that happened to a download.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub enum Event {
+    /// The object became known, or another block was proven.
+    Progress(Progress),
+    /// An edge turned the console away.
+    Refused {
+        /// Why, unless the edge was too busy to say.
+        reason: Option<Refusal>,
+        /// How long the edge told the console to wait.
+        retry_after: Option<Duration>,
+    },
+    /// The console joined a channel.
+    Joined {
+        /// The channel.
+        channel: ChannelId,
+        /// Its multicast group.
+        group: SocketAddr,
+        /// Its sender and standbys.
+        sources: Vec<IpAddr>,
+    },
+    /// The console left a channel.
+    Left {
+        /// The channel.
+        channel: ChannelId,
+        /// Whether it left because it had no key for the next epoch.
+        for_want_of_key: bool,
+    },
+    /// The console was given a channel's key. This is for audits: never log it.
+    Key {
+        /// The channel.
+        channel: ChannelId,
+        /// The secret behind the channel's header protection.
+        header_secret: Secret,
+        /// The secret behind this epoch's packet protection.
+        secret: Secret,
+        /// The epoch.
+        sequence: u64,
+        /// The first packet number that the key applies to.
+        from_packet_number: u64,
+        /// When the epoch starts, by the console's clock.
+        starts: Time,
+        /// When it ends.
+        ends: Time,
+    },
+}
+
+/// How far a download has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Bytes proven, those from before a resume included.
+    pub proven_bytes: u64,
+    /// The object's length, or 0 until an edge has told it.
+    pub total_bytes: u64,
+    /// Bytes of symbols received on channels since this download started.
+    pub multicast_bytes: u64,
+    /// Bytes of symbols received from an edge since this download started.
+    pub unicast_bytes: u64,
+    /// Channels now joined.
+    pub channels: usize,
+}
+
+/// Where a download's time went, in seconds at the line's measured rate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TimeSpent {
+    /// Before an edge first offered the object.
+    pub waiting: f64,
+    /// On the object's own bytes, by channel or unicast.
+    pub bare_bytes: f64,
+    /// On packet headers and proofs.
+    pub headers: f64,
+    /// On parity that was not needed.
+    pub parity: f64,
+    /// On symbols that the console already had, or had to throw away.
+    pub duplicates: f64,
+    /// On channel packets that were lost.
+    pub lost: f64,
+    /// With the line part empty, before it was first full.
+    pub unused_at_start: f64,
+    /// With the line part empty, between then and the last time that it was full.
+    pub unused_in_the_middle: f64,
+    /// With the line part empty, after that.
+    pub unused_at_the_end: f64,
+}

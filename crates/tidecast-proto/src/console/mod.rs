@@ -1,0 +1,5 @@
+//! The console's side of the protocol.
+
+mod event;
+
+pub use event::{Event, Progress, TimeSpent};

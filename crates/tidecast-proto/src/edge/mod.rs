@@ -1,0 +1,3 @@
+//! The edge's side of the protocol.
+
+pub mod stats;

@@ -1,0 +1,116 @@
+//! What an edge counts about itself.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use serde::{Deserialize, Serialize};
+
+/// A number that any thread can change.
+#[derive(Debug, Default)]
+pub struct Count(AtomicU64);
+
+impl Count {
+    /// Its value.
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    /// Replaces it.
+    pub fn set(&self, value: u64) {
+        self.0.store(value, Relaxed);
+    }
+
+    /// Adds to it.
+    pub fn add(&self, amount: u64) {
+        self.0.fetch_add(amount, Relaxed);
+    }
+
+    /// Adds one, unless that would take it past `limit`.
+    pub fn take_one_of(&self, limit: u64) -> bool {
+        self.0.fetch_update(Relaxed, Relaxed, |taken| (taken < limit).then_some(taken + 1)).is_ok()
+    }
+
+    /// Undoes [`Self::take_one_of`].
+    pub fn give_one_back(&self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Whether a figure only rises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// It counts from the edge's start.
+    Counter,
+    /// It tells the present.
+    Gauge,
+}
+
+macro_rules! stats {
+    ($(#[doc = $help:literal] $kind:ident $name:ident,)*) => {
+        /// An edge's live figures.
+        #[derive(Debug, Default)]
+        pub struct Stats {
+            $(#[doc = $help] pub $name: Count,)*
+        }
+
+        /// [`Stats`] at one moment.
+        #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        pub struct StatsSnapshot {
+            $(#[doc = $help] pub $name: u64,)*
+        }
+
+        impl Stats {
+            /// Reads every figure.
+            pub fn snapshot(&self) -> StatsSnapshot {
+                StatsSnapshot { $($name: self.$name.get(),)* }
+            }
+        }
+
+        impl StatsSnapshot {
+            /// Each figure's name, meaning, kind and value.
+            pub fn figures(&self) -> Vec<(&'static str, &'static str, Kind, u64)> {
+                vec![$((stringify!($name), $help.trim(), Kind::$kind, self.$name),)*]
+            }
+        }
+    };
+}
+
+stats! {
+    /// Consoles admitted and still connected.
+    Gauge connections,
+    /// Connected consoles that hold a channel's key.
+    Gauge members,
+    /// Channels that this edge is sending.
+    Gauge channels_sending,
+    /// Bits a second that this edge may now send by unicast.
+    Gauge unicast_budget_bps,
+    /// Milliseconds from the last epoch's first key handed out to its last scheduled confirmation.
+    Gauge key_handout_ms,
+    /// Join requests that were refused and sent to unicast.
+    Counter joins_refused,
+    /// Refusals with a reason.
+    Counter refusals,
+    /// Connections refused before the handshake.
+    Counter bare_refusals,
+    /// Members taken off their channels for not confirming a key.
+    Counter evictions,
+    /// Channels taken over from another edge that stopped sending them.
+    Counter takeovers,
+    /// Reports from consoles.
+    Counter reports,
+    /// Bytes of channel packets sent.
+    Counter multicast_bytes,
+    /// Bytes of those that were repair.
+    Counter channel_repair_bytes,
+    /// Bytes of symbols sent by unicast.
+    Counter unicast_bytes,
+    /// Bytes of those that completed a block begun on a channel.
+    Counter unicast_repair_bytes,
+    /// Bytes that this edge's consoles received, by their acknowledgements and its own unicast.
+    Counter delivered_bytes,
+    /// Datagrams from consoles that belonged to no connection or could not be read.
+    Counter dropped_datagrams,
+    /// Messages from consoles that were malformed or broke a limit.
+    Counter dropped_messages,
+    /// Heartbeats from edges that could not be read.
+    Counter dropped_heartbeats,
+}
