@@ -1,0 +1,107 @@
+//! `tidecast init`.
+
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use tidecast_net::Network;
+use tidecast_proto::catalogue::Provider;
+use tidecast_trust::units::Rate;
+use tidecast_trust::{EdgeSpec, FleetDir, FleetSpec};
+
+use crate::say;
+
+#[derive(Args)]
+pub struct Init {
+    /// The folder to make
+    #[arg(long, visible_alias = "fleet")]
+    dir: PathBuf,
+    /// The edges' IP addresses or host names, separated by spaces or commas
+    #[arg(required = true, value_name = "HOST", value_delimiter = ',')]
+    hosts: Vec<String>,
+    /// What the edges may send in all, such as 40Gbit
+    #[arg(long, value_name = "RATE")]
+    backbone: Rate,
+    /// The slowest link that many consoles share [default: the backbone]
+    #[arg(long, value_name = "RATE")]
+    narrowest_link: Option<Rate>,
+    /// The slowest line on sale
+    #[arg(long, value_name = "RATE", default_value = "25Mbit")]
+    slowest_line: Rate,
+    /// The fastest line on sale
+    #[arg(long, value_name = "RATE", default_value = "1Gbit")]
+    fastest_line: Rate,
+    /// The interface on which edges send multicast [default: that of the edge's address]
+    #[arg(long)]
+    interface: Option<String>,
+    /// The hop limit of multicast packets
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u8).range(1..))]
+    ttl: u8,
+    #[command(flatten)]
+    ports: Ports,
+}
+
+/// Where on its host a new edge listens.
+#[derive(Args)]
+pub struct Ports {
+    /// The UDP port for consoles
+    #[arg(long, value_name = "PORT", default_value_t = 4433)]
+    console_port: u16,
+    /// The UDP port for other edges and admin commands
+    #[arg(long, value_name = "PORT", default_value_t = 4434)]
+    peer_port: u16,
+    /// Where metrics and the health check are served, with no authentication
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:9433")]
+    metrics_listen: SocketAddr,
+}
+
+impl Init {
+    pub fn run(self) -> Result<()> {
+        let hosts = self.hosts.iter().map(|host| host.trim()).filter(|host| !host.is_empty());
+        let spec = FleetSpec {
+            edges: hosts.map(|host| self.ports.on(host)).collect::<Result<_>>()?,
+            network: Network::Kernel { interface: self.interface, ttl: self.ttl },
+            provider: Provider {
+                slowest_line_bps: self.slowest_line.0,
+                fastest_line_bps: self.fastest_line.0,
+                backbone_bps: self.backbone.0,
+                narrowest_link_bps: self.narrowest_link.unwrap_or(self.backbone).0,
+            },
+        };
+        let fleet = FleetDir::create(&self.dir, &spec)?;
+        say!("Made a fleet in {}. Keep its *.key files secret.", fleet.path().display())?;
+        for edge in fleet.edges() {
+            say!("  Copy edge-{} to {}", edge.id, edge.console_address.ip())?;
+        }
+        say!("On each host, run `tidecast edge --config edge-N/edge.toml`.")?;
+        Ok(say!("Give each console console.toml, and a token from `tidecast token`.")?)
+    }
+}
+
+impl Ports {
+    pub fn on(&self, host: &str) -> Result<EdgeSpec> {
+        let ip = resolve(host)?;
+        let mut metrics = self.metrics_listen;
+        // Edges on 127.0.0.x share a machine, and can't share a port on one address.
+        if ip.is_loopback() && metrics.ip().is_loopback() {
+            metrics.set_ip(ip);
+        }
+        Ok(EdgeSpec {
+            console_address: (ip, self.console_port).into(),
+            peer_address: (ip, self.peer_port).into(),
+            metrics_listen: Some(metrics),
+        })
+    }
+}
+
+/// An SSM join names its source, so an edge must have exactly one address.
+fn resolve(host: &str) -> Result<IpAddr> {
+    let found = (host, 0)
+        .to_socket_addrs()
+        .with_context(|| format!("{host:?} is not an IP address or a known host name"))?;
+    match found.map(|address| address.ip()).collect::<Vec<_>>()[..] {
+        [ip] => Ok(ip),
+        ref several => bail!("{host} has the addresses {several:?}: give the one to use"),
+    }
+}

@@ -1,0 +1,5 @@
+//! The `tidecast` program.
+
+fn main() -> std::process::ExitCode {
+    tidecast::main()
+}
