@@ -1,0 +1,106 @@
+//! The consoles that a scenario and its seed call for.
+
+use std::iter;
+use std::ops::Range;
+use std::time::Duration;
+
+use tidecast_proto::ids::ConsoleId;
+
+use crate::scenario::{Crowd, LinkCopy, Scenario, Shape, share_of};
+use crate::seeded::Seeded;
+
+/// The decay over the whole arrival time that puts half of the arrivals in its first 15%.
+const FRONT_LOADED_DECAY: f64 = 4.5511;
+
+/// Every console of a run. A console's place in the list is its number on every host.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Cast {
+    /// Crowd by crowd, in the scenario's order.
+    pub consoles: Vec<Console>,
+}
+
+/// What the seed decides about one console.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Console {
+    /// An index into the scenario's crowds.
+    pub crowd: usize,
+    /// Its place in that crowd, from 0.
+    pub place: u32,
+    /// The link copy that its line hangs from.
+    pub under: LinkCopy,
+    /// An index into the scenario's objects.
+    pub object: usize,
+    /// Its downlink.
+    pub line_bps: u64,
+    /// When it starts, from time 0.
+    pub arrives: Duration,
+}
+
+impl Cast {
+    /// Draws the consoles. Each crowd has its own streams, so editing one changes no other.
+    pub fn new(scenario: &Scenario) -> Self {
+        let crowds = scenario.crowds.iter().enumerate();
+        Self { consoles: crowds.flat_map(|(i, crowd)| draw(scenario.seed, i, crowd)).collect() }
+    }
+
+    /// The numbers of one crowd's consoles.
+    pub fn crowd(&self, crowd: usize) -> Range<u32> {
+        let first_of =
+            |crowd| self.consoles.partition_point(|console| console.crowd < crowd) as u32;
+        first_of(crowd)..first_of(crowd + 1)
+    }
+}
+
+impl Console {
+    /// Its identity, such as `fibre-17`. It is safe as a file name.
+    pub fn name(&self, scenario: &Scenario) -> ConsoleId {
+        let name = format!("{}-{}", scenario.crowds[self.crowd].name, self.place);
+        name.try_into().expect("a crowd's name leaves room for a number")
+    }
+}
+
+/// Which of the consoles that are `downloading` the scenario's `event`th event hits.
+pub fn pick(scenario: &Scenario, event: usize, share: f64, mut downloading: Vec<u32>) -> Vec<u32> {
+    let lots = Seeded::new(scenario.seed, "event targets", &event.to_string());
+    downloading.sort_by_cached_key(|&console| lots.word(console.into()));
+    downloading.truncate(share_of(share, downloading.len()));
+    downloading
+}
+
+fn draw(seed: u64, index: usize, crowd: &Crowd) -> impl Iterator<Item = Console> {
+    let stream = |purpose| Seeded::new(seed, purpose, crowd.name.as_str());
+    let wants = crowd.wants.iter();
+    let mut objects: Vec<_> =
+        wants.flat_map(|&(object, count)| iter::repeat_n(object, count as usize)).collect();
+    stream("wants").shuffle(&mut objects);
+    let lines = strata(stream("line order"), stream("lines"), crowd.consoles);
+    let arrivals = strata(stream("arrival order"), stream("arrivals"), crowd.consoles);
+    let spread = crowd.line_max_bps as f64 / crowd.line_min_bps as f64;
+    (0..).zip(objects).zip(lines.zip(arrivals)).map(move |((place, object), (line, arrival))| {
+        let arrival = match crowd.arrive_shape {
+            Shape::Even => arrival,
+            Shape::FrontLoaded => {
+                -(arrival * (-FRONT_LOADED_DECAY).exp_m1()).ln_1p() / FRONT_LOADED_DECAY
+            }
+        };
+        let after = Duration::from_micros((crowd.arrive_over.as_micros() as f64 * arrival) as u64);
+        Console {
+            crowd: index,
+            place,
+            under: crowd.under.spread(place),
+            object,
+            line_bps: (crowd.line_min_bps as f64 * spread.powf(line)).round() as u64,
+            arrives: crowd.arrive_from.saturating_add(after),
+        }
+    })
+}
+
+/// One fraction from each of `count` equal slices of 0 to 1, in a random order. Unlike independent
+/// draws, these give even a small crowd the shape that its scenario states.
+fn strata(order: Seeded, within: Seeded, count: u32) -> impl Iterator<Item = f64> {
+    let mut slices: Vec<u32> = (0..count).collect();
+    order.shuffle(&mut slices);
+    let fraction =
+        move |slice| (f64::from(slice) + within.fraction(u64::from(slice))) / f64::from(count);
+    slices.into_iter().map(fraction)
+}

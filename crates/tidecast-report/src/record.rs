@@ -1,0 +1,260 @@
+//! What one host saw of a run. Times are measured from time 0, and a list "by second" has an entry
+//! for each whole or partial second from then on.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use miniz_oxide::{deflate, inflate};
+use serde::{Deserialize, Serialize};
+
+use crate::checker::Findings;
+use crate::scenario::{LinkCopy, Scenario};
+use crate::witness::Testimony;
+
+const MAGIC: &[u8] = b"tidecast record\n";
+const VERSION: u8 = 1;
+const MAX_UNPACKED_BYTES: usize = 1 << 30;
+
+/// One host's part of a run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// The same on every host.
+    pub run: Run,
+    /// This host's place among the run's hosts.
+    pub host: u32,
+    /// When this host stopped playing the scenario.
+    pub ended: Duration,
+    /// The consoles that it started.
+    pub consoles: Vec<ConsoleRecord>,
+    /// The edges that it ran.
+    pub edges: Vec<EdgeRecord>,
+    /// The events that it played, or played its part of.
+    pub events: Vec<EventRecord>,
+    /// Its links. Hosts' counts are added, so each byte must be counted by one host only.
+    pub links: Vec<LinkRecord>,
+    /// The groups that its consoles joined.
+    pub channels: Vec<ChannelRecord>,
+    /// Packets that its part of the fabric handled.
+    pub fabric_packets: u64,
+    /// Packets lost to an overloaded host and not to the scenario.
+    pub unplanned_drops: u64,
+    /// What the packet checker made of its edges' channel packets.
+    pub packets: Findings,
+    /// Reasons why the run is void, such as a process that could not start.
+    pub void: Vec<String>,
+}
+
+/// Which run a record belongs to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    /// The scenario file.
+    pub scenario: String,
+    /// The size of each of its objects.
+    pub object_sizes: Vec<u64>,
+    /// The seed that was used.
+    pub seed: u64,
+    /// Whether consoles were kept off the channels.
+    pub unicast_only: bool,
+    /// How many hosts took part.
+    pub hosts: u32,
+}
+
+/// One console, over all of its processes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ConsoleRecord {
+    /// Its number in the cast.
+    pub console: u32,
+    /// When its process was first started.
+    pub start: Duration,
+    /// When it ended, or the run did.
+    pub end: Duration,
+    /// How. `Unfinished` is reported as `Refused` if its last answer was a refusal.
+    pub outcome: Outcome,
+    /// Verified bytes handed to the application, each offset counted once.
+    pub delivered_bytes: u64,
+    /// Bytes handed over that differ from the published object.
+    pub wrong_bytes: u64,
+    /// What its line delivered by multicast, as the fabric counted.
+    pub multicast_bytes: u64,
+    /// What its line delivered by unicast, as the fabric counted.
+    pub unicast_bytes: u64,
+    /// Its private memory at its peak.
+    pub peak_private_bytes: u64,
+    /// User and kernel time.
+    pub cpu: Duration,
+    /// From [`Witness::testimony`](crate::Witness::testimony), at the end of the download. A
+    /// revoked console's download ends when it is told so.
+    pub testimony: Testimony,
+    /// If it was revoked.
+    pub revocation: Option<Revocation>,
+    /// Where its time above a stretch of 1 went, in seconds by cause, as its library tells it.
+    pub time_spent: BTreeMap<String, f32>,
+}
+
+/// How a console ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Outcome {
+    /// Every offset was handed over, and the hash verified.
+    Complete,
+    /// Its last answer was a refusal.
+    Refused,
+    /// The operator removed it.
+    Revoked,
+    /// The scenario killed it for good.
+    Killed,
+    /// None of those.
+    #[default]
+    Unfinished,
+}
+
+/// What a removed console could still read.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// When the operator asked.
+    pub asked: Duration,
+    /// The first epoch that locks it out, if the fleet confirmed the removal.
+    pub locked_out_from: Option<u64>,
+    /// The last time that a channel packet opened under a key it held.
+    pub last_decrypt: Option<Duration>,
+    /// The last time that one did not.
+    pub last_locked_out: Option<Duration>,
+    /// Packets that it opened after the operator asked, by key sequence number.
+    pub opened: BTreeMap<u64, u64>,
+}
+
+/// One edge, over all of its processes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EdgeRecord {
+    /// Its index.
+    pub edge: u16,
+    /// User and kernel time in milliseconds, by second.
+    pub cpu_ms: Vec<u32>,
+    /// Its resident memory at its peak.
+    pub peak_rss_bytes: u64,
+    /// The most consoles connected at once.
+    pub peak_connections: u64,
+    /// Joins that it refused.
+    pub joins_refused: u64,
+}
+
+/// What a host did for one event.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EventRecord {
+    /// An index into the scenario's events.
+    pub event: usize,
+    /// Just before it took effect.
+    pub from: Duration,
+    /// Just after it was undone, if it was.
+    pub until: Option<Duration>,
+    /// The edges that it hit.
+    pub edges: Vec<u16>,
+    /// The consoles that it hit, if it names a crowd.
+    pub consoles: Vec<u32>,
+}
+
+/// What crossed one copy of a link.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkRecord {
+    /// Which.
+    pub copy: LinkCopy,
+    /// By second.
+    pub traffic: Vec<Traffic>,
+}
+
+/// Whole IP packets on a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Multicast, toward consoles.
+    pub multicast_bytes: u64,
+    /// Unicast, toward consoles.
+    pub unicast_bytes: u64,
+    /// Toward the edges.
+    pub upstream_bytes: u64,
+    /// Toward the edges.
+    pub upstream_packets: u64,
+    /// Packets that found a queue full, either way.
+    pub queue_drops: u64,
+}
+
+/// One multicast group's members.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChannelRecord {
+    /// Its address.
+    pub group: IpAddr,
+    /// This host's consoles that were joined to it, by second.
+    pub members: Vec<u32>,
+    /// When it had a running, unrevoked member on this host. A pause counts only then.
+    pub wanted: Vec<Range<Duration>>,
+}
+
+/// Why a record can't be read.
+#[derive(Debug, thiserror::Error)]
+pub enum RecordError {
+    /// The file can't be read.
+    #[error("can't read {}: {}", .0.display(), .1)]
+    Read(PathBuf, io::Error),
+    /// It is something else, cut short or damaged.
+    #[error("{} is not a whole record of a lab run", .0.display())]
+    Damaged(PathBuf),
+    /// Another version wrote it.
+    #[error("{} has format {}, and this version reads format {VERSION}", .0.display(), .1)]
+    Version(PathBuf, u8),
+}
+
+impl Record {
+    /// What a record is called in a run's folder.
+    pub const FILE_NAME: &str = "record.bin";
+
+    /// An empty record for host number `host` of `hosts`.
+    pub fn new(scenario: &Scenario, unicast_only: bool, host: u32, hosts: u32) -> Self {
+        let run = Run {
+            scenario: scenario.text.clone(),
+            object_sizes: scenario.objects.iter().map(|object| object.size).collect(),
+            seed: scenario.seed,
+            unicast_only,
+            hosts,
+        };
+        Self {
+            run,
+            host,
+            ended: Duration::ZERO,
+            consoles: Vec::new(),
+            edges: Vec::new(),
+            events: Vec::new(),
+            links: Vec::new(),
+            channels: Vec::new(),
+            fabric_packets: 0,
+            unplanned_drops: 0,
+            packets: Findings::default(),
+            void: Vec::new(),
+        }
+    }
+
+    /// Writes it into the folder `dir`.
+    pub fn save(&self, dir: &Path) -> io::Result<()> {
+        let encoded = postcard::to_stdvec(self).map_err(io::Error::other)?;
+        let packed = deflate::compress_to_vec_zlib(&encoded, 6);
+        fs::write(dir.join(Self::FILE_NAME), [MAGIC, &[VERSION], &packed].concat())
+    }
+
+    /// Reads the record in the folder `dir`.
+    pub fn load(dir: &Path) -> Result<Self, RecordError> {
+        let path = dir.join(Self::FILE_NAME);
+        let bytes = fs::read(&path).map_err(|cause| RecordError::Read(path.clone(), cause))?;
+        match bytes.strip_prefix(MAGIC) {
+            Some([VERSION, packed @ ..]) => {
+                inflate::decompress_to_vec_zlib_with_limit(packed, MAX_UNPACKED_BYTES)
+                    .ok()
+                    .and_then(|encoded| postcard::from_bytes(&encoded).ok())
+                    .ok_or(RecordError::Damaged(path))
+            }
+            Some([version, ..]) => Err(RecordError::Version(path, *version)),
+            _ => Err(RecordError::Damaged(path)),
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! The scenario file as it is written, before any name is resolved.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use serde::Deserialize;
+use tidecast_proto::ids::Name;
+use tidecast_trust::units::{Rate, Shift, Size, Span};
+
+use super::{Bounds, Disk, Fleet, Shape};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct File {
+    pub name: Name,
+    pub seed: Option<u64>,
+    pub time_limit: Span,
+    pub fleet: Fleet,
+    pub object: Vec<ObjectTable>,
+    pub link: Vec<LinkTable>,
+    pub crowd: Vec<CrowdTable>,
+    #[serde(default)]
+    pub event: Vec<EventTable>,
+    #[serde(default)]
+    pub expect: BTreeMap<String, Bounds>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ObjectTable {
+    pub name: Name,
+    pub size: Option<Size>,
+    pub file: Option<PathBuf>,
+    pub publish_at: Option<Span>,
+    pub channels: Option<u32>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct LinkTable {
+    pub name: Name,
+    pub parent: Option<String>,
+    pub count: Option<u32>,
+    pub rate: Rate,
+    pub delay: Option<Span>,
+    pub loss: Option<f64>,
+    pub buffer: Option<Span>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct CrowdTable {
+    pub name: Name,
+    pub under: String,
+    pub consoles: u32,
+    pub wants: BTreeMap<String, f64>,
+    pub arrive: ArriveTable,
+    pub line: LineTable,
+    pub delay: Option<Span>,
+    pub loss: Option<f64>,
+    pub burst: Option<f64>,
+    pub reorder: Option<f64>,
+    pub multicast: Option<bool>,
+    pub multicast_rate: Option<Rate>,
+    pub max_groups: Option<u32>,
+    pub join_delay: Option<Span>,
+    pub leave_delay: Option<Span>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ArriveTable {
+    pub from: Option<Span>,
+    pub over: Option<Span>,
+    #[serde(default)]
+    pub shape: Shape,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct LineTable {
+    pub min: Rate,
+    pub max: Rate,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct EventTable {
+    pub at: Span,
+    #[serde(rename = "do")]
+    pub verb: Verb,
+    #[serde(rename = "for")]
+    pub lasts: Option<Span>,
+    pub link: Option<String>,
+    pub edge: Option<EdgeValue>,
+    pub crowd: Option<String>,
+    pub share: Option<f64>,
+    pub loss: Option<f64>,
+    pub burst: Option<f64>,
+    pub factor: Option<f64>,
+    pub disk: Option<Disk>,
+    pub by: Option<Shift>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(super) enum Verb {
+    Loss,
+    Rate,
+    Cut,
+    BlockMulticast,
+    BlockUnicast,
+    Forge,
+    Kill,
+    Pause,
+    Isolate,
+    Skew,
+    Corrupt,
+    Revoke,
+    StallReader,
+    ChangeAddress,
+    ExpireMembership,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = r#"`edge` is an index, a list of them, "all", "sender" or "leader""#)]
+pub(super) enum EdgeValue {
+    One(u16),
+    Many(Vec<u16>),
+    Word(String),
+}

@@ -1,0 +1,269 @@
+//! Checks a scenario file, and turns its names into indices.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tidecast_proto::catalogue::MAX_CHANNELS;
+use tidecast_proto::ids::Name;
+use tidecast_proto::layout::MAX_OBJECT_BYTES;
+use tidecast_trust::units::Span;
+
+use super::file::{CrowdTable, File, LinkTable, ObjectTable};
+use super::{Bounds, Copies, Crowd, Fleet, Link, Object, Scenario, ScenarioError, event, share_of};
+
+const MAX_EDGES: u16 = 250;
+const MAX_CONSOLES: u64 = 10_000_000;
+const MAX_LINK_COPIES: u32 = 10_000;
+const MAX_TIME_LIMIT: Duration = Duration::from_secs(24 * 3600);
+/// Leaves room in a console's name for its number.
+const MAX_CROWD_NAME_BYTES: usize = Name::MAX_BYTES - 16;
+/// How far from 1 a crowd's `wants` may add up, so that thirds can be written as 0.33.
+const WANTS_TOLERANCE: f64 = 0.02;
+
+/// Given an object's index and its `file`, finds its size and full path.
+type FindFile<'a> = dyn Fn(usize, &Path) -> Result<(u64, PathBuf), ScenarioError> + 'a;
+
+pub(super) fn scenario(text: &str, find_file: &FindFile<'_>) -> Result<Scenario, ScenarioError> {
+    let file: File = toml::from_str(text)?;
+    let time_limit = file.time_limit.0;
+    let in_range = !time_limit.is_zero() && time_limit <= MAX_TIME_LIMIT;
+    ensure(in_range, "it must be above 0, and 24 hours at most").map_err(at("time_limit"))?;
+    check_fleet(&file.fleet).map_err(at("[fleet]"))?;
+    check_names(file.object.iter().map(|table| &table.name)).map_err(at("[[object]]"))?;
+    check_names(file.link.iter().map(|table| &table.name)).map_err(at("[[link]]"))?;
+    check_names(file.crowd.iter().map(|table| &table.name)).map_err(at("[[crowd]]"))?;
+
+    let mut objects = Vec::new();
+    for (index, table) in file.object.iter().enumerate() {
+        let found = table.file.as_ref().map(|path| find_file(index, path)).transpose()?;
+        objects.push(object(table, found).map_err(at(format!("object \"{}\"", table.name)))?);
+    }
+    let links = tree(&file.link)?;
+
+    let mut names = Names { edges: file.fleet.edges, links: &links, crowds: &[] };
+    let crowds = file.crowd.iter().map(|table| {
+        crowd(table, &names, &objects).map_err(at(format!("crowd \"{}\"", table.name)))
+    });
+    let crowds = crowds.collect::<Result<Vec<_>, _>>()?;
+    let consoles: u64 = crowds.iter().map(|crowd| u64::from(crowd.consoles)).sum();
+    ensure(consoles <= MAX_CONSOLES, format_args!("the limit is {MAX_CONSOLES} consoles in all"))
+        .map_err(at("[[crowd]]"))?;
+
+    names.crowds = &crowds;
+    let mut events = Vec::new();
+    for (index, table) in file.event.into_iter().enumerate() {
+        events.push(event::resolve(table, &names).map_err(at(format!("event {}", index + 1)))?);
+    }
+    events.sort_by_key(|event| event.at);
+
+    let scenario = Scenario {
+        name: file.name.to_string(),
+        seed: file.seed.unwrap_or(1),
+        time_limit,
+        fleet: file.fleet,
+        objects,
+        links,
+        crowds,
+        events,
+        expect: file.expect,
+        text: text.to_owned(),
+    };
+    check_expectations(&scenario)?;
+    Ok(scenario)
+}
+
+fn check_fleet(fleet: &Fleet) -> Result<(), String> {
+    ensure((1..=MAX_EDGES).contains(&fleet.edges), format_args!("`edges` is 1 to {MAX_EDGES}"))
+}
+
+fn check_names<'a>(names: impl Iterator<Item = &'a Name>) -> Result<(), String> {
+    let mut seen = BTreeSet::new();
+    for name in names.map(Name::as_str) {
+        let is_file_name = !name.contains('/') && name != "." && name != "..";
+        ensure(is_file_name, format_args!("the name {name:?} can't be used as a file name"))?;
+        ensure(seen.insert(name), format_args!("the name {name:?} is used twice"))?;
+    }
+    ensure(!seen.is_empty(), "a scenario needs one at least")
+}
+
+fn object(table: &ObjectTable, file: Option<(u64, PathBuf)>) -> Result<Object, String> {
+    let (size, file) = match (table.size, file) {
+        (Some(size), None) => (size.0, None),
+        (None, Some((size, path))) => (size, Some(path)),
+        _ => return Err("it needs either `size` or `file`".to_owned()),
+    };
+    ensure(
+        (1..=MAX_OBJECT_BYTES).contains(&size),
+        format_args!("it has {size} bytes, and must have 1 to {MAX_OBJECT_BYTES}"),
+    )?;
+    ensure(
+        table.channels != Some(0),
+        format_args!("`channels` is 1 at least (past {MAX_CHANNELS} it limits nothing)"),
+    )?;
+    let publish_at = table.publish_at.map(|span| span.0);
+    Ok(Object { name: table.name.clone(), size, file, publish_at, channels: table.channels })
+}
+
+/// Orders the links so that each follows its parent.
+fn tree(tables: &[LinkTable]) -> Result<Vec<Link>, ScenarioError> {
+    let roots = tables.iter().filter(|table| table.parent.is_none()).count();
+    ensure(
+        roots == 1,
+        format_args!("exactly one link, the backbone, has no `parent`, and here {roots} have none"),
+    )
+    .map_err(at("[[link]]"))?;
+    let mut waiting: Vec<_> = tables.iter().collect();
+    let mut links = Vec::new();
+    while !waiting.is_empty() {
+        let names = Names { edges: 0, links: &links, crowds: &[] };
+        let parent = |table: &LinkTable| table.parent.as_ref().map(|name| names.copies(name));
+        let ready = waiting.iter().position(|table| !matches!(parent(table), Some(Err(_))));
+        let table = waiting.remove(ready.unwrap_or(0));
+        let resolved = parent(table)
+            .transpose()
+            .map_err(|problem| format!("its `parent` does not lead to the backbone: {problem}"))
+            .and_then(|parent| link(table, parent));
+        links.push(resolved.map_err(at(format!("link \"{}\"", table.name)))?);
+    }
+    Ok(links)
+}
+
+fn link(table: &LinkTable, parent: Option<Copies>) -> Result<Link, String> {
+    let count = table.count.unwrap_or(1);
+    ensure(
+        (1..=MAX_LINK_COPIES).contains(&count),
+        format_args!("`count` is 1 to {MAX_LINK_COPIES}"),
+    )?;
+    ensure(parent.is_some() || count == 1, "the backbone has one copy, so its `count` must be 1")?;
+    ensure(table.rate.0 > 0, "`rate` must be above 0")?;
+    Ok(Link {
+        name: table.name.clone(),
+        parent,
+        count,
+        rate_bps: table.rate.0,
+        delay: millis_unless(table.delay, 0),
+        loss: share("loss", table.loss.unwrap_or(0.0))?,
+        buffer: table.buffer.map_or(Scenario::DEFAULT_BUFFER, |span| span.0),
+    })
+}
+
+fn crowd(table: &CrowdTable, names: &Names<'_>, objects: &[Object]) -> Result<Crowd, String> {
+    ensure(
+        table.name.as_str().len() <= MAX_CROWD_NAME_BYTES,
+        format_args!("a crowd's name has {MAX_CROWD_NAME_BYTES} bytes at most"),
+    )?;
+    ensure(table.consoles > 0, "`consoles` is 1 at least")?;
+    ensure(table.line.min.0 > 0, "`line.min` must be above 0")?;
+    ensure(table.line.min.0 <= table.line.max.0, "`line.min` is above `line.max`")?;
+    Ok(Crowd {
+        name: table.name.clone(),
+        under: names.copies(&table.under)?,
+        consoles: table.consoles,
+        wants: wants(table, objects)?,
+        arrive_from: millis_unless(table.arrive.from, 0),
+        arrive_over: millis_unless(table.arrive.over, 0),
+        arrive_shape: table.arrive.shape,
+        line_min_bps: table.line.min.0,
+        line_max_bps: table.line.max.0,
+        delay: millis_unless(table.delay, 5),
+        loss: share("loss", table.loss.unwrap_or(0.0))?,
+        burst: burst(table.burst.unwrap_or(1.0))?,
+        reorder: share("reorder", table.reorder.unwrap_or(0.0))?,
+        multicast: table.multicast.unwrap_or(true),
+        multicast_rate_bps: table.multicast_rate.map(|rate| rate.0),
+        max_groups: table.max_groups.unwrap_or(16),
+        join_delay: millis_unless(table.join_delay, 20),
+        leave_delay: millis_unless(table.leave_delay, 20),
+    })
+}
+
+/// Rounds each share to consoles, and has the most wanted objects absorb the rounding.
+fn wants(table: &CrowdTable, objects: &[Object]) -> Result<Vec<(usize, u32)>, String> {
+    let mut wants = Vec::new();
+    for (name, &wanted) in &table.wants {
+        let object = objects.iter().position(|object| object.name.as_str() == name);
+        let object = object.ok_or_else(|| format!("it wants {name:?}, which is not an object"))?;
+        if share("wants", wanted)? > 0.0 {
+            wants.push((object, share_of(wanted, table.consoles as usize) as u32));
+        }
+    }
+    let sum: f64 = table.wants.values().sum();
+    ensure(
+        (sum - 1.0).abs() <= WANTS_TOLERANCE,
+        format_args!("the shares in `wants` add up to {sum:.3}, not 1"),
+    )?;
+    ensure(wants.len() <= table.consoles as usize, "it wants more objects than it has consoles")?;
+    let counted: i64 = wants.iter().map(|&(_, count)| i64::from(count)).sum();
+    let mut spare = i64::from(table.consoles) - counted;
+    wants.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+    for (_, count) in &mut wants {
+        let settled = (i64::from(*count) + spare).max(1);
+        spare -= settled - i64::from(*count);
+        *count = settled as u32;
+    }
+    Ok(wants)
+}
+
+fn check_expectations(scenario: &Scenario) -> Result<(), ScenarioError> {
+    for (path, Bounds { min, max }) in &scenario.expect {
+        let ordered = min.unwrap_or(f64::MIN) <= max.unwrap_or(f64::MAX);
+        ensure(min.is_some() || max.is_some(), "it needs `min` or `max`")
+            .and(ensure(ordered, "no number lies between its `min` and `max`"))
+            .map_err(at(format!("[expect] {path:?}")))?;
+    }
+    Ok(())
+}
+
+/// What has been defined so far.
+pub(super) struct Names<'a> {
+    pub edges: u16,
+    links: &'a [Link],
+    crowds: &'a [Crowd],
+}
+
+impl Names<'_> {
+    /// Looks up `metro` or `metro.2`.
+    pub fn copies(&self, text: &str) -> Result<Copies, String> {
+        let find = |name: &str| self.links.iter().position(|link| link.name.as_str() == name);
+        if let Some(link) = find(text) {
+            return Ok(Copies { link, copies: 0..self.links[link].count });
+        }
+        let one = text.rsplit_once('.').and_then(|(name, copy)| find(name).zip(copy.parse().ok()));
+        let (link, copy): (usize, u32) = one.ok_or_else(|| format!("no link {text:?} is found"))?;
+        let Link { name, count, .. } = &self.links[link];
+        ensure(
+            copy < *count,
+            format_args!("{text:?} is past the last copy, {name}.{}", count - 1),
+        )?;
+        Ok(Copies { link, copies: copy..copy + 1 })
+    }
+
+    pub fn crowd(&self, name: &str) -> Result<usize, String> {
+        let found = self.crowds.iter().position(|crowd| crowd.name.as_str() == name);
+        found.ok_or_else(|| format!("there is no crowd {name:?}"))
+    }
+}
+
+fn at(place: impl Display) -> impl FnOnce(String) -> ScenarioError {
+    move |problem| ScenarioError::Invalid { place: place.to_string(), problem }
+}
+
+fn millis_unless(given: Option<Span>, default: u64) -> Duration {
+    given.map_or(Duration::from_millis(default), |span| span.0)
+}
+
+pub(super) fn ensure(holds: bool, problem: impl Display) -> Result<(), String> {
+    if holds { Ok(()) } else { Err(problem.to_string()) }
+}
+
+pub(super) fn share(key: &str, value: f64) -> Result<f64, String> {
+    ensure((0.0..=1.0).contains(&value), format_args!("`{key}` runs from 0 to 1, not {value}"))?;
+    Ok(value)
+}
+
+pub(super) fn burst(value: f64) -> Result<f64, String> {
+    ensure(value >= 1.0 && value.is_finite(), format_args!("`burst` is 1 at least, not {value}"))?;
+    Ok(value)
+}
