@@ -1,7 +1,9 @@
 //! The library that a console embeds to download from a Tidecast fleet.
 
+mod file_sink;
 mod sink;
 
+pub use file_sink::{FileSink, ProvenReader};
 pub use sink::{Sink, SinkError};
 pub use tidecast_proto::block_set::BlockSet;
 pub use tidecast_proto::console::{Event, Progress, TimeSpent};
