@@ -6,6 +6,8 @@ pub mod console;
 pub mod edge;
 pub mod ids;
 pub mod layout;
+pub mod plan;
+pub mod planner;
 pub mod proof;
 pub mod refusal;
 pub mod secret;
