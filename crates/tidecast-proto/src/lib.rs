@@ -1,11 +1,18 @@
 //! The Tidecast protocol, with no I/O, clock or global randomness.
 
+pub mod assembler;
 pub mod block_set;
 pub mod catalogue;
 pub mod console;
+pub mod descriptor;
 pub mod edge;
+pub mod erasure;
+pub mod frame;
 pub mod ids;
+pub mod keys;
 pub mod layout;
+pub mod numbering;
+pub mod packet;
 pub mod plan;
 pub mod planner;
 pub mod proof;

@@ -1,0 +1,103 @@
+//! A systematic Cauchy code over GF(2^8): any `k` of a block's symbols rebuild its `k` sources.
+//!
+//! Symbol `k + r` is the sum over sources `j` of `(255 ^ j) / ((255 - r) ^ j)` times source `j`.
+//! It doesn't depend on how many others are sent, and the first is a plain XOR. These bytes are
+//! wire format.
+
+mod field;
+mod kernel;
+
+use field::{div, mul};
+use kernel::mul_add;
+
+/// Writes any symbol of a block, source or parity, into `out`, whose length is the symbol size.
+pub fn encode(coded: &[u8], symbol: u8, out: &mut [u8]) {
+    let mut sources = coded.chunks_exact(out.len());
+    let Some(row) = row_of(symbol, sources.len()) else {
+        return out.copy_from_slice(sources.nth(symbol.into()).expect("it is a source symbol"));
+    };
+    out.fill(0);
+    for (column, source) in (0..=u8::MAX).zip(sources) {
+        mul_add(out, source, coefficient(row, column));
+    }
+}
+
+/// Rebuilds lost source symbols. It keeps its working memory from block to block.
+#[derive(Debug, Default)]
+pub struct Decoder {
+    /// For each parity symbol in use, what the lost sources contribute to it.
+    remainders: Vec<u8>,
+    rows: Vec<u8>,
+}
+
+impl Decoder {
+    /// Fills in the `lost` source symbols of `coded`, and touches nothing else.
+    ///
+    /// `lost` has no repeats, and `parity` has as many distinct parity symbols at least, each after
+    /// its number. The time taken is that of encoding one parity symbol for each loss.
+    pub fn rebuild<'a>(
+        &mut self,
+        coded: &mut [u8],
+        symbol_size: usize,
+        lost: &[u8],
+        parity: impl IntoIterator<Item = (u8, &'a [u8])>,
+    ) {
+        self.rows.clear();
+        self.remainders.clear();
+        self.remainders.reserve_exact(lost.len() * symbol_size);
+        for (symbol, bytes) in parity.into_iter().take(lost.len()) {
+            self.rows
+                .push(row_of(symbol, coded.len() / symbol_size).expect("it is a parity symbol"));
+            self.remainders.extend_from_slice(bytes);
+        }
+        assert_eq!(self.remainders.len(), lost.len() * symbol_size, "too little parity");
+
+        for (column, source) in (0..=u8::MAX).zip(coded.chunks_exact(symbol_size)) {
+            if !lost.contains(&column) {
+                for (&row, sum) in
+                    self.rows.iter().zip(self.remainders.chunks_exact_mut(symbol_size))
+                {
+                    mul_add(sum, source, coefficient(row, column));
+                }
+            }
+        }
+
+        // A Cauchy matrix has an inverse in closed form, so there is no elimination to do.
+        let mut row_weights = [0; 256];
+        for (weight, &row) in row_weights.iter_mut().zip(&self.rows) {
+            *weight = div(distance(row, lost), distance(row, &self.rows));
+        }
+        for &column in lost {
+            let scale = mul(distance(column, lost), FIRST_ROW ^ column);
+            let column_weight = div(distance(column, &self.rows), scale);
+            let out = &mut coded[usize::from(column) * symbol_size..][..symbol_size];
+            out.fill(0);
+            let remainders = self.remainders.chunks_exact(symbol_size);
+            for ((&row, row_weight), remainder) in self.rows.iter().zip(row_weights).zip(remainders)
+            {
+                mul_add(out, remainder, div(mul(row_weight, column_weight), row ^ column));
+            }
+        }
+    }
+}
+
+/// Rows count down from the top of the field and columns up from zero, so they never meet.
+const FIRST_ROW: u8 = u8::MAX;
+
+/// The field element that stands for a parity symbol. A source symbol has none.
+fn row_of(symbol: u8, sources: usize) -> Option<u8> {
+    usize::from(symbol).checked_sub(sources).map(|nth| FIRST_ROW - nth as u8)
+}
+
+/// A Cauchy matrix, with each column scaled to make the first row all ones.
+fn coefficient(row: u8, column: u8) -> u8 {
+    div(FIRST_ROW ^ column, row ^ column)
+}
+
+/// The product of the differences between `point` and each of `others` but itself.
+fn distance(point: u8, others: &[u8]) -> u8 {
+    others
+        .iter()
+        .filter(|&&other| other != point)
+        .fold(1, |product, other| mul(product, point ^ other))
+}

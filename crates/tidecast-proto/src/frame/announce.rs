@@ -1,0 +1,101 @@
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use super::{
+    ANNOUNCE_IPV4, ANNOUNCE_IPV6, micros, put_kind_and_channel, put_varints, read_channel,
+    read_secret,
+};
+use crate::ids::ChannelId;
+use crate::secret::Secret;
+use crate::varint::{self, Reader, WireError};
+
+/// `MC_ANNOUNCE`: the properties of a channel that never change.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Announce {
+    /// The channel.
+    pub channel: ChannelId,
+    /// The sender's address, of the same family as the group.
+    pub source: IpAddr,
+    /// The SSM group and UDP port.
+    pub group: SocketAddr,
+    /// The TLS number of the cipher suite.
+    pub cipher_suite: u16,
+    /// The secret for header protection.
+    pub header_secret: Secret,
+    /// The hash in `MC_INTEGRITY` frames, such as [`Integrity::SHA_256`](super::Integrity::SHA_256).
+    pub integrity_hash: u16,
+    /// The most that the channel sends, in units of 1,024 bits a second.
+    pub max_rate_kibps: u64,
+    /// How long a packet may wait to be authenticated.
+    pub max_authentication_delay: Duration,
+    /// How long a member may hold an `MC_ACK` back.
+    pub max_ack_delay: Duration,
+    /// How many packets a member may take without acknowledging.
+    pub ack_eliciting_threshold: u64,
+    /// How much reordering calls for an `MC_ACK` at once. 0 means that none does.
+    pub reordering_threshold: u64,
+}
+
+impl Announce {
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        if let (IpAddr::V4(source), IpAddr::V4(group)) = (self.source, self.group.ip()) {
+            put_kind_and_channel(out, ANNOUNCE_IPV4, self.channel);
+            out.extend([source.octets(), group.octets()].as_flattened());
+        } else {
+            put_kind_and_channel(out, ANNOUNCE_IPV6, self.channel);
+            out.extend(
+                [self.source, self.group.ip()].map(|ip| to_ipv6(ip).octets()).as_flattened(),
+            );
+        }
+        out.extend(self.group.port().to_be_bytes());
+        out.extend(self.cipher_suite.to_be_bytes());
+        varint::put_prefixed(out, self.header_secret.expose());
+        out.extend(self.integrity_hash.to_be_bytes());
+        let delays = [self.max_authentication_delay, self.max_ack_delay].map(micros);
+        varint::put(out, self.max_rate_kibps);
+        put_varints(out, &delays);
+        put_varints(out, &[self.ack_eliciting_threshold, self.reordering_threshold]);
+    }
+
+    pub(super) fn decode<const ADDRESS_LEN: usize>(
+        reader: &mut Reader<'_>,
+    ) -> Result<Self, WireError>
+    where
+        IpAddr: From<[u8; ADDRESS_LEN]>,
+    {
+        let channel = read_channel(reader)?;
+        let source = IpAddr::from(reader.array()?);
+        let group = IpAddr::from(reader.array()?);
+        if !is_source_specific(group) {
+            return Err(WireError::Invalid("the group is not a source-specific multicast address"));
+        }
+        Ok(Self {
+            channel,
+            source,
+            group: SocketAddr::new(group, reader.u16()?),
+            cipher_suite: reader.u16()?,
+            header_secret: read_secret(reader)?,
+            integrity_hash: reader.u16()?,
+            max_rate_kibps: reader.varint()?,
+            max_authentication_delay: Duration::from_micros(reader.varint()?),
+            max_ack_delay: Duration::from_micros(reader.varint()?),
+            ack_eliciting_threshold: reader.varint()?,
+            reordering_threshold: reader.varint()?,
+        })
+    }
+}
+
+fn to_ipv6(address: IpAddr) -> Ipv6Addr {
+    match address {
+        IpAddr::V4(address) => address.to_ipv6_mapped(),
+        IpAddr::V6(address) => address,
+    }
+}
+
+/// 232.0.0.0/8 and ff3x::/32 (RFC 4607).
+fn is_source_specific(group: IpAddr) -> bool {
+    match group {
+        IpAddr::V4(group) => group.octets()[0] == 232,
+        IpAddr::V6(group) => matches!(group.segments(), [0xff30..=0xff3f, 0, ..]),
+    }
+}

@@ -1,0 +1,108 @@
+//! Making channel packets.
+
+use std::ops::Range;
+
+use super::{HEADER_LEN, NUMBER_AT, first_byte, payload};
+use crate::catalogue::{Epoch, Stripe};
+use crate::descriptor::Descriptor;
+use crate::erasure;
+use crate::ids::ChannelId;
+use crate::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
+use crate::layout::Layout;
+use crate::numbering::{Numbering, USABLE_SYMBOLS};
+use crate::proof::ProvenBlock;
+use crate::secret::Secret;
+
+/// Seals one channel's packets under one epoch's key.
+///
+/// It keeps no counter. A number can be sealed any number of times, on any edge, because it always
+/// gives the same bytes.
+pub struct Sealer {
+    layout: Layout,
+    numbering: Numbering,
+    channel: ChannelId,
+    sequence: u64,
+    header_key: HeaderKey,
+    packet_key: PacketKey,
+}
+
+impl Sealer {
+    /// Derives the keys.
+    pub fn new(descriptor: &Descriptor, epoch: &Epoch) -> Self {
+        Self {
+            layout: *descriptor.layout(),
+            numbering: descriptor.numbering(),
+            channel: descriptor.channel_id(),
+            sequence: epoch.sequence,
+            header_key: HeaderKey::new(CHANNEL_SUITE, &descriptor.header_secret()),
+            packet_key: PacketKey::new(CHANNEL_SUITE, &descriptor.secret(epoch)),
+        }
+    }
+
+    /// The key's sequence number.
+    pub fn sequence(&self) -> u64 {
+        self.sequence
+    }
+
+    /// The numbers that this key may seal.
+    pub fn numbers(&self) -> Range<u64> {
+        self.numbering.numbers(self.sequence)
+    }
+
+    /// Writes packet `number` into `out`, which has [`Layout::packet_len`] bytes.
+    ///
+    /// # Panics
+    ///
+    /// If `number` is not in this epoch, or is not one of `block`'s usable symbols. To carry on
+    /// could reuse a nonce.
+    pub fn seal(&self, number: u64, block: &ProvenBlock, out: &mut [u8]) {
+        assert!(self.numbers().contains(&number), "packet {number} is of another epoch");
+        let (index, symbol) = self.numbering.locate(number);
+        let belongs = index == block.index() && self.layout == *block.layout();
+        assert!(belongs, "packet {number} is not of {block:?}");
+        assert!(usize::from(symbol) < USABLE_SYMBOLS, "packet {number} is reserved");
+        assert_eq!(out.len(), self.layout.packet_len());
+        self.seal_unproven(number, block.coded(), out);
+    }
+
+    fn seal_unproven(&self, number: u64, coded: &[u8], out: &mut [u8]) {
+        out[0] = first_byte(self.sequence);
+        out[1..NUMBER_AT].copy_from_slice(&self.channel.0);
+        out[NUMBER_AT..HEADER_LEN].copy_from_slice(&(number as u32).to_be_bytes());
+        let (block, symbol) = self.numbering.locate(number);
+        let tag_at = out.len() - TAG_LEN;
+        payload::write(&self.layout, block, symbol, &mut out[HEADER_LEN..tag_at], |place| {
+            erasure::encode(coded, symbol, place);
+        });
+        self.packet_key.seal(number, out, HEADER_LEN);
+        self.header_key.protect(out, NUMBER_AT);
+    }
+}
+
+/// A digest of the packets that this build makes of made-up first and last blocks, under a public
+/// key. Builds that differ in numbering, framing, code or cipher give different digests.
+pub fn reference_digest(layout: &Layout) -> [u8; 32] {
+    let stripe = Stripe { first_block: 0, blocks: layout.blocks(), rate_bps: 1 << 24, tier: 0 };
+    let public = Secret::new(layout.object().0);
+    let sealer = Sealer {
+        layout: *layout,
+        numbering: Numbering::new(layout, &stripe),
+        channel: ChannelId(*b"tidecast"),
+        sequence: 1,
+        header_key: HeaderKey::new(CHANNEL_SUITE, &public),
+        packet_key: PacketKey::new(CHANNEL_SUITE, &public),
+    };
+    let lap = sealer.numbering.first_lap(sealer.sequence);
+    let mut filler = blake3::Hasher::new().finalize_xof();
+    let mut digest = blake3::Hasher::new();
+    let mut packet = vec![0; layout.packet_len()];
+    for block in [0, layout.blocks() - 1] {
+        let mut coded = vec![0; layout.coded_len(block)];
+        filler.fill(&mut coded);
+        for symbol in 0..USABLE_SYMBOLS as u8 {
+            sealer.seal_unproven(sealer.numbering.number(lap, block, symbol), &coded, &mut packet);
+            digest.update(&packet);
+        }
+    }
+    digest.finalize().into()
+}
