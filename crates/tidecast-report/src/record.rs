@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -36,7 +35,7 @@ pub struct Record {
     pub events: Vec<EventRecord>,
     /// Its links. Hosts' counts are added, so each byte must be counted by one host only.
     pub links: Vec<LinkRecord>,
-    /// The groups that its consoles joined.
+    /// The groups that its consoles joined or its edges sent to.
     pub channels: Vec<ChannelRecord>,
     /// Packets that its part of the fabric handled.
     pub fabric_packets: u64,
@@ -91,7 +90,7 @@ pub struct ConsoleRecord {
     pub testimony: Testimony,
     /// If it was revoked.
     pub revocation: Option<Revocation>,
-    /// Where its time above a stretch of 1 went, in seconds by cause, as its library tells it.
+    /// Where its time went, in seconds by cause, as its library tells it.
     pub time_spent: BTreeMap<String, f32>,
 }
 
@@ -181,15 +180,15 @@ pub struct Traffic {
     pub queue_drops: u64,
 }
 
-/// One multicast group's members.
+/// One multicast group, as the fabric saw it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ChannelRecord {
     /// Its address.
     pub group: IpAddr,
     /// This host's consoles that were joined to it, by second.
     pub members: Vec<u32>,
-    /// When it had a running, unrevoked member on this host. A pause counts only then.
-    pub wanted: Vec<Range<Duration>>,
+    /// Its longest pause while it had members. The largest of the hosts' figures is reported.
+    pub longest_gap: Duration,
 }
 
 /// Why a record can't be read.

@@ -5,13 +5,13 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tidecast_proto::catalogue::MAX_CHANNELS;
 use tidecast_proto::ids::Name;
 use tidecast_proto::layout::MAX_OBJECT_BYTES;
 use tidecast_trust::units::Span;
 
 use super::file::{CrowdTable, File, LinkTable, ObjectTable};
 use super::{Bounds, Copies, Crowd, Fleet, Link, Object, Scenario, ScenarioError, event, share_of};
+use crate::report::{Figures, is_cause};
 
 const MAX_EDGES: u16 = 250;
 const MAX_CONSOLES: u64 = 10_000_000;
@@ -98,10 +98,7 @@ fn object(table: &ObjectTable, file: Option<(u64, PathBuf)>) -> Result<Object, S
         (1..=MAX_OBJECT_BYTES).contains(&size),
         format_args!("it has {size} bytes, and must have 1 to {MAX_OBJECT_BYTES}"),
     )?;
-    ensure(
-        table.channels != Some(0),
-        format_args!("`channels` is 1 at least (past {MAX_CHANNELS} it limits nothing)"),
-    )?;
+    ensure(table.channels != Some(0), "`channels` is 1 at least")?;
     let publish_at = table.publish_at.map(|span| span.0);
     Ok(Object { name: table.name.clone(), size, file, publish_at, channels: table.channels })
 }
@@ -207,9 +204,11 @@ fn wants(table: &CrowdTable, objects: &[Object]) -> Result<Vec<(usize, u32)>, St
 }
 
 fn check_expectations(scenario: &Scenario) -> Result<(), ScenarioError> {
+    let numbers = Figures::blank(scenario).numbers();
     for (path, Bounds { min, max }) in &scenario.expect {
         let ordered = min.unwrap_or(f64::MIN) <= max.unwrap_or(f64::MAX);
-        ensure(min.is_some() || max.is_some(), "it needs `min` or `max`")
+        ensure(numbers.contains_key(path) || is_cause(path), "report.json has no such number")
+            .and(ensure(min.is_some() || max.is_some(), "it needs `min` or `max`"))
             .and(ensure(ordered, "no number lies between its `min` and `max`"))
             .map_err(at(format!("[expect] {path:?}")))?;
     }

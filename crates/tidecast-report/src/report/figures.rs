@@ -1,0 +1,263 @@
+//! The numbers in `report.json`.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use serde_json::Value;
+use tidecast_proto::ids::Name;
+
+use super::breakdown::Breakdown;
+use super::merged::Merged;
+use super::row::{Row, seconds, to_micros};
+use crate::record::{EdgeRecord, Outcome, Traffic};
+use crate::scenario::Scenario;
+
+/// `edges.peak_cores` is an average over this many seconds.
+const CORES_WINDOW_S: usize = 10;
+
+/// Declares a table of `report.json`. Its fields are specified once, in docs/scenarios.md.
+macro_rules! tables {
+    ($($(#[$doc:meta])* $name:ident { $($field:ident: $kind:ty),* $(,)? })*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Debug, PartialEq, Serialize)]
+        pub struct $name {
+            $(#[doc = concat!("`", stringify!($field), "` in docs/scenarios.md.")] pub $field: $kind,)*
+        }
+    )*};
+}
+
+tables! {
+    /// Every number that `[expect]` can bound.
+    Figures {
+        duration_s: f64,
+        consoles: Consoles,
+        stretch: Stretch,
+        crowds: BTreeMap<Name, Crowd>,
+        delivered_bytes: u64,
+        unicast_share: f64,
+        offload: f64,
+        links: BTreeMap<Name, Link>,
+        edges: Edges,
+        channels: Channels,
+        promises: Promises,
+        fabric: Fabric,
+        breakdown: Breakdown,
+    }
+    /// All consoles.
+    Consoles {
+        total: u64, complete: u64, refused: u64, revoked: u64, killed: u64, unfinished: u64,
+        refusals: u64, longest_wait_s: f64, peak_private_bytes: u64, cpu_s: f64, cpu_s_per_gb: f64,
+    }
+    /// Nearest-rank percentiles, over consoles not revoked or killed for good.
+    Stretch { p50: f64, p99: f64, max: f64 }
+    /// One crowd.
+    Crowd { stretch: Stretch, total: u64, complete: u64, refusals: u64, unicast_share: f64 }
+    /// One link, over all of its copies.
+    Link {
+        multicast_bytes: u64, unicast_bytes: u64, upstream_bytes: u64, queue_drops: u64,
+        peak_bps: u64, peak_multicast_bps: u64, peak_upstream_pps: u64,
+    }
+    /// All edges.
+    Edges {
+        cpu_s: f64, peak_cores: f64, peak_rss_bytes: u64, peak_connections: u64, joins_refused: u64,
+    }
+    /// All channels.
+    Channels { peak_members: u64, longest_gap_s: f64, epochs: u64, evictions: u64 }
+    /// What consoles and the fabric saw of the promises.
+    Promises {
+        wrong_bytes: u64, nonce_reuses: u64, offset_conflicts: u64, longest_silence_s: f64,
+        longest_lockout_s: f64, opened_after_lockout: u64, members_without_key_at_switch: u64,
+    }
+    /// How far the run itself can be trusted.
+    Fabric {
+        unplanned_drops: u64, packets: u64, checked_packets: u64, unchecked_packets: u64,
+        missing_hosts: u64,
+    }
+}
+
+impl Figures {
+    pub(super) fn new(scenario: &Scenario, merged: &Merged, rows: &[Row]) -> Self {
+        let all: Vec<&Row> = rows.iter().collect();
+        let mut crowds = BTreeMap::new();
+        let mut with_multicast = Vec::new();
+        for crowd in &scenario.crowds {
+            let rows: Vec<_> = rows.iter().filter(|row| row.crowd == crowd.name).collect();
+            crowds.insert(crowd.name.clone(), Crowd::new(&rows));
+            if crowd.multicast && crowd.multicast_rate_bps.is_none() {
+                with_multicast.extend(rows);
+            }
+        }
+        let links = scenario.links.iter().enumerate();
+        let links: BTreeMap<_, _> =
+            links.map(|(index, link)| (link.name.clone(), Link::new(merged, index))).collect();
+        let backbone = &links[&scenario.links[0].name];
+        let delivered_bytes = sum(&all, |row| row.delivered_bytes);
+        Self {
+            duration_s: seconds(merged.ended),
+            consoles: Consoles::new(&all, delivered_bytes),
+            stretch: Stretch::new(&all),
+            crowds,
+            delivered_bytes,
+            unicast_share: unicast_share(&with_multicast),
+            offload: ratio(delivered_bytes, backbone.multicast_bytes + backbone.unicast_bytes),
+            links,
+            edges: Edges::new(merged),
+            channels: Channels {
+                peak_members: merged.members.values().flatten().max().map_or(0, |&n| n.into()),
+                longest_gap_s: seconds(merged.longest_gap),
+                epochs: merged.packets.epochs.len().saturating_sub(1) as u64,
+                evictions: sum(&all, |row| row.evictions.into()),
+            },
+            promises: Promises::new(merged, &all),
+            fabric: Fabric {
+                unplanned_drops: merged.unplanned_drops,
+                packets: merged.fabric_packets,
+                checked_packets: merged.packets.checked,
+                unchecked_packets: merged.packets.unchecked.values().sum(),
+                missing_hosts: u64::from(merged.hosts) - merged.hosts_heard.len() as u64,
+            },
+            breakdown: Breakdown::new(rows),
+        }
+    }
+
+    /// The figures of a run in which nothing happened.
+    pub(crate) fn blank(scenario: &Scenario) -> Self {
+        Self::new(scenario, &Merged::default(), &[])
+    }
+
+    /// Every number, by its dotted path.
+    pub fn numbers(&self) -> BTreeMap<String, f64> {
+        let mut numbers = BTreeMap::new();
+        let root = serde_json::to_value(self).expect("every key is a string");
+        let mut unvisited = vec![(Vec::new(), &root)];
+        while let Some((path, value)) = unvisited.pop() {
+            match value {
+                Value::Object(fields) => unvisited.extend(
+                    fields
+                        .iter()
+                        .map(|(key, field)| ([&path[..], &[key.as_str()]].concat(), field)),
+                ),
+                leaf => numbers.extend(leaf.as_f64().map(|number| (path.join("."), number))),
+            }
+        }
+        numbers
+    }
+}
+
+impl Consoles {
+    fn new(rows: &[&Row], delivered_bytes: u64) -> Self {
+        let cpu_s = to_micros(rows.iter().fold(0.0, |sum, row| sum + row.cpu_s));
+        Self {
+            total: rows.len() as u64,
+            complete: count(rows, Outcome::Complete),
+            refused: count(rows, Outcome::Refused),
+            revoked: count(rows, Outcome::Revoked),
+            killed: count(rows, Outcome::Killed),
+            unfinished: count(rows, Outcome::Unfinished),
+            refusals: sum(rows, |row| row.refusals.into()),
+            longest_wait_s: longest(rows.iter().map(|row| row.longest_wait_s)),
+            peak_private_bytes: rows.iter().map(|row| row.peak_private_bytes).max().unwrap_or(0),
+            cpu_s,
+            cpu_s_per_gb: cpu_s * ratio(1_000_000_000, delivered_bytes),
+        }
+    }
+}
+
+impl Stretch {
+    fn new(rows: &[&Row]) -> Self {
+        let mut sorted: Vec<f64> = rows.iter().filter_map(|row| row.stretch).collect();
+        sorted.sort_by(f64::total_cmp);
+        let at = |percent| sorted.get(rank(percent, sorted.len())).copied().unwrap_or(0.0);
+        Self { p50: at(50), p99: at(99), max: at(100) }
+    }
+}
+
+impl Crowd {
+    fn new(rows: &[&Row]) -> Self {
+        Self {
+            stretch: Stretch::new(rows),
+            total: rows.len() as u64,
+            complete: count(rows, Outcome::Complete),
+            refusals: sum(rows, |row| row.refusals.into()),
+            unicast_share: unicast_share(rows),
+        }
+    }
+}
+
+impl Link {
+    fn new(merged: &Merged, link: usize) -> Self {
+        let seconds = || merged.copies_of(link).flatten();
+        let total = |of: fn(&Traffic) -> u64| seconds().map(of).sum();
+        let peak = |of: fn(&Traffic) -> u64| seconds().map(of).max().unwrap_or(0);
+        Self {
+            multicast_bytes: total(|second| second.multicast_bytes),
+            unicast_bytes: total(|second| second.unicast_bytes),
+            upstream_bytes: total(|second| second.upstream_bytes),
+            queue_drops: total(|second| second.queue_drops),
+            peak_bps: 8 * peak(|second| second.multicast_bytes + second.unicast_bytes),
+            peak_multicast_bps: 8 * peak(|second| second.multicast_bytes),
+            peak_upstream_pps: peak(|second| second.upstream_packets),
+        }
+    }
+}
+
+impl Edges {
+    fn new(merged: &Merged) -> Self {
+        let edges = || merged.edges.values();
+        let peak = |of: fn(&EdgeRecord) -> u64| edges().map(of).max().unwrap_or(0);
+        let cpu_s =
+            |millis: &[u32]| millis.iter().map(|&ms| u64::from(ms)).sum::<u64>() as f64 / 1e3;
+        let windows = edges()
+            .flat_map(|edge| edge.cpu_ms.windows(edge.cpu_ms.len().clamp(1, CORES_WINDOW_S)));
+        Self {
+            cpu_s: to_micros(edges().fold(0.0, |sum, edge| sum + cpu_s(&edge.cpu_ms))),
+            peak_cores: to_micros(longest(
+                windows.map(|window| cpu_s(window) / window.len() as f64),
+            )),
+            peak_rss_bytes: peak(|edge| edge.peak_rss_bytes),
+            peak_connections: peak(|edge| edge.peak_connections),
+            joins_refused: edges().map(|edge| edge.joins_refused).sum(),
+        }
+    }
+}
+
+impl Promises {
+    fn new(merged: &Merged, rows: &[&Row]) -> Self {
+        let lockouts = rows.iter().filter_map(|row| Some(row.last_decrypt_s? - row.revoked_s?));
+        Self {
+            wrong_bytes: sum(rows, |row| row.wrong_bytes),
+            nonce_reuses: merged.packets.nonce_reuses,
+            offset_conflicts: merged.packets.offset_conflicts,
+            longest_silence_s: longest(rows.iter().map(|row| row.longest_silence_s)),
+            longest_lockout_s: to_micros(longest(lockouts)),
+            opened_after_lockout: sum(rows, |row| row.opened_after_lockout),
+            members_without_key_at_switch: sum(rows, |row| row.switches_without_key),
+        }
+    }
+}
+
+/// The index of a nearest-rank percentile among `count` sorted values.
+pub(super) fn rank(percent: usize, count: usize) -> usize {
+    (percent * count).div_ceil(100).saturating_sub(1)
+}
+
+fn unicast_share(rows: &[&Row]) -> f64 {
+    ratio(sum(rows, |row| row.unicast_bytes), sum(rows, |row| row.delivered_bytes))
+}
+
+/// Stays a number, as JSON needs, when there is nothing to divide by.
+fn ratio(over: u64, under: u64) -> f64 {
+    over as f64 / under.max(1) as f64
+}
+
+fn sum(rows: &[&Row], of: fn(&Row) -> u64) -> u64 {
+    rows.iter().map(|row| of(row)).sum()
+}
+
+fn count(rows: &[&Row], outcome: Outcome) -> u64 {
+    rows.iter().filter(|row| row.outcome == outcome).count() as u64
+}
+
+fn longest(values: impl Iterator<Item = f64>) -> f64 {
+    values.fold(0.0, f64::max)
+}

@@ -1,0 +1,132 @@
+//! Several hosts' records, checked against their scenario and added up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::ops::AddAssign;
+use std::time::Duration;
+
+use super::played::Played;
+use crate::checker::Findings;
+use crate::record::{ConsoleRecord, EdgeRecord, Record, Traffic};
+use crate::scenario::{LinkCopy, Scenario, ScenarioError};
+
+/// Why records don't make a report.
+#[derive(Debug, thiserror::Error)]
+pub enum MergeError {
+    /// None was given.
+    #[error("there are no records to merge")]
+    Empty,
+    /// They differ in scenario, seed or options.
+    #[error("the records of hosts {0} and {1} are from different runs")]
+    DifferentRuns(u32, u32),
+    /// One host's record was given twice.
+    #[error("there are two records from host {0}")]
+    Twice(u32),
+    /// A record names a console, edge, event or link that is not its to name.
+    #[error("the record of host {0} has {1} that is not in the scenario, or is another host's")]
+    Foreign(u32, &'static str),
+    /// The scenario in the records is not one that this version accepts.
+    #[error("the recorded scenario is wrong: {0}")]
+    Scenario(#[from] ScenarioError),
+}
+
+#[derive(Default)]
+pub(super) struct Merged {
+    pub unicast_only: bool,
+    pub hosts: u32,
+    pub hosts_heard: BTreeSet<u32>,
+    pub ended: Duration,
+    pub consoles: BTreeMap<u32, ConsoleRecord>,
+    pub edges: BTreeMap<u16, EdgeRecord>,
+    pub played: Played,
+    pub links: BTreeMap<LinkCopy, Vec<Traffic>>,
+    pub members: BTreeMap<IpAddr, Vec<u32>>,
+    pub longest_gap: Duration,
+    pub fabric_packets: u64,
+    pub unplanned_drops: u64,
+    pub packets: Findings,
+    pub void: Vec<String>,
+}
+
+impl Merged {
+    pub fn new(records: Vec<Record>) -> Result<(Scenario, Self), MergeError> {
+        let first = records.first().ok_or(MergeError::Empty)?;
+        if let Some(other) = records.iter().find(|record| record.run != first.run) {
+            return Err(MergeError::DifferentRuns(first.host, other.host));
+        }
+        let run = &first.run;
+        let scenario =
+            Scenario { seed: run.seed, ..Scenario::parse(&run.scenario, &run.object_sizes)? };
+        let mut merged =
+            Self { unicast_only: run.unicast_only, hosts: run.hosts, ..Self::default() };
+        merged.packets = Findings::merge(records.iter().map(|record| &record.packets));
+        for record in records {
+            merged.add(&scenario, record)?;
+        }
+        Ok((scenario, merged))
+    }
+
+    fn add(&mut self, scenario: &Scenario, record: Record) -> Result<(), MergeError> {
+        let host = record.host;
+        let belongs =
+            |holds: bool, what| holds.then_some(()).ok_or(MergeError::Foreign(host, what));
+        belongs(host < self.hosts, "a host number")?;
+        if !self.hosts_heard.insert(host) {
+            return Err(MergeError::Twice(host));
+        }
+        let cast: u32 = scenario.crowds.iter().map(|crowd| crowd.consoles).sum();
+        for console in record.consoles {
+            let number = console.console;
+            belongs(number < cast && self.consoles.insert(number, console).is_none(), "a console")?;
+        }
+        for edge in record.edges {
+            let index = edge.edge;
+            belongs(
+                index < scenario.fleet.edges && self.edges.insert(index, edge).is_none(),
+                "an edge",
+            )?;
+        }
+        for event in &record.events {
+            belongs(event.event < scenario.events.len(), "an event")?;
+            self.played.add(scenario, event);
+        }
+        for link in record.links {
+            let count = scenario.links.get(link.copy.link).map_or(0, |link| link.count);
+            belongs(link.copy.copy < count, "a link")?;
+            add_by_second(self.links.entry(link.copy).or_default(), &link.traffic);
+        }
+        for channel in record.channels {
+            add_by_second(self.members.entry(channel.group).or_default(), &channel.members);
+            self.longest_gap = self.longest_gap.max(channel.longest_gap);
+        }
+        self.ended = self.ended.max(record.ended);
+        self.fabric_packets += record.fabric_packets;
+        self.unplanned_drops += record.unplanned_drops;
+        let whose = if self.hosts > 1 { format!("host {host}: ") } else { String::new() };
+        self.void.extend(record.void.iter().map(|reason| format!("{whose}{reason}")));
+        Ok(())
+    }
+
+    /// Each copy's traffic by second.
+    pub fn copies_of(&self, link: usize) -> impl Iterator<Item = &[Traffic]> {
+        let copies = LinkCopy { link, copy: 0 }..LinkCopy { link: link + 1, copy: 0 };
+        self.links.range(copies).map(|(_, traffic)| traffic.as_slice())
+    }
+}
+
+pub(super) fn add_by_second<T: AddAssign + Copy + Default>(sums: &mut Vec<T>, more: &[T]) {
+    sums.resize(sums.len().max(more.len()), T::default());
+    for (sum, more) in sums.iter_mut().zip(more) {
+        *sum += *more;
+    }
+}
+
+impl AddAssign for Traffic {
+    fn add_assign(&mut self, more: Self) {
+        self.multicast_bytes += more.multicast_bytes;
+        self.unicast_bytes += more.unicast_bytes;
+        self.upstream_bytes += more.upstream_bytes;
+        self.upstream_packets += more.upstream_packets;
+        self.queue_drops += more.queue_drops;
+    }
+}

@@ -1,0 +1,151 @@
+//! One console's line in `consoles.jsonl`.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use serde::Serialize;
+use tidecast_proto::ids::{ConsoleId, Name};
+
+use super::merged::Merged;
+use super::played::Fate;
+use crate::cast::{Cast, Console};
+use crate::record::{ConsoleRecord, Outcome, Revocation};
+use crate::scenario::Scenario;
+
+/// The stretch of a console that did not complete.
+pub(super) const INCOMPLETE_STRETCH: f64 = 1e9;
+
+/// What came of one console. Times are seconds from time 0.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Row {
+    /// Its identity.
+    pub console: ConsoleId,
+    /// Its crowd.
+    pub crowd: Name,
+    /// What it wanted.
+    pub object: Name,
+    /// Its downlink.
+    pub line_bps: u64,
+    /// When its process was first started, or was due to be.
+    pub start_s: f64,
+    /// When it ended.
+    pub end_s: f64,
+    /// How.
+    pub outcome: Outcome,
+    /// Bytes handed over that differ from the published object.
+    pub wrong_bytes: u64,
+    /// Its time over its line's. None if it was revoked or killed for good.
+    pub stretch: Option<f64>,
+    /// What its line delivered by multicast.
+    pub multicast_bytes: u64,
+    /// What its line delivered by unicast.
+    pub unicast_bytes: u64,
+    /// The longest time with neither a new block nor a refusal, less excused time.
+    pub longest_silence_s: f64,
+    /// The longest time with no new block, less excused time.
+    pub longest_wait_s: f64,
+    /// Refusals that it got.
+    pub refusals: u32,
+    /// Its private memory at its peak.
+    pub peak_private_bytes: u64,
+    /// When the operator asked to remove it.
+    pub revoked_s: Option<f64>,
+    /// If revoked, when a channel packet last opened under a key it held.
+    pub last_decrypt_s: Option<f64>,
+    /// If revoked, when one last did not.
+    pub last_locked_out_s: Option<f64>,
+    /// Packets that it opened from the epoch that should lock it out, or a later one.
+    pub opened_after_lockout: u64,
+    /// Key switches that found it running and joined, with no key.
+    pub switches_without_key: u64,
+    /// Times that it left its channels for want of a key.
+    pub evictions: u32,
+    /// Verified bytes handed to the application.
+    pub delivered_bytes: u64,
+    /// User and kernel time.
+    pub cpu_s: f64,
+    /// The time that its line needs for the object's bare bytes.
+    pub ideal_s: f64,
+    /// Where its time went, by cause.
+    pub time_s: BTreeMap<String, f32>,
+    /// False if it never started, or its host's record is missing.
+    pub recorded: bool,
+}
+
+/// Takes the consoles' records out of `merged`.
+pub(super) fn rows(scenario: &Scenario, merged: &mut Merged) -> Vec<Row> {
+    let fleet_down = merged.played.fleet_down(scenario);
+    let mut records = mem::take(&mut merged.consoles);
+    let row = |(number, console): (u32, &Console)| {
+        let fate = merged.played.fate(scenario, &fleet_down, number, console);
+        let recorded = records.contains_key(&number);
+        let record = records.remove(&number).unwrap_or_else(|| ConsoleRecord {
+            start: console.arrives,
+            end: console.arrives.max(merged.ended),
+            ..ConsoleRecord::default()
+        });
+        Row { recorded, ..Row::new(scenario, console, record, &fate) }
+    };
+    (0..).zip(&Cast::new(scenario).consoles).map(row).collect()
+}
+
+impl Row {
+    fn new(scenario: &Scenario, console: &Console, record: ConsoleRecord, fate: &Fate) -> Self {
+        let object = &scenario.objects[console.object];
+        let (start_s, end_s) = (seconds(record.start), seconds(record.end));
+        let ideal_s = fate.line_needs(start_s, 8.0 * object.size as f64 / console.line_bps as f64);
+        let seen = &record.testimony;
+        let outcome = match record.outcome {
+            Outcome::Unfinished if seen.last_answer_was_refusal => Outcome::Refused,
+            outcome => outcome,
+        };
+        let revocation = record.revocation.as_ref();
+        Self {
+            console: console.name(scenario),
+            crowd: scenario.crowds[console.crowd].name.clone(),
+            object: object.name.clone(),
+            line_bps: console.line_bps,
+            start_s,
+            end_s,
+            outcome,
+            wrong_bytes: record.wrong_bytes,
+            stretch: match outcome {
+                Outcome::Complete => Some((end_s - start_s) / ideal_s),
+                Outcome::Refused | Outcome::Unfinished => Some(INCOMPLETE_STRETCH),
+                Outcome::Revoked | Outcome::Killed => None,
+            },
+            multicast_bytes: record.multicast_bytes,
+            unicast_bytes: record.unicast_bytes,
+            longest_silence_s: to_micros(seen.longest_silence(|gap| fate.excused(gap))),
+            longest_wait_s: to_micros(seen.longest_wait(|gap| fate.excused(gap))),
+            refusals: seen.refusals,
+            peak_private_bytes: record.peak_private_bytes,
+            revoked_s: revocation.map(|revocation| seconds(revocation.asked)),
+            last_decrypt_s: revocation.and_then(|revocation| revocation.last_decrypt).map(seconds),
+            last_locked_out_s: revocation.and_then(|it| it.last_locked_out).map(seconds),
+            opened_after_lockout: revocation.map_or(0, opened_after_lockout),
+            switches_without_key: seen.keyless_switches(|at| fate.stopped(at)),
+            evictions: seen.evictions,
+            delivered_bytes: record.delivered_bytes,
+            cpu_s: seconds(record.cpu),
+            ideal_s,
+            time_s: record.time_spent,
+            recorded: true,
+        }
+    }
+}
+
+fn opened_after_lockout(revocation: &Revocation) -> u64 {
+    let since = |epoch| revocation.opened.range(epoch..).map(|(_, packets)| packets).sum();
+    revocation.locked_out_from.map_or(0, since)
+}
+
+pub(super) fn seconds(time: Duration) -> f64 {
+    to_micros(time.as_secs_f64())
+}
+
+/// Drops digits that mean nothing.
+pub(super) fn to_micros(seconds: f64) -> f64 {
+    (seconds * 1e6).round() / 1e6
+}
