@@ -88,7 +88,7 @@ impl FleetDir {
     pub fn create(dir: impl AsRef<Path>, spec: &FleetSpec) -> Result<Self, Error> {
         let manifest_path = dir.as_ref().join(MANIFEST);
         let path = folder_of(&manifest_path)?;
-        if manifest_path.exists() {
+        if Self::exists(&path) {
             return Err(Error::invalid(&path, "there is a fleet here already"));
         }
         let count = u16::try_from(spec.edges.len()).map_err(|_| too_many_edges(&path))?;
@@ -115,6 +115,11 @@ impl FleetDir {
         }
         fleet.save()?;
         Ok(fleet)
+    }
+
+    /// Whether `dir` holds a fleet.
+    pub fn exists(dir: impl AsRef<Path>) -> bool {
+        dir.as_ref().join(MANIFEST).exists()
     }
 
     /// Opens a folder that [`create`](Self::create) made, or a copy of it.
