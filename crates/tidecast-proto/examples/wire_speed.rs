@@ -124,7 +124,8 @@ impl Bench {
 
     fn seal(&self, parity: usize) -> Duration {
         self.each_block(
-            |_, _| {},
+            // A sender has just proven the block, so it is in the cache.
+            |block, _| _ = black_box(block.clone()),
             |block, out| self.seal_symbols(block, 0, self.sources() + parity, out),
         )
     }
