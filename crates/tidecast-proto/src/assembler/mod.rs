@@ -3,14 +3,13 @@
 //! Any member can forge a channel packet, so these hold whatever a channel brings:
 //!
 //! - Only proven blocks come out.
-//! - A block's source symbols from the edge always finish it, and always find room.
+//! - A block's source symbols from the edge always finish it, and no channel can deny them room.
 //! - A channel's symbol pushes out no block but one that was barely begun and has gone quiet.
 
 mod partial;
+mod shelf;
 
-use std::mem;
-
-use partial::{Effect, Partial};
+use partial::Partial;
 
 use crate::erasure::Decoder;
 use crate::ids::BlockIndex;
@@ -53,7 +52,8 @@ pub enum Added {
     Spoiled,
 }
 
-/// The blocks of one object that are partly held. Each takes [`Layout::coded_len`] and its parity.
+/// The blocks of one object that are partly held. Each takes [`Layout::coded_len`], and room for
+/// the parity and contested symbols that have arrived.
 pub struct Assembler {
     layout: Layout,
     limit: usize,
@@ -105,24 +105,11 @@ impl Assembler {
         };
         let Open { touched, partial, .. } = &mut self.open[place];
         *touched = self.symbols_seen;
-        let held_before = partial.held();
-        let effect = partial.add(number, symbol, origin);
-        match effect {
-            Effect::Ignored => return Added::Duplicate,
-            Effect::Contested => partial.suspect = false,
-            Effect::Stored | Effect::Corrected => {}
+        let added = partial.add(number, symbol, origin, &mut self.decoder);
+        if matches!(added, Added::Proven(_)) {
+            self.open.remove(place);
         }
-        // A block that failed is tried again only with other bytes, or to find its edge at fault.
-        let has_new_source = partial.is_source(number) && partial.held() > held_before;
-        let worth_trying = !partial.suspect
-            || has_new_source
-            || effect == Effect::Corrected
-            || partial.missing().next().is_none();
-        match effect {
-            _ if worth_trying && partial.is_decodable() => self.prove(place),
-            Effect::Contested => Added::Contested,
-            _ => Added::Stored,
-        }
+        added
     }
 
     /// How many more symbols an open block takes. For a spoiled one, all that are [`Self::missing`].
@@ -141,7 +128,7 @@ impl Assembler {
 
     /// Whether a block failed its proof, and no forged symbol has been found in it since.
     pub fn is_spoiled(&self, block: BlockIndex) -> bool {
-        self.partial(block).is_some_and(|partial| partial.suspect)
+        self.partial(block).is_some_and(Partial::is_spoiled)
     }
 
     /// The open blocks, in rising order.
@@ -152,7 +139,7 @@ impl Assembler {
     /// Forgets what is held of a block.
     pub fn discard(&mut self, block: BlockIndex) {
         if let Ok(place) = self.find(block) {
-            let buffer = self.open.remove(place).partial.coded;
+            let buffer = self.open.remove(place).partial.into_buffer();
             self.keep(buffer);
         }
     }
@@ -187,15 +174,12 @@ impl Assembler {
     }
 
     fn begin(&mut self, block: BlockIndex, origin: Origin) -> Option<usize> {
-        let mut coded = if self.open.len() < self.limit {
+        let buffer = if self.open.len() < self.limit {
             self.spare.pop().unwrap_or_default()
         } else {
-            self.open.remove(self.victim(origin)?).partial.coded
+            self.open.remove(self.victim(origin)?).partial.into_buffer()
         };
-        let len = self.layout.coded_len(block);
-        coded.reserve_exact(len.saturating_sub(coded.len()));
-        coded.resize(len, 0);
-        let partial = Box::new(Partial::new(coded, self.layout.symbol_size()));
+        let partial = Box::new(Partial::new(self.layout, block, buffer));
         let place = self.open.partition_point(|open| open.block < block);
         self.open.insert(place, Open { block, touched: self.symbols_seen, partial });
         Some(place)
@@ -212,27 +196,6 @@ impl Assembler {
         candidates
             .min_by_key(|(_, open)| (open.partial.held(), open.touched))
             .map(|(place, _)| place)
-    }
-
-    fn prove(&mut self, place: usize) -> Added {
-        let Open { block, partial, .. } = &mut self.open[place];
-        partial.decode(&mut self.decoder);
-        match ProvenBlock::prove(&self.layout, *block, mem::take(&mut partial.coded)) {
-            Ok(proven) => {
-                self.open.remove(place);
-                Added::Proven(proven)
-            }
-            Err((_, coded)) => {
-                partial.suspect = true;
-                if partial.missing().next().is_some() {
-                    partial.coded = coded;
-                } else {
-                    // The edge itself sent a wrong symbol. With nothing left to doubt, start over.
-                    **partial = Partial::new(coded, self.layout.symbol_size());
-                }
-                Added::Spoiled
-            }
-        }
     }
 
     fn keep(&mut self, buffer: Vec<u8>) {

@@ -1,78 +1,142 @@
-//! What is held of one unproven block.
+//! What is held of one unproven block, and when it is worth trying to prove.
 
-use super::Origin;
+use std::mem;
+
+use super::shelf::Shelf;
+use super::{Added, Origin};
 use crate::erasure::Decoder;
+use crate::ids::BlockIndex;
+use crate::layout::Layout;
 use crate::numbering::USABLE_SYMBOLS;
 use crate::packet::Symbol;
+use crate::proof::ProvenBlock;
 
 /// Parity that is kept beyond what the block lacks, in case a contest erases more.
 const SPARE_PARITY: usize = 4;
+/// A proof hashes the whole block, so a forger must not be able to cause one with every packet.
+const MAX_FAILED_PROOFS: u8 = 6;
+const MAX_GUESSES: u8 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Slot {
     Empty,
-    /// The channel brought two versions. Only the edge can settle it.
+    /// A channel brought two versions. It counts as lost until the edge settles it.
     Contested,
     Held(Origin),
 }
 
 /// What one symbol did to a block.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Effect {
+enum Effect {
     Ignored,
-    /// It filled a gap, or the edge confirmed what a channel had brought.
-    Stored,
-    /// It disagreed with a channel's symbol, and both are gone.
+    Filled,
     Contested,
-    /// It came from the edge and replaced a channel's symbol that differed.
+    /// It came from the edge, and agreed with a channel's symbol.
+    Confirmed,
+    /// It came from the edge, and replaced a channel's symbol.
     Corrected,
 }
 
 /// Decoding writes only to source symbols that are not held, so a failed proof loses nothing.
 pub struct Partial {
-    pub coded: Vec<u8>,
-    /// A proof failed, and no symbol has been found out since.
-    pub suspect: bool,
-    symbol_size: usize,
+    layout: Layout,
+    block: BlockIndex,
     sources: usize,
     sources_held: usize,
     slots: [Slot; USABLE_SYMBOLS],
-    parity_numbers: Vec<u8>,
-    parity: Vec<u8>,
+    coded: Vec<u8>,
+    parity: Shelf,
+    /// The second version of each contested source symbol. The first stays in `coded`.
+    rivals: Shelf,
+    /// A proof failed, and no forgery has come to light since.
+    spoiled: bool,
+    failed_proofs: u8,
+    guesses: u8,
 }
 
 impl Partial {
-    /// Holds nothing, whatever is in `coded`.
-    pub fn new(coded: Vec<u8>, symbol_size: usize) -> Self {
+    /// Holds nothing, whatever is in `buffer`.
+    pub fn new(layout: Layout, block: BlockIndex, mut buffer: Vec<u8>) -> Self {
+        buffer.reserve_exact(layout.coded_len(block).saturating_sub(buffer.len()));
+        buffer.resize(layout.coded_len(block), 0);
         Self {
-            sources: coded.len() / symbol_size,
-            coded,
-            suspect: false,
-            symbol_size,
+            layout,
+            block,
+            sources: layout.source_symbols(block),
             sources_held: 0,
             slots: [Slot::Empty; USABLE_SYMBOLS],
-            parity_numbers: Vec::new(),
-            parity: Vec::new(),
+            coded: buffer,
+            parity: Shelf::default(),
+            rivals: Shelf::default(),
+            spoiled: false,
+            failed_proofs: 0,
+            guesses: 0,
         }
     }
 
-    /// Takes in a symbol with a usable number and the right size.
-    pub fn add(&mut self, number: u8, symbol: Symbol<'_>, origin: Origin) -> Effect {
+    /// Takes in a symbol with a usable number and the right size. Once proven, the block is spent.
+    pub fn add(
+        &mut self,
+        number: u8,
+        symbol: Symbol<'_>,
+        origin: Origin,
+        decoder: &mut Decoder,
+    ) -> Added {
+        let effect = self.take_in(number, symbol, origin);
+        if effect == Effect::Ignored {
+            return Added::Duplicate;
+        }
+        if self.is_worth_guessing(number)
+            && let Some(proven) = self.guess(decoder)
+        {
+            return Added::Proven(proven);
+        }
+        if self.is_worth_proving(number, effect) {
+            return self.prove(decoder, false).map_or_else(|| self.spoil(), Added::Proven);
+        }
+        if effect == Effect::Contested { Added::Contested } else { Added::Stored }
+    }
+
+    /// How many symbols are held, source and parity.
+    pub fn held(&self) -> usize {
+        self.sources_held + self.parity.len()
+    }
+
+    pub fn is_spoiled(&self) -> bool {
+        self.spoiled
+    }
+
+    pub fn has_edge_symbols(&self) -> bool {
+        self.slots.contains(&Slot::Held(Origin::Edge))
+    }
+
+    /// How many more symbols it takes.
+    pub fn shortfall(&self) -> usize {
+        if self.spoiled { self.missing().count() } else { self.sources.saturating_sub(self.held()) }
+    }
+
+    /// The source symbols that are not held, and those in doubt.
+    pub fn missing(&self) -> impl Iterator<Item = u8> + '_ {
+        (0..self.sources as u8).filter(|&number| match self.slots[usize::from(number)] {
+            Slot::Held(origin) => self.spoiled && origin == Origin::Channel,
+            Slot::Empty | Slot::Contested => true,
+        })
+    }
+
+    pub fn into_buffer(self) -> Vec<u8> {
+        self.coded
+    }
+
+    fn take_in(&mut self, number: u8, symbol: Symbol<'_>, origin: Origin) -> Effect {
         match (self.slots[usize::from(number)], origin) {
             (Slot::Held(Origin::Edge), _) | (Slot::Contested, Origin::Channel) => Effect::Ignored,
-            (Slot::Empty | Slot::Contested, _) => self.store(number, symbol, origin),
-            (Slot::Held(Origin::Channel), Origin::Channel) => {
-                if symbol.matches(self.bytes_mut(number)) {
-                    return Effect::Ignored;
-                }
-                self.erase(number);
-                Effect::Contested
-            }
+            (Slot::Empty | Slot::Contested, _) => self.fill(number, symbol, origin),
+            (Slot::Held(Origin::Channel), Origin::Channel) => self.compare(number, symbol),
             (Slot::Held(Origin::Channel), Origin::Edge) => {
                 self.slots[usize::from(number)] = Slot::Held(Origin::Edge);
-                let held = self.bytes_mut(number);
+                let held = self.held_mut(number);
                 if symbol.matches(held) {
-                    return Effect::Stored;
+                    return Effect::Confirmed;
                 }
                 symbol.copy_to(held);
                 Effect::Corrected
@@ -80,88 +144,106 @@ impl Partial {
         }
     }
 
-    /// How many symbols are held, source and parity.
-    pub fn held(&self) -> usize {
-        self.sources_held + self.parity_numbers.len()
-    }
-
-    /// Whether there are symbols enough to decode.
-    pub fn is_decodable(&self) -> bool {
-        self.held() >= self.sources
-    }
-
-    /// Whether any symbol is from the edge.
-    pub fn has_edge_symbols(&self) -> bool {
-        self.slots.contains(&Slot::Held(Origin::Edge))
-    }
-
-    /// How many more symbols it takes.
-    pub fn shortfall(&self) -> usize {
-        if self.suspect { self.missing().count() } else { self.sources.saturating_sub(self.held()) }
-    }
-
-    /// The source symbols that are not held, and those in doubt.
-    pub fn missing(&self) -> impl Iterator<Item = u8> + '_ {
-        self.sources_where(|slot| match slot {
-            Slot::Held(origin) => self.suspect && origin == Origin::Channel,
-            Slot::Empty | Slot::Contested => true,
-        })
-    }
-
-    /// Fills the gaps in `coded` from parity.
-    pub fn decode(&mut self, decoder: &mut Decoder) {
-        if self.sources_held < self.sources {
-            let lost: Vec<u8> = self.sources_where(|slot| !matches!(slot, Slot::Held(_))).collect();
-            let numbers = self.parity_numbers.iter().copied();
-            let parity = numbers.zip(self.parity.chunks_exact(self.symbol_size));
-            decoder.rebuild(&mut self.coded, self.symbol_size, &lost, parity);
-        }
-    }
-
-    /// Whether a number is of a source symbol.
-    pub fn is_source(&self, number: u8) -> bool {
-        usize::from(number) < self.sources
-    }
-
-    fn sources_where(&self, test: impl Fn(Slot) -> bool) -> impl Iterator<Item = u8> {
-        (0..self.sources as u8).filter(move |&number| test(self.slots[usize::from(number)]))
-    }
-
-    fn store(&mut self, number: u8, symbol: Symbol<'_>, origin: Origin) -> Effect {
+    fn fill(&mut self, number: u8, symbol: Symbol<'_>, origin: Origin) -> Effect {
         if self.is_source(number) {
             self.sources_held += 1;
+            self.rivals.remove(number);
+            symbol.copy_to(self.held_mut(number));
         } else if self.held() < self.sources + SPARE_PARITY {
-            self.parity_numbers.push(number);
-            self.parity.resize(self.parity.len() + self.symbol_size, 0);
+            symbol.copy_to(self.parity.push(number, symbol.size()));
         } else {
             return Effect::Ignored;
         }
         self.slots[usize::from(number)] = Slot::Held(origin);
-        symbol.copy_to(self.bytes_mut(number));
-        Effect::Stored
+        Effect::Filled
     }
 
-    fn erase(&mut self, number: u8) {
+    fn compare(&mut self, number: u8, symbol: Symbol<'_>) -> Effect {
+        if symbol.matches(self.held_mut(number)) {
+            return Effect::Ignored;
+        }
         self.slots[usize::from(number)] = Slot::Contested;
+        self.spoiled &= self.failed_proofs >= MAX_FAILED_PROOFS;
         if self.is_source(number) {
             self.sources_held -= 1;
+            symbol.copy_to(self.rivals.push(number, symbol.size()));
         } else {
-            let place = self.parity_place(number);
-            self.parity_numbers.remove(place);
-            self.parity.drain(place * self.symbol_size..(place + 1) * self.symbol_size);
+            self.parity.remove(number);
         }
+        Effect::Contested
     }
 
-    fn bytes_mut(&mut self, number: u8) -> &mut [u8] {
+    /// As soon as a guess could work, and again at the end of the block's turn on the channel.
+    fn is_worth_guessing(&self, number: u8) -> bool {
+        self.rivals.len() > 0
+            && self.held() + self.rivals.len() >= self.sources
+            && self.guesses < MAX_GUESSES
+            && (self.guesses == 0 || usize::from(number) + 1 >= self.sources)
+    }
+
+    /// A forger tends to be always ahead of the sender or always behind, so this tries all the
+    /// first versions and then all the second. That spends no parity.
+    fn guess(&mut self, decoder: &mut Decoder) -> Option<ProvenBlock> {
+        self.guesses += 1;
+        (0..2).find_map(|_| {
+            self.prove(decoder, true).or_else(|| {
+                for (number, rival) in self.rivals.iter_mut() {
+                    let size = rival.len();
+                    rival.swap_with_slice(&mut self.coded[usize::from(number) * size..][..size]);
+                }
+                None
+            })
+        })
+    }
+
+    fn is_worth_proving(&self, number: u8, effect: Effect) -> bool {
+        if self.held() < self.sources {
+            return false;
+        }
+        let needs_parity_no_more =
+            effect == Effect::Filled && self.is_source(number) && self.sources_held == self.sources;
+        !self.spoiled
+            || (effect != Effect::Confirmed && self.failed_proofs < MAX_FAILED_PROOFS)
+            || needs_parity_no_more
+            || self.missing().next().is_none()
+    }
+
+    fn prove(&mut self, decoder: &mut Decoder, with_contested: bool) -> Option<ProvenBlock> {
+        if self.sources_held < self.sources {
+            let is_lost = |&number: &u8| match self.slots[usize::from(number)] {
+                Slot::Empty => true,
+                Slot::Contested => !with_contested,
+                Slot::Held(_) => false,
+            };
+            let lost: Vec<u8> = (0..self.sources as u8).filter(is_lost).collect();
+            // The newest parity goes first, so that each try after a failure is a different one.
+            let parity = self.parity.iter_mut().map(|(number, bytes)| (number, &*bytes));
+            decoder.rebuild(&mut self.coded, self.layout.symbol_size(), &lost, parity);
+        }
+        let proven = ProvenBlock::prove(&self.layout, self.block, mem::take(&mut self.coded));
+        proven.map_err(|(_, coded)| self.coded = coded).ok()
+    }
+
+    fn spoil(&mut self) -> Added {
+        self.spoiled = true;
+        self.failed_proofs = self.failed_proofs.saturating_add(1);
+        if self.missing().next().is_none() {
+            // The edge itself sent a wrong symbol. With nothing left to doubt, start over.
+            *self = Self::new(self.layout, self.block, mem::take(&mut self.coded));
+        }
+        Added::Spoiled
+    }
+
+    fn is_source(&self, number: u8) -> bool {
+        usize::from(number) < self.sources
+    }
+
+    fn held_mut(&mut self, number: u8) -> &mut [u8] {
+        let size = self.layout.symbol_size();
         if self.is_source(number) {
-            &mut self.coded[usize::from(number) * self.symbol_size..][..self.symbol_size]
+            &mut self.coded[usize::from(number) * size..][..size]
         } else {
-            let place = self.parity_place(number);
-            &mut self.parity[place * self.symbol_size..][..self.symbol_size]
+            self.parity.get_mut(number).expect("the symbol is held")
         }
-    }
-
-    fn parity_place(&self, number: u8) -> usize {
-        self.parity_numbers.iter().position(|&held| held == number).expect("the symbol is held")
     }
 }

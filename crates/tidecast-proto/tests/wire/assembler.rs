@@ -75,6 +75,55 @@ fn a_spoiled_block_is_mended_by_the_edge_as_soon_as_the_forgery_is_replaced() {
 }
 
 #[test]
+fn a_forger_who_is_always_ahead_or_always_behind_costs_no_parity() {
+    for twists in [[1, 0], [0, 1]] {
+        let mut rig = Rig::new(1);
+        let proven = rig.proven(0);
+        let mut packets = (0..K).flat_map(|number| twists.map(|twist| (number, twist)));
+        assert!(packets.any(|(number, twist)| rig.add(0, number, twist, Channel) == proven));
+    }
+}
+
+#[test]
+fn contested_symbols_count_as_lost() {
+    let mut rig = Rig::new(1);
+    for (number, [first, second]) in [(0, [0, 1]), (1, [1, 0])] {
+        rig.add(0, number, first, Channel);
+        assert_eq!(rig.add(0, number, second, Channel), Added::Contested);
+    }
+    assert_eq!(rig.send(0, 2..K, Channel), Added::Stored);
+    assert_eq!(rig.lacks(0), (Some(2), vec![0, 1]));
+    assert_eq!(rig.send(0, K..K + 2, Channel), rig.proven(0));
+}
+
+#[test]
+fn a_late_true_packet_mends_a_spoiled_block() {
+    let mut rig = Rig::new(1);
+    rig.add(0, 0, 1, Channel);
+    assert_eq!(rig.send(0, 1..K, Channel), Added::Spoiled);
+    assert!(rig.assembler.is_spoiled(0));
+    assert_eq!(rig.send(0, [0], Channel), rig.proven(0));
+}
+
+#[test]
+fn true_parity_takes_over_from_forged() {
+    let mut rig = Rig::new(1);
+    rig.add(0, 99, 1, Channel);
+    assert_eq!(rig.send(0, 1..K, Channel), Added::Spoiled);
+    assert_eq!(rig.send(0, [K], Channel), rig.proven(0));
+}
+
+#[test]
+fn a_forger_cannot_cause_a_proof_with_every_packet() {
+    let mut rig = Rig::new(1);
+    let forged = (100..200).map(|number| (number, 1));
+    let packets = forged.chain((0..K).map(|number| (number, 0)));
+    let added: Vec<_> = packets.map(|(number, twist)| rig.add(0, number, twist, Channel)).collect();
+    assert_eq!(added.iter().filter(|added| **added == Added::Spoiled).count(), 6);
+    assert_eq!(added.last(), Some(&rig.proven(0)));
+}
+
+#[test]
 fn a_channel_cannot_contest_the_edge() {
     let mut rig = Rig::new(1);
     rig.send(0, [0], Edge);
