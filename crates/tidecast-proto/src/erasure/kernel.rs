@@ -4,36 +4,18 @@ use std::array;
 
 use super::field;
 
-/// A factor, and the bytes to multiply by it.
-pub type Term<'a> = (u8, &'a [u8]);
-
-/// Terms that are added in one pass, which saves loading and storing the sum for each.
-const GROUP: usize = 4;
-
-/// Adds every term to `sum`, byte by byte. All have one length.
-pub fn add_terms<'a>(sum: &mut [u8], terms: impl Iterator<Item = Term<'a>>) {
-    let (mut group, mut waiting) = ([(0, &[][..]); GROUP], 0);
-    for term in terms {
-        assert_eq!(term.1.len(), sum.len());
-        group[waiting] = term;
-        waiting = (waiting + 1) % GROUP;
-        if waiting == 0 {
-            add_group(sum, group);
-        }
-    }
-    group[..waiting].iter().for_each(|&term| add_group(sum, [term]));
-}
-
-fn add_group<const N: usize>(sum: &mut [u8], terms: [Term<'_>; N]) {
+/// Adds `factor * source` to `sum`, byte by byte. The two have one length.
+pub fn mul_add(sum: &mut [u8], source: &[u8], factor: u8) {
+    assert_eq!(sum.len(), source.len());
     #[cfg(target_arch = "x86_64")]
-    if x86::with_gfni(sum, terms) || x86::with_avx2(sum, terms) {
+    if x86::with_gfni(sum, source, factor) || x86::with_avx2(sum, source, factor) {
         return;
     }
-    terms.into_iter().for_each(|term| portable(sum, term));
+    portable(sum, source, factor);
 }
 
 /// Shifts and masks with no table, which compilers vectorise for any processor.
-fn portable(sum: &mut [u8], (factor, source): Term<'_>) {
+fn portable(sum: &mut [u8], source: &[u8], factor: u8) {
     if factor == 1 {
         return sum.iter_mut().zip(source).for_each(|(sum, byte)| *sum ^= byte);
     }
@@ -52,7 +34,7 @@ mod x86 {
     use std::arch::x86_64::*;
     use std::mem::transmute;
 
-    use super::{Term, field};
+    use super::field;
 
     const LANES: usize = 32;
 
@@ -69,60 +51,48 @@ mod x86 {
         table
     };
 
-    pub fn with_gfni<const N: usize>(sum: &mut [u8], terms: [Term<'_>; N]) -> bool {
+    pub fn with_gfni(sum: &mut [u8], source: &[u8], factor: u8) -> bool {
         // SAFETY: the processor has both features.
         is_x86_feature_detected!("gfni")
             && is_x86_feature_detected!("avx2")
-            && unsafe { gfni(sum, terms) }
+            && unsafe { gfni(sum, source, factor) }
     }
 
-    pub fn with_avx2<const N: usize>(sum: &mut [u8], terms: [Term<'_>; N]) -> bool {
+    pub fn with_avx2(sum: &mut [u8], source: &[u8], factor: u8) -> bool {
         // SAFETY: the processor has the feature.
-        is_x86_feature_detected!("avx2") && unsafe { avx2(sum, terms) }
+        is_x86_feature_detected!("avx2") && unsafe { avx2(sum, source, factor) }
     }
 
     #[target_feature(enable = "gfni,avx2")]
-    fn gfni<const N: usize>(sum: &mut [u8], terms: [Term<'_>; N]) -> bool {
-        update(sum, terms, |sum, factor, bytes| {
-            _mm256_xor_si256(sum, _mm256_gf2p8mul_epi8(bytes, _mm256_set1_epi8(factor as i8)))
-        })
+    fn gfni(sum: &mut [u8], source: &[u8], factor: u8) -> bool {
+        let factor = _mm256_set1_epi8(factor as i8);
+        update(sum, source, |sum, bytes| _mm256_xor_si256(sum, _mm256_gf2p8mul_epi8(bytes, factor)))
     }
 
     #[target_feature(enable = "avx2")]
-    fn avx2<const N: usize>(sum: &mut [u8], terms: [Term<'_>; N]) -> bool {
+    fn avx2(sum: &mut [u8], source: &[u8], factor: u8) -> bool {
+        let [low, high] = NIBBLE_PRODUCTS[usize::from(factor)].map(vector);
         let nibble = _mm256_set1_epi8(0x0f);
-        update(sum, terms, |sum, factor, bytes| {
-            let [low, high] = NIBBLE_PRODUCTS[usize::from(factor)];
-            let low = _mm256_shuffle_epi8(vector(low), _mm256_and_si256(bytes, nibble));
-            let high = _mm256_shuffle_epi8(
-                vector(high),
-                _mm256_and_si256(_mm256_srli_epi16(bytes, 4), nibble),
-            );
+        update(sum, source, |sum, bytes| {
+            let low = _mm256_shuffle_epi8(low, _mm256_and_si256(bytes, nibble));
+            let high =
+                _mm256_shuffle_epi8(high, _mm256_and_si256(_mm256_srli_epi16(bytes, 4), nibble));
             _mm256_xor_si256(sum, _mm256_xor_si256(low, high))
         })
     }
 
-    /// Passes each vector of `sum` through `step` with each term's factor and matching vector.
+    /// Replaces each vector of `sum` with `step` of it and the same vector of `source`.
     #[inline(always)]
-    fn update<const N: usize>(
-        sum: &mut [u8],
-        terms: [Term<'_>; N],
-        step: impl Fn(__m256i, u8, __m256i) -> __m256i,
-    ) -> bool {
-        let Some(last_at) = sum.len().checked_sub(LANES) else { return false };
-        let terms = terms.map(|(factor, source)| (factor, &source[..sum.len()]));
+    fn update(sum: &mut [u8], source: &[u8], step: impl Fn(__m256i, __m256i) -> __m256i) -> bool {
+        let (Some(last_sum), Some(last_source)) = (sum.last_chunk(), source.last_chunk()) else {
+            return false;
+        };
         // A ragged end overlaps the last whole vector, so it is worked out before that changes.
-        let mut last = vector(sum[last_at..].as_chunks().0[0]);
-        for (factor, source) in terms {
-            last = step(last, factor, vector(source[last_at..].as_chunks().0[0]));
+        let last = step(vector(*last_sum), vector(*last_source));
+        for (sum, source) in sum.as_chunks_mut().0.iter_mut().zip(source.as_chunks().0) {
+            *sum = bytes(step(vector(*sum), vector(*source)));
         }
-        for (nth, place) in sum.as_chunks_mut().0.iter_mut().enumerate() {
-            let mut total = vector(*place);
-            for (factor, source) in terms {
-                total = step(total, factor, vector(source.as_chunks().0[nth]));
-            }
-            *place = bytes(total);
-        }
+        let last_at = sum.len() - LANES;
         sum[last_at..].copy_from_slice(&bytes(last));
         true
     }
@@ -144,15 +114,15 @@ mod x86 {
 mod tests {
     use super::*;
 
-    type Kernel = fn(&mut [u8], [Term<'_>; GROUP]) -> bool;
+    type Kernel = fn(&mut [u8], &[u8], u8) -> bool;
 
     const KERNELS: &[Kernel] = &[
         #[cfg(target_arch = "x86_64")]
         x86::with_gfni,
         #[cfg(target_arch = "x86_64")]
         x86::with_avx2,
-        |sum, terms| {
-            terms.into_iter().for_each(|term| portable(sum, term));
+        |sum, source, factor| {
+            portable(sum, source, factor);
             true
         },
     ];
@@ -168,20 +138,14 @@ mod tests {
     #[test]
     fn every_kernel_gives_the_fields_products() {
         for len in [0, 1, 31, 32, 33, 256, 1407] {
-            let ramp: Vec<u8> = (0..len + GROUP).map(|at| at as u8).collect();
+            let source: Vec<u8> = (0..len).map(|at| at as u8).collect();
             let start: Vec<u8> = (0..len).map(|at| (at * 7 + 3) as u8).collect();
-            for factor in 0..=255u8 {
-                let terms =
-                    array::from_fn(|nth| (factor.rotate_left(nth as u32), &ramp[nth..][..len]));
-                let total = |at: usize| {
-                    terms.iter().fold(start[at], |sum, (factor, bytes)| {
-                        sum ^ field::mul(*factor, bytes[at])
-                    })
-                };
-                let expected: Vec<u8> = (0..len).map(total).collect();
+            for factor in 0..=255 {
+                let products = source.iter().map(|&byte| field::mul(byte, factor));
+                let expected: Vec<u8> = products.zip(&start).map(|(a, b)| a ^ b).collect();
                 for kernel in KERNELS {
                     let mut sum = start.clone();
-                    let ran = kernel(&mut sum, terms);
+                    let ran = kernel(&mut sum, &source, factor);
                     assert_eq!(&sum, if ran { &expected } else { &start }, "{len} x {factor}");
                 }
             }

@@ -8,7 +8,7 @@ mod field;
 mod kernel;
 
 use field::{div, mul};
-use kernel::add_terms;
+use kernel::mul_add;
 
 /// Writes any symbol of a block, source or parity, into `out`, whose length is the symbol size.
 pub fn encode(coded: &[u8], symbol: u8, out: &mut [u8]) {
@@ -17,10 +17,9 @@ pub fn encode(coded: &[u8], symbol: u8, out: &mut [u8]) {
         return out.copy_from_slice(sources.nth(symbol.into()).expect("it is a source symbol"));
     };
     out.fill(0);
-    add_terms(
-        out,
-        (0..=u8::MAX).zip(sources).map(|(column, source)| (coefficient(row, column), source)),
-    );
+    for (column, source) in (0..=u8::MAX).zip(sources) {
+        mul_add(out, source, coefficient(row, column));
+    }
 }
 
 /// Rebuilds lost source symbols. It keeps its working memory from block to block.
@@ -53,12 +52,14 @@ impl Decoder {
         }
         assert_eq!(self.remainders.len(), lost.len() * symbol_size, "too little parity");
 
-        let mut is_held = [true; 256];
-        lost.iter().for_each(|&column| is_held[usize::from(column)] = false);
-        for (&row, sum) in self.rows.iter().zip(self.remainders.chunks_exact_mut(symbol_size)) {
-            let sources = (0..=u8::MAX).zip(coded.chunks_exact(symbol_size));
-            let held = sources.filter(|&(column, _)| is_held[usize::from(column)]);
-            add_terms(sum, held.map(|(column, source)| (coefficient(row, column), source)));
+        for (column, source) in (0..=u8::MAX).zip(coded.chunks_exact(symbol_size)) {
+            if !lost.contains(&column) {
+                for (&row, sum) in
+                    self.rows.iter().zip(self.remainders.chunks_exact_mut(symbol_size))
+                {
+                    mul_add(sum, source, coefficient(row, column));
+                }
+            }
         }
 
         // A Cauchy matrix has an inverse in closed form, so there is no elimination to do.
@@ -71,12 +72,11 @@ impl Decoder {
             let column_weight = div(distance(column, &self.rows), scale);
             let out = &mut coded[usize::from(column) * symbol_size..][..symbol_size];
             out.fill(0);
-            let factors = self
-                .rows
-                .iter()
-                .zip(&row_weights)
-                .map(|(row, &weight)| div(mul(weight, column_weight), row ^ column));
-            add_terms(out, factors.zip(self.remainders.chunks_exact(symbol_size)));
+            let remainders = self.remainders.chunks_exact(symbol_size);
+            for ((&row, row_weight), remainder) in self.rows.iter().zip(row_weights).zip(remainders)
+            {
+                mul_add(out, remainder, div(mul(row_weight, column_weight), row ^ column));
+            }
         }
     }
 }
