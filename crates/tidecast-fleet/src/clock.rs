@@ -1,0 +1,144 @@
+//! Fleet time, as an offset from this machine's boot clock.
+//!
+//! Fleet time runs unbroken through an era. A new era starts when a leader can find no edge that
+//! still keeps the time, and an anchor from one era is never used in another.
+
+use std::sync::RwLock;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidecast_proto::time::{FleetTime, Time};
+
+/// Two machines' clocks drift apart by less than one part in this many.
+const DRIFT: u32 = 5000;
+
+/// A random name for an unbroken run of fleet time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Era(pub u64);
+
+/// Another edge's answer to the question of what time it is.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    pub era: Era,
+    /// When it answered.
+    pub time: FleetTime,
+    /// How long it had the question before it answered.
+    pub held: Duration,
+}
+
+#[derive(Default)]
+pub struct Clock(RwLock<Setting>);
+
+#[derive(Default)]
+struct Setting {
+    /// The era of the applied log.
+    era: Era,
+    anchor: Option<Anchor>,
+}
+
+#[derive(Clone, Copy)]
+struct Anchor {
+    era: Era,
+    local: Time,
+    fleet: FleetTime,
+    /// How far off it can have been when it was set.
+    error: Duration,
+}
+
+impl Anchor {
+    fn at(&self, now: Time) -> FleetTime {
+        // One of the two differences saturates at zero.
+        self.fleet + (now - self.local) - (self.local - now)
+    }
+}
+
+impl Setting {
+    fn anchor(&self) -> Option<Anchor> {
+        self.anchor.filter(|anchor| anchor.era == self.era)
+    }
+}
+
+impl Clock {
+    pub fn at(&self, now: Time) -> Option<FleetTime> {
+        self.0.read().unwrap().anchor().map(|anchor| anchor.at(now))
+    }
+
+    /// Answers a question that arrived at `asked`.
+    pub fn reading(&self, asked: Time, now: Time) -> Option<Reading> {
+        let anchor = self.0.read().unwrap().anchor()?;
+        Some(Reading { era: anchor.era, time: anchor.at(now), held: now - asked })
+    }
+
+    /// Follows the log into an era.
+    pub fn enter(&self, era: Era) {
+        self.0.write().unwrap().era = era;
+    }
+
+    /// Sets the time of an era that this edge is about to propose. It counts once the log enters that era.
+    pub fn propose(&self, era: Era, fleet: FleetTime, now: Time) {
+        self.0.write().unwrap().anchor =
+            Some(Anchor { era, local: now, fleet, error: Duration::ZERO });
+    }
+
+    /// Takes a timed reading if it is tighter than the anchor, or shows that the anchor is wrong.
+    pub fn adjust(&self, asked: Time, reading: Reading, answered: Time) {
+        let error = (answered - asked).saturating_sub(reading.held) / 2;
+        let new = Anchor { era: reading.era, local: answered, fleet: reading.time + error, error };
+        let mut setting = self.0.write().unwrap();
+        let improves = |old: Anchor| {
+            let old_error = old.error + (answered - old.local) / DRIFT;
+            error <= old_error || old.at(answered).0.abs_diff(new.fleet.0) > error + old_error
+        };
+        if new.era == setting.era && setting.anchor().is_none_or(improves) {
+            setting.anchor = Some(new);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ms(millis: u64) -> Duration {
+        Duration::from_millis(millis)
+    }
+
+    fn reading(era: u64, time: u64, held: u64) -> Reading {
+        Reading { era: Era(era), time: FleetTime(ms(time)), held: ms(held) }
+    }
+
+    fn anchored() -> Clock {
+        let clock = Clock::default();
+        clock.enter(Era(1));
+        clock.adjust(Time(ms(1000)), reading(1, 50_000, 96), Time(ms(1100)));
+        clock
+    }
+
+    #[test]
+    fn time_spent_on_the_quorum_adds_no_error() {
+        assert_eq!(anchored().at(Time(ms(1100))), Some(FleetTime(ms(50_002))));
+        assert_eq!(anchored().at(Time(ms(100))), Some(FleetTime(ms(49_002))));
+    }
+
+    #[test]
+    fn a_reading_that_was_held_up_moves_nothing() {
+        let clock = anchored();
+        clock.adjust(Time(ms(2100)), reading(1, 51_003, 0), Time(ms(32_100)));
+        assert_eq!(clock.at(Time(ms(32_100))), Some(FleetTime(ms(81_002))));
+    }
+
+    #[test]
+    fn a_looser_reading_wins_when_the_two_cant_both_be_right() {
+        let clock = anchored();
+        clock.adjust(Time(ms(2100)), reading(1, 52_000, 0), Time(ms(2120)));
+        assert_eq!(clock.at(Time(ms(2120))), Some(FleetTime(ms(52_010))));
+    }
+
+    #[test]
+    fn an_anchor_is_void_in_another_era() {
+        let clock = anchored();
+        clock.enter(Era(2));
+        clock.adjust(Time(ms(2000)), reading(1, 50_902, 0), Time(ms(2000)));
+        assert_eq!(clock.at(Time(ms(2000))), None);
+    }
+}

@@ -1,0 +1,87 @@
+//! The leader's duty to commit key epochs.
+//!
+//! An epoch is proposed `EPOCH_LEAD` before it starts and never sooner, so no key outlasts a later
+//! revocation by more than `EPOCH_LEAD + EPOCH_LENGTH`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_proto::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Epoch};
+use tidecast_proto::secret::Secret;
+use tidecast_proto::time::FleetTime;
+use tokio::time::sleep;
+
+use crate::clock::{Era, Reading};
+use crate::leader::{RETRY, commit, confirm_leadership};
+use crate::log::state::Command;
+use crate::node::Node;
+use crate::requests::{Refusal, Request, poll};
+
+/// An epoch that is this late follows an outage, not just an election.
+const OUTAGE: Duration = Duration::from_secs(2);
+/// After an outage, revocations that were asked for during it get this long to go first.
+const REVOCATIONS_FIRST: Duration = Duration::from_millis(400);
+/// The longest sleep. tokio's timers stop while the machine is suspended, and fleet time does not.
+const CHECK_EVERY: Duration = Duration::from_millis(250);
+
+pub async fn keep_committing(node: Arc<Node>) {
+    while node.leads().await {
+        if let Some(wait) = until_due(&node) {
+            sleep(wait.min(CHECK_EVERY)).await;
+        } else if commit_next(&node).await.is_err() {
+            sleep(RETRY).await;
+        }
+    }
+}
+
+fn fleet_time(node: &Node) -> Option<FleetTime> {
+    node.clock.at(tidecast_net::now())
+}
+
+fn last_end(node: &Node) -> Option<FleetTime> {
+    node.state.borrow().catalogue.epochs.last().map(|epoch| epoch.end)
+}
+
+/// How long until the next epoch is to be proposed, if that is known and is not now.
+fn until_due(node: &Node) -> Option<Duration> {
+    Some(last_end(node)? - EPOCH_LEAD - fleet_time(node)?).filter(|wait| !wait.is_zero())
+}
+
+async fn commit_next(node: &Node) -> Result<(), Refusal> {
+    confirm_leadership(node).await?;
+    if let Some(end) = last_end(node) {
+        if fleet_time(node).is_none() {
+            borrow_time(node).await;
+        }
+        if fleet_time(node).is_none_or(|now| now > end - EPOCH_LEAD + OUTAGE) {
+            sleep(REVOCATIONS_FIRST).await;
+        }
+    }
+    let state = node.state.borrow().clone();
+    let end = state.catalogue.epochs.last().map(|epoch| epoch.end).unwrap_or_default();
+    let (era, start) = match fleet_time(node) {
+        Some(now) if now < end - EPOCH_LEAD => return Ok(()),
+        Some(now) => (state.era, end.max(now)),
+        None => {
+            // Nothing bounds how long the fleet was down, so time resumes after every committed epoch.
+            let era = Era(rand::random());
+            node.clock.propose(era, end, tidecast_net::now());
+            tracing::info!(
+                "no edge knows the fleet's time; starting it after the last committed epoch"
+            );
+            (era, end)
+        }
+    };
+    let sequence = state.place().next_epoch;
+    let epoch =
+        Epoch { sequence, start, end: start + EPOCH_LENGTH, secret: Secret::new(rand::random()) };
+    commit(node, Command::Epoch(era, epoch)).await.map(drop)
+}
+
+/// A leader that has only just restarted takes the time from edges that have not.
+async fn borrow_time(node: &Node) {
+    let asked = tidecast_net::now();
+    for (_, reading, answered) in poll::<Reading>(&node.mesh, &Request::Clock).await {
+        node.clock.adjust(asked, reading, answered);
+    }
+}

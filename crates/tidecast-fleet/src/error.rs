@@ -1,0 +1,92 @@
+//! What can go wrong, and whose fault it is.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use tidecast_proto::catalogue::MAX_CHANNELS;
+use tidecast_proto::ids::{EdgeId, Name, ObjectId};
+
+use crate::log::state::{MAX_REVOKED, MAX_TITLES};
+
+/// Why a call on the fleet failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The change may still take effect. Every change can safely be asked for again, of any edge.
+    #[error("this edge can't reach a majority of the fleet, so the change is not confirmed")]
+    NoQuorum,
+    /// The fleet agreed that the change can't be made.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// There is no working connection to an edge.
+    #[error("edge {0} does not answer")]
+    Unreachable(EdgeId),
+    /// A connection failed, or its handshake did.
+    #[error("the connection failed: {0}")]
+    Connection(#[from] quinn::ConnectionError),
+    /// A stream ended in the middle of a message.
+    #[error("the stream broke off: {0}")]
+    Stream(#[source] io::Error),
+    /// A message is over its limit.
+    #[error("a message has {length} bytes, and the limit is {limit}")]
+    TooLarge {
+        /// Its size.
+        length: usize,
+        /// The most that the receiver takes.
+        limit: usize,
+    },
+    /// A message is not what the protocol calls for.
+    #[error("a message is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+    /// An address can't be bound or dialled.
+    #[error("can't use the address {address}: {source}")]
+    Address {
+        /// The address.
+        address: SocketAddr,
+        /// The cause.
+        source: io::Error,
+    },
+    /// The log's file can't be used.
+    #[error("can't use the fleet log {}: {cause}", path.display())]
+    Disk {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        cause: String,
+    },
+    /// The certificates or keys can't be used.
+    #[error(transparent)]
+    Credentials(#[from] tidecast_trust::Error),
+    /// The log's thread or state machine did not start.
+    #[error("can't start the fleet log: {0}")]
+    Start(String),
+}
+
+/// Why the fleet turned a change down.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    /// A name never changes its bytes.
+    #[error("{name:?} already names the object {object}, and a name never changes its bytes", name = name.as_str())]
+    NameTaken {
+        /// The name.
+        name: Name,
+        /// The object that it names.
+        object: ObjectId,
+    },
+    /// Nothing was ever published under the name.
+    #[error("no title is named {:?}", .0.as_str())]
+    UnknownTitle(Name),
+    /// The title has too many channels.
+    #[error("a title can have {MAX_CHANNELS} channels, and this one has {0}")]
+    TooManyChannels(usize),
+    /// The catalogue is full.
+    #[error("the fleet has published {MAX_TITLES} titles, which is the limit")]
+    TooManyTitles,
+    /// The list of revoked consoles is full.
+    #[error("the fleet can hold {MAX_REVOKED} revoked consoles, and these would pass that")]
+    TooManyRevoked,
+    /// Removing the edge would stop the fleet.
+    #[error("without edge {0}, too few edges would be up to make a majority")]
+    NeededForQuorum(EdgeId),
+}

@@ -1,0 +1,143 @@
+//! The handle through which an edge uses the fleet.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use quinn::{RecvStream, SendStream};
+use tidecast_proto::catalogue::{Catalogue, Title};
+use tidecast_proto::ids::{ConsoleId, EdgeId, Name};
+use tidecast_proto::time::{FleetTime, Time};
+use tidecast_trust::{EdgeConfig, Peer};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::leader::{Change, submit};
+use crate::log::state::{Command, Outcome, Place};
+use crate::node::Node;
+use crate::{Error, FleetStatus, Inbox, Rejection, Service, revocations};
+
+/// How long a change waits for a leader. It outlasts an election, and leaves time to ask another edge.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// This edge's part in the fleet. It stops when the last clone is dropped.
+///
+/// Any edge can make a change: it is passed to the leader. A change returns once it is synced on a
+/// majority and shows in this edge's catalogue.
+#[derive(Clone)]
+pub struct Fleet {
+    pub(crate) node: Arc<Node>,
+    stop: watch::Sender<bool>,
+}
+
+impl Fleet {
+    /// Opens the log and binds the peer address. It does not wait for other edges.
+    ///
+    /// The calling runtime drives bulk streams. The log and datagrams have a thread of their own.
+    pub async fn start(config: &EdgeConfig) -> Result<(Self, Inbox), Error> {
+        let (stop, stopping) = watch::channel(false);
+        let (node, inbox) = Node::spawn(config.clone(), stopping).await?;
+        Ok((Self { node, stop }, inbox))
+    }
+
+    /// What the fleet has agreed on. It is empty until this edge has caught up with a leader.
+    pub fn catalogue(&self) -> watch::Receiver<Arc<Catalogue>> {
+        self.node.catalogue.subscribe()
+    }
+
+    /// The fleet's time at `now`, once this edge has anchored it. A tighter anchor can move it back slightly.
+    ///
+    /// The edge has a lease while the catalogue has an epoch at that time.
+    pub fn fleet_time(&self, now: Time) -> Option<FleetTime> {
+        self.node.clock.at(now)
+    }
+
+    /// The median of the wall clocks of this edge and those that it has heard in the last minute.
+    pub fn wall_clock(&self) -> SystemTime {
+        self.node.mesh.wall_clock.median(tidecast_net::now())
+    }
+
+    /// Sends 1 to [`MAX_DATAGRAM`](crate::MAX_DATAGRAM) bytes to every other edge, unreliably. It never blocks.
+    pub fn broadcast(&self, datagram: Bytes) {
+        self.node.mesh.broadcast(datagram);
+    }
+
+    /// Opens a bulk stream to another edge. It fails within 250 ms if that edge is known to be down.
+    pub async fn open(
+        &self,
+        edge: EdgeId,
+        service: Service,
+    ) -> Result<(SendStream, RecvStream), Error> {
+        self.node.mesh.open(edge, service).await
+    }
+
+    /// Adds a title to the catalogue, which sets its number and senders.
+    ///
+    /// If the name already has this object, the title that is there stands, and comes back if it was withdrawn.
+    pub async fn publish(&self, name: Name, title: Title) -> Result<Arc<Title>, Error> {
+        self.change(Change::Command(Command::Publish(name.clone(), title))).await?;
+        let published = self.node.state.borrow().catalogue.titles.get(&name).cloned();
+        Ok(published.ok_or(Rejection::UnknownTitle(name))?)
+    }
+
+    /// Takes a title down. Its name stays bound to its object.
+    pub async fn withdraw(&self, name: Name) -> Result<(), Error> {
+        self.change(Change::Command(Command::Withdraw(name))).await
+    }
+
+    /// Revokes consoles for good, and returns the first epoch that locks them out.
+    ///
+    /// It returns once the epoch before that one is in use, which takes up to `EPOCH_LEAD`.
+    pub async fn revoke(&self, consoles: Vec<ConsoleId>) -> Result<u64, Error> {
+        revocations::revoke(&self.node, consoles).await
+    }
+
+    /// Lets an edge join, or changes its addresses. It enters the catalogue once it is up and has the log.
+    pub async fn add_edge(&self, peer: Peer) -> Result<(), Error> {
+        self.change(Change::AddEdge(peer.id, (&peer).into())).await
+    }
+
+    /// Takes an edge out of the fleet. It gets no further key.
+    pub async fn remove_edge(&self, edge: EdgeId) -> Result<(), Error> {
+        let removal = submit(&self.node, Change::RemoveEdge(edge));
+        if edge == self.node.id.edge {
+            // Its own log may end before it learns that the removal was committed.
+            timeout(CHANGE_TIMEOUT, removal).await.map_err(|_| Error::NoQuorum)??;
+        } else {
+            in_time(&self.node, async { Some(removal.await) }).await?;
+        }
+        Ok(())
+    }
+
+    /// This edge's view of the fleet.
+    pub fn status(&self) -> FleetStatus {
+        FleetStatus::of(&self.node)
+    }
+
+    /// Hands over the lead if this edge has it, then closes its connections and its log.
+    pub async fn shutdown(&self) {
+        self.stop.send_replace(true);
+        self.stop.closed().await;
+    }
+
+    async fn change(&self, change: Change) -> Result<(), Error> {
+        in_time(&self.node, async { Some(submit(&self.node, change).await) }).await.map(drop)
+    }
+}
+
+/// Waits for a change to be decided and to show in this edge's catalogue, or says that it has not.
+pub(crate) async fn in_time(
+    node: &Node,
+    decision: impl Future<Output = Option<Outcome>>,
+) -> Result<Place, Error> {
+    let shown = async {
+        let place = decision.await.ok_or(Error::NoQuorum)??;
+        node.caught_up.subscribe().wait_for(|caught_up| *caught_up).await.ok();
+        if !node.applied(place.index).await {
+            return Err(Error::NoQuorum);
+        }
+        node.expose();
+        Ok(place)
+    };
+    timeout(CHANGE_TIMEOUT, shown).await.map_err(|_| Error::NoQuorum)?
+}

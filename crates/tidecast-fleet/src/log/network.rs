@@ -1,0 +1,161 @@
+//! openraft's calls to other edges.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidecast_proto::ids::EdgeId;
+
+use super::machine::Snapshot;
+use super::store::LogStore;
+use super::{Addresses, DiskId, NodeId, Types, Vote};
+use crate::recovery::Gate;
+use crate::requests::{Refusal, Request, ask};
+use crate::transport::Mesh;
+
+/// A vote that comes later than this is not counted. Recovery relies on it.
+pub const VOTE_TIMEOUT: Duration = Duration::from_millis(500);
+/// For entries and snapshots, to an edge that stays up.
+pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Serialize, Deserialize)]
+pub enum RaftCall {
+    Append(AppendEntriesRequest<Types>),
+    Snapshot(Vote, Vec<u8>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Transfer(TransferLeaderRequest<Types>),
+}
+
+impl RaftCall {
+    /// The vote under which the caller leads or campaigns.
+    pub fn vote(&self) -> &Vote {
+        match self {
+            Self::Append(request) => &request.vote,
+            Self::Snapshot(vote, _) => vote,
+            Self::PreVote(request) | Self::Vote(request) => &request.vote,
+            Self::Transfer(request) => request.from_leader(),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Network {
+    pub mesh: Arc<Mesh>,
+    pub store: LogStore,
+    pub gate: Arc<Gate>,
+    /// The disk that each edge had when it last answered. The leader brings the membership in line with it.
+    pub disks: Arc<Mutex<BTreeMap<EdgeId, DiskId>>>,
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Client;
+
+    async fn new_client(&mut self, to: NodeId, _: &Addresses) -> Client {
+        Client { network: self.clone(), to }
+    }
+}
+
+pub struct Client {
+    network: Network,
+    to: NodeId,
+}
+
+impl Client {
+    async fn call<T: DeserializeOwned>(
+        &self,
+        call: RaftCall,
+        limit: Duration,
+    ) -> Result<T, Unreachable<Types>> {
+        let Network { mesh, store, disks, .. } = &self.network;
+        let request = Request::Raft {
+            fleet: store.contents().fleet.unwrap_or_default(),
+            to: self.to.disk,
+            call,
+        };
+        let reply = ask(mesh, self.to.edge, &request, limit).await;
+        match reply {
+            Ok(_) => disks.lock().unwrap().insert(self.to.edge, self.to.disk),
+            Err(Refusal::OtherDisk(disk)) => disks.lock().unwrap().insert(self.to.edge, disk),
+            Err(_) => None,
+        };
+        reply.map_err(|refusal| Unreachable::new(&refusal))
+    }
+
+    async fn campaign(
+        &self,
+        request: VoteRequest<Types>,
+        call: fn(VoteRequest<Types>) -> RaftCall,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        match self
+            .network
+            .gate
+            .check_campaign(&request)
+            .map_err(|refusal| Unreachable::new(&refusal))?
+        {
+            Some(denial) => Ok(denial),
+            None => Ok(self.call(call(request), VOTE_TIMEOUT).await?),
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for Client {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let result: StreamAppendResult<Types> =
+            self.call(RaftCall::Append(request), TRANSFER_TIMEOUT).await?;
+        Ok(result.map_err(Into::into))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.campaign(request, RaftCall::Vote).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.campaign(request, RaftCall::PreVote).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            reply = self.call(RaftCall::Snapshot(vote, snapshot.snapshot.into()), TRANSFER_TIMEOUT) => Ok(reply?),
+            closed = cancel => Err(closed.into()),
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.call(RaftCall::Transfer(request), VOTE_TIMEOUT).await?)
+    }
+}

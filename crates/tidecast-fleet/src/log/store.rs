@@ -1,0 +1,140 @@
+//! openraft's log storage. Reads come from a copy in memory, so only acknowledgements wait for the disk.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use tokio::sync::{mpsc, oneshot};
+
+use super::disk::{Contents, Synced, Write};
+use super::{Entry, FleetId, LogId, Types, Vote};
+
+#[derive(Clone)]
+pub struct LogStore {
+    contents: Arc<Mutex<Contents>>,
+    /// Weak, so that the file closes when the log's thread ends, whoever still holds a handle.
+    writes: mpsc::WeakSender<(Write, Synced)>,
+}
+
+impl LogStore {
+    pub fn new(contents: Contents, writes: &mpsc::Sender<(Write, Synced)>) -> Self {
+        Self { contents: Arc::new(Mutex::new(contents)), writes: writes.downgrade() }
+    }
+
+    pub fn contents(&self) -> MutexGuard<'_, Contents> {
+        self.contents.lock().unwrap()
+    }
+
+    pub fn last_log_id(&self) -> Option<LogId> {
+        let contents = self.contents();
+        contents.entries.last_key_value().map(|(_, entry)| entry.log_id).or(contents.purged)
+    }
+
+    /// The fleet whose log this is.
+    pub fn fleet(&self) -> Option<FleetId> {
+        self.last_log_id().and_then(|_| self.contents().fleet)
+    }
+
+    /// Makes a change and waits until it is synced.
+    pub async fn write(&self, write: Write) -> io::Result<()> {
+        let (synced, wait) = oneshot::channel();
+        self.start(write, Box::new(|| synced.send(()).unwrap_or(()))).await?;
+        wait.await.map_err(|_| closed())
+    }
+
+    async fn start(&self, write: Write, synced: Synced) -> io::Result<()> {
+        let slot = self
+            .writes
+            .upgrade()
+            .ok_or_else(closed)?
+            .reserve_owned()
+            .await
+            .map_err(|_| closed())?;
+        // Under one lock, so that memory and disk see the same order.
+        let mut contents = self.contents();
+        match write.clone() {
+            Write::Fleet(fleet) => contents.fleet = Some(fleet),
+            Write::Vote(vote) => contents.vote = Some(vote),
+            Write::Committed(id) => contents.committed = id,
+            Write::Snapshot(bytes) => contents.snapshot = Some(bytes),
+            Write::Append(entries) => {
+                contents.entries.extend(entries.into_iter().map(|e| (e.log_id.index, e)))
+            }
+            Write::Truncate(from) => contents.entries.retain(|index, _| *index < from),
+            Write::Purge(id) => {
+                contents.purged = Some(id);
+                contents.entries.retain(|index, _| *index > id.index);
+            }
+        }
+        slot.send((write, synced));
+        Ok(())
+    }
+}
+
+fn closed() -> io::Error {
+    io::Error::other("the fleet log is closed")
+}
+
+impl RaftLogReader<Types> for LogStore {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let contents = self.contents();
+        Ok(contents
+            .entries
+            .iter()
+            .filter(|(index, _)| range.contains(index))
+            .map(|(_, entry)| entry.clone())
+            .collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.contents().vote)
+    }
+}
+
+impl RaftLogStorage<Types> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let last_log_id = self.last_log_id();
+        Ok(LogState { last_purged_log_id: self.contents().purged, last_log_id })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.write(Write::Vote(*vote)).await
+    }
+
+    /// Kept only as evidence for recovery. It is not read back: after a restart, a leader says what to apply.
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        self.start(Write::Committed(committed), Box::new(|| ())).await
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+        I::IntoIter: Send,
+    {
+        self.start(
+            Write::Append(entries.into_iter().collect()),
+            Box::new(|| flushed.io_completed(Ok(()))),
+        )
+        .await
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.write(Write::Truncate(last.next_index())).await
+    }
+
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        self.write(Write::Purge(last)).await
+    }
+}

@@ -1,0 +1,153 @@
+//! Adding, replacing and removing edges.
+//!
+//! Adding an edge and replacing a disk are the same work. The leader finds that an edge answers with
+//! a disk that is no member, makes that disk a learner, and once it has the log, makes it the edge's
+//! voter in place of any other. Each step is read off the log, so a new leader carries on from there.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::rt::WatchReceiver;
+use openraft::{ChangeMembers, RaftMetrics};
+use tidecast_proto::ids::EdgeId;
+use tokio::time::sleep;
+
+use crate::Rejection;
+use crate::leader::{Change, submit, with_quorum};
+use crate::log::state::Outcome;
+use crate::log::{Addresses, DiskId, Membership, NodeId, Types, peer_addresses};
+use crate::node::Node;
+use crate::requests::Refusal;
+
+/// How often the leader compares the membership with the disks that answer.
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+
+type Edit = ChangeMembers<NodeId, Addresses>;
+
+/// Keeps the links in step with the membership.
+pub async fn keep_linked(node: Arc<Node>) {
+    let mut metrics = node.raft.server_metrics();
+    let mut caught_up = node.caught_up.subscribe();
+    loop {
+        let (effective, committed) = {
+            let metrics = metrics.borrow_watched();
+            (metrics.membership_config.clone(), metrics.committed_membership_config.clone())
+        };
+        let edges: BTreeMap<_, _> = peer_addresses(committed.membership())
+            .chain(peer_addresses(effective.membership()))
+            .collect();
+        if *caught_up.borrow_and_update() {
+            node.mesh.retain(|edge| edges.contains_key(&edge));
+        }
+        node.mesh.include(edges);
+        tokio::select! {
+            changed = metrics.changed() => if changed.is_err() { return },
+            _ = caught_up.changed() => {}
+        }
+    }
+}
+
+/// Brings the log up to date if this edge's config gives it a new console address.
+pub async fn announce_move(node: Arc<Node>, console: SocketAddr) -> Option<()> {
+    let edge = node.id.edge;
+    let logged =
+        node.catalogue.subscribe().wait_for(|c| c.edges.contains_key(&edge)).await.ok()?.edges
+            [&edge];
+    if logged != console {
+        let addresses = Addresses { console, ..*node.configured.get(&edge)? };
+        submit(&node, Change::AddEdge(edge, addresses)).await.ok()?;
+    }
+    Some(())
+}
+
+/// While this edge leads, makes the disks that answer its voters.
+pub async fn keep_in_line(node: Arc<Node>) {
+    while node.leads().await {
+        let changing = node.changing_members.lock().await;
+        let disks = node.disks.lock().unwrap().clone();
+        let next = node.metrics(|metrics| next_step(metrics, &disks));
+        let done = match next {
+            Some(step) => edit(&node, step).await.is_err(),
+            None => true,
+        };
+        drop(changing);
+        if done {
+            sleep(REVIEW_EVERY).await;
+        }
+    }
+}
+
+fn next_step(metrics: &RaftMetrics<Types>, disks: &BTreeMap<EdgeId, DiskId>) -> Option<Edit> {
+    let membership = metrics.membership_config.membership();
+    let (voters, earlier) = membership.get_joint_config().split_last()?;
+    if !earlier.is_empty() {
+        return Some(Edit::ReplaceAllVoters(voters.clone()));
+    }
+    let since = metrics.membership_config.log_id().as_ref()?.index;
+    membership.nodes().find_map(|(member, addresses)| {
+        let disk = if member.edge == metrics.id.edge {
+            metrics.id.disk
+        } else {
+            *disks.get(&member.edge)?
+        };
+        let answering = NodeId { edge: member.edge, disk };
+        if membership.get_node(&answering).is_none() {
+            Some(Edit::AddNodes([(answering, *addresses)].into()))
+        } else if !voters.contains(&answering) && holds(metrics, &answering, since) {
+            let mut others = nodes_of(membership, member.edge);
+            others.remove(&answering);
+            Some(Edit::Batch(vec![Edit::AddVoterIds([answering].into()), removal(others)]))
+        } else {
+            None
+        }
+    })
+}
+
+/// Whether the leader knows a member to hold the entry at `index`.
+pub fn holds(metrics: &RaftMetrics<Types>, member: &NodeId, index: u64) -> bool {
+    let matched = metrics.replication.as_ref().and_then(|replication| *replication.get(member)?);
+    matched.is_some_and(|id| id.index >= index)
+}
+
+/// Records a new edge, or an old one's new addresses. A new one stands under a disk that matches
+/// none, until it answers with its own.
+pub async fn add(node: &Node, edge: EdgeId, addresses: Addresses) -> Result<Outcome, Refusal> {
+    let _changing = node.changing_members.lock().await;
+    let mut members = nodes_of(&node.membership(), edge);
+    if members.is_empty() {
+        node.disks.lock().unwrap().remove(&edge);
+        members.insert(NodeId { edge, disk: DiskId::default() });
+    }
+    edit(node, Edit::SetNodes(members.into_iter().map(|member| (member, addresses)).collect()))
+        .await
+}
+
+pub async fn remove(node: &Node, edge: EdgeId) -> Result<Outcome, Refusal> {
+    let _changing = node.changing_members.lock().await;
+    let membership = node.membership();
+    let reachable = node.mesh.reachable();
+    let staying: Vec<_> = membership.voter_ids().filter(|voter| voter.edge != edge).collect();
+    let up = staying
+        .iter()
+        .filter(|voter| **voter == node.id || reachable.contains(&voter.edge))
+        .count();
+    if up <= staying.len() / 2 {
+        return Ok(Err(Rejection::NeededForQuorum(edge)));
+    }
+    edit(node, removal(nodes_of(&membership, edge))).await
+}
+
+fn nodes_of(membership: &Membership, edge: EdgeId) -> BTreeSet<NodeId> {
+    membership.nodes().map(|(member, _)| *member).filter(|member| member.edge == edge).collect()
+}
+
+fn removal(members: BTreeSet<NodeId>) -> Edit {
+    Edit::Batch(vec![Edit::RemoveVoters(members.clone()), Edit::RemoveNodes(members)])
+}
+
+async fn edit(node: &Node, edit: Edit) -> Result<Outcome, Refusal> {
+    tracing::info!(%edit, "changing the fleet's members");
+    Ok(with_quorum(node.raft.change_membership(edit, false)).await?.data)
+}

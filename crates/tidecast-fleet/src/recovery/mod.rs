@@ -1,0 +1,87 @@
+//! Coming back from a restart with a disk that may be old.
+//!
+//! Raft is safe only if a member remembers its votes and entries. So a restarted edge takes no part
+//! until it has surveyed enough others to find everything that it can have forgotten. The highest
+//! vote and log among them are its floor, and the [`Gate`] makes it act as if it held them.
+
+mod gate;
+mod survey;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+pub use self::gate::Gate;
+pub use self::survey::Report;
+use self::survey::{Verdict, judge};
+use crate::log::network::VOTE_TIMEOUT;
+use crate::log::peer_addresses;
+use crate::node::Node;
+use crate::requests::{Refusal, Request, poll, stopped};
+
+/// The pause between surveys.
+pub const SURVEY_EVERY: Duration = Duration::from_millis(100);
+/// How long a survey that is merely likely to be complete waits for the absent edges.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Surveys the fleet until this edge has caught up with a leader. Each survey replaces the last, so a
+/// floor that was set by an uncommitted entry on an edge that has since died does not block for ever.
+pub async fn recover(node: Arc<Node>) {
+    // By then, any election in which this edge voted before it restarted is over, and shows in the survey.
+    sleep(VOTE_TIMEOUT).await;
+    let mut likely_since = None;
+    while !node.gate.remembers() {
+        let Ok(reports) = survey(&node).await else { return };
+        let floor = match judge(&reports, node.configured.keys().copied()) {
+            Verdict::Certain(floor) => Some(floor),
+            Verdict::Likely(floor) => (likely_since.get_or_insert_with(Instant::now).elapsed()
+                >= PATIENCE)
+                .then_some(floor),
+            Verdict::Missing(edges) => {
+                node.wait_for("before it can trust its own disk", edges);
+                likely_since = None;
+                None
+            }
+        };
+        if let Some(floor) = floor {
+            node.wait_for("", Vec::new());
+            node.gate.set_floor(floor);
+            node.raft.runtime_config().elect(true);
+        }
+        sleep(SURVEY_EVERY).await;
+    }
+}
+
+/// This edge's report, then those of the others that answer.
+pub async fn survey(node: &Node) -> Result<Vec<Report>, Refusal> {
+    let mut reports = vec![report(node).await?];
+    let answers = poll::<Report>(&node.mesh, &Request::Report).await;
+    reports.extend(
+        answers
+            .into_iter()
+            .filter(|(edge, report, _)| report.id.edge == *edge)
+            .map(|(_, report, _)| report),
+    );
+    // An old disk does not know of edges that were added since.
+    node.mesh.include(peer_addresses(&survey::newest(&reports).membership));
+    Ok(reports)
+}
+
+pub async fn report(node: &Node) -> Result<Report, Refusal> {
+    let remembers = node.gate.remembers();
+    let effective =
+        node.raft.with_raft_state(|state| state.membership_state.effective().membership().clone());
+    let membership = effective.await.map_err(stopped)?;
+    let (fleet, last) = (node.store.fleet(), node.store.last_log_id());
+    let contents = node.store.contents();
+    Ok(Report {
+        id: node.id,
+        remembers,
+        fleet,
+        vote: contents.vote,
+        last,
+        committed: contents.committed,
+        membership,
+    })
+}

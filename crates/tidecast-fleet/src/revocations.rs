@@ -1,0 +1,80 @@
+//! Revoking consoles. Calls that overlap share one entry.
+//!
+//! A revocation stays queued after its caller has given up, so that it reaches the next leader
+//! before that leader's first epoch.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_proto::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
+use tidecast_proto::ids::ConsoleId;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+
+use crate::Error;
+use crate::fleet::in_time;
+use crate::leader::{Change, RETRY, submit};
+use crate::log::state::{Command, Outcome, Place};
+use crate::node::Node;
+
+/// Calls that may wait for the log. Later callers wait for room.
+pub const QUEUE: usize = 1024;
+/// An entry takes no further call once it has this many consoles, and a larger call is split.
+const BATCH: usize = 16_384;
+/// An epoch counts as in use this long after its start, when every edge's clock has passed it.
+const CLOCK_MARGIN: Duration = Duration::from_millis(250);
+
+pub struct Pending {
+    consoles: Vec<ConsoleId>,
+    committed: oneshot::Sender<Outcome>,
+}
+
+/// Returns the first epoch that locks the consoles out, once the epoch before it is in use.
+pub async fn revoke(node: &Node, mut consoles: Vec<ConsoleId>) -> Result<u64, Error> {
+    let mut place = commit(node, consoles.split_off(consoles.len().saturating_sub(BATCH))).await?;
+    while !consoles.is_empty() {
+        place = commit(node, consoles.split_off(consoles.len().saturating_sub(BATCH))).await?;
+    }
+    timeout(EPOCH_LEAD + EPOCH_LENGTH, last_epoch_in_use(node, place))
+        .await
+        .map_err(|_| Error::NoQuorum)?;
+    Ok(place.next_epoch)
+}
+
+async fn commit(node: &Node, consoles: Vec<ConsoleId>) -> Result<Place, Error> {
+    let (committed, outcome) = oneshot::channel();
+    in_time(node, async {
+        node.revocations.send(Pending { consoles, committed }).await.ok()?;
+        outcome.await.ok()
+    })
+    .await
+}
+
+async fn last_epoch_in_use(node: &Node, place: Place) {
+    let in_use = place.last_epoch_start + CLOCK_MARGIN;
+    loop {
+        match node.clock.at(tidecast_net::now()) {
+            Some(now) if now >= in_use => return,
+            // A new era can move time forward, so look again before long.
+            Some(now) => sleep((in_use - now).min(Duration::from_secs(1))).await,
+            None => sleep(RETRY).await,
+        }
+    }
+}
+
+pub async fn keep_submitting(node: Arc<Node>, mut queue: mpsc::Receiver<Pending>) {
+    while let Some(Pending { mut consoles, committed }) = queue.recv().await {
+        let mut callers = vec![committed];
+        while consoles.len() < BATCH
+            && callers.len() < QUEUE
+            && let Ok(more) = queue.try_recv()
+        {
+            consoles.extend(more.consoles);
+            callers.push(more.committed);
+        }
+        let outcome = submit(&node, Change::Command(Command::Revoke(consoles))).await;
+        for caller in callers {
+            caller.send(outcome.clone()).ok();
+        }
+    }
+}

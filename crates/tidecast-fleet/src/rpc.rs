@@ -1,0 +1,46 @@
+//! Messages on QUIC streams: a four-byte length, then postcard. The ALPN carries the version.
+
+use quinn::{RecvStream, SendStream};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::AsyncReadExt;
+
+use crate::Error;
+
+/// The largest message that [`receive`] takes.
+pub const MAX_MESSAGE: usize = 4 << 20;
+
+/// Sends one message.
+pub async fn send<T: Serialize + ?Sized>(
+    stream: &mut SendStream,
+    message: &T,
+) -> Result<(), Error> {
+    let mut framed = postcard::to_extend(message, vec![0; 4])?;
+    let length = framed.len() - 4;
+    let prefix =
+        u32::try_from(length).map_err(|_| Error::TooLarge { length, limit: u32::MAX as usize })?;
+    framed[..4].copy_from_slice(&prefix.to_be_bytes());
+    stream.write_chunk(framed.into()).await.map_err(|error| Error::Stream(error.into()))
+}
+
+/// Receives one message of at most [`MAX_MESSAGE`] bytes.
+pub async fn receive<T: DeserializeOwned>(stream: &mut RecvStream) -> Result<T, Error> {
+    receive_within(stream, MAX_MESSAGE).await
+}
+
+/// Receives one message of at most `limit` bytes.
+pub async fn receive_within<T: DeserializeOwned>(
+    stream: &mut RecvStream,
+    limit: usize,
+) -> Result<T, Error> {
+    let length = stream.read_u32().await.map_err(Error::Stream)? as usize;
+    if length > limit {
+        return Err(Error::TooLarge { length, limit });
+    }
+    // Memory follows the bytes that arrive, not the length that was claimed.
+    let mut bytes = Vec::new();
+    if stream.take(length as u64).read_to_end(&mut bytes).await.map_err(Error::Stream)? < length {
+        return Err(Error::Stream(std::io::ErrorKind::UnexpectedEof.into()));
+    }
+    Ok(postcard::from_bytes(&bytes)?)
+}

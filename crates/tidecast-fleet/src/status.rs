@@ -1,0 +1,75 @@
+//! One edge's view of the fleet, for the operator.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use openraft::Instant;
+use serde::{Deserialize, Serialize};
+use tidecast_proto::ids::EdgeId;
+
+use crate::node::Node;
+
+/// A leader that a majority has not answered for this long may have been replaced.
+const DEPOSED_AFTER: Duration = Duration::from_millis(900);
+
+/// One edge's view of the fleet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FleetStatus {
+    /// The edge whose view this is.
+    pub edge: EdgeId,
+    /// The edge that leads, if this one can reach it, or is it and can reach a majority.
+    pub leader: Option<EdgeId>,
+    /// Rises with each election.
+    pub term: u64,
+    /// The edges that vote.
+    pub voters: Vec<EdgeId>,
+    /// Edges that were added or have a new disk, and do not have the log yet.
+    pub joining: Vec<EdgeId>,
+    /// The other edges that answer this one.
+    pub reachable: Vec<EdgeId>,
+    /// Whether this edge has caught up with a leader since it started.
+    pub caught_up: bool,
+    /// What keeps this edge from taking part, in words.
+    pub waiting_for: Option<String>,
+    /// The key epoch in use. With none, this edge has no lease.
+    pub epoch: Option<u64>,
+    /// The index of the last log entry that it has applied.
+    pub applied: u64,
+}
+
+impl FleetStatus {
+    pub(crate) fn of(node: &Node) -> Self {
+        let (leader, term, fault) = node.metrics(|metrics| {
+            (metrics.current_leader, metrics.current_term, metrics.running_state.clone().err())
+        });
+        let membership = node.membership();
+        let voters = edges(membership.voter_ids().map(|voter| voter.edge));
+        let reachable = node.mesh.reachable();
+        let answered = node
+            .metrics(|metrics| metrics.last_quorum_acked)
+            .is_some_and(|at| at.elapsed() < DEPOSED_AFTER);
+        let in_reach =
+            |edge: &EdgeId| reachable.contains(edge) || (*edge == node.id.edge && answered);
+        let now = node.clock.at(tidecast_net::now());
+        let caught_up = *node.caught_up.borrow();
+        let epoch = now.and_then(|now| Some(node.catalogue.borrow().epoch_at(now)?.sequence));
+        let applied = node.state.borrow().place().index;
+        Self {
+            edge: node.id.edge,
+            leader: leader.map(|leader| leader.edge).filter(in_reach),
+            term,
+            joining: edges(membership.non_write_voter_ids().map(|learner| learner.edge)),
+            caught_up,
+            waiting_for: (fault.map(|fault| format!("a restart, as its log has stopped: {fault}")))
+                .or_else(|| node.waiting_for.lock().unwrap().clone()),
+            epoch,
+            applied,
+            voters,
+            reachable,
+        }
+    }
+}
+
+fn edges(edges: impl Iterator<Item = EdgeId>) -> Vec<EdgeId> {
+    edges.collect::<BTreeSet<_>>().into_iter().collect()
+}

@@ -1,0 +1,291 @@
+//! A fleet under test, with the faults that can be done to it and a record of what it has confirmed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use tempfile::TempDir;
+use tidecast_net::Network;
+use tidecast_proto::catalogue::{Catalogue, Provider, Title};
+use tidecast_proto::ids::{EdgeId, Name, ObjectId};
+use tidecast_proto::layout::Layout;
+use tidecast_proto::secret::Secret;
+use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
+use tokio::time::sleep;
+
+use super::relay::{Cuts, relay};
+use crate::log::disk::FILE_NAME;
+use crate::{Error, Fleet, Inbox};
+
+/// How long anything that must happen may take, on however busy a machine.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Cluster {
+    pub dir: FleetDir,
+    pub configs: BTreeMap<u16, EdgeConfig>,
+    running: BTreeMap<u16, (Fleet, Inbox)>,
+    cuts: Cuts,
+    confirmed: Vec<Name>,
+    _folder: TempDir,
+}
+
+impl Cluster {
+    /// A running fleet whose edges reach each other through relays.
+    pub async fn start(edges: u16) -> Self {
+        let mut cluster = Self::prepare(edges);
+        for (from, config) in &mut cluster.configs {
+            for peer in config.peers.iter_mut().filter(|peer| peer.id.0 != *from) {
+                peer.peer_address =
+                    relay(*from, peer.id.0, peer.peer_address, cluster.cuts.clone()).await;
+            }
+        }
+        cluster.run(0..edges).await;
+        cluster.settle().await;
+        cluster
+    }
+
+    /// Configs only, with no relays.
+    pub fn prepare(edges: u16) -> Self {
+        let folder = TempDir::new().unwrap();
+        let provider = Provider {
+            slowest_line_bps: 1 << 20,
+            fastest_line_bps: 1 << 30,
+            backbone_bps: 1 << 34,
+            narrowest_link_bps: 1 << 34,
+        };
+        let network = Network::Kernel { interface: None, ttl: 1 };
+        let spec =
+            FleetSpec { edges: (0..edges).map(|_| edge_spec()).collect(), network, provider };
+        let dir = FleetDir::create(folder.path(), &spec).unwrap();
+        let configs = (0..edges)
+            .map(|id| (id, EdgeConfig::load(dir.edge_config_path(EdgeId(id))).unwrap()))
+            .collect();
+        Self {
+            dir,
+            configs,
+            running: BTreeMap::new(),
+            cuts: Cuts::default(),
+            confirmed: Vec::new(),
+            _folder: folder,
+        }
+    }
+
+    pub async fn run(&mut self, edges: impl IntoIterator<Item = u16>) {
+        let starts = edges
+            .into_iter()
+            .map(async |edge| (edge, Fleet::start(&self.configs[&edge]).await.unwrap()));
+        let started = join_all(starts).await;
+        self.running.extend(started);
+    }
+
+    /// Stops edges with no word to the others, if there are relays.
+    pub async fn kill(&mut self, edges: impl IntoIterator<Item = u16>) {
+        let edges: Vec<_> = edges.into_iter().collect();
+        let cuts = self.cuts.lock().unwrap().clone();
+        self.cut(&edges, &self.all());
+        self.cut(&self.all(), &edges);
+        self.stop(edges).await;
+        // The relays may still hold goodbyes.
+        sleep(Duration::from_millis(20)).await;
+        *self.cuts.lock().unwrap() = cuts;
+    }
+
+    pub async fn stop(&mut self, edges: impl IntoIterator<Item = u16>) {
+        let stopping: Vec<_> =
+            edges.into_iter().map(|edge| self.running.remove(&edge).unwrap().0).collect();
+        join_all(stopping.iter().map(Fleet::shutdown)).await;
+    }
+
+    /// Freezes an edge's log thread until the result is dropped.
+    pub async fn pause(&self, edge: u16) -> mpsc::Sender<()> {
+        let (resume, resumed) = mpsc::channel::<()>();
+        let (frozen, freezing) = tokio::sync::oneshot::channel();
+        self.edge(edge).node.runtime.spawn(async move {
+            frozen.send(()).unwrap();
+            resumed.recv().ok();
+        });
+        freezing.await.unwrap();
+        resume
+    }
+
+    /// Loses what `from` sends to `to`.
+    pub fn cut(&self, from: &[u16], to: &[u16]) {
+        self.cuts
+            .lock()
+            .unwrap()
+            .extend(from.iter().flat_map(|from| to.iter().map(|to| (*from, *to))));
+    }
+
+    pub fn isolate(&self, edges: &[u16]) {
+        self.cut(edges, &self.all_but(edges));
+        self.cut(&self.all_but(edges), edges);
+    }
+
+    pub fn heal(&self) {
+        self.cuts.lock().unwrap().clear();
+    }
+
+    pub fn heal_between(&self, one: u16, other: u16) {
+        self.cuts.lock().unwrap().retain(|way| *way != (one, other) && *way != (other, one));
+    }
+
+    pub fn log_file(&self, edge: u16) -> PathBuf {
+        self.configs[&edge].data_dir.join(FILE_NAME)
+    }
+
+    /// Copies each running edge's disk as it is now, which is what a power cut would leave at best.
+    pub fn back_up(&self) -> BTreeMap<u16, Vec<u8>> {
+        let steady_copy = |path: PathBuf| loop {
+            let copy = fs::read(&path).unwrap();
+            if copy == fs::read(&path).unwrap() {
+                return copy;
+            }
+        };
+        self.running.keys().map(|edge| (*edge, steady_copy(self.log_file(*edge)))).collect()
+    }
+
+    pub fn restore(&self, edges: &[u16], backup: &BTreeMap<u16, Vec<u8>>) {
+        edges.iter().for_each(|edge| fs::write(self.log_file(*edge), &backup[edge]).unwrap());
+    }
+
+    pub fn wipe(&self, edges: &[u16]) {
+        edges.iter().for_each(|edge| fs::remove_dir_all(&self.configs[edge].data_dir).unwrap());
+    }
+
+    pub fn edge(&self, edge: u16) -> &Fleet {
+        &self.running[&edge].0
+    }
+
+    pub fn inbox(&mut self, edge: u16) -> &mut Inbox {
+        &mut self.running.get_mut(&edge).unwrap().1
+    }
+
+    pub fn catalogue(&self, edge: u16) -> Arc<Catalogue> {
+        self.edge(edge).catalogue().borrow().clone()
+    }
+
+    pub fn all(&self) -> Vec<u16> {
+        self.configs.keys().copied().collect()
+    }
+
+    pub fn all_but(&self, edges: &[u16]) -> Vec<u16> {
+        self.all().into_iter().filter(|edge| !edges.contains(edge)).collect()
+    }
+
+    pub fn up(&self) -> Vec<u16> {
+        self.running.keys().copied().collect()
+    }
+
+    /// Publishes a new title through an edge. If that is confirmed, it must never be lost.
+    pub async fn publish(&mut self, through: u16) -> Result<Name, Error> {
+        let title = name(&format!("title {:x}", rand::random::<u64>()));
+        self.edge(through).publish(title.clone(), title_of(1)).await?;
+        self.confirmed.push(title.clone());
+        Ok(title)
+    }
+
+    /// Waits until every running edge serves, and returns the leader.
+    pub async fn settle(&self) -> u16 {
+        self.settle_among(&self.up()).await
+    }
+
+    /// Waits until these edges vote, hear each other, follow one of their number and have a lease.
+    /// Then checks that each has all that was confirmed.
+    pub async fn settle_among(&self, edges: &[u16]) -> u16 {
+        let statuses = || edges.iter().map(|edge| self.edge(*edge).status()).collect::<Vec<_>>();
+        let start = Instant::now();
+        loop {
+            let views: BTreeSet<_> = statuses()
+                .iter()
+                .map(|status| (status.leader, status.term, status.applied))
+                .collect();
+            let serving = statuses().iter().all(|status| {
+                let Fleet { node, .. } = self.edge(status.edge.0);
+                let votes = node
+                    .state
+                    .borrow()
+                    .membership
+                    .get_joint_config()
+                    .iter()
+                    .all(|voters| voters.contains(&node.id));
+                let hears = edges.iter().all(|edge| {
+                    *edge == status.edge.0 || status.reachable.contains(&EdgeId(*edge))
+                });
+                status.epoch.is_some() && votes && hears
+            });
+            if let [(Some(leader), ..)] = Vec::from_iter(views)[..]
+                && serving
+                && edges.contains(&leader.0)
+            {
+                edges.iter().for_each(|edge| self.assert_has_confirmed(*edge));
+                return leader.0;
+            }
+            assert!(start.elapsed() < PATIENCE, "the fleet did not settle: {:#?}", statuses());
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    pub fn assert_has_confirmed(&self, edge: u16) {
+        let catalogue = self.catalogue(edge);
+        let lost: Vec<_> =
+            self.confirmed.iter().filter(|name| !catalogue.titles.contains_key(name)).collect();
+        assert!(lost.is_empty(), "edge {edge} has lost {lost:?}");
+    }
+
+    /// Checks, for longer than recovery and an election take together, that these edges show no catalogue.
+    pub async fn assert_held_back(&self, edges: &[u16]) {
+        for _ in 0..50 {
+            sleep(Duration::from_millis(100)).await;
+            for edge in edges {
+                assert_eq!(
+                    *self.catalogue(*edge),
+                    Catalogue::default(),
+                    "edge {edge} has come back"
+                );
+            }
+        }
+    }
+}
+
+pub async fn until(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        sleep(Duration::from_millis(5)).await;
+    }
+}
+
+/// Addresses on a loopback IP of the edge's own, so that no one takes its port while it is down.
+pub fn edge_spec() -> EdgeSpec {
+    static NEXT: AtomicU8 = AtomicU8::new(0);
+    let ip =
+        Ipv4Addr::new(127, 77, NEXT.fetch_add(1, Ordering::Relaxed), rand::random_range(1..255));
+    let peer_address = UdpSocket::bind((ip, 0)).unwrap().local_addr().unwrap();
+    EdgeSpec {
+        console_address: SocketAddr::new(ip.into(), 443),
+        peer_address,
+        metrics_listen: None,
+    }
+}
+
+pub fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+pub fn title_of(object: u8) -> Title {
+    Title {
+        number: u32::MAX,
+        layout: Layout::new(ObjectId([object; 32]), 1 << 20, 16).unwrap(),
+        stripes: Vec::new(),
+        incarnation: Secret::new(rand::random()),
+        reference: [0; 32],
+        senders: Vec::new(),
+        release_at: None,
+        withdrawn: false,
+    }
+}

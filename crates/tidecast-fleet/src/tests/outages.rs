@@ -1,0 +1,176 @@
+//! Edges that die, freeze or are cut off, with their disks intact.
+
+use std::time::Duration;
+
+use tidecast_proto::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
+use tidecast_proto::ids::EdgeId;
+use tokio::time::sleep;
+
+use super::cluster::{Cluster, name, until};
+use crate::Error;
+
+/// Checks that the edges' clocks agree, and returns how far they are ahead of the boot clock.
+fn clock_offset(cluster: &Cluster, edges: &[u16]) -> f64 {
+    let now = tidecast_net::now();
+    let offset = |edge: u16| {
+        cluster.edge(edge).fleet_time(now).unwrap().0.as_secs_f64() - now.0.as_secs_f64()
+    };
+    assert!(
+        edges.iter().all(|edge| (offset(*edge) - offset(edges[0])).abs() < 0.1),
+        "the clocks disagree"
+    );
+    offset(edges[0])
+}
+
+#[tokio::test]
+async fn time_and_the_log_outlast_leaders_that_die_and_freeze() {
+    let mut cluster = Cluster::start(5).await;
+    let offset = clock_offset(&cluster, &cluster.all());
+    let dead = cluster.settle().await;
+    cluster.publish(dead).await.unwrap();
+    cluster.kill([dead]).await;
+    let frozen = cluster.settle().await;
+    cluster.publish(frozen).await.unwrap();
+
+    let pause = cluster.pause(frozen).await;
+    let leader = cluster.settle_among(&cluster.all_but(&[dead, frozen])).await;
+    cluster.publish(leader).await.unwrap();
+    drop(pause);
+    cluster.run([dead]).await;
+    assert_eq!(cluster.settle().await, leader, "edges that come back cause no election");
+    assert!((clock_offset(&cluster, &cluster.all()) - offset).abs() < 0.1, "fleet time jumped");
+}
+
+#[tokio::test]
+async fn a_leader_that_is_cut_off_either_way_is_replaced() {
+    let mut cluster = Cluster::start(3).await;
+    for deaf in [true, false] {
+        let leader = cluster.settle().await;
+        let others = cluster.all_but(&[leader]);
+        if deaf {
+            cluster.cut(&others, &[leader])
+        } else {
+            cluster.cut(&[leader], &others)
+        }
+        let successor = cluster.settle_among(&others).await;
+        cluster.publish(successor).await.unwrap();
+        assert_eq!(cluster.edge(leader).status().leader, None);
+        cluster.heal();
+    }
+    cluster.settle().await;
+}
+
+#[tokio::test]
+async fn an_edge_that_only_the_leader_cant_reach_deposes_no_one() {
+    let mut cluster = Cluster::start(3).await;
+    let leader = cluster.settle().await;
+    let term = cluster.edge(leader).status().term;
+    cluster.cut(&[leader], &cluster.all_but(&[leader])[..1]);
+    sleep(Duration::from_secs(3)).await;
+    cluster.publish(leader).await.unwrap();
+    cluster.heal();
+    assert_eq!(cluster.settle().await, leader);
+    assert_eq!(cluster.edge(leader).status().term, term);
+}
+
+#[tokio::test]
+async fn with_no_quorum_leases_end_and_a_revocation_precedes_the_next_epoch() {
+    let mut cluster = Cluster::start(3).await;
+    let follower = cluster.all_but(&[cluster.settle().await])[0];
+    cluster.cut(&cluster.all(), &cluster.all());
+    let cut = tidecast_net::now();
+    let refused = cluster.edge(follower).revoke(vec![name("thief")]).await;
+    assert!(matches!(refused, Err(Error::NoQuorum)));
+    assert!(matches!(cluster.publish(follower).await, Err(Error::NoQuorum)));
+    let last = cluster
+        .all()
+        .iter()
+        .map(|edge| cluster.catalogue(*edge).epochs.last().unwrap().sequence)
+        .max()
+        .unwrap();
+    for edge in cluster.all() {
+        let limit = cluster.edge(edge).fleet_time(cut + EPOCH_LEAD + EPOCH_LENGTH).unwrap();
+        assert_eq!(cluster.catalogue(edge).epoch_at(limit), None);
+    }
+    until("every lease has ended", || {
+        cluster.all().iter().all(|edge| cluster.edge(*edge).status().epoch.is_none())
+    })
+    .await;
+
+    cluster.heal();
+    let mut catalogue = cluster.edge(follower).catalogue();
+    let first_with_new_key =
+        catalogue.wait_for(|now| now.epochs.last().unwrap().sequence > last).await.unwrap().clone();
+    assert!(first_with_new_key.revoked.contains(&name("thief")));
+    cluster.settle().await;
+}
+
+#[tokio::test]
+async fn a_whole_restart_skips_every_committed_epoch() {
+    let mut cluster = Cluster::start(3).await;
+    assert_eq!(
+        cluster.edge(2).revoke(vec![name("thief")]).await.ok().map(|epoch| epoch > 1),
+        Some(true)
+    );
+    cluster.publish(1).await.unwrap();
+    let last = cluster.catalogue(1).epochs.last().unwrap().clone();
+    // The files as they were while the edges ran, with no clean close.
+    let at_power_cut = cluster.back_up();
+    cluster.kill(0..3).await;
+    cluster.restore(&[0, 1, 2], &at_power_cut);
+    cluster.run(0..3).await;
+    cluster.settle().await;
+    clock_offset(&cluster, &cluster.all());
+    for edge in 0..3 {
+        assert!(cluster.edge(edge).fleet_time(tidecast_net::now()).unwrap() >= last.end);
+        assert!(cluster.edge(edge).status().epoch > Some(last.sequence));
+        assert!(cluster.catalogue(edge).revoked.contains(&name("thief")));
+    }
+}
+
+#[tokio::test]
+async fn a_leader_that_has_just_restarted_takes_the_time_from_the_others() {
+    let mut cluster = Cluster::start(2).await;
+    let offset = clock_offset(&cluster, &[0, 1]);
+    let leader = cluster.settle().await;
+    let survivor = cluster.all_but(&[leader])[0];
+    cluster.edge(survivor).node.raft.runtime_config().elect(false);
+    cluster.kill([leader]).await;
+    cluster.run([leader]).await;
+    assert_eq!(cluster.settle().await, leader);
+    assert!((clock_offset(&cluster, &[0, 1]) - offset).abs() < 0.1, "fleet time jumped");
+}
+
+#[tokio::test]
+async fn a_whole_restart_does_not_need_every_edge() {
+    async fn restart(edges: u16, absent: u16) {
+        let mut cluster = Cluster::prepare(edges);
+        cluster.run(0..edges).await;
+        cluster.settle().await;
+        cluster.publish(0).await.unwrap();
+        cluster.stop(0..edges).await;
+        cluster.run(absent..edges).await;
+        let leader = cluster.settle().await;
+        assert_eq!(
+            cluster.edge(leader).status().voters,
+            (0..edges).map(EdgeId).collect::<Vec<_>>()
+        );
+        cluster.run(0..absent).await;
+        cluster.settle().await;
+    }
+    tokio::join!(restart(24, 4), restart(3, 1), restart(4, 1), restart(5, 2), restart(1, 0));
+}
+
+#[tokio::test]
+async fn edges_restart_one_at_a_time_with_no_lease_lost() {
+    let mut cluster = Cluster::start(3).await;
+    let offset = clock_offset(&cluster, &cluster.all());
+    for edge in cluster.all() {
+        cluster.stop([edge]).await;
+        cluster.publish((edge + 1) % 3).await.unwrap();
+        assert!(cluster.up().iter().all(|edge| cluster.edge(*edge).status().epoch.is_some()));
+        cluster.run([edge]).await;
+        cluster.settle().await;
+    }
+    assert!((clock_offset(&cluster, &cluster.all()) - offset).abs() < 0.1, "fleet time jumped");
+}

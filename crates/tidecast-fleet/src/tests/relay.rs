@@ -1,0 +1,53 @@
+//! UDP relays between edges, which lose what they are told to.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+
+use tokio::net::UdpSocket;
+
+/// The pairs (from, to) of edges between which packets are lost.
+pub type Cuts = Arc<Mutex<BTreeSet<(u16, u16)>>>;
+
+/// Starts the relay through which edge `from` dials edge `to`, and returns its address.
+pub async fn relay(from: u16, to: u16, target: SocketAddr, cuts: Cuts) -> SocketAddr {
+    let front = Arc::new(UdpSocket::bind("127.0.0.1:0").await.unwrap());
+    let address = front.local_addr().unwrap();
+    tokio::spawn(async move {
+        let mut backs = BTreeMap::new();
+        let mut packet = vec![0; 1 << 16];
+        while let Ok((length, dialler)) = front.recv_from(&mut packet).await {
+            if let Entry::Vacant(slot) = backs.entry(dialler) {
+                let back = Arc::new(UdpSocket::bind("127.0.0.1:0").await.unwrap());
+                tokio::spawn(carry_back(
+                    back.clone(),
+                    front.clone(),
+                    dialler,
+                    (to, from),
+                    cuts.clone(),
+                ));
+                slot.insert(back);
+            }
+            if !cuts.lock().unwrap().contains(&(from, to)) {
+                backs[&dialler].send_to(&packet[..length], target).await.ok();
+            }
+        }
+    });
+    address
+}
+
+async fn carry_back(
+    back: Arc<UdpSocket>,
+    front: Arc<UdpSocket>,
+    dialler: SocketAddr,
+    way: (u16, u16),
+    cuts: Cuts,
+) {
+    let mut packet = vec![0; 1 << 16];
+    while let Ok(length) = back.recv(&mut packet).await {
+        if !cuts.lock().unwrap().contains(&way) {
+            front.send_to(&packet[..length], dialler).await.ok();
+        }
+    }
+}

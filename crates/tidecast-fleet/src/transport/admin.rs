@@ -1,0 +1,37 @@
+//! The operator's connection to an edge.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use quinn::{Connection, RecvStream, SendStream};
+use tidecast_proto::ids::EdgeId;
+use tidecast_trust::FleetDir;
+
+use super::quic::{Dialler, Kind, bind};
+use super::{Service, open_stream};
+use crate::Error;
+
+/// A connection to one edge with the operator's certificate. It closes with its last stream.
+#[derive(Clone, Debug)]
+pub struct AdminConnection(Connection);
+
+impl AdminConnection {
+    /// Opens a stream, which comes out of the edge's [`Inbox`](super::Inbox).
+    pub async fn open(&self, service: Service) -> Result<(SendStream, RecvStream), Error> {
+        open_stream(&self.0, service).await
+    }
+}
+
+/// Connects to an edge as the operator, or gives up after two seconds.
+pub async fn admin_connect(fleet: &FleetDir, edge: EdgeId) -> Result<AdminConnection, Error> {
+    let (_, address) = fleet
+        .admin_addresses()
+        .into_iter()
+        .find(|(id, _)| *id == edge)
+        .ok_or(Error::Unreachable(edge))?;
+    let any: IpAddr =
+        if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let endpoint = bind(SocketAddr::new(any, 0), None)?;
+    let dialler =
+        Dialler { endpoint, config: Kind::Bulk.client(fleet.admin_tls()?), edge, address };
+    dialler.dial_briefly().await.map(AdminConnection)
+}

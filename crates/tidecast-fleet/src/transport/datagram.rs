@@ -1,0 +1,99 @@
+//! Datagrams between edges: the sender's two clocks, then the payload. An empty payload is a ping.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes};
+use tidecast_proto::time::Time;
+
+/// The largest payload of a broadcast.
+pub const MAX_DATAGRAM: usize = 1100;
+/// A datagram that took this much longer than the quickest one is dropped.
+const STALE_AFTER: Duration = Duration::from_millis(300);
+/// Two machines' clocks drift apart by less than one part in this many.
+const DRIFT: i64 = 1000;
+
+#[derive(Debug, PartialEq)]
+pub struct Datagram {
+    /// By the sender's own boot clock.
+    pub sent: Time,
+    /// The sender's wall clock, since 1970.
+    pub wall: Duration,
+    pub payload: Bytes,
+}
+
+impl Datagram {
+    pub fn encode(&self) -> Bytes {
+        let mut bytes = Vec::with_capacity(16 + self.payload.len());
+        bytes.put_u64(self.sent.0.as_micros() as u64);
+        bytes.put_u64(self.wall.as_micros() as u64);
+        bytes.put_slice(&self.payload);
+        bytes.into()
+    }
+
+    pub fn decode(mut bytes: Bytes) -> Option<Self> {
+        let sent = Time(Duration::from_micros(bytes.try_get_u64().ok()?));
+        let wall = Duration::from_micros(bytes.try_get_u64().ok()?);
+        Some(Self { sent, wall, payload: bytes })
+    }
+}
+
+/// Tells which of one connection's datagrams sat in a queue, as they do while an edge is paused.
+#[derive(Default)]
+pub struct Freshness {
+    /// The least that arrival was ahead of sending, in microseconds between the two clocks, and when.
+    quickest: Option<(i128, Time)>,
+}
+
+impl Freshness {
+    pub fn admits(&mut self, sent: Time, arrived: Time) -> bool {
+        let transit = arrived.0.as_micros() as i128 - sent.0.as_micros() as i128;
+        let quickest = self.quickest.map_or(transit, |(quickest, at)| {
+            quickest + (arrived - at).as_micros() as i128 / i128::from(DRIFT)
+        });
+        if transit <= quickest {
+            self.quickest = Some((transit, arrived));
+        }
+        transit - quickest <= STALE_AFTER.as_micros() as i128
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn at(millis: u64) -> Time {
+        Time(Duration::from_millis(millis))
+    }
+
+    #[test]
+    fn a_backlog_is_dropped_and_what_follows_it_is_not() {
+        let mut freshness = Freshness::default();
+        assert!(freshness.admits(at(90_000), at(1_000)));
+        assert!(!freshness.admits(at(90_100), at(4_000)));
+        assert!(!freshness.admits(at(92_600), at(4_000)));
+        assert!(freshness.admits(at(92_900), at(4_000)));
+    }
+
+    #[test]
+    fn a_slow_clock_is_not_taken_for_a_backlog() {
+        let mut freshness = Freshness::default();
+        assert!(
+            (0..100_000)
+                .all(|second| freshness.admits(at(second * 1000 - second / 5), at(second * 1000)))
+        );
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn any_bytes_are_dropped_or_round_trip(bytes in prop::collection::vec(any::<u8>(), 0..40)) {
+            match Datagram::decode(bytes.clone().into()) {
+                Some(datagram) => prop_assert_eq!(datagram.encode(), bytes),
+                None => prop_assert!(bytes.len() < 16),
+            }
+        }
+    }
+}

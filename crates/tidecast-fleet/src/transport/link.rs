@@ -1,0 +1,154 @@
+//! The connections from this edge to one other.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quinn::Connection;
+use tidecast_proto::ids::EdgeId;
+use tokio::sync::{Mutex, watch};
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+
+use super::mesh::stamp;
+use super::quic::Dialler;
+use crate::Error;
+use crate::wall_clock::WallClock;
+
+/// How often a connection is checked, and pinged if nothing has come from it.
+const CHECK: Duration = Duration::from_millis(150);
+/// Unanswered pings that mark a peer as down. They are counted, not timed, so a stall of our own blames no one.
+const MISSED_PINGS: u32 = 3;
+/// The pause after a peer has closed or refused a connection.
+const RETRY: Duration = Duration::from_millis(100);
+/// How long a bulk stream waits for a peer that is down. It covers one round of dialling.
+const BULK_PATIENCE: Duration = Duration::from_millis(250);
+
+pub struct Link {
+    /// The control connection, while the peer answers on it.
+    control: watch::Receiver<Option<Connection>>,
+    upkeep: AbortHandle,
+    bulk_dialler: Dialler,
+    bulk: Mutex<Option<Bulk>>,
+}
+
+struct Bulk {
+    connection: Connection,
+    /// The control connection of the time. Once that is replaced, this one is probably dead too.
+    beside: Connection,
+}
+
+impl Link {
+    pub fn start(
+        control_dialler: Dialler,
+        bulk_dialler: Dialler,
+        wall_clock: Arc<WallClock>,
+    ) -> Self {
+        let (answering, control) = watch::channel(None);
+        let upkeep = tokio::spawn(keep_up(control_dialler, answering, wall_clock)).abort_handle();
+        Self { control, upkeep, bulk_dialler, bulk: Mutex::default() }
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.bulk_dialler.address
+    }
+
+    pub fn control(&self) -> Option<Connection> {
+        self.control.borrow().clone()
+    }
+
+    /// Resolves once the peer has stopped answering.
+    pub async fn down(&self) {
+        self.control.clone().wait_for(Option::is_none).await.ok();
+    }
+
+    pub async fn bulk(&self) -> Result<Connection, Error> {
+        timeout(BULK_PATIENCE, self.control.clone().wait_for(Option::is_some)).await.ok();
+        let mut bulk = self.bulk.lock().await;
+        let beside = self.control().ok_or(Error::Unreachable(self.bulk_dialler.edge))?;
+        if let Some(bulk) = &*bulk
+            && bulk.beside.stable_id() == beside.stable_id()
+            && bulk.connection.close_reason().is_none()
+        {
+            return Ok(bulk.connection.clone());
+        }
+        let connection = self.bulk_dialler.dial_briefly().await?;
+        *bulk = Some(Bulk { connection: connection.clone(), beside });
+        Ok(connection)
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.upkeep.abort();
+    }
+}
+
+/// Keeps a control connection up. One that falls silent races a new one, because a peer that was
+/// only slow answers on the old, and one that has restarted never will.
+async fn keep_up(
+    dialler: Dialler,
+    answering: watch::Sender<Option<Connection>>,
+    wall_clock: Arc<WallClock>,
+) {
+    let peer = dialler.edge;
+    let mut connection = connect(&dialler).await;
+    loop {
+        tracing::debug!(%peer, "a peer is up");
+        answering.send_replace(Some(connection.clone()));
+        tokio::select! {
+            () = silence(&connection, &wall_clock) => {}
+            _ = connection.closed() => {}
+        }
+        answering.send_replace(None);
+        tracing::info!(%peer, "a peer has stopped answering");
+        if connection.close_reason().is_some() {
+            sleep(RETRY).await;
+        }
+        tokio::select! {
+            fresh = connect(&dialler) => std::mem::replace(&mut connection, fresh).close(0u8.into(), b"replaced"),
+            () = revival(&connection, &wall_clock) => {}
+        }
+    }
+}
+
+async fn connect(dialler: &Dialler) -> Connection {
+    let mut last_complaint = None;
+    loop {
+        match dialler.dial().await {
+            Ok(connection) => return connection,
+            Err(error) => complain(dialler.edge, error.to_string(), &mut last_complaint),
+        }
+        sleep(RETRY).await;
+    }
+}
+
+fn complain(peer: EdgeId, error: String, last: &mut Option<String>) {
+    if last.as_ref() != Some(&error) {
+        tracing::warn!(%peer, error, "can't connect to a peer");
+        *last = Some(error);
+    }
+}
+
+async fn silence(connection: &Connection, wall_clock: &WallClock) {
+    let mut missed = 0;
+    while missed <= MISSED_PINGS {
+        missed = if check(connection, wall_clock).await { 0 } else { missed + 1 };
+    }
+}
+
+async fn revival(connection: &Connection, wall_clock: &WallClock) {
+    while !check(connection, wall_clock).await || connection.close_reason().is_some() {}
+}
+
+/// Whether the peer acknowledges anything during one check. If not, it is pinged.
+async fn check(connection: &Connection, wall_clock: &WallClock) -> bool {
+    let before = connection.stats().frame_rx.acks;
+    sleep(CHECK).await;
+    let heard = connection.stats().frame_rx.acks > before;
+    if !heard {
+        connection.send_datagram(stamp(wall_clock, Bytes::new())).ok();
+    }
+    heard
+}

@@ -1,0 +1,127 @@
+//! Accepting connections, and checking who may do what on them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quinn::{Connecting, Connection, Incoming, RecvStream, SendStream};
+use rustls::pki_types::CertificateDer;
+use tidecast_proto::ids::EdgeId;
+use tidecast_trust::{Role, role_of};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use super::datagram::{Datagram, Freshness};
+use super::quic::{HANDSHAKE_TIMEOUT, Kind};
+use super::{Inbox, Mesh, Service};
+use crate::rpc;
+
+/// Connections and handshakes at once. A fleet needs two or three for each edge.
+const MAX_CONNECTIONS: usize = 2048;
+/// Datagrams that may wait for the application. Later ones are dropped.
+const DATAGRAM_QUEUE: usize = 1024;
+/// Streams that may wait to be served. Later ones wait in QUIC, which holds their openers back.
+const STREAM_QUEUE: usize = 256;
+
+/// A request on a control connection, from the edge that the certificate names.
+pub struct Call {
+    pub from: EdgeId,
+    pub send: SendStream,
+    pub receive: RecvStream,
+}
+
+struct Listener {
+    mesh: Arc<Mesh>,
+    calls: mpsc::Sender<Call>,
+    datagrams: mpsc::Sender<(EdgeId, Bytes)>,
+    streams: mpsc::Sender<(Role, Service, SendStream, RecvStream)>,
+}
+
+/// Accepts connections until the mesh is closed.
+pub fn listen(mesh: Arc<Mesh>) -> (mpsc::Receiver<Call>, Inbox) {
+    let (calls, incoming_calls) = mpsc::channel(STREAM_QUEUE);
+    let (datagrams, incoming_datagrams) = mpsc::channel(DATAGRAM_QUEUE);
+    let (streams, incoming_streams) = mpsc::channel(STREAM_QUEUE);
+    tokio::spawn(Arc::new(Listener { mesh, calls, datagrams, streams }).accept());
+    (incoming_calls, Inbox { datagrams: incoming_datagrams, streams: incoming_streams })
+}
+
+impl Listener {
+    async fn accept(self: Arc<Self>) {
+        while let Some(incoming) = self.mesh.listening.accept().await {
+            if incoming.may_retry() {
+                // After a pause, the socket is full of dials that were given up. This spares their handshakes.
+                incoming.retry().ok();
+            } else if self.mesh.listening.open_connections() >= MAX_CONNECTIONS {
+                incoming.refuse();
+            } else if Kind::of(&incoming) == Kind::Control {
+                tokio::spawn(self.clone().serve_control(incoming));
+            } else {
+                self.mesh.application.spawn(self.clone().serve_bulk(incoming));
+            }
+        }
+    }
+
+    async fn serve_control(self: Arc<Self>, incoming: Incoming) -> Option<()> {
+        let (connection, Role::Edge(from)) = handshake(incoming.accept().ok()?).await? else {
+            return None;
+        };
+        let mut freshness = Freshness::default();
+        loop {
+            tokio::select! {
+                datagram = connection.read_datagram() => self.deliver(from, datagram.ok()?, &mut freshness),
+                stream = connection.accept_bi() => {
+                    let (send, receive) = stream.ok()?;
+                    self.calls.send(Call { from, send, receive }).await.ok()?;
+                }
+            }
+        }
+    }
+
+    fn deliver(&self, from: EdgeId, bytes: Bytes, freshness: &mut Freshness) {
+        let now = tidecast_net::now();
+        if let Some(datagram) = Datagram::decode(bytes)
+            && freshness.admits(datagram.sent, now)
+            && self.mesh.includes(from)
+        {
+            self.mesh.wall_clock.hear(from, datagram.wall, now);
+            if !datagram.payload.is_empty() {
+                self.datagrams.try_send((from, datagram.payload)).ok();
+            }
+        }
+    }
+
+    async fn serve_bulk(self: Arc<Self>, incoming: Incoming) -> Option<()> {
+        let (connection, role) =
+            handshake(incoming.accept_with(self.mesh.bulk_server.clone()).ok()?).await?;
+        loop {
+            let (send, receive) = connection.accept_bi().await.ok()?;
+            tokio::spawn(self.clone().hand_over(role, send, receive));
+        }
+    }
+
+    async fn hand_over(
+        self: Arc<Self>,
+        role: Role,
+        send: SendStream,
+        mut receive: RecvStream,
+    ) -> Option<()> {
+        let service = rpc::receive_within(&mut receive, 1).await.ok()?;
+        if let Role::Edge(edge) = role
+            && !(service == Service::Objects && self.mesh.includes(edge))
+        {
+            tracing::warn!(%edge, ?service, "turned away a stream that this edge may not open");
+            return None;
+        }
+        self.streams.send((role, service, send, receive)).await.ok()
+    }
+}
+
+async fn handshake(connecting: Connecting) -> Option<(Connection, Role)> {
+    let from = connecting.remote_address();
+    let connection = (timeout(HANDSHAKE_TIMEOUT, connecting).await.ok()?)
+        .inspect_err(|error| tracing::debug!(%from, %error, "a handshake failed"))
+        .ok()?;
+    let chain = connection.peer_identity()?.downcast::<Vec<CertificateDer<'static>>>().ok()?;
+    let role = role_of(chain.first()?)?;
+    Some((connection, role))
+}

@@ -1,0 +1,170 @@
+//! This edge's links to all the others.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, RwLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use quinn::{ClientConfig, Endpoint, RecvStream, SendStream, ServerConfig};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidecast_proto::ids::EdgeId;
+use tidecast_trust::EdgeConfig;
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+
+use super::datagram::{Datagram, MAX_DATAGRAM};
+use super::link::Link;
+use super::quic::{Dialler, Kind, bind};
+use super::{Service, open_stream};
+use crate::wall_clock::WallClock;
+use crate::{Error, rpc};
+
+/// How long closing waits for its goodbyes to go out.
+const GOODBYE: Duration = Duration::from_millis(50);
+
+pub struct Mesh {
+    own: EdgeId,
+    pub(super) listening: Endpoint,
+    pub(super) bulk_server: Arc<ServerConfig>,
+    /// The runtime that drives bulk connections.
+    pub(super) application: Handle,
+    /// Fetched objects arrive on a socket of their own, where they can't crowd out control packets.
+    fetching: Endpoint,
+    control_client: ClientConfig,
+    bulk_client: ClientConfig,
+    /// Where this edge's config says that the others are. It overrides the log.
+    configured: BTreeMap<EdgeId, SocketAddr>,
+    links: RwLock<BTreeMap<EdgeId, Arc<Link>>>,
+    pub wall_clock: Arc<WallClock>,
+}
+
+impl Mesh {
+    /// Binds the peer address, for the current runtime to drive, and starts dialling the configured peers.
+    pub fn bind(config: &EdgeConfig, application: Handle) -> Result<Self, Error> {
+        let (server, client) = config.peer_tls()?;
+        let listening = bind(config.peer_listen, Some(Kind::Control.server(server.clone())))?;
+        let fetching = {
+            let _driven_by = application.enter();
+            bind(SocketAddr::new(config.peer_listen.ip(), 0), None)?
+        };
+        let mesh = Self {
+            own: config.id,
+            listening,
+            bulk_server: Arc::new(Kind::Bulk.server(server)),
+            application,
+            fetching,
+            control_client: Kind::Control.client(client.clone()),
+            bulk_client: Kind::Bulk.client(client),
+            configured: config.peers.iter().map(|peer| (peer.id, peer.peer_address)).collect(),
+            links: RwLock::default(),
+            wall_clock: Arc::new(WallClock::new(config.clone())),
+        };
+        mesh.include(mesh.configured.clone());
+        Ok(mesh)
+    }
+
+    /// Starts links to these edges, or moves those whose address has changed.
+    pub fn include(&self, edges: impl IntoIterator<Item = (EdgeId, SocketAddr)>) {
+        let mut links = self.links.write().unwrap();
+        for (edge, logged) in edges {
+            let address = self.configured.get(&edge).copied().unwrap_or(logged);
+            if edge == self.own || links.get(&edge).is_some_and(|link| link.address() == address) {
+                continue;
+            }
+            let dialler = |endpoint: &Endpoint, config: &ClientConfig| Dialler {
+                endpoint: endpoint.clone(),
+                config: config.clone(),
+                edge,
+                address,
+            };
+            let control = dialler(&self.listening, &self.control_client);
+            let bulk = dialler(&self.fetching, &self.bulk_client);
+            links.insert(edge, Arc::new(Link::start(control, bulk, self.wall_clock.clone())));
+        }
+    }
+
+    /// Ends the links to all other edges, whose datagrams and streams are then turned away.
+    pub fn retain(&self, keep: impl Fn(EdgeId) -> bool) {
+        self.links.write().unwrap().retain(|edge, _| keep(*edge));
+    }
+
+    pub fn includes(&self, edge: EdgeId) -> bool {
+        self.links.read().unwrap().contains_key(&edge)
+    }
+
+    /// The other edges that answer now.
+    pub fn reachable(&self) -> Vec<EdgeId> {
+        self.links
+            .read()
+            .unwrap()
+            .iter()
+            .filter(|(_, link)| link.control().is_some())
+            .map(|(edge, _)| *edge)
+            .collect()
+    }
+
+    pub fn broadcast(&self, payload: Bytes) {
+        if payload.len() > MAX_DATAGRAM {
+            return tracing::error!(
+                length = payload.len(),
+                limit = MAX_DATAGRAM,
+                "dropped a broadcast that is too long"
+            );
+        }
+        let datagram = stamp(&self.wall_clock, payload);
+        for connection in self.links.read().unwrap().values().filter_map(|link| link.control()) {
+            connection.send_datagram(datagram.clone()).ok();
+        }
+    }
+
+    /// One request and its reply, on the control connection. It fails as soon as the edge is found to be down.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        edge: EdgeId,
+        request: &impl Serialize,
+    ) -> Result<T, Error> {
+        let link = self.link(edge)?;
+        let connection = link.control().ok_or(Error::Unreachable(edge))?;
+        let exchange = async {
+            let (mut send, mut receive) = connection.open_bi().await?;
+            rpc::send(&mut send, request).await?;
+            drop(send);
+            let reply = rpc::receive(&mut receive).await?;
+            // A stream that is dropped before its end costs a packet to stop it.
+            receive.read_to_end(0).await.ok();
+            Ok(reply)
+        };
+        tokio::select! {
+            biased;
+            reply = exchange => reply,
+            () = link.down() => Err(Error::Unreachable(edge)),
+        }
+    }
+
+    pub async fn open(
+        &self,
+        edge: EdgeId,
+        service: Service,
+    ) -> Result<(SendStream, RecvStream), Error> {
+        open_stream(&self.link(edge)?.bulk().await?, service).await
+    }
+
+    pub async fn close(&self) {
+        self.retain(|_| false);
+        for endpoint in [&self.fetching, &self.listening] {
+            endpoint.close(0u8.into(), b"shutting down");
+        }
+        timeout(GOODBYE, self.listening.wait_idle()).await.ok();
+    }
+
+    fn link(&self, edge: EdgeId) -> Result<Arc<Link>, Error> {
+        self.links.read().unwrap().get(&edge).cloned().ok_or(Error::Unreachable(edge))
+    }
+}
+
+pub(super) fn stamp(wall_clock: &WallClock, payload: Bytes) -> Bytes {
+    let sent = tidecast_net::now();
+    Datagram { sent, wall: wall_clock.own(sent), payload }.encode()
+}

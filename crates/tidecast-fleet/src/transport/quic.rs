@@ -1,0 +1,154 @@
+//! QUIC settings for the two kinds of connection, and dialling.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn::{
+    ClientConfig, Connection, ConnectionError, ConnectionId, Endpoint, EndpointConfig, Incoming,
+    MtuDiscoveryConfig, ServerConfig, TokioRuntime, TransportConfig,
+};
+use rustix::net::sockopt;
+use tidecast_proto::ids::EdgeId;
+use tidecast_trust::edge_server_name;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use crate::Error;
+
+/// How long one handshake may take.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often a new handshake starts while none has been answered. QUIC's own retries back off.
+const REDIAL: Duration = Duration::from_millis(200);
+/// quinn sends ten packets in one batch, and a batch must fit one UDP datagram.
+const MAX_PACKET: u16 = 6400;
+const SOCKET_BUFFER: usize = 4 << 20;
+
+/// What a connection carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// The log and datagrams.
+    Control,
+    /// Objects and the operator's commands.
+    Bulk,
+}
+
+impl Kind {
+    /// The kind that a dialler asks for. The ALPN is only known once a connection has its settings
+    /// and its thread, so the first connection ID says it too.
+    pub fn of(incoming: &Incoming) -> Self {
+        if incoming.orig_dst_cid().first() == Some(&(Self::Control as u8)) {
+            Self::Control
+        } else {
+            Self::Bulk
+        }
+    }
+
+    pub fn server(self, mut tls: rustls::ServerConfig) -> ServerConfig {
+        tls.alpn_protocols = self.alpn();
+        let crypto = QuicServerConfig::try_from(tls)
+            .expect("the fleet's TLS settings include QUIC's initial suite");
+        let mut config = ServerConfig::with_crypto(Arc::new(crypto));
+        config.transport_config(self.transport());
+        config
+    }
+
+    pub fn client(self, mut tls: rustls::ClientConfig) -> ClientConfig {
+        tls.alpn_protocols = self.alpn();
+        let crypto = QuicClientConfig::try_from(tls)
+            .expect("the fleet's TLS settings include QUIC's initial suite");
+        let mut config = ClientConfig::new(Arc::new(crypto));
+        config.transport_config(self.transport()).initial_dst_cid_provider(Arc::new(move || {
+            let mut id: [u8; 20] = rand::random();
+            id[0] = self as u8;
+            ConnectionId::new(&id)
+        }));
+        config
+    }
+
+    fn alpn(self) -> Vec<Vec<u8>> {
+        vec![match self {
+            Self::Control => b"tidecast-fleet/1".to_vec(),
+            Self::Bulk => b"tidecast-bulk/1".to_vec(),
+        }]
+    }
+
+    fn transport(self) -> Arc<TransportConfig> {
+        let mut config = TransportConfig::default();
+        config.max_concurrent_uni_streams(0u8.into()).initial_rtt(Duration::from_millis(100));
+        let idle = match self {
+            Self::Control => {
+                config.mtu_discovery_config(None).datagram_send_buffer_size(64 << 10);
+                config.datagram_receive_buffer_size(Some(64 << 10));
+                Duration::from_secs(5)
+            }
+            Self::Bulk => {
+                let mut discovery = MtuDiscoveryConfig::default();
+                discovery.upper_bound(MAX_PACKET);
+                config.mtu_discovery_config(Some(discovery)).datagram_receive_buffer_size(None);
+                // One stream's window fits a socket buffer, so an upload does not crowd out control packets.
+                config
+                    .stream_receive_window((3u32 << 20).into())
+                    .receive_window((16u32 << 20).into());
+                config.send_window(16 << 20).keep_alive_interval(Some(Duration::from_secs(2)));
+                Duration::from_secs(8)
+            }
+        };
+        config.max_idle_timeout(Some(idle.try_into().expect("a few seconds fit a varint")));
+        Arc::new(config)
+    }
+}
+
+/// Binds an endpoint, which the current runtime drives.
+pub fn bind(address: SocketAddr, server: Option<ServerConfig>) -> Result<Endpoint, Error> {
+    let bound = || {
+        let socket = UdpSocket::bind(address)?;
+        sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER)?;
+        sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER)?;
+        let mut config = EndpointConfig::default();
+        config.max_udp_payload_size(MAX_PACKET).map_err(io::Error::other)?;
+        Endpoint::new(config, server, socket, Arc::new(TokioRuntime))
+    };
+    bound().map_err(|source| Error::Address { address, source })
+}
+
+/// Everything needed to connect to one edge, whose certificate must name it.
+#[derive(Clone)]
+pub struct Dialler {
+    pub endpoint: Endpoint,
+    pub config: ClientConfig,
+    pub edge: EdgeId,
+    pub address: SocketAddr,
+}
+
+impl Dialler {
+    /// Dials until the edge answers. An error is a refusal or a failed handshake, never silence.
+    pub async fn dial(&self) -> Result<Connection, Error> {
+        let name = edge_server_name(self.edge);
+        let mut attempts = FuturesUnordered::new();
+        let mut redial = interval(REDIAL);
+        redial.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                Some(outcome) = attempts.next() => match outcome {
+                    Err(_) | Ok(Err(ConnectionError::TimedOut)) => {}
+                    Ok(answer) => return Ok(answer?),
+                },
+                _ = redial.tick() => {
+                    let connecting = (self.endpoint.connect_with(self.config.clone(), self.address, &name.to_str()))
+                        .map_err(|error| Error::Address { address: self.address, source: io::Error::other(error) })?;
+                    attempts.push(timeout(HANDSHAKE_TIMEOUT, connecting));
+                }
+            }
+        }
+    }
+
+    /// Dials for as long as one handshake may take.
+    pub async fn dial_briefly(&self) -> Result<Connection, Error> {
+        timeout(HANDSHAKE_TIMEOUT, self.dial()).await.map_err(|_| Error::Unreachable(self.edge))?
+    }
+}
