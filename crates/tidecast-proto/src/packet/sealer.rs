@@ -8,9 +8,9 @@ use crate::descriptor::Descriptor;
 use crate::erasure;
 use crate::ids::ChannelId;
 use crate::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
-use crate::layout::Layout;
+use crate::layout::{BLOCK_LOG2, Layout};
 use crate::numbering::{Numbering, USABLE_SYMBOLS};
-use crate::proof::ProvenBlock;
+use crate::proof::{ProvenBlock, lone_block_hash, prove_all};
 use crate::secret::Secret;
 
 /// Seals one channel's packets under one epoch's key.
@@ -80,7 +80,7 @@ impl Sealer {
 }
 
 /// A digest of the packets that this build makes of made-up first and last blocks, under a public
-/// key. Builds that differ in numbering, framing, code or cipher give different digests.
+/// key. Builds that differ in proofs, numbering, framing, code or cipher differ in this too.
 pub fn reference_digest(layout: &Layout) -> [u8; 32] {
     let stripe = Stripe { first_block: 0, blocks: layout.blocks(), rate_bps: 1 << 24, tier: 0 };
     let public = Secret::new(layout.object().0);
@@ -103,6 +103,13 @@ pub fn reference_digest(layout: &Layout) -> [u8; 32] {
             sealer.seal_unproven(sealer.numbering.number(lap, block, symbol), &coded, &mut packet);
             digest.update(&packet);
         }
+    }
+    // Made-up blocks have no proofs, so a small object with a ragged tree stands in for those.
+    let mut object = vec![0; (4 << BLOCK_LOG2.start()) + 1];
+    filler.fill(&mut object);
+    let small = Layout::new(lone_block_hash(&object), object.len() as u64, *BLOCK_LOG2.start());
+    for block in prove_all(&small.expect("it is in range"), &object).expect("it has that hash") {
+        digest.update(block.coded());
     }
     digest.finalize().into()
 }
