@@ -1,0 +1,244 @@
+//! A socket on the fabric: packets travel in frames, to and from this machine's fabric node.
+
+use std::io::{self, IoSlice};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use rustix::buffer::spare_capacity;
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, recv, sendmsg_addr};
+use tidecast_proto::time::Time;
+
+use crate::frame::{
+    ANY_LINE, Entry, Gaps, Header, Join, Kind, MAX_GROUPS, MAX_PAYLOAD, MAX_SOURCES, Malformed,
+    Packets, Party, Table,
+};
+use crate::wait::Waker;
+use crate::{Attachment, Datagram, SocketCounters, now, udp};
+
+/// The kernel doubles this, which then holds over 100 ms of a gigabit line.
+const SOCKET_BUFFER: usize = 8 << 20;
+const FRAMES_PER_RECEIVE: usize = 16;
+/// How often joins are repeated until the node confirms them.
+const REPEAT_JOINS: Duration = Duration::from_millis(200);
+/// A process that leaves a frame unread this long is paused or stalled, and not merely short of CPU.
+const STALL: Duration = Duration::from_secs(1);
+
+pub(crate) struct AttachedSocket {
+    socket: UdpSocket,
+    node: SocketAddr,
+    /// The next frame's header, but for its kind and time.
+    header: Header,
+    table: Table,
+    payloads: Vec<u8>,
+    incoming: Vec<u8>,
+    joins: Vec<Join>,
+    /// When to send the joins again, while the node has not confirmed them.
+    repeat_joins_at: Option<Time>,
+    gaps: Gaps,
+    /// Whether the frames now being read piled up during a stall.
+    catching_up: bool,
+    pub(crate) counters: SocketCounters,
+}
+
+impl AttachedSocket {
+    pub(crate) fn console(attachment: &Attachment) -> io::Result<Self> {
+        Self::attach(attachment, Party::Console(attachment.line.unwrap_or(ANY_LINE)))
+    }
+
+    pub(crate) fn edge(
+        attachment: &Attachment,
+        address: SocketAddr,
+        shard: u8,
+        shards: u8,
+    ) -> io::Result<Self> {
+        Self::attach(attachment, Party::Edge { address: ipv4(address.ip())?, shard, shards })
+    }
+
+    pub(crate) fn sender(attachment: &Attachment, source: IpAddr) -> io::Result<Self> {
+        Self::attach(attachment, Party::Sender(ipv4(source)?))
+    }
+
+    fn attach(attachment: &Attachment, party: Party) -> io::Result<Self> {
+        if !ipv4(attachment.node.ip())?.is_loopback() {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidInput,
+                "a fabric node's address must be on loopback",
+            ));
+        }
+        let mut socket = Self {
+            socket: udp::bind((Ipv4Addr::LOCALHOST, 0).into(), SOCKET_BUFFER)?,
+            node: attachment.node,
+            header: Header::new(attachment.fabric, Kind::Packets, party, rand::random()),
+            table: Table::default(),
+            payloads: Vec::new(),
+            // Never zeroed, so a slow line's small frames touch only its first pages.
+            incoming: Vec::with_capacity(udp::MAX_DATAGRAM),
+            joins: Vec::new(),
+            repeat_joins_at: None,
+            gaps: Gaps::default(),
+            catching_up: false,
+            counters: SocketCounters::default(),
+        };
+        if !matches!(party, Party::Sender(_)) {
+            socket.joins_changed();
+        }
+        Ok(socket)
+    }
+
+    pub(crate) fn send(&mut self, to: SocketAddr, packets: &[u8], segment_size: usize) {
+        for packet in packets.chunks(segment_size) {
+            let (SocketAddr::V4(address), ..=MAX_PAYLOAD) = (to, packet.len()) else {
+                self.counters.send_failures += 1;
+                continue;
+            };
+            let entry = Entry {
+                address,
+                multicast: address.ip().is_multicast(),
+                arrived: 0,
+                len: packet.len() as u16,
+            };
+            while !self.table.push(entry) {
+                self.flush();
+            }
+            self.payloads.extend_from_slice(packet);
+        }
+    }
+
+    pub(crate) fn flush(&mut self) {
+        let count = self.table.count() as u64;
+        if count == 0 {
+            return;
+        }
+        if self.send_frame(Kind::Packets, self.table.as_bytes(), &self.payloads).is_err() {
+            self.counters.send_failures += count;
+        }
+        self.header.sequence += count;
+        self.table.clear();
+        self.payloads.clear();
+    }
+
+    pub(crate) fn join(&mut self, group: SocketAddr, sources: &[IpAddr]) -> io::Result<()> {
+        let group = ipv4(group.ip())?;
+        let sources = sources.iter().copied().map(ipv4).collect::<io::Result<Vec<_>>>()?;
+        let others = self.joins.iter().filter(|join| join.group != group).count();
+        if others >= MAX_GROUPS || sources.len() > MAX_SOURCES {
+            return Err(Errno::NOBUFS.into());
+        }
+        self.joins.retain(|join| join.group != group);
+        self.joins.push(Join { serial: self.header.joins_version, group, sources });
+        self.joins_changed();
+        Ok(())
+    }
+
+    pub(crate) fn leave(&mut self, group: SocketAddr) {
+        if let Some(index) = self.joins.iter().position(|join| join.group == group.ip()) {
+            self.joins.remove(index);
+            self.joins_changed();
+        }
+    }
+
+    pub(crate) fn receive(
+        &mut self,
+        waker: &Waker,
+        deadline: Time,
+        each: &mut dyn FnMut(Datagram<'_>),
+    ) -> io::Result<()> {
+        self.flush();
+        let deadline = self.repeat_joins_at.map_or(deadline, |repeat| repeat.min(deadline));
+        let readable = waker.wait([self.socket.as_fd()].into_iter(), deadline - now())? != 0;
+        for _ in 0..if readable { FRAMES_PER_RECEIVE } else { 0 } {
+            self.incoming.clear();
+            match recv(&self.socket, spare_capacity(&mut self.incoming), RecvFlags::empty()) {
+                Ok(_) => self.counters.discarded += u64::from(self.hand_over(each).is_err()),
+                Err(Errno::AGAIN | Errno::INTR) => break,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        if self.repeat_joins_at.is_some_and(|repeat| repeat <= now()) {
+            self.send_joins();
+        }
+        Ok(())
+    }
+
+    fn hand_over(&mut self, each: &mut dyn FnMut(Datagram<'_>)) -> Result<(), Malformed> {
+        let header = Header::decode(&self.incoming, self.header.fabric)?;
+        if header.kind != Kind::Packets || header.session != self.header.session {
+            return Err(Malformed::Foreign);
+        }
+        let mut packets = Packets::check(&self.incoming)?;
+        if header.joins_version == self.header.joins_version {
+            self.repeat_joins_at = None;
+        }
+        self.account_for_losses(&header, packets.remaining());
+        while let Some((entry, payload)) = packets.next(&self.incoming) {
+            each(Datagram {
+                from: entry.address.into(),
+                multicast: entry.multicast,
+                arrived: Time(Duration::from_nanos(entry.arrived)),
+                bytes: &mut self.incoming[payload],
+            });
+        }
+        Ok(())
+    }
+
+    /// Tells the node of packets that overflowed this socket, and whether the process was reading at the time.
+    fn account_for_losses(&mut self, header: &Header, count: usize) {
+        let stale = now() - Time(Duration::from_nanos(header.sent)) >= STALL;
+        let missing = self.gaps.note(header.sequence, count) as u32;
+        let total = if stale || self.catching_up {
+            &mut self.header.stalled
+        } else {
+            &mut self.header.overrun
+        };
+        *total = total.saturating_add(missing);
+        // The gap lies behind all that the socket held, so a stall's account stays open until the gap or a fresh frame.
+        let fresh = now() - Time(Duration::from_nanos(header.sent)) < STALL / 20;
+        self.catching_up = stale || (self.catching_up && !fresh);
+        if missing > 0 {
+            self.send_joins();
+        }
+    }
+
+    fn joins_changed(&mut self) {
+        self.header.joins_version = self.header.joins_version.wrapping_add(1);
+        self.send_joins();
+    }
+
+    fn send_joins(&mut self) {
+        let body = postcard::to_stdvec(&self.joins).expect("joins always encode");
+        // A failure is made good by the next repeat.
+        let _ = self.send_frame(Kind::Joins, &body, &[]);
+        self.repeat_joins_at = Some(now() + REPEAT_JOINS);
+    }
+
+    fn send_frame(&self, kind: Kind, table: &[u8], payloads: &[u8]) -> rustix::io::Result<usize> {
+        let header = Header { kind, sent: crate::frame::nanos_now(), ..self.header }.encode();
+        let parts = [IoSlice::new(&header), IoSlice::new(table), IoSlice::new(payloads)];
+        sendmsg_addr(
+            &self.socket,
+            &self.node,
+            &parts,
+            &mut SendAncillaryBuffer::default(),
+            SendFlags::empty(),
+        )
+    }
+}
+
+impl Drop for AttachedSocket {
+    fn drop(&mut self) {
+        self.flush();
+        // If this is lost, the node finds the port closed soon after.
+        let _ = self.send_frame(Kind::Goodbye, &[], &[]);
+    }
+}
+
+fn ipv4(address: IpAddr) -> io::Result<Ipv4Addr> {
+    match address {
+        IpAddr::V4(address) => Ok(address),
+        IpAddr::V6(_) => {
+            Err(io::Error::new(io::ErrorKind::Unsupported, "the fabric carries only IPv4"))
+        }
+    }
+}

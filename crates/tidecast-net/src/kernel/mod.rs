@@ -1,0 +1,187 @@
+//! A socket on the kernel's UDP and source-specific multicast (RFC 4607), for IPv4 and IPv6.
+
+mod groups;
+mod options;
+mod reader;
+
+use std::io::{self, IoSlice};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, AsRawFd};
+
+use nix::errno::Errno;
+use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
+use tidecast_proto::time::Time;
+
+use self::groups::Groups;
+use self::reader::Reader;
+use crate::wait::Waker;
+use crate::{Datagram, SocketCounters, now, udp};
+
+const SOCKET_BUFFER: usize = 8 << 20;
+const READS_PER_SOCKET: usize = 64;
+/// The most segments and bytes that every kernel with GSO takes in one send.
+const MAX_SEGMENTS: usize = 64;
+const MAX_BATCH_BYTES: usize = 65_000;
+
+pub(crate) struct KernelSocket {
+    unicast: UdpSocket,
+    groups: Groups,
+    reader: Reader,
+    /// Cleared once the path has refused a batch and then taken its packets one by one.
+    batching: bool,
+    pub(crate) counters: SocketCounters,
+}
+
+impl KernelSocket {
+    pub(crate) fn console(interface: Option<&str>, toward: SocketAddr) -> io::Result<Self> {
+        Self::new(udp::bind(wildcard(toward, 0), SOCKET_BUFFER)?, interface_index(interface)?)
+    }
+
+    pub(crate) fn edge(address: SocketAddr, shards: u8) -> io::Result<Vec<Self>> {
+        udp::bind_shared(address, shards.into(), SOCKET_BUFFER)?
+            .into_iter()
+            .map(|socket| Self::new(socket, 0))
+            .collect()
+    }
+
+    pub(crate) fn sender(interface: Option<&str>, ttl: u8, source: IpAddr) -> io::Result<Self> {
+        let interface = interface_index(interface)?;
+        let socket = udp::bind(SocketAddr::new(source, 0), SOCKET_BUFFER)?;
+        options::send_multicast(&socket, source, interface, ttl)?;
+        Self::new(socket, interface)
+    }
+
+    fn new(unicast: UdpSocket, interface: u32) -> io::Result<Self> {
+        options::forbid_fragments(&unicast, unicast.local_addr()?.ip())?;
+        options::receive_stamped_batches(&unicast)?;
+        let (groups, reader) = (Groups::new(interface), Reader::new());
+        Ok(Self { unicast, groups, reader, batching: true, counters: SocketCounters::default() })
+    }
+
+    pub(crate) fn send(&mut self, to: SocketAddr, packets: &[u8], segment_size: usize) {
+        let segments = (MAX_BATCH_BYTES / segment_size).clamp(1, MAX_SEGMENTS);
+        for batch in packets.chunks(segments * segment_size) {
+            let mut refused = false;
+            if self.batching && batch.len() > segment_size {
+                match self.send_batch(to, batch, segment_size as u16) {
+                    Ok(_) => continue,
+                    Err(error) => {
+                        refused = matches!(error, Errno::EIO | Errno::EINVAL | Errno::ENOPROTOOPT)
+                    }
+                }
+            }
+            let failures = batch
+                .chunks(segment_size)
+                .filter(|packet| self.unicast.send_to(packet, to).is_err())
+                .count();
+            self.counters.send_failures += failures as u64;
+            if refused && failures == 0 {
+                self.batching = false;
+            }
+        }
+    }
+
+    fn send_batch(&self, to: SocketAddr, batch: &[u8], segment_size: u16) -> nix::Result<usize> {
+        let control = [ControlMessage::UdpGsoSegments(&segment_size)];
+        let to = SockaddrStorage::from(to);
+        sendmsg(
+            self.unicast.as_raw_fd(),
+            &[IoSlice::new(batch)],
+            &control,
+            MsgFlags::empty(),
+            Some(&to),
+        )
+    }
+
+    pub(crate) fn join(&mut self, group: SocketAddr, sources: &[IpAddr]) -> io::Result<()> {
+        self.groups.join(group, sources)
+    }
+
+    pub(crate) fn leave(&mut self, group: SocketAddr) {
+        self.groups.leave(group);
+    }
+
+    pub(crate) fn receive(
+        &mut self,
+        waker: &Waker,
+        deadline: Time,
+        each: &mut dyn FnMut(Datagram<'_>),
+    ) -> io::Result<()> {
+        let group_sockets =
+            self.groups.sockets.iter().map(|group| (&group.socket, Some(&group.joined)));
+        let sockets = std::iter::once((&self.unicast, None)).chain(group_sockets);
+        let ready =
+            waker.wait(sockets.clone().map(|(socket, _)| socket.as_fd()), deadline - now())?;
+        for (_, (socket, joined)) in
+            sockets.enumerate().filter(|(index, _)| ready >> index & 1 == 1)
+        {
+            for _ in 0..READS_PER_SOCKET {
+                let Some(run) = self.reader.read(socket)? else { break };
+                // A group socket also gets unicast sent to its port, and holds packets of groups since left.
+                if joined.is_some_and(|joined| !run.to.is_some_and(|to| joined.contains(&to))) {
+                    self.counters.discarded += 1;
+                    continue;
+                }
+                for bytes in run.packets {
+                    each(Datagram {
+                        from: run.from,
+                        multicast: joined.is_some(),
+                        arrived: run.arrived,
+                        bytes,
+                    });
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn wildcard(family: SocketAddr, port: u16) -> SocketAddr {
+    if family.is_ipv4() {
+        (Ipv4Addr::UNSPECIFIED, port).into()
+    } else {
+        (Ipv6Addr::UNSPECIFIED, port).into()
+    }
+}
+
+/// Zero leaves the choice to the routing table.
+fn interface_index(name: Option<&str>) -> io::Result<u32> {
+    name.map_or(Ok(0), |name| {
+        nix::net::if_::if_nametoindex(name).map_err(|_| {
+            io::Error::new(
+                io::ErrorKind::NotFound,
+                format!("no network interface is named {name:?}"),
+            )
+        })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn sending_goes_on_unbatched_when_the_kernel_refuses_batches() {
+        let mut receiver =
+            KernelSocket::edge((Ipv4Addr::LOCALHOST, 0).into(), 1).unwrap().remove(0);
+        let to = receiver.unicast.local_addr().unwrap();
+        let mut sender = KernelSocket::edge((Ipv4Addr::LOCALHOST, 0).into(), 1).unwrap().remove(0);
+        // The kernel segments only what it may checksum.
+        options::set::<libc::c_int>(&sender.unicast, libc::SOL_SOCKET, libc::SO_NO_CHECK, &1)
+            .unwrap();
+        sender.send(to, &[7; 2500], 1000);
+        assert!(!sender.batching);
+
+        let (mut lengths, waker, deadline) =
+            (Vec::new(), Waker::new().unwrap(), now() + Duration::from_secs(10));
+        while lengths.len() < 3 && now() < deadline {
+            receiver
+                .receive(&waker, deadline, &mut |datagram| lengths.push(datagram.bytes.len()))
+                .unwrap();
+        }
+        assert_eq!(lengths, [1000, 1000, 500]);
+        assert_eq!(sender.counters.send_failures, 0);
+    }
+}

@@ -1,0 +1,108 @@
+//! Socket options that no library wraps for both address families.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsFd, AsRawFd};
+
+use libc::c_int;
+use socket2::{SockAddr, SockRef};
+
+/// `struct group_source_req` of RFC 3678, section 5.2.2.
+#[repr(C)]
+struct GroupSourceRequest {
+    interface: u32,
+    group: socket2::SockAddrStorage,
+    source: socket2::SockAddrStorage,
+}
+
+/// `struct group_req` of RFC 3678, section 5.1.
+#[repr(C)]
+struct GroupRequest {
+    interface: u32,
+    group: socket2::SockAddrStorage,
+}
+
+pub(super) fn join_source(
+    socket: &impl AsFd,
+    interface: u32,
+    group: IpAddr,
+    source: IpAddr,
+) -> io::Result<()> {
+    let request = GroupSourceRequest { interface, group: storage(group), source: storage(source) };
+    set(socket, level(group), libc::MCAST_JOIN_SOURCE_GROUP, &request)
+}
+
+pub(super) fn leave_group(socket: &impl AsFd, interface: u32, group: IpAddr) -> io::Result<()> {
+    set(
+        socket,
+        level(group),
+        libc::MCAST_LEAVE_GROUP,
+        &GroupRequest { interface, group: storage(group) },
+    )
+}
+
+/// Chooses where multicast leaves, and how far it goes.
+pub(super) fn send_multicast(
+    socket: &impl AsFd,
+    family: IpAddr,
+    interface: u32,
+    ttl: u8,
+) -> io::Result<()> {
+    let options = SockRef::from(socket);
+    if family.is_ipv6() {
+        options.set_multicast_if_v6(interface)?;
+        return options.set_multicast_hops_v6(ttl.into());
+    }
+    let any = libc::in_addr { s_addr: 0 };
+    let request =
+        libc::ip_mreqn { imr_multiaddr: any, imr_address: any, imr_ifindex: interface as c_int };
+    set(socket, libc::IPPROTO_IP, libc::IP_MULTICAST_IF, &request)?;
+    options.set_multicast_ttl_v4(ttl.into())
+}
+
+/// Asks for only this socket's own groups, and for each packet's destination.
+pub(super) fn receive_own_groups(socket: &impl AsFd, family: IpAddr) -> io::Result<()> {
+    let (all_groups, destination) = match family {
+        IpAddr::V4(_) => (libc::IP_MULTICAST_ALL, libc::IP_PKTINFO),
+        IpAddr::V6(_) => (libc::IPV6_MULTICAST_ALL, libc::IPV6_RECVPKTINFO),
+    };
+    set::<c_int>(socket, level(family), all_groups, &0)?;
+    set::<c_int>(socket, level(family), destination, &1)
+}
+
+/// Asks for arrival times, and for runs of packets in one read.
+pub(super) fn receive_stamped_batches(socket: &impl AsFd) -> io::Result<()> {
+    // Without GRO each read brings one packet, which is only slower.
+    let _ = set::<c_int>(socket, libc::SOL_UDP, libc::UDP_GRO, &1);
+    set::<c_int>(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, &1)
+}
+
+/// QUIC packets must not be fragmented (RFC 9000, section 14).
+pub(super) fn forbid_fragments(socket: &impl AsFd, family: IpAddr) -> io::Result<()> {
+    match family {
+        IpAddr::V4(_) => {
+            set(socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, &libc::IP_PMTUDISC_PROBE)
+        }
+        IpAddr::V6(_) => {
+            set(socket, libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, &libc::IPV6_PMTUDISC_PROBE)
+        }
+    }
+}
+
+fn level(family: IpAddr) -> c_int {
+    if family.is_ipv4() { libc::IPPROTO_IP } else { libc::IPPROTO_IPV6 }
+}
+
+fn storage(address: IpAddr) -> socket2::SockAddrStorage {
+    SockAddr::from(SocketAddr::new(address, 0)).as_storage()
+}
+
+#[allow(unsafe_code)]
+pub(super) fn set<T>(socket: &impl AsFd, level: c_int, name: c_int, value: &T) -> io::Result<()> {
+    let (pointer, len) = (std::ptr::from_ref(value).cast(), size_of::<T>() as libc::socklen_t);
+    // SAFETY: the descriptor is open, and the kernel reads only the `len` bytes of `value`, during the call.
+    match unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), level, name, pointer, len) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}

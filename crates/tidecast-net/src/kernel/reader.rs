@@ -1,0 +1,84 @@
+//! Reading from a kernel socket: runs of packets, with their source, destination and arrival time.
+
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::os::fd::AsRawFd;
+use std::time::{Duration, SystemTime};
+
+use nix::errno::Errno;
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg};
+use tidecast_proto::time::Time;
+
+use crate::{now, udp};
+
+pub(super) struct Reader {
+    buffer: Vec<u8>,
+    control: Vec<u8>,
+}
+
+/// What one read brought: one packet, or several that GRO joined.
+pub(super) struct Run<'a> {
+    pub(super) from: SocketAddr,
+    /// Known only on group sockets.
+    pub(super) to: Option<IpAddr>,
+    pub(super) arrived: Time,
+    pub(super) packets: std::slice::ChunksMut<'a, u8>,
+}
+
+impl Reader {
+    pub(super) fn new() -> Self {
+        Self {
+            buffer: vec![0; udp::MAX_DATAGRAM],
+            control: nix::cmsg_space!(libc::timespec, libc::in6_pktinfo, i32),
+        }
+    }
+
+    /// Reads once. `None`: nothing is waiting.
+    pub(super) fn read(&mut self, socket: &UdpSocket) -> io::Result<Option<Run<'_>>> {
+        let mut parts = [IoSliceMut::new(&mut self.buffer)];
+        let message = match recvmsg::<SockaddrStorage>(
+            socket.as_raw_fd(),
+            &mut parts,
+            Some(&mut self.control),
+            MsgFlags::empty(),
+        ) {
+            Ok(message) => message,
+            Err(Errno::EAGAIN | Errno::EINTR) => return Ok(None),
+            Err(error) => return Err(error.into()),
+        };
+        let from =
+            message.address.as_ref().and_then(socket_address).ok_or(io::ErrorKind::InvalidData)?;
+        let (len, mut segment_size, mut to, mut arrived) =
+            (message.bytes, message.bytes, None, now());
+        for control in message.cmsgs()? {
+            match control {
+                ControlMessageOwned::UdpGroSegments(size) => segment_size = size as usize,
+                ControlMessageOwned::ScmTimestampns(stamp) => arrived = arrived - age(stamp.into()),
+                ControlMessageOwned::Ipv4PacketInfo(info) => {
+                    to = Some(info.ipi_addr.s_addr.to_ne_bytes().into())
+                }
+                ControlMessageOwned::Ipv6PacketInfo(info) => {
+                    to = Some(info.ipi6_addr.s6_addr.into())
+                }
+                _ => {}
+            }
+        }
+        Ok(Some(Run {
+            from,
+            to,
+            arrived,
+            packets: self.buffer[..len].chunks_mut(segment_size.max(1)),
+        }))
+    }
+}
+
+/// The kernel stamps packets by the wall clock. Only their age is used, so a step of that clock misdates only the
+/// packets that were waiting at the time.
+fn age(stamp: Duration) -> Duration {
+    (SystemTime::UNIX_EPOCH + stamp).elapsed().unwrap_or_default()
+}
+
+fn socket_address(address: &SockaddrStorage) -> Option<SocketAddr> {
+    let v4 = address.as_sockaddr_in().map(|&address| address.into());
+    v4.or_else(|| address.as_sockaddr_in6().map(|&address| address.into()))
+}

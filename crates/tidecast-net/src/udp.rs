@@ -1,0 +1,50 @@
+//! Plain UDP sockets, set up as every part of Tidecast and its fabric needs them.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+
+use nix::sys::socket::{setsockopt, sockopt};
+use socket2::{Domain, Socket, Type};
+
+/// Room for the largest UDP datagram.
+pub const MAX_DATAGRAM: usize = 1 << 16;
+
+/// Makes an unbound, non-blocking socket for the family of `address`, with buffers of up to `buffer` bytes.
+pub(crate) fn open(address: SocketAddr, buffer: usize) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    // Only a privileged process may pass `rmem_max`. Any other gets as much as that allows.
+    if setsockopt(&socket, sockopt::RcvBufForce, &buffer).is_err() {
+        socket.set_recv_buffer_size(buffer)?;
+    }
+    socket.set_send_buffer_size(buffer)?;
+    Ok(socket)
+}
+
+/// Binds a non-blocking socket, with buffers of up to `buffer` bytes.
+pub fn bind(address: SocketAddr, buffer: usize) -> io::Result<UdpSocket> {
+    let socket = open(address, buffer)?;
+    bind_to(&socket, address)?;
+    Ok(socket.into())
+}
+
+/// Binds `count` sockets that share one address, and fails if anything else holds it.
+pub fn bind_shared(address: SocketAddr, count: usize, buffer: usize) -> io::Result<Vec<UdpSocket>> {
+    // Sharing is switched on only after the first bind, so a second process can't quietly take half the traffic.
+    let first = bind(address, buffer)?;
+    setsockopt(&first, sockopt::ReusePort, &(count > 1))?;
+    let address = first.local_addr()?;
+    let mut sockets = vec![first];
+    for _ in 1..count {
+        let socket = open(address, buffer)?;
+        socket.set_reuse_port(true)?;
+        bind_to(&socket, address)?;
+        sockets.push(socket.into());
+    }
+    Ok(sockets)
+}
+
+pub(crate) fn bind_to(socket: &Socket, address: SocketAddr) -> io::Result<()> {
+    socket
+        .bind(&address.into())
+        .map_err(|error| io::Error::new(error.kind(), format!("cannot bind {address}: {error}")))
+}
