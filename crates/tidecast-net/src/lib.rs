@@ -57,10 +57,3 @@ pub struct Attachment {
     /// A console's line. Without one it is lent any that is free. Edges have none.
     pub line: Option<u32>,
 }
-
-/// Reads `CLOCK_BOOTTIME`, which never goes back and counts through pauses.
-pub fn now() -> tidecast_proto::time::Time {
-    let reading = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
-    let since_boot = std::time::Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32);
-    tidecast_proto::time::Time(since_boot)
-}
