@@ -1,1 +1,34 @@
 //! An edge's copies of the published objects.
+//!
+//! Nothing on disk or from a peer is trusted: a block is proven against the object's hash each
+//! time it is read or received. That one rule is also how a fill resumes and how rot is found.
+
+mod damage;
+mod error;
+mod files;
+mod fill;
+mod folder;
+mod heal;
+mod index;
+mod object;
+mod peers;
+mod source;
+mod store;
+mod transfer;
+mod upkeep;
+
+pub use error::{Error, ReadError};
+pub use folder::import;
+pub use object::{Holding, StoredObject};
+pub use source::SourceFile;
+pub use store::{Hold, Store, StoreStatus};
+
+/// Runs disk work off the runtime's threads.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(_) => std::future::pending().await,
+    }
+}

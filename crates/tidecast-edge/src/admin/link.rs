@@ -1,0 +1,107 @@
+//! The client's connections, and finding an edge that can act for the fleet.
+//!
+//! Each command connects afresh: a handshake is cheap, and a kept connection may lead to a dead edge.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use quinn::{RecvStream, SendStream};
+use serde::de::DeserializeOwned;
+use tidecast_fleet::{AdminConnection, Service, admin_connect, rpc};
+use tidecast_proto::ids::EdgeId;
+use tidecast_trust::FleetDir;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Error;
+use super::protocol::{Answer, Failure, Request};
+
+/// How long an edge has to shake hands, or to answer a question about itself.
+pub(super) const EDGE_WAIT: Duration = Duration::from_secs(3);
+/// How long a command is tried through elections and restarts.
+pub(super) const FLEET_WAIT: Duration = Duration::from_secs(30);
+/// The pause before an edge is asked again.
+pub(super) const RETRY: Duration = Duration::from_millis(200);
+
+/// A connection to one edge.
+pub(super) struct Link(AdminConnection);
+
+impl Link {
+    pub async fn connect(fleet: &FleetDir, edge: EdgeId) -> Answer<Self> {
+        within(EDGE_WAIT, async { admin_connect(fleet, edge).await.map(Self).map_err(silent) })
+            .await
+    }
+
+    /// Sends a request, and leaves the stream open for whatever follows it.
+    pub async fn start(&self, request: &Request) -> Answer<(SendStream, RecvStream)> {
+        let (mut send, receive) = self.0.open(Service::Admin).await.map_err(silent)?;
+        rpc::send(&mut send, request).await.map_err(silent)?;
+        Ok((send, receive))
+    }
+
+    pub async fn ask<T: DeserializeOwned>(&self, request: &Request, wait: Duration) -> Answer<T> {
+        within(wait, async { answer(&mut self.start(request).await?.1).await }).await
+    }
+}
+
+pub(super) async fn answer<T: DeserializeOwned>(stream: &mut RecvStream) -> Answer<T> {
+    rpc::receive(stream).await.map_err(silent)?
+}
+
+/// Asks one edge about itself.
+pub(super) async fn ask_edge<T: DeserializeOwned>(
+    fleet: &FleetDir,
+    edge: EdgeId,
+    request: &Request,
+) -> Answer<T> {
+    Link::connect(fleet, edge).await?.ask(request, EDGE_WAIT).await
+}
+
+/// Asks the first edge to say that it is ready, and the next whenever that comes to nothing.
+pub(super) async fn ask_fleet<T: DeserializeOwned>(
+    fleet: &FleetDir,
+    request: &Request,
+) -> Result<T, Error> {
+    let probe = |edge, pause| async move {
+        sleep(pause).await;
+        let ready = async {
+            let link = Link::connect(fleet, edge).await?;
+            link.ask::<()>(&Request::Ready, EDGE_WAIT).await.map(|()| link)
+        };
+        (edge, ready.await)
+    };
+    let mut probes: FuturesUnordered<_> =
+        fleet.edges().iter().map(|edge| probe(edge.id, Duration::ZERO)).collect();
+    let (started, mut last_heard) = (Instant::now(), None);
+    while let Some((edge, ready)) = probes.next().await {
+        let was_ready = ready.is_ok();
+        let outcome = match ready {
+            Ok(link) => link.ask(request, FLEET_WAIT).await,
+            Err(failure) => Err(failure),
+        };
+        match outcome {
+            Ok(answer) => return Ok(answer),
+            Err(Failure::Refused(cause)) => return Err(Error::Refused(cause)),
+            Err(Failure::Silent(cause)) if !was_ready => {
+                if last_heard.is_none() && started.elapsed() >= EDGE_WAIT {
+                    return Err(Error::Unreachable(format!("edge {edge}: {cause}")));
+                }
+            }
+            Err(cause) => last_heard = Some(format!("edge {edge}: {cause}")),
+        }
+        if started.elapsed() >= FLEET_WAIT {
+            break;
+        }
+        probes.push(probe(edge, RETRY));
+    }
+    Err(Error::NoQuorum { waited: started.elapsed(), cause: last_heard.unwrap_or_default() })
+}
+
+async fn within<T>(wait: Duration, work: impl Future<Output = Answer<T>>) -> Answer<T> {
+    let late = |_| silent(format_args!("no answer within {} s", wait.as_secs()));
+    timeout(wait, work).await.map_err(late)?
+}
+
+fn silent(cause: impl ToString) -> Failure {
+    Failure::Silent(cause.to_string())
+}

@@ -1,0 +1,72 @@
+//! The operator's commands: the edge's side in [`serve`], and the operator's in [`Client`].
+
+mod client;
+mod link;
+mod protocol;
+mod publish;
+mod report;
+mod server;
+mod spread;
+mod status;
+
+use std::time::Duration;
+
+pub use client::Client;
+pub use protocol::PublishOptions;
+pub use publish::{Progress, Published, Stage};
+pub use report::{EdgeReport, Health, TitleStatus};
+pub use server::serve;
+pub use status::{EdgeStatus, Status};
+use tidecast_proto::ids::{EdgeId, Name, ObjectId};
+
+/// Why a command failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The command's threads could not start.
+    #[error("can't start the admin client: {0}")]
+    Start(std::io::Error),
+    /// The operator's credentials are missing or wrong.
+    #[error(transparent)]
+    Credentials(#[from] tidecast_trust::Error),
+    /// No edge answered.
+    #[error("no edge answers: {0}")]
+    Unreachable(String),
+    /// One particular edge didn't answer.
+    #[error("edge {0} doesn't answer: {1}")]
+    EdgeUnreachable(EdgeId, String),
+    /// Edges answered, but none could get a majority's agreement. The command can be run again.
+    #[error("the fleet had no working majority for {} s: {cause}", .waited.as_secs())]
+    NoQuorum {
+        /// How long it was tried.
+        waited: Duration,
+        /// What the last edge to be asked said.
+        cause: String,
+    },
+    /// The fleet turned the command down.
+    #[error("{0}")]
+    Refused(String),
+    /// The name is published already, with other bytes.
+    #[error("{name} is already the object {object}, and a name never changes its bytes")]
+    NameTaken {
+        /// The name.
+        name: Name,
+        /// What it stands for.
+        object: ObjectId,
+    },
+    /// The file is unreadable, empty or too large, or changed while it was read.
+    #[error(transparent)]
+    Source(#[from] tidecast_store::Error),
+    /// Too few edges took the object, so it was not published.
+    #[error("nothing was published, because {needed} edges must store the object: {edges}")]
+    NotStored {
+        /// A majority.
+        needed: usize,
+        /// How each edge fared.
+        edges: String,
+    },
+}
+
+/// The fewest of `edges` that are more than half.
+fn majority(edges: usize) -> usize {
+    edges / 2 + 1
+}

@@ -1,0 +1,145 @@
+//! The steps of a publish: hash the file, spread it to a majority, then list it in the log.
+//!
+//! Nothing is visible before the last step, which is one entry in the log. Hashing comes first so
+//! that every later byte is proven on arrival, and so that a repeat moves no bytes at all.
+
+use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use serde::Serialize;
+use tidecast_proto::ids::Name;
+use tidecast_proto::layout::Layout;
+use tidecast_store::SourceFile;
+use tidecast_trust::FleetDir;
+use tokio::time::timeout;
+
+use super::link::ask_fleet;
+use super::protocol::{Outlook, PublishOptions, Request};
+use super::spread::Spread;
+use super::{Error, TitleStatus};
+
+const PROGRESS_EVERY: Duration = Duration::from_millis(100);
+
+/// How far a publish has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// What it is doing.
+    pub stage: Stage,
+    /// Bytes through that stage.
+    pub done_bytes: u64,
+    /// The file's length.
+    pub total_bytes: u64,
+}
+
+/// The two passes over the file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Reading it for its hash.
+    Hashing,
+    /// Getting it on to a majority of edges.
+    Storing,
+}
+
+/// A confirmed publish.
+#[derive(Clone, Debug, Serialize)]
+pub struct Published {
+    /// The title as the log has it, and the edges that had synced it by then.
+    pub title: TitleStatus,
+    /// Whether the title was up already. If so, its options stay as they were.
+    pub repeated: bool,
+}
+
+pub(super) async fn file(
+    fleet: &FleetDir,
+    path: &Path,
+    name: Name,
+    options: PublishOptions,
+    progress: &mut dyn FnMut(Progress),
+) -> Result<Published, Error> {
+    let length = SourceFile::length(path)?;
+    let publish = Publish::prepare(fleet, name, length, options).await?;
+    let source = hash(path, length, publish.outlook.block_log2, progress).await?;
+    publish.finish(source.layout(), Some(&source), progress).await
+}
+
+pub(super) async fn held(
+    fleet: &FleetDir,
+    layout: Layout,
+    name: Name,
+    options: PublishOptions,
+) -> Result<Published, Error> {
+    let publish = Publish::prepare(fleet, name, layout.length(), options).await?;
+    publish.finish(layout, None, &mut |_| {}).await
+}
+
+async fn hash(
+    path: &Path,
+    total_bytes: u64,
+    block_log2: u8,
+    progress: &mut dyn FnMut(Progress),
+) -> Result<SourceFile, Error> {
+    let (path, done) = (path.to_owned(), Arc::new(AtomicU64::new(0)));
+    let counter = done.clone();
+    let mut hashing = pin!(tokio::task::spawn_blocking(move || {
+        SourceFile::hash(&path, total_bytes, block_log2, &|read| {
+            _ = counter.fetch_add(read, Relaxed)
+        })
+    }));
+    loop {
+        let hashed = timeout(PROGRESS_EVERY, &mut hashing).await;
+        progress(Progress { stage: Stage::Hashing, done_bytes: done.load(Relaxed), total_bytes });
+        if let Ok(hashed) = hashed {
+            return Ok(hashed.expect("hashing does not panic")?);
+        }
+    }
+}
+
+struct Publish<'a> {
+    fleet: &'a FleetDir,
+    name: Name,
+    options: PublishOptions,
+    outlook: Outlook,
+}
+
+impl<'a> Publish<'a> {
+    async fn prepare(
+        fleet: &'a FleetDir,
+        name: Name,
+        length: u64,
+        options: PublishOptions,
+    ) -> Result<Self, Error> {
+        let request = Request::Outlook { name: name.clone(), length, channels: options.channels };
+        let publish = Self { fleet, name, options, outlook: ask_fleet(fleet, &request).await? };
+        publish.check_name(|published| published.length() == length)?;
+        Ok(publish)
+    }
+
+    /// Saves moving a file that the log would turn down.
+    fn check_name(&self, same: impl Fn(&Layout) -> bool) -> Result<(), Error> {
+        match self.outlook.published.filter(|published| !same(published)) {
+            Some(other) => {
+                Err(Error::NameTaken { name: self.name.clone(), object: other.object() })
+            }
+            None => Ok(()),
+        }
+    }
+
+    async fn finish(
+        self,
+        layout: Layout,
+        source: Option<&SourceFile>,
+        progress: &mut dyn FnMut(Progress),
+    ) -> Result<Published, Error> {
+        self.check_name(|published| *published == layout)?;
+        // The edges keep the object while `spread` lives, which is until the log has answered.
+        let spread = Spread::start(self.fleet, layout, &self.outlook.edges);
+        let held_by = spread.to_majority(source, progress).await?;
+        source.map_or(Ok(()), SourceFile::check_unchanged)?;
+        let request = Request::Publish { name: self.name, layout, options: self.options };
+        let title = TitleStatus { held_by, ..ask_fleet(self.fleet, &request).await? };
+        Ok(Published { title, repeated: self.outlook.live })
+    }
+}

@@ -1,0 +1,105 @@
+//! What one edge says of itself, to `status` and to monitoring alike.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tidecast_fleet::{Fleet, FleetStatus};
+use tidecast_proto::catalogue::Title;
+use tidecast_proto::ids::{EdgeId, Name};
+use tidecast_store::{Store, StoreStatus};
+
+use crate::{Stats, StatsSnapshot};
+
+/// One edge's state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EdgeReport {
+    /// Whether it serves consoles.
+    pub health: Health,
+    /// Its view of the replicated log.
+    pub fleet: FleetStatus,
+    /// Its copies of objects.
+    pub store: StoreStatus,
+    /// Its consoles and channels.
+    pub stats: StatsSnapshot,
+}
+
+/// Whether an edge serves consoles, or why not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// It does.
+    Serving,
+    /// It has not caught up with the fleet since it started.
+    CatchingUp,
+    /// It has been out of touch with a majority for longer than its keys last.
+    NoQuorum,
+    /// It is sending its consoles to other edges.
+    Draining,
+}
+
+/// A published title.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TitleStatus {
+    /// Its name.
+    pub name: Name,
+    /// Its object's BLAKE3 hash, in hex.
+    pub object: String,
+    /// The object's length.
+    pub bytes: u64,
+    /// How many channels it has.
+    pub channels: usize,
+    /// Seconds since 1970 before which consoles are told to come back.
+    pub release_at: Option<u64>,
+    /// Whether it has been taken down.
+    pub withdrawn: bool,
+    /// The edges known to have a whole, synced copy.
+    pub held_by: Vec<EdgeId>,
+}
+
+impl EdgeReport {
+    pub(crate) fn gather(fleet: &Fleet, store: &Store, stats: &Stats, draining: bool) -> Self {
+        let status = fleet.status();
+        let health = match () {
+            () if draining => Health::Draining,
+            () if !status.caught_up => Health::CatchingUp,
+            () if status.epoch.is_none() => Health::NoQuorum,
+            () => Health::Serving,
+        };
+        Self { health, fleet: status, store: store.status(), stats: stats.snapshot() }
+    }
+}
+
+impl TitleStatus {
+    /// Every title in this edge's catalogue, held by this edge or by none.
+    pub(crate) fn gather(fleet: &Fleet, store: &Store) -> Vec<Self> {
+        let (edge, catalogue) = (fleet.status().edge, fleet.catalogue().borrow().clone());
+        let titles = catalogue.titles.iter().map(|(name, title)| Self {
+            held_by: store.object(&title.layout).map(|_| edge).into_iter().collect(),
+            ..Self::new(name.clone(), title)
+        });
+        titles.collect()
+    }
+
+    pub(super) fn new(name: Name, title: &Title) -> Self {
+        Self {
+            name,
+            object: title.layout.object().to_string(),
+            bytes: title.layout.length(),
+            channels: title.stripes.len(),
+            release_at: title.release_at,
+            withdrawn: title.withdrawn,
+            held_by: Vec::new(),
+        }
+    }
+}
+
+impl fmt::Display for Health {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Serving => "serving",
+            Self::CatchingUp => "catching up",
+            Self::NoQuorum => "no quorum",
+            Self::Draining => "draining",
+        })
+    }
+}

@@ -1,0 +1,204 @@
+//! Gets an object on to a majority of edges.
+//!
+//! Every edge is asked to hold it. The file goes to one of them, and the rest fill from that one and
+//! from each other as it arrives, so the operator's line carries one copy whatever the fleet's size.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidecast_proto::ids::{BlockIndex, EdgeId};
+use tidecast_proto::layout::Layout;
+use tidecast_store::{Holding, SourceFile};
+use tidecast_trust::FleetDir;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, answer};
+use super::protocol::{Answer, Failure, Request};
+use super::{Error, Progress, Stage, majority};
+
+/// If the edges pass nothing on for this long, the file is sent to another of them.
+const PEERS_WAIT: Duration = Duration::from_secs(2);
+
+/// An object that the edges are holding. Dropping this lets them free it, unless it is listed.
+pub(super) struct Spread<'a> {
+    fleet: &'a FleetDir,
+    copies: watch::Sender<Copies>,
+    _holds: JoinSet<()>,
+}
+
+impl<'a> Spread<'a> {
+    pub fn start(fleet: &'a FleetDir, layout: Layout, edges: &[EdgeId]) -> Self {
+        let unheard = |&edge| (edge, Err("no answer".to_owned()));
+        let copies =
+            Copies { layout, edges: edges.iter().map(unheard).collect(), grew: Instant::now() };
+        let copies = watch::Sender::new(copies);
+        let holds = edges.iter().map(|&edge| keep_holding(fleet.clone(), edge, copies.clone()));
+        Self { fleet, _holds: holds.collect(), copies }
+    }
+
+    /// Returns the edges that have synced the object, once they are a majority.
+    pub async fn to_majority(
+        &self,
+        source: Option<&SourceFile>,
+        progress: &mut dyn FnMut(Progress),
+    ) -> Result<Vec<EdgeId>, Error> {
+        let supply = async {
+            match source {
+                Some(source) => self.supply(source).await,
+                None => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            outcome = self.follow(progress) => outcome,
+            error = supply => Err(error.into()),
+        }
+    }
+
+    async fn follow(&self, progress: &mut dyn FnMut(Progress)) -> Result<Vec<EdgeId>, Error> {
+        let mut changes = self.copies.subscribe();
+        loop {
+            let copies = changes.borrow_and_update().clone();
+            progress(copies.progress());
+            if let Some(outcome) = copies.outcome() {
+                return outcome;
+            }
+            let _ = timeout(RETRY, changes.changed()).await;
+        }
+    }
+
+    /// Sends the file wherever it is needed. It ends only if the file itself fails.
+    async fn supply(&self, source: &SourceFile) -> tidecast_store::Error {
+        let mut changes = self.copies.subscribe();
+        loop {
+            let target = changes.borrow_and_update().upload_target();
+            let Some((edge, first)) = target else {
+                let _ = timeout(RETRY, changes.changed()).await;
+                continue;
+            };
+            if let Err(error) = self.upload(source, edge, first).await {
+                return error;
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// What becomes of the edge is not an error here: its hold tells of that.
+    async fn upload(
+        &self,
+        source: &SourceFile,
+        edge: EdgeId,
+        first: BlockIndex,
+    ) -> Result<(), tidecast_store::Error> {
+        let Ok(link) = Link::connect(self.fleet, edge).await else { return Ok(()) };
+        let request = Request::Upload { layout: source.layout(), first };
+        let Ok((mut send, mut receive)) = link.start(&request).await else { return Ok(()) };
+        match source.send(first, &mut send).await {
+            Ok(()) => drop(timeout(EDGE_WAIT, answer::<()>(&mut receive)).await),
+            Err(tidecast_store::Error::BrokenOff(_)) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+}
+
+/// Follows one edge's copy, through restarts of the edge.
+async fn keep_holding(fleet: FleetDir, edge: EdgeId, copies: watch::Sender<Copies>) {
+    let request = Request::Hold(copies.borrow().layout);
+    let note = |copy| copies.send_modify(|copies| copies.note(edge, copy));
+    loop {
+        let followed: Answer<String> = async {
+            let link = Link::connect(&fleet, edge).await?;
+            let (_keep_open, mut receive) = link.start(&request).await?;
+            loop {
+                match answer(&mut receive).await? {
+                    Holding::Failed(cause) => return Ok(cause),
+                    holding => note(Ok(holding)),
+                }
+            }
+        }
+        .await;
+        match followed {
+            Ok(cause) | Err(Failure::Refused(cause)) => return note(Ok(Holding::Failed(cause))),
+            Err(failure) => note(Err(failure.to_string())),
+        }
+        sleep(RETRY).await;
+    }
+}
+
+/// What each edge has, or why that is not known.
+#[derive(Clone)]
+struct Copies {
+    layout: Layout,
+    edges: BTreeMap<EdgeId, Result<Holding, String>>,
+    /// When any of them last gained a block.
+    grew: Instant,
+}
+
+impl Copies {
+    fn note(&mut self, edge: EdgeId, copy: Result<Holding, String>) {
+        if let (Some(Ok(before)), Ok(now)) = (self.edges.get(&edge), &copy)
+            && before != now
+        {
+            self.grew = Instant::now();
+        }
+        self.edges.insert(edge, copy);
+    }
+
+    fn needed(&self) -> usize {
+        majority(self.edges.len())
+    }
+
+    /// The edges that have made room, and how many blocks each has.
+    fn able(&self) -> impl Iterator<Item = (EdgeId, BlockIndex)> {
+        self.edges.iter().filter_map(|(&edge, copy)| match copy {
+            Ok(Holding::Failed(_)) | Err(_) => None,
+            Ok(holding) => Some((edge, holding.blocks(&self.layout))),
+        })
+    }
+
+    fn those(&self, test: fn(&Holding) -> bool) -> Vec<EdgeId> {
+        let edges = self.edges.iter().filter(|(_, copy)| copy.as_ref().is_ok_and(test));
+        edges.map(|(&edge, _)| edge).collect()
+    }
+
+    /// The edge that lacks least, unless too few have room or the edges can supply each other.
+    fn upload_target(&self) -> Option<(EdgeId, BlockIndex)> {
+        let all = self.layout.blocks();
+        let supplied = self.able().any(|(_, held)| held == all) && self.grew.elapsed() < PEERS_WAIT;
+        let lacking = self.able().filter(|&(_, held)| held < all).max_by_key(|&(_, held)| held);
+        lacking.filter(|_| !supplied && self.able().count() >= self.needed())
+    }
+
+    /// As far as a majority have got.
+    fn progress(&self) -> Progress {
+        let mut held: Vec<_> = self.able().map(|(_, held)| held).collect();
+        held.sort_unstable_by(|a, b| b.cmp(a));
+        let blocks = held.get(self.needed() - 1).copied().unwrap_or(0);
+        let total_bytes = self.layout.length();
+        let done_bytes = total_bytes.min(self.layout.block_range(blocks).start);
+        Progress { stage: Stage::Storing, done_bytes, total_bytes }
+    }
+
+    fn outcome(&self) -> Option<Result<Vec<EdgeId>, Error>> {
+        let (whole, needed) = (self.those(|holding| *holding == Holding::Whole), self.needed());
+        if whole.len() >= needed {
+            return Some(Ok(whole));
+        }
+        let failed = self.those(|holding| matches!(holding, Holding::Failed(_))).len();
+        let hopeless = self.edges.len() - failed < needed || self.grew.elapsed() >= FLEET_WAIT;
+        hopeless.then(|| Err(Error::NotStored { needed, edges: self.describe() }))
+    }
+
+    fn describe(&self) -> String {
+        let edges = self.edges.iter().map(|(edge, copy)| match copy {
+            Ok(Holding::Whole) => format!("edge {edge} has it"),
+            Ok(Holding::Partial(held)) => {
+                format!("edge {edge} has {held} of {} blocks", self.layout.blocks())
+            }
+            Ok(Holding::Failed(cause)) | Err(cause) => format!("edge {edge}: {cause}"),
+        });
+        edges.collect::<Vec<_>>().join("; ")
+    }
+}

@@ -1,0 +1,102 @@
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+
+use quinn::{RecvStream, SendStream};
+use tidecast_edge::admin::{Error, Health};
+use tidecast_fleet::{Service, admin_connect, rpc};
+
+use crate::harness::{TestFleet, eventually, id, name, random};
+
+fn http_get(address: SocketAddr, path: &str) -> String {
+    let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
+    write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+    stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+#[test]
+fn status_sums_the_edges_and_follows_their_deaths() {
+    let mut fleet = TestFleet::start(3);
+    for edge in 0..3 {
+        let stats = &fleet.edge(edge).stats;
+        stats.members.set(10);
+        stats.multicast_bytes.add(100);
+        stats.unicast_bytes.add(1);
+        stats.delivered_bytes.add(1000);
+    }
+    let status = fleet.client.status();
+    assert!(status.can_serve && status.key_epoch.is_some());
+    assert_eq!((status.members, status.backbone_saved_bytes), (30, 2697));
+
+    let first = status.leader.unwrap();
+    fleet.stop(first.0.into());
+    let mut second = None;
+    eventually("another leads", || {
+        second = fleet.client.status().leader;
+        second.is_some()
+    });
+    let status = fleet.client.status();
+    assert!(status.can_serve && second != Some(first));
+    assert!(status.edges[usize::from(first.0)].error.is_some());
+
+    fleet.stop(second.unwrap().0.into());
+    assert!(!fleet.client.status().can_serve);
+    (0..3).for_each(|edge| fleet.stop(edge));
+    assert!(matches!(fleet.client.list(), Err(Error::Unreachable(_))));
+}
+
+#[test]
+fn a_revocation_is_in_the_log_when_it_is_confirmed() {
+    let fleet = TestFleet::start(1);
+    let before = fleet.client.status().key_epoch.unwrap();
+    assert!(fleet.client.revoke(vec![name("console 7")]).unwrap() > before);
+    assert!(fleet.edge(0).fleet.catalogue().borrow().revoked.contains(&name("console 7")));
+}
+
+#[test]
+fn metrics_keep_a_name_as_text_and_health_follows_a_drain() {
+    let fleet = TestFleet::start(1);
+    fleet.publish_to_all(r#"a"} 9 \ b"#, b"bytes");
+    let edge = fleet.edge(0);
+    edge.stats.joins_refused.add(3);
+    let text = http_get(edge.metrics, "/metrics");
+    let lines: Vec<_> = text.lines().collect();
+    for line in [
+        r#"tidecast_title_held{title="a\"} 9 \\ b"} 1"#,
+        "# TYPE tidecast_joins_refused_total counter",
+        "tidecast_joins_refused_total 3",
+        "tidecast_leader 1",
+    ] {
+        assert!(lines.contains(&line), "{line} is not in {text}");
+    }
+    assert!(http_get(edge.metrics, "/health").starts_with("HTTP/1.0 200"));
+    assert!(http_get(edge.metrics, "/other").starts_with("HTTP/1.0 404"));
+
+    assert!(matches!(fleet.client.drain(id(5)), Err(Error::Refused(_))));
+    fleet.client.drain(id(0)).unwrap();
+    eventually("it is unhealthy", || http_get(edge.metrics, "/health").starts_with("HTTP/1.0 503"));
+    assert_eq!(fleet.client.status().edges[0].report.as_ref().unwrap().health, Health::Draining);
+}
+
+#[test]
+fn each_service_answers_only_its_own_role() {
+    type Opened = Result<(SendStream, RecvStream), tidecast_fleet::Error>;
+    async fn is_answered(opened: Opened, request: impl serde::Serialize) -> bool {
+        let Ok((mut send, mut receive)) = opened else { return false };
+        rpc::send(&mut send, &request).await.is_ok()
+            && receive.read_to_end(1 << 20).await.is_ok_and(|answer| !answer.is_empty())
+    }
+    let fleet = TestFleet::start(2);
+    let layout = fleet.publish_to_all("patch", &random(1000, 20));
+    // As they are on the wire: the first admin request, and a request for block 0.
+    let (ready, first_block) = (0u8, (layout, 0u32..1));
+    let edge = fleet.edge(0);
+    edge.runtime.block_on(async {
+        let admin = admin_connect(&fleet.folder, id(1)).await.unwrap();
+        assert!(is_answered(admin.open(Service::Admin).await, ready).await);
+        assert!(!is_answered(admin.open(Service::Objects).await, &first_block).await);
+        assert!(is_answered(edge.fleet.open(id(1), Service::Objects).await, &first_block).await);
+        assert!(!is_answered(edge.fleet.open(id(1), Service::Admin).await, ready).await);
+        assert!(!is_answered(admin.open(Service::Admin).await, [0xffu8; 9]).await);
+    });
+}

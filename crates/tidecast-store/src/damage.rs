@@ -1,0 +1,84 @@
+//! The blocks of one copy that are known to be bad, in the order in which to mend them.
+
+use std::sync::{Mutex, MutexGuard};
+
+use tidecast_proto::block_set::BlockSet;
+use tidecast_proto::ids::BlockIndex;
+use tokio::sync::Notify;
+
+#[derive(Debug)]
+pub(crate) struct Damage {
+    blocks: Mutex<Blocks>,
+    /// Wakes the healer.
+    pub to_heal: Notify,
+    /// Wakes the scrubber.
+    pub to_scrub: Notify,
+}
+
+#[derive(Debug)]
+struct Blocks {
+    bad: BlockSet,
+    /// Bad blocks that a reader has asked for since they were last tried.
+    wanted: BlockSet,
+    /// Where the round of the others has got to, so that one lost block can't starve the rest.
+    cursor: BlockIndex,
+}
+
+impl Damage {
+    pub fn new(blocks: BlockIndex) -> Self {
+        let blocks =
+            Blocks { bad: BlockSet::empty(blocks), wanted: BlockSet::empty(blocks), cursor: 0 };
+        Self { blocks: Mutex::new(blocks), to_heal: Notify::new(), to_scrub: Notify::new() }
+    }
+
+    /// A reader is waiting for this block. One bad block suggests more, so a scrub follows.
+    pub fn found_by_reader(&self, block: BlockIndex) {
+        let mut blocks = self.lock();
+        if blocks.bad.insert(block) {
+            self.to_scrub.notify_one();
+        }
+        blocks.wanted.insert(block);
+        self.to_heal.notify_one();
+    }
+
+    pub fn found_by_scrub(&self, block: BlockIndex) {
+        self.lock().bad.insert(block);
+        self.to_heal.notify_one();
+    }
+
+    /// Says whether the block had been known to be bad.
+    pub fn mended(&self, block: BlockIndex) -> bool {
+        let mut blocks = self.lock();
+        blocks.wanted.remove(block);
+        blocks.bad.remove(block)
+    }
+
+    pub fn count(&self) -> u64 {
+        self.lock().bad.len().into()
+    }
+
+    /// Up to `limit` blocks to try: those that readers want, or else the next of the others.
+    pub fn next(&self, limit: usize) -> Vec<BlockIndex> {
+        let mut blocks = self.lock();
+        let mut batch: Vec<_> = blocks.wanted.iter().take(limit).collect();
+        for &block in &batch {
+            blocks.wanted.remove(block);
+        }
+        let (start, end) = (blocks.cursor, blocks.bad.capacity());
+        for mut span in [start..end, 0..start] {
+            while batch.len() < limit
+                && let Some(block) = blocks.bad.next_in(span.clone())
+            {
+                (span.start, blocks.cursor) = (block + 1, block + 1);
+                if !batch.contains(&block) {
+                    batch.push(block);
+                }
+            }
+        }
+        batch
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Blocks> {
+        self.blocks.lock().expect("no holder panics")
+    }
+}

@@ -1,0 +1,74 @@
+//! What can go wrong with a copy.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use tidecast_proto::ids::BlockIndex;
+use tidecast_proto::layout::LayoutError;
+
+/// Why an object could not be stored or passed on.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The disk has no room for the object.
+    #[error("the disk under {} is full: the object needs {needed} bytes", .path.display())]
+    DiskFull {
+        /// Where the object was to go.
+        path: PathBuf,
+        /// Its size, with proofs.
+        needed: u64,
+    },
+    /// A file or folder could not be used.
+    #[error("{}: {cause}", .path.display())]
+    File {
+        /// Which.
+        path: PathBuf,
+        /// Why.
+        cause: io::Error,
+    },
+    /// The file being published no longer has the bytes that were hashed.
+    #[error("{} changed while it was being read", .0.display())]
+    Changed(PathBuf),
+    /// The object is empty or too large.
+    #[error(transparent)]
+    Layout(#[from] LayoutError),
+    /// A block on this side's disk is unusable.
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    /// The other side sent a block that is not the object's.
+    #[error("block {0} arrived with the wrong bytes")]
+    WrongBlock(BlockIndex),
+    /// The other side stopped, stalled or went away.
+    #[error("the transfer broke off at block {0}")]
+    BrokenOff(BlockIndex),
+}
+
+/// Why a stored block can't be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    /// The object has fewer blocks.
+    #[error("the object has no block {0}")]
+    NoSuchBlock(BlockIndex),
+    /// Its bytes or its proof have rotted.
+    #[error("block {0} does not match the object's hash")]
+    Damaged(BlockIndex),
+    /// The disk failed, or a file was cut short.
+    #[error("block {0} can't be read: {1}")]
+    Disk(BlockIndex, io::Error),
+}
+
+impl Error {
+    /// Names the path in an I/O error.
+    pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> Self + '_ {
+        move |cause| Self::File { path: path.to_owned(), cause }
+    }
+
+    /// As [`Error::at`], for writing an object of `needed` bytes.
+    pub(crate) fn writing(path: &Path, needed: u64) -> impl Fn(io::Error) -> Self + '_ {
+        move |cause| match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                Self::DiskFull { path: path.to_owned(), needed }
+            }
+            _ => Self::at(path)(cause),
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The two files of a copy: the object's plain bytes, and every block's whole proof in turn.
+
+use std::fs::File;
+use std::io;
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use rustix::fs::Advice;
+use tidecast_proto::ids::BlockIndex;
+use tidecast_proto::layout::Layout;
+use tidecast_proto::proof::ProvenBlock;
+
+use crate::ReadError;
+
+/// An open copy. It may have holes or rot: only what [`Files::read`] returns is known to be right.
+#[derive(Debug)]
+pub(crate) struct Files {
+    pub layout: Layout,
+    pub data: File,
+    pub proofs: File,
+}
+
+impl Files {
+    /// Reads a block straight into `buffer`, with one system call for each file, and proves it.
+    pub fn read(&self, block: BlockIndex, mut buffer: Vec<u8>) -> Result<ProvenBlock, ReadError> {
+        let layout = &self.layout;
+        if block >= layout.blocks() {
+            return Err(ReadError::NoSuchBlock(block));
+        }
+        buffer.resize(layout.coded_len(block), 0);
+        let (data, rest) = buffer.split_at_mut(layout.block_len(block));
+        let (proof, padding) = rest.split_at_mut(layout.proof_len());
+        padding.fill(0);
+        self.data
+            .read_exact_at(data, layout.block_range(block).start)
+            .and_then(|()| self.proofs.read_exact_at(proof, proof_offset(layout, block)))
+            .map_err(|cause| ReadError::Disk(block, cause))?;
+        ProvenBlock::prove(layout, block, buffer).map_err(|_| ReadError::Damaged(block))
+    }
+
+    /// Only proven bytes are ever written, so writers need no lock, even in different processes.
+    pub fn write(&self, block: &ProvenBlock) -> io::Result<()> {
+        let (layout, index) = (&self.layout, block.index());
+        let proof = &block.coded()[block.data().len()..][..layout.proof_len()];
+        self.data.write_all_at(block.data(), layout.block_range(index).start)?;
+        self.proofs.write_all_at(proof, proof_offset(layout, index))
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.data.sync_all()?;
+        self.proofs.sync_all()
+    }
+}
+
+/// Where a block's proof starts. For the block past the last, the length of the file.
+pub(crate) fn proof_offset(layout: &Layout, block: BlockIndex) -> u64 {
+    u64::from(block) * layout.proof_len() as u64
+}
+
+/// What a copy takes on disk.
+pub(crate) fn stored_bytes(layout: &Layout) -> u64 {
+    layout.length() + proof_offset(layout, layout.blocks())
+}
+
+/// Has the kernel start on bytes just written, so that the disk works while more arrive and no
+/// huge sync at the end holds up the fleet's log. Dirty pages stay cached despite the advice.
+pub(crate) fn start_writeback(file: &File, bytes: Range<u64>) {
+    let length = NonZeroU64::new(bytes.end - bytes.start);
+    // Only a hint: the sync that follows reports real failures.
+    let _ = rustix::fs::fadvise(file, bytes.start, length, Advice::DontNeed);
+}

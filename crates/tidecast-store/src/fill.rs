@@ -1,0 +1,50 @@
+//! Makes a partial copy whole, from the start to the end.
+
+use std::sync::Arc;
+
+use tidecast_proto::ids::BlockIndex;
+use tokio::time::sleep;
+
+use crate::peers::{Backoff, Peers};
+use crate::{Holding, StoredObject, blocking};
+
+/// After this much a peer is chosen afresh, so that one slow peer doesn't set the pace.
+const RUN_BYTES: usize = 1 << 30;
+/// Blocks to check on disk before looking whether the copy is still wanted.
+const ADOPT_BLOCKS: usize = 256;
+
+/// Returns once the copy is whole, or its disk has failed it.
+pub(crate) async fn fill(object: &Arc<StoredObject>, peers: &Peers) {
+    let (layout, mut holding) = (object.layout(), object.holding.subscribe());
+    // An upload may bring the last block while peers are still being asked.
+    let filled = async {
+        let lacking = |now: &Holding| matches!(now, Holding::Partial(n) if *n < layout.blocks());
+        holding.wait_for(|now| !lacking(now)).await.is_ok()
+    };
+    tokio::select! {
+        biased;
+        _ = filled => {}
+        () = gather(object, peers) => {}
+    }
+    if matches!(object.holding(), Holding::Partial(_)) {
+        let copy = object.clone();
+        if blocking(move || copy.complete()).await.is_ok() {
+            tracing::info!(object = %layout.object(), bytes = layout.length(), "stored an object");
+        }
+    }
+}
+
+async fn gather(object: &Arc<StoredObject>, peers: &Peers) {
+    let layout = object.layout();
+    let run = (RUN_BYTES / layout.block_size()) as BlockIndex;
+    let mut backoff = Backoff::new();
+    loop {
+        let copy = object.clone();
+        if blocking(move || copy.adopt(ADOPT_BLOCKS)).await {
+            continue;
+        }
+        let first = object.held_blocks();
+        let given = peers.fetch(object, first..layout.blocks().min(first + run)).await;
+        sleep(backoff.after(given)).await;
+    }
+}

@@ -1,0 +1,191 @@
+//! Where copies live: `v1/HASH-LENGTH-BLOCKLOG2/{data,proofs}`, with `.partial` after the folder's name
+//! until every block is proven and synced.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::FallocateFlags;
+use tidecast_proto::ids::ObjectId;
+use tidecast_proto::layout::Layout;
+
+use crate::files::{Files, proof_offset, start_writeback, stored_bytes};
+use crate::{Error, index};
+
+/// The format's version is in the path, where a flipped bit in a file can't reach it.
+const VERSION: &str = "v1";
+const PARTIAL: &str = ".partial";
+const DATA: &str = "data";
+const PROOFS: &str = "proofs";
+/// Room that objects leave for the fleet's log.
+const KEEP_FREE: u64 = 32 << 20;
+/// How much an import writes between nudges to the disk.
+const IMPORT_WRITEBACK: u64 = 2 << 20;
+
+/// Puts an object into a store's folder with no fleet involved, and returns its layout.
+///
+/// `read` fills a buffer from an offset, and is called from several threads, once for each block.
+/// The folder is an edge's `shared_objects`; `block_log2` is what the plan for the title will have.
+pub fn import(
+    folder: &Path,
+    length: u64,
+    block_log2: u8,
+    read: &(dyn Fn(u64, &mut [u8]) -> io::Result<()> + Sync),
+) -> Result<Layout, Error> {
+    let shape = index::shape(length, block_log2)?;
+    let folder = Folder::open(folder)?;
+    let failed = Error::writing(&folder.path, stored_bytes(&shape));
+    let scratch = tempfile::Builder::new().prefix("import").tempdir_in(&folder.path);
+    let scratch = scratch.map_err(&failed)?;
+    let files = allocate(scratch.path(), &shape).map_err(&failed)?;
+    let copy = |offset: u64, bytes: &mut [u8]| {
+        read(offset, bytes)?;
+        files.data.write_all_at(bytes, offset)?;
+        let end = offset + bytes.len() as u64;
+        if end.is_multiple_of(IMPORT_WRITEBACK) {
+            start_writeback(&files.data, end - IMPORT_WRITEBACK..end);
+        }
+        Ok(())
+    };
+    let object = index::build(&shape, &copy, &files.proofs).map_err(&failed)?;
+    let layout = Layout::new(object, length, block_log2)?;
+    folder.commit(scratch.path(), &files, &layout).map_err(&failed)?;
+    Ok(layout)
+}
+
+/// A folder of copies. Several processes may use one at once.
+#[derive(Debug)]
+pub(crate) struct Folder {
+    pub path: PathBuf,
+}
+
+impl Folder {
+    pub fn open(root: &Path) -> Result<Self, Error> {
+        let path = root.join(VERSION);
+        fs::create_dir_all(&path).map_err(Error::at(&path))?;
+        // A synced object is only as durable as the folders that lead to it.
+        for folder in root.ancestors().take(3).filter(|folder| folder.is_dir()) {
+            sync_folder(folder).map_err(Error::at(folder))?;
+        }
+        Ok(Self { path })
+    }
+
+    /// The copies found here, whole or partial.
+    pub fn list(&self) -> Result<HashSet<Layout>, Error> {
+        let layouts = fs::read_dir(&self.path).and_then(|entries| {
+            entries.filter_map(|entry| entry.map(|e| parse_name(&e.path())).transpose()).collect()
+        });
+        layouts.map_err(Error::at(&self.path))
+    }
+
+    /// Opens a copy, and says whether it is whole. A new one gets all its room at once, so a full
+    /// disk shows before any byte is moved.
+    pub fn open_copy(&self, layout: &Layout) -> Result<(Files, bool), Error> {
+        let (whole, partial) = (self.whole(layout), self.partial(layout));
+        let open = || {
+            if whole.is_dir() {
+                if has_full_length(&whole, layout) {
+                    return Ok((allocate(&whole, layout)?, true));
+                }
+                remove(&partial)?;
+                fs::rename(&whole, &partial)?;
+            }
+            fs::create_dir_all(&partial)?;
+            let files = allocate(&partial, layout).inspect_err(|_| drop(remove(&partial)))?;
+            // Tells the other edges that share the folder that this partial copy is in use.
+            files.data.lock_shared()?;
+            Ok((files, false))
+        };
+        open().map_err(Error::writing(&self.path, stored_bytes(layout)))
+    }
+
+    /// Makes a partial copy, all of whose blocks are proven, whole and durable.
+    pub fn complete(&self, files: &Files) -> io::Result<()> {
+        let partial = self.partial(&files.layout);
+        self.commit(&partial, files, &files.layout)?;
+        remove(&partial)
+    }
+
+    fn commit(&self, from: &Path, files: &Files, layout: &Layout) -> io::Result<()> {
+        files.sync()?;
+        let whole = self.whole(layout);
+        match sync_folder(from).and_then(|()| fs::rename(from, &whole)) {
+            // Unless another process that shares the folder got there first.
+            Err(cause) if !whole.is_dir() => Err(cause),
+            _ => sync_folder(&self.path),
+        }
+    }
+
+    /// Removes a partial copy, unless another process is still filling it.
+    pub fn remove_partial(&self, files: &Files) -> io::Result<()> {
+        files.data.unlock()?;
+        match files.data.try_lock() {
+            Ok(()) => remove(&self.partial(&files.layout)),
+            Err(fs::TryLockError::WouldBlock) => Ok(()),
+            Err(fs::TryLockError::Error(cause)) => Err(cause),
+        }
+    }
+
+    pub fn remove_whole(&self, layout: &Layout) -> io::Result<()> {
+        remove(&self.whole(layout))
+    }
+
+    fn whole(&self, layout: &Layout) -> PathBuf {
+        self.path.join(format!("{}-{}-{}", layout.object(), layout.length(), layout.block_log2()))
+    }
+
+    fn partial(&self, layout: &Layout) -> PathBuf {
+        let mut path = self.whole(layout).into_os_string();
+        path.push(PARTIAL);
+        path.into()
+    }
+}
+
+fn parse_name(path: &Path) -> Option<Layout> {
+    let mut parts = path.file_stem()?.to_str()?.splitn(3, '-');
+    let object = ObjectId(hex::FromHex::from_hex(parts.next()?).ok()?);
+    Layout::new(object, parts.next()?.parse().ok()?, parts.next()?.parse().ok()?).ok()
+}
+
+fn has_full_length(folder: &Path, layout: &Layout) -> bool {
+    let length = |name| fs::metadata(folder.join(name)).map_or(0, |found| found.len());
+    length(DATA) >= layout.length() && length(PROOFS) >= proof_offset(layout, layout.blocks())
+}
+
+/// Opens both files, creating them and reserving their room if they are short.
+fn allocate(folder: &Path, layout: &Layout) -> io::Result<Files> {
+    let open = |name, length: u64| -> io::Result<File> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false);
+        let file = options.open(folder.join(name))?;
+        let missing = length.saturating_sub(file.metadata()?.len());
+        if missing > 0 {
+            // A failing `fallocate` takes all that is free first, which would starve the log.
+            let disk = rustix::fs::fstatvfs(&file)?;
+            if disk.f_bavail.saturating_mul(disk.f_frsize) < missing + KEEP_FREE {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, length) {
+                Err(rustix::io::Errno::OPNOTSUPP) => file.set_len(length)?,
+                reserved => reserved?,
+            }
+        }
+        Ok(file)
+    };
+    let data = open(DATA, layout.length())?;
+    let proofs = open(PROOFS, proof_offset(layout, layout.blocks()))?;
+    Ok(Files { layout: *layout, data, proofs })
+}
+
+fn sync_folder(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+fn remove(path: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}

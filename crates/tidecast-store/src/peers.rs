@@ -1,0 +1,147 @@
+//! How edges ask each other for blocks.
+//!
+//! The asker sends a [`Request`]. The peer answers `true` and the blocks, as far as it can give
+//! them, or `false` if it lacks the first or is busy. A peer that is itself still filling passes
+//! blocks on as they come, so a new object spreads down a tree that nobody has to plan.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use quinn::{RecvStream, SendStream};
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use tidecast_fleet::{Fleet, Service, rpc};
+use tidecast_proto::ids::{BlockIndex, EdgeId};
+use tidecast_proto::layout::Layout;
+use tokio::time::timeout;
+
+use crate::{Error, Store, StoredObject, blocking, transfer};
+
+/// How many peers may fill from one edge at once. Single blocks, for healing, are not counted.
+pub(crate) const FILL_SLOTS: usize = 3;
+/// How long a peer has to answer before another is asked as well.
+const HEDGE: Duration = Duration::from_millis(20);
+/// How long a request, its answer or the next block to pass on is waited for.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Request {
+    layout: Layout,
+    blocks: Range<BlockIndex>,
+}
+
+/// The other edges, as a source of blocks.
+#[derive(Clone)]
+pub(crate) struct Peers {
+    pub fleet: Fleet,
+    pub this_edge: EdgeId,
+}
+
+impl Peers {
+    /// Stores as many of `blocks` as one peer gives, and says whether any came.
+    pub async fn fetch(&self, object: &Arc<StoredObject>, blocks: Range<BlockIndex>) -> bool {
+        let request = Request { layout: object.layout(), blocks: blocks.clone() };
+        let Ok(Some((edge, mut stream))) = timeout(PATIENCE, self.ask_any(&request)).await else {
+            return false;
+        };
+        let first = blocks.start;
+        match transfer::receive(object, blocks, &mut stream).await {
+            Ok(()) => true,
+            Err(Error::BrokenOff(block)) => block > first,
+            Err(error) => {
+                tracing::warn!(%edge, %error, "can't store a peer's block");
+                false
+            }
+        }
+    }
+
+    /// Asks in random order, which spreads the load. While a silent peer is waited for, those that
+    /// declined are asked again, since they may have more by now.
+    async fn ask_any(&self, request: &Request) -> Option<(EdgeId, RecvStream)> {
+        let mut edges: Vec<_> = self.fleet.catalogue().borrow().edges.keys().copied().collect();
+        edges.retain(|&edge| edge != self.this_edge);
+        edges.shuffle(&mut rand::rng());
+        let ask = |edge| async move { (edge, self.ask(edge, request).await) };
+        let (mut asked, mut declined) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            asked.extend(edges.pop().map(ask));
+            match timeout(HEDGE, asked.next()).await {
+                Ok(Some((edge, Some(stream)))) => return Some((edge, stream)),
+                Ok(Some((edge, None))) => declined.push(edge),
+                Ok(None) => return None,
+                Err(_) if edges.is_empty() => std::mem::swap(&mut edges, &mut declined),
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn ask(&self, edge: EdgeId, request: &Request) -> Option<RecvStream> {
+        let (mut send, mut receive) = self.fleet.open(edge, Service::Objects).await.ok()?;
+        rpc::send(&mut send, request).await.ok()?;
+        rpc::receive::<bool>(&mut receive).await.ok()?.then_some(receive)
+    }
+}
+
+pub(crate) async fn serve(store: &Store, mut send: SendStream, mut receive: RecvStream) {
+    let Ok(Ok(Request { layout, blocks })) = timeout(PATIENCE, rpc::receive(&mut receive)).await
+    else {
+        return;
+    };
+    let slot = (blocks.len() > 1).then(|| store.0.fill_slots.try_acquire());
+    let object = store
+        .copy(&layout)
+        .filter(|object| blocks.start < object.held_blocks() && !matches!(slot, Some(Err(_))));
+    let first = match object.clone() {
+        Some(object) => blocking(move || object.read(blocks.start, Vec::new()).ok()).await,
+        None => None,
+    };
+    if rpc::send(&mut send, &first.is_some()).await.is_ok()
+        && let Some((object, first)) = object.zip(first)
+        && transfer::send_block(first, &mut send).await.is_ok()
+    {
+        pass_on(object, blocks.start + 1..blocks.end.min(layout.blocks()), &mut send).await;
+    }
+}
+
+/// Sends blocks as this edge gets them. The asker takes an early end as a sign to ask another.
+async fn pass_on(object: Arc<StoredObject>, mut blocks: Range<BlockIndex>, send: &mut SendStream) {
+    let (layout, mut holding) = (object.layout(), object.holding.subscribe());
+    let read = move |block| object.read(block, Vec::new());
+    while !blocks.is_empty() {
+        let more = holding.wait_for(|holding| holding.blocks(&layout) > blocks.start);
+        let held = match timeout(PATIENCE, more).await {
+            Ok(Ok(holding)) => holding.blocks(&layout).min(blocks.end),
+            _ => return,
+        };
+        if transfer::send(&layout, blocks.start..held, read.clone(), send).await.is_err() {
+            return;
+        }
+        blocks.start = held;
+    }
+}
+
+/// The pause between tries that bring nothing.
+pub(crate) struct Backoff(Duration);
+
+impl Backoff {
+    const SHORTEST: Duration = Duration::from_millis(5);
+    const LONGEST: Duration = Duration::from_millis(250);
+
+    pub fn new() -> Self {
+        Self(Self::SHORTEST)
+    }
+
+    /// How long to pause after a try.
+    pub fn after(&mut self, progressed: bool) -> Duration {
+        if progressed {
+            self.0 = Self::SHORTEST;
+            return Duration::ZERO;
+        }
+        let pause = self.0;
+        self.0 = Self::LONGEST.min(2 * pause);
+        pause
+    }
+}

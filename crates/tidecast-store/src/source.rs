@@ -1,0 +1,99 @@
+//! The operator's file, as the first copy of an object.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use quinn::SendStream;
+use tidecast_proto::ids::BlockIndex;
+use tidecast_proto::layout::Layout;
+
+use crate::files::Files;
+use crate::{Error, ReadError, index, transfer};
+
+/// A hashed file, whose proofs are in an unnamed temporary file.
+#[derive(Debug)]
+pub struct SourceFile {
+    path: PathBuf,
+    files: Arc<Files>,
+    stamp: Stamp,
+}
+
+/// A file's length, and when it was last written.
+type Stamp = (u64, i64, i64);
+
+impl SourceFile {
+    /// The length of a file, if it is one that can be published.
+    pub fn length(path: &Path) -> Result<u64, Error> {
+        let metadata = path.metadata().map_err(Error::at(path))?;
+        if !metadata.is_file() {
+            return Err(Error::at(path)(io::Error::other("not a regular file")));
+        }
+        Ok(metadata.len())
+    }
+
+    /// Hashes a file of `length` bytes, telling `progress` the size of each piece that it reads.
+    pub fn hash(
+        path: &Path,
+        length: u64,
+        block_log2: u8,
+        progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<Self, Error> {
+        let shape = index::shape(length, block_log2)?;
+        let data = File::open(path).map_err(Error::at(path))?;
+        let stamp = stamp(&data).map_err(Error::at(path))?;
+        let scratch = std::env::temp_dir();
+        let proofs = tempfile::tempfile_in(&scratch).map_err(Error::at(&scratch))?;
+        let read = |offset, bytes: &mut [u8]| {
+            data.read_exact_at(bytes, offset).inspect(|()| progress(bytes.len() as u64))
+        };
+        let object = index::build(&shape, &read, &proofs).map_err(|cause| match cause.kind() {
+            io::ErrorKind::UnexpectedEof => Error::Changed(path.to_owned()),
+            io::ErrorKind::StorageFull => Error::at(&scratch)(cause),
+            _ => Error::at(path)(cause),
+        })?;
+        let layout = Layout::new(object, length, block_log2)?;
+        let source =
+            Self { path: path.to_owned(), files: Arc::new(Files { layout, data, proofs }), stamp };
+        source.check_unchanged()?;
+        Ok(source)
+    }
+
+    /// The file as an object.
+    pub fn layout(&self) -> Layout {
+        self.files.layout
+    }
+
+    /// Fails if the file has been written to since hashing began, even where it was already read.
+    pub fn check_unchanged(&self) -> Result<(), Error> {
+        let now = stamp(&self.files.data).map_err(Error::at(&self.path))?;
+        if now != self.stamp || now.0 != self.layout().length() {
+            return Err(Error::Changed(self.path.clone()));
+        }
+        Ok(())
+    }
+
+    /// Sends the blocks from `first` on, to a [`Hold::receive`](crate::Hold::receive).
+    pub async fn send(&self, first: BlockIndex, stream: &mut SendStream) -> Result<(), Error> {
+        let files = self.files.clone();
+        let read = move |block| files.read(block, Vec::new());
+        let layout = self.layout();
+        transfer::send(&layout, first..layout.blocks(), read, stream).await.map_err(|error| {
+            match error {
+                Error::Read(ReadError::Disk(_, cause))
+                    if cause.kind() != io::ErrorKind::UnexpectedEof =>
+                {
+                    Error::at(&self.path)(cause)
+                }
+                Error::Read(_) => Error::Changed(self.path.clone()),
+                other => other,
+            }
+        })
+    }
+}
+
+fn stamp(file: &File) -> io::Result<Stamp> {
+    file.metadata().map(|metadata| (metadata.len(), metadata.mtime(), metadata.mtime_nsec()))
+}

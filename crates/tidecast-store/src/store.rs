@@ -1,0 +1,169 @@
+//! The set of copies that an edge has.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use quinn::{RecvStream, SendStream};
+use serde::{Deserialize, Serialize};
+use tidecast_fleet::Fleet;
+use tidecast_proto::ids::{BlockIndex, EdgeId};
+use tidecast_proto::layout::Layout;
+use tidecast_trust::EdgeConfig;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::Instant;
+
+use crate::files::stored_bytes;
+use crate::folder::Folder;
+use crate::{Error, Holding, StoredObject, blocking, peers, transfer, upkeep};
+
+/// An edge's copies of the published objects.
+#[derive(Clone, Debug)]
+pub struct Store(pub(crate) Arc<Shared>);
+
+#[derive(Debug)]
+pub(crate) struct Shared {
+    pub edge: EdgeId,
+    pub folder: Arc<Folder>,
+    /// Whether other edges, and whoever imports, use the folder too.
+    pub folder_is_shared: bool,
+    entries: Mutex<HashMap<Layout, Entry>>,
+    /// Held while a copy is created or removed, so that the two never interleave.
+    pub reshaping: Mutex<()>,
+    /// Wakes the upkeep.
+    pub changed: Notify,
+    /// One for each peer that may fill from this edge at once.
+    pub fill_slots: Semaphore,
+    pub healed_blocks: AtomicU64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Entry {
+    pub object: Arc<StoredObject>,
+    /// How many publishes are keeping it.
+    pub holds: usize,
+    /// When a publish last kept it, or the edge started. `None` once the catalogue has listed it.
+    pub unlisted_since: Option<Instant>,
+}
+
+/// What a store has, for `status` and metrics.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreStatus {
+    /// Copies that are whole.
+    pub whole_objects: u64,
+    /// Copies still being filled.
+    pub partial_objects: u64,
+    /// The room that they all take.
+    pub stored_bytes: u64,
+    /// Blocks known to be bad, and not yet mended.
+    pub damaged_blocks: u64,
+    /// Blocks mended since the edge started.
+    pub healed_blocks: u64,
+}
+
+impl Store {
+    /// Opens the edge's folder of objects, and the copies in it.
+    pub fn open(config: &EdgeConfig) -> Result<Self, Error> {
+        let root = config.shared_objects.clone().unwrap_or_else(|| config.data_dir.join("objects"));
+        let store = Self(Arc::new(Shared {
+            edge: config.id,
+            folder: Arc::new(Folder::open(&root)?),
+            folder_is_shared: config.shared_objects.is_some(),
+            entries: Mutex::default(),
+            reshaping: Mutex::default(),
+            changed: Notify::new(),
+            fill_slots: Semaphore::new(peers::FILL_SLOTS),
+            healed_blocks: AtomicU64::new(0),
+        }));
+        for layout in store.0.folder.list()? {
+            // One unusable copy must not keep the edge from serving the others.
+            if let Err(error) = store.hold_now(&layout) {
+                tracing::error!(object = %layout.object(), %error, "can't open a stored object");
+            }
+        }
+        Ok(store)
+    }
+
+    /// This edge's copy of an object, once it is whole.
+    pub fn object(&self, layout: &Layout) -> Option<Arc<StoredObject>> {
+        self.copy(layout).filter(|object| object.is_whole())
+    }
+
+    /// Fills missing objects, heals bad blocks and frees what is not published. It never returns.
+    pub async fn keep_filled(self, fleet: Fleet) {
+        upkeep::run(self, fleet).await;
+    }
+
+    /// Answers another edge's request for blocks.
+    pub async fn serve(&self, send: SendStream, receive: RecvStream) {
+        peers::serve(self, send, receive).await;
+    }
+
+    /// Makes room for an object that is being published, fills it from any peer that has more of
+    /// it, and keeps it while the [`Hold`] lives.
+    pub async fn hold(&self, layout: Layout) -> Result<Hold, Error> {
+        let store = self.clone();
+        blocking(move || store.hold_now(&layout)).await
+    }
+
+    /// Counts what the store has.
+    pub fn status(&self) -> StoreStatus {
+        let healed_blocks = self.0.healed_blocks.load(Relaxed);
+        let mut status = StoreStatus { healed_blocks, ..StoreStatus::default() };
+        for (layout, Entry { object, .. }) in self.entries().iter() {
+            status.whole_objects += u64::from(object.is_whole());
+            status.partial_objects += u64::from(!object.is_whole());
+            status.stored_bytes += stored_bytes(layout);
+            status.damaged_blocks += object.damage.count();
+        }
+        status
+    }
+
+    pub(crate) fn copy(&self, layout: &Layout) -> Option<Arc<StoredObject>> {
+        self.entries().get(layout).map(|entry| entry.object.clone())
+    }
+
+    pub(crate) fn entries(&self) -> MutexGuard<'_, HashMap<Layout, Entry>> {
+        self.0.entries.lock().expect("no holder panics")
+    }
+
+    fn hold_now(&self, layout: &Layout) -> Result<Hold, Error> {
+        let _reshaping = self.0.reshaping.lock().expect("no holder panics");
+        let object = match self.copy(layout) {
+            Some(object) => object,
+            None => Arc::new(StoredObject::open(self.0.folder.clone(), layout)?),
+        };
+        let entry = Entry { object: object.clone(), holds: 0, unlisted_since: None };
+        self.entries().entry(*layout).or_insert(entry).holds += 1;
+        self.0.changed.notify_one();
+        Ok(Hold { store: self.clone(), object })
+    }
+}
+
+/// Keeps an object that the catalogue may not list yet.
+#[derive(Debug)]
+pub struct Hold {
+    store: Store,
+    object: Arc<StoredObject>,
+}
+
+impl Hold {
+    /// How much of the object is here, as that changes.
+    pub fn holding(&self) -> watch::Receiver<Holding> {
+        self.object.holding.subscribe()
+    }
+
+    /// Takes the blocks from `first` on, from a [`SourceFile::send`](crate::SourceFile::send).
+    pub async fn receive(&self, first: BlockIndex, stream: &mut RecvStream) -> Result<(), Error> {
+        transfer::receive(&self.object, first..self.object.layout().blocks(), stream).await
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        if let Some(entry) = self.store.entries().get_mut(&self.object.layout()) {
+            entry.holds -= 1;
+            entry.unlisted_since = Some(Instant::now());
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Moves a run of blocks over a stream, each with its proof, as they are coded for a channel.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quinn::{RecvStream, SendStream};
+use tidecast_proto::ids::BlockIndex;
+use tidecast_proto::layout::Layout;
+use tidecast_proto::proof::ProvenBlock;
+use tokio::time::timeout;
+
+use crate::{Error, ReadError, StoredObject, blocking};
+
+/// How much is handed between the disk's threads and the network's at once.
+const BATCH_BYTES: usize = 1 << 20;
+/// A transfer that moves no block for this long is given up, to be resumed elsewhere.
+const STALL: Duration = Duration::from_secs(3);
+
+/// Cuts a run of blocks into batches.
+pub(crate) fn batches(
+    layout: &Layout,
+    blocks: Range<BlockIndex>,
+) -> impl Iterator<Item = Range<BlockIndex>> + use<> {
+    let (size, end) = (BATCH_BYTES / layout.block_size(), blocks.end);
+    blocks.step_by(size).map(move |first| first..end.min(first + size as BlockIndex))
+}
+
+/// Sends blocks up to the first that `read` can't give.
+pub(crate) async fn send(
+    layout: &Layout,
+    blocks: Range<BlockIndex>,
+    read: impl Fn(BlockIndex) -> Result<ProvenBlock, ReadError> + Clone + Send + 'static,
+    stream: &mut SendStream,
+) -> Result<(), Error> {
+    for batch in batches(layout, blocks) {
+        let read = read.clone();
+        for block in blocking(move || batch.map(read).collect::<Vec<_>>()).await {
+            send_block(block?, stream).await?;
+        }
+    }
+    Ok(())
+}
+
+pub(crate) async fn send_block(block: ProvenBlock, stream: &mut SendStream) -> Result<(), Error> {
+    let index = block.index();
+    match timeout(STALL, stream.write_chunk(Bytes::from(block.into_buffer()))).await {
+        Ok(Ok(())) => Ok(()),
+        _ => Err(Error::BrokenOff(index)),
+    }
+}
+
+/// Proves and stores blocks as they arrive. What came before a break is kept.
+pub(crate) async fn receive(
+    object: &Arc<StoredObject>,
+    blocks: Range<BlockIndex>,
+    stream: &mut RecvStream,
+) -> Result<(), Error> {
+    let layout = object.layout();
+    let store = |first, coded| {
+        let object = object.clone();
+        blocking(move || object.store(first, coded))
+    };
+    let (mut first, mut coded) = (blocks.start, Vec::new());
+    let mut arrived = Ok(());
+    for batch in batches(&layout, blocks) {
+        let mut next = Vec::with_capacity(batch.len());
+        let stored;
+        // One batch goes to the disk while the next comes off the network.
+        (stored, arrived) =
+            tokio::join!(store(first, coded), gather(&layout, batch.clone(), stream, &mut next));
+        stored?;
+        (first, coded) = (batch.start, next);
+        if arrived.is_err() {
+            break;
+        }
+    }
+    store(first, coded).await.and(arrived)
+}
+
+async fn gather(
+    layout: &Layout,
+    blocks: Range<BlockIndex>,
+    stream: &mut RecvStream,
+    coded: &mut Vec<Vec<u8>>,
+) -> Result<(), Error> {
+    for block in blocks {
+        let mut buffer = vec![0; layout.coded_len(block)];
+        match timeout(STALL, stream.read_exact(&mut buffer)).await {
+            Ok(Ok(())) => coded.push(buffer),
+            _ => return Err(Error::BrokenOff(block)),
+        }
+    }
+    Ok(())
+}

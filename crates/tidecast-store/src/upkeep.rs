@@ -1,0 +1,136 @@
+//! Keeps the store in step with the catalogue: starts copies, tends them and frees them.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_fleet::Fleet;
+use tidecast_proto::catalogue::{Catalogue, EPOCH_LEAD, EPOCH_LENGTH};
+use tidecast_proto::layout::Layout;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::peers::Peers;
+use crate::store::Entry;
+use crate::{Holding, Store, StoredObject, blocking, fill, heal};
+
+const TICK: Duration = Duration::from_millis(500);
+/// How long a disk that would not take an object is left alone.
+const RETRY: Duration = Duration::from_secs(5);
+/// How long a partial copy outlives its publish, for the client to come back or the log to list it.
+const PARTIAL_GRACE: Duration = Duration::from_secs(5);
+/// A whole copy may have counted toward a majority. An edge with a lease has seen all that was
+/// committed a lead and an epoch ago, so after this long it would know of the title.
+const WHOLE_GRACE: Duration = EPOCH_LEAD.saturating_add(EPOCH_LENGTH.saturating_mul(2));
+
+pub(crate) async fn run(store: Store, fleet: Fleet) {
+    let mut catalogues = fleet.catalogue();
+    let peers = Peers { fleet: fleet.clone(), this_edge: store.0.edge };
+    let mut upkeep = Upkeep { store, peers, tasks: HashMap::new(), retry_at: HashMap::new() };
+    loop {
+        // In this order, so that the catalogue is no older than the lease.
+        let leased = fleet.status().epoch.is_some();
+        let catalogue = catalogues.borrow_and_update().clone();
+        upkeep.step(&catalogue, leased).await;
+        tokio::select! {
+            Ok(()) = catalogues.changed() => {}
+            () = upkeep.store.0.changed.notified() => {}
+            () = sleep(TICK) => {}
+        }
+    }
+}
+
+struct Upkeep {
+    store: Store,
+    peers: Peers,
+    tasks: HashMap<Layout, AbortOnDropHandle<()>>,
+    retry_at: HashMap<Layout, Instant>,
+}
+
+impl Upkeep {
+    async fn step(&mut self, catalogue: &Catalogue, leased: bool) {
+        let layouts = |withdrawn| -> HashSet<Layout> {
+            let titles = catalogue.titles.values().filter(|title| title.withdrawn == withdrawn);
+            titles.map(|title| title.layout).collect()
+        };
+        let (listed, withdrawn) = (layouts(false), layouts(true));
+        self.retry_at.retain(|_, at| *at > Instant::now());
+        for layout in &listed {
+            if self.store.copy(layout).is_none()
+                && !self.retry_at.contains_key(layout)
+                && let Err(error) = self.store.hold(*layout).await
+            {
+                self.give_up_for_now(layout, &error.to_string());
+            }
+        }
+
+        let mut spent = Vec::new();
+        for (layout, entry) in self.store.entries().iter_mut() {
+            let listed = listed.contains(layout);
+            if listed {
+                entry.unlisted_since = None;
+            }
+            if is_spent(entry, leased && !listed) {
+                spent.push(entry.object.clone());
+            } else if listed || entry.holds > 0 {
+                self.tasks.entry(*layout).or_insert_with(|| {
+                    let task = tend(self.store.clone(), entry.object.clone(), self.peers.clone());
+                    AbortOnDropHandle::new(tokio::spawn(task))
+                });
+            }
+        }
+        for object in spent {
+            self.free(object, &withdrawn).await;
+        }
+    }
+
+    async fn free(&mut self, object: Arc<StoredObject>, withdrawn: &HashSet<Layout>) {
+        let (store, layout) = (self.store.clone(), object.layout());
+        if let Holding::Failed(reason) = object.holding() {
+            self.give_up_for_now(&layout, &reason);
+        }
+        // An unpublished object in a shared folder may be an import that awaits its publish.
+        let whole_too = !store.0.folder_is_shared || withdrawn.contains(&layout);
+        self.tasks.remove(&layout);
+        let removed = blocking(move || {
+            let _reshaping = store.0.reshaping.lock().expect("no holder panics");
+            let mut entries = store.entries();
+            if entries.get(&layout).is_none_or(|entry| !is_spent(entry, true)) {
+                return Ok(());
+            }
+            entries.remove(&layout);
+            drop(entries);
+            tracing::info!(object = %layout.object(), "letting go of an object");
+            store.0.folder.remove_partial(&object.files)?;
+            if whole_too { store.0.folder.remove_whole(&layout) } else { Ok(()) }
+        });
+        if let Err(error) = removed.await {
+            tracing::error!(object = %layout.object(), %error, "can't free an object");
+        }
+    }
+
+    fn give_up_for_now(&mut self, layout: &Layout, reason: &str) {
+        tracing::error!(object = %layout.object(), reason, "can't store an object");
+        self.retry_at.insert(*layout, Instant::now() + RETRY);
+    }
+}
+
+/// Whether a copy should go. `unlisted` means that a current catalogue has no use for it.
+fn is_spent(entry: &Entry, unlisted: bool) -> bool {
+    let grace = match entry.object.holding() {
+        _ if entry.holds > 0 => return false,
+        Holding::Failed(_) => return true,
+        Holding::Partial(_) => PARTIAL_GRACE,
+        Holding::Whole => WHOLE_GRACE,
+    };
+    unlisted && entry.unlisted_since.is_none_or(|since| since.elapsed() >= grace)
+}
+
+async fn tend(store: Store, object: Arc<StoredObject>, peers: Peers) {
+    // Healing starts with the fill, because blocks can rot before the last one arrives.
+    tokio::join!(
+        fill::fill(&object, &peers),
+        heal::heal(&object, &peers, &store.0.healed_blocks),
+        heal::scrub(&object),
+    );
+}
