@@ -1,0 +1,108 @@
+//! A topology placed on hosts. Every host works the same placement out from the same inputs.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tidecast_net::{Attachment, Network};
+
+use crate::{Error, Topology, require};
+
+/// A relay's list of the hosts below it must fit in a frame.
+const MAX_HOSTS: usize = 4096;
+
+/// Everything that a node needs to know.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fabric {
+    /// Tells this fabric's frames from another's. It is no secret, and protects nothing.
+    pub id: u32,
+    /// What is simulated.
+    pub topology: Topology,
+    /// Where.
+    pub placement: Placement,
+}
+
+/// Which host has what. Edges and lines are dealt to their hosts in turn.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// Where each host's node listens, as other hosts reach it.
+    pub hosts: Vec<SocketAddr>,
+    /// The hosts with edges. They also model the shared links.
+    pub edge_hosts: Range<usize>,
+    /// The hosts with consoles. They also model the lines.
+    pub console_hosts: Range<usize>,
+}
+
+impl Fabric {
+    /// Everything on this machine. With port 0, [`Node::fabric`](crate::Node::fabric) tells the port that was taken.
+    pub fn on_one_host(topology: Topology, node: SocketAddr) -> Self {
+        Self { id: rand::random(), ..Self::across(topology, vec![node], 1) }
+    }
+
+    /// Edges on the first `edge_hosts` hosts and consoles on the rest, or on all if none is left.
+    pub fn across(topology: Topology, hosts: Vec<SocketAddr>, edge_hosts: usize) -> Self {
+        let console_hosts = if edge_hosts < hosts.len() { edge_hosts } else { 0 }..hosts.len();
+        let edge_hosts = 0..edge_hosts.min(hosts.len()).min(topology.edges);
+        Self {
+            id: topology.seed as u32,
+            topology,
+            placement: Placement { hosts, edge_hosts, console_hosts },
+        }
+    }
+
+    /// The host on which this edge must run.
+    pub fn host_of_edge(&self, edge: usize) -> usize {
+        deal(&self.placement.edge_hosts, edge)
+    }
+
+    /// The host on which this line's console must run.
+    pub fn host_of_line(&self, line: usize) -> usize {
+        deal(&self.placement.console_hosts, line)
+    }
+
+    /// How this edge attaches, on its host.
+    pub fn edge_network(&self, edge: usize) -> Network {
+        self.network(self.host_of_edge(edge), None)
+    }
+
+    /// How this line's console attaches, on its host. A new socket takes the line over from the last.
+    pub fn console_network(&self, line: usize) -> Network {
+        self.network(self.host_of_line(line), Some(line as u32))
+    }
+
+    /// How any console on the first host with consoles attaches, to whichever line is free.
+    pub fn any_console_network(&self) -> Network {
+        self.network(self.host_of_line(0), None)
+    }
+
+    fn network(&self, host: usize, line: Option<u32>) -> Network {
+        let mut node = self.placement.hosts[host];
+        if !node.ip().is_loopback() {
+            node.set_ip(Ipv4Addr::LOCALHOST.into());
+        }
+        Network::Fabric(Attachment { node, fabric: self.id, line })
+    }
+
+    /// The host of an edge that may not exist.
+    pub(crate) fn find_edge(&self, edge: usize) -> Option<usize> {
+        (edge < self.topology.edges).then(|| self.host_of_edge(edge))
+    }
+
+    pub(crate) fn check(&self, host: usize) -> Result<(), Error> {
+        self.topology.check()?;
+        let Placement { hosts, edge_hosts, console_hosts } = &self.placement;
+        require(hosts.len() <= MAX_HOSTS, || format!("there can be at most {MAX_HOSTS} hosts"))?;
+        require(host < hosts.len(), || format!("there is no host {host}"))?;
+        require(hosts.iter().all(SocketAddr::is_ipv4), || "hosts must have IPv4 addresses".into())?;
+        let reachable = hosts.len() == 1 || hosts.iter().all(|host| host.port() != 0);
+        require(reachable, || "every host needs a port when there are several".into())?;
+        let placed = [edge_hosts, console_hosts]
+            .iter()
+            .all(|range| !range.is_empty() && range.end <= hosts.len());
+        require(placed, || "edges and consoles must each have hosts".into())
+    }
+}
+
+fn deal(hosts: &Range<usize>, index: usize) -> usize {
+    hosts.start + index % hosts.len().max(1)
+}

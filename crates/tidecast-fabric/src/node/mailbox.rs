@@ -1,0 +1,135 @@
+//! The packets that are on their way down one line, and when to hand them to its console.
+//!
+//! Waking a console costs far more than a packet does, so multicast is held and handed over in batches. Each packet
+//! goes with the time at which it arrived, and never before that time.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tidecast_net::frame::{Entry, Table};
+
+use super::batch::{Batch, Packet};
+use super::port::{Outlet, Port};
+use crate::address::Flow;
+use crate::model::{MILLISECOND, Nanos, SECOND};
+
+/// Multicast is held this long, or longer on a line that would bring under `SMALL_BATCH` bytes meanwhile.
+const USUAL_HOLD: Nanos = 20 * MILLISECOND;
+const LONGEST_HOLD: Nanos = 160 * MILLISECOND;
+const SMALL_BATCH: u64 = 32_000;
+/// A fast line's batch is cut off here, so that it is still in cache when the console reads it.
+const LARGE_BATCH: u64 = 512_000;
+
+/// One worker's handle on a batch. Counting its lines' references atomically would cost more than the model does.
+#[allow(clippy::redundant_allocation)]
+pub(super) type Held = Rc<Arc<Batch>>;
+
+pub(super) struct Mailbox {
+    /// In order of arrival.
+    letters: VecDeque<Letter>,
+    unicast_letters: usize,
+    hold: Nanos,
+    pub outlet: Option<Outlet>,
+    /// When to hand over next.
+    pub due: Nanos,
+    pub last_sent: Nanos,
+}
+
+struct Letter {
+    arrives: Nanos,
+    batch: Held,
+    packet: u32,
+    multicast: bool,
+}
+
+impl Mailbox {
+    pub fn new(rate_bps: u64) -> Self {
+        let time_for = |bytes: u64| bytes * 8 * SECOND / rate_bps;
+        let hold = time_for(SMALL_BATCH).clamp(USUAL_HOLD, LONGEST_HOLD).min(time_for(LARGE_BATCH));
+        Self {
+            letters: VecDeque::new(),
+            unicast_letters: 0,
+            hold,
+            outlet: None,
+            due: Nanos::MAX,
+            last_sent: 0,
+        }
+    }
+
+    /// Gives the line to another socket, or to none. What was on its way to the last one is lost with it.
+    pub fn attach(&mut self, outlet: Option<Outlet>) {
+        self.letters = VecDeque::new();
+        self.unicast_letters = 0;
+        self.outlet = outlet;
+    }
+
+    /// Returns the time by which the packet should be handed over.
+    #[inline]
+    pub fn post(&mut self, arrives: Nanos, batch: &Held, packet: u32, multicast: bool) -> Nanos {
+        let letter = Letter { arrives, batch: Rc::clone(batch), packet, multicast };
+        if self.letters.back().is_none_or(|last| last.arrives <= arrives) {
+            self.letters.push_back(letter);
+        } else {
+            self.letters
+                .insert(self.letters.partition_point(|earlier| earlier.arrives <= arrives), letter);
+        }
+        self.unicast_letters += usize::from(!multicast);
+        self.deadline(arrives, multicast)
+    }
+
+    pub fn deadline(&self, arrives: Nanos, multicast: bool) -> Nanos {
+        if multicast { arrives + self.hold } else { arrives }
+    }
+
+    /// The console left a flow at `left`, and would not have been given what arrived later.
+    pub fn forget(&mut self, flow: Flow, left: Nanos) {
+        self.letters.retain(|letter| {
+            letter.arrives <= left || Flow::of(letter.packet().from, letter.packet().to) != flow
+        });
+    }
+
+    /// Sends all that has arrived by `now`, in one frame at least. Returns when the rest is due.
+    pub fn hand_over(&mut self, now: Nanos, port: &mut Port, table: &mut Table) -> Nanos {
+        let Some(outlet) = &mut self.outlet else { return Nanos::MAX };
+        loop {
+            table.clear();
+            let arrived = self.letters.iter().take_while(|letter| letter.arrives <= now);
+            let count = arrived.take_while(|letter| table.push(letter.entry())).count();
+            port.send(
+                outlet,
+                table,
+                self.letters.range(..count).map(|letter| letter.batch.payload(letter.packet())),
+            );
+            port.health.note_lag(now.saturating_sub(self.due), count);
+            self.unicast_letters -=
+                self.letters.drain(..count).filter(|letter| !letter.multicast).count();
+            if self.letters.front().is_none_or(|next| next.arrives > now) {
+                break;
+            }
+        }
+        self.last_sent = now;
+        let unicast = (self.unicast_letters > 0)
+            .then(|| self.letters.iter().find(|letter| !letter.multicast));
+        let urgent = self.letters.front().into_iter().chain(unicast.flatten());
+        urgent
+            .map(|letter| self.deadline(letter.arrives, letter.multicast))
+            .min()
+            .unwrap_or(Nanos::MAX)
+    }
+}
+
+impl Letter {
+    fn packet(&self) -> &Packet {
+        &self.batch.packets[self.packet as usize]
+    }
+
+    fn entry(&self) -> Entry {
+        Entry {
+            address: self.packet().from,
+            multicast: self.multicast,
+            arrived: self.arrives,
+            len: self.packet().len,
+        }
+    }
+}

@@ -1,0 +1,314 @@
+//! One host's part of the fabric: a switch thread, and workers that feed the lines.
+
+mod audience;
+pub(crate) mod batch;
+mod consoles;
+mod edges;
+mod mailbox;
+mod message;
+mod peers;
+mod port;
+mod switch;
+mod worker;
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
+use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::mpsc::sync_channel;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::JoinHandle;
+use std::time::{Duration, SystemTime};
+
+use tidecast_net::frame::{MAX_PAYLOAD, nanos_now};
+use tidecast_net::{Waker, udp};
+
+use self::consoles::Consoles;
+use self::edges::Edges;
+use self::peers::Peers;
+use self::port::Port;
+use self::switch::{Outputs, Switch};
+use self::worker::{Work, Worker};
+use crate::address::{edge_address_v4, edge_of};
+use crate::model::{Calendar, MILLISECOND, Nanos, nanos};
+use crate::tap::TapFeed;
+use crate::{Change, ChangeId, Counters, Error, Fabric, Tap, Target};
+
+/// The shortest time from one of the switch's rounds to the next, and the longest.
+const TICK: Nanos = MILLISECOND;
+const IDLE_TICK: Nanos = 20 * MILLISECOND;
+/// Several sockets share the node's port only so that it has several receive buffers.
+const SOCKETS: usize = 8;
+const SOCKET_BUFFER: usize = 128 << 20;
+/// How many rounds a worker may fall behind.
+const WORK_BACKLOG: usize = 1024;
+/// The fabric stands in for hardware, so it goes ahead of the processes that it serves where that is allowed.
+const NICENESS: i32 = -10;
+
+/// How a node uses its host.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// Threads that feed the lines. By default, one for every three cores.
+    pub workers: Option<usize>,
+    /// How many taps to spread the groups over.
+    pub taps: usize,
+}
+
+/// A running node. Dropping it stops it.
+///
+/// Changes are made to every host's node alike. Each ignores the lines of other hosts, and indices out of range.
+pub struct Node {
+    fabric: Arc<Fabric>,
+    shared: Arc<Shared>,
+    changes: AtomicU64,
+    switch_thread: Option<JoinHandle<()>>,
+    workers: Vec<JoinHandle<()>>,
+}
+
+struct Shared {
+    switch: Mutex<Switch>,
+    waker: Waker,
+    stopping: AtomicBool,
+}
+
+impl Node {
+    /// Starts the node of host `host`.
+    pub fn start(
+        fabric: &Fabric,
+        host: usize,
+        options: Options,
+    ) -> Result<(Self, Vec<Tap>), Error> {
+        fabric.check(host)?;
+        let mut fabric = fabric.clone();
+        let sockets = listen(&mut fabric, host)?;
+        let fabric = Arc::new(fabric);
+
+        let shares = share_lines(&fabric, host, options.workers);
+        let (closed, closed_sessions) = sync_channel(WORK_BACKLOG);
+        let (mut inboxes, mut workers) = (Vec::new(), Vec::new());
+        for lines in shares.clone() {
+            let (inbox, work) = sync_channel(WORK_BACKLOG);
+            let (port, fabric, closed) =
+                (Port::open(fabric.id, host)?, Arc::clone(&fabric), closed.clone());
+            workers.push(spawn("fabric-worker", move || {
+                Worker::new(&fabric.topology, &lines, port, closed).run(&work)
+            })?);
+            inboxes.push(inbox);
+        }
+        let (feeds, taps) =
+            (0..options.taps).map(|index| TapFeed::new(index, options.taps)).unzip();
+        let unix_now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let switch = Switch::new(
+            Arc::clone(&fabric),
+            (host, Calendar { boot: nanos(unix_now).saturating_sub(nanos_now()) }),
+            Edges::new(Port::open(fabric.id, host)?, fabric.topology.edges),
+            Consoles::new(Arc::clone(&fabric), &shares),
+            Peers::new(Arc::clone(&fabric), host, sockets[0].try_clone()?),
+            Outputs { workers: inboxes, closed_sessions, taps: feeds },
+        );
+        let shared = Arc::new(Shared {
+            switch: Mutex::new(switch),
+            waker: Waker::new()?,
+            stopping: false.into(),
+        });
+        let running = Arc::clone(&shared);
+        let switch_thread = Some(spawn("fabric-switch", move || running.run(&sockets))?);
+        Ok((Self { fabric, shared, changes: AtomicU64::new(0), switch_thread, workers }, taps))
+    }
+
+    /// The fabric, with the port that this node took if it was given none.
+    pub fn fabric(&self) -> &Fabric {
+        &self.fabric
+    }
+
+    /// Makes a change, which lasts until it is undone.
+    pub fn apply(&self, target: Target, change: Change) -> ChangeId {
+        let id = ChangeId(self.changes.fetch_add(1, Ordering::Relaxed));
+        self.edit(|switch, now| match target {
+            Target::Links(links) => {
+                links.into_iter().for_each(|link| switch.trunk.apply(link, id, change))
+            }
+            Target::Lines(lines) => {
+                lines.into_iter().for_each(|line| switch.consoles.apply(line, id, change, now))
+            }
+        });
+        id
+    }
+
+    /// Ends a change. Any earlier one of its kind that is still in force applies again.
+    pub fn undo(&self, id: ChangeId) {
+        self.edit(|switch, now| {
+            switch.trunk.undo(id);
+            switch.consoles.undo(id, now);
+        });
+    }
+
+    /// Makes these lines' gateways forget their groups, silently. Only a new join brings a group back.
+    pub fn expire_memberships(&self, lines: &[usize]) {
+        self.edit(|switch, now| {
+            lines.iter().for_each(|&line| switch.consoles.expire_memberships(line, now))
+        });
+    }
+
+    /// Gives these lines' consoles a new IP address and port, silently. Packets to the old one are lost.
+    pub fn change_address(&self, lines: &[usize]) {
+        self.edit(|switch, now| {
+            lines.iter().for_each(|&line| switch.consoles.change_address(line, now))
+        });
+    }
+
+    /// Puts a packet in at the top of a link, as if `source` had sent it to `group`. That edge must be on this host.
+    pub fn inject(&self, link: usize, source: Ipv4Addr, group: SocketAddrV4, payload: &[u8]) {
+        let (topology, edge) = (&self.fabric.topology, edge_of(source));
+        let fits = payload.len() <= MAX_PAYLOAD && group.ip().is_multicast();
+        self.edit(|switch, _| {
+            if fits && link < topology.links.len() && edge < topology.edges {
+                switch.inject(link as u16, [edge_address_v4(edge), group], payload);
+            } else {
+                switch.health.unroutable += 1;
+            }
+        });
+    }
+
+    /// For each edge, how many consoles are joined to a group that it is now sending to.
+    ///
+    /// A host with edges answers for the whole fabric, and any other for its own consoles.
+    pub fn reach(&self) -> Vec<u32> {
+        let (switch, now) = (self.shared.lock(), nanos_now());
+        let mut reach = switch.consoles.reach(now);
+        switch.peers.add_reach(&mut reach, now);
+        reach
+    }
+
+    /// The edge with the greatest [`reach`](Self::reach), if any has a console.
+    pub fn busiest_source(&self) -> Option<usize> {
+        let busiest = self.reach().into_iter().enumerate().max_by_key(|&(_, consoles)| consoles);
+        busiest.filter(|&(_, consoles)| consoles > 0).map(|(edge, _)| edge)
+    }
+
+    /// What this node has counted so far.
+    pub fn counters(&self) -> Counters {
+        let workers = self.shared.lock().outputs.workers.clone();
+        let (reply, replies) = sync_channel(workers.len());
+        for worker in &workers {
+            worker.send(Work::Report(reply.clone())).expect("workers outlive the switch");
+        }
+        let mut counters = Counters::default();
+        for (lines, health) in replies.iter().take(workers.len()) {
+            counters.lines.extend(lines);
+            counters.health.merge(&health);
+        }
+        let switch = self.shared.lock();
+        switch.consoles.add_uplinks(&mut counters.lines);
+        counters.links = switch.trunk.counters();
+        counters.groups = switch.consoles.census.counters();
+        for health in
+            [&switch.health, switch.edges.health(), &switch.consoles.health, &switch.peers.health()]
+        {
+            counters.health.merge(health);
+        }
+        counters
+    }
+
+    /// Stops the node, and returns its final counters. Its taps end once they have seen every packet.
+    pub fn stop(mut self) -> Counters {
+        self.stop_switch();
+        self.counters()
+    }
+
+    fn edit(&self, edit: impl FnOnce(&mut Switch, Nanos)) {
+        edit(&mut self.shared.lock(), nanos_now());
+        self.shared.waker.wake();
+    }
+
+    fn stop_switch(&mut self) {
+        self.shared.stopping.store(true, Ordering::Relaxed);
+        self.shared.waker.wake();
+        // A thread that panicked has already said why.
+        let _ = self.switch_thread.take().map(JoinHandle::join);
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.stop_switch();
+        if let Ok(mut switch) = self.shared.switch.lock() {
+            switch.outputs.workers.clear();
+            self.workers.drain(..).for_each(|worker| drop(worker.join()));
+        }
+    }
+}
+
+impl Shared {
+    fn lock(&self) -> MutexGuard<'_, Switch> {
+        self.switch.lock().expect("the switch does not panic")
+    }
+
+    fn run(&self, sockets: &[UdpSocket]) {
+        let mut wait = 0;
+        loop {
+            // One more round after a stop, so that the taps see what was sent before it.
+            let stopping = self.stopping.load(Ordering::Relaxed);
+            let timeout = Duration::from_nanos(if stopping { 0 } else { wait });
+            let ready = self
+                .waker
+                .wait(sockets.iter().map(AsFd::as_fd), timeout)
+                .expect("the sockets are open");
+            let started = nanos_now();
+            let mut switch = self.lock();
+            let readable = sockets.iter().enumerate().filter(|(index, _)| ready >> index & 1 == 1);
+            let behind = readable.filter(|(_, socket)| switch.read(socket)).count() > 0;
+            let due = switch.finish_round(nanos_now());
+            drop(switch);
+            if stopping {
+                return;
+            }
+            if !behind {
+                std::thread::sleep(Duration::from_nanos(
+                    (started + TICK).saturating_sub(nanos_now()),
+                ));
+            }
+            wait = due.map_or(IDLE_TICK, |due| due.saturating_sub(nanos_now()).min(IDLE_TICK));
+        }
+    }
+}
+
+/// Binds the host's port, and records which it was.
+fn listen(fabric: &mut Fabric, host: usize) -> io::Result<Vec<UdpSocket>> {
+    let mut address = fabric.placement.hosts[host];
+    // Other hosts come to the given address, and this host's own processes to loopback.
+    if !address.ip().is_loopback() {
+        address.set_ip(
+            if fabric.placement.hosts.len() > 1 {
+                Ipv4Addr::UNSPECIFIED
+            } else {
+                Ipv4Addr::LOCALHOST
+            }
+            .into(),
+        );
+    }
+    let sockets = udp::bind_shared(address, SOCKETS, SOCKET_BUFFER)?;
+    fabric.placement.hosts[host].set_port(sockets[0].local_addr()?.port());
+    Ok(sockets)
+}
+
+/// Gives each worker a like mix of this host's lines, under as few links as can be.
+fn share_lines(fabric: &Fabric, host: usize, workers: Option<usize>) -> Vec<Vec<u32>> {
+    let workers = workers
+        .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, |cores| cores.get() / 3));
+    let lines = &fabric.topology.lines;
+    let mut here: Vec<u32> = (0..lines.len() as u32)
+        .filter(|&line| fabric.host_of_line(line as usize) == host)
+        .collect();
+    // Multiplying by the golden ratio scatters neighbours, which tend to be of one crowd and to start together.
+    here.sort_by_key(|&line| (lines[line as usize].link, line.wrapping_mul(0x9e37_79b9)));
+    here.chunks(here.len().div_ceil(workers.max(1)).max(1)).map(<[u32]>::to_vec).collect()
+}
+
+fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    std::thread::Builder::new().name(name.into()).spawn(|| {
+        // Without the right to do this the fabric only lags sooner, and says so.
+        let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
+        body();
+    })
+}

@@ -1,0 +1,279 @@
+//! The other hosts' nodes: their clocks, batches of packets for them, and the relay tree among them.
+
+use std::net::UdpSocket;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tidecast_net::frame::{Header, Kind, Malformed, Party};
+
+use super::message::{Destination, Downstream, Message, Upstream};
+use crate::address::Flow;
+use crate::model::timers::Every;
+use crate::model::trunk::{Demand, SHARE_INTERVAL};
+use crate::model::{MILLISECOND, Nanos, SECOND};
+use crate::{Fabric, Health};
+
+/// How many copies of a multicast packet one host makes.
+const FAN_OUT: usize = 8;
+/// A flow's packets are gathered this long before they are relayed.
+const RELAY_HOLD: Nanos = 10 * MILLISECOND;
+/// Relayed multicast is given this much more delay, so that it still reaches the lines in time order with unicast.
+const RELAY_ALLOWANCE: Nanos = 2 * RELAY_HOLD;
+/// Keeps unicast to 25,000 datagrams a second: with more hosts to send to, each waits longer and gets more at once.
+const UNICAST_SPACING: Nanos = 40_000;
+/// Leaves room in a frame for a relay's list of hosts.
+const MESSAGE_BYTES: usize = 50_000;
+const FLOWS_PER_MESSAGE: usize = 4000;
+/// A clock offset is let grow by one part in this many, which outruns any drift between two crystals.
+const DRIFT: u64 = 2000;
+/// No time in a message is believed to be further than this from now.
+const FURTHEST: Nanos = 600 * SECOND;
+
+pub(super) struct Peers {
+    fabric: Arc<Fabric>,
+    host: usize,
+    socket: UdpSocket,
+    peers: Vec<Peer>,
+    /// Multicast waiting to be relayed, and the hosts that want it.
+    relaying: FxHashMap<Flow, (Vec<usize>, Vec<Downstream>)>,
+    relay_timer: Every,
+    /// Hosts for which unicast is waiting.
+    waiting: Vec<usize>,
+    unicast_due: Nanos,
+}
+
+#[derive(Default)]
+struct Peer {
+    heard: Option<Nanos>,
+    /// Our clock less its, by the quickest frame lately.
+    offset: i64,
+    down: Vec<Downstream>,
+    up: Vec<Upstream>,
+    packets_sent: u64,
+    packets_expected: u64,
+    packets_received: u64,
+    reach: Vec<u32>,
+    demand: Demand,
+}
+
+impl Peers {
+    pub fn new(fabric: Arc<Fabric>, host: usize, socket: UdpSocket) -> Self {
+        let peers = fabric.placement.hosts.iter().map(|_| Peer::default()).collect();
+        let (relaying, waiting) = Default::default();
+        Self {
+            fabric,
+            host,
+            socket,
+            peers,
+            relaying,
+            relay_timer: Every::new(RELAY_HOLD),
+            waiting,
+            unicast_due: 0,
+        }
+    }
+
+    /// How often a host with consoles says that it is alive. An edge's host hears at most 4,000 of these a second.
+    pub fn alive_interval(&self) -> Nanos {
+        (self.peers.len() as u64 * MILLISECOND / 4).max(100 * MILLISECOND)
+    }
+
+    /// Reads a frame from host `from`, relays it onward, and returns it with its times in this host's clock.
+    pub fn receive(
+        &mut self,
+        from: usize,
+        sent: Nanos,
+        body: &[u8],
+        now: Nanos,
+    ) -> Result<Message, Malformed> {
+        let mut message = Message::decode(body, &self.fabric, self.host)?;
+        let peer = self.peers.get_mut(from).ok_or(Malformed::Invalid("host"))?;
+        let sample = now as i64 - sent as i64;
+        let drifted = peer
+            .heard
+            .replace(now)
+            .map(|heard| peer.offset + (now.saturating_sub(heard) / DRIFT) as i64);
+        peer.offset = drifted.map_or(sample, |drifted| drifted.min(sample));
+        message.rebase(|time| {
+            time.saturating_add_signed(peer.offset)
+                .clamp(now.saturating_sub(FURTHEST), now + FURTHEST)
+        });
+        match &mut message {
+            Message::Down { origin, hosts, packets } => {
+                self.peers[usize::from(*origin)].count_received(hosts[0].sequence, packets.len());
+                self.relay(*origin, &hosts[1..], packets);
+            }
+            Message::Up { sequence, packets } => peer.count_received(*sequence, packets.len()),
+            Message::Alive { reach } => peer.reach = std::mem::take(reach),
+            Message::Demand(demand) => peer.demand = std::mem::take(demand),
+            Message::Interest { .. } => {}
+        }
+        Ok(message)
+    }
+
+    /// Queues a multicast packet for those of `hosts` that are not this one.
+    pub fn multicast(&mut self, hosts: &[usize], mut packet: Downstream) {
+        packet.passages.iter_mut().for_each(|(_, moment)| moment.at += RELAY_ALLOWANCE);
+        let others = || hosts.iter().copied().filter(|&host| host != self.host).collect();
+        self.relaying
+            .entry(Flow::of(packet.from, packet.to))
+            .or_insert_with(|| (others(), Vec::new()))
+            .1
+            .push(packet);
+    }
+
+    pub fn unicast_down(&mut self, host: usize, packet: Downstream) {
+        self.waiting_for(host).down.push(packet);
+    }
+
+    pub fn unicast_up(&mut self, host: usize, packet: Upstream) {
+        self.waiting_for(host).up.push(packet);
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty() || !self.relaying.is_empty()
+    }
+
+    pub fn flush(&mut self, now: Nanos) {
+        if self.relay_timer.take(now).is_some() {
+            for (flow, (mut hosts, packets)) in std::mem::take(&mut self.relaying) {
+                // Each group has other relays, which spreads the copying.
+                let turn = flow.group.to_bits() as usize % hosts.len().max(1);
+                hosts.rotate_left(turn);
+                self.originate(&hosts, packets, now);
+            }
+        }
+        if now >= self.unicast_due {
+            self.unicast_due = now + self.waiting.len() as u64 * UNICAST_SPACING;
+            for host in std::mem::take(&mut self.waiting) {
+                let down = std::mem::take(&mut self.peers[host].down);
+                self.originate(&[host], down, now);
+                for packets in split(std::mem::take(&mut self.peers[host].up), Upstream::size) {
+                    let sequence = self.peers[host].count_sent(packets.len());
+                    self.send(host, &Message::Up { sequence, packets });
+                }
+            }
+        }
+    }
+
+    pub fn send_interest(&self, host: usize, wanted: bool, flows: &[(Flow, u32)]) {
+        for flows in flows.chunks(FLOWS_PER_MESSAGE) {
+            self.send(host, &Message::Interest { wanted, flows: flows.to_vec() });
+        }
+    }
+
+    pub fn tell_edge_hosts(&self, message: &Message) {
+        let others = self.fabric.placement.edge_hosts.clone().filter(|&host| host != self.host);
+        others.for_each(|host| self.send(host, message));
+    }
+
+    /// The demand on other hosts' shards. One that has gone silent is taken to have none.
+    pub fn demands(&self, now: Nanos) -> impl Iterator<Item = &Demand> + Clone {
+        let current =
+            self.peers.iter().filter(move |peer| peer.heard_within(10 * SHARE_INTERVAL, now));
+        current.map(|peer| &peer.demand).filter(|demand| !demand.is_empty())
+    }
+
+    /// Adds, for each edge, the consoles that hear it on other hosts.
+    pub fn add_reach(&self, total: &mut [u32], now: Nanos) {
+        for peer in self.peers.iter().filter(|peer| peer.heard_within(5 * SECOND, now)) {
+            total
+                .iter_mut()
+                .zip(&peer.reach)
+                .for_each(|(total, &reach)| *total = total.saturating_add(reach));
+        }
+    }
+
+    pub fn health(&self) -> Health {
+        let mut health = Health::default();
+        for peer in &self.peers {
+            let unplanned_drops = peer.packets_expected.saturating_sub(peer.packets_received);
+            health.merge(&Health {
+                packets: peer.packets_received,
+                unplanned_drops,
+                ..Health::default()
+            });
+        }
+        health
+    }
+
+    fn waiting_for(&mut self, host: usize) -> &mut Peer {
+        if self.peers[host].down.is_empty() && self.peers[host].up.is_empty() {
+            self.waiting.push(host);
+        }
+        &mut self.peers[host]
+    }
+
+    fn originate(&mut self, hosts: &[usize], packets: Vec<Downstream>, now: Nanos) {
+        let patience = 3 * self.alive_interval();
+        for packets in split(packets, Downstream::size) {
+            let destination = |&host: &usize| Destination {
+                host: host as u16,
+                can_relay: self.peers[host].heard_within(patience, now),
+                sequence: self.peers[host].count_sent(packets.len()),
+            };
+            let destinations: Vec<_> = hosts.iter().map(destination).collect();
+            self.relay(self.host as u16, &destinations, &packets);
+        }
+    }
+
+    /// The tree travels with the packets, so no host keeps any state about it and it mends as soon as the origin knows.
+    fn relay(&self, origin: u16, hosts: &[Destination], packets: &[Downstream]) {
+        for hosts in branches(hosts) {
+            self.send(
+                hosts[0].host.into(),
+                &Message::Down { origin, hosts, packets: packets.to_vec() },
+            );
+        }
+    }
+
+    fn send(&self, host: usize, message: &Message) {
+        let header = Header::new(self.fabric.id, Kind::Peer, Party::Node(self.host as u32), 0);
+        let frame =
+            postcard::to_extend(message, header.encode().to_vec()).expect("messages always encode");
+        // Lost packets show as a gap at the far end, and everything else is repeated.
+        let _ = self.socket.send_to(&frame, self.fabric.placement.hosts[host]);
+    }
+}
+
+impl Peer {
+    fn heard_within(&self, span: Nanos, now: Nanos) -> bool {
+        self.heard.is_some_and(|heard| now <= heard + span)
+    }
+
+    fn count_sent(&mut self, packets: usize) -> u64 {
+        self.packets_sent += packets as u64;
+        self.packets_sent - packets as u64
+    }
+
+    /// Packets from one origin take different paths and overtake each other, so only the totals are compared.
+    fn count_received(&mut self, sequence: u64, packets: usize) {
+        self.packets_expected = self.packets_expected.max(sequence.saturating_add(packets as u64));
+        self.packets_received += packets as u64;
+    }
+}
+
+/// Splits hosts into the branches below one relay. Each starts with the host that takes it from there.
+fn branches(hosts: &[Destination]) -> Vec<Vec<Destination>> {
+    let mut branches = Vec::new();
+    for branch in hosts.chunks(hosts.len().div_ceil(FAN_OUT).max(1)) {
+        match branch.iter().position(|host| host.can_relay) {
+            Some(relay) => branches.push([&branch[relay..], &branch[..relay]].concat()),
+            None => branches.extend(branch.iter().map(|&host| vec![host])),
+        }
+    }
+    branches
+}
+
+/// Splits packets into messages that each fit in a frame.
+fn split<T>(packets: Vec<T>, size: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let (mut messages, mut room) = (Vec::<Vec<T>>::new(), 0);
+    for packet in packets {
+        if size(&packet) > room {
+            messages.push(Vec::new());
+            room = MESSAGE_BYTES;
+        }
+        room = room.saturating_sub(size(&packet));
+        messages.last_mut().expect("no packet has size zero").push(packet);
+    }
+    messages
+}

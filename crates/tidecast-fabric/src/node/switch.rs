@@ -1,0 +1,442 @@
+//! The thread at the centre of a node. It reads every frame, and moves packets through the shared links.
+//!
+//! It works in rounds of about a millisecond: read, put the packets in time order, route them, hand the results on.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender};
+
+use bytes::Bytes;
+use rustix::buffer::spare_capacity;
+use rustix::net::{RecvFlags, recvfrom};
+use tidecast_net::frame::{Header, Join, Kind, Malformed, Packets, Party, nanos_now};
+use tidecast_net::udp::MAX_DATAGRAM;
+
+use super::audience::Audiences;
+use super::batch::{Batch, Origin, Packet, Passage, Pool};
+use super::consoles::Consoles;
+use super::edges::Edges;
+use super::message::{Downstream, Message, Upstream};
+use super::peers::Peers;
+use super::worker::Work;
+use crate::address::{Flow, edge_address_v4, edge_of, line_of};
+use crate::model::timers::{Every, Timers};
+use crate::model::trunk::{Route, SHARE_INTERVAL, Trunk};
+use crate::model::{Calendar, MILLISECOND, Moment, Nanos, SECOND};
+use crate::tap::TapFeed;
+use crate::{Fabric, Health};
+
+const FRAMES_PER_SOCKET: usize = 128;
+/// How often a host repeats what it is interested in, and how long that is believed.
+const INTEREST_INTERVAL: Nanos = 500 * MILLISECOND;
+const INTEREST_LIFE: Nanos = 5 * SECOND;
+
+pub(super) struct Switch {
+    fabric: Arc<Fabric>,
+    host: usize,
+    calendar: Calendar,
+    pub trunk: Trunk,
+    pub edges: Edges,
+    pub consoles: Consoles,
+    pub peers: Peers,
+    audiences: Audiences,
+    /// The way down to each link's lines.
+    unicast_routes: Vec<Route>,
+    /// Packets on their way up. The lines' and links' own queues bound how many.
+    climbing: Timers<Upstream>,
+    pub batch: Batch,
+    pool: Pool,
+    pub outputs: Outputs,
+    chores: Chores,
+    pub health: Health,
+}
+
+/// The other threads.
+pub(super) struct Outputs {
+    pub workers: Vec<SyncSender<Work>>,
+    pub closed_sessions: Receiver<u64>,
+    pub taps: Vec<TapFeed>,
+}
+
+struct Chores {
+    interest: Every,
+    alive: Every,
+    shares: Every,
+    reach: Vec<u32>,
+}
+
+impl Switch {
+    pub fn new(
+        fabric: Arc<Fabric>,
+        (host, calendar): (usize, Calendar),
+        edges: Edges,
+        consoles: Consoles,
+        peers: Peers,
+        outputs: Outputs,
+    ) -> Self {
+        let trunk = Trunk::new(&fabric.topology, host, fabric.placement.edge_hosts.len(), calendar);
+        let chores = Chores {
+            interest: Every::new(INTEREST_INTERVAL),
+            alive: Every::new(peers.alive_interval()),
+            shares: Every::new(SHARE_INTERVAL),
+            reach: vec![0; fabric.topology.edges],
+        };
+        let links = 0..fabric.topology.links.len() as u32;
+        Self {
+            unicast_routes: links.map(|link| trunk.route([link].into_iter())).collect(),
+            fabric,
+            host,
+            calendar,
+            trunk,
+            edges,
+            consoles,
+            peers,
+            audiences: Audiences::default(),
+            climbing: Timers::default(),
+            batch: Batch::default(),
+            pool: Pool::default(),
+            outputs,
+            chores,
+            health: Health::default(),
+        }
+    }
+
+    /// Reads a bounded number of frames, and returns whether more may be waiting.
+    pub fn read(&mut self, socket: &UdpSocket) -> bool {
+        for _ in 0..FRAMES_PER_SOCKET {
+            let (start, listed) = (self.batch.bytes.len(), self.batch.packets.len());
+            self.batch.bytes.reserve(MAX_DATAGRAM);
+            let Ok((_, _, from)) =
+                recvfrom(socket, spare_capacity(&mut self.batch.bytes), RecvFlags::empty())
+            else {
+                return false;
+            };
+            let from = from.and_then(|from| from.try_into().ok()).ok_or(Malformed::Foreign);
+            self.health.malformed +=
+                u64::from(from.and_then(|from| self.take_frame(start, from)).is_err());
+            if self.batch.packets.len() == listed {
+                self.batch.bytes.truncate(start);
+            }
+        }
+        true
+    }
+
+    /// Finishes a round, and returns when the next is due even if nothing arrives.
+    pub fn finish_round(&mut self, now: Nanos) -> Option<Nanos> {
+        while let Ok(session) = self.outputs.closed_sessions.try_recv() {
+            self.consoles.detach(session, now);
+        }
+        self.consoles.advance(now);
+        self.spread_interest();
+        self.route_down();
+        self.route_up(now);
+        self.hand_on();
+        self.edges.flush();
+        self.peers.flush(now);
+        self.do_chores(now);
+        let peers = self.peers.has_waiting().then_some(now);
+        [self.climbing.next_due(), self.consoles.next_due(), peers].into_iter().flatten().min()
+    }
+
+    /// Takes the frame that the batch's bytes hold from `start` on.
+    fn take_frame(&mut self, start: usize, from: SocketAddr) -> Result<(), Malformed> {
+        let (frame, now) = (&self.batch.bytes[start..], nanos_now());
+        let header = Header::decode(frame, self.fabric.id)?;
+        match header.party {
+            Party::Node(host) if header.kind == Kind::Peer => {
+                let message =
+                    self.peers.receive(host as usize, header.sent, &frame[Header::LEN..], now)?;
+                self.batch.bytes.truncate(start);
+                self.take_message(host as usize, message, now);
+                Ok(())
+            }
+            // Edges and consoles share this host, and so its clock.
+            _ if !from.ip().is_loopback() || header.sent > now => Err(Malformed::Foreign),
+            Party::Console(line) => self.take_from_console(start, line, from, &header, now),
+            Party::Edge { address, .. } | Party::Sender(address)
+                if self.fabric.find_edge(edge_of(address)) == Some(self.host) =>
+            {
+                self.take_from_edge(start, edge_of(address), from, &header, now)
+            }
+            _ => Err(Malformed::Invalid("sender")),
+        }
+    }
+
+    fn take_from_edge(
+        &mut self,
+        start: usize,
+        edge: usize,
+        from: SocketAddr,
+        header: &Header,
+        now: Nanos,
+    ) -> Result<(), Malformed> {
+        match (header.kind, header.party) {
+            (Kind::Packets, _) => {
+                let mut packets = Packets::check(&self.batch.bytes[start..])?;
+                self.edges.heard(header, packets.remaining());
+                self.health.note_lag(now - header.sent, packets.remaining());
+                while let Some((entry, payload)) = packets.next(&self.batch.bytes[start..]) {
+                    let payload = start + payload.start..start + payload.end;
+                    self.batch.list(
+                        [edge_address_v4(edge), entry.address],
+                        header.sent,
+                        Origin::LocalEdge,
+                        payload,
+                    );
+                }
+            }
+            (Kind::Joins, Party::Edge { shard, shards, .. }) => {
+                self.edges.heard(header, 0);
+                self.edges.attach(edge, (shard, shards), from, header);
+            }
+            (Kind::Goodbye, _) => {
+                self.edges.heard(header, 0);
+                self.edges.goodbye(header.session);
+            }
+            _ => return Err(Malformed::Invalid("kind")),
+        }
+        Ok(())
+    }
+
+    fn take_from_console(
+        &mut self,
+        start: usize,
+        line: u32,
+        from: SocketAddr,
+        header: &Header,
+        now: Nanos,
+    ) -> Result<(), Malformed> {
+        let frame = &self.batch.bytes[start..];
+        match header.kind {
+            Kind::Joins => self.consoles.joins(line, from, header, Join::decode_all(frame)?)?,
+            Kind::Goodbye => {
+                self.consoles.heard(header, 0);
+                self.consoles.detach(header.session, header.sent);
+            }
+            Kind::Packets => {
+                let mut packets = Packets::check(frame)?;
+                let home = self
+                    .consoles
+                    .heard(header, packets.remaining())
+                    .ok_or(Malformed::Invalid("session"))?;
+                self.health.note_lag(now - header.sent, packets.remaining());
+                while let Some((entry, payload)) = packets.next(frame) {
+                    let edge = edge_of(*entry.address.ip());
+                    if self.fabric.find_edge(edge).is_none() {
+                        self.health.unroutable += 1;
+                    } else if let Some((from, link, moment)) =
+                        self.consoles.send_up(home, header.sent, payload.len())
+                    {
+                        let payload = Bytes::copy_from_slice(&frame[payload]);
+                        self.climbing.add(
+                            moment.at,
+                            Upstream { from, edge, link: Some(link), moment, payload },
+                        );
+                    }
+                }
+            }
+            Kind::Peer => return Err(Malformed::Invalid("kind")),
+        }
+        Ok(())
+    }
+
+    fn take_message(&mut self, from: usize, message: Message, now: Nanos) {
+        match message {
+            Message::Down { packets, .. } => {
+                for Downstream { from, to, stamp, passages, payload } in packets {
+                    if let Some(stamp) = stamp.filter(|_| to.ip().is_multicast()) {
+                        self.consoles.census.packet(Flow::of(from, to), stamp);
+                    }
+                    if let Some((_, first)) = passages.first() {
+                        self.health.note_lag(now.saturating_sub(first.at), 1);
+                    }
+                    let packet = self.batch.add([from, to], now, Origin::Peer, &payload);
+                    self.batch.passages.extend(passages.iter().map(|&(link, moment)| Passage {
+                        link,
+                        packet,
+                        moment,
+                    }));
+                }
+            }
+            Message::Up { packets, .. } => {
+                packets.into_iter().for_each(|packet| self.climbing.add(packet.moment.at, packet));
+            }
+            Message::Interest { wanted: true, flows } => {
+                flows.into_iter().for_each(|(flow, link)| {
+                    self.audiences.add(flow, from, link, now + INTEREST_LIFE)
+                });
+            }
+            Message::Interest { wanted: false, flows } => {
+                flows.into_iter().for_each(|(flow, link)| self.audiences.remove(flow, from, link));
+            }
+            Message::Alive { .. } | Message::Demand(_) => {}
+        }
+    }
+
+    /// Tells each source's host which links have begun or ceased to need its flows.
+    fn spread_interest(&mut self) {
+        for (flow, link, wanted) in std::mem::take(&mut self.consoles.interest_changes) {
+            match self.fabric.find_edge(edge_of(flow.source)) {
+                Some(host) if host != self.host => {
+                    self.peers.send_interest(host, wanted, &[(flow, link)])
+                }
+                Some(host) if wanted => self.audiences.add(flow, host, link, Nanos::MAX),
+                Some(host) => self.audiences.remove(flow, host, link),
+                None => {}
+            }
+        }
+    }
+
+    fn route_down(&mut self) {
+        let packets = &self.batch.packets;
+        let mut order: Vec<u32> = (0..packets.len() as u32).collect();
+        order.retain(|&index| packets[index as usize].origin != Origin::Peer);
+        order.sort_by_key(|&index| packets[index as usize].stamp);
+        for index in order {
+            let packet = self.batch.packets[index as usize];
+            if packet.to.ip().is_multicast() {
+                self.route_multicast(index, &packet);
+            } else if self.route_unicast(index, &packet).is_none() {
+                self.health.unroutable += 1;
+            }
+        }
+        self.batch.passages.sort_by_key(|passage| (passage.link, passage.moment.at));
+    }
+
+    fn route_multicast(&mut self, index: u32, packet: &Packet) {
+        let flow = Flow::of(packet.from, packet.to);
+        let Some(tree) = self.audiences.tree(flow, &self.trunk) else { return };
+        let first = self.batch.passages.len();
+        let entry = if let Origin::Injected(link) = packet.origin { link.into() } else { 0 };
+        let reached =
+            |link, moment| self.batch.passages.push(Passage { link, packet: index, moment });
+        self.trunk.down(
+            &tree.route,
+            (entry, Moment::on_time(packet.stamp)),
+            packet.len.into(),
+            true,
+            reached,
+        );
+        let wanted_here = tree.hosts.binary_search(&self.host).is_ok();
+        if tree.hosts.len() > usize::from(wanted_here) {
+            self.peers.multicast(&tree.hosts, for_peers(&self.batch, packet, first));
+        }
+        if !wanted_here {
+            self.batch.passages.truncate(first);
+        } else if packet.origin == Origin::LocalEdge {
+            self.consoles.census.packet(flow, packet.stamp);
+        }
+    }
+
+    fn route_unicast(&mut self, index: u32, packet: &Packet) -> Option<()> {
+        let line = line_of(*packet.to.ip())? as usize;
+        let route = &self.unicast_routes[self.fabric.topology.lines.get(line)?.link as usize];
+        let first = self.batch.passages.len();
+        let reached =
+            |link, moment| self.batch.passages.push(Passage { link, packet: index, moment });
+        self.trunk.down(
+            route,
+            (0, Moment::on_time(packet.stamp)),
+            packet.len.into(),
+            false,
+            reached,
+        );
+        let host = self.fabric.host_of_line(line);
+        if host != self.host && self.batch.passages.len() > first {
+            self.peers.unicast_down(host, for_peers(&self.batch, packet, first));
+            self.batch.passages.truncate(first);
+        }
+        Some(())
+    }
+
+    /// Packets from many lines merge on the way up, so each waits for its time at every link.
+    fn route_up(&mut self, now: Nanos) {
+        while let Some((_, packet)) = self.climbing.pop_due(now) {
+            match (self.fabric.host_of_edge(packet.edge), packet.link) {
+                (host, _) if host != self.host => self.peers.unicast_up(host, packet),
+                (_, None) => {
+                    self.edges.deliver(packet.edge, packet.from, packet.moment.at, &packet.payload)
+                }
+                (_, Some(link)) => {
+                    if let Some(moment) = self.trunk.up(link, packet.moment, packet.payload.len()) {
+                        self.climbing.add(
+                            moment.at,
+                            Upstream { link: self.trunk.parent(link), moment, ..packet },
+                        );
+                    }
+                }
+            }
+        }
+    }
+
+    fn hand_on(&mut self) {
+        let batch = (!self.batch.packets.is_empty()).then(|| {
+            let next = self.pool.take();
+            self.pool.share(std::mem::replace(&mut self.batch, next))
+        });
+        if let Some(batch) = &batch {
+            self.health.untapped +=
+                self.outputs.taps.iter().map(|tap| tap.offer(batch)).sum::<u64>();
+        }
+        let batch = batch.filter(|batch| !batch.passages.is_empty());
+        for (worker, orders) in self.outputs.workers.iter().zip(&mut self.consoles.orders) {
+            if batch.is_some() || !orders.is_empty() {
+                // A worker that is far behind holds the switch up, whose sockets then overflow, and that is counted.
+                let work = Work::Round { batch: batch.clone(), orders: std::mem::take(orders) };
+                worker.send(work).expect("workers outlive the switch");
+            }
+        }
+    }
+
+    fn do_chores(&mut self, now: Nanos) {
+        self.consoles.census.sample(self.calendar.second(now));
+        let placement = &self.fabric.placement;
+        if self.chores.interest.take(now).is_some() {
+            self.audiences.drop_lapsed(now);
+            if placement.hosts.len() > 1 {
+                self.chores.reach = self.consoles.reach(now);
+                self.repeat_interest();
+            }
+        }
+        if placement.console_hosts.contains(&self.host) && self.chores.alive.take(now).is_some() {
+            self.peers.tell_edge_hosts(&Message::Alive { reach: self.chores.reach.clone() });
+        }
+        let sharded = placement.edge_hosts.len() > 1 && placement.edge_hosts.contains(&self.host);
+        if let Some(elapsed) = self.chores.shares.take(now).filter(|_| sharded) {
+            let demand = self.trunk.take_demand(elapsed);
+            self.trunk.share_out(&demand, self.peers.demands(now));
+            self.peers.tell_edge_hosts(&Message::Demand(demand));
+        }
+    }
+
+    fn repeat_interest(&self) {
+        let mut by_host = BTreeMap::<usize, Vec<_>>::new();
+        for (flow, link) in self.consoles.interests() {
+            if let Some(host) =
+                self.fabric.find_edge(edge_of(flow.source)).filter(|&host| host != self.host)
+            {
+                by_host.entry(host).or_default().push((flow, link));
+            }
+        }
+        by_host.iter().for_each(|(&host, flows)| self.peers.send_interest(host, true, flows));
+    }
+
+    pub fn inject(&mut self, link: u16, ends: [SocketAddrV4; 2], payload: &[u8]) {
+        self.batch.add(ends, nanos_now(), Origin::Injected(link), payload);
+    }
+}
+
+/// A packet with its passages, which are the batch's from `first` on.
+fn for_peers(batch: &Batch, packet: &Packet, first: usize) -> Downstream {
+    Downstream {
+        from: packet.from,
+        to: packet.to,
+        stamp: (packet.origin == Origin::LocalEdge).then_some(packet.stamp),
+        passages: batch.passages[first..]
+            .iter()
+            .map(|passage| (passage.link, passage.moment))
+            .collect(),
+        payload: Bytes::copy_from_slice(batch.payload(packet)),
+    }
+}

@@ -1,0 +1,308 @@
+//! A thread that copies packets down some of this host's lines.
+//!
+//! It merges what the shared links deliver into one sequence in time order, with the switch's orders in their places.
+//! Each packet then visits the lines that carry its flow, so every line sees its channels and its unicast interleaved
+//! as they really were.
+
+use std::cmp::{Ordering, Reverse};
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::net::SocketAddrV4;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tidecast_net::frame::{Table, nanos_now};
+
+use super::batch::{Batch, Passage};
+use super::mailbox::{Held, Mailbox};
+use super::port::{Outlet, Port};
+use crate::address::{Flow, console_address, line_of};
+use crate::change::Conditions;
+use crate::model::gateway::Carried;
+use crate::model::line::Downlink;
+use crate::model::timers::Every;
+use crate::model::{MILLISECOND, Nanos, SECOND};
+use crate::{Health, LineCounters, Topology};
+
+/// The shortest time from one round to the next, and so the longest that unicast waits.
+const TICK: Nanos = 2 * MILLISECOND;
+/// A console that is sent nothing for this long gets an empty frame, which finds out whether it is still there.
+const PROBE_INTERVAL: Nanos = SECOND / 2;
+
+pub(super) enum Work {
+    Round { batch: Option<Arc<Batch>>, orders: Vec<Order> },
+    Report(SyncSender<(Vec<LineCounters>, Health)>),
+}
+
+pub(super) struct Order {
+    pub at: Nanos,
+    pub slot: u32,
+    pub command: Command,
+}
+
+pub(super) enum Command {
+    Attach(Option<Outlet>),
+    Address(SocketAddrV4),
+    /// Tell the console that this version of its joins was heard.
+    Confirm(u32),
+    Carry(Carried),
+    Prune(Flow),
+    Conditions(Conditions),
+}
+
+pub(super) struct Worker {
+    lines: Lines,
+    slots: FxHashMap<u32, u32>,
+    links: FxHashSet<u32>,
+    /// The lines under each link that carry each flow.
+    members: FxHashMap<(u32, Flow), Vec<Member>>,
+    runs: BinaryHeap<Run>,
+    port: Port,
+    table: Table,
+    probes: Every,
+    /// Tells the switch of sessions whose sockets have closed.
+    closed: SyncSender<u64>,
+}
+
+struct Lines {
+    all: Vec<Line>,
+    /// Holds each line's `due`, among older entries that no longer match.
+    due: BinaryHeap<Reverse<(Nanos, u32)>>,
+}
+
+struct Line {
+    downlink: Downlink,
+    mailbox: Mailbox,
+    link: u32,
+    address: SocketAddrV4,
+}
+
+#[derive(Clone, Copy)]
+struct Member {
+    slot: u32,
+    wanted: bool,
+}
+
+/// What is left of one batch's passages to one link. The earliest is the greatest.
+struct Run {
+    next: Nanos,
+    batch: Held,
+    passages: Range<usize>,
+}
+
+impl Worker {
+    pub fn new(topology: &Topology, lines: &[u32], port: Port, closed: SyncSender<u64>) -> Self {
+        let line = |&index: &u32| Line {
+            downlink: Downlink::new(topology, index),
+            mailbox: Mailbox::new(topology.line(index).0.rate_bps),
+            link: topology.line(index).0.link,
+            address: console_address(index, 0, 0),
+        };
+        Self {
+            lines: Lines { all: lines.iter().map(line).collect(), due: BinaryHeap::new() },
+            slots: lines.iter().copied().zip(0..).collect(),
+            links: lines.iter().map(|&index| topology.line(index).0.link).collect(),
+            members: FxHashMap::default(),
+            runs: BinaryHeap::new(),
+            port,
+            table: Table::default(),
+            probes: Every::new(PROBE_INTERVAL),
+            closed,
+        }
+    }
+
+    /// Runs until the switch hangs up.
+    pub fn run(mut self, inbox: &Receiver<Work>) {
+        loop {
+            let next_due =
+                [self.runs.peek().map(|run| run.next), self.lines.due.peek().map(|due| due.0.0)];
+            let idle = next_due
+                .into_iter()
+                .flatten()
+                .min()
+                .map_or(Nanos::MAX, |due| due.saturating_sub(nanos_now()));
+            let first = match inbox.recv_timeout(Duration::from_nanos(idle.min(PROBE_INTERVAL))) {
+                Ok(work) => Some(work),
+                Err(RecvTimeoutError::Timeout) => None,
+                Err(RecvTimeoutError::Disconnected) => return,
+            };
+            let started = nanos_now();
+            for work in first.into_iter().chain(inbox.try_iter()).take(super::WORK_BACKLOG) {
+                self.accept(work);
+            }
+            self.fan_out(started);
+            self.hand_over(started);
+            std::thread::sleep(Duration::from_nanos((started + TICK).saturating_sub(nanos_now())));
+        }
+    }
+
+    fn accept(&mut self, work: Work) {
+        match work {
+            Work::Round { batch, orders } => {
+                batch.into_iter().for_each(|batch| self.add_runs(&Rc::new(batch)));
+                for order in orders {
+                    self.fan_out(order.at);
+                    self.obey(order);
+                }
+            }
+            Work::Report(reply) => {
+                let lines = self.lines.all.iter().map(|line| line.downlink.counters()).collect();
+                // Whoever asked may have stopped waiting.
+                let _ = reply.send((lines, self.port.health));
+            }
+        }
+    }
+
+    fn add_runs(&mut self, batch: &Held) {
+        let mut start = 0;
+        while let Some(first) = batch.passages.get(start) {
+            let end = start
+                + batch.passages[start..].partition_point(|passage| passage.link == first.link);
+            if self.links.contains(&first.link) {
+                self.runs.push(Run {
+                    next: first.moment.at,
+                    batch: Rc::clone(batch),
+                    passages: start..end,
+                });
+            }
+            start = end;
+        }
+    }
+
+    fn obey(&mut self, Order { at, slot, command }: Order) {
+        let line = &mut self.lines.all[slot as usize];
+        match command {
+            Command::Attach(outlet) => line.mailbox.attach(outlet),
+            Command::Address(address) => line.address = address,
+            Command::Conditions(conditions) => line.downlink.set(&conditions),
+            Command::Confirm(version) => {
+                line.mailbox.outlet.iter_mut().for_each(|outlet| outlet.joins_version = version);
+                let due = line.mailbox.deadline(at, true);
+                self.lines.schedule(slot, due);
+            }
+            Command::Carry(Carried { flow, wanted }) => {
+                let members = self.members.entry((line.link, flow)).or_default();
+                match members.binary_search_by_key(&slot, |member| member.slot) {
+                    Ok(index) => members[index].wanted = wanted,
+                    Err(index) => members.insert(index, Member { slot, wanted }),
+                }
+                if !wanted {
+                    line.mailbox.forget(flow, at);
+                }
+            }
+            Command::Prune(flow) => {
+                let members = self.members.entry((line.link, flow)).or_default();
+                members.retain(|member| member.slot != slot);
+                if members.is_empty() {
+                    self.members.remove(&(line.link, flow));
+                }
+            }
+        }
+    }
+
+    /// Puts every packet that has reached the lines by `until` onto them.
+    fn fan_out(&mut self, until: Nanos) {
+        while let Some(mut run) = self.runs.peek_mut().filter(|run| run.next <= until) {
+            let passage = run.batch.passages[run.passages.start];
+            let packet = &run.batch.packets[passage.packet as usize];
+            if packet.to.ip().is_multicast() {
+                let members = self.members.get(&(passage.link, Flow::of(packet.from, packet.to)));
+                for member in members.into_iter().flatten() {
+                    self.lines.carry(*member, &run.batch, &passage, packet.len, true);
+                }
+            } else if let Some(&slot) =
+                line_of(*packet.to.ip()).and_then(|line| self.slots.get(&line))
+            {
+                // What is sent to an address that the console no longer has is dropped at its gateway.
+                let wanted = self.lines.all[slot as usize].address == packet.to;
+                self.lines.carry(Member { slot, wanted }, &run.batch, &passage, packet.len, false);
+            }
+            run.passages.start += 1;
+            if run.passages.is_empty() {
+                PeekMut::pop(run);
+            } else {
+                run.next = run.batch.passages[run.passages.start].moment.at;
+            }
+        }
+    }
+
+    fn hand_over(&mut self, now: Nanos) {
+        if self.probes.take(now).is_some() {
+            for slot in 0..self.lines.all.len() {
+                let mailbox = &self.lines.all[slot].mailbox;
+                if mailbox.outlet.is_some() && mailbox.last_sent + PROBE_INTERVAL <= now {
+                    self.lines.schedule(slot as u32, now);
+                }
+            }
+        }
+        while let Some(Reverse((due, slot))) =
+            self.lines.due.peek_mut().filter(|due| due.0.0 <= now).map(PeekMut::pop)
+        {
+            let mailbox = &mut self.lines.all[slot as usize].mailbox;
+            if mailbox.due == due {
+                let next = mailbox.hand_over(now, &mut self.port, &mut self.table);
+                mailbox.due = Nanos::MAX;
+                self.lines.schedule(slot, next);
+            }
+        }
+        while let Some(address) = self.port.next_closed() {
+            let mut outlets = self.lines.all.iter().filter_map(|line| line.mailbox.outlet);
+            if let Some(outlet) = outlets.find(|outlet| outlet.address == address) {
+                // If the switch has no room for the news, the next frame finds the port closed again.
+                let _ = self.closed.try_send(outlet.session);
+            }
+        }
+    }
+}
+
+impl Lines {
+    #[inline]
+    fn carry(
+        &mut self,
+        member: Member,
+        batch: &Held,
+        passage: &Passage,
+        len: u16,
+        multicast: bool,
+    ) {
+        let line = &mut self.all[member.slot as usize];
+        let arrives = line.downlink.carry(passage.moment, len.into(), multicast);
+        if let Some(arrives) = arrives.filter(|_| member.wanted && line.mailbox.outlet.is_some()) {
+            let due = line.mailbox.post(arrives, batch, passage.packet, multicast);
+            self.schedule(member.slot, due);
+        }
+    }
+
+    #[inline]
+    fn schedule(&mut self, slot: u32, due: Nanos) {
+        let mailbox = &mut self.all[slot as usize].mailbox;
+        if due < mailbox.due {
+            mailbox.due = due;
+            self.due.push(Reverse((due, slot)));
+        }
+    }
+}
+
+impl Ord for Run {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.next.cmp(&self.next)
+    }
+}
+
+impl PartialOrd for Run {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Run {
+    fn eq(&self, other: &Self) -> bool {
+        self.next == other.next
+    }
+}
+
+impl Eq for Run {}

@@ -1,0 +1,161 @@
+//! The network being simulated: a tree of shared links below the edges, and a line for each console.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::address::{MAX_EDGES, MAX_LINES};
+use crate::{Error, require};
+
+/// One packet's times on every link must fit in a frame between hosts.
+const MAX_LINKS: usize = 2048;
+const MAX_SPAN: Duration = Duration::from_secs(60);
+const SIMPLE_LINES: usize = 4096;
+
+/// The queue that every line has, and a link by default.
+pub(crate) const DEFAULT_BUFFER: Duration = Duration::from_millis(50);
+
+/// Links and lines. Everything else names them by their index here.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Topology {
+    /// Decides every loss and reordering.
+    pub seed: u64,
+    /// How many edges sit above the backbone.
+    pub edges: usize,
+    /// The shared links. The first is the backbone.
+    pub links: Vec<Link>,
+    /// What the lines of a crowd have in common.
+    pub line_kinds: Vec<LineKind>,
+    /// One for each console.
+    pub lines: Vec<Line>,
+}
+
+/// A shared link. Each setting applies each way.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Link {
+    /// The link above, which comes earlier in the list. Only the backbone has none.
+    pub parent: Option<usize>,
+    /// In whole IP packets.
+    pub rate_bps: u64,
+    /// One way.
+    pub delay: Duration,
+    /// The share of packets lost.
+    pub loss: f64,
+    /// The drop-tail queue, which holds 16 packets at least.
+    pub buffer: Duration,
+}
+
+impl Link {
+    /// A link with no delay or loss, and the default queue.
+    pub fn new(parent: Option<usize>, rate_bps: u64) -> Self {
+        Self { parent, rate_bps, delay: Duration::ZERO, loss: 0.0, buffer: DEFAULT_BUFFER }
+    }
+}
+
+/// The settings of a line and of the home gateway at its end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LineKind {
+    /// One way.
+    pub delay: Duration,
+    /// The share of packets lost, each way.
+    pub loss: f64,
+    /// The mean number of packets lost in a row.
+    pub burst: f64,
+    /// The share of packets held back 10 ms, each way.
+    pub reorder: f64,
+    /// If not, joins seem to succeed and nothing arrives.
+    pub multicast: bool,
+    /// Multicast past this rate is dropped.
+    pub multicast_rate_bps: Option<u64>,
+    /// Joins past this many groups fail silently.
+    pub max_groups: usize,
+    /// Until a join takes effect.
+    pub join_delay: Duration,
+    /// Until a leave does. Meanwhile the group still loads the line, and counts against `max_groups`.
+    pub leave_delay: Duration,
+}
+
+impl Default for LineKind {
+    fn default() -> Self {
+        Self {
+            delay: Duration::from_millis(5),
+            loss: 0.0,
+            burst: 1.0,
+            reorder: 0.0,
+            multicast: true,
+            multicast_rate_bps: None,
+            max_groups: 16,
+            join_delay: Duration::from_millis(20),
+            leave_delay: Duration::from_millis(20),
+        }
+    }
+}
+
+/// One console's own line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Line {
+    /// The link that it hangs under.
+    pub link: u32,
+    /// Its entry in [`Topology::line_kinds`].
+    pub kind: u32,
+    /// Downstream, in whole IP packets. Upstream is a tenth.
+    pub rate_bps: u64,
+}
+
+impl Topology {
+    /// A lossless network with 4,096 like lines and a backbone that is never the limit, for trying a fleet out.
+    pub fn simple(edges: usize, line_bps: u64) -> Self {
+        Self {
+            seed: 0,
+            edges,
+            links: vec![Link::new(None, line_bps.saturating_mul(100))],
+            line_kinds: vec![LineKind { delay: Duration::from_millis(1), ..LineKind::default() }],
+            lines: vec![Line { link: 0, kind: 0, rate_bps: line_bps }; SIMPLE_LINES],
+        }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        require((1..=MAX_EDGES).contains(&self.edges), || {
+            format!("there must be 1 to {MAX_EDGES} edges")
+        })?;
+        require((1..=MAX_LINKS).contains(&self.links.len()), || {
+            format!("there must be 1 to {MAX_LINKS} links")
+        })?;
+        require(self.lines.len() <= MAX_LINES, || {
+            format!("there can be at most {MAX_LINES} lines")
+        })?;
+        let is_share = |share: f64| (0.0..=1.0).contains(&share);
+        for (index, link) in self.links.iter().enumerate() {
+            let in_tree = link.parent.map_or(index == 0, |parent| parent < index);
+            require(in_tree, || format!("link {index} must have an earlier link as its parent"))?;
+            require(link.rate_bps > 0, || format!("link {index} has no rate"))?;
+            require(is_share(link.loss), || {
+                format!("the loss of link {index} is not from 0 to 1")
+            })?;
+            require(link.delay.max(link.buffer) <= MAX_SPAN, || {
+                format!("link {index} has a time over 60 s")
+            })?;
+        }
+        for (index, kind) in self.line_kinds.iter().enumerate() {
+            let shares = is_share(kind.loss) && is_share(kind.reorder);
+            require(shares, || {
+                format!("the loss or reordering of line kind {index} is not from 0 to 1")
+            })?;
+            require(kind.burst >= 1.0, || format!("the burst of line kind {index} is under 1"))?;
+            let longest = kind.delay.max(kind.join_delay).max(kind.leave_delay);
+            require(longest <= MAX_SPAN, || format!("line kind {index} has a time over 60 s"))?;
+        }
+        for (index, line) in self.lines.iter().enumerate() {
+            let known = (line.link as usize) < self.links.len()
+                && (line.kind as usize) < self.line_kinds.len();
+            require(known, || format!("line {index} names a link or kind that does not exist"))?;
+            require(line.rate_bps > 0, || format!("line {index} has no rate"))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn line(&self, line: u32) -> (Line, &LineKind) {
+        let line = self.lines[line as usize];
+        (line, &self.line_kinds[line.kind as usize])
+    }
+}
