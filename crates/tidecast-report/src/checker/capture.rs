@@ -7,7 +7,6 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use rustix::time::{ClockId, clock_gettime};
 use tidecast_proto::layout::IP_UDP_OVERHEAD;
 use tidecast_proto::time::Time;
 
@@ -38,9 +37,7 @@ impl Capture {
         private.write(true).create(true).truncate(true).mode(0o600);
         let keys = BufWriter::new(private.open(dir.join("keys.jsonl"))?);
         let today = SystemTime::UNIX_EPOCH.elapsed().map_err(io::Error::other)?;
-        let clock_origin = today.saturating_sub(
-            Duration::try_from(clock_gettime(ClockId::Boottime)).map_err(io::Error::other)?,
-        );
+        let clock_origin = today.saturating_sub(tidecast_net::now().0);
         Ok(Self { packets, keys, clock_origin, written: Ok(()) })
     }
 

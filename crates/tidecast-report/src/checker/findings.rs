@@ -62,6 +62,11 @@ pub(super) struct KeyUse {
 pub(super) struct Symbols([u64; 4]);
 
 impl Findings {
+    /// Drops what is kept only for comparing with other hosts.
+    pub(crate) fn forget_packets(&mut self) {
+        self.keys.clear();
+    }
+
     /// Adds up hosts' findings, and compares what different hosts sent under one secret.
     pub(crate) fn merge<'a>(hosts: impl Iterator<Item = &'a Self>) -> Self {
         let mut all = Self::default();

@@ -15,7 +15,7 @@ use super::findings::{Findings, KeyUse, SLOT, Symbols};
 /// Distinct faults of one kind that are counted. One is enough to fail a run.
 pub(super) const MAX_FAULTS_KEPT: usize = 1 << 20;
 /// Digests put in a record, for comparing with other hosts: two bytes each.
-const MAX_EXPORTED: usize = 80_000;
+const MAX_EXPORTED: usize = 60_000;
 /// A pause this long under a key may mean that another edge sent in between.
 const HANDOVER: Duration = Duration::from_millis(250);
 

@@ -2,6 +2,7 @@
 
 mod breakdown;
 mod figures;
+mod html;
 mod merged;
 mod played;
 mod row;
@@ -86,7 +87,8 @@ impl Report {
             };
             serde_json::to_writer_pretty(&mut *out, &file)?;
             writeln!(out)
-        })
+        })?;
+        write_file(&dir.join("report.html"), |out| out.write_all(html::page(self).as_bytes()))
     }
 }
 

@@ -66,9 +66,22 @@ pub(super) fn stretch(value: f64) -> String {
     if value >= INCOMPLETE_STRETCH { "incomplete".to_owned() } else { format!("{value:.3}") }
 }
 
-/// With five decimals at most, and no zeros after them.
+/// To five significant figures or the whole number, with no zeros after the point.
 pub(super) fn number(value: f64) -> String {
-    format!("{value:.5}").trim_end_matches('0').trim_end_matches('.').to_owned()
+    if value >= 10_000.0 {
+        return grouped(value.round() as u64);
+    }
+    let decimals = 4 - value.abs().max(1e-4).log10().floor().min(3.0) as isize;
+    let text = format!("{value:.*}", decimals as usize);
+    text.trim_end_matches('0').trim_end_matches('.').to_owned()
+}
+
+/// With a comma between thousands.
+pub(super) fn grouped(count: u64) -> String {
+    match count / 1000 {
+        0 => count.to_string(),
+        thousands => format!("{},{:03}", grouped(thousands), count % 1000),
+    }
 }
 
 /// To three figures, with a decimal prefix: `1.5 Gbit/s`.

@@ -150,7 +150,8 @@ impl Action {
         }
     }
 
-    fn can_be_undone(&self) -> bool {
+    /// Whether it lasts, and so takes `for`.
+    pub fn can_be_undone(&self) -> bool {
         !matches!(
             self,
             Self::Corrupt { .. } | Self::Revoke | Self::ChangeAddress | Self::ExpireMembership

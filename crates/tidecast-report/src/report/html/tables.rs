@@ -1,0 +1,89 @@
+//! The page's tables.
+
+use std::collections::BTreeSet;
+
+use super::charts::bits_per_second;
+use super::escape;
+use crate::report::summary::{grouped, number, scaled, stretch};
+use crate::report::{Breakdown, Check, Report, TimeAbove};
+
+/// The first cell of each row is text, and is escaped here. The others are markup.
+fn table<const N: usize>(
+    class: &str,
+    heads: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> String {
+    let row = |mut cells: [String; N]| {
+        cells[0] = escape(&cells[0]);
+        format!("<tr><td>{}", cells.join("<td>"))
+    };
+    let rows: String = rows.map(row).collect();
+    format!(r#"<table class="{class}"><tr><th>{}{rows}</table>"#, heads.join("<th>"))
+}
+
+pub(super) fn checks(checks: &[Check]) -> String {
+    let row = |check: &Check| {
+        let mark = if check.held { "<b class=good>held</b>" } else { "<b class=bad>failed</b>" };
+        let path = check.path.strip_prefix("promises.").unwrap_or(&check.path);
+        [path.to_owned(), check.value_text(), check.bounds_text(), mark.to_owned()]
+    };
+    table("", ["", "Measured", "Bound", ""], checks.iter().map(row))
+}
+
+pub(super) fn breakdown(Breakdown { median, slowest }: &Breakdown) -> String {
+    let part = |group: &TimeAbove, cause: &str| group.causes.get(cause).copied().unwrap_or(0.0);
+    let causes: BTreeSet<_> = median.causes.keys().chain(slowest.causes.keys()).collect();
+    let mut causes = Vec::from_iter(causes);
+    causes.sort_by(|a, b| part(slowest, b).total_cmp(&part(slowest, a)));
+    let parts = median.causes.values().chain(slowest.causes.values());
+    let largest = parts.copied().fold(1e-9, f64::max);
+    let bar = |colour: &str, part: f64| {
+        let width = 80.0 * part.max(0.0) / largest;
+        format!(r#"<span class="bar {colour}" style="width:{width:.1}%"></span>{part:+.3}"#)
+    };
+    let row = |cause: &String| {
+        [cause.replace('_', " "), bar("c0", part(median, cause)), bar("c1", part(slowest, cause))]
+    };
+    let head = |name, group: &TimeAbove| format!("{name}: stretch {:.3}", group.stretch);
+    let heads = ["Cause", &head("Median console", median), &head("Slowest 1%", slowest)];
+    table("bars", heads, causes.into_iter().map(row))
+}
+
+pub(super) fn crowds(report: &Report) -> String {
+    let rows = report.scenario.crowds.iter().map(|crowd| {
+        let figures = &report.figures.crowds[&crowd.name];
+        let lines = [crowd.line_min_bps, crowd.line_max_bps].map(|bps| bits_per_second(bps as f64));
+        [
+            crowd.name.to_string(),
+            lines.join(" to "),
+            format!("{} of {}", grouped(figures.complete), grouped(figures.total)),
+            stretch(figures.stretch.p50),
+            stretch(figures.stretch.p99),
+            stretch(figures.stretch.max),
+            format!("{:.2}%", 100.0 * figures.unicast_share),
+            grouped(figures.refusals),
+        ]
+    });
+    table("", ["", "Lines", "Complete", "Median", "p99", "Worst", "Unicast", "Refusals"], rows)
+}
+
+pub(super) fn links(report: &Report) -> String {
+    let rows = report.scenario.links.iter().map(|link| {
+        let figures = &report.figures.links[&link.name];
+        [
+            link.name.to_string(),
+            format!("{} × {}", link.count, bits_per_second(link.rate_bps as f64)),
+            bits_per_second(figures.peak_bps as f64),
+            scaled(figures.multicast_bytes as f64, "B"),
+            scaled(figures.unicast_bytes as f64, "B"),
+            scaled(figures.upstream_bytes as f64, "B"),
+            grouped(figures.queue_drops),
+        ]
+    });
+    table("", ["", "Copies", "Peak", "Multicast", "Unicast", "Upstream", "Queue drops"], rows)
+}
+
+pub(super) fn numbers(report: &Report) -> String {
+    let rows = report.figures.numbers().into_iter().map(|(path, value)| [path, number(value)]);
+    table("", ["Path in report.json", "Value"], rows)
+}
