@@ -1,10 +1,19 @@
-//! The Tidecast command line. Each command has a file of its own.
+//! The Tidecast command line.
 //!
 //! Thousands of lab consoles run this program at once, so nothing is set up before a command asks.
 
 mod check;
+mod children;
 mod init;
+mod interrupt;
+mod membership;
+mod meter;
+mod output;
+mod revoke;
+mod status;
+mod titles;
 mod token;
+mod up;
 
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -12,20 +21,45 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Args, CommandFactory, Parser};
+use tidecast_edge::admin::Client;
 use tidecast_trust::FleetDir;
+
+use crate::output::{print_json, print_table, say};
 
 /// Delivers large files to many consoles at once, over encrypted multicast with QUIC for repair.
 #[derive(Parser)]
 #[command(name = "tidecast", version)]
 enum Command {
+    /// Run a fleet and a simulated network on this machine, until Ctrl-C
+    Up(up::Up),
+    /// Put a file on the fleet under a name
+    Publish(titles::Publish),
+    /// Show edges, titles and traffic. Exits 0 if the fleet can serve
+    Status(status::Status),
+    /// List the titles
+    List(titles::List),
+    /// Take a title down
+    Withdraw(titles::Withdraw),
     /// Make the authority, certificates and configs for a list of hosts
     Init(init::Init),
     /// Check an edge's config, a console profile or a fleet's folder
     Check(check::Check),
     /// Issue console tokens
     Token(token::Token),
+    /// Lock consoles out of the fleet
+    Revoke(revoke::Revoke),
+    /// Move an edge's consoles and channels to other edges, and stop it
+    Drain(membership::OneEdge),
+    /// Add an edge to a running fleet
+    AddEdge(membership::AddEdge),
+    /// Put another machine in an edge's place
+    ReplaceEdge(membership::ReplaceEdge),
+    /// Take an edge out of a running fleet for good
+    RemoveEdge(membership::OneEdge),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
+    #[command(hide = true)]
+    LocalFabric(up::LocalFabric),
 }
 
 /// Runs the command that this process's arguments name.
@@ -42,9 +76,20 @@ pub fn main() -> ExitCode {
 impl Command {
     fn run(self) -> Result<ExitCode> {
         match self {
+            Self::Up(command) => command.run()?,
+            Self::Publish(command) => command.run()?,
+            Self::Status(command) => return command.run(),
+            Self::List(command) => command.run()?,
+            Self::Withdraw(command) => command.run()?,
             Self::Init(command) => command.run()?,
             Self::Check(command) => command.run()?,
             Self::Token(command) => command.run()?,
+            Self::Revoke(command) => command.run()?,
+            Self::Drain(edge) => edge.drain()?,
+            Self::AddEdge(command) => command.run()?,
+            Self::ReplaceEdge(command) => command.run()?,
+            Self::RemoveEdge(edge) => edge.remove()?,
+            Self::LocalFabric(command) => command.run()?,
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Self::command(), "tidecast", &mut script);
@@ -67,12 +112,8 @@ impl FleetOption {
     fn open(&self) -> Result<FleetDir> {
         FleetDir::open(&self.fleet).context("can't open the fleet's folder")
     }
-}
 
-/// Prints a line of a command's result. Unlike `println!`, it survives a closed pipe.
-macro_rules! say {
-    ($($text:tt)*) => {
-        std::io::Write::write_fmt(&mut std::io::stdout(), format_args!("{}\n", format_args!($($text)*)))
-    };
+    fn client(&self) -> Result<Client> {
+        Ok(Client::new(&self.open()?)?)
+    }
 }
-use say;

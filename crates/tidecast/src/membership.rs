@@ -1,0 +1,110 @@
+//! Changing a running fleet's edges: `add-edge`, `replace-edge`, `remove-edge` and `drain`.
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use tidecast_edge::admin::Client;
+use tidecast_net::Network;
+use tidecast_proto::ids::EdgeId;
+use tidecast_trust::{EdgeSpec, FleetDir};
+
+use crate::init::Ports;
+use crate::{FleetOption, say};
+
+#[derive(Args)]
+pub struct NewHost {
+    /// The new machine's IP address or host name
+    host: String,
+    #[command(flatten)]
+    ports: Ports,
+}
+
+#[derive(Args)]
+pub struct OneEdge {
+    #[command(flatten)]
+    fleet: FleetOption,
+    /// The edge's number, as `status` shows it
+    edge: u16,
+}
+
+#[derive(Args)]
+pub struct AddEdge {
+    #[command(flatten)]
+    fleet: FleetOption,
+    #[command(flatten)]
+    new: NewHost,
+}
+
+#[derive(Args)]
+pub struct ReplaceEdge {
+    #[command(flatten)]
+    old: OneEdge,
+    #[command(flatten)]
+    new: NewHost,
+}
+
+impl AddEdge {
+    pub fn run(self) -> Result<()> {
+        let (mut fleet, spec) = (self.fleet.open()?, self.new.spec()?);
+        // Run again after a failure, it finishes adding the same edge.
+        let id = match fleet.edges().iter().find(|edge| **edge == spec.peer(edge.id)) {
+            Some(edge) => edge.id,
+            None => {
+                let id = fleet.next_edge_id();
+                write_folder(&mut fleet, id, &spec)?;
+                id
+            }
+        };
+        announce(&fleet, id, &spec)
+    }
+}
+
+impl ReplaceEdge {
+    pub fn run(self) -> Result<()> {
+        let ((mut fleet, id), spec) = (self.old.open()?, self.new.spec()?);
+        write_folder(&mut fleet, id, &spec)?;
+        announce(&fleet, id, &spec)
+    }
+}
+
+impl OneEdge {
+    pub fn remove(self) -> Result<()> {
+        let (mut fleet, id) = self.open()?;
+        Client::new(&fleet)?.remove_edge(id)?;
+        fleet.remove_edge(id)?;
+        Ok(say!("Removed edge {id}. Stop it, and give consoles the new console.toml in time.")?)
+    }
+
+    pub fn drain(self) -> Result<()> {
+        let (fleet, id) = self.open()?;
+        Client::new(&fleet)?.drain(id)?;
+        Ok(say!("Edge {id} is sending its consoles to other edges, and will then stop")?)
+    }
+
+    fn open(&self) -> Result<(FleetDir, EdgeId)> {
+        let (fleet, id) = (self.fleet.open()?, EdgeId(self.edge));
+        ensure!(fleet.edges().iter().any(|edge| edge.id == id), "the fleet has no edge {id}");
+        Ok((fleet, id))
+    }
+}
+
+impl NewHost {
+    fn spec(&self) -> Result<EdgeSpec> {
+        self.ports.on(&self.host)
+    }
+}
+
+fn write_folder(fleet: &mut FleetDir, id: EdgeId, spec: &EdgeSpec) -> Result<()> {
+    let on_real_hosts = matches!(fleet.console_profile().network, Network::Kernel { .. });
+    ensure!(on_real_hosts, "a fleet from `up` can't take another host: make one with `init`");
+    Ok(fleet.put_edge(id, spec)?)
+}
+
+fn announce(fleet: &FleetDir, id: EdgeId, spec: &EdgeSpec) -> Result<()> {
+    Client::new(fleet)?
+        .add_edge(spec.peer(id))
+        .context("the edge's folder is written, but the fleet was not told: run this again")?;
+    let host = spec.console_address.ip();
+    Ok(say!(
+        "Copy edge-{id} to {host}, and run `tidecast edge --config edge-{id}/edge.toml` there."
+    )?)
+}

@@ -1,0 +1,42 @@
+//! Progress on standard error: a bar on a terminal, and a line now and then anywhere else.
+
+use std::time::{Duration, Instant};
+
+use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
+
+const LINE_INTERVAL: Duration = Duration::from_secs(2);
+const TEMPLATE: &str = "{percent:>3}% {bar:20} {decimal_bytes}/{decimal_total_bytes} {decimal_bytes_per_sec} {wide_msg}";
+
+pub struct Meter {
+    bar: ProgressBar,
+    last_line: Instant,
+}
+
+impl Meter {
+    pub fn new() -> Self {
+        let style = ProgressStyle::with_template(TEMPLATE).expect("the template is well formed");
+        let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
+        Self { bar, last_line: Instant::now() }
+    }
+
+    /// `total` is 0 while it is not known.
+    pub fn show(&mut self, done: u64, total: u64, remark: String) {
+        if self.bar.is_hidden() && self.last_line.elapsed() >= LINE_INTERVAL {
+            self.last_line = Instant::now();
+            match (100 * done).checked_div(total) {
+                Some(percent) => eprintln!("{percent:>3}% of {}, {remark}", DecimalBytes(total)),
+                None => eprintln!("{remark}"),
+            }
+        }
+        self.bar.set_message(remark);
+        if total > 0 {
+            let first = self.bar.length().is_none();
+            self.bar.set_length(total);
+            self.bar.set_position(done);
+            // What a resumed download starts with is no part of its speed.
+            if first {
+                self.bar.reset_eta();
+            }
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! A command's result, on standard output. Progress and remarks go to standard error.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use serde::Serialize;
+use tabwriter::TabWriter;
+
+/// Prints a line. Unlike `println!`, it returns an error if the pipe has closed.
+macro_rules! say {
+    ($($text:tt)*) => {{
+        use std::io::Write;
+        writeln!(std::io::stdout(), $($text)*)
+    }};
+}
+pub(crate) use say;
+
+pub fn print_json(value: &impl Serialize) -> Result<()> {
+    Ok(say!("{}", serde_json::to_string_pretty(value)?)?)
+}
+
+pub fn print_table<const N: usize>(
+    headings: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> Result<()> {
+    let mut table = TabWriter::new(io::stdout());
+    writeln!(table, "{}", headings.join("\t"))?;
+    for row in rows {
+        writeln!(table, "{}", row.join("\t"))?;
+    }
+    Ok(table.flush()?)
+}

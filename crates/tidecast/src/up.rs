@@ -1,0 +1,184 @@
+//! `tidecast up`: a fleet and a fabric on this machine, each a process of its own.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use tidecast_edge::admin::{Client, Health};
+use tidecast_fabric::{Fabric, Node, Options, Topology, edge_address};
+use tidecast_net::Network;
+use tidecast_proto::catalogue::Provider;
+use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec, Peer};
+
+use crate::children::{Children, this_program};
+use crate::interrupt::Interrupt;
+use crate::say;
+
+const TICK: Duration = Duration::from_millis(100);
+const DEFAULT_EDGES: u16 = 3;
+const ANY_PORT: (Ipv4Addr, u16) = (Ipv4Addr::LOCALHOST, 0);
+/// Every console gets a line of the fastest kind.
+const PROVIDER: Provider = Provider {
+    slowest_line_bps: 25_000_000,
+    fastest_line_bps: 500_000_000,
+    backbone_bps: 10_000_000_000,
+    narrowest_link_bps: 10_000_000_000,
+};
+
+#[derive(Args)]
+pub struct Up {
+    /// How many edges [default: 3, or as many as DIR has]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
+    edges: Option<u16>,
+    /// The fleet's folder, with its logs and objects. A fleet that is there already is started again
+    #[arg(long, visible_alias = "fleet")]
+    dir: PathBuf,
+}
+
+/// The fabric's process. It prints how to attach to it, and runs until its input closes.
+#[derive(Args)]
+pub struct LocalFabric {
+    edges: usize,
+}
+
+impl Up {
+    pub fn run(self) -> Result<()> {
+        let interrupt = Interrupt::catch()?;
+        let existing = self.existing_fleet()?;
+        let _only_user = self.lock()?;
+        let edges = match &existing {
+            Some(fleet) => fleet.edges().iter().map(|edge| edge.id.0 + 1).max().unwrap_or(0),
+            None => self.edges.unwrap_or(DEFAULT_EDGES),
+        };
+        let mut children = Children::default();
+        let network = start_fabric(&mut children, edges)?;
+        let fleet = match existing {
+            Some(fleet) => move_to(fleet, network)?,
+            None => {
+                let spec = FleetSpec { edges: on_free_ports(edges)?, network, provider: PROVIDER };
+                FleetDir::create(&self.dir, &spec)?
+            }
+        };
+        for edge in fleet.edges() {
+            start_edge(&mut children, &fleet, edge)?;
+        }
+
+        let client = Client::new(&fleet)?;
+        while !all_serve(&client) {
+            let ended = children.take_ended();
+            ensure!(ended.is_none(), "{}", ended.unwrap_or_default());
+            if interrupt.happened() {
+                return Ok(());
+            }
+            sleep(TICK);
+        }
+        let dir = self.dir.display();
+        say!("The fleet is up until Ctrl-C. In another terminal:")?;
+        say!("  tidecast publish --fleet {dir} FILE --name NAME")?;
+        say!("  tidecast get --fleet {dir} NAME -o COPY")?;
+        // An edge that ends stays down, so that failures can be tried out by hand.
+        while !interrupt.happened() {
+            match children.take_ended() {
+                Some(news) => eprintln!("{news}"),
+                None => sleep(TICK),
+            }
+        }
+        Ok(())
+    }
+
+    fn existing_fleet(&self) -> Result<Option<FleetDir>> {
+        if !FleetDir::exists(&self.dir) {
+            return Ok(None);
+        }
+        let (fleet, dir) = (FleetDir::open(&self.dir)?, self.dir.display());
+        let local = matches!(fleet.console_profile().network, Network::Fabric(_));
+        ensure!(local, "{dir} holds a fleet for real hosts: give `up` a folder of its own");
+        let found = fleet.edges().len();
+        let as_asked = self.edges.is_none_or(|edges| usize::from(edges) == found);
+        ensure!(
+            as_asked,
+            "{dir} holds a fleet of {found} edges: leave out --edges, or use a new folder"
+        );
+        Ok(Some(fleet))
+    }
+
+    fn lock(&self) -> Result<File> {
+        let dir = self.dir.display();
+        let folder = fs::create_dir_all(&self.dir).and_then(|()| File::open(&self.dir));
+        let folder = folder.with_context(|| format!("can't use {dir}"))?;
+        folder.try_lock().with_context(|| format!("the fleet in {dir} is up already"))?;
+        Ok(folder)
+    }
+}
+
+impl LocalFabric {
+    pub fn run(self) -> Result<()> {
+        let topology = Topology::simple(self.edges, PROVIDER.fastest_line_bps);
+        let fabric = Fabric::on_one_host(topology, ANY_PORT.into());
+        let (node, _no_taps) = Node::start(&fabric, 0, Options::default())?;
+        say!("{}", serde_json::to_string(&node.fabric().any_console_network())?)?;
+        io::copy(&mut io::stdin(), &mut io::sink())?;
+        Ok(())
+    }
+}
+
+fn start_fabric(children: &mut Children, edges: u16) -> Result<Network> {
+    let mut command = this_program()?;
+    command.args(["local-fabric", &edges.to_string()]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let child = children.spawn("the fabric".into(), &mut command)?;
+    let mut line = String::new();
+    BufReader::new(child.stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
+    let network = serde_json::from_str(&line).context("the fabric did not start")?;
+    say!("fabric: pid {}", child.id())?;
+    Ok(network)
+}
+
+fn start_edge(children: &mut Children, fleet: &FleetDir, edge: &Peer) -> Result<()> {
+    let config = fleet.edge_config_path(edge.id);
+    let metrics = EdgeConfig::load(&config)?.metrics_listen;
+    let log = config.with_extension("log");
+    let mut command = this_program()?;
+    command.args(["edge", "--config"]).arg(&config);
+    command.stderr(File::options().create(true).append(true).open(&log)?);
+    let name = format!("edge {} (see {})", edge.id, log.display());
+    let pid = children.spawn(name, &mut command)?.id();
+    let metrics = metrics.map(|address| format!(", http://{address}/metrics")).unwrap_or_default();
+    Ok(say!("edge {}: pid {pid}, {}{metrics}", edge.id, log.display())?)
+}
+
+/// Each port is held until all are chosen, so that none is chosen twice.
+fn on_free_ports(edges: u16) -> io::Result<Vec<EdgeSpec>> {
+    let bind = |_| Ok((UdpSocket::bind(ANY_PORT)?, TcpListener::bind(ANY_PORT)?));
+    let held = (0..edges).map(bind).collect::<io::Result<Vec<_>>>()?;
+    let spec = |(index, (peer, metrics)): (usize, &(UdpSocket, TcpListener))| {
+        let (peer_address, metrics): (SocketAddr, _) = (peer.local_addr()?, metrics.local_addr()?);
+        Ok(EdgeSpec {
+            console_address: edge_address(index),
+            peer_address,
+            metrics_listen: Some(metrics),
+        })
+    };
+    held.iter().enumerate().map(spec).collect()
+}
+
+fn move_to(mut fleet: FleetDir, network: Network) -> Result<FleetDir> {
+    for edge in fleet.edges() {
+        let path = fleet.edge_config_path(edge.id);
+        let mut config = EdgeConfig::load(&path)?;
+        config.network = network.clone();
+        config.save(&path)?;
+    }
+    fleet.set_network(network)?;
+    Ok(fleet)
+}
+
+fn all_serve(client: &Client) -> bool {
+    let edges = client.status().edges;
+    edges.into_iter().all(|edge| edge.report.is_some_and(|report| report.health == Health::Serving))
+}
