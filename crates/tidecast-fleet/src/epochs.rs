@@ -6,6 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::rngs::OsRng;
+use rand::{Rng, TryRngCore};
 use tidecast_proto::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Epoch};
 use tidecast_proto::secret::Secret;
 use tidecast_proto::time::FleetTime;
@@ -73,9 +75,13 @@ async fn commit_next(node: &Node) -> Result<(), Refusal> {
         }
     };
     let sequence = state.place().next_epoch;
-    let epoch =
-        Epoch { sequence, start, end: start + EPOCH_LENGTH, secret: Secret::new(rand::random()) };
+    let epoch = Epoch { sequence, start, end: start + EPOCH_LENGTH, secret: fresh_secret() };
     commit(node, Command::Epoch(era, epoch)).await.map(drop)
+}
+
+/// Straight from the kernel: a generator in memory would repeat itself in a cloned machine.
+fn fresh_secret() -> Secret {
+    Secret::new(OsRng.unwrap_err().random())
 }
 
 /// A leader that has only just restarted takes the time from edges that have not.

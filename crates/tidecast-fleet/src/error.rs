@@ -86,6 +86,9 @@ pub enum Rejection {
     /// The list of revoked consoles is full.
     #[error("the fleet can hold {MAX_REVOKED} revoked consoles, and these would pass that")]
     TooManyRevoked,
+    /// The ID was an edge's that has been removed, and whose certificate still names it.
+    #[error("edge {0} was removed from the fleet, and a new edge needs a new ID")]
+    EdgeRemoved(EdgeId),
     /// Removing the edge would stop the fleet.
     #[error("without edge {0}, too few edges would be up to make a majority")]
     NeededForQuorum(EdgeId),

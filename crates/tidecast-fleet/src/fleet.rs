@@ -115,6 +115,8 @@ impl Fleet {
     }
 
     /// Hands over the lead if this edge has it, then closes its connections and its log.
+    ///
+    /// The peer address is free once the streams that came from the inbox are dropped too.
     pub async fn shutdown(&self) {
         self.stop.send_replace(true);
         self.stop.closed().await;

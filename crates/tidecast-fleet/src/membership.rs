@@ -15,7 +15,7 @@ use tidecast_proto::ids::EdgeId;
 use tokio::time::sleep;
 
 use crate::Rejection;
-use crate::leader::{Change, submit, with_quorum};
+use crate::leader::{Change, hand_over, submit, with_quorum};
 use crate::log::state::Outcome;
 use crate::log::{Addresses, DiskId, Membership, NodeId, Types, peer_addresses};
 use crate::node::Node;
@@ -115,9 +115,11 @@ pub fn holds(metrics: &RaftMetrics<Types>, member: &NodeId, index: u64) -> bool 
 /// none, until it answers with its own.
 pub async fn add(node: &Node, edge: EdgeId, addresses: Addresses) -> Result<Outcome, Refusal> {
     let _changing = node.changing_members.lock().await;
+    if node.state.borrow().removed.contains(&edge) {
+        return Ok(Err(Rejection::EdgeRemoved(edge)));
+    }
     let mut members = nodes_of(&node.membership(), edge);
     if members.is_empty() {
-        node.disks.lock().unwrap().remove(&edge);
         members.insert(NodeId { edge, disk: DiskId::default() });
     }
     edit(node, Edit::SetNodes(members.into_iter().map(|member| (member, addresses)).collect()))
@@ -135,6 +137,11 @@ pub async fn remove(node: &Node, edge: EdgeId) -> Result<Outcome, Refusal> {
         .count();
     if up <= staying.len() / 2 {
         return Ok(Err(Rejection::NeededForQuorum(edge)));
+    }
+    if edge == node.id.edge {
+        // The others stop listening to an edge as soon as it is removed, so its successor does that.
+        hand_over(node).await;
+        return Err(Refusal::NotLeading);
     }
     edit(node, removal(nodes_of(&membership, edge))).await
 }

@@ -64,7 +64,7 @@ async fn read(node: &Node) -> Result<Duration, Refusal> {
     }
     if node.caught_up.send_if_modified(|caught_up| !std::mem::replace(caught_up, true)) {
         tracing::info!(index, "caught up with the fleet");
-        node.wait_for("", Vec::new());
+
         node.expose();
     }
     Ok((answered - asked).saturating_sub(reading.held))

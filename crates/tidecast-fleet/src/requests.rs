@@ -38,7 +38,7 @@ pub enum Request {
     Read(FleetId),
     /// Of the leader, a change: `Outcome`.
     Change(FleetId, Change),
-    /// openraft's own reply.
+    /// The disk that answers, and openraft's own reply.
     Raft { fleet: FleetId, to: DiskId, call: RaftCall },
 }
 
@@ -89,6 +89,9 @@ pub async fn poll<T: DeserializeOwned>(mesh: &Mesh, request: &Request) -> Vec<(E
 /// Answers other edges. QUIC's limit on open streams bounds the tasks.
 pub async fn serve(node: Arc<Node>, mut calls: mpsc::Receiver<Call>) {
     while let Some(call) = calls.recv().await {
+        if node.state.borrow().removed.contains(&call.from) {
+            continue;
+        }
         let node = node.clone();
         tokio::spawn(async move {
             let from = call.from;
@@ -125,6 +128,14 @@ async fn reply<T: Serialize>(
     rpc::send(send, &answer).await
 }
 
+async fn reply_from<T: Serialize>(
+    node: &Node,
+    send: &mut SendStream,
+    answer: Result<T, Refusal>,
+) -> Result<(), Error> {
+    reply(send, answer.map(|answer| (node.id.disk, answer))).await
+}
+
 fn is_member(node: &Node, fleet: FleetId, edge: EdgeId) -> bool {
     node.store.fleet() == Some(fleet)
         && node.membership().nodes().any(|(member, _)| member.edge == edge)
@@ -147,7 +158,8 @@ async fn admit(
     if node.store.contents().fleet != Some(fleet) {
         node.store.write(Write::Fleet(fleet)).await.map_err(stopped)?;
     }
-    if to == node.id.disk { Ok(()) } else { Err(Refusal::OtherDisk(node.id.disk)) }
+    let addressed = to == node.id.disk || node.gate.stands_in_for(to);
+    if addressed { Ok(()) } else { Err(Refusal::OtherDisk(node.id.disk)) }
 }
 
 async fn answer_raft(node: &Node, call: RaftCall, send: &mut SendStream) -> Result<(), Error> {
@@ -162,7 +174,7 @@ async fn answer_raft(node: &Node, call: RaftCall, send: &mut SendStream) -> Resu
                     }
                 })
             };
-            reply(send, answer.await).await
+            reply_from(node, send, answer.await).await
         }
         RaftCall::Snapshot(vote, bytes) => {
             let snapshot = snapshot_of(bytes.into()).map_err(Error::Stream)?;
@@ -172,7 +184,7 @@ async fn answer_raft(node: &Node, call: RaftCall, send: &mut SendStream) -> Resu
                     None => raft.install_full_snapshot(vote, snapshot).await.map_err(stopped),
                 }
             };
-            reply(send, answer.await).await
+            reply_from(node, send, answer.await).await
         }
         RaftCall::PreVote(ref request) | RaftCall::Vote(ref request) => {
             let answer = async {
@@ -184,10 +196,11 @@ async fn answer_raft(node: &Node, call: RaftCall, send: &mut SendStream) -> Resu
                     (None, _) => raft.vote(request.clone()).await.map_err(stopped),
                 }
             };
-            reply(send, answer.await).await
+            reply_from(node, send, answer.await).await
         }
         RaftCall::Transfer(request) => {
-            reply(send, raft.handle_transfer_leader(request).await.map_err(stopped)).await
+            reply_from(node, send, raft.handle_transfer_leader(request).await.map_err(stopped))
+                .await
         }
     }
 }

@@ -61,7 +61,10 @@ impl FleetStatus {
             joining: edges(membership.non_write_voter_ids().map(|learner| learner.edge)),
             caught_up,
             waiting_for: (fault.map(|fault| format!("a restart, as its log has stopped: {fault}")))
-                .or_else(|| node.waiting_for.lock().unwrap().clone()),
+                .or_else(|| node.waiting_for.lock().unwrap().clone().filter(|_| !caught_up))
+                .or_else(|| {
+                    (!caught_up).then(|| "a leader to take it in and send it the log".into())
+                }),
             epoch,
             applied,
             voters,

@@ -116,7 +116,7 @@ fn load(data_dir: &Path, edge: EdgeId) -> Result<Opened, Fault> {
     for folder in data_dir.canonicalize()?.ancestors().take(2) {
         File::open(folder)?.sync_all()?;
     }
-    let database = connect(&path)?;
+    let database = settings().create(&path)?;
     let transaction = database.begin_write()?;
     let (id, fresh, contents) = {
         let mut facts = transaction.open_table(FACTS)?;
@@ -156,11 +156,10 @@ fn load(data_dir: &Path, edge: EdgeId) -> Result<Opened, Fault> {
     Ok(Opened { id, fresh, contents, writes, closed })
 }
 
-fn connect(path: &Path) -> Result<Database, Fault> {
-    Ok(Database::builder()
-        .set_cache_size(1 << 20)
-        .set_check_integrity_on_open(true)
-        .create(path)?)
+fn settings() -> redb::Builder {
+    let mut builder = Database::builder();
+    builder.set_cache_size(1 << 20).set_check_integrity_on_open(true);
+    builder
 }
 
 fn fact<T: DeserializeOwned>(
@@ -184,7 +183,7 @@ fn write_all(database: Database, path: PathBuf, mut queue: mpsc::Receiver<(Write
     let mut batch = Vec::new();
     while queue.blocking_recv_many(&mut batch, QUEUE) > 0 {
         // After an error, redb has to be opened again.
-        while let Err(fault) = (database.take().map_or_else(|| connect(&path), Ok))
+        while let Err(fault) = (database.take().map_or_else(|| Ok(settings().open(&path)?), Ok))
             .and_then(|open| commit(&open, &batch).map(|()| database = Some(open)))
         {
             tracing::error!(path = %path.display(), %fault, "can't write the fleet log");

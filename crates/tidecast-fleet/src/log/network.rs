@@ -83,13 +83,11 @@ impl Client {
             to: self.to.disk,
             call,
         };
-        let reply = ask(mesh, self.to.edge, &request, limit).await;
-        match reply {
-            Ok(_) => disks.lock().unwrap().insert(self.to.edge, self.to.disk),
-            Err(Refusal::OtherDisk(disk)) => disks.lock().unwrap().insert(self.to.edge, disk),
-            Err(_) => None,
-        };
-        reply.map_err(|refusal| Unreachable::new(&refusal))
+        let reply: Result<(DiskId, T), _> = ask(mesh, self.to.edge, &request, limit).await;
+        if let Ok((disk, _)) | Err(Refusal::OtherDisk(disk)) = reply {
+            disks.lock().unwrap().insert(self.to.edge, disk);
+        }
+        reply.map(|(_, reply)| reply).map_err(|refusal| Unreachable::new(&refusal))
     }
 
     async fn campaign(

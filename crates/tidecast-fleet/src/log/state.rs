@@ -8,10 +8,10 @@ use openraft::EntryPayload;
 use openraft::type_config::alias::StoredMembershipOf;
 use serde::{Deserialize, Serialize};
 use tidecast_proto::catalogue::{Catalogue, Epoch, MAX_CHANNELS, Title};
-use tidecast_proto::ids::{ConsoleId, Name};
+use tidecast_proto::ids::{ConsoleId, EdgeId, Name};
 use tidecast_proto::time::FleetTime;
 
-use super::{Entry, LogId, Types};
+use super::{Entry, LogId, Membership, Types};
 use crate::Rejection;
 use crate::clock::Era;
 
@@ -53,11 +53,14 @@ pub struct Place {
     pub last_epoch_start: FleetTime,
 }
 
-/// The result of applying a prefix of the log. A snapshot is this, serialised.
+/// The result of applying a prefix of the log. A snapshot is this, serialised, and is described by
+/// the first two fields.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct State {
     pub applied: Option<LogId>,
     pub membership: StoredMembershipOf<Types>,
+    /// Edges that were taken out. Their certificates are still valid, so they are refused by ID.
+    pub removed: BTreeSet<EdgeId>,
     pub era: Era,
     pub catalogue: Arc<Catalogue>,
 }
@@ -67,13 +70,7 @@ impl State {
         self.applied = Some(entry.log_id);
         match entry.payload {
             EntryPayload::Blank => {}
-            EntryPayload::Membership(membership) => {
-                let voters: BTreeSet<_> = membership.voter_ids().collect();
-                let edges = membership.nodes().filter(|(node, _)| voters.contains(node));
-                self.edit().edges =
-                    edges.map(|(node, addresses)| (node.edge, addresses.console)).collect();
-                self.membership = StoredMembershipOf::<Types>::new(self.applied, membership);
-            }
+            EntryPayload::Membership(membership) => self.set_members(membership),
             EntryPayload::Normal(Command::Epoch(era, epoch)) => self.add_epoch(era, epoch),
             EntryPayload::Normal(Command::Publish(name, title)) => self.publish(name, title)?,
             EntryPayload::Normal(Command::Withdraw(name)) => self.withdraw(name)?,
@@ -94,6 +91,15 @@ impl State {
 
     fn edit(&mut self) -> &mut Catalogue {
         Arc::make_mut(&mut self.catalogue)
+    }
+
+    fn set_members(&mut self, membership: Membership) {
+        let voters: BTreeSet<_> = membership.voter_ids().collect();
+        let edges = membership.nodes().filter(|(node, _)| voters.contains(node));
+        self.edit().edges = edges.map(|(node, addresses)| (node.edge, addresses.console)).collect();
+        self.removed.extend(self.membership.nodes().map(|(node, _)| node.edge));
+        self.removed.retain(|edge| membership.nodes().all(|(node, _)| node.edge != *edge));
+        self.membership = StoredMembershipOf::<Types>::new(self.applied, membership);
     }
 
     fn add_epoch(&mut self, era: Era, epoch: Epoch) {

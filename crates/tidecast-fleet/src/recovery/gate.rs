@@ -5,11 +5,15 @@ use std::sync::Mutex;
 use openraft::raft::{VoteRequest, VoteResponse};
 
 use super::survey::Floor;
-use crate::log::{Types, Vote};
+use crate::log::{DiskId, Types, Vote};
 use crate::requests::Refusal;
 
 /// Each check gives `None` to let the call through, or the answer to give in raft's place.
-pub struct Gate(Mutex<Memory>);
+pub struct Gate {
+    memory: Mutex<Memory>,
+    /// A lost disk of this edge, whose calls it answers.
+    predecessor: Mutex<Option<DiskId>>,
+}
 
 #[derive(Clone, Copy)]
 enum Memory {
@@ -21,24 +25,39 @@ enum Memory {
 
 impl Gate {
     pub fn new(fresh_disk: bool) -> Self {
-        Self(Mutex::new(if fresh_disk { Memory::Whole } else { Memory::Unknown }))
+        let memory = if fresh_disk { Memory::Whole } else { Memory::Unknown };
+        Self { memory: Mutex::new(memory), predecessor: Mutex::default() }
     }
 
     pub fn remembers(&self) -> bool {
-        matches!(*self.0.lock().unwrap(), Memory::Whole)
+        matches!(*self.memory.lock().unwrap(), Memory::Whole)
     }
 
     pub fn set_floor(&self, floor: Floor) {
-        let mut memory = self.0.lock().unwrap();
+        let mut memory = self.memory.lock().unwrap();
         if !matches!(*memory, Memory::Whole) {
             *memory = Memory::Bounded(floor);
         }
     }
 
+    /// Answers for a lost disk as if it were an old one that has forgotten everything.
+    pub fn stand_in(&self, lost: DiskId, floor: Floor) {
+        *self.memory.lock().unwrap() = Memory::Bounded(floor);
+        if self.predecessor.lock().unwrap().replace(lost).is_none() {
+            tracing::warn!(
+                "half or more of the fleet's disks are lost; carrying on from the longest log that is left"
+            );
+        }
+    }
+
+    pub fn stands_in_for(&self, disk: DiskId) -> bool {
+        *self.predecessor.lock().unwrap() == Some(disk)
+    }
+
     /// Lifts the floor, once this edge has applied a quorum read that it asked for after it restarted.
     /// Returns false if there is no floor yet.
     pub fn caught_up(&self) -> bool {
-        let mut memory = self.0.lock().unwrap();
+        let mut memory = self.memory.lock().unwrap();
         let surveyed = !matches!(*memory, Memory::Unknown);
         if surveyed {
             *memory = Memory::Whole;
@@ -76,7 +95,7 @@ impl Gate {
     }
 
     fn floor(&self) -> Result<Floor, Refusal> {
-        match *self.0.lock().unwrap() {
+        match *self.memory.lock().unwrap() {
             Memory::Unknown => Err(Refusal::Recovering),
             Memory::Bounded(floor) => Ok(floor),
             Memory::Whole => Ok(Floor::default()),

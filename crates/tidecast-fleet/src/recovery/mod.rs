@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 pub use self::gate::Gate;
 pub use self::survey::Report;
-use self::survey::{Verdict, judge};
+use self::survey::{Verdict, judge, lost_disk};
 use crate::log::network::VOTE_TIMEOUT;
 use crate::log::peer_addresses;
 use crate::node::Node;
@@ -31,7 +31,7 @@ pub async fn recover(node: Arc<Node>) {
     // By then, any election in which this edge voted before it restarted is over, and shows in the survey.
     sleep(VOTE_TIMEOUT).await;
     let mut likely_since = None;
-    while !node.gate.remembers() {
+    while !*node.caught_up.borrow() {
         let Ok(reports) = survey(&node).await else { return };
         let floor = match judge(&reports, node.configured.keys().copied()) {
             Verdict::Certain(floor) => Some(floor),
@@ -39,14 +39,19 @@ pub async fn recover(node: Arc<Node>) {
                 >= PATIENCE)
                 .then_some(floor),
             Verdict::Missing(edges) => {
-                node.wait_for("before it can trust its own disk", edges);
+                if reports.iter().any(|report| report.last.is_some()) || !node.gate.remembers() {
+                    node.wait_for("to rule out that a disk is old", edges);
+                }
                 likely_since = None;
                 None
             }
         };
         if let Some(floor) = floor {
             node.wait_for("", Vec::new());
-            node.gate.set_floor(floor);
+            match lost_disk(&reports) {
+                Some(disk) => node.gate.stand_in(disk, floor),
+                None => node.gate.set_floor(floor),
+            }
             node.raft.runtime_config().elect(true);
         }
         sleep(SURVEY_EVERY).await;

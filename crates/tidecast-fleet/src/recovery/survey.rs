@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidecast_proto::ids::EdgeId;
 
-use crate::log::{FleetId, LogId, Membership, NodeId, Vote};
+use crate::log::{DiskId, FleetId, LogId, Membership, NodeId, Vote};
 
 /// What one edge holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ pub enum Verdict {
     Certain(Floor),
     /// Every quorum includes one that answered and whose disk shows no sign of being old.
     Likely(Floor),
-    /// Some quorum is made of absent edges and disks that are behind. These are the absent ones.
+    /// Some quorum is made of absent edges and disks that are behind. These are the absent edges.
     Missing(Vec<EdgeId>),
 }
 
@@ -69,6 +69,20 @@ pub fn judge(reports: &[Report], configured: impl Iterator<Item = EdgeId>) -> Ve
     } else {
         Verdict::Missing(absent)
     }
+}
+
+/// The lost disk that the surveying edge must answer for, if too few voters have theirs to elect a
+/// leader and replace it. Only a survey of every voter can show that.
+pub fn lost_disk(reports: &[Report]) -> Option<DiskId> {
+    let (own, membership) = (reports[0].id, &newest(reports).membership);
+    let all_answered = membership
+        .voter_ids()
+        .all(|voter| own_fleet(reports).any(|report| report.id.edge == voter.edge));
+    let intact: BTreeSet<_> = reports.iter().map(|report| report.id).collect();
+    let stuck =
+        |voters: &BTreeSet<NodeId>| voters.intersection(&intact).count() <= voters.len() / 2;
+    let lost = membership.voter_ids().find(|voter| voter.edge == own.edge && *voter != own)?;
+    (all_answered && membership.get_joint_config().iter().any(stuck)).then_some(lost.disk)
 }
 
 /// The report with the highest log.

@@ -100,6 +100,20 @@ async fn a_whole_restart_survives_any_minority_of_lost_disks() {
 }
 
 #[tokio::test]
+async fn a_fleet_that_loses_half_its_disks_carries_on_once_every_edge_answers() {
+    async fn lose(edges: u16, lost: &[u16]) {
+        let mut cluster = Cluster::start(edges).await;
+        cluster.publish(0).await.unwrap();
+        cluster.kill(lost.to_vec()).await;
+        cluster.wipe(lost);
+        cluster.run(lost.to_vec()).await;
+        cluster.settle().await;
+        cluster.publish(0).await.unwrap();
+    }
+    tokio::join!(lose(2, &[0]), lose(2, &[1]), lose(4, &[0, 1]), lose(3, &[0, 2]));
+}
+
+#[tokio::test]
 async fn empty_disks_that_are_cut_off_found_no_second_fleet() {
     let mut cluster = Cluster::start(5).await;
     cluster.publish(0).await.unwrap();

@@ -1,7 +1,10 @@
 //! Real fleets in one process, over loopback.
 
+mod chaos;
 mod cluster;
+mod connections;
 mod disks;
+mod members;
 mod outages;
 mod relay;
 mod working;

@@ -78,13 +78,3 @@ async fn revoking_returns_once_the_last_epoch_that_a_console_can_know_is_in_use(
     }
     assert!(edge.status().applied - entries < 100, "calls that overlap share entries");
 }
-
-#[tokio::test]
-async fn a_broadcast_reaches_every_other_edge() {
-    let mut cluster = Cluster::start(3).await;
-    let payload = bytes::Bytes::from(vec![7; crate::MAX_DATAGRAM]);
-    cluster.edge(1).broadcast(payload.clone());
-    for edge in [0, 2] {
-        assert_eq!(cluster.inbox(edge).datagrams.recv().await, Some((EdgeId(1), payload.clone())));
-    }
-}

@@ -26,11 +26,16 @@ const RETRY: Duration = Duration::from_millis(100);
 const BULK_PATIENCE: Duration = Duration::from_millis(250);
 
 pub struct Link {
-    /// The control connection, while the peer answers on it.
-    control: watch::Receiver<Option<Connection>>,
+    control: watch::Receiver<Control>,
     upkeep: AbortHandle,
     bulk_dialler: Dialler,
     bulk: Mutex<Option<Bulk>>,
+}
+
+#[derive(Default)]
+struct Control {
+    latest: Option<Connection>,
+    answering: bool,
 }
 
 struct Bulk {
@@ -45,8 +50,8 @@ impl Link {
         bulk_dialler: Dialler,
         wall_clock: Arc<WallClock>,
     ) -> Self {
-        let (answering, control) = watch::channel(None);
-        let upkeep = tokio::spawn(keep_up(control_dialler, answering, wall_clock)).abort_handle();
+        let (report, control) = watch::channel(Control::default());
+        let upkeep = tokio::spawn(keep_up(control_dialler, report, wall_clock)).abort_handle();
         Self { control, upkeep, bulk_dialler, bulk: Mutex::default() }
     }
 
@@ -54,17 +59,28 @@ impl Link {
         self.bulk_dialler.address
     }
 
+    /// The control connection, while the peer answers on it.
     pub fn control(&self) -> Option<Connection> {
-        self.control.borrow().clone()
+        let control = self.control.borrow();
+        control.latest.as_ref().filter(|_| control.answering).cloned()
+    }
+
+    /// Sends to a silent peer too, so that one that was only stalled hears again the moment it runs.
+    pub fn send_datagram(&self, datagram: Bytes) {
+        if let Some(connection) = &self.control.borrow().latest {
+            connection.send_datagram(datagram).ok();
+        }
     }
 
     /// Resolves once the peer has stopped answering.
     pub async fn down(&self) {
-        self.control.clone().wait_for(Option::is_none).await.ok();
+        self.control.clone().wait_for(|control| !control.answering).await.ok();
     }
 
     pub async fn bulk(&self) -> Result<Connection, Error> {
-        timeout(BULK_PATIENCE, self.control.clone().wait_for(Option::is_some)).await.ok();
+        timeout(BULK_PATIENCE, self.control.clone().wait_for(|control| control.answering))
+            .await
+            .ok();
         let mut bulk = self.bulk.lock().await;
         let beside = self.control().ok_or(Error::Unreachable(self.bulk_dialler.edge))?;
         if let Some(bulk) = &*bulk
@@ -87,21 +103,17 @@ impl Drop for Link {
 
 /// Keeps a control connection up. One that falls silent races a new one, because a peer that was
 /// only slow answers on the old, and one that has restarted never will.
-async fn keep_up(
-    dialler: Dialler,
-    answering: watch::Sender<Option<Connection>>,
-    wall_clock: Arc<WallClock>,
-) {
+async fn keep_up(dialler: Dialler, report: watch::Sender<Control>, wall_clock: Arc<WallClock>) {
     let peer = dialler.edge;
     let mut connection = connect(&dialler).await;
     loop {
         tracing::debug!(%peer, "a peer is up");
-        answering.send_replace(Some(connection.clone()));
+        report.send_replace(Control { latest: Some(connection.clone()), answering: true });
         tokio::select! {
             () = silence(&connection, &wall_clock) => {}
             _ = connection.closed() => {}
         }
-        answering.send_replace(None);
+        report.send_modify(|control| control.answering = false);
         tracing::info!(%peer, "a peer has stopped answering");
         if connection.close_reason().is_some() {
             sleep(RETRY).await;
@@ -142,11 +154,14 @@ async fn revival(connection: &Connection, wall_clock: &WallClock) {
     while !check(connection, wall_clock).await || connection.close_reason().is_some() {}
 }
 
-/// Whether the peer acknowledges anything during one check. If not, it is pinged.
+/// Whether the peer acknowledges anything new during one check. If not, it is pinged.
+///
+/// Only a new acknowledgement moves the estimate of the round trip. A count of ACK frames would also
+/// rise when a peer that no longer hears us repeats old ones.
 async fn check(connection: &Connection, wall_clock: &WallClock) -> bool {
-    let before = connection.stats().frame_rx.acks;
+    let before = connection.rtt();
     sleep(CHECK).await;
-    let heard = connection.stats().frame_rx.acks > before;
+    let heard = connection.rtt() != before;
     if !heard {
         connection.send_datagram(stamp(wall_clock, Bytes::new())).ok();
     }

@@ -114,9 +114,7 @@ impl Mesh {
             );
         }
         let datagram = stamp(&self.wall_clock, payload);
-        for connection in self.links.read().unwrap().values().filter_map(|link| link.control()) {
-            connection.send_datagram(datagram.clone()).ok();
-        }
+        self.links.read().unwrap().values().for_each(|link| link.send_datagram(datagram.clone()));
     }
 
     /// One request and its reply, on the control connection. It fails as soon as the edge is found to be down.

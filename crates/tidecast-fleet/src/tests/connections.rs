@@ -1,0 +1,133 @@
+//! Datagrams, bulk streams and who may send them.
+
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use openraft::raft::{VoteRequest, VoteResponse};
+use tidecast_proto::ids::EdgeId;
+use tidecast_trust::Role;
+use tokio::time::sleep;
+
+use super::cluster::{Cluster, until};
+use crate::log::network::RaftCall;
+use crate::log::{DiskId, Types, Vote};
+use crate::requests::{Refusal, Request, ask};
+use crate::{Error, MAX_DATAGRAM, Service, admin_connect, rpc};
+
+#[tokio::test]
+async fn broadcasts_reach_every_other_edge_unless_they_are_stale() {
+    let mut cluster = Cluster::start(3).await;
+    let largest = Bytes::from(vec![7; MAX_DATAGRAM]);
+    cluster.edge(1).broadcast(largest.clone());
+    for edge in [0, 2] {
+        assert_eq!(cluster.inbox(edge).datagrams.recv().await, Some((EdgeId(1), largest.clone())));
+    }
+
+    let pause = cluster.pause(0).await;
+    cluster.edge(1).broadcast("stale".into());
+    sleep(Duration::from_millis(450)).await;
+    drop(pause);
+    while cluster.inbox(0).datagrams.is_empty() {
+        cluster.edge(1).broadcast("fresh".into());
+        sleep(Duration::from_millis(20)).await;
+    }
+    assert_eq!(cluster.inbox(0).datagrams.recv().await, Some((EdgeId(1), "fresh".into())));
+}
+
+#[tokio::test]
+async fn bulk_streams_follow_a_peer_through_a_restart() {
+    let mut cluster = Cluster::start(3).await;
+    let object: Vec<u8> = (0..2_000_000u32).map(|at| (at % 251) as u8).collect();
+    for _ in 0..2 {
+        let (_send, mut receive) = cluster.edge(0).open(EdgeId(1), Service::Objects).await.unwrap();
+        let (role, service, mut send, _) = cluster.inbox(1).streams.recv().await.unwrap();
+        assert_eq!((role, service), (Role::Edge(EdgeId(0)), Service::Objects));
+        let (sent, received) =
+            tokio::join!(rpc::send(&mut send, &object), rpc::receive::<Vec<u8>>(&mut receive));
+        assert!(sent.is_ok() && received.unwrap() == object);
+        drop(send);
+
+        cluster.kill([1]).await;
+        until("edge 1 is missed", || cluster.edge(0).status().reachable == [EdgeId(2)]).await;
+        assert!(matches!(
+            cluster.edge(0).open(EdgeId(1), Service::Objects).await,
+            Err(Error::Unreachable(_))
+        ));
+        cluster.run([1]).await;
+        cluster.settle().await;
+    }
+}
+
+#[tokio::test]
+async fn only_the_operator_opens_admin_streams() {
+    let (mut cluster, other) = (Cluster::start(2).await, Cluster::prepare(1));
+    let (_send, mut receive) = cluster.edge(0).open(EdgeId(1), Service::Admin).await.unwrap();
+    assert_eq!(receive.read_to_end(0).await.unwrap(), b"");
+
+    // Another fleet's operator, pointed at this fleet's edge.
+    let mut foreign = other.dir.clone();
+    let mut spec = super::cluster::edge_spec();
+    spec.peer_address = cluster.configs[&1].peer_listen;
+    foreign.put_edge(EdgeId(1), &spec).unwrap();
+    assert!(matches!(admin_connect(&foreign, EdgeId(1)).await, Err(Error::Connection(_))));
+    assert!(cluster.inbox(1).streams.is_empty());
+
+    let _stream =
+        admin_connect(&cluster.dir, EdgeId(1)).await.unwrap().open(Service::Admin).await.unwrap();
+    let (role, service, ..) = cluster.inbox(1).streams.recv().await.unwrap();
+    assert_eq!((role, service), (Role::Admin, Service::Admin));
+}
+
+#[tokio::test]
+async fn a_bad_message_gets_an_error_that_names_the_cause() {
+    let mut cluster = Cluster::start(1).await;
+    let connection = admin_connect(&cluster.dir, EdgeId(0)).await.unwrap();
+    let cases: [(&[u8], &str); 4] = [
+        (&[255; 4], "and the limit is"),
+        (&[0, 0, 0, 9, 1], "broke off"),
+        (&[0, 0], "broke off"),
+        (&[0, 0, 0, 1, 9], "malformed"),
+    ];
+    for (bytes, cause) in cases {
+        connection.open(Service::Admin).await.unwrap().0.write_all(bytes).await.unwrap();
+        let (.., mut receive) = cluster.inbox(0).streams.recv().await.unwrap();
+        let error = rpc::receive::<String>(&mut receive).await.unwrap_err();
+        assert!(error.to_string().contains(cause), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn an_edge_speaks_only_for_itself_and_its_own_fleet() {
+    let cluster = Cluster::start(3).await;
+    let [caller, callee, third] = [0, 1, 2].map(|edge| &cluster.edge(edge).node);
+    let fleet = caller.store.fleet().unwrap();
+    let other_fleet = DiskId(!fleet.0);
+    for (fleet, candidate, refusal) in
+        [(fleet, third.id, Refusal::Stranger), (other_fleet, caller.id, Refusal::OtherFleet)]
+    {
+        let call = RaftCall::PreVote(VoteRequest::new(Vote::new(9, candidate), None));
+        let request = Request::Raft { fleet, to: callee.id.disk, call };
+        let answer = ask::<(DiskId, VoteResponse<Types>)>(
+            &caller.mesh,
+            EdgeId(1),
+            &request,
+            Duration::from_secs(30),
+        );
+        assert_eq!(answer.await, Err(refusal));
+    }
+}
+
+#[tokio::test]
+async fn one_wrong_wall_clock_moves_nothing() {
+    let mut cluster = Cluster::prepare(3);
+    let offset_file = cluster.dir.path().join("offset");
+    std::fs::write(&offset_file, "-600").unwrap();
+    cluster.configs.get_mut(&0).unwrap().wall_clock_offset_file = Some(offset_file);
+    cluster.run(0..3).await;
+    let recent = || SystemTime::now() - Duration::from_secs(5);
+    assert!(cluster.configs[&0].wall_clock() < recent());
+    until("the wrong clock is outvoted", || {
+        (0..3).all(|edge| cluster.edge(edge).wall_clock() > recent())
+    })
+    .await;
+}

@@ -1,0 +1,89 @@
+//! Adding, moving and removing edges.
+
+use tidecast_proto::ids::EdgeId;
+use tidecast_trust::EdgeConfig;
+
+use super::cluster::{Cluster, edge_spec, until};
+use crate::{Error, Rejection, Service};
+
+/// Adds an edge that only its own config and the log know of.
+async fn add(cluster: &mut Cluster, edge: u16) {
+    let (id, spec) = (EdgeId(edge), edge_spec());
+    cluster.dir.put_edge(id, &spec).unwrap();
+    cluster.edge(0).add_edge(spec.peer(id)).await.unwrap();
+    assert_eq!(cluster.edge(0).status().joining, [id]);
+    assert!(
+        !cluster.catalogue(0).edges.contains_key(&id),
+        "an edge that is not up yet is offered to consoles"
+    );
+    cluster.configs.insert(edge, EdgeConfig::load(cluster.dir.edge_config_path(id)).unwrap());
+    cluster.run([edge]).await;
+    cluster.settle().await;
+    assert_eq!(cluster.catalogue(0).edges[&id], spec.console_address);
+}
+
+#[tokio::test]
+async fn a_fleet_grows_from_one_edge_and_outlives_its_founders_disk() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.publish(0).await.unwrap();
+    add(&mut cluster, 1).await;
+    add(&mut cluster, 2).await;
+    cluster.stop([0]).await;
+    cluster.publish(2).await.unwrap();
+
+    // Its config still lists only itself.
+    cluster.wipe(&[0]);
+    cluster.run([0]).await;
+    cluster.settle().await;
+}
+
+#[tokio::test]
+async fn a_removed_leader_is_shut_out() {
+    let mut cluster = Cluster::start(3).await;
+    let removed = cluster.settle().await;
+    let staying = cluster.all_but(&[removed]);
+    cluster.edge(removed).remove_edge(EdgeId(removed)).await.unwrap();
+    cluster.settle_among(&staying).await;
+    let title = cluster.publish(staying[0]).await.unwrap();
+    assert_eq!(
+        Vec::from_iter(cluster.catalogue(staying[0]).edges.keys().map(|edge| edge.0)),
+        staying
+    );
+    cluster.edge(staying[1]).remove_edge(EdgeId(removed)).await.unwrap();
+
+    cluster.edge(removed).broadcast("still here".into());
+    let (_send, mut receive) =
+        cluster.edge(removed).open(EdgeId(staying[0]), Service::Objects).await.unwrap();
+    assert_eq!(receive.read_to_end(0).await.unwrap(), b"");
+    assert!(matches!(cluster.publish(removed).await, Err(Error::NoQuorum)));
+    assert!(!cluster.catalogue(removed).titles.contains_key(&title));
+    let inbox = cluster.inbox(staying[0]);
+    assert!(inbox.datagrams.is_empty() && inbox.streams.is_empty());
+
+    let again = cluster.edge(staying[0]).add_edge(cluster.dir.edges()[usize::from(removed)]).await;
+    assert!(matches!(again, Err(Error::Rejected(Rejection::EdgeRemoved(_)))));
+}
+
+#[tokio::test]
+async fn a_removal_that_would_stop_the_fleet_is_refused() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.stop([2]).await;
+    let leader = cluster.settle().await;
+    until("edge 2 is missed", || cluster.edge(leader).status().reachable.len() == 1).await;
+    let needed = |result| matches!(result, Err(Error::Rejected(Rejection::NeededForQuorum(_))));
+    assert!(needed(cluster.edge(0).remove_edge(EdgeId(1)).await));
+    cluster.edge(0).remove_edge(EdgeId(2)).await.unwrap();
+    cluster.edge(0).remove_edge(EdgeId(1)).await.unwrap();
+    assert!(needed(cluster.edge(0).remove_edge(EdgeId(0)).await));
+    cluster.publish(0).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_new_console_address_in_an_edges_config_reaches_the_catalogue() {
+    let mut cluster = Cluster::start(3).await;
+    let moved = edge_spec().console_address;
+    cluster.stop([1]).await;
+    cluster.configs.get_mut(&1).unwrap().console_address = moved;
+    cluster.run([1]).await;
+    until("edge 0 knows the new address", || cluster.catalogue(0).edges[&EdgeId(1)] == moved).await;
+}
