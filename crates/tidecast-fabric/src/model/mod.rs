@@ -6,6 +6,8 @@ pub(crate) mod line;
 mod loss;
 mod pipe;
 mod queue;
+#[cfg(test)]
+mod tests;
 pub(crate) mod timers;
 pub(crate) mod trunk;
 

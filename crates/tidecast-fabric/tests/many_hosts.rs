@@ -1,0 +1,95 @@
+//! Several nodes on loopback, each standing for a host.
+
+mod common;
+
+use std::net::{Ipv4Addr, UdpSocket};
+
+use common::*;
+use tidecast_fabric::{Change, Counters, Fabric, Node, Options, Target, Topology};
+
+fn start_hosts(topology: Topology, hosts: u8, edge_hosts: usize) -> (Fabric, Vec<Node>) {
+    // While this holds the port on 127.0.0.1, no other test is given it, and each host has it on an address of its own.
+    let reserved = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let port = reserved.local_addr().unwrap().port();
+    let fabric = Fabric::across(
+        topology,
+        (0..hosts).map(|host| ([127, 0, 1, host + 1], port).into()).collect(),
+        edge_hosts,
+    );
+    let start = |host| Node::start(&fabric, host, Options { workers: Some(1), taps: 0 }).unwrap().0;
+    let nodes = (0..hosts.into()).map(start).collect();
+    (fabric, nodes)
+}
+
+fn stop(nodes: Vec<Node>) -> Counters {
+    let mut total = Counters::default();
+    nodes.into_iter().for_each(|node| total.merge(node.stop()));
+    total
+}
+
+#[test]
+fn everyone_below_a_link_loses_the_same_packets_whatever_their_host() {
+    let (fabric, nodes) = start_hosts(topology(1, 40), 21, 1);
+    let mut consoles: Vec<_> = (0..40).map(|line| member(&fabric, line)).collect();
+    let mut sender = sender(&fabric, 0);
+    await_flow(&mut sender, &mut consoles);
+    let loss = nodes[0].apply(Target::Links(vec![1]), Change::Loss { loss: 0.5, burst: None });
+    send(&mut sender, GROUP, 1..=30);
+    assert_eq!(marks(&receive_through(&mut consoles[1], 30)), Vec::from_iter(1..=30));
+    nodes[0].undo(loss);
+    send(&mut sender, GROUP, [31]);
+    let below: Vec<_> = consoles
+        .iter_mut()
+        .step_by(2)
+        .map(|console| marks(&receive_through(console, 31)))
+        .collect();
+    assert!(
+        (5..28).contains(&below[0].len()) && below.iter().all(|marks| *marks == below[0]),
+        "{below:?}"
+    );
+    until("every host's report", || {
+        send(&mut sender, GROUP, [0]);
+        nodes[0].reach() == [40]
+    });
+    assert_eq!(stop(nodes).health.malformed, 0);
+}
+
+#[test]
+fn a_lost_relay_spoils_only_its_own_consoles() {
+    let (fabric, mut nodes) = start_hosts(topology(1, 20), 21, 1);
+    let mut consoles: Vec<_> = (0..20).map(|line| member(&fabric, line)).collect();
+    let mut sender = sender(&fabric, 0);
+    await_flow(&mut sender, &mut consoles);
+    // Branches have three hosts, so half of all hosts includes relays.
+    nodes.truncate(11);
+    consoles.truncate(10);
+    nodes.remove(2);
+    consoles.remove(1);
+    for mark in 1..=3 {
+        let mut heard = vec![false; consoles.len()];
+        until("the tree to mend", || {
+            send(&mut sender, GROUP, [mark]);
+            for (console, heard) in consoles.iter_mut().zip(&mut heard) {
+                *heard |= marks(&poll(console)).contains(&mark);
+            }
+            !heard.contains(&false)
+        });
+    }
+    assert!(
+        stop(nodes).health.unplanned_drops > 0,
+        "what the lost relay did not pass on is counted"
+    );
+}
+
+#[test]
+fn unicast_goes_straight_between_a_consoles_host_and_its_edges() {
+    let (fabric, nodes) = start_hosts(topology(2, 2), 4, 2);
+    let (mut console, mut edge) = (console(&fabric, 1), edge(&fabric, 1));
+    let address = introduce(&mut console, (1, &mut edge), 1);
+    send(&mut edge, address, 2..=20);
+    assert_eq!(marks(&receive_through(&mut console, 20)), Vec::from_iter(2..=20));
+    assert_eq!([0, 2].map(|host| nodes[host].counters().health.packets), [0, 0]);
+    let total = stop(nodes);
+    assert_eq!([total.links[0].unicast.total(), total.lines[1].unicast_bytes], [19_000; 2]);
+    assert_eq!(total.health.unplanned_drops, 0);
+}

@@ -1,0 +1,214 @@
+//! Real source-specific multicast, between two network namespaces that have no other link.
+
+use std::fs::File;
+use std::io::Write;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::os::fd::AsRawFd;
+use std::process::Command;
+use std::time::Duration;
+
+use nix::sched::{CloneFlags, unshare};
+use tidecast_net::{Network, Socket, now};
+
+const PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy)]
+struct Family {
+    host: fn(u8) -> String,
+    group: fn(u8) -> String,
+    prefix: &'static str,
+}
+
+const FAMILIES: [Family; 2] = [
+    Family {
+        host: |n| format!("192.0.2.{n}"),
+        group: |n| format!("232.0.0.{n}:5000"),
+        prefix: "/24",
+    },
+    Family {
+        host: |n| format!("2001:db8::{n}"),
+        group: |n| format!("[ff3e::8000:{n}]:5000"),
+        prefix: "/64 nodad",
+    },
+];
+
+impl Family {
+    fn host(self, number: u8) -> IpAddr {
+        (self.host)(number).parse().unwrap()
+    }
+
+    fn group(self, number: u8) -> SocketAddr {
+        (self.group)(number).parse().unwrap()
+    }
+
+    fn console(self) -> Socket {
+        Socket::console(&network("home"), (self.host(1), 4433).into()).unwrap()
+    }
+}
+
+fn network(interface: &str) -> Network {
+    Network::Kernel { interface: Some(interface.into()), ttl: 9 }
+}
+
+fn ip(arguments: &str) {
+    assert!(
+        Command::new("ip").args(arguments.split(' ')).status().unwrap().success(),
+        "ip {arguments}"
+    );
+}
+
+/// Runs `test` for each family, in the consoles' namespace, with senders at hosts 1 to 3 in the other.
+fn in_namespaces(test: fn(Family, &mut [Socket])) {
+    let run = move |family: Family| {
+        if let Err(error) = unshare(CloneFlags::CLONE_NEWNET) {
+            // Straight to the terminal, past the test harness.
+            let notice = format!("SKIPPED: no right to make a network namespace ({error})\n");
+            return std::io::stderr().write_all(notice.as_bytes()).unwrap();
+        }
+        let homes = File::open("/proc/thread-self/ns/net").unwrap();
+        unshare(CloneFlags::CLONE_NEWNET).unwrap();
+        ip(&format!(
+            "link add edge type veth peer name home netns /proc/{}/fd/{}",
+            std::process::id(),
+            homes.as_raw_fd()
+        ));
+        ip("link set edge up");
+        (1..=3).for_each(|host| {
+            ip(&format!("address add {}{} dev edge", family.host(host), family.prefix))
+        });
+        let mut senders =
+            [1, 2, 3].map(|host| Socket::sender(&network("edge"), family.host(host)).unwrap());
+        nix::sched::setns(homes, CloneFlags::CLONE_NEWNET).unwrap();
+        ip("link set home up");
+        ip(&format!("address add {}{} dev home", family.host(9), family.prefix));
+        await_link(family, &mut senders[0]);
+        test(family, &mut senders);
+    };
+    FAMILIES.into_iter().for_each(|family| std::thread::spawn(move || run(family)).join().unwrap());
+}
+
+fn await_link(family: Family, sender: &mut Socket) {
+    let (mut console, mut heard, deadline) = (family.console(), false, now() + PATIENCE);
+    console.join(family.group(99), &[family.host(1)]).unwrap();
+    while !heard {
+        assert!(now() < deadline, "the link never came up");
+        sender.send(family.group(99), &[0], 1);
+        console.receive(now() + Duration::from_millis(20), &mut |_| heard = true).unwrap();
+    }
+}
+
+/// The next `count` multicast packets, or more if they came together: source, first byte and length.
+fn take(console: &mut Socket, count: usize) -> Vec<(IpAddr, u8, usize)> {
+    let (mut taken, deadline) = (Vec::new(), now() + PATIENCE);
+    while taken.len() < count && now() < deadline {
+        let mut each = |packet: tidecast_net::Datagram<'_>| {
+            assert!(packet.multicast);
+            taken.push((packet.from.ip(), packet.bytes[0], packet.bytes.len()));
+        };
+        console.receive(deadline, &mut each).unwrap();
+    }
+    taken
+}
+
+#[test]
+fn a_group_delivers_its_joined_sources_and_no_other() {
+    in_namespaces(|family, senders| {
+        let mut console = family.console();
+        console.join(family.group(1), &[family.host(2), family.host(3)]).unwrap();
+        senders.iter_mut().for_each(|sender| sender.send(family.group(1), &[1; 100], 100));
+        assert_eq!(take(&mut console, 2), [(family.host(2), 1, 100), (family.host(3), 1, 100)]);
+    });
+}
+
+#[test]
+fn a_console_can_join_more_groups_than_one_socket_holds() {
+    in_namespaces(|family, senders| {
+        let mut console = family.console();
+        let sources = [1, 2, 3, 4, 5].map(|host| family.host(host));
+        (1..=45).for_each(|group| console.join(family.group(group), &sources).unwrap());
+        (1..=45).for_each(|group| senders[0].send(family.group(group), &[group], 1));
+        let mut marks: Vec<_> = take(&mut console, 45).iter().map(|packet| packet.1).collect();
+        marks.sort_unstable();
+        assert_eq!(marks, Vec::from_iter(1..=45));
+    });
+}
+
+#[test]
+fn left_groups_and_other_sockets_groups_are_not_delivered() {
+    in_namespaces(|family, senders| {
+        let (mut console, mut neighbour, source) =
+            (family.console(), family.console(), family.host(1));
+        (1..=2).for_each(|group| console.join(family.group(group), &[source]).unwrap());
+        (2..=3).for_each(|group| neighbour.join(family.group(group), &[source]).unwrap());
+        console.leave(family.group(2));
+        (1..=3).rev().for_each(|group| senders[0].send(family.group(group), &[group], 1));
+        assert_eq!(take(&mut console, 1), [(source, 1, 1)]);
+        assert_eq!(take(&mut neighbour, 2), [(source, 3, 1), (source, 2, 1)]);
+        assert_eq!(console.counters().discarded, 0, "the kernel kept them out");
+    });
+}
+
+#[test]
+fn batches_arrive_as_packets_stamped_with_their_arrival() {
+    in_namespaces(|family, senders| {
+        let mut console = family.console();
+        console.join(family.group(1), &[family.host(1)]).unwrap();
+        let packets: Vec<u8> =
+            (0..=100).flat_map(|mark| vec![mark; if mark < 100 { 1400 } else { 70 }]).collect();
+        senders[0].send(family.group(1), &packets, 1400);
+        let expected =
+            (0..=100).map(|mark| (family.host(1), mark, if mark < 100 { 1400 } else { 70 }));
+        assert_eq!(take(&mut console, 101), Vec::from_iter(expected));
+
+        senders[0].send(family.group(1), &[1], 1);
+        std::thread::sleep(Duration::from_millis(200));
+        let mut waited = Duration::ZERO;
+        console.receive(now() + PATIENCE, &mut |packet| waited = now() - packet.arrived).unwrap();
+        assert!((Duration::from_millis(100)..PATIENCE).contains(&waited), "{waited:?}");
+    });
+}
+
+#[test]
+fn multicast_leaves_with_the_configured_hop_limit() {
+    use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+    in_namespaces(|family, senders| {
+        let mut console = family.console();
+        console.join(family.group(1), &[family.host(1)]).unwrap();
+        // An ordinary socket gets every group that the machine has joined.
+        let mut elsewhere = family.group(1);
+        elsewhere.set_port(5001);
+        let listener =
+            UdpSocket::bind(if elsewhere.is_ipv4() { "0.0.0.0:5001" } else { "[::]:5001" })
+                .unwrap();
+        listener.set_read_timeout(Some(PATIENCE)).unwrap();
+        match elsewhere {
+            SocketAddr::V4(_) => setsockopt(&listener, sockopt::Ipv4RecvTtl, &true).unwrap(),
+            SocketAddr::V6(_) => setsockopt(&listener, sockopt::Ipv6RecvHopLimit, &true).unwrap(),
+        }
+        senders[0].send(elsewhere, &[1], 1);
+        let mut control = nix::cmsg_space!(i32);
+        let message =
+            recvmsg::<()>(listener.as_raw_fd(), &mut [], Some(&mut control), MsgFlags::empty())
+                .unwrap();
+        let hops = message.cmsgs().unwrap().next();
+        assert!(
+            matches!(
+                hops,
+                Some(ControlMessageOwned::Ipv4Ttl(9) | ControlMessageOwned::Ipv6HopLimit(9))
+            ),
+            "{hops:?}"
+        );
+    });
+}
+
+#[test]
+fn a_wake_ends_the_wait_and_an_unknown_interface_is_named() {
+    let toward = "127.0.0.1:4433".parse().unwrap();
+    let mut console = Socket::console(&Network::default(), toward).unwrap();
+    let deadline = now() + PATIENCE;
+    console.waker().wake();
+    console.receive(deadline, &mut |packet| panic!("got {packet:?}")).unwrap();
+    assert!(now() < deadline);
+    let error = Socket::console(&network("absent0"), toward).err().unwrap();
+    assert_eq!(error.to_string(), "no network interface is named \"absent0\"");
+}
