@@ -114,7 +114,8 @@ fn generate(words: Seeded, offset: u64, out: &mut [u8]) {
     }
 }
 
-/// The usual case, in one pass with no stores or branches.
+/// The usual case, with no stores. A branch every four words keeps the compiler from vectorising
+/// the loop, which halves its speed: SIMD has no 128-bit multiply.
 fn matches(words: Seeded, offset: u64, bytes: &[u8]) -> bool {
     if bytes.is_empty() {
         return true;
@@ -122,10 +123,15 @@ fn matches(words: Seeded, offset: u64, bytes: &[u8]) -> bool {
     let end = offset + bytes.len() as u64;
     let (head, rest) = bytes.split_at(unaligned(offset, bytes.len()));
     let (whole, tail) = rest.as_chunks::<8>();
+    let same = |first: u64, run: &[[u8; 8]]| {
+        let wrong_bits =
+            |(n, word): (usize, &[u8; 8])| u64::from_le_bytes(*word) ^ words.word(first + n as u64);
+        run.iter().enumerate().map(wrong_bits).fold(0, |all, bits| all | bits) == 0
+    };
     let first = offset.div_ceil(8);
-    let wrong_bits = whole.iter().enumerate().fold(0, |bits, (index, word)| {
-        bits | (u64::from_le_bytes(*word) ^ words.word(first + index as u64))
-    });
+    let (fours, last_words) = whole.as_chunks::<4>();
     let mut ends = (offset..).zip(head).chain((end - tail.len() as u64..).zip(tail));
-    wrong_bits == 0 && ends.all(|(at, byte)| *byte == byte_at(words, at))
+    fours.iter().enumerate().all(|(n, four)| same(first + 4 * n as u64, four))
+        && same(first + 4 * fours.len() as u64, last_words)
+        && ends.all(|(at, byte)| *byte == byte_at(words, at))
 }

@@ -26,6 +26,8 @@ const KEY_POLL: Duration = Duration::from_millis(5);
 /// How long a packet waits for its key to be logged, and how many may wait.
 const KEY_PATIENCE: Duration = Duration::from_secs(5);
 const MAX_WAITING: usize = 50_000;
+/// Keys tried before a look at the logs. At a switch, trying every old key would stall the tap.
+const RECENT_KEYS: usize = 2;
 
 /// Takes packets for a [`Checker`](super::Checker). Dropping it hands over the last of them.
 pub struct Tap {
@@ -34,10 +36,17 @@ pub struct Tap {
     keys: HashMap<ChannelId, Vec<Key>>,
     rows_taken: usize,
     next_poll: Time,
-    waiting: VecDeque<(Time, Vec<u8>)>,
+    waiting: VecDeque<Waiting>,
     streams: Streams,
     sightings: Vec<Sighting>,
     scratch: Vec<u8>,
+}
+
+/// A packet that has not opened yet.
+struct Waiting {
+    at: Time,
+    bytes: Vec<u8>,
+    tried_every_key: bool,
 }
 
 struct Key {
@@ -67,13 +76,13 @@ impl Tap {
         if let Some(capture) = &self.shared.capture {
             lock(capture).add(source, group, at, bytes);
         }
-        if !self.check(at, bytes) {
-            self.waiting.push_back((at, bytes.to_vec()));
+        if !self.check(at, bytes, RECENT_KEYS) {
+            self.waiting.push_back(Waiting { at, bytes: bytes.to_vec(), tried_every_key: false });
         }
         if !self.waiting.is_empty() && (at >= self.next_poll || self.waiting.len() > MAX_WAITING) {
             self.next_poll = at + KEY_POLL;
             self.retry_waiting();
-            let overdue = self.waiting.partition_point(|(since, _)| *since + KEY_PATIENCE < at);
+            let overdue = self.waiting.partition_point(|packet| packet.at + KEY_PATIENCE < at);
             let crowded = if self.waiting.len() > MAX_WAITING { MAX_WAITING / 2 } else { 0 };
             let lost = self.waiting.drain(..overdue.max(crowded)).len();
             self.shared.give_up(Unchecked::NoKey, lost as u64);
@@ -86,26 +95,26 @@ impl Tap {
             logs.read_new_rows();
             logs.rows()[self.rows_taken..].to_vec()
         };
-        if rows.is_empty() {
-            return;
-        }
         self.rows_taken += rows.len();
         for row in rows.iter().filter(|row| row.cipher_suite == CHANNEL_SUITE.tls_number()) {
             let key = Key::new(row, lock(&self.shared.ledger).key_id(&row.secret));
             self.keys.entry(ChannelId(row.channel_id)).or_default().push(key);
         }
         let mut waiting = mem::take(&mut self.waiting);
-        waiting.retain(|(at, bytes)| !self.check(*at, bytes));
+        waiting.retain_mut(|packet| {
+            let nothing_new = mem::replace(&mut packet.tried_every_key, true) && rows.is_empty();
+            nothing_new || !self.check(packet.at, &packet.bytes, usize::MAX)
+        });
         self.waiting = waiting;
     }
 
-    /// False if no key so far opens the packet.
-    fn check(&mut self, at: Time, bytes: &[u8]) -> bool {
+    /// False if none of the channel's `depth` last used keys opens the packet.
+    fn check(&mut self, at: Time, bytes: &[u8], depth: usize) -> bool {
         let Some(keys) = channel_id_of(bytes).and_then(|channel| self.keys.get_mut(&channel))
         else {
             return false;
         };
-        let mut tries = keys.iter().enumerate().rev();
+        let mut tries = keys.iter().enumerate().rev().take(depth);
         let opened = tries.find_map(|(place, key)| {
             bytes.clone_into(&mut self.scratch);
             Some((place, key.open(&mut self.scratch)?))

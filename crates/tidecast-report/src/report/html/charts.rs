@@ -1,6 +1,6 @@
 //! Backbone load, and stretch by line speed.
 
-use super::plot::{ACROSS, Axis, Plot, legend, peak};
+use super::plot::{Axis, Plot, legend, peak};
 use super::timeline::{backbone_by_second, rows_by_second, time_axis};
 use crate::record::Outcome;
 use crate::report::row::INCOMPLETE_STRETCH;
@@ -26,7 +26,7 @@ pub(super) fn backbone(report: &Report) -> String {
         Plot::new(time_axis(report), Axis::logarithmic(bottom, top, bits_per_second), 250.0);
     plot.series("c1", &needed);
     plot.series("c0", &carried);
-    plot.level(capacity, ACROSS.end - 4.0, &format!("capacity {}", bits_per_second(capacity)));
+    plot.level(capacity, 0.0, "capacity");
     let needed = format!("Unicast would have needed (peak {})", bits_per_second(peak(&needed)));
     let carried = format!("Carried (peak {})", bits_per_second(peak(&carried)));
     legend([("c1", &*needed), ("c0", &*carried)]) + &plot.finish("Backbone load over time")
@@ -59,9 +59,9 @@ pub(super) fn stretch_by_line(report: &Report) -> String {
         entries.push(("bad", &label));
     }
     let stretch = &report.figures.stretch;
-    for (name, value, inset) in [("median", stretch.p50, 80.0), ("p99", stretch.p99, 4.0)] {
+    for (name, value, nudge) in [("median", stretch.p50, 5.0), ("p99", stretch.p99, -5.0)] {
         if (1.0..=worst).contains(&value) {
-            plot.level(value, ACROSS.end - inset, &format!("{name} {value:.3}"));
+            plot.level(value, nudge, &format!("{name} {value:.3}"));
         }
     }
     legend(entries) + &plot.finish("Stretch against line speed")

@@ -7,7 +7,7 @@ use super::escape;
 
 const WIDTH: f64 = 1000.0;
 /// The part of the width that holds data.
-pub(super) const ACROSS: Range<f64> = 82.0..980.0;
+pub(super) const ACROSS: Range<f64> = 82.0..915.0;
 const ABOVE: f64 = 10.0;
 const BELOW: f64 = 24.0;
 /// Dots closer than this many pixels are drawn once.
@@ -124,11 +124,11 @@ impl Plot {
         self.path(&format!("dots {colour}"), &dots);
     }
 
-    /// A dashed line across, labelled `at` this many pixels from the left.
-    pub fn level(&mut self, value: f64, at: f64, label: &str) {
+    /// A dashed line across, with a label to its right that is `nudge` pixels lower.
+    pub fn level(&mut self, value: f64, nudge: f64, label: &str) {
         let y = self.y_of(value);
         self.path("level soft", &format!("M{} {y:.1}H{}", ACROSS.start, ACROSS.end));
-        self.text(at, y - 5.0, "end", "note", label);
+        self.text(ACROSS.end + 6.0, y + 4.0 + nudge, "start", "", label);
     }
 
     /// A box over some `x` values, between `rows` of pixels counted from the top of the data.
