@@ -1,5 +1,24 @@
 //! The console's side of the protocol.
+//!
+//! A [`Download`] is one console's download of one title, across any number of connections.
+//! A [`Dialer`] says which edge to connect to, and when to give up on it.
 
+mod account;
+mod channel;
+mod congestion;
+mod dialer;
+mod download;
 mod event;
+mod gateway;
+mod keyring;
+mod ledger;
+mod line;
+mod outbox;
+mod reception;
+mod transfer;
+mod tuner;
 
+pub use dialer::{Dialer, HANDSHAKE_PATIENCE};
+pub use download::{Download, EdgeFault, Settings};
 pub use event::{Event, Progress, TimeSpent};
+pub use outbox::Output;

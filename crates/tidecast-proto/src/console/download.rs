@@ -1,0 +1,398 @@
+//! One console's download of one title.
+//!
+//! Feed it what arrives, call [`Download::run`] after each batch and at the time that it returns,
+//! and act on every [`Output`]. It outlives its connections: with none, it stays on its channels
+//! for as long as its keys last.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::line::Line;
+use super::outbox::{Outbox, Output};
+use super::transfer::{Allowed, Transfer};
+use super::{Event, Progress, TimeSpent};
+use crate::block_set::BlockSet;
+use crate::catalogue::MAX_CHANNELS;
+use crate::frame::{self, Frame};
+use crate::ids::Name;
+use crate::keys::CHANNEL_SUITE;
+use crate::message::{Board, MAX_GRANTS, Message, Notice, Offer, Request, ToConsole};
+use crate::proof::ProvenBlock;
+use crate::refusal::Refusal;
+use crate::time::Time;
+
+/// The usual time between reports. Loss never brings one forward.
+const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// A fast line reports after this many bytes, since blocks that await repair take memory.
+const REPORT_BYTES: f64 = 16e6;
+const BOARD_INTERVAL: Duration = Duration::from_secs(5);
+/// Channels, keys and the line are looked over this often.
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// A console that has not run for this long was paused, and blames no one for that time.
+const ASLEEP: Duration = Duration::from_millis(800);
+/// With no block for this long the console says so, and again after each `STALL_REPEAT`.
+const STALL: Duration = Duration::from_millis(4500);
+const STALL_REPEAT: Duration = Duration::from_millis(2200);
+/// An edge that has sent no block for this long is left for another.
+const HOPELESS: Duration = Duration::from_secs(20);
+/// How long an edge has to answer a hello.
+const OFFER_PATIENCE: Duration = Duration::from_secs(3);
+/// With no next key this long before it is needed, the console checks that its edge is alive.
+const KEY_OVERDUE: Duration = Duration::from_millis(4800);
+const LONGEST_RETRY: Duration = Duration::from_secs(60);
+
+/// What a download is for.
+pub struct Settings {
+    /// The console's signed identity.
+    pub token: String,
+    /// The title.
+    pub name: Name,
+    /// Whether it may join channels.
+    pub multicast: bool,
+    /// Spreads reports. It need not be secret.
+    pub seed: u64,
+}
+
+/// An edge sent something that no correct edge would. Hang up and try another.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the edge {0}")]
+pub struct EdgeFault(&'static str);
+
+/// The console's state machine.
+pub struct Download {
+    settings: Settings,
+    cap_bps: Option<u64>,
+    paused: bool,
+    outbox: Outbox,
+    line: Line,
+    /// The first offer, until the application has said what it holds.
+    offer: Option<(Time, Box<Offer>)>,
+    transfer: Option<Transfer>,
+    /// When the present connection was made, and whether its edge has made an offer.
+    connection: Option<(Time, bool)>,
+    announce: Option<frame::Announce>,
+    unconfirmed: Option<u64>,
+    started: Time,
+    last_run: Time,
+    awake_since: Time,
+    next_watch: Time,
+    last_report: Time,
+    next_report: Time,
+    next_board: Time,
+    next_stall: Time,
+    /// The end of the keys about which the edge was last checked on.
+    nudged_for: Time,
+    dropped_packets: u64,
+    rng: SmallRng,
+}
+
+impl Download {
+    /// A download with no connection yet.
+    pub fn new(now: Time, settings: Settings) -> Self {
+        Self {
+            rng: SmallRng::seed_from_u64(settings.seed),
+            settings,
+            cap_bps: None,
+            paused: false,
+            outbox: Outbox::default(),
+            line: Line::new(),
+            offer: None,
+            transfer: None,
+            connection: None,
+            announce: None,
+            unconfirmed: None,
+            started: now,
+            last_run: now,
+            awake_since: now,
+            next_watch: now,
+            last_report: now,
+            next_report: now,
+            next_board: now,
+            next_stall: now,
+            nudged_for: now,
+            dropped_packets: 0,
+        }
+    }
+
+    /// The next thing for the caller to do.
+    pub fn poll(&mut self) -> Option<Output> {
+        self.outbox.pop()
+    }
+
+    /// Whether every block is proven.
+    pub fn is_complete(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| transfer.ledger.have.is_full())
+    }
+
+    /// How far it has come.
+    pub fn progress(&self) -> Progress {
+        self.transfer.as_ref().map(Transfer::progress).unwrap_or_default()
+    }
+
+    /// Where its time has gone.
+    pub fn time_spent(&self) -> TimeSpent {
+        let transfer = self.transfer.as_ref();
+        transfer.map(|t| t.account.time_spent(&t.layout, t.line_bps)).unwrap_or_default()
+    }
+
+    /// Multicast packets that were malformed, or of a channel or key that it does not hold.
+    pub fn dropped_packets(&self) -> u64 {
+        self.dropped_packets
+    }
+
+    /// Limits channels and unicast together, and stops or restarts both.
+    pub fn restrain(&mut self, cap_bps: Option<u64>, paused: bool) {
+        (self.cap_bps, self.paused) = (cap_bps, paused);
+    }
+
+    /// Takes back a block's buffer.
+    pub fn recycle(&mut self, block: ProvenBlock) {
+        if let Some(transfer) = &mut self.transfer {
+            transfer.ledger.assembler.recycle(block);
+        }
+    }
+
+    /// Answers [`Output::Opened`] with the blocks that the application already holds.
+    pub fn resume(&mut self, have: BlockSet) {
+        let (now, offer) = self.offer.take().expect("resume answers Output::Opened");
+        assert_eq!(have.capacity(), offer.layout.blocks(), "the blocks are another object's");
+        let transfer = self.transfer.insert(Transfer::new(now, &offer, have));
+        transfer.account.waiting = (now - self.started).as_secs_f64();
+        self.outbox.event(Event::Progress(transfer.progress()));
+        self.take_up(now, *offer);
+    }
+
+    /// A connection to an edge is ready.
+    pub fn connected(&mut self, now: Time) {
+        self.disconnected();
+        self.connection = Some((now, false));
+        let Settings { token, name, .. } = &self.settings;
+        let hello = Request::Hello { token: token.clone(), name: name.clone() };
+        self.outbox.push(Output::Send(Message::Own(hello)));
+    }
+
+    /// The connection has ended.
+    pub fn disconnected(&mut self) {
+        (self.connection, self.announce, self.unconfirmed) = (None, None, None);
+        self.outbox.disconnect();
+        if let Some(transfer) = &mut self.transfer {
+            transfer.ledger.recall_orders();
+            transfer.allowed_bps = None;
+        }
+    }
+
+    /// Notes that a unicast datagram of `len` bytes came off the line.
+    pub fn note_unicast(&mut self, arrived: Time, len: usize) {
+        self.line.note(arrived, len);
+    }
+
+    /// Takes in a multicast datagram, which it overwrites.
+    pub fn hear_channel(&mut self, arrived: Time, packet: &mut [u8]) {
+        self.line.note(arrived, packet.len());
+        let transfer = self.transfer.as_mut();
+        if transfer.and_then(|t| t.hear_channel(arrived, packet, &mut self.outbox)).is_none() {
+            self.dropped_packets += 1;
+        }
+    }
+
+    /// Takes in a message from the edge.
+    pub fn hear_edge(&mut self, now: Time, message: ToConsole<'_>) -> Result<(), EdgeFault> {
+        let Some((_, offered)) = self.connection else { return Ok(()) };
+        let outbox = &mut self.outbox;
+        match (message, self.transfer.as_mut().filter(|_| offered)) {
+            (Message::Padding(_), _) => {}
+            (Message::Own(Notice::Refused { reason, retry_after, edges }), _) => {
+                outbox.push(Output::Edges(edges));
+                self.refused(now, reason, retry_after.min(LONGEST_RETRY));
+            }
+            (Message::Own(Notice::Offer(offer)), None) => return self.offered(now, offer),
+            (Message::Symbols { block, first, bytes }, Some(transfer)) => {
+                if !transfer.hear_edge(now, (block, first), bytes, outbox) {
+                    return Err(EdgeFault("sent symbols that the object does not have"));
+                }
+            }
+            (Message::Own(Notice::Unavailable(block)), Some(transfer)) => transfer.ledger.cancel(block),
+            (Message::Own(Notice::Board(board)), Some(transfer)) => {
+                check_board(&board, transfer.tuner.stripes().len())?;
+                transfer.tuner.keyring.refine(now, board.at);
+                transfer.tuner.board = board;
+            }
+            (Message::Own(Notice::Epoch { sequence, start, end }), Some(transfer)) => {
+                transfer.tuner.keyring.note_epoch(sequence, start, end);
+                self.unconfirmed = Some(sequence);
+            }
+            (Message::Own(Notice::JoinRefused { channel, retry_after }), Some(transfer)) => {
+                transfer.tuner.refused(now, channel, retry_after.min(LONGEST_RETRY));
+            }
+            (Message::Draft(Frame::Announce(announce)), Some(_)) => {
+                if announce.cipher_suite != CHANNEL_SUITE.tls_number() {
+                    return Err(EdgeFault("announced an unknown cipher suite"));
+                }
+                self.announce = Some(announce);
+            }
+            (Message::Own(Notice::Announced { id, channel, standbys }), Some(transfer)) => {
+                let announce = self.announce.take().filter(|announce| announce.channel == id);
+                let announce = announce.ok_or(EdgeFault("named a channel that it had not announced"))?;
+                transfer.tuner.announced(channel, announce, &standbys);
+            }
+            (Message::Draft(Frame::Key(key)), Some(transfer)) => transfer.tuner.keyed(now, key, outbox),
+            (Message::Draft(Frame::Join(join)), Some(transfer)) => transfer.tuner.invited(now, &join, outbox),
+            (Message::Draft(Frame::Leave(leave)), Some(transfer)) => {
+                transfer.tuner.dismissed(now, leave.channel, &mut transfer.ledger, outbox);
+            }
+            (Message::Draft(Frame::Retire(retire)), Some(transfer)) => {
+                transfer.tuner.retired(now, retire.channel, &mut transfer.ledger, outbox);
+            }
+            _ => return Err(EdgeFault("sent a message out of turn")),
+        }
+        Ok(())
+    }
+
+    /// Does what is due, and returns when it next has something to do.
+    pub fn run(&mut self, now: Time) -> Time {
+        if now - std::mem::replace(&mut self.last_run, now) > ASLEEP || self.paused {
+            self.awake_since = now;
+        }
+        let watch = now >= self.next_watch;
+        if watch {
+            self.next_watch = now + WATCH_INTERVAL;
+        }
+        if let Some((since, false)) = self.connection
+            && now - since.max(self.awake_since) > OFFER_PATIENCE
+        {
+            self.hang_up(Duration::ZERO);
+        }
+        let allowed = Allowed { multicast: self.settings.multicast, cap_bps: self.cap_bps };
+        let Some(transfer) = &mut self.transfer else { return self.next_watch };
+        let outbox = &mut self.outbox;
+        if watch {
+            transfer.tuner.watch(now, self.awake_since, &mut transfer.ledger, outbox);
+        }
+        if watch || transfer.account.channel_packets == 0 {
+            transfer.measure(now, &mut self.line, allowed);
+        }
+        let mut due = self.next_watch;
+        if self.paused {
+            transfer.tuner.release_all(now, &mut transfer.ledger, outbox);
+        } else {
+            transfer.steer(now, allowed, outbox);
+            due = due.min(transfer.tuner.plan_at);
+        }
+        if outbox.connected {
+            self.talk(now, allowed);
+        }
+        due
+    }
+
+    /// Says what is due to be said to the edge.
+    fn talk(&mut self, now: Time, allowed: Allowed) {
+        let (Some(transfer), Some((since, _))) = (&mut self.transfer, self.connection) else { return };
+        let outbox = &mut self.outbox;
+        if let Some(sequence) = self.unconfirmed.take_if(|sequence| transfer.tuner.has_keys(*sequence)) {
+            outbox.send(Request::HasKeys(sequence));
+        }
+        if let Some(end) = transfer.tuner.keys_end().filter(|end| now + KEY_OVERDUE > *end)
+            && std::mem::replace(&mut self.nudged_for, end) != end
+        {
+            let jitter = Duration::from_millis(self.rng.random_range(0..500));
+            self.next_report = self.next_report.min(now + jitter);
+        }
+        if now >= self.next_report {
+            let mut report = transfer.report(now, now - self.last_report, outbox);
+            report.wants_board = now >= self.next_board && transfer.tuner.stripes().len() > 1;
+            if report.wants_board {
+                self.next_board = now + BOARD_INTERVAL;
+            }
+            outbox.send(Request::Report(report));
+            let interval = REPORT_INTERVAL.as_secs_f64().min(8.0 * REPORT_BYTES / transfer.line_bps);
+            let interval = Duration::from_secs_f64(interval * self.rng.random_range(0.8..1.2));
+            (self.last_report, self.next_report) = (now, now + interval);
+        }
+
+        let waited = now - transfer.last_proven.max(self.awake_since);
+        let stalled = waited >= STALL;
+        let complain = stalled && now >= self.next_stall;
+        if complain {
+            transfer.order_anything(now);
+        }
+        transfer.send_orders(allowed, stalled, outbox);
+        if complain {
+            outbox.send(Request::Stalled(waited));
+            self.next_stall = now + STALL_REPEAT;
+        }
+        if outbox.flush_at.is_some_and(|at| now >= at) {
+            outbox.flush();
+        }
+        if waited.min(now - since) > HOPELESS && self.cap_bps.is_none() {
+            self.hang_up(Duration::ZERO);
+        }
+    }
+
+    fn offered(&mut self, now: Time, offer: Box<Offer>) -> Result<(), EdgeFault> {
+        let fits = |stripe: &crate::catalogue::Stripe| {
+            let end = stripe.first_block.checked_add(stripe.blocks);
+            stripe.blocks > 0
+                && end.is_some_and(|end| end <= offer.layout.blocks())
+                && (1..1 << 40).contains(&stripe.rate_bps)
+        };
+        if offer.stripes.len() > MAX_CHANNELS || !offer.stripes.iter().all(fits) {
+            return Err(EdgeFault("offered channels that don't fit the object"));
+        }
+        check_board(&offer.board, offer.stripes.len())?;
+        match &self.transfer {
+            None if self.offer.is_none() => {
+                self.outbox.push(Output::Opened(offer.layout));
+                self.offer = Some((now, offer));
+            }
+            Some(t) if t.layout == offer.layout && t.tuner.stripes() == offer.stripes => {
+                self.take_up(now, *offer);
+            }
+            _ => return Err(EdgeFault("offered another object under the same name")),
+        }
+        Ok(())
+    }
+
+    fn take_up(&mut self, now: Time, offer: Offer) {
+        let (Some(transfer), Some((_, offered))) = (&mut self.transfer, &mut self.connection) else { return };
+        (*offered, self.outbox.connected) = (true, true);
+        self.outbox.push(Output::Edges(offer.edges));
+        self.outbox.send_with_next(Frame::Limits(frame::Limits {
+            sequence: 1,
+            ipv4_allowed: self.settings.multicast,
+            ipv6_allowed: self.settings.multicast,
+            max_aggregate_rate_kibps: (offer.fastest_line_bps / 1024).saturating_mul(4),
+            max_channel_ids: MAX_CHANNELS as u64,
+            max_joined_count: MAX_GRANTS as u64,
+        }));
+        transfer.tuner.keyring.anchor(now, offer.now);
+        transfer.tuner.board = offer.board;
+        transfer.tuner.reconnected(now, &mut self.outbox);
+        self.next_report = now + REPORT_INTERVAL.mul_f32(self.rng.random_range(0.1..1.0));
+        (self.next_board, self.next_stall) = (now + BOARD_INTERVAL, now);
+    }
+
+    fn refused(&mut self, now: Time, reason: Refusal, retry_after: Duration) {
+        let named = (!reason.is_final()).then_some(retry_after);
+        self.outbox.event(Event::Refused { reason: Some(reason), retry_after: named });
+        match reason {
+            Refusal::Busy => self.next_stall = now + retry_after.min(STALL_REPEAT),
+            _ if reason.is_final() => {
+                self.disconnected();
+                self.outbox.push(Output::Refused(reason));
+            }
+            _ => self.hang_up(retry_after),
+        }
+    }
+
+    fn hang_up(&mut self, retry_after: Duration) {
+        self.disconnected();
+        self.outbox.push(Output::HangUp(retry_after));
+    }
+}
+
+fn check_board(board: &Board, channels: usize) -> Result<(), EdgeFault> {
+    let fits = board.positions.len() == channels;
+    if fits { Ok(()) } else { Err(EdgeFault("sent a board for other channels")) }
+}

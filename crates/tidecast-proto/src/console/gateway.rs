@@ -1,0 +1,92 @@
+//! What a console has learnt of its home gateway, which tells it nothing.
+
+use std::time::Duration;
+
+use crate::time::Time;
+
+/// Groups to try until a join fails. Gateways allow 4 to 25.
+const USUAL_GROUPS: usize = 16;
+/// One more group is tried this long after a join failed, and twice as late each time.
+const RETRY_GROUPS: Duration = Duration::from_secs(20);
+const FAST_LEAVE: Duration = Duration::from_millis(20);
+/// Plain IGMP's leave, with a margin.
+const SLOW_LEAVE: Duration = Duration::from_millis(2100);
+/// Two signs of a slow leave within this long are believed, and for as long again.
+const EVIDENCE_LASTS: Duration = Duration::from_secs(90);
+
+pub(super) struct Gateway {
+    pub max_groups: usize,
+    pub join_delay: Duration,
+    /// The most groups that have delivered at once.
+    proven_groups: usize,
+    retry_groups_at: Option<Time>,
+    failures: u32,
+    last_leave: Option<Time>,
+    /// The last two signs of a slow leave.
+    slow_leaves: [Option<Time>; 2],
+}
+
+impl Gateway {
+    pub fn new() -> Self {
+        Self {
+            max_groups: USUAL_GROUPS,
+            join_delay: Duration::from_millis(30),
+            proven_groups: 0,
+            retry_groups_at: None,
+            failures: 0,
+            last_leave: None,
+            slow_leaves: [None; 2],
+        }
+    }
+
+    pub fn leave_delay(&self, now: Time) -> Duration {
+        match self.slow_leaves {
+            [Some(first), Some(second)] if (second - first).max(now - second) < EVIDENCE_LASTS => SLOW_LEAVE,
+            _ => FAST_LEAVE,
+        }
+    }
+
+    pub fn left(&mut self, now: Time) {
+        self.last_leave = Some(now);
+    }
+
+    /// A join's first packet came after `delay`, which makes `delivering` groups.
+    pub fn join_worked(&mut self, delay: Duration, delivering: usize) {
+        self.proven_groups = self.proven_groups.max(delivering);
+        // A channel that had to be started makes a join seem slow, so rises count for less.
+        let weight = if delay < self.join_delay { 0.5 } else { 0.2 };
+        let delay = delay.min(self.join_delay * 3 + FAST_LEAVE);
+        self.join_delay = self.join_delay.mul_f32(1.0 - weight) + delay.mul_f32(weight);
+    }
+
+    /// A join made at `joined` brought nothing, while `delivering` other groups work.
+    pub fn join_failed(&mut self, now: Time, joined: Time, delivering: usize) {
+        if delivering < self.proven_groups {
+            // It has had more than this, so a group that was left still holds the place, or the
+            // channel itself is at fault.
+            self.blame_slow_leave(joined);
+        } else if delivering < self.max_groups {
+            self.max_groups = delivering.max(1);
+            self.retry_groups_at = Some(now + RETRY_GROUPS * (1 << self.failures.min(6)));
+            self.failures += 1;
+        }
+    }
+
+    /// Takes trouble at `when` for a slow leave, if one could explain it and is not yet allowed for.
+    pub fn blame_slow_leave(&mut self, when: Time) -> bool {
+        let suspect = self.last_leave.is_some_and(|left| when - left < SLOW_LEAVE)
+            && self.leave_delay(when) == FAST_LEAVE;
+        if suspect && self.slow_leaves[1].is_none_or(|last| when - last > SLOW_LEAVE) {
+            self.slow_leaves = [self.slow_leaves[1], Some(when)];
+            return true;
+        }
+        false
+    }
+
+    pub fn review(&mut self, now: Time) {
+        if self.retry_groups_at.is_some_and(|at| now >= at) {
+            self.max_groups += 1;
+            self.retry_groups_at = (self.max_groups < USUAL_GROUPS).then(|| now + RETRY_GROUPS);
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! Where each block stands.
+//!
+//! A block that is not proven is in one place: `needed`, for the planner to find a channel for;
+//! `short`, having gone by with symbols missing; or `fetching`, on order from the edge. The last
+//! two always lead back to `needed`, so nothing that a channel or an edge does can strand a block.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::assembler::{Added, Assembler, Origin};
+use crate::block_set::BlockSet;
+use crate::ids::{BlockIndex, ChannelIndex};
+use crate::layout::{Layout, SYMBOLS_PER_SLOT};
+use crate::message::{Fetch, MAX_FETCHES, MAX_SHORTFALLS};
+use crate::numbering::USABLE_SYMBOLS;
+use crate::packet::Symbol;
+use crate::time::Time;
+
+/// The most memory in partly held blocks.
+const PARTIAL_BYTES: usize = 40 << 20;
+/// How long parity has to come on the channel, once a shortfall is reported.
+const CHANNEL_REPAIR_WAIT: Duration = Duration::from_millis(350);
+/// A block that lacks more than one symbol in this many waits to come round again.
+const REPAIRABLE: usize = 3;
+/// A block that the console left part way is worth finishing if it lacks one in this many.
+const NEARLY_WHOLE: usize = 8;
+
+pub(super) struct Ledger {
+    layout: Layout,
+    pub have: BlockSet,
+    pub needed: BlockSet,
+    pub assembler: Assembler,
+    short: BTreeMap<BlockIndex, Short>,
+    /// Symbols still to come for each block on order.
+    fetching: BTreeMap<BlockIndex, usize>,
+    /// Orders not yet sent.
+    orders: Vec<Fetch>,
+    /// Symbols ordered as repair, ever.
+    pub repair_symbols: u64,
+}
+
+struct Short {
+    /// The channel and slot in which parity could come.
+    source: Option<(ChannelIndex, u64)>,
+    /// The highest symbol number seen.
+    highest: u8,
+    reported: Option<Time>,
+}
+
+impl Ledger {
+    pub fn new(layout: Layout, have: BlockSet) -> Self {
+        Self {
+            layout,
+            needed: have.complement(),
+            have,
+            assembler: Assembler::new(layout, PARTIAL_BYTES / layout.block_size()),
+            short: BTreeMap::new(),
+            fetching: BTreeMap::new(),
+            orders: Vec::new(),
+            repair_symbols: 0,
+        }
+    }
+
+    pub fn proven_bytes(&self) -> u64 {
+        let last = self.layout.blocks() - 1;
+        let unfilled = self.layout.block_size() - self.layout.block_len(last);
+        let whole = u64::from(self.have.len()) * self.layout.block_size() as u64;
+        whole - if self.have.contains(last) { unfilled as u64 } else { 0 }
+    }
+
+    pub fn on_order(&self) -> usize {
+        self.fetching.len()
+    }
+
+    /// Adds a channel's symbol. One that is out of place can add to a block, but not begin one.
+    pub fn add_from_channel(&mut self, at: (BlockIndex, u8), symbol: Symbol<'_>, in_place: bool) -> Added {
+        let (block, number) = at;
+        if self.have.contains(block) {
+            return Added::Duplicate;
+        }
+        if !self.needed.contains(block)
+            && let Some(short) = self.short.get_mut(&block)
+        {
+            short.highest = short.highest.max(number);
+        } else if !in_place && self.assembler.shortfall(block).is_none() {
+            return Added::NoRoom;
+        }
+        let added = self.assembler.add(block, number, symbol, Origin::Channel);
+        self.settle(block, added)
+    }
+
+    pub fn add_from_edge(&mut self, block: BlockIndex, number: u8, bytes: &[u8]) -> Added {
+        let Some(awaited) = self.fetching.get_mut(&block) else { return Added::Duplicate };
+        *awaited -= 1;
+        let last = *awaited == 0;
+        let added = match self.have.contains(block) {
+            true => Added::Duplicate,
+            false => self.assembler.add(block, number, Symbol::whole(bytes), Origin::Edge),
+        };
+        let added = self.settle(block, added);
+        if last {
+            self.cancel(block);
+        }
+        added
+    }
+
+    /// Notes that a block went by on a channel, in `slot`.
+    pub fn passed(&mut self, block: BlockIndex, channel: ChannelIndex, slot: u64) {
+        if self.short.len() < MAX_FETCHES / 2 && self.needed.remove(block) {
+            self.short.insert(block, Short { source: Some((channel, slot)), highest: 0, reported: None });
+        }
+    }
+
+    /// Notes that no more parity will come on a channel, and keeps what is nearly whole of it.
+    pub fn left(&mut self, channel: ChannelIndex, stripe: Range<BlockIndex>) {
+        for short in self.short.values_mut() {
+            short.source.take_if(|(source, _)| *source == channel);
+        }
+        for block in self.assembler.blocks().filter(|block| stripe.contains(block)) {
+            if self.lacks_at_most(block, NEARLY_WHOLE) && self.needed.remove(block) {
+                self.short.insert(block, Short { source: None, highest: 0, reported: None });
+            }
+        }
+    }
+
+    /// The shortfalls not yet reported, in the order of their packet numbers.
+    pub fn take_shortfalls(&mut self, now: Time, parity: u8) -> Vec<(ChannelIndex, u64)> {
+        let mut shortfalls = Vec::new();
+        for (&block, short) in &mut self.short {
+            if let (Some((channel, slot)), None) = (short.source, short.reported) {
+                let sources = self.layout.source_symbols(block);
+                let sent = (sources + usize::from(parity)).max(usize::from(short.highest) + 1);
+                let last = sent + self.assembler.shortfall(block).unwrap_or(sources).max(1) - 1;
+                if last < USABLE_SYMBOLS && !self.assembler.is_spoiled(block) {
+                    shortfalls.push((channel, slot * SYMBOLS_PER_SLOT as u64 + last as u64));
+                    short.reported = Some(now);
+                } else {
+                    short.source = None;
+                }
+            }
+        }
+        shortfalls.sort_unstable();
+        shortfalls.truncate(MAX_SHORTFALLS);
+        shortfalls
+    }
+
+    /// Orders repair for, or gives up on, each short block that its channel has not mended in
+    /// time. In a `hurry` it waits for no channel.
+    pub fn resolve_shorts(&mut self, now: Time, hurry: bool) {
+        let overdue = |short: &Short| {
+            hurry
+                || short.source.is_none()
+                || short.reported.is_some_and(|at| now - at >= CHANNEL_REPAIR_WAIT)
+        };
+        let due: Vec<_> = self.short.extract_if(.., |_, short| overdue(short)).collect();
+        for (block, _) in due {
+            if self.lacks_at_most(block, REPAIRABLE) && self.fetching.len() < MAX_FETCHES {
+                let count = self.assembler.shortfall(block).unwrap_or_default().max(1);
+                let symbols: Vec<u8> = self.assembler.missing(block).take(count).collect();
+                self.repair_symbols += symbols.len() as u64;
+                self.order_symbols(block, symbols);
+            } else {
+                self.needed.insert(block);
+            }
+        }
+    }
+
+    /// Orders all that is missing of a needed block.
+    pub fn order(&mut self, block: BlockIndex) {
+        if self.fetching.len() < MAX_FETCHES && self.needed.remove(block) {
+            let begun = self.assembler.shortfall(block).is_some();
+            let symbols = if begun { self.assembler.missing(block).collect() } else { Vec::new() };
+            self.order_symbols(block, symbols);
+        }
+    }
+
+    /// Orders a needed block afresh, trusting nothing that channels brought of it.
+    pub fn order_afresh(&mut self, block: BlockIndex) {
+        self.assembler.discard(block);
+        self.order(block);
+    }
+
+    pub fn take_orders(&mut self) -> Vec<Fetch> {
+        std::mem::take(&mut self.orders)
+    }
+
+    /// Ends a block's order. If that did not prove it, it is needed again.
+    pub fn cancel(&mut self, block: BlockIndex) {
+        if self.fetching.remove(&block).is_some() && !self.have.contains(block) {
+            self.assembler.discard(block);
+            self.needed.insert(block);
+        }
+    }
+
+    /// Takes back every order, because the edge that had them is gone.
+    pub fn recall_orders(&mut self) {
+        self.orders.clear();
+        for block in std::mem::take(&mut self.fetching).into_keys() {
+            if !self.have.contains(block) {
+                self.short.insert(block, Short { source: None, highest: 0, reported: None });
+            }
+        }
+    }
+
+    /// Frees the partly held blocks that nothing is working on.
+    pub fn tidy(&mut self, in_use: impl Fn(BlockIndex) -> bool) {
+        let idle = |block: &BlockIndex| {
+            self.needed.contains(*block) && (!in_use(*block) || self.assembler.is_spoiled(*block))
+        };
+        for block in self.assembler.blocks().filter(idle).collect::<Vec<_>>() {
+            self.assembler.discard(block);
+        }
+    }
+
+    fn lacks_at_most(&self, block: BlockIndex, one_in: usize) -> bool {
+        let most = self.layout.source_symbols(block).div_ceil(one_in);
+        self.assembler.shortfall(block).is_some_and(|shortfall| shortfall <= most)
+    }
+
+    fn order_symbols(&mut self, block: BlockIndex, symbols: Vec<u8>) {
+        let count = if symbols.is_empty() { self.layout.source_symbols(block) } else { symbols.len() };
+        self.fetching.insert(block, count);
+        self.orders.push(Fetch { block, symbols });
+    }
+
+    fn settle(&mut self, block: BlockIndex, added: Added) -> Added {
+        if matches!(added, Added::Proven(_)) {
+            self.have.insert(block);
+            self.needed.remove(block);
+            self.short.remove(&block);
+        }
+        added
+    }
+}

@@ -1,0 +1,85 @@
+//! Finds the line's rate from the spacing of packets.
+//!
+//! No two packets come off a line closer than its rate allows, and two that were sent back to
+//! back come off exactly that close. Edges send such pairs, so a console learns its rate within
+//! a few packets, and without ever overflowing the line.
+
+use std::time::Duration;
+
+use crate::layout::IP_UDP_OVERHEAD;
+use crate::time::Time;
+
+/// Gaps in one measurement.
+const SAMPLES: usize = 64;
+/// So many of the closest gaps are passed over, since reordering makes false ones.
+const OUTLIERS: usize = 3;
+/// Measurements start no more often than this.
+const INTERVAL: Duration = Duration::from_millis(100);
+/// Smaller packets pass too quickly to time.
+const SMALLEST_TIMED: usize = 600;
+
+pub(super) struct Line {
+    /// Bits of all packets that have arrived.
+    pub bits: u64,
+    last_arrival: Time,
+    started: Time,
+    samples: Vec<f32>,
+    fresh: Option<f32>,
+}
+
+impl Line {
+    pub fn new() -> Self {
+        let (last_arrival, started) = Default::default();
+        Self { bits: 0, last_arrival, started, samples: Vec::with_capacity(SAMPLES), fresh: None }
+    }
+
+    pub fn note(&mut self, arrived: Time, udp_payload: usize) {
+        let bits = 8 * (udp_payload + IP_UDP_OVERHEAD) as u64;
+        self.bits += bits;
+        if arrived < self.last_arrival {
+            return;
+        }
+        let gap = arrived - std::mem::replace(&mut self.last_arrival, arrived);
+        if udp_payload < SMALLEST_TIMED || arrived < self.started {
+            return;
+        }
+        self.samples.push(bits as f32 / gap.as_secs_f32());
+        if self.samples.len() == SAMPLES {
+            self.fresh = self.glance();
+            self.samples.clear();
+            self.started = (self.started + INTERVAL).max(arrived - INTERVAL);
+        }
+    }
+
+    /// A full measurement, in bits a second, if one has ended since the last call.
+    pub fn measurement(&mut self) -> Option<f32> {
+        self.fresh.take()
+    }
+
+    /// What the gaps so far suggest. With few of them, it may be far too low.
+    pub fn glance(&mut self) -> Option<f32> {
+        let rank = OUTLIERS.min(self.samples.len() / 5);
+        (rank < self.samples.len())
+            .then(|| *self.samples.select_nth_unstable_by(rank, |a, b| b.total_cmp(a)).1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pairs_give_the_rate_of_a_nearly_empty_line_despite_a_reordered_packet() {
+        let (mut line, mut at) = (Line::new(), Time(Duration::from_secs(1)));
+        for packet in 0..SAMPLES {
+            at += Duration::from_micros(match packet {
+                20 => 7,
+                _ if packet % 8 == 1 => 240,
+                _ => 5000,
+            });
+            line.note(at, 1472);
+        }
+        assert!((line.measurement().unwrap() / 50e6 - 1.0).abs() < 1e-3);
+        assert_eq!(line.measurement(), None);
+    }
+}

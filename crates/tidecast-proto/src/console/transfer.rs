@@ -1,0 +1,323 @@
+//! A download once its object is known: shares the line between channels and unicast.
+
+use std::time::Duration;
+
+use super::account::Account;
+use super::congestion::Congestion;
+use super::ledger::Ledger;
+use super::line::Line;
+use super::outbox::{Outbox, Output};
+use super::tuner::Tuner;
+use super::{Event, Progress};
+use crate::assembler::Added;
+use crate::block_set::BlockSet;
+use crate::ids::BlockIndex;
+use crate::layout::{Layout, SYMBOLS_PER_SLOT};
+use crate::message::{LOSS_BUCKETS, MAX_FETCHES, Offer, Report, Request};
+use crate::packet::{channel_id_of, symbol_of};
+use crate::time::Time;
+
+/// The least and most of the line that is kept free of channels, for repair.
+const RESERVE: std::ops::RangeInclusive<f64> = 0.008..=0.25;
+/// The budget for channels is left alone until it is this far out, since a change costs a switch.
+const BUDGET_STEP: f64 = 0.012;
+/// Unicast fills the line while channels are held to less than this share of it.
+const STARVED: f64 = 0.5;
+/// Whole blocks are on order for this much of the line.
+const ORDER_AHEAD: Duration = Duration::from_millis(300);
+/// Multicast has this long to come back before unicast takes over.
+const FALLBACK_WAIT: Duration = Duration::from_millis(250);
+/// With this little of the download left, repair no longer waits for a report.
+const LAST_STRETCH: Duration = Duration::from_secs(3);
+/// With this little, it no longer waits for parity on a channel either.
+const LAST_MOMENT: Duration = Duration::from_millis(500);
+/// Channels are left for a while after this many more blocks have been spoiled than proven.
+const SPOILED_LEAD: u32 = 24;
+const SPOILED_REST: Duration = Duration::from_secs(5);
+
+pub(super) struct Transfer {
+    pub layout: Layout,
+    pub ledger: Ledger,
+    pub tuner: Tuner,
+    pub account: Account,
+    congestion: Congestion,
+    /// The line's rate, as far as it is known.
+    pub line_bps: f64,
+    fastest_bps: f64,
+    measured: bool,
+    budget_bps: f64,
+    /// What the present edge has been told it may send.
+    pub allowed_bps: Option<f64>,
+    /// Repair lately, in bits a second, and the symbols ordered when that was worked out.
+    repair: (f64, u64),
+    losses: [u32; LOSS_BUCKETS],
+    spoiled_lead: u32,
+    resting_until: Time,
+    pub last_proven: Time,
+}
+
+/// What the application allows.
+#[derive(Clone, Copy)]
+pub(super) struct Allowed {
+    pub multicast: bool,
+    pub cap_bps: Option<u64>,
+}
+
+impl Transfer {
+    pub fn new(now: Time, offer: &Offer, have: BlockSet) -> Self {
+        Self {
+            layout: offer.layout,
+            ledger: Ledger::new(offer.layout, have),
+            tuner: Tuner::new(offer.layout, offer.stripes.clone()),
+            account: Account::default(),
+            congestion: Congestion::new(now),
+            line_bps: offer.slowest_line_bps.max(1) as f64,
+            fastest_bps: offer.fastest_line_bps.max(1) as f64,
+            measured: false,
+            budget_bps: 0.0,
+            allowed_bps: None,
+            repair: (0.0, 0),
+            losses: [0; LOSS_BUCKETS],
+            spoiled_lead: 0,
+            resting_until: now,
+            last_proven: now,
+        }
+    }
+
+    pub fn progress(&self) -> Progress {
+        let symbol = self.layout.symbol_size() as u64;
+        Progress {
+            proven_bytes: self.ledger.proven_bytes(),
+            total_bytes: self.layout.length(),
+            multicast_bytes: self.account.channel_packets * symbol,
+            unicast_bytes: self.account.unicast_symbols * symbol,
+            channels: self.tuner.joined().count(),
+        }
+    }
+
+    /// Takes in a channel packet, and returns whether it could be read.
+    pub fn hear_channel(&mut self, arrived: Time, packet: &mut [u8], outbox: &mut Outbox) -> Option<()> {
+        let (channel, grant) = self.tuner.grant_mut(channel_id_of(packet)?)?;
+        let reception = grant.reception.as_mut()?;
+        let opened = grant.opener.open(packet).ok()?;
+        let (block, number) = reception.numbering.locate(opened.number);
+        let symbol = symbol_of(&self.layout, block, number, opened.payload).ok()?;
+
+        let first = reception.last_heard.is_none();
+        let step = reception.note(arrived, opened.number, &self.layout);
+        self.congestion.note(arrived, step.expected, step.received);
+        self.account.channel_packets += 1;
+        self.account.lost += step.missed;
+        let added = self.ledger.add_from_channel((block, number), symbol, step.in_place);
+
+        let needed_before = self.ledger.needed.len();
+        if let Some((first_slot, count)) = step.passed {
+            for slot in first_slot..first_slot + count {
+                let (block, _) = reception.numbering.locate(slot * SYMBOLS_PER_SLOT as u64);
+                self.ledger.passed(block, channel, slot);
+            }
+        }
+        if let Some((block, slot)) = reception.take_finished_entry() {
+            self.ledger.passed(block, channel, slot);
+        }
+        if let Some(lost) = step.lost_in_first {
+            self.losses[(lost as usize).min(LOSS_BUCKETS - 1)] += 1;
+        }
+        let proven = matches!(added, Added::Proven(_));
+        match added {
+            Added::Proven(_) => {
+                reception.acknowledge(opened.number);
+                self.spoiled_lead = self.spoiled_lead.saturating_sub(1);
+            }
+            Added::Spoiled => self.spoiled_lead += 1,
+            Added::Duplicate if usize::from(number) >= self.layout.source_symbols(block) => {
+                self.account.spare_parity += 1;
+            }
+            _ => {}
+        }
+        if first {
+            self.tuner.first_packet(arrived, channel);
+        }
+        if proven || self.ledger.needed.len() < needed_before {
+            let stripe = self.tuner.stripes()[usize::from(channel)].range();
+            let needed = &self.ledger.needed;
+            if needed.next_in(block..stripe.end).or_else(|| needed.next_in(stripe)).is_none() {
+                self.tuner.plan_at = Time::default();
+            }
+        }
+        self.deliver(arrived, added, outbox);
+        Some(())
+    }
+
+    /// Takes in symbols from the edge, and returns whether they were well formed.
+    pub fn hear_edge(&mut self, now: Time, at: (BlockIndex, u8), bytes: &[u8], outbox: &mut Outbox) -> bool {
+        let (block, first) = at;
+        let symbols = bytes.chunks_exact(self.layout.symbol_size());
+        if block >= self.layout.blocks()
+            || !symbols.remainder().is_empty()
+            || usize::from(first) + symbols.len() > self.layout.source_symbols(block)
+        {
+            return false;
+        }
+        for (number, symbol) in (first..).zip(symbols) {
+            self.account.unicast_symbols += 1;
+            let added = self.ledger.add_from_edge(block, number, symbol);
+            self.deliver(now, added, outbox);
+        }
+        true
+    }
+
+    /// Brings the line's rate and the budget for channels up to date.
+    pub fn measure(&mut self, now: Time, line: &mut Line, allowed: Allowed) {
+        let flowing = self.tuner.flowing_bps() as f64;
+        let full = line.measurement();
+        self.measured |= full.is_some();
+        if let Some(rate) = full.or_else(|| line.glance().filter(|_| !self.measured)) {
+            let rate = f64::from(rate).min(self.fastest_bps);
+            // A low reading may only mean that no pair came. Below what is flowing, it can't.
+            if rate > self.line_bps * 1.002 {
+                self.line_bps = rate;
+            } else if full.is_some() && rate < flowing.min(self.line_bps * 0.998) {
+                self.line_bps = rate.max(1e4);
+                self.congestion.excuse(now);
+            }
+        }
+        if let Some(loss) = self.congestion.verdict(now) {
+            if self.tuner.gateway.blame_slow_leave(now) {
+                self.congestion.excuse(now + Duration::from_secs(1));
+            } else {
+                self.congestion.back_off(now, loss, flowing);
+            }
+        }
+        self.congestion.recover(now, self.line_bps);
+
+        let budget = self.usable_bps(allowed) * (1.0 - self.reserve());
+        let budget = budget.min(self.congestion.ceiling_bps.unwrap_or(f64::MAX));
+        if (budget / self.budget_bps - 1.0).abs() > BUDGET_STEP {
+            (self.budget_bps, self.tuner.plan_at) = (budget, now);
+        }
+        let taken = if self.is_falling_back(now, allowed) && !self.ledger.needed.is_empty() { self.line_bps } else { flowing };
+        self.account.review(now, line.bits, self.line_bps, taken);
+    }
+
+    /// Joins and leaves channels, and orders what they won't bring.
+    pub fn steer(&mut self, now: Time, allowed: Allowed, outbox: &mut Outbox) {
+        if self.spoiled_lead >= SPOILED_LEAD {
+            (self.spoiled_lead, self.resting_until) = (0, now + SPOILED_REST);
+        }
+        let falling_back = self.is_falling_back(now, allowed);
+        if !allowed.multicast || now < self.resting_until {
+            self.tuner.release_all(now, &mut self.ledger, outbox);
+            self.tuner.plan_at = now + Duration::from_secs(1);
+        } else if now >= self.tuner.plan_at {
+            let unicast = self.tuner.plan(now, self.budget_bps as u64, &mut self.ledger, outbox);
+            if outbox.connected && !falling_back {
+                unicast.into_iter().for_each(|block| self.ledger.order(block));
+            }
+        }
+        if !outbox.connected {
+            return;
+        }
+        let left_bits = 8.0 * f64::from(self.ledger.needed.len()) * self.layout.block_size() as f64;
+        let seconds_left = left_bits / self.line_bps;
+        if seconds_left < LAST_STRETCH.as_secs_f64() {
+            self.ledger.resolve_shorts(now, seconds_left < LAST_MOMENT.as_secs_f64());
+        }
+        if falling_back {
+            self.order_ahead(allowed);
+        }
+    }
+
+    /// Orders whatever would prove a block soonest.
+    pub fn order_anything(&mut self, now: Time) {
+        self.ledger.resolve_shorts(now, true);
+        if self.ledger.on_order() == 0
+            && let Some(block) = self.ledger.needed.iter().next()
+        {
+            self.ledger.order_afresh(block);
+        }
+    }
+
+    /// Sends the orders that have built up, and the pace at which to answer them.
+    pub fn send_orders(&mut self, allowed: Allowed, stalled: bool, outbox: &mut Outbox) {
+        let usable = self.usable_bps(allowed);
+        let free = usable * 0.998 - self.tuner.planned_bps.max(self.tuner.flowing_bps()) as f64;
+        let least = if stalled { 0.5 } else { 1.5 * self.reserve() };
+        let allowance = free.max(usable * least);
+        let moved = self.allowed_bps.is_none_or(|told| (allowance - told).abs() > usable * 0.01);
+        if moved && self.ledger.on_order() > 0 {
+            self.allowed_bps = Some(allowance);
+            outbox.send(Request::Allow(allowance as u64));
+        }
+        // Each message stays well inside the edge's limit on length.
+        for orders in self.ledger.take_orders().chunks(48) {
+            outbox.send(Request::Fetch(orders.to_vec()));
+        }
+    }
+
+    /// Makes the report of the last `elapsed`, and orders the repairs that are due with it.
+    pub fn report(&mut self, now: Time, elapsed: Duration, outbox: &mut Outbox) -> Report {
+        self.ledger.resolve_shorts(now, false);
+        let ordered = self.ledger.repair_symbols - self.repair.1;
+        let rate = (ordered * self.layout.packet_bits()) as f64 / elapsed.as_secs_f64().max(0.05);
+        let weight = (elapsed.as_secs_f64() / 10.0).min(0.5);
+        let rate = rate.min(self.repair.0 * 2.0 + self.line_bps * 0.03);
+        self.repair = (self.repair.0 + (rate - self.repair.0) * weight, self.ledger.repair_symbols);
+
+        let in_use: Vec<_> = self.tuner.joined().flat_map(|(_, r)| [r.current(), r.entry.map(|e| e.0)]).collect();
+        self.ledger.tidy(|block| in_use.contains(&Some(block)));
+        self.tuner.acknowledge(now, outbox);
+        let mut losses = std::mem::take(&mut self.losses).to_vec();
+        while losses.last() == Some(&0) {
+            losses.pop();
+        }
+        let shortfalls = self.ledger.take_shortfalls(now, self.tuner.board.parity);
+        Report { losses, shortfalls, wants_board: false }
+    }
+
+    fn deliver(&mut self, now: Time, added: Added, outbox: &mut Outbox) {
+        if let Added::Proven(block) = added {
+            self.last_proven = self.last_proven.max(now);
+            self.account.bare_bytes += block.data().len() as u64;
+            self.account.source_symbols += self.layout.source_symbols(block.index()) as u64;
+            outbox.push(Output::Block(block));
+            outbox.event(Event::Progress(self.progress()));
+        }
+    }
+
+    fn usable_bps(&self, allowed: Allowed) -> f64 {
+        self.line_bps.min(allowed.cap_bps.map_or(f64::MAX, |cap| cap.max(1) as f64))
+    }
+
+    fn reserve(&self) -> f64 {
+        (1.2 * self.repair.0 / self.line_bps).clamp(*RESERVE.start(), *RESERVE.end())
+    }
+
+    /// Whether unicast should fill the line, because channels can't.
+    fn is_falling_back(&self, now: Time, allowed: Allowed) -> bool {
+        let starved = self.usable_bps(allowed) * STARVED;
+        let never_heard = self.account.channel_packets == 0;
+        !allowed.multicast
+            || now < self.resting_until
+            || self.tuner.down_since.is_some_and(|since| never_heard || now - since > FALLBACK_WAIT)
+            || self.congestion.ceiling_bps.is_some_and(|ceiling| ceiling < starved)
+            || (now < self.tuner.refused_until && (self.tuner.planned_bps as f64) < starved)
+    }
+
+    /// Keeps whole blocks on order, those that no joined channel is bringing first.
+    fn order_ahead(&mut self, allowed: Allowed) {
+        let bytes = self.usable_bps(allowed) / 8.0 * ORDER_AHEAD.as_secs_f64();
+        let window = (bytes as usize / self.layout.block_size()).clamp(3, MAX_FETCHES / 2);
+        if self.ledger.on_order() > window * 2 / 3 {
+            return;
+        }
+        let flowing = self.tuner.joined().filter(|(_, reception)| reception.last_heard.is_some());
+        let coming: Vec<_> = flowing.map(|(stripe, _)| stripe.range()).collect();
+        let needed = &self.ledger.needed;
+        let is_coming = |block: &BlockIndex| coming.iter().any(|stripe| stripe.contains(block));
+        let blocks = needed.iter().filter(|b| !is_coming(b)).chain(needed.iter().filter(is_coming));
+        for block in blocks.take(window - self.ledger.on_order()).collect::<Vec<_>>() {
+            self.ledger.order(block);
+        }
+    }
+}

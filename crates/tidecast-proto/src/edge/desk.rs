@@ -1,0 +1,303 @@
+//! Serves a share of an edge's consoles: admits or refuses them, and takes them in turn.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::hub::{Hub, Outlook};
+use super::lineup::Lineup;
+use super::member::{Member, Violation};
+use super::{Blocks, Lines, Moment};
+use crate::catalogue::Title;
+use crate::ids::{ConsoleId, Name};
+use crate::message::{Message, Notice, Offer, Request, ToConsole, ToEdge};
+use crate::refusal::Refusal;
+use crate::time::Time;
+
+/// Every console is looked at this often, a few of them at each tick.
+const SWEEP: Duration = Duration::from_millis(500);
+const TICK: Duration = Duration::from_millis(10);
+/// How long a console has to say hello, and to read a refusal.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// Three packets that a new console times, to find its line's rate before it picks channels.
+const PROBE_BYTES: usize = 3600;
+/// Turns of unicast in one call, so that a busy desk still hears its consoles.
+const TURNS_AT_ONCE: usize = 128;
+/// How soon a console whose stream was full gets another turn.
+const FULL_STREAM_WAIT: Duration = Duration::from_millis(2);
+
+/// A connection's place at a desk. Keep them small: they index a vector.
+pub type Seat = usize;
+
+/// The consoles of one thread.
+pub struct Desk {
+    hub: Arc<Hub>,
+    outlook: Arc<Outlook>,
+    seats: Vec<Option<Occupant>>,
+    lineups: BTreeMap<u32, Arc<Lineup>>,
+    /// Consoles with fetches, by when their turn is. Entries that `turns` disowns are stale.
+    waiting: BinaryHeap<Reverse<(Time, Seat)>>,
+    turns: BTreeMap<Seat, Time>,
+    sweep_from: Seat,
+    last_sweep: Time,
+    strained: bool,
+    rng: SmallRng,
+}
+
+enum Occupant {
+    /// Not admitted, or no longer, and closed at this time.
+    Visitor { until: Time, refused: bool },
+    Member(Box<Member>),
+}
+
+impl Desk {
+    /// An empty desk. The seed only spreads retry times.
+    pub fn new(hub: Arc<Hub>, seed: u64) -> Self {
+        Self {
+            outlook: hub.outlook(),
+            hub,
+            seats: Vec::new(),
+            lineups: BTreeMap::new(),
+            waiting: BinaryHeap::new(),
+            turns: BTreeMap::new(),
+            sweep_from: 0,
+            last_sweep: Time::default(),
+            strained: false,
+            rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    /// Says whether this desk's thread is out of CPU. While it is, new consoles are refused.
+    pub fn set_strained(&mut self, strained: bool) {
+        self.strained = strained;
+    }
+
+    /// Seats a new connection.
+    pub fn connect(&mut self, now: Time, seat: Seat) {
+        self.disconnect(seat);
+        if self.seats.len() <= seat {
+            self.seats.resize_with(seat + 1, || None);
+        }
+        self.seats[seat] = Some(Occupant::Visitor { until: now + PATIENCE, refused: false });
+    }
+
+    /// Forgets a connection.
+    pub fn disconnect(&mut self, seat: Seat) {
+        self.turns.remove(&seat);
+        if let Some(Occupant::Member(member)) = self.seats.get_mut(seat).and_then(Option::take) {
+            member.depart(&self.hub);
+        }
+    }
+
+    /// Takes in a console's message.
+    pub fn hear(
+        &mut self,
+        moment: Moment<'_>,
+        seat: Seat,
+        message: ToEdge<'_>,
+        blocks: &mut dyn Blocks,
+        lines: &mut dyn Lines,
+    ) {
+        let outcome = match (self.seats.get_mut(seat).and_then(Option::as_mut), message) {
+            (None | Some(Occupant::Visitor { refused: true, .. }), _) => return,
+            (Some(Occupant::Visitor { .. }), Message::Own(Request::Hello { token, name })) => {
+                self.admit(moment, seat, (&token, name), blocks, lines)
+            }
+            (Some(Occupant::Visitor { .. }), _) => Err(Refusal::Misbehaved),
+            (Some(Occupant::Member(member)), message) => {
+                standing(moment, &self.outlook, &member.console, &member.name).and_then(|_| {
+                    let context = (moment, &*self.hub, &*self.outlook);
+                    let heard = member.hear(message, context, &mut |reply| lines.tell(seat, &reply));
+                    heard.map_err(|Violation| Refusal::Misbehaved)
+                })
+            }
+        };
+        match outcome {
+            Ok(()) => self.queue(moment.now, seat),
+            Err(reason) => self.refuse(moment, seat, reason, lines),
+        }
+    }
+
+    /// Turns a console away, and closes its connection once it has had time to read why.
+    pub fn refuse(&mut self, moment: Moment<'_>, seat: Seat, reason: Refusal, lines: &mut dyn Lines) {
+        match self.seats.get(seat) {
+            None | Some(None | Some(Occupant::Visitor { refused: true, .. })) => return,
+            Some(Some(Occupant::Member(member))) if reason == Refusal::Withdrawn => {
+                member.grants.retire_all(&mut |retire| lines.tell(seat, &retire));
+            }
+            _ => {}
+        }
+        self.disconnect(seat);
+        self.seats[seat] = Some(Occupant::Visitor { until: moment.now + PATIENCE, refused: true });
+        self.hub.stats.refusals.add(1);
+        self.hub.stats.dropped_messages.add((reason == Refusal::Misbehaved).into());
+        let millis = match reason {
+            // Another edge can probably serve at once.
+            Refusal::Draining | Refusal::Filling | Refusal::NoQuorum => 20..300,
+            Refusal::UnknownTitle | Refusal::NotReleased => 500..2500,
+            _ => 2000..6000,
+        };
+        let retry_after = Duration::from_millis(self.rng.random_range(millis));
+        let edges = if reason.is_final() { Vec::new() } else { edges(moment) };
+        lines.tell(seat, &ToConsole::Own(Notice::Refused { reason, retry_after, edges }));
+    }
+
+    /// Does what is due, and returns when it next has something to do.
+    pub fn run(&mut self, moment: Moment<'_>, blocks: &mut dyn Blocks, lines: &mut dyn Lines) -> Time {
+        if moment.now >= self.last_sweep + TICK {
+            self.outlook = self.hub.outlook();
+            self.sweep(moment, lines);
+        }
+        let next_turn = self.serve_fetches(moment.now, blocks, lines);
+        next_turn.into_iter().fold(self.last_sweep + TICK, Time::min)
+    }
+
+    fn admit(
+        &mut self,
+        moment: Moment<'_>,
+        seat: Seat,
+        (token, name): (&str, Name),
+        blocks: &mut dyn Blocks,
+        lines: &mut dyn Lines,
+    ) -> Result<(), Refusal> {
+        self.outlook = self.hub.outlook();
+        // An edge that is alone has only its own wall clock, so it passes no final judgement.
+        in_service(moment, &self.outlook)?;
+        let console = lines.identify(token).ok_or(Refusal::BadToken)?;
+        let title = standing(moment, &self.outlook, &console, &name)?;
+        if title.release_at.is_some_and(|at| lines.wall_clock() < at) {
+            return Err(Refusal::NotReleased);
+        }
+        let board = self.outlook.boards.get(&title.number).filter(|_| blocks.holds(&title.layout));
+        let board = board.ok_or(Refusal::Filling)?.as_ref().clone();
+        if self.strained || !self.hub.stats.connections.take_one_of(self.hub.limits.connections) {
+            return Err(Refusal::Overloaded);
+        }
+        let provider = &self.hub.provider;
+        if provider.slowest_line_bps < provider.fastest_line_bps {
+            lines.tell(seat, &ToConsole::Padding(PROBE_BYTES));
+        }
+        let offer = Offer {
+            layout: title.layout,
+            stripes: title.stripes.clone(),
+            slowest_line_bps: provider.slowest_line_bps,
+            fastest_line_bps: provider.fastest_line_bps,
+            edges: edges(moment),
+            now: moment.fleet_now.unwrap_or_default(),
+            board,
+        };
+        lines.tell(seat, &ToConsole::Own(Notice::Offer(Box::new(offer))));
+        let lineup = self.lineups.entry(title.number).or_insert_with(|| Lineup::new(title).into());
+        let member = Member::new(moment.now, console, name, lineup.clone(), &self.hub);
+        self.seats[seat] = Some(Occupant::Member(Box::new(member)));
+        Ok(())
+    }
+
+    fn sweep(&mut self, moment: Moment<'_>, lines: &mut dyn Lines) {
+        let elapsed = moment.now - std::mem::replace(&mut self.last_sweep, moment.now);
+        let share = elapsed.div_duration_f64(SWEEP).min(1.0);
+        for _ in 0..(self.seats.len() as f64 * share).ceil() as usize {
+            let seat = self.sweep_from % self.seats.len();
+            self.sweep_from = seat + 1;
+            match &mut self.seats[seat] {
+                Some(Occupant::Visitor { until, .. }) if *until <= moment.now => {
+                    self.disconnect(seat);
+                    lines.close(seat);
+                }
+                Some(Occupant::Member(member)) => {
+                    match standing(moment, &self.outlook, &member.console, &member.name) {
+                        Ok(_) => {
+                            // Multiples of the golden ratio spread evenly, however many there are.
+                            let turn = (seat as f64 * 0.618_033_988_749_895).fract() as f32;
+                            let context = (moment, &*self.hub, &*member.lineup);
+                            member.grants.rotate(turn, context, &mut |key| lines.tell(seat, &key));
+                        }
+                        Err(reason) => self.refuse(moment, seat, reason, lines),
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Gives a console a turn, if it has fetches and no earlier one.
+    fn queue(&mut self, earliest: Time, seat: Seat) {
+        let Some(Occupant::Member(member)) = &self.seats[seat] else { return };
+        let due = member.fetches.due();
+        let turn = if member.urgent && due <= earliest { Time::default() } else { due.max(earliest) };
+        if !member.fetches.is_empty() && self.turns.get(&seat).is_none_or(|queued| turn < *queued) {
+            self.turns.insert(seat, turn);
+            self.waiting.push(Reverse((turn, seat)));
+        }
+    }
+
+    /// Serves consoles in turn while the edge's budget lasts. A console that wants little is
+    /// never kept waiting for more than a round by those that want much.
+    fn serve_fetches(&mut self, now: Time, blocks: &mut dyn Blocks, lines: &mut dyn Lines) -> Option<Time> {
+        for _ in 0..TURNS_AT_ONCE {
+            let &Reverse((turn, seat)) = self.waiting.peek()?;
+            let due = turn.max(self.hub.unicast_free_at());
+            if due > now {
+                return Some(due);
+            }
+            self.waiting.pop();
+            if self.turns.get(&seat) != Some(&turn) {
+                continue;
+            }
+            self.turns.remove(&seat);
+            let Some(Occupant::Member(member)) = &mut self.seats[seat] else { continue };
+            if !lines.has_room(seat) {
+                member.urgent = false;
+                self.queue(now + FULL_STREAM_WAIT, seat);
+                continue;
+            }
+            let layout = member.lineup.title.layout;
+            let served =
+                member.fetches.serve(now, &layout, blocks, &mut |data| lines.supply(seat, &data));
+            member.urgent &= !served.finished;
+            member.count_demand(&self.hub);
+            let (stats, symbol) = (&self.hub.stats, layout.symbol_size() as u64);
+            stats.unicast_bytes.add(served.symbols * symbol);
+            stats.unicast_repair_bytes.add(served.repair_symbols * symbol);
+            stats.delivered_bytes.add(served.symbols * symbol);
+            let bits = served.symbols * layout.packet_bits();
+            self.hub.spend_unicast(now, bits, self.outlook.unicast_bps);
+            self.queue(now, seat);
+        }
+        Some(now)
+    }
+}
+
+fn in_service(moment: Moment<'_>, outlook: &Outlook) -> Result<(), Refusal> {
+    if outlook.draining {
+        Err(Refusal::Draining)
+    } else if !outlook.in_touch || moment.lease().is_none() {
+        Err(Refusal::NoQuorum)
+    } else {
+        Ok(())
+    }
+}
+
+/// The title, if this console may be served it now. Nothing hands out a key without this.
+fn standing<'a>(
+    moment: Moment<'a>,
+    outlook: &Outlook,
+    console: &ConsoleId,
+    name: &Name,
+) -> Result<&'a Arc<Title>, Refusal> {
+    if moment.catalogue.revoked.contains(console) {
+        return Err(Refusal::Revoked);
+    }
+    in_service(moment, outlook)?;
+    let title = moment.catalogue.titles.get(name).ok_or(Refusal::UnknownTitle)?;
+    if title.withdrawn { Err(Refusal::Withdrawn) } else { Ok(title) }
+}
+
+fn edges(moment: Moment<'_>) -> Vec<SocketAddr> {
+    moment.catalogue.edges.values().copied().collect()
+}

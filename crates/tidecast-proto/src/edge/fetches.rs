@@ -1,0 +1,114 @@
+//! The symbols that one console is waiting for by unicast.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Blocks;
+use crate::layout::Layout;
+use crate::message::{Fetch, MAX_FETCHES, Notice, ToConsole};
+use crate::pacer::{Pacer, time_to_send};
+use crate::proof::ProvenBlock;
+use crate::time::Time;
+
+/// A console is sent about this much of its allowance at a time.
+const QUANTUM: Duration = Duration::from_millis(4);
+/// Two symbols make a pair of packets that the console can time, and 44 fill one batched send.
+const QUANTUM_SYMBOLS: std::ops::RangeInclusive<u64> = 2..=44;
+/// Time lost to a late thread is made up to this much.
+const CATCH_UP: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(super) struct Fetches {
+    /// Repairs, then whole blocks.
+    queue: VecDeque<Fetch>,
+    /// The first fetch's block, and how many of its symbols have gone.
+    started: Option<(Arc<ProvenBlock>, usize)>,
+    pub allowance_bps: u64,
+    pacer: Pacer,
+}
+
+/// What one turn sent.
+#[derive(Default)]
+pub(super) struct Served {
+    pub symbols: u64,
+    pub repair_symbols: u64,
+    /// Whether it finished a fetch.
+    pub finished: bool,
+}
+
+impl Fetches {
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn due(&self) -> Time {
+        self.pacer.free_at()
+    }
+
+    /// Queues a fetch, unless it is malformed or one too many.
+    pub fn push(&mut self, fetch: Fetch, layout: &Layout) -> bool {
+        let valid = fetch.block < layout.blocks()
+            && fetch.symbols.is_sorted_by(|a, b| a < b)
+            && fetch.symbols.iter().all(|s| usize::from(*s) < layout.source_symbols(fetch.block));
+        if !valid || self.queue.len() >= MAX_FETCHES {
+            return false;
+        }
+        // A block that is nearly whole holds the console's memory, so it goes first.
+        let started = usize::from(self.started.is_some());
+        let ahead = self.queue.iter().skip(started).take_while(|f| !f.symbols.is_empty()).count();
+        let place = if fetch.symbols.is_empty() { self.queue.len() } else { started + ahead };
+        self.queue.insert(place, fetch);
+        true
+    }
+
+    /// Sends one quantum.
+    pub fn serve(
+        &mut self,
+        now: Time,
+        layout: &Layout,
+        blocks: &mut dyn Blocks,
+        send: &mut dyn FnMut(ToConsole<'_>),
+    ) -> Served {
+        let bits = (self.allowance_bps as f64 * QUANTUM.as_secs_f64()) as u64;
+        let quantum =
+            (bits / layout.packet_bits()).clamp(*QUANTUM_SYMBOLS.start(), *QUANTUM_SYMBOLS.end());
+        let mut served = Served::default();
+        while served.symbols < quantum
+            && let Some(fetch) = self.queue.front()
+        {
+            let started = self.started.take();
+            let Some((block, sent)) = started.or_else(|| Some((blocks.block(layout, fetch.block)?, 0)))
+            else {
+                send(ToConsole::Own(Notice::Unavailable(fetch.block)));
+                self.queue.pop_front();
+                served.symbols += 1;
+                continue;
+            };
+            let (total, first, run) = match &fetch.symbols[..] {
+                [] => (layout.source_symbols(fetch.block), sent, usize::MAX),
+                list => {
+                    let run = list[sent..].chunk_by(|a, b| a + 1 == *b).next().unwrap_or_default();
+                    (list.len(), list[sent].into(), run.len())
+                }
+            };
+            let count = run.min(total - sent).min((quantum - served.symbols) as usize);
+            let bytes = &block.coded()[first * layout.symbol_size()..][..count * layout.symbol_size()];
+            send(ToConsole::Symbols { block: fetch.block, first: first as u8, bytes });
+            served.symbols += count as u64;
+            served.repair_symbols += if fetch.symbols.is_empty() { 0 } else { count as u64 };
+            if sent + count < total {
+                self.started = Some((block, sent + count));
+            } else {
+                self.queue.pop_front();
+                served.finished = true;
+            }
+        }
+        let cost = time_to_send(served.symbols * layout.packet_bits(), self.allowance_bps);
+        self.pacer.spend(now, cost, CATCH_UP);
+        if self.queue.is_empty() {
+            self.queue.shrink_to_fit();
+        }
+        served
+    }
+}

@@ -1,0 +1,119 @@
+//! What an edge's desks and its station share.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use super::stats::Stats;
+use crate::catalogue::{Provider, Title};
+use crate::ids::ChannelIndex;
+use crate::message::{Board, LOSS_BUCKETS};
+use crate::pacer::{Pacer, time_to_send};
+use crate::time::Time;
+
+/// Distinct shortfalls of one title that wait for the next heartbeat.
+const MAX_TALLIED_SHORTFALLS: usize = 4096;
+/// Unicast that an edge may send at once after a lull.
+const UNICAST_BURST: Duration = Duration::from_millis(10);
+
+/// One edge's common ground.
+pub struct Hub {
+    pub(super) stats: Arc<Stats>,
+    pub(super) limits: Limits,
+    pub(super) provider: Provider,
+    tally: Mutex<Tally>,
+    outlook: Mutex<Arc<Outlook>>,
+    unicast: Mutex<Pacer>,
+}
+
+/// How many consoles an edge takes.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Past this many members, joins are refused and sent to unicast.
+    pub members: u64,
+    /// Past this many connections, consoles are refused.
+    pub connections: u64,
+}
+
+/// What this edge's consoles want, by title number. Desks write it and the station reads it.
+#[derive(Default)]
+pub(super) struct Tally {
+    pub titles: BTreeMap<u32, TitleTally>,
+    /// The sum of the rates of consoles with fetches waiting.
+    pub unicast_demand_bps: u64,
+    /// Set when a channel gains its first member here, so that its sender hears at once.
+    pub news: bool,
+}
+
+#[derive(Default)]
+pub(super) struct TitleTally {
+    pub takers: u32,
+    pub members: Vec<u32>,
+    /// Member-seconds since the last heartbeat, by source symbols lost in a block.
+    pub losses: [f32; LOSS_BUCKETS],
+    /// Members short since the last heartbeat, by channel and the packet number that they need.
+    pub shortfalls: BTreeMap<(ChannelIndex, u64), u32>,
+}
+
+/// What the station has made of the fleet's heartbeats. Desks read it.
+#[derive(Default)]
+pub(super) struct Outlook {
+    /// Whether a majority of the fleet has been in touch lately.
+    pub in_touch: bool,
+    pub draining: bool,
+    pub unicast_bps: u64,
+    pub boards: BTreeMap<u32, Arc<Board>>,
+}
+
+impl Hub {
+    /// A hub with no consoles.
+    pub fn new(stats: Arc<Stats>, limits: Limits, provider: Provider) -> Arc<Self> {
+        let (tally, outlook, unicast) = Default::default();
+        Arc::new(Self { stats, limits, provider, tally, outlook, unicast })
+    }
+
+    pub(super) fn tally(&self) -> MutexGuard<'_, Tally> {
+        lock(&self.tally)
+    }
+
+    pub(super) fn outlook(&self) -> Arc<Outlook> {
+        lock(&self.outlook).clone()
+    }
+
+    pub(super) fn publish(&self, outlook: Outlook) {
+        self.stats.unicast_budget_bps.set(outlook.unicast_bps);
+        *lock(&self.outlook) = Arc::new(outlook);
+    }
+
+    /// When the edge's unicast budget next has room.
+    pub(super) fn unicast_free_at(&self) -> Time {
+        lock(&self.unicast).free_at()
+    }
+
+    pub(super) fn spend_unicast(&self, now: Time, bits: u64, budget_bps: u64) {
+        lock(&self.unicast).spend(now, time_to_send(bits, budget_bps), UNICAST_BURST);
+    }
+}
+
+impl Tally {
+    pub fn title(&mut self, title: &Title) -> &mut TitleTally {
+        self.titles.entry(title.number).or_insert_with(|| TitleTally {
+            members: vec![0; title.stripes.len()],
+            ..TitleTally::default()
+        })
+    }
+}
+
+impl TitleTally {
+    pub fn count_shortfall(&mut self, channel: ChannelIndex, number: u64) {
+        if let Some(count) = self.shortfalls.get_mut(&(channel, number)) {
+            *count += 1;
+        } else if self.shortfalls.len() < MAX_TALLIED_SHORTFALLS {
+            self.shortfalls.insert((channel, number), 1);
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic stops the whole program")
+}

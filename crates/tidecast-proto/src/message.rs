@@ -1,0 +1,288 @@
+//! What a console and its edge say to each other inside their QUIC streams.
+//!
+//! A message is a varint length, a varint kind and a body. The draft's `MC_*` frames keep their
+//! own types and layouts. Tidecast's additions are postcard-encoded.
+
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::catalogue::Stripe;
+use crate::frame::Frame;
+use crate::ids::{BlockIndex, ChannelId, ChannelIndex, Name};
+use crate::layout::Layout;
+use crate::refusal::Refusal;
+use crate::time::FleetTime;
+use crate::varint::{self, Reader, WireError};
+
+/// The application protocol, with the version of everything in this file.
+pub const ALPN: &[u8] = b"tidecast/1";
+/// The longest message from a console.
+pub const MAX_REQUEST_LEN: usize = 16 << 10;
+/// The longest message from an edge.
+pub const MAX_NOTICE_LEN: usize = 80 << 10;
+/// The most fetches that a console may have waiting at its edge.
+pub const MAX_FETCHES: usize = 512;
+/// The most shortfalls in a report.
+pub const MAX_SHORTFALLS: usize = 128;
+/// The most channels whose keys a console may hold at once.
+pub const MAX_GRANTS: usize = 48;
+/// Buckets in a report's count of blocks by symbols lost. The last takes all greater losses.
+pub const LOSS_BUCKETS: usize = 24;
+
+const KIND_PADDING: u64 = 0;
+const KIND_OWN: u64 = 1;
+const KIND_SYMBOLS: u64 = 2;
+
+/// One message, in the direction that `Own` belongs to.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Message<'a, Own> {
+    /// One of the draft's frames.
+    Draft(Frame),
+    /// One of Tidecast's additions.
+    Own(Own),
+    /// Consecutive source symbols of a block, in answer to a fetch.
+    Symbols {
+        /// The block.
+        block: BlockIndex,
+        /// The first symbol's number.
+        first: u8,
+        /// A whole number of symbols.
+        bytes: &'a [u8],
+    },
+    /// This many zeros. A console times their packets to find its line's rate.
+    Padding(usize),
+}
+
+/// A message from a console.
+pub type ToEdge<'a> = Message<'a, Request>;
+/// A message from an edge.
+pub type ToConsole<'a> = Message<'a, Notice>;
+
+/// What a console says beyond the draft.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// The first message.
+    Hello {
+        /// The console's signed identity.
+        token: String,
+        /// The title that it wants.
+        name: Name,
+    },
+    /// Asks for a channel's announcement, keys and `MC_JOIN`.
+    Join(ChannelIndex),
+    /// Confirms that the console holds this epoch's key for each of its channels.
+    HasKeys(u64),
+    /// The periodic report, which is also the console's heartbeat.
+    Report(Report),
+    /// Asks for symbols by unicast.
+    Fetch(Vec<Fetch>),
+    /// Sets how fast the edge may answer fetches, in bits a second.
+    Allow(u64),
+    /// Says that no block has been proven for this long.
+    Stalled(Duration),
+}
+
+/// What a console has seen since its last report.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// Element `n` counts blocks that lost `n` source symbols on a channel.
+    pub losses: Vec<u32>,
+    /// For each block that came up short: its channel, and the packet number up to which parity
+    /// would complete it. Numbers rise within a channel.
+    pub shortfalls: Vec<(ChannelIndex, u64)>,
+    /// Asks for a fresh [`Board`].
+    pub wants_board: bool,
+}
+
+/// Source symbols of one block.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fetch {
+    /// The block.
+    pub block: BlockIndex,
+    /// The symbols' numbers, rising. An empty list means all of them.
+    pub symbols: Vec<u8>,
+}
+
+/// What an edge says beyond the draft.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Notice {
+    /// The answer to a hello.
+    Offer(Box<Offer>),
+    /// Where the channels are.
+    Board(Board),
+    /// Follows an `MC_ANNOUNCE`.
+    Announced {
+        /// The ID in the announcement.
+        id: ChannelId,
+        /// The channel that it belongs to.
+        channel: ChannelIndex,
+        /// Sources to join besides the one in the announcement.
+        standbys: Vec<IpAddr>,
+    },
+    /// Comes before an epoch's first `MC_KEY`.
+    Epoch {
+        /// The key sequence number.
+        sequence: u64,
+        /// When its keys come into use.
+        start: FleetTime,
+        /// When they go out of use.
+        end: FleetTime,
+    },
+    /// The console should use unicast, and ask for channels again later.
+    JoinRefused {
+        /// The channel asked for.
+        channel: ChannelIndex,
+        /// How long to wait before asking for any more.
+        retry_after: Duration,
+    },
+    /// The edge dropped a fetch of this block, because it can't read it just now.
+    Unavailable(BlockIndex),
+    /// Ends the connection, unless the reason is [`Refusal::Busy`].
+    Refused {
+        /// Why.
+        reason: Refusal,
+        /// When to ask again.
+        retry_after: Duration,
+        /// The fleet's other edges.
+        edges: Vec<SocketAddr>,
+    },
+}
+
+/// A title and its channels.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    /// The object, whose hash every block must prove.
+    pub layout: Layout,
+    /// What each channel carries.
+    pub stripes: Vec<Stripe>,
+    /// The slowest line on sale, at whose rate a console starts.
+    pub slowest_line_bps: u64,
+    /// The fastest, above which it believes no measurement.
+    pub fastest_line_bps: u64,
+    /// The fleet's edges.
+    pub edges: Vec<SocketAddr>,
+    /// The fleet's clock when this was sent.
+    pub now: FleetTime,
+    /// Where the channels are.
+    pub board: Board,
+}
+
+/// Where a title's channels were at one moment.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Board {
+    /// That moment.
+    pub at: FleetTime,
+    /// Parity symbols now sent with every block.
+    pub parity: u8,
+    /// Channels of higher tiers can't be joined.
+    pub open_tier: u8,
+    /// How far each channel is through its stripe, in 65,536ths.
+    pub positions: Vec<u16>,
+}
+
+impl<'a, Own: Serialize + DeserializeOwned> Message<'a, Own> {
+    /// Appends the message, with its length.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let mut head = Vec::new();
+        let mut tail: &[u8] = &[];
+        match self {
+            Self::Draft(frame) => frame.encode(&mut head),
+            Self::Own(own) => {
+                varint::put(&mut head, KIND_OWN);
+                head = postcard::to_extend(own, head).expect("a vector takes any message");
+            }
+            Self::Symbols { block, first, bytes } => {
+                varint::put(&mut head, KIND_SYMBOLS);
+                varint::put(&mut head, (*block).into());
+                head.push(*first);
+                tail = bytes;
+            }
+            Self::Padding(zeros) => {
+                varint::put(&mut head, KIND_PADDING);
+                head.resize(1 + zeros, 0);
+            }
+        }
+        varint::put(out, (head.len() + tail.len()) as u64);
+        out.extend_from_slice(&head);
+        out.extend_from_slice(tail);
+    }
+
+    /// Takes the first message off `stream`, or returns `None` if it has not all arrived.
+    pub fn decode(stream: &mut &'a [u8], limit: usize) -> Result<Option<Self>, WireError> {
+        let mut reader = Reader::new(stream);
+        let Ok(length) = reader.varint() else { return Ok(None) };
+        if length > limit as u64 {
+            return Err(WireError::Invalid("the message is too long"));
+        }
+        let Ok(body) = reader.bytes(length as usize) else { return Ok(None) };
+        *stream = reader.rest();
+        Self::decode_body(&mut Reader::new(body)).map(Some)
+    }
+
+    fn decode_body(body: &mut Reader<'a>) -> Result<Self, WireError> {
+        const MALFORMED: WireError = WireError::Invalid("the message's body is malformed");
+        let message = match body.varint()? {
+            KIND_PADDING => Self::Padding(body.rest().len()),
+            KIND_OWN => match postcard::take_from_bytes(body.rest()) {
+                Ok((own, [])) => Self::Own(own),
+                _ => return Err(MALFORMED),
+            },
+            KIND_SYMBOLS => Self::Symbols {
+                block: body.varint()?.try_into().map_err(|_| MALFORMED)?,
+                first: body.u8()?,
+                bytes: body.rest(),
+            },
+            kind => Self::Draft(
+                Frame::decode(kind, body)?.ok_or(WireError::Invalid("unknown kind of message"))?,
+            ),
+        };
+        if body.is_empty() { Ok(message) } else { Err(MALFORMED) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn a_message_arrives_whole_or_not_at_all(
+            losses: Vec<u32>, shortfalls: Vec<(u16, u64)>, wants_board: bool,
+        ) {
+            let sent = ToEdge::Own(Request::Report(Report { losses, shortfalls, wants_board }));
+            let mut wire = Vec::new();
+            sent.encode(&mut wire);
+            for cut in 0..wire.len() {
+                prop_assert_eq!(ToEdge::decode(&mut &wire[..cut], MAX_REQUEST_LEN), Ok(None));
+            }
+            let mut stream = &wire[..];
+            prop_assert_eq!(ToEdge::decode(&mut stream, MAX_REQUEST_LEN), Ok(Some(sent)));
+            prop_assert!(stream.is_empty());
+        }
+
+        #[test]
+        fn whatever_decodes_encodes_to_the_same_message(kind in 0..4u8, tag in 0..8u8, rest in prop::collection::vec(0..4u8, 0..8)) {
+            let wire = [&[rest.len() as u8 + 2, kind, tag][..], &rest].concat();
+            if let Ok(Some(message)) = ToConsole::decode(&mut &wire[..], MAX_NOTICE_LEN) {
+                let mut again = Vec::new();
+                message.encode(&mut again);
+                prop_assert_eq!(ToConsole::decode(&mut &again[..], MAX_NOTICE_LEN), Ok(Some(message)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_length_past_the_limit_is_an_error_before_the_body_arrives() {
+        let mut wire = Vec::new();
+        varint::put(&mut wire, MAX_REQUEST_LEN as u64 + 1);
+        assert!(ToEdge::decode(&mut &wire[..], MAX_REQUEST_LEN).is_err());
+    }
+}
