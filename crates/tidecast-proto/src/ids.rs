@@ -26,7 +26,7 @@ impl fmt::Display for EdgeId {
 }
 
 /// What a channel packet carries in place of a connection ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ChannelId(pub [u8; 8]);
 
 /// A channel's place in its title's list of stripes.

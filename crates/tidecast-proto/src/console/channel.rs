@@ -59,7 +59,15 @@ impl Channel {
             grant.opener.add_key(sequence, from_packet_number, &secret);
             grant.latest = grant.latest.max(sequence);
             let (header_secret, (starts, ends)) = (self.header_secret.clone(), span);
-            outbox.event(Event::Key { channel, header_secret, secret, sequence, from_packet_number, starts, ends });
+            outbox.event(Event::Key {
+                channel,
+                header_secret,
+                secret,
+                sequence,
+                from_packet_number,
+                starts,
+                ends,
+            });
         }
     }
 
@@ -84,7 +92,11 @@ impl Channel {
         let Some(grant) = &mut self.grant else { return };
         grant.reception = Some(reception);
         outbox.push(Output::Join(self.group, self.sources.clone()));
-        outbox.event(Event::Joined { channel: self.id, group: self.group, sources: self.sources.clone() });
+        outbox.event(Event::Joined {
+            channel: self.id,
+            group: self.group,
+            sources: self.sources.clone(),
+        });
         outbox.send_with_next(self.state(ChannelState::Joined));
     }
 
@@ -93,7 +105,8 @@ impl Channel {
         let Some(reception) = self.grant.as_mut().and_then(|grant| grant.reception.as_mut()) else {
             return;
         };
-        let (ranges, delay) = (reception.take_acknowledgements(), now - reception.last_heard.unwrap_or(now));
+        let (ranges, delay) =
+            (reception.take_acknowledgements(), now - reception.last_heard.unwrap_or(now));
         if !ranges.is_empty() {
             outbox.send_with_next(Frame::Ack(frame::Ack { channel: self.id, delay, ranges }));
         }

@@ -110,7 +110,11 @@ mod tests {
             let now = Time(Duration::from_millis(100 * tenth));
             let rate = congestion.ceiling_bps.unwrap_or(10e6);
             let packets = rate / 12e4;
-            congestion.note(now, packets as u64, (packets.floor() * (1.0 - loss_at(rate))).round() as u64);
+            congestion.note(
+                now,
+                packets as u64,
+                (packets.floor() * (1.0 - loss_at(rate))).round() as u64,
+            );
             if let Some(loss) = congestion.verdict(now) {
                 congestion.back_off(now, loss, rate);
             }

@@ -132,8 +132,9 @@ mod tests {
     fn the_one_live_edge_of_24_is_tried_within_6_seconds() {
         let edges: Vec<SocketAddr> = (1..=24).map(|port| ([127, 0, 0, 1], port).into()).collect();
         let mut dialer = Dialer::new(&edges, 1);
-        let mut tried: Vec<_> =
-            (0..60).flat_map(|tenth| dialer.dial(Time(Duration::from_millis(100 * tenth)))).collect();
+        let mut tried: Vec<_> = (0..60)
+            .flat_map(|tenth| dialer.dial(Time(Duration::from_millis(100 * tenth))))
+            .collect();
         tried.sort();
         assert_eq!(tried, edges);
     }

@@ -213,7 +213,9 @@ impl Download {
                     return Err(EdgeFault("sent symbols that the object does not have"));
                 }
             }
-            (Message::Own(Notice::Unavailable(block)), Some(transfer)) => transfer.ledger.cancel(block),
+            (Message::Own(Notice::Unavailable(block)), Some(transfer)) => {
+                transfer.ledger.cancel(block)
+            }
             (Message::Own(Notice::Board(board)), Some(transfer)) => {
                 check_board(&board, transfer.tuner.stripes().len())?;
                 transfer.tuner.keyring.refine(now, board.at);
@@ -234,11 +236,16 @@ impl Download {
             }
             (Message::Own(Notice::Announced { id, channel, standbys }), Some(transfer)) => {
                 let announce = self.announce.take().filter(|announce| announce.channel == id);
-                let announce = announce.ok_or(EdgeFault("named a channel that it had not announced"))?;
+                let announce =
+                    announce.ok_or(EdgeFault("named a channel that it had not announced"))?;
                 transfer.tuner.announced(channel, announce, &standbys);
             }
-            (Message::Draft(Frame::Key(key)), Some(transfer)) => transfer.tuner.keyed(now, key, outbox),
-            (Message::Draft(Frame::Join(join)), Some(transfer)) => transfer.tuner.invited(now, &join, outbox),
+            (Message::Draft(Frame::Key(key)), Some(transfer)) => {
+                transfer.tuner.keyed(now, key, outbox)
+            }
+            (Message::Draft(Frame::Join(join)), Some(transfer)) => {
+                transfer.tuner.invited(now, &join, outbox)
+            }
             (Message::Draft(Frame::Leave(leave)), Some(transfer)) => {
                 transfer.tuner.dismissed(now, leave.channel, &mut transfer.ledger, outbox);
             }
@@ -288,9 +295,13 @@ impl Download {
 
     /// Says what is due to be said to the edge.
     fn talk(&mut self, now: Time, allowed: Allowed) {
-        let (Some(transfer), Some((since, _))) = (&mut self.transfer, self.connection) else { return };
+        let (Some(transfer), Some((since, _))) = (&mut self.transfer, self.connection) else {
+            return;
+        };
         let outbox = &mut self.outbox;
-        if let Some(sequence) = self.unconfirmed.take_if(|sequence| transfer.tuner.has_keys(*sequence)) {
+        if let Some(sequence) =
+            self.unconfirmed.take_if(|sequence| transfer.tuner.has_keys(*sequence))
+        {
             outbox.send(Request::HasKeys(sequence));
         }
         if let Some(end) = transfer.tuner.keys_end().filter(|end| now + KEY_OVERDUE > *end)
@@ -306,7 +317,8 @@ impl Download {
                 self.next_board = now + BOARD_INTERVAL;
             }
             outbox.send(Request::Report(report));
-            let interval = REPORT_INTERVAL.as_secs_f64().min(8.0 * REPORT_BYTES / transfer.line_bps);
+            let interval =
+                REPORT_INTERVAL.as_secs_f64().min(8.0 * REPORT_BYTES / transfer.line_bps);
             let interval = Duration::from_secs_f64(interval * self.rng.random_range(0.8..1.2));
             (self.last_report, self.next_report) = (now, now + interval);
         }
@@ -355,7 +367,10 @@ impl Download {
     }
 
     fn take_up(&mut self, now: Time, offer: Offer) {
-        let (Some(transfer), Some((_, offered))) = (&mut self.transfer, &mut self.connection) else { return };
+        let (Some(transfer), Some((_, offered))) = (&mut self.transfer, &mut self.connection)
+        else {
+            return;
+        };
         (*offered, self.outbox.connected) = (true, true);
         self.outbox.push(Output::Edges(offer.edges));
         self.outbox.send_with_next(Frame::Limits(frame::Limits {

@@ -41,7 +41,9 @@ impl Gateway {
 
     pub fn leave_delay(&self, now: Time) -> Duration {
         match self.slow_leaves {
-            [Some(first), Some(second)] if (second - first).max(now - second) < EVIDENCE_LASTS => SLOW_LEAVE,
+            [Some(first), Some(second)] if (second - first).max(now - second) < EVIDENCE_LASTS => {
+                SLOW_LEAVE
+            }
             _ => FAST_LEAVE,
         }
     }

@@ -74,7 +74,12 @@ impl Ledger {
     }
 
     /// Adds a channel's symbol. One that is out of place can add to a block, but not begin one.
-    pub fn add_from_channel(&mut self, at: (BlockIndex, u8), symbol: Symbol<'_>, in_place: bool) -> Added {
+    pub fn add_from_channel(
+        &mut self,
+        at: (BlockIndex, u8),
+        symbol: Symbol<'_>,
+        in_place: bool,
+    ) -> Added {
         let (block, number) = at;
         if self.have.contains(block) {
             return Added::Duplicate;
@@ -108,7 +113,8 @@ impl Ledger {
     /// Notes that a block went by on a channel, in `slot`.
     pub fn passed(&mut self, block: BlockIndex, channel: ChannelIndex, slot: u64) {
         if self.short.len() < MAX_FETCHES / 2 && self.needed.remove(block) {
-            self.short.insert(block, Short { source: Some((channel, slot)), highest: 0, reported: None });
+            self.short
+                .insert(block, Short { source: Some((channel, slot)), highest: 0, reported: None });
         }
     }
 
@@ -219,7 +225,8 @@ impl Ledger {
     }
 
     fn order_symbols(&mut self, block: BlockIndex, symbols: Vec<u8>) {
-        let count = if symbols.is_empty() { self.layout.source_symbols(block) } else { symbols.len() };
+        let count =
+            if symbols.is_empty() { self.layout.source_symbols(block) } else { symbols.len() };
         self.fetching.insert(block, count);
         self.orders.push(Fetch { block, symbols });
     }

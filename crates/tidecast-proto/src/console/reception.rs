@@ -137,13 +137,15 @@ impl Reception {
         (self.head, self.strays) = (Some(Head { seen, ..fresh }), 0);
         let outage = gap > OUTAGE.max(self.packet_interval() * 8);
         let expected = if outage { 1 } else { ahead };
-        let mut step = Step { in_place: true, expected, received: 1, missed: ahead - 1, ..Step::default() };
+        let mut step =
+            Step { in_place: true, expected, received: 1, missed: ahead - 1, ..Step::default() };
         if !within {
             let blocks = self.stripe.blocks;
             let count = (block + blocks - head_block - 1) % blocks + 1;
             // The block that the join cut into is not short: the rest of it comes a lap later.
             let cut = self.entry.is_some() && !std::mem::replace(&mut self.left_entry, true);
-            step.passed = Some((head.number / SLOT + u64::from(cut), u64::from(count) - u64::from(cut)));
+            step.passed =
+                Some((head.number / SLOT + u64::from(cut), u64::from(count) - u64::from(cut)));
             let sources = layout.source_symbols(head_block) as u64;
             step.lost_in_first = head.seen.map(|seen| sources.saturating_sub(seen));
         }

@@ -96,7 +96,12 @@ impl Transfer {
     }
 
     /// Takes in a channel packet, and returns whether it could be read.
-    pub fn hear_channel(&mut self, arrived: Time, packet: &mut [u8], outbox: &mut Outbox) -> Option<()> {
+    pub fn hear_channel(
+        &mut self,
+        arrived: Time,
+        packet: &mut [u8],
+        outbox: &mut Outbox,
+    ) -> Option<()> {
         let (channel, grant) = self.tuner.grant_mut(channel_id_of(packet)?)?;
         let reception = grant.reception.as_mut()?;
         let opened = grant.opener.open(packet).ok()?;
@@ -150,7 +155,13 @@ impl Transfer {
     }
 
     /// Takes in symbols from the edge, and returns whether they were well formed.
-    pub fn hear_edge(&mut self, now: Time, at: (BlockIndex, u8), bytes: &[u8], outbox: &mut Outbox) -> bool {
+    pub fn hear_edge(
+        &mut self,
+        now: Time,
+        at: (BlockIndex, u8),
+        bytes: &[u8],
+        outbox: &mut Outbox,
+    ) -> bool {
         let (block, first) = at;
         let symbols = bytes.chunks_exact(self.layout.symbol_size());
         if block >= self.layout.blocks()
@@ -196,7 +207,11 @@ impl Transfer {
         if (budget / self.budget_bps - 1.0).abs() > BUDGET_STEP {
             (self.budget_bps, self.tuner.plan_at) = (budget, now);
         }
-        let taken = if self.is_falling_back(now, allowed) && !self.ledger.needed.is_empty() { self.line_bps } else { flowing };
+        let taken = if self.is_falling_back(now, allowed) && !self.ledger.needed.is_empty() {
+            self.line_bps
+        } else {
+            flowing
+        };
         self.account.review(now, line.bits, self.line_bps, taken);
     }
 
@@ -232,7 +247,7 @@ impl Transfer {
     pub fn order_anything(&mut self, now: Time) {
         self.ledger.resolve_shorts(now, true);
         if self.ledger.on_order() == 0
-            && let Some(block) = self.ledger.needed.iter().next()
+            && let Some(block) = self.ledger.needed.next_in(0..self.layout.blocks())
         {
             self.ledger.order_afresh(block);
         }
@@ -264,7 +279,8 @@ impl Transfer {
         let rate = rate.min(self.repair.0 * 2.0 + self.line_bps * 0.03);
         self.repair = (self.repair.0 + (rate - self.repair.0) * weight, self.ledger.repair_symbols);
 
-        let in_use: Vec<_> = self.tuner.joined().flat_map(|(_, r)| [r.current(), r.entry.map(|e| e.0)]).collect();
+        let in_use: Vec<_> =
+            self.tuner.joined().flat_map(|(_, r)| [r.current(), r.entry.map(|e| e.0)]).collect();
         self.ledger.tidy(|block| in_use.contains(&Some(block)));
         self.tuner.acknowledge(now, outbox);
         let mut losses = std::mem::take(&mut self.losses).to_vec();

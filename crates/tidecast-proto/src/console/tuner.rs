@@ -126,14 +126,20 @@ impl Tuner {
         self.granted.retain(|(_, index)| self.channels[index].grant.is_some());
     }
 
-    pub fn announced(&mut self, index: ChannelIndex, announce: frame::Announce, standbys: &[IpAddr]) {
+    pub fn announced(
+        &mut self,
+        index: ChannelIndex,
+        announce: frame::Announce,
+        standbys: &[IpAddr],
+    ) {
         if self.asked.contains_key(&index) && !self.granted.iter().any(|(_, i)| *i == index) {
             self.channels.insert(index, Channel::new(announce, standbys));
         }
     }
 
     pub fn keyed(&mut self, now: Time, key: frame::Key, outbox: &mut Outbox) {
-        let (Some(index), Some(span)) = (self.index_of(key.channel), self.keyring.span(key.sequence))
+        let (Some(index), Some(span)) =
+            (self.index_of(key.channel), self.keyring.span(key.sequence))
         else {
             return;
         };
@@ -165,7 +171,13 @@ impl Tuner {
     }
 
     /// Obeys `MC_LEAVE`, unless the console has asked for the channel again since.
-    pub fn dismissed(&mut self, now: Time, id: ChannelId, ledger: &mut Ledger, outbox: &mut Outbox) {
+    pub fn dismissed(
+        &mut self,
+        now: Time,
+        id: ChannelId,
+        ledger: &mut Ledger,
+        outbox: &mut Outbox,
+    ) {
         if let Some(index) = self.index_of(id).filter(|index| !self.asked.contains_key(index)) {
             self.release(now, index, Reason::RequestedByServer, ledger, outbox);
         }
@@ -196,7 +208,13 @@ impl Tuner {
 
     /// Leaves channels that are silent or about to be unreadable. The console was not listening
     /// before `awake_since`.
-    pub fn watch(&mut self, now: Time, awake_since: Time, ledger: &mut Ledger, outbox: &mut Outbox) {
+    pub fn watch(
+        &mut self,
+        now: Time,
+        awake_since: Time,
+        ledger: &mut Ledger,
+        outbox: &mut Outbox,
+    ) {
         self.gateway.review(now);
         self.avoided.retain(|_, until| now < *until);
         let heard_lately = |r: &Reception| r.last_heard.is_some_and(|at| now - at < JOIN_SILENCE);
@@ -234,10 +252,19 @@ impl Tuner {
     }
 
     /// Joins and leaves channels for `budget_bps`, and returns the blocks to fetch by unicast.
-    pub fn plan(&mut self, now: Time, budget_bps: u64, ledger: &mut Ledger, outbox: &mut Outbox) -> Vec<BlockIndex> {
-        let views: Vec<_> = (0..self.stripes.len() as ChannelIndex).map(|index| self.view(now, index, outbox)).collect();
+    pub fn plan(
+        &mut self,
+        now: Time,
+        budget_bps: u64,
+        ledger: &mut Ledger,
+        outbox: &mut Outbox,
+    ) -> Vec<BlockIndex> {
+        let views: Vec<_> = (0..self.stripes.len() as ChannelIndex)
+            .map(|index| self.view(now, index, outbox))
+            .collect();
         let held = self.joined().filter_map(|(_, reception)| {
-            let (block, first_seen) = reception.entry.filter(|(b, _)| ledger.needed.contains(*b))?;
+            let (block, first_seen) =
+                reception.entry.filter(|(b, _)| ledger.needed.contains(*b))?;
             Some((block, 1.0 - f32::from(first_seen) / self.layout.source_symbols(block) as f32))
         });
         let mut decision = self.planner.decide(&Situation {
@@ -269,9 +296,13 @@ impl Tuner {
         for &index in decision.join.iter().chain(&decision.soon) {
             let view = views[usize::from(index)];
             if view.granted && !view.joined && decision.join.contains(&index) {
-                let reception = Reception::new(now, &self.layout, &self.stripes[usize::from(index)]);
+                let reception =
+                    Reception::new(now, &self.layout, &self.stripes[usize::from(index)]);
                 self.channel(index).join(reception, outbox);
-            } else if !view.granted && !view.joined && self.granted.len() + self.asked.len() < MAX_GRANTS {
+            } else if !view.granted
+                && !view.joined
+                && self.granted.len() + self.asked.len() < MAX_GRANTS
+            {
                 self.asked.entry(index).or_insert_with(|| {
                     outbox.send(Request::Join(index));
                     now
@@ -294,7 +325,8 @@ impl Tuner {
     /// The channel to listen on for multicast's return: the slowest, as unicast has the line.
     fn probe(&self, views: &[ChannelView], budget_bps: u64) -> Option<ChannelIndex> {
         let channels = (0..self.stripes.len() as ChannelIndex).zip(views.iter().zip(&self.stripes));
-        let fitting = channels.filter(|(_, (view, stripe))| view.open && stripe.rate_bps <= budget_bps);
+        let fitting =
+            channels.filter(|(_, (view, stripe))| view.open && stripe.rate_bps <= budget_bps);
         let best = fitting.min_by_key(|(index, (view, stripe))| {
             (!view.joined, !view.granted, !self.asked.contains_key(index), stripe.rate_bps)
         });
@@ -325,7 +357,14 @@ impl Tuner {
         }
     }
 
-    fn release(&mut self, now: Time, index: ChannelIndex, reason: Reason, ledger: &mut Ledger, outbox: &mut Outbox) {
+    fn release(
+        &mut self,
+        now: Time,
+        index: ChannelIndex,
+        reason: Reason,
+        ledger: &mut Ledger,
+        outbox: &mut Outbox,
+    ) {
         let Some(place) = self.granted.iter().position(|(_, i)| *i == index) else { return };
         self.granted.remove(place);
         if let Some(reception) = self.channels[&index].reception() {
@@ -340,7 +379,9 @@ impl Tuner {
 
     fn key_end(&self, index: ChannelIndex) -> Time {
         let grant = self.channels[&index].grant.as_ref();
-        grant.and_then(|grant| self.keyring.span(grant.latest)).map_or(Time::default(), |span| span.1)
+        grant
+            .and_then(|grant| self.keyring.span(grant.latest))
+            .map_or(Time::default(), |span| span.1)
     }
 
     fn index_of(&self, id: ChannelId) -> Option<ChannelIndex> {

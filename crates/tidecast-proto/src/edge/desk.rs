@@ -51,7 +51,10 @@ pub struct Desk {
 
 enum Occupant {
     /// Not admitted, or no longer, and closed at this time.
-    Visitor { until: Time, refused: bool },
+    Visitor {
+        until: Time,
+        refused: bool,
+    },
     Member(Box<Member>),
 }
 
@@ -112,7 +115,8 @@ impl Desk {
             (Some(Occupant::Member(member)), message) => {
                 standing(moment, &self.outlook, &member.console, &member.name).and_then(|_| {
                     let context = (moment, &*self.hub, &*self.outlook);
-                    let heard = member.hear(message, context, &mut |reply| lines.tell(seat, &reply));
+                    let heard =
+                        member.hear(message, context, &mut |reply| lines.tell(seat, &reply));
                     heard.map_err(|Violation| Refusal::Misbehaved)
                 })
             }
@@ -124,7 +128,13 @@ impl Desk {
     }
 
     /// Turns a console away, and closes its connection once it has had time to read why.
-    pub fn refuse(&mut self, moment: Moment<'_>, seat: Seat, reason: Refusal, lines: &mut dyn Lines) {
+    pub fn refuse(
+        &mut self,
+        moment: Moment<'_>,
+        seat: Seat,
+        reason: Refusal,
+        lines: &mut dyn Lines,
+    ) {
         match self.seats.get(seat) {
             None | Some(None | Some(Occupant::Visitor { refused: true, .. })) => return,
             Some(Some(Occupant::Member(member))) if reason == Refusal::Withdrawn => {
@@ -148,7 +158,12 @@ impl Desk {
     }
 
     /// Does what is due, and returns when it next has something to do.
-    pub fn run(&mut self, moment: Moment<'_>, blocks: &mut dyn Blocks, lines: &mut dyn Lines) -> Time {
+    pub fn run(
+        &mut self,
+        moment: Moment<'_>,
+        blocks: &mut dyn Blocks,
+        lines: &mut dyn Lines,
+    ) -> Time {
         if moment.now >= self.last_sweep + TICK {
             self.outlook = self.hub.outlook();
             self.sweep(moment, lines);
@@ -229,7 +244,8 @@ impl Desk {
     fn queue(&mut self, earliest: Time, seat: Seat) {
         let Some(Occupant::Member(member)) = &self.seats[seat] else { return };
         let due = member.fetches.due();
-        let turn = if member.urgent && due <= earliest { Time::default() } else { due.max(earliest) };
+        let turn =
+            if member.urgent && due <= earliest { Time::default() } else { due.max(earliest) };
         if !member.fetches.is_empty() && self.turns.get(&seat).is_none_or(|queued| turn < *queued) {
             self.turns.insert(seat, turn);
             self.waiting.push(Reverse((turn, seat)));
@@ -238,7 +254,12 @@ impl Desk {
 
     /// Serves consoles in turn while the edge's budget lasts. A console that wants little is
     /// never kept waiting for more than a round by those that want much.
-    fn serve_fetches(&mut self, now: Time, blocks: &mut dyn Blocks, lines: &mut dyn Lines) -> Option<Time> {
+    fn serve_fetches(
+        &mut self,
+        now: Time,
+        blocks: &mut dyn Blocks,
+        lines: &mut dyn Lines,
+    ) -> Option<Time> {
         for _ in 0..TURNS_AT_ONCE {
             let &Reverse((turn, seat)) = self.waiting.peek()?;
             let due = turn.max(self.hub.unicast_free_at());

@@ -78,7 +78,8 @@ impl Fetches {
             && let Some(fetch) = self.queue.front()
         {
             let started = self.started.take();
-            let Some((block, sent)) = started.or_else(|| Some((blocks.block(layout, fetch.block)?, 0)))
+            let Some((block, sent)) =
+                started.or_else(|| Some((blocks.block(layout, fetch.block)?, 0)))
             else {
                 send(ToConsole::Own(Notice::Unavailable(fetch.block)));
                 self.queue.pop_front();
@@ -93,7 +94,8 @@ impl Fetches {
                 }
             };
             let count = run.min(total - sent).min((quantum - served.symbols) as usize);
-            let bytes = &block.coded()[first * layout.symbol_size()..][..count * layout.symbol_size()];
+            let bytes =
+                &block.coded()[first * layout.symbol_size()..][..count * layout.symbol_size()];
             send(ToConsole::Symbols { block: fetch.block, first: first as u8, bytes });
             served.symbols += count as u64;
             served.repair_symbols += if fetch.symbols.is_empty() { 0 } else { count as u64 };

@@ -6,9 +6,9 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
+use super::Moment;
 use super::hub::Hub;
 use super::lineup::Lineup;
-use super::Moment;
 use crate::catalogue::{EPOCH_LEAD, Epoch};
 use crate::frame::{self, ChannelState, Frame};
 use crate::ids::{ChannelId, ChannelIndex};
@@ -101,7 +101,13 @@ impl Grants {
         let place = known.unwrap_or_else(|| {
             tell(announcement(lineup, channel, sources[0]));
             tell(ToConsole::Own(Notice::Announced { id, channel, standbys: sources[1..].into() }));
-            self.channels.push(Grant { channel, id, held: false, state_sequence: 0, last_short: None });
+            self.channels.push(Grant {
+                channel,
+                id,
+                held: false,
+                state_sequence: 0,
+                last_short: None,
+            });
             self.channels.len() - 1
         });
         if !std::mem::replace(&mut self.channels[place].held, true) {

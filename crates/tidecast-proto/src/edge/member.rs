@@ -106,7 +106,9 @@ impl Member {
             return Err(Violation);
         }
         match message {
-            Message::Draft(Frame::State(state)) => self.grants.note_state(&state, hub, &self.lineup),
+            Message::Draft(Frame::State(state)) => {
+                self.grants.note_state(&state, hub, &self.lineup)
+            }
             Message::Draft(Frame::Limits(limits)) => self.grants.note_limits(&limits),
             Message::Draft(Frame::Ack(ack)) => self.count_delivered(&ack, hub),
             Message::Own(Request::Join(channel)) => {
@@ -140,7 +142,11 @@ impl Member {
                 if waited >= TOO_LONG {
                     hub.stats.refusals.add(1);
                     let (reason, retry_after) = (Refusal::Busy, BUSY_RETRY);
-                    tell(ToConsole::Own(Notice::Refused { reason, retry_after, edges: Vec::new() }));
+                    tell(ToConsole::Own(Notice::Refused {
+                        reason,
+                        retry_after,
+                        edges: Vec::new(),
+                    }));
                 }
             }
             _ => return Err(Violation),
@@ -186,7 +192,9 @@ impl Member {
         let slots = ack.ranges.iter().map(|r| (r.end() - r.start() + 1) / SYMBOLS_PER_SLOT as u64);
         let blocks = slots.fold(0, u64::saturating_add).min(layout.blocks().into());
         if self.grants.holds(ack.channel) {
-            hub.stats.delivered_bytes.add((blocks * layout.block_size() as u64).min(layout.length()));
+            hub.stats
+                .delivered_bytes
+                .add((blocks * layout.block_size() as u64).min(layout.length()));
         }
     }
 

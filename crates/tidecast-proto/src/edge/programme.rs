@@ -91,7 +91,9 @@ impl Programme {
                     && duty.carousel.is_some()
                 {
                     let threshold = repair_threshold(duty.members());
-                    duty.carousel.iter_mut().for_each(|c| c.note_shortfall(number, count, threshold));
+                    duty.carousel
+                        .iter_mut()
+                        .for_each(|c| c.note_shortfall(number, count, threshold));
                 }
             }
         }
@@ -113,9 +115,12 @@ impl Programme {
         }
         let mut shortfalls: Vec<_> = mem::take(&mut tally.shortfalls).into_iter().collect();
         shortfalls.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
-        items.extend(shortfalls.into_iter().take(MAX_SHORTFALLS_TOLD).map(
-            |((channel, number), count)| Item::Short { title, channel, number, count },
-        ));
+        items.extend(
+            shortfalls
+                .into_iter()
+                .take(MAX_SHORTFALLS_TOLD)
+                .map(|((channel, number), count)| Item::Short { title, channel, number, count }),
+        );
     }
 
     pub fn tell_claims(&self, items: &mut Vec<Item>) {
@@ -127,7 +132,12 @@ impl Programme {
     }
 
     /// Starts and stops channels. Returns how many were taken over from other edges.
-    pub fn review(&mut self, at: (Time, FleetTime), me: EdgeId, able: &dyn Fn(EdgeId) -> bool) -> u64 {
+    pub fn review(
+        &mut self,
+        at: (Time, FleetTime),
+        me: EdgeId,
+        able: &dyn Fn(EdgeId) -> bool,
+    ) -> u64 {
         let (now, fleet_now) = at;
         let review = Review { now, fleet_now, me, lineup: &self.lineup, parity: self.parity, able };
         let duties = (0..=ChannelIndex::MAX).zip(&mut self.duties);
@@ -142,9 +152,10 @@ impl Programme {
         let title = &self.lineup.title;
         let parity = self.losses.parity(title.layout.source_symbols(0));
         let review = Review { now, fleet_now, me, lineup: &self.lineup, parity, able: &|_| false };
-        let positions = (0..).zip(&self.duties).zip(&title.stripes).map(|((channel, duty), stripe)| {
-            (duty.position(channel, &review) / f64::from(stripe.blocks) * 65536.0) as u16
-        });
+        let positions =
+            (0..).zip(&self.duties).zip(&title.stripes).map(|((channel, duty), stripe)| {
+                (duty.position(channel, &review) / f64::from(stripe.blocks) * 65536.0) as u16
+            });
         self.board =
             Arc::new(Board { at: fleet_now, parity, open_tier, positions: positions.collect() });
         self.parity = parity;

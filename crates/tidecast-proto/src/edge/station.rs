@@ -146,9 +146,10 @@ impl Station {
         }
         self.last_review = now;
         self.peers.retain(|_, peer| now - peer.heard < SILENCE);
-        let mutual = self.peers.iter().filter(|(edge, peer)| {
-            peer.hears_me && moment.catalogue.edges.contains_key(edge)
-        });
+        let mutual = self
+            .peers
+            .iter()
+            .filter(|(edge, peer)| peer.hears_me && moment.catalogue.edges.contains_key(edge));
         let in_touch = 2 * (1 + mutual.count()) > moment.catalogue.edges.len()
             && moment.catalogue.edges.contains_key(&self.me);
         if in_touch {
@@ -231,7 +232,8 @@ impl Station {
 
     fn publish_outlook(&mut self, now: Time, fleet_now: FleetTime, own_demand_bps: u64) {
         let mut busy: Vec<_> = self.programmes.values_mut().filter(|p| !p.is_quiet(now)).collect();
-        let titles: Vec<_> = busy.iter().map(|p| (&p.lineup.title.stripes[..], p.takers())).collect();
+        let titles: Vec<_> =
+            busy.iter().map(|p| (&p.lineup.title.stripes[..], p.takers())).collect();
         let tiers = plan::open_tiers(&titles, &self.hub.provider);
         for (programme, open_tier) in busy.iter_mut().zip(tiers) {
             programme.take_stock((now, fleet_now), self.me, open_tier);

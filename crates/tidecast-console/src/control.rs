@@ -1,0 +1,72 @@
+//! Steers a download from any thread.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use tidecast_net::Waker;
+
+use crate::Progress;
+
+/// A handle on a [`crate::Download`]. Changes take effect within a tenth of a second.
+#[derive(Clone, Default)]
+pub struct Control(Arc<Mutex<Shared>>);
+
+#[derive(Default)]
+struct Shared {
+    wishes: Wishes,
+    progress: Progress,
+    waker: Option<Waker>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Wishes {
+    pub paused: bool,
+    pub cancelled: bool,
+    pub cap_bps: Option<u64>,
+}
+
+impl Control {
+    /// Leaves every channel and asks for no more blocks. Those already asked for still arrive.
+    pub fn pause(&self) {
+        self.change(|wishes| wishes.paused = true);
+    }
+
+    /// Undoes [`Self::pause`].
+    pub fn resume(&self) {
+        self.change(|wishes| wishes.paused = false);
+    }
+
+    /// Ends the download with [`crate::Error::Cancelled`]. The sink keeps what it has.
+    pub fn cancel(&self) {
+        self.change(|wishes| wishes.cancelled = true);
+    }
+
+    /// Limits multicast and unicast together, in bits a second of whole IP packets.
+    pub fn set_cap(&self, cap_bps: Option<u64>) {
+        self.change(|wishes| wishes.cap_bps = cap_bps);
+    }
+
+    /// How far the download has come.
+    pub fn progress(&self) -> Progress {
+        self.shared().progress
+    }
+
+    pub(crate) fn attach(&self, waker: Waker) {
+        self.shared().waker = Some(waker);
+    }
+
+    pub(crate) fn exchange(&self, progress: Progress) -> Wishes {
+        let mut shared = self.shared();
+        shared.progress = progress;
+        shared.wishes
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Wishes)) {
+        let mut shared = self.shared();
+        change(&mut shared.wishes);
+        shared.waker.iter().for_each(Waker::wake);
+    }
+
+    fn shared(&self) -> MutexGuard<'_, Shared> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,210 @@
+//! One connection: a two-way control stream, and a data stream from the edge.
+//!
+//! Keys and refusals go on the control stream, which has priority, so they never wait behind blocks.
+
+use std::time::Instant;
+
+use bytes::{Buf, Bytes};
+use quinn_proto::{
+    Connection, ConnectionError, ConnectionHandle, Dir, Event, Side, StreamEvent, StreamId,
+    TransportErrorCode,
+};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidecast_proto::message::{MAX_NOTICE_LEN, MAX_REQUEST_LEN, Message};
+use tidecast_proto::varint::WireError;
+
+/// Control messages that may wait for a peer that is not reading. Past this, it is dropped.
+const CONTROL_BACKLOG: usize = 128 << 10;
+/// Data that is buffered beyond two congestion windows.
+const DATA_BACKLOG: u64 = 64 << 10;
+
+/// A connection to or from a console.
+pub struct Link {
+    pub(crate) handle: ConnectionHandle,
+    pub(crate) connection: Connection,
+    control: Lane,
+    data: Lane,
+    control_out: Vec<u8>,
+    data_out: Bytes,
+}
+
+/// A stream, and the start of a message that has not all arrived on it.
+#[derive(Default)]
+struct Lane {
+    id: Option<StreamId>,
+    partial: Vec<u8>,
+}
+
+/// What happened on a link.
+#[derive(Debug)]
+pub enum LinkEvent {
+    /// The handshake finished.
+    Connected,
+    /// Messages may have arrived: call [`Link::receive`].
+    Readable,
+    /// The edge would not even shake hands.
+    Refused,
+    /// This end's TLS would not accept the peer, for this reason.
+    Untrusted(String),
+    /// The connection is over.
+    Lost(ConnectionError),
+}
+
+impl Link {
+    pub(crate) fn new(handle: ConnectionHandle, connection: Connection) -> Self {
+        let (control, data, control_out, data_out) = Default::default();
+        Self { handle, connection, control, data, control_out, data_out }
+    }
+
+    /// What its port calls it.
+    pub fn handle(&self) -> ConnectionHandle {
+        self.handle
+    }
+
+    /// When [`crate::Port::transmit`] must next be called for it.
+    pub fn deadline(&mut self) -> Option<Instant> {
+        self.connection.poll_timeout()
+    }
+
+    /// The next thing that happened.
+    pub fn poll(&mut self) -> Option<LinkEvent> {
+        loop {
+            return Some(match self.connection.poll()? {
+                Event::Connected => LinkEvent::Connected,
+                Event::Stream(StreamEvent::Opened { dir }) => {
+                    let lane = if dir == Dir::Bi { &mut self.control } else { &mut self.data };
+                    lane.id = lane.id.or(self.connection.streams().accept(dir));
+                    LinkEvent::Readable
+                }
+                Event::Stream(StreamEvent::Readable { .. }) => LinkEvent::Readable,
+                Event::ConnectionLost { reason: ConnectionError::ConnectionClosed(close) }
+                    if close.error_code == TransportErrorCode::CONNECTION_REFUSED =>
+                {
+                    LinkEvent::Refused
+                }
+                // TLS alerts take these codes (RFC 9001, section 4.8).
+                Event::ConnectionLost { reason: ConnectionError::TransportError(error) }
+                    if (0x100..0x200).contains(&u64::from(error.code)) =>
+                {
+                    LinkEvent::Untrusted(error.reason)
+                }
+                Event::ConnectionLost { reason } => LinkEvent::Lost(reason),
+                _ => continue,
+            });
+        }
+    }
+
+    /// Hands over each whole message that has arrived.
+    pub fn receive<Own: Serialize + DeserializeOwned>(
+        &mut self,
+        each: &mut dyn FnMut(Message<'_, Own>),
+    ) -> Result<(), WireError> {
+        let at_console = self.connection.side() == Side::Client;
+        let limit = if at_console { MAX_NOTICE_LEN } else { MAX_REQUEST_LEN };
+        for lane in
+            [&mut self.control, &mut self.data].into_iter().take(1 + usize::from(at_console))
+        {
+            let Some(id) = lane.id else { continue };
+            let mut stream = self.connection.recv_stream(id);
+            let Ok(mut chunks) = stream.read(true) else { continue };
+            let mut outcome = Ok(());
+            while outcome.is_ok()
+                && let Ok(Some(chunk)) = chunks.next(usize::MAX)
+            {
+                outcome = lane.take_in(&chunk.bytes, limit, each);
+            }
+            // Whatever credit this frees goes out with the caller's next transmit.
+            let _ = chunks.finalize();
+            if !at_console {
+                lane.partial.shrink_to_fit();
+            }
+            outcome?;
+        }
+        Ok(())
+    }
+
+    /// Queues a control message.
+    pub fn tell<Own: Serialize + DeserializeOwned>(&mut self, message: &Message<'_, Own>) {
+        message.encode(&mut self.control_out);
+    }
+
+    /// Whether the data stream has taken all that it was given.
+    pub fn has_room(&mut self) -> bool {
+        self.write_data();
+        self.data_out.is_empty()
+    }
+
+    /// Queues a message on the data stream.
+    pub fn supply<Own: Serialize + DeserializeOwned>(&mut self, message: &Message<'_, Own>) {
+        let mut bytes = self.data_out.to_vec();
+        message.encode(&mut bytes);
+        self.data_out = bytes.into();
+        self.write_data();
+    }
+
+    /// Writes what is queued into the streams. Returns false if the peer has stopped reading.
+    pub(crate) fn write(&mut self) -> bool {
+        if !self.control_out.is_empty() && !self.connection.is_closed() {
+            if self.control.id.is_none() && self.connection.side() == Side::Client {
+                self.control.id = self.connection.streams().open(Dir::Bi);
+            }
+            if let Some(id) = self.control.id {
+                self.connection.set_send_window(self.data_window() + CONTROL_BACKLOG as u64);
+                let written = self.connection.send_stream(id).write(&self.control_out);
+                self.control_out.drain(..written.unwrap_or(0));
+                self.control_out.shrink_to_fit();
+            }
+        }
+        self.write_data();
+        self.control_out.len() <= CONTROL_BACKLOG
+    }
+
+    fn write_data(&mut self) {
+        if self.data_out.is_empty() {
+            return;
+        }
+        if self.data.id.is_none() {
+            self.data.id = self.connection.streams().open(Dir::Uni);
+            if let Some(id) = self.data.id {
+                // It can only fail for a stream that has ended.
+                let _ = self.connection.send_stream(id).set_priority(-1);
+            }
+        }
+        let Some(id) = self.data.id else { return };
+        self.connection.set_send_window(self.data_window());
+        let written = self.connection.send_stream(id).write_chunks(&mut [self.data_out.clone()]);
+        self.data_out.advance(written.map_or(0, |written| written.bytes));
+        if self.data_out.is_empty() {
+            self.data_out = Bytes::new();
+        }
+    }
+
+    fn data_window(&self) -> u64 {
+        2 * self.connection.congestion_state().window() + DATA_BACKLOG
+    }
+}
+
+impl Lane {
+    fn take_in<Own: Serialize + DeserializeOwned>(
+        &mut self,
+        bytes: &[u8],
+        limit: usize,
+        each: &mut dyn FnMut(Message<'_, Own>),
+    ) -> Result<(), WireError> {
+        self.partial.extend_from_slice(bytes);
+        let mut rest = &self.partial[..];
+        let outcome = loop {
+            match Message::decode(&mut rest, limit) {
+                Ok(Some(message)) => each(message),
+                Ok(None) => break Ok(()),
+                Err(error) => {
+                    rest = &[];
+                    break Err(error);
+                }
+            }
+        };
+        self.partial.drain(..self.partial.len() - rest.len());
+        outcome
+    }
+}
