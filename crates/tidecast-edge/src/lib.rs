@@ -1,6 +1,17 @@
 //! The Tidecast edge server.
+//!
+//! One thread sends channels, one for each core serves consoles, and a tokio runtime has the
+//! fleet's log, the store's filling and healing, admin commands and metrics.
 
 pub mod admin;
+mod context;
+mod key_log;
 pub mod metrics;
+mod run;
+mod sender;
+mod shard;
+mod shelf;
+mod switchboard;
 
+pub use run::{Error, run};
 pub use tidecast_proto::edge::stats::{self, Stats, StatsSnapshot};

@@ -30,6 +30,10 @@ pub struct Port {
 }
 
 /// What a datagram turned out to be.
+#[expect(
+    clippy::large_enum_variant,
+    reason = "boxing the usual case would allocate for each packet"
+)]
 pub enum Arrival {
     /// A link's. Pass it to [`Port::deliver`].
     ForLink(ConnectionHandle, ConnectionEvent),

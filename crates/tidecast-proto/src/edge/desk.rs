@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use crate::time::Time;
 
 /// Every console is looked at this often, a few of them at each tick.
 const SWEEP: Duration = Duration::from_millis(500);
-const TICK: Duration = Duration::from_millis(10);
+const TICK: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_millis(100);
 /// How long a console has to say hello, and to read a refusal.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// Three packets that a new console times, to find its line's rate before it picks channels.
@@ -78,6 +79,11 @@ impl Desk {
     /// Says whether this desk's thread is out of CPU. While it is, new consoles are refused.
     pub fn set_strained(&mut self, strained: bool) {
         self.strained = strained;
+    }
+
+    /// Whether a new console would be refused for want of room.
+    pub fn is_full(&self) -> bool {
+        self.strained || self.hub.stats.connections.get() >= self.hub.limits.connections
     }
 
     /// Seats a new connection.
@@ -164,12 +170,13 @@ impl Desk {
         blocks: &mut dyn Blocks,
         lines: &mut dyn Lines,
     ) -> Time {
-        if moment.now >= self.last_sweep + TICK {
+        let tick = (SWEEP / self.seats.len().max(1) as u32).clamp(*TICK.start(), *TICK.end());
+        if moment.now >= self.last_sweep + tick {
             self.outlook = self.hub.outlook();
             self.sweep(moment, lines);
         }
         let next_turn = self.serve_fetches(moment.now, blocks, lines);
-        next_turn.into_iter().fold(self.last_sweep + TICK, Time::min)
+        next_turn.into_iter().fold(self.last_sweep + tick, Time::min)
     }
 
     fn admit(

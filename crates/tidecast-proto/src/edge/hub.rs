@@ -72,6 +72,12 @@ impl Hub {
         Arc::new(Self { stats, limits, provider, tally, outlook, unicast })
     }
 
+    /// Whether the edge is in touch with its fleet and not draining.
+    pub fn is_in_service(&self) -> bool {
+        let outlook = self.outlook();
+        outlook.in_touch && !outlook.draining
+    }
+
     pub(super) fn tally(&self) -> MutexGuard<'_, Tally> {
         lock(&self.tally)
     }

@@ -1,0 +1,185 @@
+//! Starts an edge's parts, and drains it when it is told to stop.
+
+use std::io;
+use std::num::NonZero;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use tidecast_fleet::Fleet;
+use tidecast_link::{Port, server_config};
+use tidecast_net::Socket;
+use tidecast_proto::edge::{Hub, Limits, Station};
+use tidecast_store::Store;
+use tidecast_trust::EdgeConfig;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+
+use crate::context::Context;
+use crate::key_log::KeyLog;
+use crate::sender::{self, Antenna};
+use crate::shard::Shard;
+use crate::switchboard::Switchboard;
+use crate::{Stats, admin, metrics};
+
+/// Connections where the config sets no limit. They take about 6 GB.
+const MAX_CONNECTIONS: u32 = 130_000;
+/// A connection ID's first byte names its shard.
+const MAX_SHARDS: usize = 64;
+/// Datagrams that may wait to be passed from one shard to another.
+const STRAYS: usize = 1024;
+/// How long a stopping edge waits for its consoles to be told, and then for them to hear.
+const DRAIN_LIMIT: Duration = Duration::from_secs(5);
+const DRAIN_SETTLE: Duration = Duration::from_millis(400);
+const POLL: Duration = Duration::from_millis(50);
+
+/// Why an edge could not start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Its credentials are missing or wrong.
+    #[error(transparent)]
+    Trust(#[from] tidecast_trust::Error),
+    /// It could not open its log or its peer address.
+    #[error(transparent)]
+    Fleet(#[from] tidecast_fleet::Error),
+    /// It could not open its objects.
+    #[error(transparent)]
+    Store(#[from] tidecast_store::Error),
+    /// The system would not let it do something.
+    #[error("can't {0}: {1}")]
+    System(String, io::Error),
+}
+
+/// Runs an edge until SIGTERM or SIGINT, and then sends its consoles and channels to other edges.
+/// `ready` is called once, when the edge can first serve.
+pub fn run(config: EdgeConfig, ready: impl FnOnce() + Send + 'static) -> Result<(), Error> {
+    let workers = shards(&config).min(8);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build();
+    let runtime = runtime.map_err(cannot("start a runtime"))?;
+    let outcome = runtime.block_on(serve(&config, ready));
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(config: &EdgeConfig, ready: impl FnOnce() + Send + 'static) -> Result<(), Error> {
+    let mut terminate = signal(SignalKind::terminate()).map_err(cannot("catch SIGTERM"))?;
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(cannot("catch SIGINT"))?;
+    let store = Store::open(config)?;
+    let (fleet, inbox) = Fleet::start(config).await?;
+    let stats = Arc::new(Stats::default());
+    let connections = config.max_connections.unwrap_or(MAX_CONNECTIONS).into();
+    let limits = Limits { connections, members: config.max_members.map_or(connections, u64::from) };
+    let hub = Hub::new(stats.clone(), limits, config.provider);
+    let (drain, draining) = watch::channel(false);
+    let context = Context { fleet, store, hub, stats, draining, stop: Arc::default() };
+    let Context { fleet, store, stats, draining, hub, .. } = context.clone();
+
+    let mut threads = start_shards(config, &context)?;
+    threads.push(start_sender(config, &context, inbox.datagrams)?);
+    if let Some(address) = config.metrics_listen {
+        let listener = TcpListener::bind(address)
+            .await
+            .map_err(cannot(format!("serve metrics on {address}")))?;
+        tokio::spawn(metrics::serve(
+            listener,
+            fleet.clone(),
+            store.clone(),
+            stats.clone(),
+            draining,
+        ));
+    }
+    tokio::spawn(store.clone().keep_filled(fleet.clone()));
+    tokio::spawn(admin::serve(
+        inbox.streams,
+        fleet.clone(),
+        store,
+        stats.clone(),
+        config.provider,
+        drain.clone(),
+    ));
+    let (edge, address) = (config.id, config.console_address);
+    tokio::spawn(async move {
+        until(|| hub.is_in_service()).await;
+        tracing::info!(%edge, %address, "serving consoles");
+        ready();
+    });
+
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+        () = until(|| threads.iter().any(JoinHandle::is_finished)) => {}
+    }
+    tracing::info!(%edge, consoles = stats.connections.get(), "draining");
+    drain.send_replace(true);
+    // Consoles that are not told in time notice by themselves.
+    let _ = tokio::time::timeout(DRAIN_LIMIT, until(|| stats.connections.get() == 0)).await;
+    tokio::time::sleep(DRAIN_SETTLE).await;
+    fleet.shutdown().await;
+    context.stop.store(true, Relaxed);
+    let mut outcomes = threads.into_iter().map(|thread| thread.join().expect("a thread panicked"));
+    outcomes.try_for_each(|outcome| outcome.map_err(cannot("hear consoles")))
+}
+
+type Thread = JoinHandle<io::Result<()>>;
+
+fn start_shards(config: &EdgeConfig, context: &Context) -> Result<Vec<Thread>, Error> {
+    let (address, count) = (config.console_address, shards(config));
+    let quic = Arc::new(server_config(config.console_tls()?));
+    let sockets = Socket::edge(&config.network, address, count)
+        .map_err(cannot(format!("listen for consoles on {address}")))?;
+    let (queues, strays): (Vec<_>, Vec<_>) = (0..count).map(|_| mpsc::sync_channel(STRAYS)).unzip();
+    let siblings: Vec<_> = queues.into_iter().zip(sockets.iter().map(Socket::waker)).collect();
+    let start = |(index, (socket, strays))| {
+        let port = Port::edge(quic.clone(), index, count);
+        let lines = Switchboard::new(config.token_verifier(), context.fleet.clone());
+        let shard = Shard::new(context.clone(), index, siblings.clone(), port, lines);
+        spawn(format!("shard-{index}"), move || shard.run(socket, &strays))
+    };
+    sockets.into_iter().zip(strays).enumerate().map(start).collect()
+}
+
+fn start_sender(
+    config: &EdgeConfig,
+    context: &Context,
+    heartbeats: tokio::sync::mpsc::Receiver<(tidecast_proto::ids::EdgeId, bytes::Bytes)>,
+) -> Result<Thread, Error> {
+    let source = config.console_address.ip();
+    let socket = Socket::sender(&config.network, source)
+        .map_err(cannot(format!("send channels from {source}")))?;
+    let open = |path: &std::path::Path| {
+        KeyLog::open(path).map_err(cannot(format!("open the key log {}", path.display())))
+    };
+    let key_log = config.key_log.as_deref().map(open).transpose()?;
+    let antenna = Antenna { socket, fleet: context.fleet.clone(), key_log };
+    let (station, context) =
+        (Station::new(config.id, source, context.hub.clone()), context.clone());
+    spawn("sender".to_owned(), move || {
+        sender::run(&context, station, antenna, heartbeats);
+        Ok(())
+    })
+}
+
+fn shards(config: &EdgeConfig) -> usize {
+    let cores = || thread::available_parallelism().map_or(1, NonZero::get);
+    config.threads.unwrap_or_else(cores).clamp(1, MAX_SHARDS)
+}
+
+fn spawn(
+    name: String,
+    body: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> Result<Thread, Error> {
+    thread::Builder::new().name(name).spawn(body).map_err(cannot("start a thread"))
+}
+
+async fn until(condition: impl Fn() -> bool) {
+    while !condition() {
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+fn cannot(what: impl Into<String>) -> impl FnOnce(io::Error) -> Error {
+    |cause| Error::System(what.into(), cause)
+}

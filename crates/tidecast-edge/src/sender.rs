@@ -1,0 +1,65 @@
+//! The thread that sends channels and heartbeats. It is one thread so that an edge whose sending
+//! hangs also falls silent, and its standbys take over.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidecast_fleet::Fleet;
+use tidecast_net::{Socket, now};
+use tidecast_proto::edge::{Air, KeyInUse, Station};
+use tidecast_proto::ids::EdgeId;
+use tokio::sync::mpsc;
+
+use crate::context::{Context, View};
+use crate::key_log::KeyLog;
+use crate::shelf::Shelf;
+
+/// Packets are sent in bursts at least this far apart, which a line's buffer does not notice.
+const TICK: Duration = Duration::from_millis(2);
+/// Repair reads its blocks again, so this only keeps buffers in use.
+const SHELF_BYTES: usize = 4 << 20;
+
+pub(crate) struct Antenna {
+    pub socket: Socket,
+    pub fleet: Fleet,
+    pub key_log: Option<KeyLog>,
+}
+
+pub(crate) fn run(
+    context: &Context,
+    mut station: Station,
+    mut antenna: Antenna,
+    mut heartbeats: mpsc::Receiver<(EdgeId, Bytes)>,
+) {
+    let mut view = View::new(&context.fleet);
+    let mut shelf = Shelf::new(context.store.clone(), SHELF_BYTES);
+    while !context.is_stopping() {
+        if *context.draining.borrow() {
+            station.drain();
+        }
+        let moment = view.moment();
+        while let Ok((from, heartbeat)) = heartbeats.try_recv() {
+            station.hear(moment.now, from, &heartbeat);
+        }
+        let due = station.run(moment, &mut shelf, &mut antenna);
+        antenna.socket.flush();
+        if due > moment.now {
+            std::thread::sleep(due.max(moment.now + TICK) - now());
+        }
+    }
+}
+
+impl Air for Antenna {
+    fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) {
+        self.socket.send(group, packets, packet_len);
+    }
+
+    fn broadcast(&mut self, heartbeat: Vec<u8>) {
+        self.fleet.broadcast(heartbeat.into());
+    }
+
+    fn key_in_use(&mut self, key: KeyInUse) {
+        self.key_log.iter_mut().for_each(|log| log.note(&key));
+    }
+}

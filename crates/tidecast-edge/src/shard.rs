@@ -1,0 +1,198 @@
+//! A thread that serves some of the edge's consoles, from handshake to close.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::mpsc::{Receiver, SyncSender};
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+use tidecast_link::{Arrival, Incoming, LinkEvent, Port, shard_of};
+use tidecast_net::{Socket, Waker, now};
+use tidecast_proto::edge::{Desk, Seat};
+use tidecast_proto::message::{Message, Request};
+use tidecast_proto::pacer::Pacer;
+use tidecast_proto::refusal::Refusal;
+use tidecast_proto::time::Time;
+
+use crate::context::{Context, View};
+use crate::shelf::Shelf;
+use crate::switchboard::Switchboard;
+
+/// Blocks kept for unicast. Consoles that lose the same packets ask for the same blocks.
+const SHELF_BYTES: usize = 16 << 20;
+/// A thread this busy over a second is out of CPU, and takes no more consoles.
+const STRAINED: f64 = 0.95;
+const LOAD_WINDOW: Duration = Duration::from_secs(1);
+/// A full shard spends a handshake on 200 reasoned refusals a second. The rest are bare.
+const REASONED_REFUSAL: Duration = Duration::from_millis(5);
+/// Past this many handshakes under way, a caller must first prove its address.
+const CHALLENGE_PAST: usize = 1024;
+/// Past this many, it is refused.
+const MAX_HANDSHAKES: usize = 4096;
+/// Timers this close together are served in one wake.
+const TIMER_SLACK: Duration = Duration::from_millis(1);
+
+/// A datagram that arrived at the wrong shard.
+pub(crate) type Stray = (SocketAddr, Vec<u8>);
+
+pub(crate) struct Shard {
+    context: Context,
+    index: usize,
+    /// Every shard's queue of strays, and the waker of its socket.
+    siblings: Vec<(SyncSender<Stray>, Waker)>,
+    port: Port,
+    desk: Desk,
+    lines: Switchboard,
+    shelf: Shelf,
+    view: View,
+    handshakes: usize,
+    refusals: Pacer,
+    /// The clock and this thread's CPU time when its load was last taken.
+    load_from: (Time, Duration),
+}
+
+impl Shard {
+    pub fn new(
+        context: Context,
+        index: usize,
+        siblings: Vec<(SyncSender<Stray>, Waker)>,
+        port: Port,
+        lines: Switchboard,
+    ) -> Self {
+        Self {
+            desk: Desk::new(context.hub.clone(), rand::random()),
+            shelf: Shelf::new(context.store.clone(), SHELF_BYTES),
+            view: View::new(&context.fleet),
+            context,
+            index,
+            siblings,
+            port,
+            lines,
+            handshakes: 0,
+            refusals: Pacer::default(),
+            load_from: (now(), Duration::ZERO),
+        }
+    }
+
+    pub fn run(mut self, mut socket: Socket, strays: &Receiver<Stray>) -> io::Result<()> {
+        while !self.context.is_stopping() {
+            for (from, datagram) in strays.try_iter() {
+                self.take_datagram(Instant::now(), from, &datagram);
+            }
+            self.lines.ring_timers(Instant::now());
+            self.attend(&mut socket);
+            let due = self.desk.run(self.view.moment(), &mut self.shelf, &mut self.lines);
+            self.attend(&mut socket);
+            self.port.send_answers(&mut socket);
+
+            let (now, instant) = (now(), Instant::now());
+            self.take_load(now);
+            let timer =
+                self.lines.next_timer().map_or(due, |timer| now + (timer - instant)).min(due);
+            let deadline = if timer <= now { now } else { timer.max(now + TIMER_SLACK) };
+            let mut woke = None;
+            socket.receive(deadline, &mut |datagram| {
+                let woke = *woke.get_or_insert_with(Instant::now);
+                self.take_datagram(woke, datagram.from, datagram.bytes);
+            })?;
+        }
+        Ok(())
+    }
+
+    fn take_datagram(&mut self, instant: Instant, from: SocketAddr, datagram: &[u8]) {
+        let dropped = match shard_of(datagram, self.siblings.len()) {
+            Some(owner) if owner != self.index => {
+                let (queue, waker) = &self.siblings[owner];
+                queue.try_send((from, datagram.to_vec())).map(|()| waker.wake()).is_err()
+            }
+            _ => match self.port.sort(instant, from, datagram) {
+                Arrival::ForLink(handle, event) => self
+                    .lines
+                    .touch(handle.0)
+                    .map(|jack| Port::deliver(&mut jack.link, event))
+                    .is_none(),
+                Arrival::Caller(caller) => !self.answer(instant, *caller),
+                Arrival::Dropped => true,
+            },
+        };
+        if dropped {
+            self.context.stats.dropped_datagrams.add(1);
+        }
+    }
+
+    /// Answers every caller, since one that is ignored waits in silence. Returns false if its
+    /// packet was no good.
+    fn answer(&mut self, instant: Instant, caller: Incoming) -> bool {
+        let now = now();
+        let too_costly =
+            self.desk.is_full() && !self.refusals.try_spend(now, REASONED_REFUSAL, LOAD_WINDOW);
+        if too_costly || self.handshakes >= MAX_HANDSHAKES {
+            self.context.stats.bare_refusals.add(1);
+            self.port.refuse(caller);
+        } else if self.handshakes >= CHALLENGE_PAST && !caller.remote_address_validated() {
+            self.port.challenge(caller);
+        } else {
+            let Some(link) = self.port.accept(instant, caller) else { return false };
+            self.desk.connect(now, self.lines.plug(link));
+            self.handshakes += 1;
+        }
+        true
+    }
+
+    /// Reads from and sends on every link that has been touched.
+    fn attend(&mut self, socket: &mut Socket) {
+        while let Some(seat) = self.lines.next_touched() {
+            let mut open = self.read(seat);
+            if let Some(jack) = self.lines.get(seat).filter(|_| open) {
+                open = !jack.closing && self.port.transmit(Instant::now(), &mut jack.link, socket);
+            }
+            // Its timers have now run, and may have ended it.
+            if open && self.read(seat) {
+                self.lines.settle(seat);
+            } else if let Some(jack) = self.lines.unplug(seat) {
+                self.handshakes -= usize::from(jack.handshaking);
+                self.desk.disconnect(seat);
+                self.port.close(Instant::now(), jack.link, socket);
+            }
+        }
+    }
+
+    /// Passes a link's messages to the desk. Returns false if the link is over.
+    fn read(&mut self, seat: Seat) -> bool {
+        while let Some(jack) = self.lines.get(seat) {
+            match jack.link.poll() {
+                None => return true,
+                Some(LinkEvent::Connected) => {
+                    self.handshakes -= usize::from(std::mem::take(&mut jack.handshaking));
+                }
+                Some(LinkEvent::Readable) => {
+                    let (mut messages, mut proper) = (Vec::new(), true);
+                    let read = jack.link.receive::<Request>(&mut |message| match message {
+                        Message::Draft(frame) => messages.push(Message::Draft(frame)),
+                        Message::Own(request) => messages.push(Message::Own(request)),
+                        Message::Symbols { .. } | Message::Padding(_) => proper = false,
+                    });
+                    let moment = self.view.moment();
+                    for message in messages {
+                        self.desk.hear(moment, seat, message, &mut self.shelf, &mut self.lines);
+                    }
+                    if read.is_err() || !proper {
+                        self.desk.refuse(moment, seat, Refusal::Misbehaved, &mut self.lines);
+                    }
+                }
+                Some(LinkEvent::Refused | LinkEvent::Untrusted(_) | LinkEvent::Lost(_)) => break,
+            }
+        }
+        false
+    }
+
+    fn take_load(&mut self, now: Time) {
+        let (then, cpu_then) = self.load_from;
+        if now - then >= LOAD_WINDOW {
+            let cpu = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+            self.desk
+                .set_strained(cpu.saturating_sub(cpu_then).div_duration_f64(now - then) > STRAINED);
+            self.load_from = (now, cpu);
+        }
+    }
+}

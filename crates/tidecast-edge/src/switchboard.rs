@@ -1,0 +1,132 @@
+//! One shard's links, by seat, and which of them need attention.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::{Instant, SystemTime};
+
+use tidecast_fleet::Fleet;
+use tidecast_link::Link;
+use tidecast_proto::edge::{Lines, Seat};
+use tidecast_proto::ids::ConsoleId;
+use tidecast_proto::message::ToConsole;
+use tidecast_trust::TokenVerifier;
+
+pub(crate) struct Switchboard {
+    jacks: Vec<Option<Box<Jack>>>,
+    /// Seats with something to read or send.
+    touched: Vec<Seat>,
+    /// Entries that are not their jack's `timer` are stale.
+    timers: BinaryHeap<Reverse<(Instant, Seat)>>,
+    verifier: TokenVerifier,
+    fleet: Fleet,
+}
+
+pub(crate) struct Jack {
+    pub link: Link,
+    pub handshaking: bool,
+    pub closing: bool,
+    touched: bool,
+    timer: Option<Instant>,
+}
+
+impl Switchboard {
+    pub fn new(verifier: TokenVerifier, fleet: Fleet) -> Self {
+        Self { jacks: Vec::new(), touched: Vec::new(), timers: BinaryHeap::new(), verifier, fleet }
+    }
+
+    pub fn plug(&mut self, link: Link) -> Seat {
+        let seat = link.handle().0;
+        if self.jacks.len() <= seat {
+            self.jacks.resize_with(seat + 1, || None);
+        }
+        let jack = Jack { link, handshaking: true, closing: false, touched: false, timer: None };
+        self.jacks[seat] = Some(Box::new(jack));
+        self.touch(seat);
+        seat
+    }
+
+    pub fn unplug(&mut self, seat: Seat) -> Option<Box<Jack>> {
+        self.jacks.get_mut(seat)?.take()
+    }
+
+    /// The jack at a seat, which is noted as needing attention.
+    pub fn touch(&mut self, seat: Seat) -> Option<&mut Jack> {
+        let jack = self.jacks.get_mut(seat)?.as_mut()?;
+        if !std::mem::replace(&mut jack.touched, true) {
+            self.touched.push(seat);
+        }
+        Some(jack)
+    }
+
+    pub fn get(&mut self, seat: Seat) -> Option<&mut Jack> {
+        self.jacks.get_mut(seat)?.as_deref_mut()
+    }
+
+    pub fn next_touched(&mut self) -> Option<Seat> {
+        self.touched.pop()
+    }
+
+    /// Notes that a seat has had its attention, and when it next needs some.
+    pub fn settle(&mut self, seat: Seat) {
+        let Some(Some(jack)) = self.jacks.get_mut(seat) else { return };
+        jack.touched = false;
+        // A deadline that only moved later keeps its old timer, which saves work on every packet.
+        if let Some(due) =
+            jack.link.deadline().filter(|due| jack.timer.is_none_or(|set| *due < set))
+        {
+            jack.timer = Some(due);
+            self.timers.push(Reverse((due, seat)));
+        }
+    }
+
+    /// Touches the seats whose timers have run out.
+    pub fn ring_timers(&mut self, now: Instant) {
+        while let Some(&Reverse((due, seat))) = self.timers.peek().filter(|next| next.0.0 <= now) {
+            self.timers.pop();
+            if let Some(jack) = self.get(seat).filter(|jack| jack.timer == Some(due)) {
+                jack.timer = None;
+                match jack.link.deadline() {
+                    Some(deadline) if deadline > now && !jack.touched => self.settle(seat),
+                    _ => drop(self.touch(seat)),
+                }
+            }
+        }
+    }
+
+    pub fn next_timer(&self) -> Option<Instant> {
+        self.timers.peek().map(|next| next.0.0)
+    }
+}
+
+impl Lines for Switchboard {
+    fn tell(&mut self, seat: Seat, message: &ToConsole<'_>) {
+        if let Some(jack) = self.touch(seat) {
+            jack.link.tell(message);
+        }
+    }
+
+    fn has_room(&mut self, seat: Seat) -> bool {
+        self.touch(seat).is_some_and(|jack| jack.link.has_room())
+    }
+
+    fn supply(&mut self, seat: Seat, message: &ToConsole<'_>) {
+        if let Some(jack) = self.touch(seat) {
+            jack.link.supply(message);
+        }
+    }
+
+    fn close(&mut self, seat: Seat) {
+        if let Some(jack) = self.touch(seat) {
+            jack.closing = true;
+        }
+    }
+
+    fn identify(&self, token: &str) -> Option<ConsoleId> {
+        let verdict = self.verifier.verify(token, self.fleet.wall_clock());
+        verdict.inspect_err(|error| tracing::debug!(%error, "refusing a token")).ok()
+    }
+
+    fn wall_clock(&self) -> u64 {
+        self.fleet.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
+    }
+}
