@@ -1,4 +1,4 @@
-//! Measures what one node can carry. Edges and consoles are threads here, on real sockets.
+//! Measures what the fabric can carry. Nodes, edges and consoles are threads here, on real loopback sockets.
 //!
 //!     cargo run --release -p tidecast-fabric --example load -- --consoles 2000 --channels 150 --joins 6 --mbit 3.75
 
@@ -6,12 +6,16 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use clap::Parser;
-use tidecast_fabric::{Fabric, Line, LineKind, Link, Node, Options, Topology, edge_address};
+use tidecast_fabric::{
+    Counters, Fabric, Line, LineKind, Link, Node, Options, Topology, edge_address,
+};
 use tidecast_net::{Socket, now};
 use tidecast_proto::time::Time;
 
 const PAYLOAD: usize = 1420;
 const PACKET_BITS: f64 = (PAYLOAD + 28) as f64 * 8.0;
+const FIRST_HOST: Ipv4Addr = Ipv4Addr::new(127, 0, 2, 1);
+const PORT: u16 = 15_400;
 const METROS: usize = 4;
 const WARM_UP: Duration = Duration::from_secs(2);
 
@@ -29,6 +33,9 @@ struct Load {
     mbit: f64,
     #[arg(long, default_value_t = 3)]
     edges: usize,
+    /// With more than one, each edge has a node of its own and the consoles share the rest.
+    #[arg(long, default_value_t = 1)]
+    hosts: u32,
     #[arg(long)]
     workers: Option<usize>,
     /// Milliseconds between an edge's flushes.
@@ -40,11 +47,16 @@ struct Load {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let load = Load::parse();
-    let fabric = Fabric::on_one_host(load.topology(), (Ipv4Addr::LOCALHOST, 0).into());
-    let (node, _) = Node::start(&fabric, 0, Options { workers: load.workers, taps: 0 })?;
+    let hosts =
+        (0..load.hosts).map(|host| (Ipv4Addr::from_bits(FIRST_HOST.to_bits() + host), PORT).into());
+    let fabric = Fabric::across(load.topology(), hosts.collect(), load.edges);
+    let options = Options { workers: load.workers, taps: 0 };
+    let nodes = (0..load.hosts as usize)
+        .map(|host| Node::start(&fabric, host, options).map(|(node, _)| node));
+    let nodes = nodes.collect::<Result<Vec<_>, _>>()?;
     let start = now() + WARM_UP;
     let end = start + Duration::from_secs(load.seconds);
-    let (load, fabric) = (&load, node.fabric());
+    let (load, fabric) = (&load, &fabric);
     let taken = std::thread::scope(|scope| {
         let consoles =
             (0..load.consoles).map(|line| scope.spawn(move || load.console(fabric, line, end)));
@@ -72,7 +84,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         cores[1],
         per_second(|taken| taken.cpu)
     );
-    let counters = node.stop();
+    let mut counters = Counters::default();
+    nodes.into_iter().for_each(|node| counters.merge(node.stop()));
     println!(
         "line queue drops: {}",
         counters.lines.iter().map(|line| line.queue_drops).sum::<u64>()

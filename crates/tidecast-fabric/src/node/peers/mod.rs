@@ -1,11 +1,16 @@
 //! The other hosts' nodes: their clocks, batches of packets for them, and the relay tree among them.
 
+mod split;
+#[cfg(test)]
+mod tests;
+
 use std::net::UdpSocket;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tidecast_net::frame::{Header, Kind, Malformed, Party};
 
+use self::split::{branches, messages};
 use super::message::{Destination, Downstream, Message, Upstream};
 use crate::address::Flow;
 use crate::model::timers::Every;
@@ -13,16 +18,12 @@ use crate::model::trunk::{Demand, SHARE_INTERVAL};
 use crate::model::{MILLISECOND, Nanos, SECOND};
 use crate::{Fabric, Health};
 
-/// How many copies of a multicast packet one host makes.
-const FAN_OUT: usize = 8;
 /// A flow's packets are gathered this long before they are relayed.
 const RELAY_HOLD: Nanos = 10 * MILLISECOND;
 /// Relayed multicast is given this much more delay, so that it still reaches the lines in time order with unicast.
 const RELAY_ALLOWANCE: Nanos = 2 * RELAY_HOLD;
 /// Keeps unicast to 25,000 datagrams a second: with more hosts to send to, each waits longer and gets more at once.
 const UNICAST_SPACING: Nanos = 40_000;
-/// Leaves room in a frame for a relay's list of hosts.
-const MESSAGE_BYTES: usize = 50_000;
 const FLOWS_PER_MESSAGE: usize = 4000;
 /// A clock offset is let grow by one part in this many, which outruns any drift between two crystals.
 const DRIFT: u64 = 2000;
@@ -147,7 +148,7 @@ impl Peers {
             for host in std::mem::take(&mut self.waiting) {
                 let down = std::mem::take(&mut self.peers[host].down);
                 self.originate(&[host], down, now);
-                for packets in split(std::mem::take(&mut self.peers[host].up), Upstream::size) {
+                for packets in messages(std::mem::take(&mut self.peers[host].up), Upstream::size) {
                     let sequence = self.peers[host].count_sent(packets.len());
                     self.send(host, &Message::Up { sequence, packets });
                 }
@@ -205,7 +206,7 @@ impl Peers {
 
     fn originate(&mut self, hosts: &[usize], packets: Vec<Downstream>, now: Nanos) {
         let patience = 3 * self.alive_interval();
-        for packets in split(packets, Downstream::size) {
+        for packets in messages(packets, Downstream::size) {
             let destination = |&host: &usize| Destination {
                 host: host as u16,
                 can_relay: self.peers[host].heard_within(patience, now),
@@ -250,30 +251,4 @@ impl Peer {
         self.packets_expected = self.packets_expected.max(sequence.saturating_add(packets as u64));
         self.packets_received += packets as u64;
     }
-}
-
-/// Splits hosts into the branches below one relay. Each starts with the host that takes it from there.
-fn branches(hosts: &[Destination]) -> Vec<Vec<Destination>> {
-    let mut branches = Vec::new();
-    for branch in hosts.chunks(hosts.len().div_ceil(FAN_OUT).max(1)) {
-        match branch.iter().position(|host| host.can_relay) {
-            Some(relay) => branches.push([&branch[relay..], &branch[..relay]].concat()),
-            None => branches.extend(branch.iter().map(|&host| vec![host])),
-        }
-    }
-    branches
-}
-
-/// Splits packets into messages that each fit in a frame.
-fn split<T>(packets: Vec<T>, size: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
-    let (mut messages, mut room) = (Vec::<Vec<T>>::new(), 0);
-    for packet in packets {
-        if size(&packet) > room {
-            messages.push(Vec::new());
-            room = MESSAGE_BYTES;
-        }
-        room = room.saturating_sub(size(&packet));
-        messages.last_mut().expect("no packet has size zero").push(packet);
-    }
-    messages
 }

@@ -2,16 +2,15 @@
 //!
 //! It works in rounds of about a millisecond: read, put the packets in time order, route them, hand the results on.
 
+mod intake;
+
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
+use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender};
 
 use bytes::Bytes;
-use rustix::buffer::spare_capacity;
-use rustix::net::{RecvFlags, recvfrom};
-use tidecast_net::frame::{Header, Join, Kind, Malformed, Packets, Party, nanos_now};
-use tidecast_net::udp::MAX_DATAGRAM;
+use tidecast_net::frame::nanos_now;
 
 use super::audience::Audiences;
 use super::batch::{Batch, Origin, Packet, Passage, Pool};
@@ -20,14 +19,13 @@ use super::edges::Edges;
 use super::message::{Downstream, Message, Upstream};
 use super::peers::Peers;
 use super::worker::Work;
-use crate::address::{Flow, edge_address_v4, edge_of, line_of};
+use crate::address::{Flow, edge_of, line_of};
 use crate::model::timers::{Every, Timers};
 use crate::model::trunk::{Route, SHARE_INTERVAL, Trunk};
 use crate::model::{Calendar, MILLISECOND, Moment, Nanos, SECOND};
 use crate::tap::TapFeed;
 use crate::{Fabric, Health};
 
-const FRAMES_PER_SOCKET: usize = 128;
 /// How often a host repeats what it is interested in, and how long that is believed.
 const INTEREST_INTERVAL: Nanos = 500 * MILLISECOND;
 const INTEREST_LIFE: Nanos = 5 * SECOND;
@@ -102,26 +100,6 @@ impl Switch {
         }
     }
 
-    /// Reads a bounded number of frames, and returns whether more may be waiting.
-    pub fn read(&mut self, socket: &UdpSocket) -> bool {
-        for _ in 0..FRAMES_PER_SOCKET {
-            let (start, listed) = (self.batch.bytes.len(), self.batch.packets.len());
-            self.batch.bytes.reserve(MAX_DATAGRAM);
-            let Ok((_, _, from)) =
-                recvfrom(socket, spare_capacity(&mut self.batch.bytes), RecvFlags::empty())
-            else {
-                return false;
-            };
-            let from = from.and_then(|from| from.try_into().ok()).ok_or(Malformed::Foreign);
-            self.health.malformed +=
-                u64::from(from.and_then(|from| self.take_frame(start, from)).is_err());
-            if self.batch.packets.len() == listed {
-                self.batch.bytes.truncate(start);
-            }
-        }
-        true
-    }
-
     /// Finishes a round, and returns when the next is due even if nothing arrives.
     pub fn finish_round(&mut self, now: Nanos) -> Option<Nanos> {
         while let Ok(session) = self.outputs.closed_sessions.try_recv() {
@@ -137,141 +115,6 @@ impl Switch {
         self.do_chores(now);
         let peers = self.peers.has_waiting().then_some(now);
         [self.climbing.next_due(), self.consoles.next_due(), peers].into_iter().flatten().min()
-    }
-
-    /// Takes the frame that the batch's bytes hold from `start` on.
-    fn take_frame(&mut self, start: usize, from: SocketAddr) -> Result<(), Malformed> {
-        let (frame, now) = (&self.batch.bytes[start..], nanos_now());
-        let header = Header::decode(frame, self.fabric.id)?;
-        match header.party {
-            Party::Node(host) if header.kind == Kind::Peer => {
-                let message =
-                    self.peers.receive(host as usize, header.sent, &frame[Header::LEN..], now)?;
-                self.batch.bytes.truncate(start);
-                self.take_message(host as usize, message, now);
-                Ok(())
-            }
-            // Edges and consoles share this host, and so its clock.
-            _ if !from.ip().is_loopback() || header.sent > now => Err(Malformed::Foreign),
-            Party::Console(line) => self.take_from_console(start, line, from, &header, now),
-            Party::Edge { address, .. } | Party::Sender(address)
-                if self.fabric.find_edge(edge_of(address)) == Some(self.host) =>
-            {
-                self.take_from_edge(start, edge_of(address), from, &header, now)
-            }
-            _ => Err(Malformed::Invalid("sender")),
-        }
-    }
-
-    fn take_from_edge(
-        &mut self,
-        start: usize,
-        edge: usize,
-        from: SocketAddr,
-        header: &Header,
-        now: Nanos,
-    ) -> Result<(), Malformed> {
-        match (header.kind, header.party) {
-            (Kind::Packets, _) => {
-                let mut packets = Packets::check(&self.batch.bytes[start..])?;
-                self.edges.heard(header, packets.remaining());
-                self.health.note_lag(now - header.sent, packets.remaining());
-                while let Some((entry, payload)) = packets.next(&self.batch.bytes[start..]) {
-                    let payload = start + payload.start..start + payload.end;
-                    self.batch.list(
-                        [edge_address_v4(edge), entry.address],
-                        header.sent,
-                        Origin::LocalEdge,
-                        payload,
-                    );
-                }
-            }
-            (Kind::Joins, Party::Edge { shard, shards, .. }) => {
-                self.edges.heard(header, 0);
-                self.edges.attach(edge, (shard, shards), from, header);
-            }
-            (Kind::Goodbye, _) => {
-                self.edges.heard(header, 0);
-                self.edges.goodbye(header.session);
-            }
-            _ => return Err(Malformed::Invalid("kind")),
-        }
-        Ok(())
-    }
-
-    fn take_from_console(
-        &mut self,
-        start: usize,
-        line: u32,
-        from: SocketAddr,
-        header: &Header,
-        now: Nanos,
-    ) -> Result<(), Malformed> {
-        let frame = &self.batch.bytes[start..];
-        match header.kind {
-            Kind::Joins => self.consoles.joins(line, from, header, Join::decode_all(frame)?)?,
-            Kind::Goodbye => {
-                self.consoles.heard(header, 0);
-                self.consoles.detach(header.session, header.sent);
-            }
-            Kind::Packets => {
-                let mut packets = Packets::check(frame)?;
-                let home = self
-                    .consoles
-                    .heard(header, packets.remaining())
-                    .ok_or(Malformed::Invalid("session"))?;
-                self.health.note_lag(now - header.sent, packets.remaining());
-                while let Some((entry, payload)) = packets.next(frame) {
-                    let edge = edge_of(*entry.address.ip());
-                    if self.fabric.find_edge(edge).is_none() {
-                        self.health.unroutable += 1;
-                    } else if let Some((from, link, moment)) =
-                        self.consoles.send_up(home, header.sent, payload.len())
-                    {
-                        let payload = Bytes::copy_from_slice(&frame[payload]);
-                        self.climbing.add(
-                            moment.at,
-                            Upstream { from, edge, link: Some(link), moment, payload },
-                        );
-                    }
-                }
-            }
-            Kind::Peer => return Err(Malformed::Invalid("kind")),
-        }
-        Ok(())
-    }
-
-    fn take_message(&mut self, from: usize, message: Message, now: Nanos) {
-        match message {
-            Message::Down { packets, .. } => {
-                for Downstream { from, to, stamp, passages, payload } in packets {
-                    if let Some(stamp) = stamp.filter(|_| to.ip().is_multicast()) {
-                        self.consoles.census.packet(Flow::of(from, to), stamp);
-                    }
-                    if let Some((_, first)) = passages.first() {
-                        self.health.note_lag(now.saturating_sub(first.at), 1);
-                    }
-                    let packet = self.batch.add([from, to], now, Origin::Peer, &payload);
-                    self.batch.passages.extend(passages.iter().map(|&(link, moment)| Passage {
-                        link,
-                        packet,
-                        moment,
-                    }));
-                }
-            }
-            Message::Up { packets, .. } => {
-                packets.into_iter().for_each(|packet| self.climbing.add(packet.moment.at, packet));
-            }
-            Message::Interest { wanted: true, flows } => {
-                flows.into_iter().for_each(|(flow, link)| {
-                    self.audiences.add(flow, from, link, now + INTEREST_LIFE)
-                });
-            }
-            Message::Interest { wanted: false, flows } => {
-                flows.into_iter().for_each(|(flow, link)| self.audiences.remove(flow, from, link));
-            }
-            Message::Alive { .. } | Message::Demand(_) => {}
-        }
     }
 
     /// Tells each source's host which links have begun or ceased to need its flows.
