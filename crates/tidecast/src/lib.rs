@@ -4,8 +4,11 @@
 
 mod check;
 mod children;
+mod edge;
+mod get;
 mod init;
 mod interrupt;
+mod logging;
 mod membership;
 mod meter;
 mod output;
@@ -34,6 +37,8 @@ enum Command {
     Up(up::Up),
     /// Put a file on the fleet under a name
     Publish(titles::Publish),
+    /// Download a title, or resume a download
+    Get(get::Get),
     /// Show edges, titles and traffic. Exits 0 if the fleet can serve
     Status(status::Status),
     /// List the titles
@@ -44,6 +49,8 @@ enum Command {
     Init(init::Init),
     /// Check an edge's config, a console profile or a fleet's folder
     Check(check::Check),
+    /// Run one edge, until SIGTERM drains it
+    Edge(edge::Edge),
     /// Issue console tokens
     Token(token::Token),
     /// Lock consoles out of the fleet
@@ -78,11 +85,13 @@ impl Command {
         match self {
             Self::Up(command) => command.run()?,
             Self::Publish(command) => command.run()?,
+            Self::Get(command) => command.run()?,
             Self::Status(command) => return command.run(),
             Self::List(command) => command.run()?,
             Self::Withdraw(command) => command.run()?,
             Self::Init(command) => command.run()?,
             Self::Check(command) => command.run()?,
+            Self::Edge(command) => command.run()?,
             Self::Token(command) => command.run()?,
             Self::Revoke(command) => command.run()?,
             Self::Drain(edge) => edge.drain()?,

@@ -44,34 +44,28 @@ pub struct ReplaceEdge {
 
 impl AddEdge {
     pub fn run(self) -> Result<()> {
-        let (mut fleet, spec) = (self.fleet.open()?, self.new.spec()?);
-        // Run again after a failure, it finishes adding the same edge.
-        let id = match fleet.edges().iter().find(|edge| **edge == spec.peer(edge.id)) {
-            Some(edge) => edge.id,
-            None => {
-                let id = fleet.next_edge_id();
-                write_folder(&mut fleet, id, &spec)?;
-                id
-            }
-        };
-        announce(&fleet, id, &spec)
+        add(&mut self.fleet.open()?, &self.new.spec()?)
     }
 }
 
 impl ReplaceEdge {
     pub fn run(self) -> Result<()> {
-        let ((mut fleet, id), spec) = (self.old.open()?, self.new.spec()?);
-        write_folder(&mut fleet, id, &spec)?;
-        announce(&fleet, id, &spec)
+        let ((mut fleet, old), spec) = (self.old.open()?, self.new.spec()?);
+        if fleet.edges().contains(&spec.peer(old)) {
+            // To the fleet this is the same edge with an empty disk.
+            write_folder(&mut fleet, old, &spec)?;
+            return explain_install(old, &spec);
+        }
+        // The others' configs tie the old ID to the old address.
+        add(&mut fleet, &spec)?;
+        remove(&mut fleet, old)
     }
 }
 
 impl OneEdge {
     pub fn remove(self) -> Result<()> {
         let (mut fleet, id) = self.open()?;
-        Client::new(&fleet)?.remove_edge(id)?;
-        fleet.remove_edge(id)?;
-        Ok(say!("Removed edge {id}. Stop it, and give consoles the new console.toml in time.")?)
+        remove(&mut fleet, id)
     }
 
     pub fn drain(self) -> Result<()> {
@@ -99,10 +93,27 @@ fn write_folder(fleet: &mut FleetDir, id: EdgeId, spec: &EdgeSpec) -> Result<()>
     Ok(fleet.put_edge(id, spec)?)
 }
 
-fn announce(fleet: &FleetDir, id: EdgeId, spec: &EdgeSpec) -> Result<()> {
+/// Run again after a failure, it finishes adding the same edge.
+fn add(fleet: &mut FleetDir, spec: &EdgeSpec) -> Result<()> {
+    let written =
+        fleet.edges().iter().find(|edge| **edge == spec.peer(edge.id)).map(|edge| edge.id);
+    let id = written.unwrap_or(fleet.next_edge_id());
+    if written.is_none() {
+        write_folder(fleet, id, spec)?;
+    }
     Client::new(fleet)?
         .add_edge(spec.peer(id))
         .context("the edge's folder is written, but the fleet was not told: run this again")?;
+    explain_install(id, spec)
+}
+
+fn remove(fleet: &mut FleetDir, id: EdgeId) -> Result<()> {
+    Client::new(fleet)?.remove_edge(id)?;
+    fleet.remove_edge(id)?;
+    Ok(say!("Removed edge {id}. Stop it if it still runs.")?)
+}
+
+fn explain_install(id: EdgeId, spec: &EdgeSpec) -> Result<()> {
     let host = spec.console_address.ip();
     Ok(say!(
         "Copy edge-{id} to {host}, and run `tidecast edge --config edge-{id}/edge.toml` there."

@@ -1,0 +1,31 @@
+//! `tidecast edge`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use sd_notify::NotifyState;
+use tidecast_trust::EdgeConfig;
+
+use crate::logging::LogOptions;
+
+#[derive(Args)]
+pub struct Edge {
+    /// The edge's edge.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    #[command(flatten)]
+    log: LogOptions,
+}
+
+impl Edge {
+    pub fn run(self) -> Result<()> {
+        let config = EdgeConfig::load(&self.config)?;
+        self.log.start()?;
+        Ok(tidecast_edge::run(config, || {
+            if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {
+                tracing::warn!(%error, "can't tell systemd that the edge is ready");
+            }
+        })?)
+    }
+}
