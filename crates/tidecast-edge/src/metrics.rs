@@ -1,21 +1,32 @@
 //! Prometheus metrics at `/metrics` and a health check at `/health`, over HTTP.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::Router;
-use axum::extract::State;
-use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
-use axum::routing::get;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Response, StatusCode};
+use hyper_util::rt::TokioIo;
 use prometheus::{IntCounter, IntGauge, IntGaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
 use tidecast_fleet::Fleet;
 use tidecast_store::Store;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
 use crate::Stats;
 use crate::admin::{EdgeReport, Health, TitleStatus};
 use crate::stats::Kind::{self, Counter, Gauge};
+
+/// Connections served at once. More wait in the kernel's backlog.
+const MAX_CONNECTIONS: usize = 64;
+/// How long a connection has for its one request.
+const CONNECTION_TIME: Duration = Duration::from_secs(5);
+/// The pause after `accept` fails, as it does when the process is out of descriptors.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Answers requests on `listener` for as long as the edge runs.
 pub async fn serve(
@@ -25,10 +36,18 @@ pub async fn serve(
     stats: Arc<Stats>,
     draining: watch::Receiver<bool>,
 ) {
-    let routes = Router::new().route("/metrics", get(metrics)).route("/health", get(health));
-    let routes = routes.with_state(Edge { fleet, store, stats, draining });
-    if let Err(error) = axum::serve(listener, routes).await {
-        tracing::error!(%error, "the metrics server stopped");
+    let edge = Edge { fleet, store, stats, draining };
+    let mut connections = JoinSet::new();
+    loop {
+        if connections.len() >= MAX_CONNECTIONS {
+            connections.join_next().await;
+        }
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                connections.spawn(timeout(CONNECTION_TIME, edge.clone().converse(stream)));
+            }
+            Err(_) => sleep(ACCEPT_RETRY).await,
+        }
     }
 }
 
@@ -41,25 +60,36 @@ struct Edge {
 }
 
 impl Edge {
-    fn report(&self) -> EdgeReport {
-        let draining = *self.draining.borrow();
-        EdgeReport::gather(&self.fleet, &self.store, &self.stats, draining)
+    async fn converse(self, stream: TcpStream) -> hyper::Result<()> {
+        let service = service_fn(|request| {
+            let (status, text) = self.page(request.uri().path());
+            let mut response = Response::new(text);
+            *response.status_mut() = status;
+            response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(TEXT_FORMAT));
+            async { Ok::<_, Infallible>(response) }
+        });
+        let mut http = http1::Builder::new();
+        http.keep_alive(false)
+            .half_close(true)
+            .serve_connection(TokioIo::new(stream), service)
+            .await
     }
-}
 
-async fn health(State(edge): State<Edge>) -> impl IntoResponse {
-    let health = edge.report().health;
-    let code = match health {
-        Health::Serving => StatusCode::OK,
-        _ => StatusCode::SERVICE_UNAVAILABLE,
-    };
-    (code, format!("{health}\n"))
-}
-
-async fn metrics(State(edge): State<Edge>) -> impl IntoResponse {
-    render(&edge.report(), &TitleStatus::gather(&edge.fleet, &edge.store))
-        .map(|text| ([(header::CONTENT_TYPE, TEXT_FORMAT)], text))
-        .map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))
+    fn page(&self, path: &str) -> (StatusCode, String) {
+        let draining = *self.draining.borrow();
+        let report = EdgeReport::gather(&self.fleet, &self.store, &self.stats, draining);
+        match (path, report.health) {
+            ("/health", health @ Health::Serving) => (StatusCode::OK, format!("{health}\n")),
+            ("/health", health) => (StatusCode::SERVICE_UNAVAILABLE, format!("{health}\n")),
+            ("/metrics", _) => {
+                match render(&report, &TitleStatus::gather(&self.fleet, &self.store)) {
+                    Ok(text) => (StatusCode::OK, text),
+                    Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, format!("{error}\n")),
+                }
+            }
+            _ => (StatusCode::NOT_FOUND, "try /metrics or /health\n".into()),
+        }
+    }
 }
 
 fn render(report: &EdgeReport, titles: &[TitleStatus]) -> prometheus::Result<String> {

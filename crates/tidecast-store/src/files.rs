@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 use rustix::fs::Advice;
 use tidecast_proto::ids::BlockIndex;
@@ -45,6 +45,15 @@ impl Files {
         let proof = &block.coded()[block.data().len()..][..layout.proof_len()];
         self.data.write_all_at(block.data(), layout.block_range(index).start)?;
         self.proofs.write_all_at(proof, proof_offset(layout, index))
+    }
+
+    /// Frees a deleted copy's room now. Otherwise that slow work falls to whichever thread lets go
+    /// of the copy last, which may be one that sends channels.
+    pub fn release_if_deleted(&self) -> io::Result<()> {
+        if self.data.metadata()?.nlink() == 0 {
+            self.data.set_len(0)?;
+        }
+        Ok(())
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -85,6 +85,8 @@ impl Store {
     }
 
     /// This edge's copy of an object, once it is whole.
+    ///
+    /// Don't keep it past the title's withdrawal: publishing it again makes a new copy.
     pub fn object(&self, layout: &Layout) -> Option<Arc<StoredObject>> {
         self.copy(layout).filter(|object| object.is_whole())
     }

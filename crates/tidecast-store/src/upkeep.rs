@@ -102,7 +102,10 @@ impl Upkeep {
             drop(entries);
             tracing::info!(object = %layout.object(), "letting go of an object");
             store.0.folder.remove_partial(&object.files)?;
-            if whole_too { store.0.folder.remove_whole(&layout) } else { Ok(()) }
+            if whole_too {
+                store.0.folder.remove_whole(&layout)?;
+            }
+            object.files.release_if_deleted()
         });
         if let Err(error) = removed.await {
             tracing::error!(object = %layout.object(), %error, "can't free an object");

@@ -1,6 +1,6 @@
 use std::fs::{self, File};
 
-use crate::harness::{TestFleet, eventually, random};
+use crate::harness::{TestFleet, eventually, id, random};
 
 #[test]
 fn an_edge_that_missed_a_publish_or_lost_its_disk_fills_itself() {
@@ -17,6 +17,18 @@ fn an_edge_that_missed_a_publish_or_lost_its_disk_fills_itself() {
         eventually("it is filled", || fleet.edge(2).store.object(&layout).is_some());
         assert!(fleet.stored_bytes(2) == bytes);
     }
+}
+
+#[test]
+fn an_added_edge_fills_itself_and_a_removed_one_stops_counting() {
+    let mut fleet = TestFleet::start(2);
+    let layout = fleet.publish_to_all("patch", &random(1_000_000, 15));
+    fleet.add_edge();
+    eventually("it is filled", || fleet.edge(2).store.object(&layout).is_some());
+    fleet.client.remove_edge(id(0)).unwrap();
+    let mut held_by = fleet.publish("later", b"bytes").unwrap().title.held_by;
+    held_by.sort();
+    assert_eq!(held_by, [id(1), id(2)]);
 }
 
 #[test]

@@ -95,6 +95,21 @@ impl TestFleet {
         self.edges[edge] = Some(Edge::start(&self.configs[edge]));
     }
 
+    pub fn add_edge(&mut self) {
+        let new = self.folder.next_edge_id();
+        let spec = EdgeSpec {
+            console_address: ([127, 0, 0, 1], new.0 + 1).into(),
+            peer_address: UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap(),
+            metrics_listen: None,
+        };
+        self.folder.put_edge(new, &spec).unwrap();
+        self.client = Client::new(&self.folder).unwrap();
+        self.client.add_edge(spec.peer(new)).unwrap();
+        let config = EdgeConfig::load(self.folder.edge_config_path(new)).unwrap();
+        self.edges.push(Some(Edge::start(&config)));
+        self.configs.push(config);
+    }
+
     pub fn file(&self, bytes: &[u8]) -> PathBuf {
         let path = self.scratch.path().join("upload");
         fs::write(&path, bytes).unwrap();

@@ -1,8 +1,9 @@
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::thread;
 
-use tidecast_edge::admin::{Error, Progress, PublishOptions, Stage};
+use tidecast_edge::admin::{Client, Error, Progress, PublishOptions, Stage};
 use tidecast_proto::ids::ObjectId;
 use tidecast_proto::layout::{Layout, MAX_OBJECT_BYTES};
 use tidecast_proto::plan;
@@ -57,6 +58,30 @@ fn a_publish_goes_through_the_leaders_death() {
     let published = fleet.publish("patch", &random(3_000_000, 3)).unwrap();
     assert_eq!(published.title.held_by.len(), 2);
     assert!(!published.title.held_by.contains(&leader));
+}
+
+#[test]
+fn an_upload_goes_on_elsewhere_when_its_edge_dies() {
+    let mut fleet = TestFleet::start(3);
+    let (client, bytes) = (Client::new(&fleet.folder).unwrap(), random(40_000_000, 8));
+    let (path, mut stopped) = (fleet.file(&bytes), None);
+    let mut stop_the_best = |progress: Progress| {
+        if progress.stage == Stage::Storing && progress.done_bytes > 0 && stopped.is_none() {
+            // Peers only ever trail the edge that takes the upload.
+            let written = |&edge: &usize| {
+                let data =
+                    fleet.copies(edge).pop().and_then(|copy| fs::read(copy.join("data")).ok());
+                data.and_then(|data| data.iter().rposition(|&byte| byte != 0))
+            };
+            let edge = (0..3).max_by_key(written).unwrap();
+            // An edge's runtime can't be stopped from within the client's.
+            thread::scope(|scope| _ = scope.spawn(|| fleet.stop(edge)));
+            stopped = Some(edge);
+        }
+    };
+    client.publish(&path, name("patch"), Default::default(), &mut stop_the_best).unwrap();
+    let survivors = (0..3).filter(|&edge| edge != stopped.unwrap());
+    survivors.for_each(|edge| eventually("it has the bytes", || fleet.stored_bytes(edge) == bytes));
 }
 
 #[test]
@@ -145,4 +170,6 @@ fn an_object_is_freed_once_its_last_name_is_withdrawn() {
     fleet.client.withdraw(name("two")).unwrap();
     eventually("it is freed", || (0..3).all(|edge| fleet.copies(edge).len() == 1));
     assert!(matches!(fleet.publish("two", b"new bytes"), Err(Error::NameTaken { .. })));
+    let restored = fleet.publish("two", &bytes).unwrap();
+    assert!(!restored.repeated && !restored.title.withdrawn);
 }
