@@ -2,15 +2,19 @@
 
 use std::path::Path;
 
+use futures_util::future::try_join_all;
 use serde::de::DeserializeOwned;
 use tidecast_proto::ids::{ConsoleId, EdgeId, Name};
 use tidecast_proto::layout::Layout;
 use tidecast_trust::{FleetDir, Peer};
 use tokio::runtime::{Builder, Runtime};
 
-use super::link::{ask_edge, ask_fleet};
+use super::link::{ask_all, ask_edge, ask_fleet};
 use super::protocol::Request;
 use super::{Error, Progress, PublishOptions, Published, Status, TitleStatus, publish, status};
+
+/// So many of the longest names fit one message.
+const REVOKE_BATCH: usize = 30_000;
 
 /// Runs admin commands against a fleet. Calls block, and several threads may make them at once.
 ///
@@ -69,8 +73,17 @@ impl Client {
     }
 
     /// Removes consoles, and returns the first key epoch that locks them out.
+    ///
+    /// It is tried for 90 s, even with every edge down. An edge takes it before it has a quorum, so
+    /// that a fleet that comes back commits it ahead of any new key.
     pub fn revoke(&self, consoles: Vec<ConsoleId>) -> Result<u64, Error> {
-        self.ask(Request::Revoke(consoles))
+        let revoke = |some: &[ConsoleId]| {
+            let request = Request::Revoke(some.to_vec());
+            async move { ask_all::<u64>(&self.fleet, &request).await }
+        };
+        let epochs =
+            self.runtime.block_on(try_join_all(consoles.chunks(REVOKE_BATCH).map(revoke)))?;
+        epochs.into_iter().max().ok_or_else(|| Error::Refused("no console was named".into()))
     }
 
     /// Tells an edge to send its consoles elsewhere and stop.

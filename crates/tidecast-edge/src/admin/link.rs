@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use tidecast_fleet::{AdminConnection, Service, admin_connect, rpc};
 use tidecast_proto::ids::EdgeId;
 use tidecast_trust::FleetDir;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Error;
 use super::protocol::{Answer, Failure, Request};
@@ -20,6 +20,8 @@ use super::protocol::{Answer, Failure, Request};
 pub(super) const EDGE_WAIT: Duration = Duration::from_secs(3);
 /// How long a command is tried through elections and restarts.
 pub(super) const FLEET_WAIT: Duration = Duration::from_secs(30);
+/// How long a command that must not miss a fleet's return is tried.
+const OUTAGE_WAIT: Duration = Duration::from_secs(90);
 /// The pause before an edge is asked again.
 pub(super) const RETRY: Duration = Duration::from_millis(200);
 
@@ -95,6 +97,29 @@ pub(super) async fn ask_fleet<T: DeserializeOwned>(
         probes.push(probe(edge, RETRY));
     }
     Err(Error::NoQuorum { waited: started.elapsed(), cause: last_heard.unwrap_or_default() })
+}
+
+/// Asks every edge at once, dead ones again and again, and takes the first answer.
+pub(super) async fn ask_all<T: DeserializeOwned>(
+    fleet: &FleetDir,
+    request: &Request,
+) -> Result<T, Error> {
+    let ask = |edge, pause| async move {
+        sleep(pause).await;
+        (edge, async { Link::connect(fleet, edge).await?.ask(request, FLEET_WAIT).await }.await)
+    };
+    let mut asked: FuturesUnordered<_> =
+        fleet.edges().iter().map(|edge| ask(edge.id, Duration::ZERO)).collect();
+    let (deadline, mut cause) = (Instant::now() + OUTAGE_WAIT, String::new());
+    while let Ok(Some((edge, outcome))) = timeout_at(deadline, asked.next()).await {
+        match outcome {
+            Ok(answer) => return Ok(answer),
+            Err(Failure::Refused(cause)) => return Err(Error::Refused(cause)),
+            Err(failure) => cause = format!("edge {edge}: {failure}"),
+        }
+        asked.push(ask(edge, RETRY));
+    }
+    Err(Error::NoQuorum { waited: OUTAGE_WAIT, cause })
 }
 
 async fn within<T>(wait: Duration, work: impl Future<Output = Answer<T>>) -> Answer<T> {

@@ -1,7 +1,7 @@
 //! A fleet whose edges have every part but the side that faces consoles.
 
 use std::fs::{self, File};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -47,12 +47,8 @@ impl TestFleet {
 
     pub fn start_with(edges: usize, adjust: impl Fn(&mut EdgeConfig)) -> Self {
         let scratch = tempfile::tempdir().unwrap();
-        let ports: Vec<_> = (0..edges).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()).collect();
-        let specs = (1..).zip(ports).map(|(unused_port, socket)| EdgeSpec {
-            console_address: ([127, 0, 0, 1], unused_port).into(),
-            peer_address: socket.local_addr().unwrap(),
-            metrics_listen: None,
-        });
+        let host = Ipv4Addr::new(127, rand::random_range(1..=254), rand::random(), rand::random());
+        let specs = (0..edges).map(|edge| edge_spec(host.into(), id(edge)));
         let provider = Provider {
             slowest_line_bps: 25_000_000,
             fastest_line_bps: 1_000_000_000,
@@ -97,11 +93,7 @@ impl TestFleet {
 
     pub fn add_edge(&mut self) {
         let new = self.folder.next_edge_id();
-        let spec = EdgeSpec {
-            console_address: ([127, 0, 0, 1], new.0 + 1).into(),
-            peer_address: UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap(),
-            metrics_listen: None,
-        };
+        let spec = edge_spec(self.configs[0].peer_listen.ip(), new);
         self.folder.put_edge(new, &spec).unwrap();
         self.client = Client::new(&self.folder).unwrap();
         self.client.add_edge(spec.peer(new)).unwrap();
@@ -186,7 +178,20 @@ impl Edge {
 
 impl Drop for Edge {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{:?}\n{:?}", self.fleet.status(), self.store.status());
+        }
         self.runtime.block_on(self.fleet.shutdown());
+    }
+}
+
+/// Each fleet has a loopback address of its own, and ports that the kernel never hands out, so
+/// nothing else takes the port of an edge that is down.
+fn edge_spec(host: IpAddr, edge: EdgeId) -> EdgeSpec {
+    EdgeSpec {
+        console_address: (host, 21_000 + edge.0).into(),
+        peer_address: (host, 22_000 + edge.0).into(),
+        metrics_listen: None,
     }
 }
 

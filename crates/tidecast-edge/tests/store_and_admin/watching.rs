@@ -1,8 +1,9 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::thread;
 
 use quinn::{RecvStream, SendStream};
-use tidecast_edge::admin::{Error, Health};
+use tidecast_edge::admin::{Client, Error, Health};
 use tidecast_fleet::{Service, admin_connect, rpc};
 
 use crate::harness::{TestFleet, eventually, id, name, random};
@@ -46,11 +47,17 @@ fn status_sums_the_edges_and_follows_their_deaths() {
 }
 
 #[test]
-fn a_revocation_is_in_the_log_when_it_is_confirmed() {
-    let fleet = TestFleet::start(1);
+fn a_revocation_made_in_an_outage_is_confirmed_when_the_fleet_returns() {
+    let mut fleet = TestFleet::start(3);
     let before = fleet.client.status().key_epoch.unwrap();
-    assert!(fleet.client.revoke(vec![name("console 7")]).unwrap() > before);
-    assert!(fleet.edge(0).fleet.catalogue().borrow().revoked.contains(&name("console 7")));
+    (0..3).for_each(|edge| fleet.stop(edge));
+    let client = Client::new(&fleet.folder).unwrap();
+    let revoking = thread::spawn(move || client.revoke(vec![name("console 7")]));
+    (0..3).for_each(|edge| fleet.restart(edge));
+    assert!(revoking.join().unwrap().unwrap() > before);
+    let knows =
+        |edge| fleet.edge(edge).fleet.catalogue().borrow().revoked.contains(&name("console 7"));
+    assert!((0..3).any(knows));
 }
 
 #[test]
