@@ -1,1 +1,27 @@
-//! Plays a scenario on real processes.
+//! Plays a scenario on real processes, on one host or many.
+//!
+//! Every host calls [`run`], which starts that host's share of the fabric, the edges and the
+//! consoles, each as a process of its own. They are this same program, which must hand their
+//! arguments to [`child_main`]. One machine is simply a list of one host.
+
+mod bundle;
+mod child;
+mod clock;
+mod console;
+mod edges;
+mod error;
+mod exchange;
+mod fabric;
+mod hosts;
+mod log;
+mod objects;
+mod operator;
+mod play;
+mod run;
+mod usage;
+
+pub use bundle::prepare;
+pub use child::{Part, child_main};
+pub use error::Error;
+pub use hosts::HostList;
+pub use run::{Place, Progress, RunOptions, report, run};

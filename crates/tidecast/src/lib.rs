@@ -8,6 +8,7 @@ mod edge;
 mod get;
 mod init;
 mod interrupt;
+mod lab;
 mod logging;
 mod membership;
 mod meter;
@@ -63,6 +64,8 @@ enum Command {
     ReplaceEdge(membership::ReplaceEdge),
     /// Take an edge out of a running fleet for good
     RemoveEdge(membership::OneEdge),
+    /// Rehearse a release on real processes
+    Lab(lab::Lab),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
     #[command(hide = true)]
@@ -99,6 +102,7 @@ impl Command {
             Self::ReplaceEdge(command) => command.run()?,
             Self::RemoveEdge(edge) => edge.remove()?,
             Self::LocalFabric(command) => command.run()?,
+            Self::Lab(command) => return Ok(command.run()),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Self::command(), "tidecast", &mut script);

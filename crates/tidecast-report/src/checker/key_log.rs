@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// A row of `keys.jsonl`.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct KeyRow {
+#[allow(missing_docs, reason = "the fields are the file's columns")]
+pub struct KeyRow {
     #[serde(with = "hex")]
     pub channel_id: [u8; 8],
     #[serde(with = "hex")]
@@ -21,7 +22,8 @@ pub(super) struct KeyRow {
     pub from_packet_number: u64,
 }
 
-pub(super) struct KeyLogs {
+/// The keys that some edges have sealed with.
+pub struct KeyLogs {
     /// Each log, and how far its whole lines have been read.
     logs: Vec<(PathBuf, u64)>,
     rows: Vec<KeyRow>,
@@ -29,6 +31,7 @@ pub(super) struct KeyLogs {
 }
 
 impl KeyLogs {
+    /// The files need not exist yet.
     pub fn new(paths: Vec<PathBuf>) -> Self {
         let logs = paths.into_iter().map(|path| (path, 0)).collect();
         Self { logs, rows: Vec::new(), known: HashSet::new() }

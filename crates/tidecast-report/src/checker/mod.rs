@@ -25,7 +25,7 @@ pub use tap::Tap;
 use crate::object_bytes::ObjectBytes;
 use crate::scenario::Scenario;
 use capture::Capture;
-use key_log::KeyLogs;
+pub use key_log::{KeyLogs, KeyRow};
 use ledger::Ledger;
 
 /// One host's checker.

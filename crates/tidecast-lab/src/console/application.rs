@@ -1,0 +1,172 @@
+//! The application above the console library. It checks every byte, and keeps its diary.
+
+use std::cell::RefCell;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tidecast_console::{BlockSet, Download, Event, Layout, Options, ProvenBlock, Sink, SinkError};
+use tidecast_net::now;
+use tidecast_proto::time::Time;
+use tidecast_report::ObjectBytes;
+
+use super::diary::{self, Brief, Diary, Join, Key, Note, Truth};
+use super::eavesdrop::eavesdrop;
+use crate::error::{At, Error, cannot};
+use crate::usage::Memory;
+
+const MEMORY_INTERVAL: Duration = Duration::from_secs(2);
+const STALL_POLL: Duration = Duration::from_millis(20);
+/// Real consoles take nothing from the edges' and the network's processors.
+const NICENESS: i32 = 5;
+
+pub(crate) fn main(path: &Path) -> Result<(), Error> {
+    rustix::process::nice(NICENESS).to("lower a console's priority")?;
+    let mut brief = None;
+    diary::read(path, 0, |_, note| {
+        if let Note::Brief(found) = note {
+            brief = Some(*found);
+        }
+    })
+    .at(path)?;
+    let Brief { profile, token, object, multicast, truth, copy, stall_file } =
+        brief.ok_or(io::ErrorKind::InvalidData).at(path)?;
+    let truth = match truth {
+        Truth::Seeded { seed, size } => ObjectBytes::seeded(seed, object.as_str(), size),
+        Truth::File(file) => ObjectBytes::file(&file).at(&file)?,
+    };
+    let open = |copy: &Path| File::options().write(true).create(true).truncate(false).open(copy);
+    let copy = copy.map(|copy| open(&copy).at(&copy)).transpose()?;
+    let diary = Diary::open(path).at(path)?;
+    let diarist = RefCell::new(Diarist { diary, peak: 0, next_reading: now(), failure: None });
+    let mut sink = CheckingSink { path, diarist: &diarist, truth, copy, stall_file, held: None };
+
+    let (network, edge) = (profile.network.clone(), profile.edges[0]);
+    let download = Download::new(Options { profile, token, name: object, multicast });
+    let result = download.run(&mut sink, &mut |event| diarist.borrow_mut().event(event));
+
+    let mut diarist = diarist.borrow_mut();
+    diarist.note(&Note::Ended(result.as_ref().ok().map(|summary| Box::new(summary.time))));
+    diarist.read_memory();
+    diarist.failure.take().map_or(Ok(()), Err).at(path)?;
+    eavesdrop(path, &network, edge).to("listen after being revoked")?;
+    result.map(drop).map_err(cannot("download"))
+}
+
+struct Diarist {
+    diary: Diary,
+    peak: u64,
+    next_reading: Time,
+    /// An event handler can't fail, so its error waits here for the next block.
+    failure: Option<io::Error>,
+}
+
+impl Diarist {
+    fn note(&mut self, note: &Note) {
+        self.failure = self.failure.take().or(self.diary.write(note).err());
+    }
+
+    fn read_memory(&mut self) {
+        self.next_reading = now() + MEMORY_INTERVAL;
+        match Memory::of(rustix::process::getpid()) {
+            Ok(memory) if memory.peak_private() > self.peak => {
+                self.peak = memory.peak_private();
+                self.note(&Note::PrivateBytes(self.peak));
+            }
+            Ok(_) => {}
+            Err(error) => self.failure = Some(error),
+        }
+    }
+
+    fn event(&mut self, event: Event) {
+        if now() >= self.next_reading {
+            self.read_memory();
+        }
+        self.note(&match event {
+            Event::Refused { retry_after, .. } => Note::Refused { retry_after },
+            Event::Joined { channel, group, sources } => {
+                Note::Joined(Join { channel: channel.0, group, sources })
+            }
+            Event::Left { channel, for_want_of_key } => {
+                Note::Left { channel: channel.0, for_want_of_key }
+            }
+            Event::Key {
+                channel,
+                header_secret,
+                secret,
+                sequence,
+                from_packet_number,
+                starts,
+                ends,
+            } => {
+                let channel = channel.0;
+                Note::Key(Key {
+                    channel,
+                    header_secret,
+                    secret,
+                    sequence,
+                    from_packet_number,
+                    starts,
+                    ends,
+                })
+            }
+            _ => return,
+        });
+    }
+}
+
+struct CheckingSink<'a> {
+    path: &'a Path,
+    diarist: &'a RefCell<Diarist>,
+    truth: ObjectBytes,
+    copy: Option<File>,
+    stall_file: Option<PathBuf>,
+    held: Option<BlockSet>,
+}
+
+impl Sink for CheckingSink<'_> {
+    fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
+        let wrong_length = layout.length().abs_diff(self.truth.size());
+        if wrong_length > 0 {
+            self.diarist.borrow_mut().note(&Note::WrongBytes(wrong_length));
+        }
+        let mut held = BlockSet::empty(layout.blocks());
+        diary::read(self.path, 0, |_, note| {
+            if let Note::Block { index, .. } = note {
+                held.insert(index);
+            }
+        })?;
+        Ok(self.held.insert(held).clone())
+    }
+
+    fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
+        let (index, bytes) = (block.index(), block.data());
+        let mut diarist = self.diarist.borrow_mut();
+        let wrong = self.truth.differing(offset, bytes)?;
+        if wrong > 0 {
+            diarist.note(&Note::WrongBytes(wrong));
+        }
+        if let Some(copy) = &self.copy {
+            copy.write_all_at(bytes, offset)?;
+        }
+        if offset != block.layout().block_range(index).start {
+            return Err(io::Error::other(format!("block {index} came at offset {offset}")).into());
+        }
+        if self.held.as_mut().is_some_and(|held| held.insert(index)) {
+            diarist.note(&Note::Block { index, bytes: bytes.len() as u32 });
+        }
+        while self.stall_file.as_ref().is_some_and(|file| file.exists()) {
+            std::thread::sleep(STALL_POLL);
+        }
+        diarist.failure.take().map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    fn finish(&mut self) -> Result<(), SinkError> {
+        match &self.held {
+            Some(held) if held.is_full() => Ok(()),
+            _ => Err(io::Error::other("the download finished with blocks missing").into()),
+        }
+    }
+}

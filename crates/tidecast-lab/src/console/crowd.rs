@@ -1,0 +1,301 @@
+//! This host's consoles: when they start, what events do to them, and how they end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use rustix::process::Signal;
+use tidecast_report::record::ConsoleRecord;
+use tidecast_report::scenario::Action;
+
+use super::diary::{self, Diary, Note};
+use super::launcher::{Briefing, Launched, Launcher};
+use super::story::Story;
+use crate::child::Process;
+use crate::clock::Clock;
+use crate::error::{At, Error};
+use crate::play::Happening;
+use crate::run::Progress;
+use crate::usage::Memory;
+
+/// How long a revoked console stays joined.
+const EAVESDROPPING: Duration = Duration::from_secs(60);
+
+/// Past this, arrivals were not as the scenario has them.
+const LATE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Crowd {
+    briefing: Arc<Briefing>,
+    clock: Clock,
+    /// Those yet to arrive, the last first.
+    to_come: Vec<u32>,
+    arrived: BTreeMap<u32, Console>,
+    /// Those that have arrived and not ended.
+    active: BTreeSet<u32>,
+    launcher: Launcher,
+}
+
+struct Console {
+    life: Life,
+    /// How many events of each kind are in force.
+    kills: u32,
+    pauses: u32,
+    stalls: u32,
+    killed_for_good: bool,
+    revoked: Option<Duration>,
+    locked_out_from: Option<u64>,
+    cpu: Duration,
+    story: Story,
+    read_up_to: u64,
+}
+
+enum Life {
+    Starting,
+    Running(Process),
+    Dead,
+    Ended(Duration),
+}
+
+impl Crowd {
+    pub fn new(
+        briefing: Briefing,
+        mut own: Vec<u32>,
+        clock: Clock,
+        happenings: &mpsc::Sender<Happening>,
+    ) -> Self {
+        let briefing = Arc::new(briefing);
+        own.sort_by_key(|&console| {
+            std::cmp::Reverse(briefing.cast.consoles[console as usize].arrives)
+        });
+        let launcher = Launcher::start(&briefing, happenings);
+        let (arrived, active) = Default::default();
+        Self { briefing, clock, to_come: own, arrived, active, launcher }
+    }
+
+    pub fn next_arrival(&self) -> Option<Duration> {
+        self.to_come.last().map(|&console| self.briefing.cast.consoles[console as usize].arrives)
+    }
+
+    pub fn have_all_ended(&self) -> bool {
+        self.to_come.is_empty() && self.active.is_empty()
+    }
+
+    pub fn start_arrivals(&mut self, now: Duration) {
+        let cast = &self.briefing.cast;
+        while let Some(number) =
+            self.to_come.pop_if(|next| cast.consoles[*next as usize].arrives <= now)
+        {
+            self.arrived.insert(number, Console::new(Story::new(number, self.clock.zero)));
+            self.active.insert(number);
+            self.launcher.launch(number);
+        }
+    }
+
+    pub fn launched(
+        &mut self,
+        Launched { console: number, process }: Launched,
+    ) -> Result<(), Error> {
+        let console = self.console(number);
+        console.life = Life::Dead;
+        console.life = Life::Running(process.to("start a console")?);
+        self.settle(number)
+    }
+
+    /// Notices those that have ended, and ends the revoked ones whose time is up.
+    pub fn reap(&mut self) {
+        let now = self.clock.elapsed();
+        self.active.retain(|number| {
+            let console = self.arrived.get_mut(number).expect("an active console has arrived");
+            let heard_enough = console.revoked.is_some_and(|at| now >= at + EAVESDROPPING);
+            let ended = matches!(&console.life, Life::Running(process) if heard_enough || process.has_ended());
+            if ended {
+                console.stop(Life::Ended(now));
+            }
+            !ended
+        });
+    }
+
+    /// Those among `numbers` that are downloading now.
+    pub fn downloading(&mut self, numbers: std::ops::Range<u32>) -> Vec<u32> {
+        self.reap();
+        let is_downloading = |console: &Console| {
+            console.kills == 0
+                && console.revoked.is_none()
+                && matches!(console.life, Life::Running(_))
+        };
+        self.active
+            .range(numbers)
+            .copied()
+            .filter(|number| is_downloading(&self.arrived[number]))
+            .collect()
+    }
+
+    /// Applies, or undoes, what an event does to a console's process. `lasts` is the event's.
+    pub fn hit(
+        &mut self,
+        number: u32,
+        action: Action,
+        lasts: Option<Duration>,
+        undo: bool,
+    ) -> Result<(), Error> {
+        let (now, stall_file) = (self.clock.elapsed(), self.briefing.stall_file(number));
+        let console = self.console(number);
+        let step = |count: &mut u32| *count = if undo { *count - 1 } else { *count + 1 };
+        match action {
+            Action::Kill { .. } => {
+                step(&mut console.kills);
+                console.killed_for_good |= lasts.is_none();
+            }
+            Action::Pause => step(&mut console.pauses),
+            Action::StallReader => {
+                step(&mut console.stalls);
+                let stalled = console.stalls > 0;
+                return if stalled {
+                    fs::write(&stall_file, "")
+                } else {
+                    fs::remove_file(&stall_file)
+                }
+                .at(&stall_file);
+            }
+            Action::Revoke => {
+                console.revoked = Some(now);
+                return self.note(number, &Note::Revoked);
+            }
+            _ => return Ok(()),
+        }
+        self.settle(number)
+    }
+
+    pub fn removal_confirmed(&mut self, number: u32, locked_out_from: u64) {
+        self.console(number).locked_out_from = Some(locked_out_from);
+    }
+
+    /// Brings a console's process into line with the events in force.
+    fn settle(&mut self, number: u32) -> Result<(), Error> {
+        let now = self.clock.elapsed();
+        let console = self.console(number);
+        match &console.life {
+            Life::Running(process) if console.kills > 0 => {
+                let memory = Memory::of(process.pid()).map_or(0, |memory| memory.peak_private());
+                let for_good = console.killed_for_good;
+                console.stop(if for_good { Life::Ended(now) } else { Life::Dead });
+                if for_good {
+                    self.active.remove(&number);
+                }
+                self.note(number, &Note::PrivateBytes(memory))?;
+                self.note(number, &Note::Killed)?;
+            }
+            Life::Running(process) => {
+                process.signal(if console.pauses > 0 { Signal::STOP } else { Signal::CONT });
+            }
+            Life::Dead if console.kills == 0 => {
+                console.life = Life::Starting;
+                self.launcher.launch(number);
+            }
+            Life::Starting | Life::Dead | Life::Ended(_) => {}
+        }
+        Ok(())
+    }
+
+    fn note(&self, number: u32, note: &Note) -> Result<(), Error> {
+        let path = self.briefing.diary(number);
+        Diary::open(&path).and_then(|diary| diary.write(note)).at(&path)
+    }
+
+    fn console(&mut self, number: u32) -> &mut Console {
+        self.arrived.get_mut(&number).expect("only a console that has arrived is named")
+    }
+
+    /// Reads what is new in the diaries.
+    pub fn progress(&mut self) -> Progress {
+        let size = |&number: &u32| {
+            self.briefing.scenario.objects[self.briefing.cast.consoles[number as usize].object].size
+        };
+        let mut progress = Progress {
+            elapsed: self.clock.elapsed(),
+            consoles: self.arrived.len() + self.to_come.len(),
+            started: self.arrived.len(),
+            wanted_bytes: self.arrived.keys().chain(&self.to_come).map(size).sum(),
+            ..Progress::default()
+        };
+        for (number, console) in &mut self.arrived {
+            if self.active.contains(number) || !console.story.is_complete() {
+                // A diary that can't be read is reported when the run ends.
+                let _ = console.catch_up(&self.briefing.diary(*number));
+            }
+            progress.complete += usize::from(console.story.is_complete());
+            progress.members += usize::from(console.story.is_member());
+            progress.delivered_bytes += console.story.delivered_bytes();
+        }
+        progress
+    }
+
+    /// Freezes every console, so that none sees the edges go.
+    pub fn freeze(&self) {
+        for console in self.arrived.values() {
+            if let Life::Running(process) = &console.life {
+                process.signal(Signal::STOP);
+            }
+        }
+    }
+
+    /// Ends every process, and gives the records as of `end`.
+    pub fn finish(mut self, end: Duration) -> Result<Vec<ConsoleRecord>, Error> {
+        let mut records = Vec::new();
+        for (number, mut console) in std::mem::take(&mut self.arrived) {
+            let end = if let Life::Ended(at) = console.life { at } else { end };
+            console.stop(Life::Ended(end));
+            let path = self.briefing.diary(number);
+            match console.catch_up(&path) {
+                // The run ended while it waited to be started.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                result => result.at(&path)?,
+            }
+            let mut record = console.story.finish(end, console.killed_for_good);
+            record.cpu = console.cpu;
+            if let Some(revocation) = &mut record.revocation {
+                revocation.locked_out_from = console.locked_out_from;
+            }
+            records.push(record);
+        }
+        let arrives = |number: u32| self.briefing.cast.consoles[number as usize].arrives;
+        let lateness =
+            records.iter().map(|record| record.start.saturating_sub(arrives(record.console)));
+        if let Some(late) = lateness.max().filter(|&late| late > LATE) {
+            tracing::warn!("this host fell {late:.1?} behind in starting its consoles");
+        }
+        Ok(records)
+    }
+}
+
+impl Console {
+    fn new(story: Story) -> Self {
+        let (kills, pauses, stalls, killed_for_good, revoked, locked_out_from, cpu) =
+            Default::default();
+        Self {
+            life: Life::Starting,
+            kills,
+            pauses,
+            stalls,
+            killed_for_good,
+            revoked,
+            locked_out_from,
+            cpu,
+            story,
+            read_up_to: 0,
+        }
+    }
+
+    fn stop(&mut self, next: Life) {
+        if let Life::Running(process) = std::mem::replace(&mut self.life, next) {
+            self.cpu += process.end().cpu;
+        }
+    }
+
+    fn catch_up(&mut self, diary: &std::path::Path) -> io::Result<()> {
+        self.read_up_to = diary::read(diary, self.read_up_to, |at, note| self.story.add(at, note))?;
+        Ok(())
+    }
+}

@@ -1,0 +1,145 @@
+//! A console's diary: what happened to it, in order, kept where SIGKILL can't lose it.
+//!
+//! Each entry is one append, framed with COBS between zero bytes. An append that a kill cuts short
+//! therefore spoils only itself.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Seek, SeekFrom, Write};
+use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidecast_console::TimeSpent;
+use tidecast_proto::ids::{BlockIndex, Name};
+use tidecast_proto::secret::Secret;
+use tidecast_proto::time::Time;
+use tidecast_trust::ConsoleProfile;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Note {
+    /// The lab's first entry.
+    Brief(Box<Brief>),
+    /// The lab is starting a process.
+    Started,
+    /// The lab killed the process.
+    Killed,
+    /// The operator asked for the console's removal.
+    Revoked,
+    Block {
+        index: BlockIndex,
+        bytes: u32,
+    },
+    WrongBytes(u64),
+    Refused {
+        retry_after: Option<Duration>,
+    },
+    Joined(Join),
+    Left {
+        channel: [u8; 8],
+        for_want_of_key: bool,
+    },
+    Key(Key),
+    PrivateBytes(u64),
+    /// The download returned, with its account of the time if it completed.
+    Ended(Option<Box<TimeSpent>>),
+    /// After its removal, it opened packets with this epoch's key.
+    Opened {
+        sequence: u64,
+        packets: u64,
+    },
+    /// After its removal, a packet opened under none of its keys.
+    LockedOut,
+}
+
+/// All that a console is told.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Brief {
+    pub profile: ConsoleProfile,
+    pub token: String,
+    pub object: Name,
+    pub multicast: bool,
+    pub truth: Truth,
+    pub copy: Option<PathBuf>,
+    /// The application takes no bytes while this file exists.
+    pub stall_file: Option<PathBuf>,
+}
+
+/// What the application compares its bytes with.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Truth {
+    Seeded { seed: u64, size: u64 },
+    File(PathBuf),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Join {
+    pub channel: [u8; 8],
+    pub group: SocketAddr,
+    pub sources: Vec<IpAddr>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Key {
+    pub channel: [u8; 8],
+    pub header_secret: Secret,
+    pub secret: Secret,
+    pub sequence: u64,
+    pub from_packet_number: u64,
+    pub starts: Time,
+    pub ends: Time,
+}
+
+pub(super) struct Diary(File);
+
+impl Diary {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        fs::OpenOptions::new().append(true).create(true).mode(0o600).open(path).map(Self)
+    }
+
+    pub fn write(&self, note: &Note) -> io::Result<()> {
+        self.write_at(tidecast_net::now(), note)
+    }
+
+    pub fn write_at(&self, at: Time, note: &Note) -> io::Result<()> {
+        let framed = postcard::to_stdvec_cobs(&(at, note)).map_err(io::Error::other)?;
+        (&self.0).write_all(&[&[0], &framed[..]].concat())
+    }
+}
+
+/// Hands over each whole entry from the offset `from`, and returns the offset to go on from.
+pub(super) fn read(path: &Path, from: u64, mut each: impl FnMut(Time, Note)) -> io::Result<u64> {
+    let mut file = BufReader::new(File::open(path)?);
+    let mut offset = file.seek(SeekFrom::Start(from))?;
+    let mut frame = Vec::new();
+    while file.read_until(0, &mut frame)? > 0 && frame.ends_with(&[0]) {
+        offset += frame.len() as u64;
+        if let Ok((at, note)) = postcard::from_bytes_cobs(&mut frame) {
+            each(at, note);
+        }
+        frame.clear();
+    }
+    Ok(offset)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entry_cut_short_spoils_no_other() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("diary");
+        let diary = Diary::open(&path).unwrap();
+        diary.write(&Note::WrongBytes(1)).unwrap();
+        diary.write(&Note::WrongBytes(u64::MAX)).unwrap();
+        diary.0.set_len(diary.0.metadata().unwrap().len() - 4).unwrap();
+
+        let mut seen = Vec::new();
+        let offset = read(&path, 0, |_, note| seen.push(note)).unwrap();
+        diary.write(&Note::WrongBytes(3)).unwrap();
+        read(&path, offset, |_, note| seen.push(note)).unwrap();
+        assert!(matches!(seen[..], [Note::WrongBytes(1), Note::WrongBytes(3)]), "{seen:?}");
+    }
+}

@@ -1,0 +1,135 @@
+//! Starts console processes from a few threads, since one can't start thousands a second.
+
+use std::io;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use tidecast_fabric::Fabric;
+use tidecast_report::scenario::Action;
+use tidecast_report::{Cast, Scenario};
+use tidecast_trust::{ConsoleProfile, TokenIssuer};
+
+use super::diary::{Brief, Diary, Note, Truth};
+use crate::child::{self, Part, Process};
+use crate::log::Log;
+use crate::play::Happening;
+
+const MAX_THREADS: usize = 16;
+/// Tokens outlive any run, and any clock that an event skews.
+const TOKEN_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
+
+/// What it takes to start any console of this host.
+pub(crate) struct Briefing {
+    pub scenario: Arc<Scenario>,
+    pub cast: Arc<Cast>,
+    pub fabric: Arc<Fabric>,
+    pub profile: ConsoleProfile,
+    pub tokens: TokenIssuer,
+    pub multicast: bool,
+    pub diaries: PathBuf,
+    /// Where copies go, if they are kept.
+    pub copies: Option<PathBuf>,
+    /// Where each console has a detailed log of its own, if it does.
+    pub own_logs: Option<PathBuf>,
+    pub shared_log: Log,
+}
+
+/// The result of [`Launcher::launch`].
+pub(crate) struct Launched {
+    pub(super) console: u32,
+    pub(super) process: io::Result<Process>,
+}
+
+/// Its consoles die with its threads.
+pub(super) struct Launcher(Vec<(mpsc::Sender<u32>, JoinHandle<()>)>);
+
+impl Launcher {
+    pub fn start(briefing: &Arc<Briefing>, results: &mpsc::Sender<Happening>) -> Self {
+        let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+        let start_thread = |_| {
+            let (briefing, results) = (briefing.clone(), results.clone());
+            // It holds each console once at most.
+            let (queue, consoles) = mpsc::channel();
+            let thread = thread::spawn(move || {
+                for console in consoles {
+                    let process = briefing.spawn(console);
+                    if results.send(Happening::Launched(Launched { console, process })).is_err() {
+                        break;
+                    }
+                }
+            });
+            (queue, thread)
+        };
+        Self((0..threads).map(start_thread).collect())
+    }
+
+    pub fn launch(&mut self, console: u32) {
+        self.0.rotate_left(1);
+        // The thread ends only once the run has stopped listening.
+        let _ = self.0[0].0.send(console);
+    }
+}
+
+impl Drop for Launcher {
+    fn drop(&mut self) {
+        for (queue, thread) in self.0.drain(..) {
+            drop(queue);
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Briefing {
+    pub(super) fn diary(&self, console: u32) -> PathBuf {
+        self.diaries.join(console.to_string())
+    }
+
+    pub(super) fn stall_file(&self, console: u32) -> PathBuf {
+        self.diaries.join(format!("{console}.stall"))
+    }
+
+    fn spawn(&self, console: u32) -> io::Result<Process> {
+        let path = self.diary(console);
+        let is_new = !path.exists();
+        let diary = Diary::open(&path)?;
+        if is_new {
+            diary.write(&Note::Brief(Box::new(self.brief(console)?)))?;
+        }
+        diary.write(&Note::Started)?;
+        let (log, level) = match &self.own_logs {
+            Some(folder) => {
+                let name = self.cast.consoles[console as usize].name(&self.scenario);
+                let path = folder.join(format!("{name}.log"));
+                (
+                    Stdio::from(std::fs::File::options().append(true).create(true).open(path)?),
+                    "tidecast=debug",
+                )
+            }
+            None => (self.shared_log.stdio()?, "off"),
+        };
+        Process::spawn(child::command(Part::Console, &path, log).env("TIDECAST_LOG", level))
+    }
+
+    fn brief(&self, number: u32) -> io::Result<Brief> {
+        let console = &self.cast.consoles[number as usize];
+        let (name, object) = (console.name(&self.scenario), &self.scenario.objects[console.object]);
+        let mut profile = self.profile.clone();
+        profile.network = self.fabric.console_network(number as usize);
+        let stalls = self.scenario.events.iter().any(|event| event.action == Action::StallReader);
+        Ok(Brief {
+            profile,
+            token: self.tokens.issue(&name, TOKEN_LIFE),
+            object: object.name.clone(),
+            multicast: self.multicast,
+            truth: match &object.file {
+                Some(file) => Truth::File(std::path::absolute(file)?),
+                None => Truth::Seeded { seed: self.scenario.seed, size: object.size },
+            },
+            copy: self.copies.as_ref().map(|folder| folder.join(name.as_str())),
+            stall_file: stalls.then(|| self.stall_file(number)),
+        })
+    }
+}

@@ -1,0 +1,139 @@
+//! Turns a console's diary into its record.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidecast_console::TimeSpent;
+use tidecast_proto::ids::ChannelId;
+use tidecast_proto::time::Time;
+use tidecast_report::Witness;
+use tidecast_report::record::{ConsoleRecord, Outcome, Revocation};
+
+use super::diary::Note;
+
+/// A diary, as far as it has been read.
+pub(super) struct Story {
+    zero: Time,
+    record: ConsoleRecord,
+    witness: Option<Witness>,
+    /// When the download returned, or was killed and not yet started again.
+    stopped: Option<Duration>,
+    returned: bool,
+    joined: BTreeSet<[u8; 8]>,
+    /// When each of its latest keys comes into use.
+    epochs: BTreeMap<u64, Duration>,
+}
+
+impl Story {
+    pub fn new(console: u32, zero: Time) -> Self {
+        let record = ConsoleRecord { console, ..ConsoleRecord::default() };
+        let (witness, stopped, returned, joined, epochs) = Default::default();
+        Self { zero, record, witness, stopped, returned, joined, epochs }
+    }
+
+    pub fn delivered_bytes(&self) -> u64 {
+        self.record.delivered_bytes
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.record.outcome == Outcome::Complete
+    }
+
+    pub fn is_member(&self) -> bool {
+        !self.joined.is_empty()
+    }
+
+    pub fn add(&mut self, at: Time, note: Note) {
+        let (at, record) = (at - self.zero, &mut self.record);
+        let witness = self.witness.get_or_insert_with(|| {
+            record.start = at;
+            Witness::new(at)
+        });
+        match note {
+            Note::Brief(_) => {}
+            Note::Started => self.stopped = self.stopped.filter(|_| self.returned),
+            Note::Killed => {
+                witness.restarted();
+                self.joined.clear();
+                self.stopped.get_or_insert(at);
+            }
+            // It may have completed just as the lab picked it.
+            Note::Revoked if record.outcome == Outcome::Complete => {}
+            Note::Revoked => {
+                record.outcome = Outcome::Revoked;
+                record.revocation = Some(Revocation { asked: at, ..Revocation::default() });
+            }
+            Note::Block { bytes, .. } => {
+                witness.verified(at);
+                record.delivered_bytes += u64::from(bytes);
+                // Until its library lets go, a block on a channel stands for a packet that opened.
+                let in_use = self.epochs.iter().rev().find(|&(_, &starts)| starts <= at);
+                if let Some((&sequence, _)) = in_use.filter(|_| !self.joined.is_empty()) {
+                    self.opened(at, sequence, 1);
+                }
+            }
+            Note::WrongBytes(bytes) => record.wrong_bytes += bytes,
+            Note::Refused { retry_after } => witness.refused(at, retry_after),
+            Note::Joined(join) => {
+                witness.joined(at, ChannelId(join.channel));
+                self.joined.insert(join.channel);
+            }
+            Note::Left { channel, for_want_of_key } => {
+                // One that is being removed is meant to want for a key.
+                let evicted = for_want_of_key && record.revocation.is_none();
+                witness.left(at, ChannelId(channel), evicted);
+                self.joined.remove(&channel);
+            }
+            Note::Key(key) => {
+                witness.key(at, ChannelId(key.channel), key.ends - self.zero);
+                self.epochs.insert(key.sequence, key.starts - self.zero);
+                self.epochs.retain(|&sequence, _| sequence + 2 >= key.sequence);
+            }
+            Note::PrivateBytes(bytes) => {
+                record.peak_private_bytes = record.peak_private_bytes.max(bytes);
+            }
+            Note::Ended(_) if self.returned => {}
+            Note::Ended(time) => {
+                (self.stopped, self.returned) = (Some(at), true);
+                self.joined.clear();
+                if let Some(time) = time.filter(|_| record.revocation.is_none()) {
+                    (record.outcome, record.time_spent) = (Outcome::Complete, causes(&time));
+                }
+            }
+            Note::Opened { sequence, packets } => self.opened(at, sequence, packets),
+            Note::LockedOut => {
+                if let Some(revocation) = &mut record.revocation {
+                    revocation.last_locked_out = Some(at);
+                }
+            }
+        }
+    }
+
+    fn opened(&mut self, at: Duration, sequence: u64, packets: u64) {
+        if let Some(revocation) = &mut self.record.revocation {
+            revocation.last_decrypt = Some(at);
+            *revocation.opened.entry(sequence).or_default() += packets;
+        }
+    }
+
+    /// The record of a console whose last process ended at `end`.
+    pub fn finish(self, end: Duration, killed_for_good: bool) -> ConsoleRecord {
+        let mut record = self.record;
+        let download_end = self.stopped.filter(|_| self.returned || killed_for_good).unwrap_or(end);
+        record.testimony =
+            self.witness.map(|witness| witness.testimony(download_end)).unwrap_or_default();
+        record.end = if record.outcome == Outcome::Revoked { end } else { download_end };
+        if killed_for_good && record.outcome == Outcome::Unfinished {
+            record.outcome = Outcome::Killed;
+        }
+        record
+    }
+}
+
+/// The library's account by name, to the hundredth of a second, which keeps records small.
+fn causes(time: &TimeSpent) -> BTreeMap<String, f32> {
+    let named = serde_json::to_value(time).and_then(serde_json::from_value);
+    let mut causes: BTreeMap<String, f32> = named.unwrap_or_default();
+    causes.values_mut().for_each(|seconds| *seconds = (*seconds * 100.0).round() / 100.0);
+    causes
+}

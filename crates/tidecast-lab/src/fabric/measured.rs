@@ -1,0 +1,59 @@
+//! What the fabric counted, in a record's terms.
+
+use serde::{Deserialize, Serialize};
+use tidecast_fabric::{Counters, Series};
+use tidecast_report::checker::Findings;
+use tidecast_report::record::{ChannelRecord, LinkRecord, Traffic};
+use tidecast_report::{Record, Scenario};
+
+use super::topology::all_copies;
+use crate::clock::Clock;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Measured {
+    pub(super) counters: Counters,
+    pub(super) findings: Findings,
+}
+
+impl Measured {
+    /// The record must have its consoles, in order, and its end.
+    pub fn add_to(self, record: &mut Record, scenario: &Scenario, clock: Clock) {
+        let Self { counters, findings } = self;
+        let last_second = clock.unix_second + record.ended.as_secs();
+        let seconds = || clock.unix_second..=last_second;
+        let at = |series: &Series, second: u64| {
+            let index = second.checked_sub(series.first_second);
+            index.and_then(|index| series.values.get(index as usize)).copied().unwrap_or(0)
+        };
+        for (copy, link) in all_copies(scenario).zip(&counters.links) {
+            let traffic = |second| Traffic {
+                multicast_bytes: at(&link.multicast, second),
+                unicast_bytes: at(&link.unicast, second),
+                upstream_bytes: at(&link.upstream, second),
+                upstream_packets: at(&link.upstream_packets, second),
+                // The fabric has only their sum.
+                queue_drops: if second == last_second { link.queue_drops } else { 0 },
+            };
+            record.links.push(LinkRecord { copy, traffic: seconds().map(traffic).collect() });
+        }
+        for (&group, channel) in &counters.groups {
+            let members = seconds().map(|second| at(&channel.members, second) as u32).collect();
+            record.channels.push(ChannelRecord {
+                group: group.into(),
+                members,
+                longest_gap: channel.longest_pause,
+            });
+        }
+        for line in &counters.lines {
+            if let Ok(place) =
+                record.consoles.binary_search_by_key(&line.line, |console| console.console)
+            {
+                record.consoles[place].multicast_bytes = line.multicast_bytes;
+                record.consoles[place].unicast_bytes = line.unicast_bytes;
+            }
+        }
+        record.fabric_packets = counters.health.packets;
+        record.unplanned_drops = counters.health.unplanned_drops;
+        record.packets = findings;
+    }
+}

@@ -1,0 +1,126 @@
+//! This host's fabric node, as the lab sees it: a child process at the end of two pipes.
+
+mod forger;
+mod measured;
+mod node;
+mod topology;
+
+use std::fs;
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::process::{ChildStdin, ChildStdout, Stdio};
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidecast_fabric::Fabric;
+use tidecast_proto::time::Time;
+use tidecast_report::record::Run;
+
+use crate::child::{self, Part, Process};
+use crate::clock::Clock;
+use crate::error::{At, Error};
+use crate::log::Log;
+pub(crate) use measured::Measured;
+pub(crate) use node::main;
+pub(crate) use topology::lay_out;
+
+/// What a node is started with.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct NodeSetup {
+    pub run: Run,
+    /// By object, where it has one.
+    pub object_files: Vec<Option<PathBuf>>,
+    pub fabric: Arc<Fabric>,
+    pub host: usize,
+    /// Those of this host's edges.
+    pub key_logs: Vec<PathBuf>,
+    pub capture: Option<PathBuf>,
+}
+
+/// Each has one reply, of the type that its method in [`FabricNode`] returns.
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Check,
+    Begin { event: usize, consoles: Vec<u32> },
+    End { event: usize },
+    BusiestSource,
+    BackboneBytes,
+    Stop { time_zero: Time },
+}
+
+pub(crate) struct FabricNode {
+    requests: ChildStdin,
+    replies: BufReader<ChildStdout>,
+    _process: Process,
+    // After the process, whose end it waits for.
+    _log: Log,
+}
+
+impl FabricNode {
+    /// Returns once the node is listening. `file` is a free name for its setup.
+    pub fn start(setup: &NodeSetup, file: &Path, log: Log) -> Result<Self, Error> {
+        fs::File::create(file).and_then(|mut file| send(&mut file, setup)).at(file)?;
+        let spawn = |log| {
+            child::command(Part::Fabric, file, log)
+                .stdin(Stdio::piped())
+                .stdout(Stdio::piped())
+                .spawn()
+        };
+        let mut child = log.stdio().and_then(spawn).to("start the fabric")?;
+        let (requests, replies) =
+            child.stdin.take().zip(child.stdout.take()).expect("both are piped");
+        let mut node = Self {
+            requests,
+            replies: BufReader::new(replies),
+            _process: Process::adopt(&child),
+            _log: log,
+        };
+        node.check()?;
+        Ok(node)
+    }
+
+    pub fn check(&mut self) -> Result<(), Error> {
+        self.ask(&Request::Check)
+    }
+
+    /// Does the network's part of an event on a link, or on these consoles.
+    pub fn begin(&mut self, event: usize, consoles: &[u32]) -> Result<(), Error> {
+        self.ask(&Request::Begin { event, consoles: consoles.to_vec() })
+    }
+
+    pub fn end(&mut self, event: usize) -> Result<(), Error> {
+        self.ask(&Request::End { event })
+    }
+
+    /// The edge whose channels reach the most consoles.
+    pub fn busiest_source(&mut self) -> Result<Option<u16>, Error> {
+        self.ask(&Request::BusiestSource)
+    }
+
+    pub fn backbone_bytes(&mut self) -> Result<u64, Error> {
+        self.ask(&Request::BackboneBytes)
+    }
+
+    pub fn stop(mut self, clock: Clock) -> Result<Measured, Error> {
+        self.ask(&Request::Stop { time_zero: clock.zero })
+    }
+
+    fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> Result<T, Error> {
+        let reply = send(&mut self.requests, request).and_then(|()| receive(&mut self.replies));
+        reply.to("reach the fabric node, whose log may say why")
+    }
+}
+
+fn send(to: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
+    to.write_all(&postcard::to_stdvec_cobs(message).map_err(io::Error::other)?)?;
+    to.flush()
+}
+
+fn receive<T: DeserializeOwned>(from: &mut impl BufRead) -> io::Result<T> {
+    let mut frame = Vec::new();
+    if from.read_until(0, &mut frame)? == 0 {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    postcard::from_bytes_cobs(&mut frame).map_err(io::Error::other)
+}

@@ -1,0 +1,131 @@
+//! The fabric node's process. The packet checker and the forger run on its taps.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufReader};
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+
+use tidecast_fabric::{Change, Node, Options, Tap};
+use tidecast_proto::time::Time;
+use tidecast_report::scenario::{Action, Target};
+use tidecast_report::{Checker, Scenario};
+
+use super::forger::{Forger, Forgeries};
+use super::topology::indices_of;
+use super::{Measured, NodeSetup, Request, receive, send};
+use crate::error::{At, Error, cannot};
+
+/// The backbone rate that each tap is given to check.
+const BPS_PER_TAP: u64 = 2_000_000_000;
+
+pub(crate) fn main(file: &Path) -> Result<(), Error> {
+    let setup: NodeSetup =
+        File::open(file).and_then(|file| receive(&mut BufReader::new(file))).at(file)?;
+    let mut scenario = Scenario::parse(&setup.run.scenario, &setup.run.object_sizes)
+        .map_err(cannot("read the scenario"))?;
+    scenario.seed = setup.run.seed;
+    for (object, file) in scenario.objects.iter_mut().zip(setup.object_files) {
+        object.file = file;
+    }
+    let runs_edges = !setup.key_logs.is_empty();
+    let capture = setup.capture.as_deref().filter(|_| runs_edges);
+    let checker =
+        Checker::start(&scenario, setup.key_logs.clone(), capture).to("start the checker")?;
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let taps = (scenario.links[0].rate_bps.div_ceil(BPS_PER_TAP) as usize).min(cores);
+    let options = Options { workers: None, taps: if runs_edges { taps } else { 0 } };
+    let (node, taps) =
+        Node::start(&setup.fabric, setup.host, options).map_err(cannot("start the fabric"))?;
+
+    let (mut node, forgeries) = (Arc::new(node), Arc::new(Forgeries::default()));
+    let start_tap = |tap: Tap| {
+        let (mut check, node) = (checker.tap(), Arc::downgrade(&node));
+        let mut forger = Forger::new(&scenario, setup.key_logs.clone(), forgeries.clone());
+        thread::spawn(move || {
+            tap.run(|packet| {
+                check.packet(packet.source, packet.group, packet.at, packet.bytes);
+                forger.follow(packet.bytes, |link, forged| {
+                    if let Some(node) = node.upgrade() {
+                        node.inject(link, *packet.source.ip(), packet.group, forged);
+                    }
+                });
+            })
+        })
+    };
+    let taps: Vec<_> = taps.into_iter().map(start_tap).collect();
+
+    let time_zero = serve(&node, &scenario, &forgeries).to("talk to the lab")?;
+    // A tap holds the node only while it injects a packet.
+    let counters = loop {
+        match Arc::try_unwrap(node) {
+            Ok(node) => break node.stop(),
+            Err(shared) => node = shared,
+        }
+    };
+    taps.into_iter().for_each(|tap| tap.join().expect("a tap does not panic"));
+    let findings = checker.finish(time_zero, counters.health.untapped).to("finish the checks")?;
+    tracing::info!(health = ?counters.health, "the fabric has stopped");
+    send(&mut io::stdout(), &Measured { counters, findings }).to("talk to the lab")
+}
+
+/// Answers the lab until it says to stop, and returns time 0.
+fn serve(node: &Node, scenario: &Scenario, forgeries: &Forgeries) -> io::Result<Time> {
+    let (mut requests, out) = (io::stdin().lock(), &mut io::stdout());
+    let mut changes = BTreeMap::new();
+    loop {
+        match receive(&mut requests)? {
+            Request::Check => send(out, &())?,
+            Request::Begin { event, consoles } => {
+                let lines: Vec<_> = consoles.into_iter().map(|console| console as usize).collect();
+                let links = match &scenario.events[event].target {
+                    Target::Link(copies) => indices_of(scenario, copies),
+                    _ => Vec::new(),
+                };
+                match scenario.events[event].action {
+                    Action::Forge { share } => forgeries.begin(event, links, share),
+                    Action::ChangeAddress => node.change_address(&lines),
+                    Action::ExpireMembership => node.expire_memberships(&lines),
+                    action => {
+                        use tidecast_fabric::Target::{Lines, Links};
+                        let target = if links.is_empty() { Lines(lines) } else { Links(links) };
+                        changes.extend(
+                            change_for(action).map(|change| (event, node.apply(target, change))),
+                        );
+                    }
+                }
+                send(out, &())?;
+            }
+            Request::End { event } => {
+                forgeries.end(event);
+                changes.remove(&event).into_iter().for_each(|change| node.undo(change));
+                send(out, &())?;
+            }
+            Request::BusiestSource => send(out, &node.busiest_source().map(|edge| edge as u16))?,
+            Request::BackboneBytes => {
+                let backbone = node.counters().links.into_iter().next();
+                send(
+                    out,
+                    &backbone.map_or(0, |link| link.multicast.total() + link.unicast.total()),
+                )?;
+            }
+            Request::Stop { time_zero } => return Ok(time_zero),
+        }
+    }
+}
+
+fn change_for(action: Action) -> Option<Change> {
+    Some(match action {
+        Action::Loss { loss, burst } => Change::Loss { loss, burst },
+        Action::Rate { factor } => Change::Rate { factor },
+        Action::Cut => Change::Cut,
+        Action::BlockMulticast => Change::BlockMulticast,
+        Action::BlockUnicast => Change::BlockUnicast,
+        // No edge owes these consoles a channel, so their joins don't make its silence a gap.
+        Action::Kill { .. } | Action::Pause | Action::Revoke | Action::StallReader => {
+            Change::Unwatched
+        }
+        _ => return None,
+    })
+}

@@ -1,0 +1,67 @@
+//! A scenario's network in the fabric's terms, where each copy of a link is a link.
+
+use tidecast_fabric::{Fabric, Line, LineKind, Link, Topology};
+use tidecast_report::scenario::{Copies, Crowd, LinkCopy};
+use tidecast_report::{Cast, Scenario};
+
+use crate::hosts::Hosts;
+
+pub(crate) fn lay_out(scenario: &Scenario, cast: &Cast, hosts: &Hosts) -> Fabric {
+    let link = |copy: LinkCopy| {
+        let link = &scenario.links[copy.link];
+        let parent = scenario.parent_of(copy).map(|parent| index_of(scenario, parent));
+        Link {
+            parent,
+            rate_bps: link.rate_bps,
+            delay: link.delay,
+            loss: link.loss,
+            buffer: link.buffer,
+        }
+    };
+    let lines = cast.consoles.iter().map(|console| Line {
+        link: index_of(scenario, console.under) as u32,
+        kind: console.crowd as u32,
+        rate_bps: console.line_bps,
+    });
+    let topology = Topology {
+        seed: scenario.seed,
+        edges: scenario.fleet.edges.into(),
+        links: all_copies(scenario).map(link).collect(),
+        line_kinds: scenario.crowds.iter().map(line_kind).collect(),
+        lines: lines.collect(),
+    };
+    Fabric::across(topology, hosts.fabric_addresses(), hosts.edge_hosts)
+}
+
+/// In the fabric's order.
+pub(super) fn all_copies(scenario: &Scenario) -> impl Iterator<Item = LinkCopy> {
+    let links = scenario.links.iter().enumerate();
+    links.flat_map(|(link, copies)| (0..copies.count).map(move |copy| LinkCopy { link, copy }))
+}
+
+pub(super) fn indices_of(scenario: &Scenario, copies: &Copies) -> Vec<usize> {
+    copies
+        .copies
+        .clone()
+        .map(|copy| index_of(scenario, LinkCopy { link: copies.link, copy }))
+        .collect()
+}
+
+fn index_of(scenario: &Scenario, copy: LinkCopy) -> usize {
+    scenario.links[..copy.link].iter().map(|link| link.count as usize).sum::<usize>()
+        + copy.copy as usize
+}
+
+fn line_kind(crowd: &Crowd) -> LineKind {
+    LineKind {
+        delay: crowd.delay,
+        loss: crowd.loss,
+        burst: crowd.burst,
+        reorder: crowd.reorder,
+        multicast: crowd.multicast,
+        multicast_rate_bps: crowd.multicast_rate_bps,
+        max_groups: crowd.max_groups as usize,
+        join_delay: crowd.join_delay,
+        leave_delay: crowd.leave_delay,
+    }
+}

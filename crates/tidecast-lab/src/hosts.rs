@@ -1,0 +1,133 @@
+//! The machines that take part in a run, and their ports.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
+use std::path::Path;
+
+use serde::Deserialize;
+
+use crate::error::{At, Error};
+
+/// Below the kernel's ephemeral ports, so that no console takes a dead edge's port.
+const FREE_PORTS: std::ops::Range<u16> = 16_384..32_768;
+/// The exchange and the fabric come before the edges.
+const SHARED_PORTS: u16 = 2;
+
+/// A host list file. Hosts are numbered from 0, those in `edges` first.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostList {
+    /// The first of the UDP ports that each host listens on: two, and one for each edge of the fleet.
+    #[serde(default = "default_port")]
+    pub port: u16,
+    /// Names or IPv4 addresses of the hosts that run edges.
+    pub edges: Vec<String>,
+    /// Those that run consoles. With none, the edges' hosts do.
+    #[serde(default)]
+    pub consoles: Vec<String>,
+}
+
+fn default_port() -> u16 {
+    7400
+}
+
+impl HostList {
+    /// Reads the file.
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        Ok(tidecast_trust::read_toml(path)?)
+    }
+}
+
+/// A host list with its names looked up, as one of its hosts sees it.
+#[derive(Debug)]
+pub(crate) struct Hosts {
+    pub ips: Vec<IpAddr>,
+    pub edge_hosts: usize,
+    pub me: usize,
+    port: u16,
+    /// Runs that share a machine claim a UDP port by holding its TCP namesake.
+    _claims: Vec<TcpListener>,
+}
+
+impl Hosts {
+    pub fn resolve(list: &HostList, me: usize, edges: u16) -> Result<Self, Error> {
+        let names = list.edges.iter().chain(&list.consoles);
+        let ips = names.map(|name| look_up(name)).collect::<Result<Vec<_>, _>>()?;
+        let repeated = ips.iter().enumerate().find(|&(index, ip)| ips[..index].contains(ip));
+        let problem = if list.edges.is_empty() {
+            "`edges` is empty".to_owned()
+        } else if me >= ips.len() {
+            format!("there is no host {me}, only 0 to {}", ips.len() - 1)
+        } else if let Some((_, ip)) = repeated {
+            format!("{ip} is listed twice")
+        } else if list.port == 0 || last_port(list.port, edges).is_none() {
+            format!("`port` = {} leaves no room for {edges} edges", list.port)
+        } else {
+            let (edge_hosts, port) = (list.edges.len(), list.port);
+            return Ok(Self { ips, edge_hosts, me, port, _claims: Vec::new() });
+        };
+        Err(Error::Setup(format!("in the host list, {problem}")))
+    }
+
+    /// This machine alone, on ports that are free.
+    pub fn alone(edges: u16) -> Result<Self, Error> {
+        let ip = IpAddr::from(Ipv4Addr::LOCALHOST);
+        let claim = |port| UdpSocket::bind((ip, port)).and_then(|_| TcpListener::bind((ip, port)));
+        let attempt = || {
+            let port = rand::random_range(FREE_PORTS);
+            let last = last_port(port, edges).filter(|last| FREE_PORTS.contains(last));
+            let claims = (port..=last.ok_or(std::io::ErrorKind::AddrNotAvailable)?).map(claim);
+            let _claims = claims.collect::<Result<_, _>>()?;
+            Ok::<_, std::io::Error>(Self { ips: vec![ip], edge_hosts: 1, me: 0, port, _claims })
+        };
+        (0..100).fold(attempt(), |tried, _| tried.or_else(|_| attempt())).to("find free ports")
+    }
+
+    pub fn count(&self) -> usize {
+        self.ips.len()
+    }
+
+    /// Host 0 plays the operator, and gathers the facts that hosts exchange.
+    pub fn is_first(&self) -> bool {
+        self.me == 0
+    }
+
+    pub fn exchange_address(&self) -> SocketAddr {
+        (self.ips[0], self.port).into()
+    }
+
+    pub fn fabric_addresses(&self) -> Vec<SocketAddr> {
+        self.ips.iter().map(|&ip| (ip, self.port + 1).into()).collect()
+    }
+
+    pub fn peer_address(&self, host: usize, edge: u16) -> SocketAddr {
+        (self.ips[host], self.port + SHARED_PORTS + edge).into()
+    }
+}
+
+fn last_port(first: u16, edges: u16) -> Option<u16> {
+    first.checked_add(SHARED_PORTS - 1)?.checked_add(edges)
+}
+
+fn look_up(name: &str) -> Result<IpAddr, Error> {
+    let failed = |cause: &dyn std::fmt::Display| Error::Setup(format!("host {name:?}: {cause}"));
+    let mut found = (name, 0).to_socket_addrs().map_err(|cause| failed(&cause))?;
+    found.find(SocketAddr::is_ipv4).map(|found| found.ip()).ok_or_else(|| failed(&"not IPv4"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wrong_host_list_says_what_is_wrong() {
+        let problem = |port, edges: &[&str], me| {
+            let edges = edges.iter().map(|&name| name.to_owned()).collect();
+            let list = HostList { port, edges, consoles: vec!["127.0.0.2".to_owned()] };
+            Hosts::resolve(&list, me, 3).unwrap_err().to_string()
+        };
+        assert!(problem(7400, &[], 0).contains("`edges` is empty"));
+        assert!(problem(7400, &["127.0.0.1"], 2).contains("no host 2"));
+        assert!(problem(7400, &["127.0.0.2"], 0).contains("listed twice"));
+        assert!(problem(65_533, &["127.0.0.1"], 0).contains("no room"));
+    }
+}

@@ -1,0 +1,66 @@
+//! Getting the scenario's objects to where they can be published from.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tidecast_proto::layout::Layout;
+use tidecast_proto::plan;
+use tidecast_report::scenario::{Action, Disk};
+use tidecast_report::{ObjectBytes, Scenario};
+
+use crate::error::{At, Error, cannot};
+
+/// What an operator publishes.
+#[derive(Clone, Debug)]
+pub(crate) enum Source {
+    /// An ordinary file, which every edge then stores.
+    File(PathBuf),
+    /// A copy that is in the edges' shared folder already.
+    Held(Layout),
+}
+
+/// Whether edges need disks of their own.
+pub(crate) fn events_touch_disks(scenario: &Scenario) -> bool {
+    scenario.events.iter().any(|event| {
+        matches!(
+            event.action,
+            Action::Corrupt { .. } | Action::Kill { disk: Disk::Empty | Disk::Old }
+        )
+    })
+}
+
+/// Writes each object into `folder`, under its name.
+pub(crate) fn write_files(scenario: &Scenario, folder: &Path) -> Result<Vec<Source>, Error> {
+    fs::create_dir_all(folder).at(folder)?;
+    let write = |index: usize| {
+        let path = folder.join(scenario.objects[index].name.as_str());
+        open(scenario, index)?.write_to(&mut File::create(&path).at(&path)?).at(&path)?;
+        Ok(Source::File(path))
+    };
+    (0..scenario.objects.len()).map(write).collect()
+}
+
+/// Generates each object straight into the edges' shared folder, so that it is on disk only once.
+pub(crate) fn import(
+    scenario: &Scenario,
+    folder: &Path,
+    interrupted: &AtomicBool,
+) -> Result<Vec<Source>, Error> {
+    let import = |index: usize| {
+        let (object, bytes) = (&scenario.objects[index], open(scenario, index)?);
+        let plan = plan::derive(object.size, &scenario.provider(), object.channels);
+        let read = |offset, buffer: &mut [u8]| match interrupted.load(Ordering::Relaxed) {
+            true => Err(io::Error::other(Error::Interrupted)),
+            false => bytes.fill(offset, buffer),
+        };
+        let layout = tidecast_store::import(folder, object.size, plan.block_log2, &read);
+        layout.map(Source::Held).map_err(cannot("store an object"))
+    };
+    (0..scenario.objects.len()).map(import).collect()
+}
+
+fn open(scenario: &Scenario, object: usize) -> Result<ObjectBytes, Error> {
+    ObjectBytes::open(scenario, object).to("read an object's file")
+}

@@ -1,0 +1,261 @@
+//! One host's part of a run, from its edges' start to its record.
+
+mod events;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use tidecast_edge::admin::Status;
+use tidecast_report::scenario::{Action, Disk};
+use tidecast_report::{Cast, Record, Scenario};
+
+use crate::clock::Clock;
+use crate::console::{Briefing, Crowd, Launched};
+use crate::edges::Edges;
+use crate::error::Error;
+use crate::exchange::{Exchange, Fact};
+use crate::fabric::FabricNode;
+use crate::objects::Source;
+use crate::operator::Operator;
+use crate::run::Progress;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// One edge that keeps crashing must not fill the record.
+const MAX_VOID_REASONS: usize = 16;
+
+/// What the lab's other threads have to say to the one that plays.
+pub(crate) enum Happening {
+    Launched(Launched),
+    Heard(Fact),
+    FleetUp,
+    Status(Status),
+    Leader {
+        event: usize,
+        edge: u16,
+    },
+    RemovalConfirmed {
+        event: usize,
+        locked_out_from: u64,
+    },
+    /// Something that makes the run void.
+    Trouble(String),
+    Interrupted,
+}
+
+/// All that is running before time 0.
+pub(crate) struct Stage {
+    pub scenario: Arc<Scenario>,
+    pub cast: Arc<Cast>,
+    pub record: Record,
+    /// By object. Only host 0 publishes.
+    pub sources: Vec<Source>,
+    pub runs_edges: bool,
+    pub operator: Operator,
+    pub edges: Edges,
+    pub node: FabricNode,
+    pub exchange: Exchange,
+    pub happenings: mpsc::Receiver<Happening>,
+}
+
+/// Something that is due at a set time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cue {
+    // An event that ends as another begins ends first.
+    Undo(usize),
+    Publish(usize),
+    Event(usize),
+    /// By now the other hosts should have said whom an event hits.
+    GiveUp(usize),
+    Check,
+}
+
+struct Play {
+    // Consoles end first: their log waits for them.
+    crowd: Crowd,
+    stage: Stage,
+    clock: Clock,
+    cues: std::collections::BTreeSet<(Duration, Cue)>,
+    /// Events that wait for a census, and this host's consoles that they could hit.
+    candidates: BTreeMap<usize, Vec<u32>>,
+    /// Censuses that came before this host's clock reached their event.
+    censuses: BTreeMap<usize, Vec<u32>>,
+    told_finished: bool,
+    over: bool,
+}
+
+impl Stage {
+    /// Plays the scenario with `own` as this host's consoles.
+    pub fn play(
+        mut self,
+        briefing: Briefing,
+        own: Vec<u32>,
+        happenings: &mpsc::Sender<Happening>,
+        mut progress: Option<&mut dyn FnMut(Progress)>,
+    ) -> Result<Record, Error> {
+        let clock = self.await_time_zero().inspect_err(|error| {
+            self.exchange.tell(Fact::Failed(format!("on host {}, {error}", self.record.host)));
+        })?;
+        std::thread::sleep(clock.zero - tidecast_net::now());
+        self.edges.measure(None);
+        if self.runs_edges {
+            self.operator.watch();
+        }
+        let events = self
+            .scenario
+            .events
+            .iter()
+            .enumerate()
+            .map(|(index, event)| (event.at, Cue::Event(index)));
+        let objects = self.scenario.objects.iter().take(self.sources.len()).enumerate();
+        let releases =
+            objects.filter_map(|(index, object)| Some((object.publish_at?, Cue::Publish(index))));
+        let cues = events.chain(releases).chain([(CHECK_INTERVAL, Cue::Check)]).collect();
+        let crowd = Crowd::new(briefing, own, clock, happenings);
+        let (candidates, censuses, told_finished, over) = Default::default();
+        let mut play =
+            Play { crowd, stage: self, clock, cues, candidates, censuses, told_finished, over };
+        while !play.over {
+            if let Err(error) = play.step(&mut progress) {
+                play.void(error.to_string());
+                break;
+            }
+        }
+        play.finish()
+    }
+
+    fn await_time_zero(&mut self) -> Result<Clock, Error> {
+        if self.record.host == 0 {
+            let objects = self.scenario.objects.iter().cloned().zip(self.sources.iter().cloned());
+            self.operator
+                .bring_up(objects.filter(|(object, _)| object.publish_at.is_none()).collect());
+        }
+        loop {
+            match self.happenings.recv_timeout(CHECK_INTERVAL) {
+                Ok(Happening::FleetUp) => self.exchange.tell(Fact::FleetUp),
+                Ok(Happening::Heard(Fact::FleetUp)) => {
+                    let old = Action::Kill { disk: Disk::Old };
+                    if self.scenario.events.iter().any(|event| event.action == old) {
+                        self.edges.snapshot_disks()?;
+                    }
+                    self.exchange.tell(Fact::Ready);
+                }
+                Ok(Happening::Heard(Fact::TimeZero(second))) => {
+                    return Clock::starting_at(second, self.record.run.hosts as usize);
+                }
+                Ok(Happening::Trouble(problem) | Happening::Heard(Fact::Failed(problem))) => {
+                    return Err(Error::Start(problem));
+                }
+                Ok(Happening::Interrupted) => return Err(Error::Interrupted),
+                _ => {}
+            }
+            if let Some(crash) = self.edges.find_crashes()?.pop() {
+                return Err(Error::Start(crash));
+            }
+        }
+    }
+}
+
+impl Play {
+    /// Does what is due, or waits for the next thing to happen.
+    fn step(&mut self, progress: &mut Option<&mut dyn FnMut(Progress)>) -> Result<(), Error> {
+        let (now, limit) = (self.clock.elapsed(), self.stage.scenario.time_limit);
+        if now >= limit {
+            self.over = true;
+            return Ok(());
+        }
+        self.crowd.start_arrivals(now);
+        let (due, cue) = *self.cues.first().expect("a check is always to come");
+        if due > now {
+            let wake = self.crowd.next_arrival().unwrap_or(limit).min(due).min(limit);
+            let happening = self.stage.happenings.recv_timeout(wake.saturating_sub(now));
+            return happening.map_or(Ok(()), |happening| self.handle(happening));
+        }
+        self.cues.pop_first();
+        match cue {
+            Cue::Event(event) => self.find_targets(event)?,
+            Cue::Undo(event) => self.undo(event)?,
+            Cue::GiveUp(event) => self.give_up(event),
+            Cue::Publish(index) => {
+                let Stage { operator, scenario, sources, .. } = &self.stage;
+                operator.publish(scenario.objects[index].clone(), sources[index].clone());
+            }
+            Cue::Check => {
+                self.check(due)?;
+                if let Some(progress) = progress {
+                    let backbone_bytes = self.stage.node.backbone_bytes()?;
+                    progress(Progress { backbone_bytes, ..self.crowd.progress() });
+                }
+                let checks = self.clock.elapsed().div_duration_f64(CHECK_INTERVAL) as u32;
+                self.cues.insert((CHECK_INTERVAL * (checks + 1), Cue::Check));
+            }
+        }
+        Ok(())
+    }
+
+    fn handle(&mut self, happening: Happening) -> Result<(), Error> {
+        match happening {
+            Happening::Launched(launched) => self.crowd.launched(launched)?,
+            Happening::Status(status) => self.stage.edges.note_status(&status),
+            Happening::Leader { event, edge } => {
+                self.stage.exchange.tell(Fact::EdgeWas { event, edge: Some(edge) })
+            }
+            Happening::RemovalConfirmed { event, locked_out_from } => {
+                self.removal_confirmed(event, locked_out_from)
+            }
+            Happening::Heard(Fact::Census { event, counts }) => self.census(event, counts)?,
+            Happening::Heard(Fact::EdgeWas { event, edge }) => {
+                self.begin(event, edge.into_iter().collect(), Vec::new())?
+            }
+            Happening::Heard(Fact::Over) => self.over = true,
+            // The others can play on without host 0, up to an event that needs it.
+            Happening::Heard(Fact::Failed(problem)) => tracing::warn!("{problem}"),
+            Happening::Heard(_) | Happening::FleetUp => {}
+            Happening::Trouble(problem) => self.void(problem),
+            Happening::Interrupted => return Err(Error::Interrupted),
+        }
+        Ok(())
+    }
+
+    fn check(&mut self, due: Duration) -> Result<(), Error> {
+        self.stage.edges.measure(Some(due.saturating_sub(CHECK_INTERVAL).as_secs() as usize));
+        for crash in self.stage.edges.find_crashes()? {
+            self.void(crash);
+        }
+        self.stage.node.check()?;
+        self.crowd.reap();
+        if !self.told_finished && self.crowd.have_all_ended() {
+            self.told_finished = true;
+            self.stage.exchange.tell(Fact::Finished);
+        }
+        Ok(())
+    }
+
+    fn void(&mut self, reason: String) {
+        tracing::warn!("{reason}");
+        let reasons = &mut self.stage.record.void;
+        if reasons.len() < MAX_VOID_REASONS && !reasons.contains(&reason) {
+            reasons.push(reason);
+        }
+    }
+
+    fn finish(self) -> Result<Record, Error> {
+        let Self { crowd, mut stage, clock, .. } = self;
+        let mut record = stage.record;
+        record.ended = clock.elapsed();
+        crowd.freeze();
+        stage.exchange.tell(Fact::Over);
+        drop(stage.operator);
+        stage.edges.measure(Some(record.ended.as_secs() as usize));
+        let measured = stage.node.stop(clock);
+        record.edges = stage.edges.finish();
+        // A console whose start was under way is killed with its message.
+        drop(stage.happenings);
+        record.consoles = crowd.finish(record.ended)?;
+        match measured {
+            Ok(measured) => measured.add_to(&mut record, &stage.scenario, clock),
+            Err(error) => record.void.push(error.to_string()),
+        }
+        Ok(record)
+    }
+}

@@ -1,0 +1,267 @@
+//! Setting one host up for a run.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tidecast_report::{Cast, Record, Report, Scenario};
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::console::Briefing;
+use crate::edges::{self, EdgeSetup, Edges, if_present};
+use crate::error::{At, Error, cannot};
+use crate::exchange::Exchange;
+use crate::fabric::{self, FabricNode, NodeSetup};
+use crate::hosts::{HostList, Hosts};
+use crate::log::Log;
+use crate::operator::Operator;
+use crate::play::{Happening, Stage};
+use crate::{bundle, objects};
+
+/// Room for each log of a run on one machine.
+const LOG_BYTES: usize = 4 << 20;
+/// Room for all the logs of one host among many, whose output has to be gathered.
+const HOST_LOG_BYTES: usize = 160_000;
+/// Every run makes this file, so a folder that has it is the lab's to clear.
+const FABRIC_LOG: &str = "logs/fabric.log";
+const OUTPUT_FOLDERS: [&str; 4] = ["scratch", "objects", "files", "logs"];
+const OUTPUT_FILES: [&str; 6] = [
+    Record::FILE_NAME,
+    "report.json",
+    "report.html",
+    "consoles.jsonl",
+    "channels.pcap",
+    "keys.jsonl",
+];
+
+/// What to play, and how.
+#[derive(Clone, Debug)]
+pub struct RunOptions {
+    /// The scenario, with the seed to use.
+    pub scenario: Scenario,
+    /// Where this host's results go. Those of an earlier run are replaced.
+    pub out: PathBuf,
+    /// Keeps every console off the channels.
+    pub unicast_only: bool,
+    /// Keeps the channel packets and their keys.
+    pub capture: bool,
+    /// Keeps the objects and every console's copy.
+    pub keep_files: bool,
+    /// Gives each console a detailed log, of no bounded size.
+    pub console_logs: bool,
+    /// Where edges' disks and other working files go for the length of the run, if not in `out`.
+    pub scratch: Option<PathBuf>,
+    /// This host's place, if there are many.
+    pub place: Option<Place>,
+}
+
+impl RunOptions {
+    /// A plain run on this machine alone.
+    pub fn new(scenario: Scenario, out: PathBuf) -> Self {
+        let (unicast_only, capture, keep_files, console_logs, scratch, place) = Default::default();
+        Self { scenario, out, unicast_only, capture, keep_files, console_logs, scratch, place }
+    }
+}
+
+/// One host among many.
+#[derive(Clone, Debug)]
+pub struct Place {
+    /// The same on every host.
+    pub hosts: HostList,
+    /// Which of them this is.
+    pub index: usize,
+    /// A folder that [`prepare`](crate::prepare) made.
+    pub bundle: PathBuf,
+}
+
+/// How this host's consoles are doing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    /// From time 0.
+    pub elapsed: Duration,
+    /// How many there are to be.
+    pub consoles: usize,
+    /// Those that have arrived.
+    pub started: usize,
+    /// Those that are on a channel now.
+    pub members: usize,
+    /// Those that have their copy.
+    pub complete: usize,
+    /// What all of them want.
+    pub wanted_bytes: u64,
+    /// What they have verified.
+    pub delivered_bytes: u64,
+    /// What has gone down the backbone.
+    pub backbone_bytes: u64,
+}
+
+/// Plays this host's part of a scenario, stops all that it started, and saves its record in `out`.
+///
+/// `progress` is called four times a second from time 0. SIGINT and SIGTERM end the run early.
+pub fn run(
+    options: &RunOptions,
+    progress: Option<&mut dyn FnMut(Progress)>,
+) -> Result<Record, Error> {
+    let scenario = Arc::new(options.scenario.clone());
+    let hosts = match &options.place {
+        Some(place) => Hosts::resolve(&place.hosts, place.index, scenario.fleet.edges)?,
+        None => Hosts::alone(scenario.fleet.edges)?,
+    };
+    let out = std::path::absolute(&options.out).at(&options.out)?;
+    let _lock = clear_output(&out)?;
+    let folder = |name: &str| fs::create_dir_all(out.join(name)).at(&out).map(|()| out.join(name));
+    let logs = folder("logs")?;
+    let runtime =
+        Builder::new_multi_thread().worker_threads(2).enable_all().build().to("start threads")?;
+    let (sender, happenings) = mpsc::channel();
+    let interrupted = watch_signals(&runtime, sender.clone())?;
+
+    let cast = Arc::new(Cast::new(&scenario));
+    let mut fabric = fabric::lay_out(&scenario, &cast, &hosts);
+    let own_edges: Vec<u16> = (0..scenario.fleet.edges)
+        .filter(|&edge| fabric.host_of_edge(edge.into()) == hosts.me)
+        .collect();
+    let own_consoles = (0..cast.consoles.len() as u32)
+        .filter(|&line| fabric.host_of_line(line as usize) == hosts.me)
+        .collect();
+    let log_bytes =
+        if hosts.count() == 1 { LOG_BYTES } else { HOST_LOG_BYTES / (own_edges.len() + 2) };
+    let fabric_log = Log::create(&out.join(FABRIC_LOG), log_bytes)?;
+
+    let scratch = make_scratch(options.scratch.as_deref(), &out)?;
+    let bundle = match &options.place {
+        Some(place) => place.bundle.clone(),
+        None => bundle::prepare(&scenario, &scratch.path().join("bundle"))
+            .map(|()| scratch.path().join("bundle"))?,
+    };
+    let peers = (0..scenario.fleet.edges)
+        .map(|edge| hosts.peer_address(fabric.host_of_edge(edge.into()), edge));
+    let fleet = bundle::unpack(&bundle, &scratch.path().join("fleet"), &scenario, peers)?;
+    let record =
+        Record::new(&scenario, options.unicast_only, hosts.me as u32, hosts.count() as u32);
+    let agreed = postcard::to_stdvec(&(&record.run, hosts.fabric_addresses(), hosts.edge_hosts));
+    let digest = *blake3::hash(&agreed.map_err(cannot("describe the run"))?).as_bytes();
+    fabric.id = u32::from_le_bytes([digest[0], digest[1], digest[2], digest[3]]);
+    let fabric = Arc::new(fabric);
+    let exchange = Exchange::start(runtime.handle(), &hosts, &fleet, digest, sender.clone())?;
+
+    let shared_objects =
+        (!objects::events_touch_disks(&scenario)).then(|| scratch.path().join("shared"));
+    let mut sources = Vec::new();
+    if hosts.is_first() && (options.keep_files || shared_objects.is_none()) {
+        let parent = if options.keep_files { &out } else { scratch.path() };
+        sources = objects::write_files(&scenario, &parent.join("objects"))?;
+    }
+    if let Some(shared) = shared_objects.as_ref().filter(|_| !own_edges.is_empty()) {
+        let held = objects::import(&scenario, shared, &interrupted)?;
+        sources = if hosts.is_first() { held } else { Vec::new() };
+    }
+
+    let setup = NodeSetup {
+        run: record.run.clone(),
+        object_files: scenario.objects.iter().map(|object| object.file.clone()).collect(),
+        fabric: fabric.clone(),
+        host: hosts.me,
+        key_logs: own_edges.iter().map(|&edge| edges::key_log(&fleet, edge)).collect(),
+        capture: options.capture.then(|| out.clone()),
+    };
+    let node = FabricNode::start(&setup, &scratch.path().join("node"), fabric_log)?;
+    let edges = Edges::start(&EdgeSetup {
+        scenario: &scenario,
+        fleet: &fleet,
+        fabric: &fabric,
+        own: &own_edges,
+        shared_objects: shared_objects.as_deref(),
+        logs: &logs,
+        log_bytes,
+        runtime: runtime.handle(),
+    })?;
+    let diaries = scratch.path().join("diaries");
+    fs::create_dir(&diaries).at(&diaries)?;
+    let briefing = Briefing {
+        scenario: scenario.clone(),
+        cast: cast.clone(),
+        fabric,
+        profile: fleet.console_profile(),
+        tokens: fleet.token_issuer()?,
+        multicast: !options.unicast_only,
+        diaries,
+        copies: options.keep_files.then(|| folder("files")).transpose()?,
+        own_logs: options.console_logs.then(|| folder("logs/consoles")).transpose()?,
+        shared_log: Log::create(&logs.join("consoles.log"), log_bytes)?,
+    };
+    let (operator, runs_edges) = (Operator::new(&fleet, sender.clone())?, !own_edges.is_empty());
+    let stage = Stage {
+        scenario,
+        cast,
+        record,
+        sources,
+        runs_edges,
+        operator,
+        edges,
+        node,
+        exchange,
+        happenings,
+    };
+    let record = stage.play(briefing, own_consoles, &sender, progress)?;
+    record.save(&out).at(&out)?;
+    Ok(record)
+}
+
+/// Merges hosts' records, and writes the run's report and its rows into the folder `out`.
+pub fn report(records: Vec<Record>, out: &Path) -> Result<Report, Error> {
+    let report = Report::merge(records).map_err(cannot("merge the records"))?;
+    fs::create_dir_all(out).and_then(|()| report.write(out)).at(out)?;
+    Ok(report)
+}
+
+/// Removes an earlier run's results, and nothing else. The folder is locked while the file lives.
+fn clear_output(out: &Path) -> Result<File, Error> {
+    let lock = fs::create_dir_all(out).and_then(|()| File::open(out)).at(out)?;
+    let refuse = |problem: &str| Error::Setup(format!("{} {problem}", out.display()));
+    lock.try_lock().map_err(|_| refuse("is in use by another run"))?;
+    let is_ours = out.join(FABRIC_LOG).exists();
+    for name in OUTPUT_FOLDERS.iter().chain(&OUTPUT_FILES) {
+        let path = out.join(name);
+        if path.exists() && !is_ours {
+            return Err(refuse(&format!("holds `{name}`, which no run made")));
+        }
+        if_present(if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) })
+            .at(&path)?;
+    }
+    Ok(lock)
+}
+
+/// In `out` it has a fixed name, so that the next run clears it even if this one is killed.
+fn make_scratch(elsewhere: Option<&Path>, out: &Path) -> Result<TempDir, Error> {
+    let (parent, random) = elsewhere.map_or((out, 0), |parent| (parent, 6));
+    let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
+    tempfile::Builder::new()
+        .prefix("scratch")
+        .rand_bytes(random)
+        .permissions(private)
+        .tempdir_in(parent)
+        .at(parent)
+}
+
+fn watch_signals(
+    runtime: &Runtime,
+    happenings: mpsc::Sender<Happening>,
+) -> Result<Arc<AtomicBool>, Error> {
+    let _context = runtime.enter();
+    let interrupted = Arc::new(AtomicBool::new(false));
+    for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
+        let mut signals = signal(kind).to("handle signals")?;
+        let (interrupted, happenings) = (interrupted.clone(), happenings.clone());
+        runtime.spawn(async move {
+            signals.recv().await;
+            interrupted.store(true, Ordering::Relaxed);
+            let _ = happenings.send(Happening::Interrupted);
+        });
+    }
+    Ok(interrupted)
+}

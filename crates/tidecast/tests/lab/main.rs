@@ -1,0 +1,6 @@
+//! Scenarios played on real processes, through the command line.
+
+mod faults;
+mod harness;
+mod many_hosts;
+mod one_host;

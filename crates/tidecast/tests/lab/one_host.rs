@@ -1,0 +1,72 @@
+//! The contract of `tidecast lab run` on one machine.
+
+use std::fs;
+
+use crate::harness::{Lab, events, small_scenario, wait_until};
+
+#[test]
+fn smoke_gives_every_console_the_published_bytes() {
+    let lab = Lab::new(include_str!("../../../../scenarios/smoke.toml"));
+    lab.play();
+    assert_eq!(lab.rows_with("complete").len(), 100);
+    assert_eq!(lab.figure("delivered_bytes"), f64::from(100 * (24 << 20) as u32));
+    assert!(lab.figure("offload") > 2.0);
+    assert_eq!(lab.children("out"), 0);
+    assert!(!lab.path("out/scratch").exists());
+}
+
+#[test]
+fn unicast_only_puts_nothing_on_a_channel_and_a_missed_expectation_exits_3() {
+    let lab = Lab::new(&(small_scenario(1, "1MiB", "30s") + "[expect]\noffload = { min = 2 }"));
+    lab.expect(3, "run scenario.toml --out out --unicast-only --seed 9");
+    assert_eq!(lab.rows_with("complete").len(), 12);
+    assert_eq!(lab.figure("links.backbone.multicast_bytes"), 0.0);
+    assert_eq!(lab.figure("seed"), 9.0);
+}
+
+#[test]
+fn a_stalled_console_breaks_a_promise_and_exits_1() {
+    let stall =
+        events(&["at = '2s'; do = 'stall-reader'; crowd = 'homes'; share = 0.1; for = '20s'"]);
+    let lab = Lab::new(&(small_scenario(1, "4MiB", "14s") + &stall));
+    lab.expect(1, "run scenario.toml --out out --capture");
+    assert!(lab.figure("promises.longest_silence_s") > 10.0);
+    assert_eq!(lab.rows_with("unfinished").len(), 1);
+    assert!(fs::metadata(lab.path("out/channels.pcap")).unwrap().len() > 4 << 20);
+    assert!(fs::read_to_string(lab.path("out/keys.jsonl")).unwrap().contains("header_secret"));
+}
+
+#[test]
+fn an_event_with_no_target_makes_the_run_void() {
+    let kill = events(&["at = '1s'; do = 'kill'; edge = 'sender'"]);
+    let lab = Lab::new(&(small_scenario(1, "1MiB", "30s") + &kill));
+    lab.expect(2, "run scenario.toml --out out --unicast-only");
+    assert!(lab.report()["verdict"]["void"].to_string().contains("found no target"));
+}
+
+#[test]
+fn a_wrong_scenario_or_a_folder_of_other_files_is_refused() {
+    let lab = Lab::new(&small_scenario(1, "1MiB", "30s"));
+    fs::write(
+        lab.path("wrong.toml"),
+        "colour = 3\n".to_owned() + &small_scenario(1, "1MiB", "30s"),
+    )
+    .unwrap();
+    let said = lab.expect(2, "run wrong.toml --out out").stderr;
+    assert!(String::from_utf8_lossy(&said).contains("colour"));
+
+    fs::create_dir_all(lab.path("out/files")).unwrap();
+    fs::write(lab.path("out/files/precious"), "").unwrap();
+    lab.expect(2, "run scenario.toml --out out");
+    assert!(lab.path("out/files/precious").exists());
+}
+
+#[test]
+fn a_killed_lab_leaves_no_process_behind() {
+    let lab = Lab::new(&small_scenario(3, "16MiB", "60s"));
+    let mut run = lab.command("run scenario.toml --out out").spawn().unwrap();
+    wait_until("the fabric, the edges and the consoles ran", || lab.children("out") == 1 + 3 + 12);
+    run.kill().unwrap();
+    run.wait().unwrap();
+    wait_until("they all ended", || lab.children("out") == 0);
+}
