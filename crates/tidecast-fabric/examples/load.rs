@@ -3,6 +3,7 @@
 //!     cargo run --release -p tidecast-fabric --example load -- --consoles 2000 --channels 150 --joins 6 --mbit 3.75
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use clap::Parser;
@@ -17,6 +18,7 @@ const PACKET_BITS: f64 = (PAYLOAD + 28) as f64 * 8.0;
 const FIRST_HOST: Ipv4Addr = Ipv4Addr::new(127, 0, 2, 1);
 const PORT: u16 = 15_400;
 const METROS: usize = 4;
+const WIND_DOWN: Duration = Duration::from_millis(500);
 const WARM_UP: Duration = Duration::from_secs(2);
 
 #[derive(Parser)]
@@ -54,13 +56,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let nodes = (0..load.hosts as usize)
         .map(|host| Node::start(&fabric, host, options).map(|(node, _)| node));
     let nodes = nodes.collect::<Result<Vec<_>, _>>()?;
-    let start = now() + WARM_UP;
-    let end = start + Duration::from_secs(load.seconds);
-    let (load, fabric) = (&load, &fabric);
+    let end = OnceLock::new();
+    let (load, fabric, end) = (&load, &fabric, &end);
     let taken = std::thread::scope(|scope| {
         let consoles =
             (0..load.consoles).map(|line| scope.spawn(move || load.console(fabric, line, end)));
         let consoles: Vec<_> = consoles.collect();
+        let start = now() + WARM_UP;
+        let end = *end.get_or_init(|| start + Duration::from_secs(load.seconds));
         (0..load.edges)
             .for_each(|edge| _ = scope.spawn(move || load.edge(fabric, edge, start, end)));
         consoles
@@ -86,10 +89,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     );
     let mut counters = Counters::default();
     nodes.into_iter().for_each(|node| counters.merge(node.stop()));
-    println!(
-        "line queue drops: {}",
-        counters.lines.iter().map(|line| line.queue_drops).sum::<u64>()
-    );
+    let on_links: u64 = counters.links.iter().map(|link| link.queue_drops).sum();
+    let on_lines: u64 = counters.lines.iter().map(|line| line.queue_drops).sum();
+    println!("queue drops: {on_links} on links, {on_lines} on lines");
     println!("{:?}", counters.health);
     Ok(())
 }
@@ -116,12 +118,17 @@ impl Load {
         }
     }
 
-    fn console(&self, fabric: &Fabric, line: usize, end: Time) -> std::io::Result<Taken> {
+    fn console(
+        &self,
+        fabric: &Fabric,
+        line: usize,
+        end: &OnceLock<Time>,
+    ) -> std::io::Result<Taken> {
         let mut socket = Socket::console(&fabric.console_network(line), edge_address(0))?;
         for channel in (0..self.joins).map(|nth| (line * 7 + nth) % self.channels) {
             socket.join(group(channel), &[edge_address(channel % self.edges).ip()])?;
         }
-        let mut taken = Taken::default();
+        let (mut taken, end) = (Taken::default(), *end.wait() + WIND_DOWN);
         while now() < end {
             socket.receive(end, &mut |_| taken.packets += 1)?;
             taken.wakes += 1;

@@ -120,3 +120,9 @@ impl Message {
         }
     }
 }
+
+/// Reads a message between nodes as `host` would, and returns it encoded again. It is public only to be fuzzed.
+#[doc(hidden)]
+pub fn recode_peer_message(body: &[u8], fabric: &Fabric, host: usize) -> Option<Vec<u8>> {
+    postcard::to_stdvec(&Message::decode(body, fabric, host).ok()?).ok()
+}

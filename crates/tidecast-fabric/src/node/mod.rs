@@ -5,7 +5,7 @@ pub(crate) mod batch;
 mod consoles;
 mod edges;
 mod mailbox;
-mod message;
+pub(crate) mod message;
 mod peers;
 mod port;
 mod switch;
