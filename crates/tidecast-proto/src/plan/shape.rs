@@ -7,7 +7,7 @@ use crate::catalogue::Stripe;
 const GOLDEN: f64 = 0.618_033_988_749_895;
 
 /// The proportions of a plan.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Shape {
     /// The block size as a power of two.
     pub block_log2: u8,
