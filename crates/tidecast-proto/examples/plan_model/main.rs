@@ -59,23 +59,28 @@ struct Options {
     /// Only these columns, counted from 0.
     #[arg(long, value_delimiter = ',')]
     homes: Vec<usize>,
+    /// The packet loss that parity is sized for. The model itself loses no single packets.
+    #[arg(long, default_value_t = 0.002)]
+    loss: f64,
+    /// Measure against the bare bytes, so that headers, proofs and parity count too.
+    #[arg(long)]
+    bare: bool,
     /// The operator's limit on channels.
     #[arg(long)]
     channels: Option<u32>,
     /// One whole-object carousel for each line speed, in place of the derived plan.
     #[arg(long)]
     ladder: bool,
-    /// This and the next five replace a field of the derived `Shape`.
+    /// A shape of this many cells, in place of the derived plan.
     #[arg(long)]
     cells: Option<usize>,
-    #[arg(long)]
-    taper: Option<f64>,
-    #[arg(long)]
-    step: Option<f64>,
-    #[arg(long)]
-    stagger: Option<f64>,
-    #[arg(long)]
-    lanes: Option<f64>,
+    /// That shape's taper.
+    #[arg(long, default_value_t = 60.0)]
+    taper: f64,
+    /// That shape's step.
+    #[arg(long, default_value_t = 3.0)]
+    step: f64,
+    /// That shape's block size.
     #[arg(long)]
     block_log2: Option<u8>,
 }
@@ -83,19 +88,13 @@ struct Options {
 impl Options {
     fn plan(&self, length: u64, provider: &Provider) -> Option<Plan> {
         let limits = Limits::new(length, provider, self.channels);
-        let usual = Shape::suiting(&limits);
-        let shape = Shape {
-            block_log2: self.block_log2.unwrap_or(usual.block_log2),
-            cells: self.cells.unwrap_or(usual.cells),
-            taper: self.taper.unwrap_or(usual.taper),
-            step: self.step.unwrap_or(usual.step),
-            stagger: self.stagger.unwrap_or(usual.stagger),
-            lanes: self.lanes.unwrap_or(usual.lanes),
-        };
-        match self.ladder {
-            true => Some(limits.ladder()),
-            false if shape == usual => Some(plan::derive(length, provider, self.channels)),
-            false => shape.plan(&limits),
+        let block_log2 = self.block_log2.unwrap_or(limits.block_log2());
+        match self.cells {
+            Some(cells) => {
+                Shape { block_log2, cells, taper: self.taper, step: self.step }.plan(&limits)
+            }
+            None if self.ladder => Some(limits.ladder()),
+            None => Some(plan::derive(length, provider, self.channels)),
         }
     }
 
@@ -122,6 +121,7 @@ impl Options {
             backbone_bps: bps(link),
             narrowest_link_bps: bps(link),
         };
+        let started = Instant::now();
         let Some(plan) = self.plan(length, &provider) else {
             return format!("| {name} | no such plan |");
         };
@@ -129,19 +129,25 @@ impl Options {
             .expect("plans have valid block sizes");
         let rate =
             plan.stripes.iter().map(|stripe| stripe.rate_bps as f64).sum::<f64>() / (fastest * 1e6);
-        let mut row = format!(
-            "| {name:12} | {:3} {rate:4.1}x {:3}K |",
-            plan.stripes.len(),
-            layout.block_size() >> 10
-        );
-        let title = Title { layout, stripes: plan.stripes, parity: 2, slowest_line: slowest * 1e6 };
+        let cells = plan.stripes.iter().filter(|stripe| stripe.tier == 0).count();
+        let (channels, block, took) =
+            (plan.stripes.len(), layout.block_size() >> 10, started.elapsed().as_millis());
+        let mut row =
+            format!("| {name:12} | {cells:2}/{channels:3} {rate:4.1}x {block:3}K {took:3} ms |");
+        let title = Title {
+            layout,
+            stripes: plan.stripes,
+            parity: parity(&layout, self.loss),
+            slowest_line: slowest * 1e6,
+        };
 
+        let overhead = if self.bare { title.wire_bits() / (8 * length) as f64 } else { 1.0 };
         let (mut all, started) = (Vec::new(), Instant::now());
         for home in selected(&HOMES, &self.homes) {
             let mut crowd = self.crowd(&title, fastest * 1e6, home);
             crowd.sort_by(|a, b| a.stretch.total_cmp(&b.stretch));
-            let [p50, p99, worst] =
-                [50, 99, 100].map(|rank| crowd[(crowd.len() * rank).div_ceil(100) - 1].stretch);
+            let [p50, p99, worst] = [50, 99, 100]
+                .map(|rank| crowd[(crowd.len() * rank).div_ceil(100) - 1].stretch * overhead);
             row += &format!(" {p50:.3} {p99:.3} {worst:.2} |");
             assert!(
                 home.1 == 0 || crowd.iter().all(|outcome| outcome.groups <= home.1),
@@ -164,6 +170,18 @@ impl Options {
     }
 }
 
+/// The fewest parity symbols that leave under 0.02% of symbols to repair, at independent loss.
+fn parity(layout: &Layout, loss: f64) -> u8 {
+    let symbols = layout.source_symbols(0) as f64;
+    let short = |parity: u8| {
+        let mean = (symbols + f64::from(parity)) * loss;
+        let chance =
+            |lost: u8| (1..=lost).fold((-mean).exp(), |chance, n| chance * mean / f64::from(n));
+        (parity..100).map(|lost| f64::from(lost - parity) * chance(lost)).sum::<f64>()
+    };
+    (0..50).find(|&parity| short(parity) / symbols < 0.0002).unwrap_or(50)
+}
+
 fn selected<T: Copy>(all: &[T], indices: &[usize]) -> Vec<T> {
     (0..all.len())
         .filter(|index| indices.is_empty() || indices.contains(index))
@@ -175,7 +193,7 @@ fn main() {
     let options = &Options::parse();
     let homes: String =
         selected(&HOMES, &options.homes).iter().map(|home| format!(" {:16} |", home.0)).collect();
-    println!("| network      | channels       |{homes} means, then worst cases |");
+    println!("| network      | cells/channels, and plan |{homes} means, then worst cases |");
     std::thread::scope(|scope| {
         let networks = selected(&NETWORKS, &options.networks).into_iter();
         let rows: Vec<_> =

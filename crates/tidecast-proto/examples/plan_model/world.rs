@@ -24,6 +24,14 @@ pub struct Title {
     pub slowest_line: f64,
 }
 
+impl Title {
+    /// What one copy takes of a line.
+    pub fn wire_bits(&self) -> f64 {
+        let slot = self.layout.source_symbols(0) as u64 + u64::from(self.parity);
+        (u64::from(self.layout.blocks()) * slot * self.layout.packet_bits()) as f64
+    }
+}
+
 /// What goes wrong, once, at a random moment of the download.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Trouble {
@@ -166,7 +174,7 @@ impl<'a> World<'a> {
             outcome: Outcome::default(),
             rng,
         };
-        world.trouble_at = world.rng.random_range(0.02..0.98) * world.wire_bits() / home.line;
+        world.trouble_at = world.rng.random_range(0.02..0.98) * title.wire_bits() / home.line;
         world.outage = match home.trouble {
             Trouble::Pause => world.rng.random_range(5.0..30.0),
             Trouble::Kill => 2.0,
@@ -180,12 +188,8 @@ impl<'a> World<'a> {
         (self.slot * self.title.layout.packet_bits()) as f64
     }
 
-    fn wire_bits(&self) -> f64 {
-        f64::from(self.title.layout.blocks()) * self.slot_bits()
-    }
-
     fn ideal(&self) -> f64 {
-        let whole = self.wire_bits() / self.home.line;
+        let whole = self.title.wire_bits() / self.home.line;
         if self.home.trouble == Trouble::Halving { 2.0 * whole - self.trouble_at } else { whole }
     }
 
@@ -248,7 +252,7 @@ impl<'a> World<'a> {
     }
 
     fn next_event(&self) -> f64 {
-        let step = if self.left_on_joined().any(|left| left <= 2) { 0.005 } else { 1.0 };
+        let step = if self.left_on_joined().any(|left| left <= 2) { 0.005 } else { 10.0 };
         let changes = self
             .channels
             .iter()

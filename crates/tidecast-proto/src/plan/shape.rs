@@ -1,13 +1,17 @@
 //! Cells of shrinking size, each with its own ladder of rates.
+//!
+//! Every channel's lap time is a whole power of one step times every other's. Channels that are
+//! joined together therefore end together, and a console can refill its line from scratch instead
+//! of hunting for one channel to fit the hole that another left.
 
 use super::{BLOCK_SECONDS, Limits, Plan, tiers};
 use crate::catalogue::Stripe;
 
-/// Steps of this size round a circle stay evenly spread, however many are taken.
-const GOLDEN: f64 = 0.618_033_988_749_895;
+/// The slowest line over the slowest channel that is worth having.
+const MOST_LANES: f64 = 12.0;
 
 /// The proportions of a plan.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug)]
 pub struct Shape {
     /// The block size as a power of two.
     pub block_log2: u8,
@@ -15,36 +19,44 @@ pub struct Shape {
     pub cells: usize,
     /// The first cell's size over the last one's.
     pub taper: f64,
-    /// The ratio between one rate of a cell and the next.
+    /// The ratio between one rate of a cell and the next: a whole number, two at least.
     pub step: f64,
-    /// The ratio between the highest and the lowest of the cells' top rates.
-    pub stagger: f64,
-    /// The slowest line over the slowest channel worth having.
-    pub lanes: f64,
 }
 
 impl Shape {
-    /// The proportions that did best in the model (`examples/plan_model`).
-    pub fn suiting(limits: &Limits) -> Self {
-        let block_log2 = limits.block_log2(limits.slowest / 6.0);
-        let cells = (2.4 * limits.total / limits.fastest).max(8.0) as usize;
-        let cells = cells.min(limits.blocks(block_log2) as usize / 4).min(limits.channels / 3);
-        Self {
-            block_log2,
-            cells,
-            taper: 1.14_f64.powi(cells as i32),
-            step: 3.0,
-            stagger: 3.0,
-            lanes: 12.0,
+    /// The shapes worth rehearsing: more cells the more rate there is to spread over them.
+    pub(super) fn candidates(limits: &Limits) -> Vec<Self> {
+        let block_log2 = limits.block_log2();
+        let usual = (7.0 + 2.0 * limits.total / limits.fastest)
+            .min(f64::from(limits.blocks(block_log2)) / 4.0);
+        let mut shapes = Vec::new();
+        for step in [3.0, 2.0, 4.0] {
+            let rungs = 1.0 + (limits.fastest / limits.slowest).log(step);
+            let usual = usual.min(limits.channels as f64 / rungs);
+            for cells in [1.0, 0.75, 0.5].map(|share| (usual * share).round()) {
+                let shape = |shrink: f64| Self {
+                    block_log2,
+                    cells: cells as usize,
+                    taper: shrink.powf(cells - 1.0),
+                    step,
+                };
+                shapes.extend(
+                    [1.11, 1.16, 1.22, 1.33]
+                        .map(shape)
+                        .into_iter()
+                        .filter(|shape| shape.taper < 200.0),
+                );
+            }
         }
+        shapes
     }
 
     /// The fastest plan of this shape, if any is within the limits.
     pub fn plan(&self, limits: &Limits) -> Option<Plan> {
         let sizes = self.sizes(limits.blocks(self.block_log2))?;
-        let tops = std::iter::successors(Some(limits.fastest), |top| Some(top * 0.995));
+        let tops = std::iter::successors(Some(limits.fastest), |top| Some(top * 0.99));
         let stripes = tops
-            .take_while(|&top| top / self.stagger >= self.slowest_channel())
+            .take_while(|&top| top / self.step >= self.slowest_channel())
             .map(|top| self.stripes(&sizes, top, limits))
             .find(|stripes| {
                 stripes.iter().map(|stripe| stripe.rate_bps as f64).sum::<f64>() <= limits.total
@@ -53,17 +65,13 @@ impl Shape {
             .then(|| Plan { block_log2: self.block_log2, stripes: tiers::ranked(stripes) })
     }
 
-    fn block_bits(&self) -> f64 {
-        f64::from(8 << self.block_log2)
-    }
-
     fn slowest_channel(&self) -> f64 {
-        self.block_bits() / BLOCK_SECONDS
+        f64::from(8 << self.block_log2) / BLOCK_SECONDS
     }
 
     /// Blocks in each cell, largest first.
     fn sizes(&self, blocks: u32) -> Option<Vec<u32>> {
-        if self.cells < 2 || self.cells > blocks as usize {
+        if self.cells < 2 || self.cells > blocks as usize || self.step < 2.0 || self.taper < 1.0 {
             return None;
         }
         let weight = |cell: usize| self.taper.powf(-(cell as f64) / (self.cells - 1) as f64);
@@ -77,16 +85,18 @@ impl Shape {
         Some(sizes)
     }
 
+    /// The channels of cells of these sizes, none faster than `top`.
     fn stripes(&self, sizes: &[u32], top: f64, limits: &Limits) -> Vec<Stripe> {
         let object: u32 = sizes.iter().sum();
         let mut stripes = Vec::new();
         let mut first_block = 0;
-        for (cell, &blocks) in sizes.iter().enumerate() {
+        for &blocks in sizes {
             // Any slower, and one lap would outlast the slowest line's whole download.
             let useful =
-                limits.slowest * (f64::from(blocks) / f64::from(object)).max(1.0 / self.lanes);
+                limits.slowest * (f64::from(blocks) / f64::from(object)).max(1.0 / MOST_LANES);
             let floor = useful.max(self.slowest_channel()).min(limits.slowest);
-            let mut rate = top / self.stagger.powf((cell as f64 * GOLDEN).fract());
+            let share = f64::from(blocks) / f64::from(sizes[0]);
+            let mut rate = top * share * self.step.powf((1e-9 - share.log(self.step)).floor());
             loop {
                 stripes.push(Stripe { first_block, blocks, rate_bps: rate as u64, tier: 0 });
                 if rate / self.step < floor && rate <= limits.slowest {

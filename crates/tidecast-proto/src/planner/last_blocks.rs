@@ -3,7 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use super::Situation;
+use super::needs::Span;
 use super::outlook::Outlook;
+use super::schedule::Step;
 use crate::ids::BlockIndex;
 use crate::layout::Layout;
 use crate::time::Time;
@@ -13,7 +16,7 @@ const ALLOWANCE: f64 = 0.001;
 /// The least share of a download's time that is worth spending the allowance on.
 const WORTHWHILE: f64 = 0.005;
 /// The longest wait for any channel to bring something needed.
-const LONGEST_IDLE: Duration = Duration::from_secs(3);
+const LONGEST_IDLE: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct LastBlocks {
@@ -39,58 +42,58 @@ impl LastBlocks {
         }
     }
 
-    /// The blocks to ask for now, given the channels that the console is to be on.
+    /// The blocks to ask for now, given what the channels are to bring.
     pub fn order(
         &mut self,
+        situation: &Situation<'_>,
         cells: &[Range<BlockIndex>],
-        joined: &[usize],
-        outlook: &Outlook<'_>,
+        steps: &[Step],
+        outlook: &Outlook,
     ) -> Vec<BlockIndex> {
-        let now = outlook.situation.now;
-        let block_time = outlook.slot_bits / outlook.budget.max(1.0);
-        let needed_of = |cell: usize| {
-            let (needed, Range { start, end }) = (outlook.situation.needed, cells[cell].clone());
-            std::iter::successors(needed.next_in(start..end), move |block| {
-                needed.next_in(block + 1..end)
-            })
+        let now = situation.now;
+        let needed_in = |span: &Span| {
+            let cell = cells[span.cell].clone();
+            let offsets = span.start as u32..(span.start + span.length) as u32;
+            offsets
+                .map(move |offset| cell.start + offset % cell.len() as u32)
+                .filter(|&block| situation.needed.contains(block))
         };
-        // When channels could next bring something of each cell, and finish bringing it.
-        let mut soonest = vec![f64::INFINITY; cells.len()];
-        for channel in outlook.usable().filter(|_| outlook.situation.max_groups > 0) {
-            if let Some(visit) = outlook.visit(channel, outlook.lead(channel)) {
-                let cell = outlook.channels[channel].cell;
-                soonest[cell] = soonest[cell].min(visit.start);
-            }
+        let download = self.object_blocks * outlook.block_time;
+        if download < outlook.notice {
+            return outlook.spans.iter().chain(&outlook.stranded).flat_map(needed_in).collect();
         }
-        let mut wanted: Vec<_> =
-            (0..cells.len()).filter(|&cell| !outlook.needs[cell].is_empty()).collect();
-        wanted.sort_by(|&a, &b| soonest[b].total_cmp(&soonest[a]));
-        let Some(&latest) = wanted.first() else { return Vec::new() };
-        let job = self.object_blocks * block_time;
-
-        self.idle_since = joined.is_empty().then(|| self.idle_since.unwrap_or(now));
-        if job < outlook.notice {
-            return wanted.into_iter().flat_map(needed_of).collect();
-        }
-        if soonest[latest].is_infinite() && joined.is_empty() {
+        let Some(last) = steps.iter().max_by(|a, b| a.end.total_cmp(&b.end)) else {
             let backlog = (self.busy_until - now).as_secs_f64();
-            let count = ((2.0 * Self::ROUND - backlog) / block_time).ceil() as usize;
-            let stranded = wanted.into_iter().filter(|&cell| soonest[cell].is_infinite());
-            let order: Vec<_> = stranded.flat_map(needed_of).take(count).collect();
+            let count = ((2.0 * Self::ROUND - backlog) / outlook.block_time).ceil() as usize;
+            let order: Vec<_> = outlook.stranded.iter().flat_map(needed_in).take(count).collect();
             self.busy_until = now
-                + Duration::from_secs_f64(backlog + (order.len() as f64 * block_time).min(60.0));
+                + Duration::from_secs_f64(
+                    backlog + (order.len() as f64 * outlook.block_time).min(60.0),
+                );
             return order;
-        }
-        let cost = outlook.needs[latest].blocks;
-        if cost <= self.allowance
-            && soonest[latest] > outlook.horizon + outlook.notice + job * WORTHWHILE
+        };
+
+        let of_last =
+            outlook.spans.iter().filter(|span| span.cell == outlook.channels[last.channel].cell);
+        let Some(span) = of_last.min_by(|a, b| a.length.total_cmp(&b.length)) else {
+            return Vec::new();
+        };
+        let next_start = steps.iter().map(|step| step.start).fold(f64::INFINITY, f64::min);
+        let idle = last.start - outlook.horizon - outlook.notice;
+        if span.blocks() <= self.allowance
+            && idle > download * WORTHWHILE
+            && outlook.horizon < idle * 10.0_f64
         {
-            self.allowance -= cost;
-            return needed_of(latest).collect();
+            self.allowance -= span.blocks();
+            return needed_in(span).collect();
         }
-        if self.idle_since.is_some_and(|since| now - since >= LONGEST_IDLE) {
+        if next_start <= outlook.notice
+            || steps.iter().any(|step| step.stays && step.start <= outlook.patience(step.channel))
+        {
+            self.idle_since = None;
+        } else if now - *self.idle_since.get_or_insert(now) >= LONGEST_IDLE {
             self.idle_since = Some(now);
-            return needed_of(latest).take(1).collect();
+            return needed_in(span).take(1).collect();
         }
         Vec::new()
     }

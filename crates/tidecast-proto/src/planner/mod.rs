@@ -1,21 +1,25 @@
 //! Which channels a console joins, and when.
 //!
-//! Each decision packs the line with the channels that are worth most now, then times the joins
-//! so that a new channel starts to flow just as an old one stops.
+//! The rest of a download is a packing problem: each needed cell takes some rate for some time,
+//! on a line of fixed width. The planner keeps a schedule for all of it, and before each switch
+//! spends a bounded search on finding one that finishes sooner.
 
+mod forecast;
 mod last_blocks;
 mod needs;
 mod outlook;
-mod packing;
+mod schedule;
+mod search;
 mod switching;
 
 use std::ops::Range;
 use std::time::Duration;
 
 use self::last_blocks::LastBlocks;
-use self::needs::Need;
 use self::outlook::Outlook;
-use self::switching::Switching;
+use self::schedule::{Schedule, Step, Turn};
+use self::search::Search;
+use self::switching::Switch;
 use crate::block_set::BlockSet;
 use crate::catalogue::Stripe;
 use crate::ids::{BlockIndex, ChannelIndex};
@@ -23,19 +27,25 @@ use crate::layout::Layout;
 use crate::time::Time;
 
 /// Bounds on [`Decision::review_in`], in seconds.
-const REVIEW: Range<f64> = 0.004..2.0;
+const REVIEW: Range<f64> = 0.004..10.0;
 
 /// One console's planner for one title.
 #[derive(Debug)]
 pub struct Planner {
     layout: Layout,
-    channels: Vec<Channel>,
+    tracks: Vec<Track>,
     /// The distinct stripes.
     cells: Vec<Range<BlockIndex>>,
-    /// One for each cell.
-    needs: Vec<Need>,
-    chosen: Vec<usize>,
-    switching: Switching,
+    schedule: Schedule,
+    /// When `schedule` was worked out.
+    decided: Time,
+    /// The budget, groups and count of open channels that it was for.
+    room: (u64, usize, usize),
+    /// Channels that were left, and when they stop flowing.
+    leaving: Vec<(usize, Time)>,
+    /// Since when the joined rates have been above the budget, in the hope of a channel's end.
+    overlap_since: Option<Time>,
+    search: Search,
     last_blocks: LastBlocks,
 }
 
@@ -93,10 +103,10 @@ pub struct Decision {
     pub review_in: Duration,
 }
 
+/// What never changes about a channel.
 #[derive(Clone, Copy, Debug)]
-struct Channel {
+struct Track {
     cell: usize,
-    blocks: f64,
     rate: f64,
 }
 
@@ -104,7 +114,7 @@ impl Planner {
     /// A planner for a title with these channels.
     pub fn new(layout: &Layout, stripes: &[Stripe]) -> Self {
         let mut cells = Vec::new();
-        let channel = |stripe: &Stripe| {
+        let track = |stripe: &Stripe| {
             let within = |block: BlockIndex| block.min(layout.blocks());
             let range = within(stripe.first_block)
                 ..within(stripe.first_block.saturating_add(stripe.blocks));
@@ -112,16 +122,18 @@ impl Planner {
                 cells.push(range.clone());
                 cells.len() - 1
             });
-            Channel { cell, blocks: range.len() as f64, rate: stripe.rate_bps.max(1) as f64 }
+            Track { cell, rate: stripe.rate_bps.max(1) as f64 }
         };
-        let channels = stripes.iter().map(channel).collect();
         Self {
             layout: *layout,
-            channels,
-            needs: vec![Need::default(); cells.len()],
+            tracks: stripes.iter().map(track).collect(),
             cells,
-            chosen: Vec::new(),
-            switching: Switching::default(),
+            schedule: Schedule::default(),
+            decided: Time::default(),
+            room: (0, 0, 0),
+            leaving: Vec::new(),
+            overlap_since: None,
+            search: Search::new(),
             last_blocks: LastBlocks::new(layout),
         }
     }
@@ -129,18 +141,32 @@ impl Planner {
     /// Call it at `review_in`, when a joined channel's stripe has no needed block left, and when
     /// the budget, the groups, a grant or an open flag changes.
     pub fn decide(&mut self, situation: &Situation<'_>) -> Decision {
-        for (need, cell) in self.needs.iter_mut().zip(&self.cells) {
-            need.update(cell.clone(), situation.needed, situation.held);
-        }
-        let slot_packets = self.layout.source_symbols(0) + usize::from(situation.parity);
-        let slot_bits = slot_packets as f64 * self.layout.packet_bits() as f64;
-        let outlook = Outlook::new(situation, &self.channels, &self.needs, slot_bits);
+        let now = situation.now;
+        let mut outlook = Outlook::new(situation, &self.layout, &self.tracks, &self.cells);
+        self.leaving.retain(|&(channel, until)| until > now && !outlook.channels[channel].joined);
+        outlook.leaving = self
+            .leaving
+            .iter()
+            .map(|&(channel, until)| (channel, (until - now).as_secs_f64()))
+            .collect();
 
-        self.chosen = outlook.choose(&self.chosen);
-        let switch = self.switching.toward(&self.chosen, &outlook);
-        let unicast = self.last_blocks.order(&self.cells, &switch.join, &outlook);
-        let review =
-            if unicast.is_empty() { switch.review } else { switch.review.min(LastBlocks::ROUND) };
+        self.reschedule(situation, &outlook);
+        let overdue =
+            self.overlap_since.is_some_and(|since| now - since > situation.join_delay * 2);
+        let switch = Switch::following(&self.schedule.steps, !overdue, &outlook);
+        let listed: f64 = switch.join.iter().map(|&channel| outlook.channels[channel].rate).sum();
+        self.overlap_since = (listed > 1.0).then(|| self.overlap_since.unwrap_or(now));
+        let left = outlook.joined.iter().filter(|channel| !switch.join.contains(channel));
+        self.leaving.extend(left.map(|&channel| (channel, now + situation.leave_delay)));
+
+        let unicast =
+            self.last_blocks.order(situation, &self.cells, &self.schedule.steps, &outlook);
+        let ordering = !unicast.is_empty() || !outlook.stranded.is_empty();
+        let review = switch.review.min(if ordering || switch.join.is_empty() {
+            LastBlocks::ROUND
+        } else {
+            REVIEW.end
+        });
         let indices = |channels: Vec<usize>| {
             channels.into_iter().map(|channel| channel as ChannelIndex).collect()
         };
@@ -148,7 +174,58 @@ impl Planner {
             join: indices(switch.join),
             soon: indices(switch.soon),
             unicast,
-            review_in: Duration::from_secs_f64(REVIEW.end.min(review).max(REVIEW.start)),
+            review_in: Duration::from_secs_f64(review.max(REVIEW.start)),
         }
+    }
+
+    /// Brings the schedule up to date, and searches for a better one if a switch is at stake.
+    fn reschedule(&mut self, situation: &Situation<'_>, outlook: &Outlook) {
+        let elapsed =
+            (situation.now - std::mem::replace(&mut self.decided, situation.now)).as_secs_f64();
+        let expected_finish = self.schedule.finish - elapsed;
+        let near = |step: &&Step| step.is_near(outlook);
+        let settled: Vec<_> =
+            self.schedule.steps.iter().filter(near).map(|step| step.channel).collect();
+
+        let order = self.remaining_order(outlook);
+        self.schedule.replay(&order, outlook);
+        self.search.complete(&mut self.schedule, outlook);
+
+        let open = situation.channels.iter().filter(|view| view.open).count();
+        let room = (situation.budget_bps, situation.max_groups, open);
+        let late = self.schedule.finish - expected_finish > 0.1 + 0.01 * outlook.horizon;
+        let upset = std::mem::replace(&mut self.room, room) != room || late;
+        let switching =
+            self.schedule.steps.iter().filter(near).any(|step| !settled.contains(&step.channel));
+        if (upset || switching) && !outlook.spans.is_empty() {
+            let size = (self.layout.length() as f64 / f64::from(1 << 28)).sqrt().clamp(0.4, 2.5);
+            let trials = size
+                * 20.0_f64
+                * (20.0 / (outlook.spans.len() + 4) as f64).powf(1.0_f64)
+                * if upset { 3.0_f64 } else { 1.0 };
+            self.search.improve(&mut self.schedule, trials as u32, upset, outlook);
+        }
+    }
+
+    /// The schedule's channels without the steps that are over, and with the joined ones first.
+    fn remaining_order(&self, outlook: &Outlook) -> Vec<Turn> {
+        let (mut joined, mut ahead) = (Vec::new(), Vec::new());
+        for step in self.schedule.steps.iter().filter(|step| !step.is_over()) {
+            let channel = &outlook.channels[step.channel];
+            if !channel.joined
+                || !(step.stays || step.is_near(outlook))
+                || joined.iter().any(|turn: &Turn| turn.channel == step.channel)
+            {
+                ahead.push(step.turn());
+                continue;
+            }
+            let mut spans = outlook.spans.iter().filter(|span| span.cell == channel.cell);
+            let patience = outlook.patience(step.channel) / channel.block_time;
+            if spans.any(|span| span.run_from(channel.position).wait <= patience) {
+                joined.push(step.turn());
+            }
+        }
+        joined.extend(ahead);
+        joined
     }
 }

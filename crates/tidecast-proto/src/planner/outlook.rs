@@ -1,164 +1,124 @@
-//! A console's situation in seconds: what each channel would bring, and what that is worth.
+//! A console's situation in seconds, as the rest of the planner wants it.
 
-use super::needs::Need;
-use super::packing::{Offer, pack};
-use super::{Channel, Situation};
+use std::ops::Range;
+
+use super::needs::{self, Span};
+use super::{Situation, Track};
+use crate::ids::BlockIndex;
+use crate::layout::Layout;
 
 /// How long before a needed block a channel should be flowing, since its position is an estimate.
 pub(super) const EARLY: f64 = 0.05;
 /// Slack for a late wake-up or grant.
-const SPARE: f64 = 0.03;
+pub(super) const SPARE: f64 = 0.03;
 
-/// A run of needed blocks on a channel, in seconds from now.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Visit {
-    pub start: f64,
-    pub end: f64,
-    density: f64,
+pub(super) struct Channel {
+    pub cell: usize,
+    /// As a share of the budget.
+    pub rate: f64,
+    /// Seconds a block.
+    pub block_time: f64,
+    pub position: f64,
+    /// How long until a join asked for now would deliver.
+    pub lead: f64,
+    pub joined: bool,
+    /// Whether it is open and within the budget.
+    pub usable: bool,
 }
 
-pub(super) struct Outlook<'a> {
-    pub situation: &'a Situation<'a>,
-    pub channels: &'a [Channel],
-    pub needs: &'a [Need],
-    /// What a block and its parity take of a line.
-    pub slot_bits: f64,
-    pub budget: f64,
+pub(super) struct Outlook {
+    pub channels: Vec<Channel>,
+    /// Each cell's usable channels, slowest first.
+    pub usable: Vec<Vec<usize>>,
+    /// Blocks in each cell.
+    pub laps: Vec<f64>,
+    /// The needs that usable channels can meet.
+    pub spans: Vec<Span>,
+    /// The needs that they can't.
+    pub stranded: Vec<Span>,
+    pub joined: Vec<usize>,
+    /// Channels that were left, and how long they still load the line.
+    pub leaving: Vec<(usize, f64)>,
+    pub groups: usize,
     pub join_delay: f64,
     pub leave_delay: f64,
-    /// How long before a switch it has to be decided, for the key and the join to be in time.
+    /// How long before a switch it has to be settled, for the key and the join to be in time.
     pub notice: f64,
-    /// How long the rest of the object takes on a full line.
+    /// Seconds a block, at the whole budget.
+    pub block_time: f64,
+    /// How long `spans` take at the whole budget.
     pub horizon: f64,
 }
 
-impl<'a> Outlook<'a> {
+impl Outlook {
+    /// How long a joined channel may bring nothing before it is better left and joined again.
+    ///
+    /// A block is proven before its parity has gone by, so a wait of under a block is no gap at all.
+    pub fn patience(&self, channel: usize) -> f64 {
+        self.channels[channel].block_time + self.leave_delay + self.notice + 2.0 * EARLY
+    }
+
+    /// How long a cell takes to come round on its fastest usable channel.
+    pub fn shortest_lap(&self, cell: usize) -> f64 {
+        self.usable[cell]
+            .last()
+            .map_or(0.0, |&fastest| self.laps[cell] * self.channels[fastest].block_time)
+    }
+
     pub fn new(
-        situation: &'a Situation<'a>,
-        channels: &'a [Channel],
-        needs: &'a [Need],
-        slot_bits: f64,
+        situation: &Situation<'_>,
+        layout: &Layout,
+        tracks: &[Track],
+        cells: &[Range<BlockIndex>],
     ) -> Self {
-        let budget = situation.budget_bps as f64;
-        let join_delay = situation.join_delay.as_secs_f64();
+        let slot_bits = (layout.source_symbols(0) + usize::from(situation.parity)) as f64
+            * layout.packet_bits() as f64;
+        let budget = situation.budget_bps.max(1) as f64;
+        let (grant_delay, join_delay) =
+            (situation.grant_delay.as_secs_f64(), situation.join_delay.as_secs_f64());
+        let channel = |(index, track): (usize, &Track)| {
+            let view = situation.channels.get(index).copied().unwrap_or_default();
+            Channel {
+                cell: track.cell,
+                rate: track.rate / budget,
+                block_time: slot_bits / track.rate,
+                position: if view.position.is_finite() { view.position } else { 0.0 },
+                lead: if view.granted { join_delay } else { join_delay + grant_delay },
+                joined: view.joined,
+                usable: view.open && track.rate <= budget && situation.max_groups > 0,
+            }
+        };
+        let channels: Vec<_> = tracks.iter().enumerate().map(channel).collect();
+        let mut usable = vec![Vec::new(); cells.len()];
+        for (index, channel) in channels.iter().enumerate().filter(|(_, channel)| channel.usable) {
+            usable[channel.cell].push(index);
+        }
+        usable
+            .iter_mut()
+            .for_each(|cell| cell.sort_by(|&a, &b| channels[a].rate.total_cmp(&channels[b].rate)));
+
+        let block_time = slot_bits / budget;
+        let bridge = (0.05_f64 / block_time) as u32;
+        let of_cell = |cell: usize| {
+            needs::spans(cell, cells[cell].clone(), situation.needed, situation.held, bridge)
+        };
+        let (stranded, spans): (Vec<_>, Vec<_>) =
+            (0..cells.len()).flat_map(of_cell).partition(|span| usable[span.cell].is_empty());
         Self {
-            situation,
+            horizon: spans.iter().map(Span::blocks).sum::<f64>() * block_time,
+            joined: (0..channels.len()).filter(|&index| channels[index].joined).collect(),
+            leaving: Vec::new(),
             channels,
-            needs,
-            slot_bits,
-            budget,
+            laps: cells.iter().map(|cell| cell.len() as f64).collect(),
+            usable,
+            spans,
+            stranded,
+            groups: situation.max_groups,
             join_delay,
             leave_delay: situation.leave_delay.as_secs_f64(),
-            notice: situation.grant_delay.as_secs_f64() + join_delay + SPARE,
-            horizon: needs.iter().map(|need| need.blocks).sum::<f64>() * slot_bits
-                / budget.max(1.0),
+            notice: grant_delay + join_delay + SPARE,
+            block_time,
         }
-    }
-
-    /// The channels that are open, fit the budget and carry something needed.
-    pub fn usable(&self) -> impl Iterator<Item = usize> {
-        (0..self.channels.len()).filter(|&channel| self.is_usable(channel))
-    }
-
-    pub fn is_usable(&self, channel: usize) -> bool {
-        let Channel { rate, cell, .. } = self.channels[channel];
-        self.situation.channels.get(channel).is_some_and(|view| view.open)
-            && rate <= self.budget
-            && !self.needs[cell].is_empty()
-    }
-
-    pub fn is_joined(&self, channel: usize) -> bool {
-        self.situation.channels.get(channel).is_some_and(|view| view.joined)
-    }
-
-    fn block_time(&self, channel: usize) -> f64 {
-        self.slot_bits / self.channels[channel].rate
-    }
-
-    fn position(&self, channel: usize, after: f64) -> f64 {
-        self.situation.channels[channel].position + after / self.block_time(channel)
-    }
-
-    /// The first run on a usable channel from `after` seconds on.
-    pub fn visit(&self, channel: usize, after: f64) -> Option<Visit> {
-        let run =
-            self.needs[self.channels[channel].cell].run_from(self.position(channel, after))?;
-        let start = after + run.wait * self.block_time(channel);
-        Some(Visit {
-            start,
-            end: start + run.length * self.block_time(channel),
-            density: run.density,
-        })
-    }
-
-    /// How long until a join asked for now would deliver.
-    pub fn lead(&self, channel: usize) -> f64 {
-        match self.situation.channels[channel] {
-            view if view.joined => 0.0,
-            view if view.granted => self.join_delay,
-            _ => self.join_delay + self.situation.grant_delay.as_secs_f64(),
-        }
-    }
-
-    /// When the next gap in a partly held cell starts on this channel, from `after` seconds on.
-    pub fn next_gap(&self, channel: usize, after: f64) -> Option<f64> {
-        let need = &self.needs[self.channels[channel].cell];
-        (!need.is_whole()).then(|| {
-            after + need.next_start(self.position(channel, after)) * self.block_time(channel)
-        })
-    }
-
-    /// The end of the run that a joined channel is in, if it comes too soon to plan around.
-    pub fn ending(&self, channel: usize) -> Option<f64> {
-        let visit = self
-            .visit(channel, 0.0)
-            .filter(|_| self.is_joined(channel) && self.is_usable(channel))?;
-        (visit.start <= self.notice + EARLY && visit.end <= self.notice).then_some(visit.end)
-    }
-
-    /// The channels to be on once those that are ending have ended.
-    pub fn choose(&self, chosen_before: &[usize]) -> Vec<usize> {
-        let mut shortest_lap = vec![f64::INFINITY; self.needs.len()];
-        let mut ending = vec![None; self.needs.len()];
-        for channel in self.usable() {
-            let Channel { cell, blocks, .. } = self.channels[channel];
-            shortest_lap[cell] = shortest_lap[cell].min(blocks * self.block_time(channel));
-            ending[cell] = ending[cell].or(self.ending(channel).map(|end| (channel, end)));
-        }
-        let offer = |channel: usize| {
-            let Channel { cell, rate, .. } = self.channels[channel];
-            let visit = match ending[cell] {
-                Some((last, end)) if last == channel => {
-                    self.visit(channel, end + self.block_time(channel))?
-                }
-                Some(_) => return None,
-                None => self.visit(channel, self.lead(channel))?,
-            };
-            if ending[cell].is_some()
-                && self.needs[cell].blocks * self.block_time(channel) < 2.0 * self.notice
-            {
-                return None;
-            }
-            let loyalty = if chosen_before.contains(&channel) { 0.3 } else { 0.0 };
-            Some(Offer {
-                channel,
-                cell,
-                rate,
-                worth: self.worth(channel, visit, shortest_lap[cell], loyalty),
-            })
-        };
-        let mut offers: Vec<_> = self.usable().filter_map(offer).collect();
-        pack(&mut offers, self.budget, self.situation.max_groups)
-    }
-
-    fn worth(&self, channel: usize, visit: Visit, shortest_lap: f64, loyalty: f64) -> f64 {
-        let length = visit.end - visit.start;
-        let idle = (visit.start - self.notice - EARLY).max(0.0);
-        let switch = if self.is_joined(channel) { 0.0 } else { self.leave_delay + 0.02 };
-        let efficiency = visit.density * length / (length + idle + switch);
-        // A cell that comes round slowly has to be taken while there is other work to do beside it.
-        let urgency = (shortest_lap / self.horizon).min(4.0);
-        let in_time = (self.horizon.max(shortest_lap) / length).min(1.0).powi(4);
-        efficiency * (1.0 + 0.3 * urgency + urgency * urgency) * in_time * (1.0 + loyalty)
     }
 }

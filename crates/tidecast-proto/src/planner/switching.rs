@@ -1,21 +1,12 @@
-//! When to join each chosen channel, so that the line neither idles nor overflows at a switch.
+//! Following a schedule: when to join and leave, so that the line neither idles nor overflows.
 
 use super::outlook::{EARLY, Outlook};
-use crate::time::Time;
+use super::schedule::Step;
 
 /// Timers this close count as due.
-const TICK: f64 = 0.002;
+pub(super) const TICK: f64 = 0.002;
 
-#[derive(Debug, Default)]
-pub(super) struct Switching {
-    /// The channels of the last decision, oldest first.
-    joined: Vec<usize>,
-    /// Channels that were left, and when they stop flowing.
-    leaving: Vec<(usize, Time)>,
-    /// Since when the joined rates have been above the budget, in the hope of a run's end.
-    overlap_since: Option<Time>,
-}
-
+/// What to do now.
 pub(super) struct Switch {
     pub join: Vec<usize>,
     pub soon: Vec<usize>,
@@ -23,103 +14,72 @@ pub(super) struct Switch {
     pub review: f64,
 }
 
-impl Switching {
-    /// The step to take now toward being on the `chosen` channels.
-    pub fn toward(&mut self, chosen: &[usize], outlook: &Outlook<'_>) -> Switch {
-        let now = outlook.situation.now;
+impl Switch {
+    /// With `overlap`, a channel may be joined while the one it replaces is about to stop.
+    pub fn following(steps: &[Step], overlap: bool, outlook: &Outlook) -> Self {
+        let mut switch = Self { join: Vec::new(), soon: Vec::new(), review: f64::INFINITY };
         let rate = |channel: usize| outlook.channels[channel].rate;
-        let mut switch = Switch { join: Vec::new(), soon: Vec::new(), review: f64::INFINITY };
-        let overdue =
-            self.overlap_since.is_some_and(|since| now - since > outlook.situation.join_delay * 2);
-        // Whether a channel will have stopped by the time that a join made now delivers.
-        let stops_in_time = |channel: usize| {
-            !overdue
-                && outlook
-                    .ending(channel)
-                    .is_some_and(|end| end + outlook.leave_delay <= outlook.join_delay + TICK)
-        };
-
+        // What will be flowing by the time that a join made now delivers.
         let mut load = 0.0;
-        self.joined.retain(|&channel| outlook.is_joined(channel));
-        let unlisted: Vec<_> = (0..outlook.channels.len())
-            .filter(|channel| outlook.is_joined(*channel) && !self.joined.contains(channel))
+
+        for step in steps.iter().filter(|step| {
+            step.stays && !step.is_over() && step.start <= outlook.patience(step.channel)
+        }) {
+            let until_successor = step.end + outlook.leave_delay - outlook.join_delay;
+            let adds = if overlap && until_successor <= TICK { 0.0 } else { rate(step.channel) };
+            if load + adds <= 1.0 && switch.join.len() < outlook.groups {
+                load += adds;
+                switch.join.push(step.channel);
+                switch.review_at(until_successor);
+                switch.review_at(step.end + if step.cut { 0.0 } else { 2.0 * TICK });
+            }
+        }
+
+        let mut groups = switch.join.len();
+        let left_now = outlook.joined.iter().filter(|channel| !switch.join.contains(channel));
+        let leaving: Vec<_> = left_now
+            .map(|&channel| (channel, outlook.leave_delay))
+            .chain(outlook.leaving.clone())
             .collect();
-        for &channel in self.joined.iter().chain(&unlisted) {
-            let worth_staying = || {
-                let stay = outlook.leave_delay + outlook.notice + 2.0 * EARLY;
-                chosen.contains(&channel)
-                    && outlook.visit(channel, 0.0).is_some_and(|visit| visit.start <= stay)
+        for &(channel, until) in &leaving {
+            groups += 1;
+            load += if until > outlook.join_delay + TICK { rate(channel) } else { 0.0 };
+            switch.review_at(until - outlook.join_delay);
+            switch.review_at(until.max(2.0 * TICK));
+        }
+
+        for step in steps {
+            let channel = &outlook.channels[step.channel];
+            if step.is_over() || step.stays && switch.join.contains(&step.channel) {
+                continue;
+            }
+            let due = step.start - outlook.join_delay - if step.timed { EARLY } else { 0.0 };
+            let own = leaving.iter().find(|left| left.0 == step.channel);
+            let adds = if own.is_some_and(|left| left.1 > outlook.join_delay + TICK) {
+                0.0
+            } else {
+                channel.rate
             };
-            let adds = if stops_in_time(channel) { 0.0 } else { rate(channel) };
-            let fits =
-                load + adds <= outlook.budget && switch.join.len() < outlook.situation.max_groups;
+            let fits = load + adds <= 1.0 && groups + usize::from(own.is_none()) <= outlook.groups;
             if fits
-                && outlook.is_usable(channel)
-                && (outlook.ending(channel).is_some() || worth_staying())
+                && step.start - channel.lead <= TICK + if step.timed { EARLY } else { 0.0 }
+                && !switch.join.contains(&step.channel)
             {
                 load += adds;
-                switch.join.push(channel);
-            } else {
-                self.leaving.retain(|left| left.0 != channel);
-                self.leaving.push((channel, now + outlook.situation.leave_delay));
-            }
-        }
-        self.leaving.retain(|&(channel, until)| until > now && !switch.join.contains(&channel));
-
-        for &channel in chosen.iter().filter(|&&channel| !outlook.is_joined(channel)) {
-            let lead = outlook.lead(channel);
-            let Some(visit) = outlook.visit(channel, lead) else { continue };
-            let others = || self.leaving.iter().filter(|left| left.0 != channel);
-            let lingering =
-                others().filter(|left| (left.1 - now).as_secs_f64() > outlook.join_delay + TICK);
-            let fits = load + rate(channel) + lingering.map(|left| rate(left.0)).sum::<f64>()
-                <= outlook.budget
-                && switch.join.len() + others().count() < outlook.situation.max_groups;
-            let due = visit.start - outlook.join_delay - EARLY;
-            if fits && visit.start - lead - EARLY <= TICK {
-                load += rate(channel);
-                switch.join.push(channel);
-            } else if due <= 2.0 * outlook.notice {
-                switch.soon.push(channel);
+                groups += usize::from(own.is_none());
+                switch.join.push(step.channel);
+                switch.review_at(step.end - outlook.notice - EARLY);
+                switch.review_at(step.end);
+            } else if step.is_near(outlook) {
+                switch.soon.push(step.channel);
                 switch.review_at(due);
             } else {
-                switch.review_at(due - outlook.notice);
+                switch.review_at(step.start - outlook.notice - EARLY + 2.0 * TICK);
             }
         }
-
-        let listed: f64 = switch.join.iter().map(|&channel| rate(channel)).sum();
-        self.overlap_since = (listed > outlook.budget).then(|| self.overlap_since.unwrap_or(now));
-        self.joined.clone_from(&switch.join);
-        self.schedule_review(&mut switch, outlook);
         switch
     }
 
-    fn schedule_review(&self, switch: &mut Switch, outlook: &Outlook<'_>) {
-        let mut served = vec![false; outlook.needs.len()];
-        for channel in switch.join.clone() {
-            served[outlook.channels[channel].cell] = true;
-            let Some(visit) = outlook.visit(channel, outlook.lead(channel)) else { continue };
-            switch.review_at(visit.end - outlook.notice + TICK);
-            switch.review_at(visit.end + outlook.leave_delay - outlook.join_delay);
-            switch.review_at(visit.end + 2.0 * TICK);
-        }
-        if !switch.soon.is_empty() {
-            for &(_, until) in &self.leaving {
-                let left = (until - outlook.situation.now).as_secs_f64();
-                switch.review_at(left - outlook.join_delay);
-                switch.review_at(left.max(2.0 * TICK));
-            }
-        }
-        for channel in outlook.usable().filter(|&channel| !served[outlook.channels[channel].cell]) {
-            let notice = outlook.notice + EARLY;
-            if let Some(start) = outlook.next_gap(channel, notice + 2.0 * TICK) {
-                switch.review_at(start - notice);
-            }
-        }
-    }
-}
-
-impl Switch {
     /// Moments that have passed were dealt with in this decision.
     fn review_at(&mut self, seconds: f64) {
         if seconds > TICK {
