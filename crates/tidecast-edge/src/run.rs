@@ -52,8 +52,8 @@ pub enum Error {
     System(String, io::Error),
 }
 
-/// Runs an edge until SIGTERM or SIGINT, and then sends its consoles and channels to other edges.
-/// `ready` is called once, when the edge can first serve.
+/// Runs an edge until SIGTERM, SIGINT or `drain`, and then sends its consoles and channels to
+/// other edges. `ready` is called once, when the edge can first serve.
 pub fn run(config: EdgeConfig, ready: impl FnOnce() + Send + 'static) -> Result<(), Error> {
     let workers = shards(&config).min(8);
     let runtime =
@@ -110,6 +110,7 @@ async fn serve(config: &EdgeConfig, ready: impl FnOnce() + Send + 'static) -> Re
     tokio::select! {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
+        () = until(|| *drain.borrow()) => {}
         () = until(|| threads.iter().any(JoinHandle::is_finished)) => {}
     }
     tracing::info!(%edge, consoles = stats.connections.get(), "draining");

@@ -4,6 +4,7 @@
 
 mod check;
 mod children;
+mod demo;
 mod edge;
 mod get;
 mod init;
@@ -34,6 +35,8 @@ use crate::output::{print_json, print_table, say};
 #[derive(Parser)]
 #[command(name = "tidecast", version)]
 enum Command {
+    /// Watch a fleet deliver a file to a crowd, on this machine, in under a minute
+    Demo(demo::Demo),
     /// Run a fleet and a simulated network on this machine, until Ctrl-C
     Up(up::Up),
     /// Put a file on the fleet under a name
@@ -86,6 +89,7 @@ pub fn main() -> ExitCode {
 impl Command {
     fn run(self) -> Result<ExitCode> {
         match self {
+            Self::Demo(command) => return command.run(),
             Self::Up(command) => command.run()?,
             Self::Publish(command) => command.run()?,
             Self::Get(command) => command.run()?,

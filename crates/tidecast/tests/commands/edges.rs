@@ -1,0 +1,86 @@
+use std::net::{TcpListener, UdpSocket};
+
+use rustix::process::{Signal, kill_process};
+use serde_json::json;
+
+use crate::harness::{Desk, Running, choosing_ports, wait_for};
+
+fn start_edge(desk: &Desk, edge: u16) -> Running {
+    desk.start(&format!("edge --config fleet/edge-{edge}/edge.toml --log-format json"))
+}
+
+#[test]
+fn a_download_lives_through_a_restart_of_every_edge() {
+    let (desk, mut up) = Desk::with_fleet();
+    let object = desk.publish("patch", 30_000_000);
+    let mut get = desk.start("get --fleet fleet patch -o copy --max-rate 12Mbit --timeout 10s");
+    desk.wait_for_partial("copy", 1);
+
+    let mut restarted = Vec::new();
+    for (edge, &pid) in (0..).zip(&up.children()[1..]) {
+        assert!(get.is_running(), "{}", get.printed());
+        if edge == 0 {
+            desk.run("drain --fleet fleet 0");
+        } else {
+            kill_process(pid, Signal::TERM).unwrap();
+        }
+        up.wait_to_print(&format!("edge-{edge}/edge.log) ended with exit status: 0"));
+        restarted.push(start_edge(&desk, edge));
+        desk.wait_until_serving(edge);
+    }
+    get.succeed();
+    assert_eq!(desk.hash("copy"), object);
+
+    let log = restarted[0].printed();
+    let first: serde_json::Value = serde_json::from_str(log.lines().next().unwrap()).unwrap();
+    assert!(first["level"].is_string() && first["message"].is_string(), "{log}");
+}
+
+/// On the kernel's sockets, where `--unicast-only` keeps every channel silent.
+#[test]
+fn a_fleet_from_init_can_have_every_edge_swapped_for_another() {
+    let choosing = choosing_ports();
+    let ports = {
+        let [console, peer] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let metrics = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let [console, peer] = [console, peer].map(|socket| socket.local_addr().unwrap().port());
+        format!("--console-port {console} --peer-port {peer} --metrics-listen {metrics}")
+    };
+    let desk = Desk::new();
+    let voters_are = |voters: serde_json::Value| {
+        wait_for(&format!("the voters to be {voters}"), || {
+            let status = desk.status();
+            let mut edges = status["edges"].as_array().unwrap().iter();
+            edges.all(|edge| edge["report"]["fleet"]["voters"] == voters)
+                && status["titles"][0]["held_by"] == voters
+        })
+    };
+    desk.run(&format!(
+        "init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2,127.0.0.3 {ports}"
+    ));
+    let mut edges = vec![start_edge(&desk, 0), start_edge(&desk, 1)];
+    desk.run("status --fleet fleet --wait 60s");
+    drop(choosing);
+    let object = desk.publish("patch", 2_000_000);
+
+    desk.run(&format!("add-edge --fleet fleet 127.0.0.4 {ports}"));
+    edges.push(start_edge(&desk, 2));
+    voters_are(json!([0, 1, 2]));
+
+    edges[0].stop(Signal::KILL);
+    std::fs::remove_dir_all(desk.path("fleet/edge-0")).unwrap();
+    desk.run(&format!("replace-edge --fleet fleet 0 127.0.0.2 {ports}"));
+    edges[0] = start_edge(&desk, 0);
+    desk.wait_until_serving(0);
+    voters_are(json!([0, 1, 2]));
+
+    desk.run(&format!("replace-edge --fleet fleet 1 127.0.0.5 {ports}"));
+    edges[1] = start_edge(&desk, 3);
+    voters_are(json!([0, 2, 3]));
+
+    desk.run("remove-edge --fleet fleet 0");
+    edges.remove(0);
+    voters_are(json!([2, 3]));
+    desk.run("get --fleet fleet patch -o copy --unicast-only");
+    assert_eq!(desk.hash("copy"), object);
+}

@@ -1,0 +1,195 @@
+//! A scratch folder in which to run `tidecast`, and the processes started there.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const PATIENCE: Duration = Duration::from_secs(90);
+
+pub struct Desk(TempDir);
+
+/// A command in the background, which is killed when this is dropped.
+pub struct Running {
+    child: Child,
+    log: PathBuf,
+}
+
+impl Desk {
+    pub fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    /// A desk with a fleet of three in `fleet`.
+    pub fn with_fleet() -> (Self, Running) {
+        let desk = Self::new();
+        let up = desk.up();
+        (desk, up)
+    }
+
+    pub fn up(&self) -> Running {
+        let _ports = choosing_ports();
+        let mut up = self.start("up --edges 3 --dir fleet");
+        up.wait_to_print("The fleet is up");
+        up
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    /// Standard output, of a command that must succeed.
+    #[track_caller]
+    pub fn run(&self, arguments: &str) -> String {
+        let output = self.command(arguments).output().unwrap();
+        assert!(
+            output.status.success(),
+            "{arguments}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Runs a command that must fail, and say `cause`.
+    #[track_caller]
+    pub fn refuse(&self, arguments: &str, cause: &str) {
+        let mut running = self.start(arguments);
+        assert_eq!(running.end().code(), Some(1), "{arguments}: {}", running.printed());
+        assert!(running.printed().contains(cause), "{arguments}: {}", running.printed());
+    }
+
+    pub fn start(&self, arguments: &str) -> Running {
+        let (file, log): (File, _) =
+            tempfile::NamedTempFile::new_in(&self.0).unwrap().keep().unwrap();
+        let mut command = self.command(arguments);
+        Running {
+            child: command.stdout(file.try_clone().unwrap()).stderr(file).spawn().unwrap(),
+            log,
+        }
+    }
+
+    pub fn status(&self) -> Value {
+        serde_json::from_slice(
+            &self.command("status --fleet fleet --json").output().unwrap().stdout,
+        )
+        .unwrap()
+    }
+
+    pub fn wait_until_serving(&self, edge: u16) {
+        wait_for(&format!("edge {edge} to serve"), || {
+            let status = self.status();
+            let found =
+                status["edges"].as_array().unwrap().iter().find(|found| found["id"] == edge);
+            found.unwrap()["report"]["health"] == "serving"
+        });
+    }
+
+    /// Writes a file whose bytes depend on its name, and returns its hash.
+    pub fn write(&self, name: &str, length: usize) -> String {
+        let mut bytes = vec![0; length];
+        blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut bytes);
+        fs::write(self.path(name), bytes).unwrap();
+        self.hash(name)
+    }
+
+    /// Publishes a new file under its own name, and returns its hash.
+    pub fn publish(&self, name: &str, length: usize) -> String {
+        let hash = self.write(name, length);
+        assert_eq!(
+            self.run(&format!("publish --fleet fleet {name} --name {name}")),
+            format!("{hash}  {name}\n")
+        );
+        hash
+    }
+
+    pub fn hash(&self, name: &str) -> String {
+        blake3::hash(&fs::read(self.path(name)).unwrap()).to_string()
+    }
+
+    pub fn wait_for_partial(&self, name: &str, bytes: u64) {
+        let partial = self.path(&format!("{name}.partial"));
+        wait_for("part of a download", || {
+            partial.metadata().is_ok_and(|file| file.blocks() * 512 >= bytes)
+        });
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidecast"));
+        command.args(arguments.split_whitespace()).current_dir(&self.0);
+        command
+    }
+}
+
+impl Running {
+    pub fn printed(&self) -> String {
+        fs::read_to_string(&self.log).unwrap()
+    }
+
+    /// The processes that `up` says it started: the fabric, then the edges.
+    pub fn children(&self) -> Vec<Pid> {
+        let pid = |rest: &str| Pid::from_raw(rest.split([',', '\n']).next()?.parse().ok()?);
+        self.printed().split(": pid ").skip(1).map(|rest| pid(rest).unwrap()).collect()
+    }
+
+    #[track_caller]
+    pub fn wait_to_print(&mut self, text: &str) {
+        wait_for(text, || !self.is_running() || self.printed().contains(text));
+        assert!(self.printed().contains(text), "{}", self.printed());
+    }
+
+    pub fn is_running(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_none()
+    }
+
+    pub fn stop(&mut self, signal: Signal) -> ExitStatus {
+        assert!(self.is_running(), "{}", self.printed());
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+        self.end()
+    }
+
+    #[track_caller]
+    pub fn end(&mut self) -> ExitStatus {
+        wait_for("a command to end", || !self.is_running());
+        self.child.wait().unwrap()
+    }
+
+    #[track_caller]
+    pub fn succeed(&mut self) {
+        assert!(self.end().success(), "{}", self.printed());
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+/// Held from choosing free ports until they are bound, so that two tests don't choose the same.
+pub fn choosing_ports() -> MutexGuard<'static, ()> {
+    static CHOOSING: Mutex<()> = Mutex::new(());
+    CHOOSING.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Whether a process has ended, even if nobody has reaped it yet.
+pub fn has_ended(pid: Pid) -> bool {
+    !fs::read_to_string(format!("/proc/{pid}/status"))
+        .is_ok_and(|status| !status.contains("State:\tZ"))
+}
+
+#[track_caller]
+pub fn wait_for(what: &str, mut done: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !done() {
+        assert!(started.elapsed() < PATIENCE, "gave up waiting for {what}");
+        sleep(Duration::from_millis(20));
+    }
+}

@@ -1,0 +1,7 @@
+//! The commands as an operator runs them, on real processes.
+
+mod downloads;
+mod edges;
+mod harness;
+mod releases;
+mod setup;

@@ -1,0 +1,62 @@
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+
+use crate::harness::Desk;
+
+#[test]
+fn a_name_keeps_its_bytes_through_a_restart_of_the_fleet() {
+    let (desk, mut up) = Desk::with_fleet();
+    let object = desk.publish("patch", 300_000);
+    assert!(up.stop(Signal::INT).success());
+
+    let _up = desk.up();
+    assert_eq!(desk.publish("patch", 300_000), object);
+    desk.write("other", 300_000);
+    desk.refuse("publish --fleet fleet other --name patch", "never changes its bytes");
+    desk.run("get --fleet fleet patch -o copy");
+    assert_eq!(desk.hash("copy"), object);
+}
+
+#[test]
+fn withdrawing_a_title_ends_its_downloads() {
+    let (desk, _up) = Desk::with_fleet();
+    desk.publish("patch", 20_000_000);
+    assert!(desk.run("list --fleet fleet").contains("released"));
+    let mut get = desk.start("get --fleet fleet patch -o copy --max-rate 3Mbit");
+    desk.wait_for_partial("copy", 1);
+
+    desk.run("withdraw --fleet fleet patch");
+    assert_eq!(get.end().code(), Some(1));
+    get.wait_to_print("withdrawn");
+    desk.refuse("get --fleet fleet patch -o copy", "withdrawn");
+    assert!(desk.run("list --fleet fleet").contains("withdrawn"));
+}
+
+#[test]
+fn a_title_is_held_back_until_its_release_time() {
+    let (desk, _up) = Desk::with_fleet();
+    let object = desk.write("patch", 300_000);
+    desk.refuse("get --fleet fleet soon -o copy", "no title has this name");
+    assert!(!desk.path("copy.partial").exists());
+
+    desk.run("publish --fleet fleet patch --name later --release-at 2999-01-01T00:00Z");
+    desk.refuse("get --fleet fleet later -o copy", "not released");
+    assert!(desk.run("list --fleet fleet").contains("held until 2999-01-01T00:00:00Z"));
+
+    let mut get = desk.start("get --fleet fleet soon -o copy --wait");
+    let started = Instant::now();
+    desk.run("publish --fleet fleet patch --name soon --release-in 4s");
+    get.succeed();
+    assert!(started.elapsed() > Duration::from_secs(3), "release times are in whole seconds");
+    assert_eq!(desk.hash("copy"), object);
+}
+
+#[test]
+fn a_file_that_cannot_be_published_leaves_no_title() {
+    let (desk, _up) = Desk::with_fleet();
+    desk.write("nothing", 0);
+    desk.refuse("publish --fleet fleet nothing --name patch", "empty");
+    desk.refuse("publish --fleet fleet absent --name patch", "No such file");
+    assert_eq!(desk.run("list --fleet fleet --json"), "[]\n");
+}

@@ -1,0 +1,50 @@
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::harness::{Desk, has_ended, wait_for};
+
+#[test]
+fn up_leaves_no_process_behind_however_it_ends() {
+    for signal in [Signal::INT, Signal::KILL] {
+        let (desk, mut up) = Desk::with_fleet();
+        assert_eq!(desk.status()["can_serve"], true);
+        desk.refuse("up --dir fleet", "up already");
+        let children = up.children();
+        assert_eq!(children.len(), 4);
+
+        assert_eq!(up.stop(signal).success(), signal == Signal::INT);
+        wait_for("the edges and the fabric to end", || children.iter().copied().all(has_ended));
+        desk.refuse("status --fleet fleet", "can't serve");
+    }
+}
+
+#[test]
+fn check_passes_what_init_wrote_and_names_a_mistake() {
+    let desk = Desk::new();
+    desk.run("init --dir fleet --backbone 40Gbit 192.0.2.1,192.0.2.2 192.0.2.3");
+    assert_eq!(desk.run("check fleet").lines().count(), 5);
+    desk.refuse("init --dir fleet --backbone 40Gbit 192.0.2.1", "a fleet here already");
+    desk.refuse("init --dir twice --backbone 40Gbit 192.0.2.1 192.0.2.1", "used twice");
+    desk.refuse("up --dir fleet", "real hosts");
+
+    let path = desk.path("fleet/edge-2/edge.toml");
+    fs::write(&path, format!("max_member = 5\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+    desk.refuse("check fleet", "unknown field `max_member`");
+    desk.refuse("edge --config fleet/edge-2/edge.toml", "unknown field `max_member`");
+}
+
+#[test]
+fn completions_cover_the_commands() {
+    for shell in ["bash", "zsh", "fish"] {
+        assert!(Desk::new().run(&format!("completions {shell}")).contains("release-at"));
+    }
+}
+
+#[test]
+fn the_demo_delivers_a_file_with_an_awkward_name() {
+    let (desk, name) = (Desk::new(), "it's\"ünï\\.bin");
+    desk.write(name, 500_000);
+    assert!(desk.run(&format!("demo {name}")).contains("50 of 50 complete"));
+    desk.refuse("demo absent", "No such file");
+}
