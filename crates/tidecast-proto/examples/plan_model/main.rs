@@ -65,6 +65,9 @@ struct Options {
     /// Measure against the bare bytes, so that headers, proofs and parity count too.
     #[arg(long)]
     bare: bool,
+    /// Name the line of the worst console.
+    #[arg(long)]
+    worst: bool,
     /// The operator's limit on channels.
     #[arg(long)]
     channels: Option<u32>,
@@ -149,6 +152,9 @@ impl Options {
             let [p50, p99, worst] = [50, 99, 100]
                 .map(|rank| crowd[(crowd.len() * rank).div_ceil(100) - 1].stretch * overhead);
             row += &format!(" {p50:.3} {p99:.3} {worst:.2} |");
+            if self.worst {
+                row += &format!(" at {:.1} Mbit/s |", crowd[crowd.len() - 1].line / 1e6);
+            }
             assert!(
                 home.1 == 0 || crowd.iter().all(|outcome| outcome.groups <= home.1),
                 "too many groups"

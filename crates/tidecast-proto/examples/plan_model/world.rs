@@ -62,6 +62,7 @@ pub struct Home {
 pub struct Outcome {
     /// Time over what the line needs for the packets, outages left out of both.
     pub stretch: f64,
+    pub line: f64,
     pub joins: u32,
     pub decisions: u32,
     /// The share of the blocks that came by unicast.
@@ -124,6 +125,11 @@ pub fn download(title: &Title, home: Home, seed: u64) -> Outcome {
         if !troubled && world.now >= world.trouble_at {
             troubled = true;
             world.interrupt();
+            review_at = review_at.min(if home.trouble == Trouble::Blackout {
+                world.now + world.outage
+            } else {
+                world.now
+            });
         }
         let granted = world.channels.iter().any(|channel| channel.granted_at == world.now);
         if world.now >= review_at
@@ -171,7 +177,7 @@ impl<'a> World<'a> {
             outage: 0.0,
             queue: 0.0,
             unicast_done: 0.0,
-            outcome: Outcome::default(),
+            outcome: Outcome { line: home.line, ..Outcome::default() },
             rng,
         };
         world.trouble_at = world.rng.random_range(0.02..0.98) * title.wire_bits() / home.line;

@@ -5,7 +5,6 @@
 //! duplicates. Large cells go first and small ones square off the end. No two cells have the same
 //! rates, so a few channels add up to almost any line.
 
-mod rehearsal;
 mod shape;
 mod tiers;
 
@@ -39,13 +38,11 @@ pub fn multicast_budget_bps(provider: &Provider) -> u64 {
 }
 
 /// The plan for an object of `length` bytes, with at most `channel_limit` channels (one at least).
-///
-/// The same arguments give the same plan. It takes up to about 0.1 s of CPU.
 pub fn derive(length: u64, provider: &Provider, channel_limit: Option<u32>) -> Plan {
     let limits = Limits::new(length, provider, channel_limit);
-    let shapes = Shape::candidates(&limits);
-    let plans = shapes.iter().filter_map(|shape| shape.plan(&limits)).chain([limits.ladder()]);
-    rehearsal::best(plans.collect(), &limits).expect("the ladder is always a candidate")
+    Shape::candidates(&limits)
+        .find_map(|shape| shape.plan(&limits))
+        .unwrap_or_else(|| limits.ladder())
 }
 
 /// What every plan for an object has to stay within. Rates are in bits a second.
@@ -62,7 +59,7 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// The limits that [`derive`] works within.
+    /// The limits that [`derive()`] works within.
     pub fn new(length: u64, provider: &Provider, channel_limit: Option<u32>) -> Self {
         let fastest_line = provider.fastest_line_bps.max(provider.slowest_line_bps) as f64;
         let total =
@@ -90,6 +87,7 @@ impl Limits {
         let most = self.channels.min(spread.log(CLOSEST) as usize);
         let rungs =
             (1..=most).rev().find(|&rungs| rates(rungs).sum::<f64>() <= self.total).unwrap_or(1);
+        // A lone channel has no other to cover the wait for its first whole block.
         let block_log2 = self.block_log2_for(self.slowest / 2.0);
         let blocks = self.blocks(block_log2);
         let stripe = |rate: f64| Stripe { first_block: 0, blocks, rate_bps: rate as u64, tier: 0 };
@@ -98,7 +96,7 @@ impl Limits {
 
     /// The block size that leaves the slowest line room for several channels.
     pub fn block_log2(&self) -> u8 {
-        self.block_log2_for(self.slowest / 6.0_f64)
+        self.block_log2_for(self.slowest / 6.0)
     }
 
     /// The largest block that a channel of this rate sends in time.

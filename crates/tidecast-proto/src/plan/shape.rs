@@ -9,6 +9,10 @@ use crate::catalogue::Stripe;
 
 /// The slowest line over the slowest channel that is worth having.
 const MOST_LANES: f64 = 12.0;
+/// A join costs some 300 bytes of unicast, which is 0.03% of this.
+const BYTES_PER_JOIN: u64 = 1 << 20;
+/// With fewer, whole-object carousels do better.
+const FEWEST_CELLS: usize = 8;
 
 /// The proportions of a plan.
 #[derive(Clone, Copy, Debug)]
@@ -24,31 +28,18 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// The shapes worth rehearsing: more cells the more rate there is to spread over them.
-    pub(super) fn candidates(limits: &Limits) -> Vec<Self> {
+    /// The best shape, then ones with fewer and fewer cells for when that has too many channels.
+    pub(super) fn candidates(limits: &Limits) -> impl Iterator<Item = Self> {
         let block_log2 = limits.block_log2();
-        let usual = (7.0 + 2.0 * limits.total / limits.fastest)
-            .min(f64::from(limits.blocks(block_log2)) / 4.0);
-        let mut shapes = Vec::new();
-        for step in [3.0, 2.0, 4.0] {
-            let rungs = 1.0 + (limits.fastest / limits.slowest).log(step);
-            let usual = usual.min(limits.channels as f64 / rungs);
-            for cells in [1.0, 0.75, 0.5].map(|share| (usual * share).round()) {
-                let shape = |shrink: f64| Self {
-                    block_log2,
-                    cells: cells as usize,
-                    taper: shrink.powf(cells - 1.0),
-                    step,
-                };
-                shapes.extend(
-                    [1.11, 1.16, 1.22, 1.33]
-                        .map(shape)
-                        .into_iter()
-                        .filter(|shape| shape.taper < 200.0),
-                );
-            }
-        }
-        shapes
+        let fastest_lines = limits.total / limits.fastest;
+        let cells = ((6.0 + 2.0 * fastest_lines) as u64)
+            .min((limits.length / BYTES_PER_JOIN).max(8))
+            .min(u64::from(limits.blocks(block_log2)) / 4);
+        (FEWEST_CELLS..=cells as usize).rev().map(move |cells| {
+            // Small cells cost as much rate as large ones, so the taper is what spare rate buys.
+            let taper = (cells as f64 * fastest_lines / 6.0).max(8.0);
+            Self { block_log2, cells, taper, step: 3.0 }
+        })
     }
 
     /// The fastest plan of this shape, if any is within the limits.

@@ -15,8 +15,8 @@ use crate::time::Time;
 const ALLOWANCE: f64 = 0.001;
 /// The least share of a download's time that is worth spending the allowance on.
 const WORTHWHILE: f64 = 0.005;
-/// The longest wait for any channel to bring something needed.
-const LONGEST_IDLE: Duration = Duration::from_secs(2);
+/// The longest wait for channels to bring a block.
+const LONGEST_IDLE: Duration = Duration::from_millis(2500);
 
 #[derive(Debug)]
 pub(super) struct LastBlocks {
@@ -25,12 +25,13 @@ pub(super) struct LastBlocks {
     allowance: f64,
     /// When the line will have carried what was ordered.
     busy_until: Time,
-    idle_since: Option<Time>,
+    /// How many blocks are needed, and since when.
+    progress: (u32, Time),
 }
 
 impl LastBlocks {
-    /// Seconds of line that one order fills, where channels can't bring the blocks at all.
-    pub const ROUND: f64 = 0.25;
+    /// Seconds between reviews while unicast may be called for.
+    pub const ROUND: f64 = 0.5;
 
     pub fn new(layout: &Layout) -> Self {
         let object_blocks = f64::from(layout.blocks());
@@ -38,7 +39,7 @@ impl LastBlocks {
             object_blocks,
             allowance: (object_blocks * ALLOWANCE).ceil(),
             busy_until: Time::default(),
-            idle_since: None,
+            progress: (0, Time::default()),
         }
     }
 
@@ -51,50 +52,63 @@ impl LastBlocks {
         outlook: &Outlook,
     ) -> Vec<BlockIndex> {
         let now = situation.now;
+        if self.progress.0 != situation.needed.len() {
+            self.progress = (situation.needed.len(), now);
+        }
         let needed_in = |span: &Span| {
-            let cell = cells[span.cell].clone();
-            let offsets = span.start as u32..(span.start + span.length) as u32;
-            offsets
-                .map(move |offset| cell.start + offset % cell.len() as u32)
-                .filter(|&block| situation.needed.contains(block))
+            span.indices(cells[span.cell].start).filter(|&block| situation.needed.contains(block))
         };
         let download = self.object_blocks * outlook.block_time;
         if download < outlook.notice {
+            // It would all be here before a channel had begun.
             return outlook.spans.iter().chain(&outlook.stranded).flat_map(needed_in).collect();
         }
         let Some(last) = steps.iter().max_by(|a, b| a.end.total_cmp(&b.end)) else {
-            let backlog = (self.busy_until - now).as_secs_f64();
-            let count = ((2.0 * Self::ROUND - backlog) / outlook.block_time).ceil() as usize;
-            let order: Vec<_> = outlook.stranded.iter().flat_map(needed_in).take(count).collect();
-            self.busy_until = now
-                + Duration::from_secs_f64(
-                    backlog + (order.len() as f64 * outlook.block_time).min(60.0),
-                );
-            return order;
+            return self.paced(outlook.stranded.iter().flat_map(needed_in), now, outlook);
         };
 
-        let of_last =
-            outlook.spans.iter().filter(|span| span.cell == outlook.channels[last.channel].cell);
+        let of_last = outlook
+            .spans
+            .iter()
+            .filter(|span| span.cell == outlook.channels[last.turn.channel].cell);
         let Some(span) = of_last.min_by(|a, b| a.length.total_cmp(&b.length)) else {
             return Vec::new();
         };
-        let next_start = steps.iter().map(|step| step.start).fold(f64::INFINITY, f64::min);
-        let idle = last.start - outlook.horizon - outlook.notice;
-        if span.blocks() <= self.allowance
-            && idle > download * WORTHWHILE
-            && outlook.horizon < idle * 10.0_f64
-        {
+        let wait = last.start - outlook.horizon - outlook.notice;
+        // Far from the end, a later search may yet find a way without the wait.
+        let worthwhile = wait > (download * WORTHWHILE).max(outlook.horizon / 10.0);
+        if worthwhile && span.blocks() <= self.allowance {
             self.allowance -= span.blocks();
             return needed_in(span).collect();
         }
-        if next_start <= outlook.notice
-            || steps.iter().any(|step| step.stays && step.start <= outlook.patience(step.channel))
-        {
-            self.idle_since = None;
-        } else if now - *self.idle_since.get_or_insert(now) >= LONGEST_IDLE {
-            self.idle_since = Some(now);
+        if now - self.progress.1 >= LONGEST_IDLE && Self::is_slack(steps, outlook) {
             return needed_in(span).take(1).collect();
         }
         Vec::new()
+    }
+
+    /// Whether the channels may bring no block in time, so that progress needs watching.
+    pub fn is_slack(steps: &[Step], outlook: &Outlook) -> bool {
+        // The block that a channel is joined in is not whole until a lap later.
+        steps.iter().all(|step| {
+            step.start + 2.0 * outlook.channels[step.turn.channel].block_time
+                > LONGEST_IDLE.as_secs_f64()
+        })
+    }
+
+    /// As many of these as keep the line busy until well into the next round.
+    fn paced(
+        &mut self,
+        blocks: impl Iterator<Item = BlockIndex>,
+        now: Time,
+        outlook: &Outlook,
+    ) -> Vec<BlockIndex> {
+        // However low the budget, there is a block before the console counts as stalled.
+        let block_time = outlook.block_time.min(LONGEST_IDLE.as_secs_f64());
+        let backlog = (self.busy_until - now).as_secs_f64();
+        let order: Vec<_> =
+            blocks.take(((1.5 * Self::ROUND - backlog) / block_time).ceil() as usize).collect();
+        self.busy_until = now + Duration::from_secs_f64(backlog + order.len() as f64 * block_time);
+        order
     }
 }

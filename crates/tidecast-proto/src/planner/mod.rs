@@ -4,7 +4,7 @@
 //! on a line of fixed width. The planner keeps a schedule for all of it, and before each switch
 //! spends a bounded search on finding one that finishes sooner.
 
-mod forecast;
+mod builder;
 mod last_blocks;
 mod needs;
 mod outlook;
@@ -18,7 +18,7 @@ use std::time::Duration;
 use self::last_blocks::LastBlocks;
 use self::outlook::Outlook;
 use self::schedule::{Schedule, Step, Turn};
-use self::search::Search;
+use self::search::{Occasion, Search};
 use self::switching::Switch;
 use crate::block_set::BlockSet;
 use crate::catalogue::Stripe;
@@ -28,6 +28,8 @@ use crate::time::Time;
 
 /// Bounds on [`Decision::review_in`], in seconds.
 const REVIEW: Range<f64> = 0.004..10.0;
+/// A schedule that slips by these seconds, plus this share of the time left, no longer holds.
+const LATE: (f64, f64) = (0.1, 0.01);
 
 /// One console's planner for one title.
 #[derive(Debug)]
@@ -133,7 +135,7 @@ impl Planner {
             room: (0, 0, 0),
             leaving: Vec::new(),
             overlap_since: None,
-            search: Search::new(),
+            search: Search::new(layout),
             last_blocks: LastBlocks::new(layout),
         }
     }
@@ -161,12 +163,8 @@ impl Planner {
 
         let unicast =
             self.last_blocks.order(situation, &self.cells, &self.schedule.steps, &outlook);
-        let ordering = !unicast.is_empty() || !outlook.stranded.is_empty();
-        let review = switch.review.min(if ordering || switch.join.is_empty() {
-            LastBlocks::ROUND
-        } else {
-            REVIEW.end
-        });
+        let idle = !unicast.is_empty() || LastBlocks::is_slack(&self.schedule.steps, &outlook);
+        let review = switch.review.min(if idle { LastBlocks::ROUND } else { REVIEW.end });
         let indices = |channels: Vec<usize>| {
             channels.into_iter().map(|channel| channel as ChannelIndex).collect()
         };
@@ -185,44 +183,41 @@ impl Planner {
         let expected_finish = self.schedule.finish - elapsed;
         let near = |step: &&Step| step.is_near(outlook);
         let settled: Vec<_> =
-            self.schedule.steps.iter().filter(near).map(|step| step.channel).collect();
+            self.schedule.steps.iter().filter(near).map(|step| step.turn.channel).collect();
 
-        let order = self.remaining_order(outlook);
+        let order = self.remaining_order(elapsed, outlook);
         self.schedule.replay(&order, outlook);
         self.search.complete(&mut self.schedule, outlook);
 
         let open = situation.channels.iter().filter(|view| view.open).count();
         let room = (situation.budget_bps, situation.max_groups, open);
-        let late = self.schedule.finish - expected_finish > 0.1 + 0.01 * outlook.horizon;
-        let upset = std::mem::replace(&mut self.room, room) != room || late;
-        let switching =
-            self.schedule.steps.iter().filter(near).any(|step| !settled.contains(&step.channel));
-        if (upset || switching) && !outlook.spans.is_empty() {
-            let size = (self.layout.length() as f64 / f64::from(1 << 28)).sqrt().clamp(0.4, 2.5);
-            let trials = size
-                * 20.0_f64
-                * (20.0 / (outlook.spans.len() + 4) as f64).powf(1.0_f64)
-                * if upset { 3.0_f64 } else { 1.0 };
-            self.search.improve(&mut self.schedule, trials as u32, upset, outlook);
+        let late = self.schedule.finish - expected_finish > LATE.0 + LATE.1 * outlook.horizon;
+        if std::mem::replace(&mut self.room, room) != room || late {
+            self.search.improve(&mut self.schedule, Occasion::Upset, outlook);
+        } else if self
+            .schedule
+            .steps
+            .iter()
+            .filter(near)
+            .any(|step| !settled.contains(&step.turn.channel))
+        {
+            self.search.improve(&mut self.schedule, Occasion::Switch, outlook);
         }
     }
 
-    /// The schedule's channels without the steps that are over, and with the joined ones first.
-    fn remaining_order(&self, outlook: &Outlook) -> Vec<Turn> {
-        let (mut joined, mut ahead) = (Vec::new(), Vec::new());
+    /// The schedule's turns without those that are over, and with the joined channels first.
+    fn remaining_order(&self, elapsed: f64, outlook: &Outlook) -> Vec<Turn> {
+        let (mut joined, mut ahead) = (Vec::<Turn>::new(), Vec::new());
         for step in self.schedule.steps.iter().filter(|step| !step.is_over()) {
-            let channel = &outlook.channels[step.channel];
-            if !channel.joined
-                || !(step.stays || step.is_near(outlook))
-                || joined.iter().any(|turn: &Turn| turn.channel == step.channel)
-            {
-                ahead.push(step.turn());
-                continue;
-            }
+            let turn = Turn { not_before: step.turn.not_before - elapsed, ..step.turn };
+            let channel = &outlook.channels[turn.channel];
+            let begun = channel.joined && (step.stays || step.is_near(outlook));
+            let patience = outlook.patience(turn.channel) / channel.block_time;
             let mut spans = outlook.spans.iter().filter(|span| span.cell == channel.cell);
-            let patience = outlook.patience(step.channel) / channel.block_time;
-            if spans.any(|span| span.run_from(channel.position).wait <= patience) {
-                joined.push(step.turn());
+            if !begun || joined.iter().any(|first| first.channel == turn.channel) {
+                ahead.push(turn);
+            } else if spans.any(|span| span.run_from(channel.position).wait <= patience) {
+                joined.push(turn);
             }
         }
         joined.extend(ahead);

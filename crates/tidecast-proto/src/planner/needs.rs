@@ -18,6 +18,8 @@ pub(super) struct Span {
     pub length: f64,
     /// The share already held of its last block.
     pub last_held: f64,
+    /// Whether so little of the cell is held that a newly joined channel had best bring it all.
+    pub nearly_whole: bool,
 }
 
 /// The part of a span that a channel brings next, in blocks from the channel's position.
@@ -30,18 +32,30 @@ pub(super) struct Run {
 }
 
 impl Span {
-    /// Whether it is the whole cell, so that any moment is as good as another to start.
-    pub fn is_whole(&self) -> bool {
-        self.length == self.lap
-    }
-
+    /// How much of it is still to come.
     pub fn blocks(&self) -> f64 {
         self.length - self.last_held
     }
 
-    /// The run that a channel at `position` is in, or else its next.
+    /// Its blocks, in a cell that starts at `first_block`.
+    pub fn indices(&self, first_block: BlockIndex) -> impl Iterator<Item = BlockIndex> + use<> {
+        let lap = self.lap as u32;
+        (self.start as u32..(self.start + self.length) as u32)
+            .map(move |offset| first_block + offset % lap)
+    }
+
+    /// The run that a channel would bring if it were joined at `position`.
+    pub fn run_on_joining(&self, position: f64) -> Run {
+        if self.nearly_whole {
+            Run { wait: 0.0, length: self.lap, missed: 0.0 }
+        } else {
+            self.run_from(position)
+        }
+    }
+
+    /// The run that a joined channel at `position` is in, or else its next.
     pub fn run_from(&self, position: f64) -> Run {
-        if self.is_whole() {
+        if self.length == self.lap {
             return Run { wait: 0.0, length: self.blocks(), missed: 0.0 };
         }
         let laps = (position - self.start) / self.lap;
@@ -99,6 +113,7 @@ pub(super) fn spans(
             start: start.into(),
             length: length.into(),
             last_held: last_held.min(0.99),
+            nearly_whole: lap - length <= bridge.min(lap / 8),
         }
     };
     (0..gaps.len()).map(span).collect()

@@ -11,6 +11,10 @@ use crate::layout::Layout;
 pub(super) const EARLY: f64 = 0.05;
 /// Slack for a late wake-up or grant.
 pub(super) const SPARE: f64 = 0.03;
+/// Timers this close count as due.
+pub(super) const TICK: f64 = 0.002;
+/// Held blocks are sat through, not skipped, up to these seconds of the budget or this share of the needs.
+const BRIDGE: (f64, f64) = (0.05, 0.004);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Channel {
@@ -27,12 +31,22 @@ pub(super) struct Channel {
     pub usable: bool,
 }
 
+/// A run of blocks, and the channels that loop over it.
+pub(super) struct Cell {
+    pub blocks: f64,
+    /// Slowest first.
+    pub usable: Vec<usize>,
+    /// The lowest rate among those.
+    pub narrowest: f64,
+    /// The highest.
+    pub widest: f64,
+    /// Seconds that the fastest takes to come round.
+    pub shortest_lap: f64,
+}
+
 pub(super) struct Outlook {
     pub channels: Vec<Channel>,
-    /// Each cell's usable channels, slowest first.
-    pub usable: Vec<Vec<usize>>,
-    /// Blocks in each cell.
-    pub laps: Vec<f64>,
+    pub cells: Vec<Cell>,
     /// The needs that usable channels can meet.
     pub spans: Vec<Span>,
     /// The needs that they can't.
@@ -52,31 +66,17 @@ pub(super) struct Outlook {
 }
 
 impl Outlook {
-    /// How long a joined channel may bring nothing before it is better left and joined again.
-    ///
-    /// A block is proven before its parity has gone by, so a wait of under a block is no gap at all.
-    pub fn patience(&self, channel: usize) -> f64 {
-        self.channels[channel].block_time + self.leave_delay + self.notice + 2.0 * EARLY
-    }
-
-    /// How long a cell takes to come round on its fastest usable channel.
-    pub fn shortest_lap(&self, cell: usize) -> f64 {
-        self.usable[cell]
-            .last()
-            .map_or(0.0, |&fastest| self.laps[cell] * self.channels[fastest].block_time)
-    }
-
     pub fn new(
         situation: &Situation<'_>,
         layout: &Layout,
         tracks: &[Track],
-        cells: &[Range<BlockIndex>],
+        stripes: &[Range<BlockIndex>],
     ) -> Self {
-        let slot_bits = (layout.source_symbols(0) + usize::from(situation.parity)) as f64
-            * layout.packet_bits() as f64;
+        let slot_packets = layout.source_symbols(0) + usize::from(situation.parity);
+        let slot_bits = slot_packets as f64 * layout.packet_bits() as f64;
         let budget = situation.budget_bps.max(1) as f64;
-        let (grant_delay, join_delay) =
-            (situation.grant_delay.as_secs_f64(), situation.join_delay.as_secs_f64());
+        let grant_delay = situation.grant_delay.as_secs_f64();
+        let join_delay = situation.join_delay.as_secs_f64();
         let channel = |(index, track): (usize, &Track)| {
             let view = situation.channels.get(index).copied().unwrap_or_default();
             Channel {
@@ -90,28 +90,24 @@ impl Outlook {
             }
         };
         let channels: Vec<_> = tracks.iter().enumerate().map(channel).collect();
-        let mut usable = vec![Vec::new(); cells.len()];
-        for (index, channel) in channels.iter().enumerate().filter(|(_, channel)| channel.usable) {
-            usable[channel.cell].push(index);
-        }
-        usable
-            .iter_mut()
-            .for_each(|cell| cell.sort_by(|&a, &b| channels[a].rate.total_cmp(&channels[b].rate)));
+        let cells: Vec<_> = (0..stripes.len())
+            .map(|cell| Cell::new(cell, stripes[cell].len(), &channels))
+            .collect();
 
         let block_time = slot_bits / budget;
-        let bridge = (0.05_f64 / block_time) as u32;
+        let bridge =
+            (BRIDGE.0 / block_time).max(BRIDGE.1 * f64::from(situation.needed.len())) as u32;
         let of_cell = |cell: usize| {
-            needs::spans(cell, cells[cell].clone(), situation.needed, situation.held, bridge)
+            needs::spans(cell, stripes[cell].clone(), situation.needed, situation.held, bridge)
         };
         let (stranded, spans): (Vec<_>, Vec<_>) =
-            (0..cells.len()).flat_map(of_cell).partition(|span| usable[span.cell].is_empty());
+            (0..cells.len()).flat_map(of_cell).partition(|span| cells[span.cell].usable.is_empty());
         Self {
             horizon: spans.iter().map(Span::blocks).sum::<f64>() * block_time,
             joined: (0..channels.len()).filter(|&index| channels[index].joined).collect(),
             leaving: Vec::new(),
             channels,
-            laps: cells.iter().map(|cell| cell.len() as f64).collect(),
-            usable,
+            cells,
             spans,
             stranded,
             groups: situation.max_groups,
@@ -119,6 +115,43 @@ impl Outlook {
             leave_delay: situation.leave_delay.as_secs_f64(),
             notice: grant_delay + join_delay + SPARE,
             block_time,
+        }
+    }
+
+    /// How long a joined channel may bring nothing before it is better left and joined again.
+    ///
+    /// A block is proven before its parity has gone by, so a wait of under a block is no gap.
+    pub fn patience(&self, channel: usize) -> f64 {
+        self.channels[channel].block_time + self.leave_delay + self.notice + 2.0 * EARLY
+    }
+
+    /// How long a channel's cell takes to come round at best.
+    pub fn shortest_lap(&self, channel: usize) -> f64 {
+        self.cells[self.channels[channel].cell].shortest_lap
+    }
+}
+
+impl Channel {
+    /// Where it will be in so many seconds. Laps are not taken off.
+    pub fn position_at(&self, seconds: f64) -> f64 {
+        self.position + seconds / self.block_time
+    }
+}
+
+impl Cell {
+    fn new(cell: usize, blocks: usize, channels: &[Channel]) -> Self {
+        let mut usable: Vec<_> = (0..channels.len())
+            .filter(|&index| channels[index].cell == cell && channels[index].usable)
+            .collect();
+        usable.sort_by(|&a, &b| channels[a].rate.total_cmp(&channels[b].rate));
+        let fastest = usable.last().map(|&index| channels[index]);
+        Self {
+            blocks: blocks as f64,
+            narrowest: usable.first().map_or(f64::INFINITY, |&index| channels[index].rate),
+            widest: fastest.map_or(0.0, |channel| channel.rate),
+            shortest_lap: fastest
+                .map_or(f64::INFINITY, |channel| blocks as f64 * channel.block_time),
+            usable,
         }
     }
 }

@@ -1,15 +1,23 @@
 //! The rest of a download, played forward: channels are taken in order, each as soon as it fits.
 
 use super::needs::{Run, Span};
-use super::outlook::{Channel, EARLY, Outlook, SPARE};
+use super::outlook::{Channel, EARLY, Outlook, SPARE, TICK};
 
 /// Rounding in sums of rates.
-const SLACK: f64 = 1e-9;
+pub(super) const SLACK: f64 = 1e-9;
+/// Seconds charged for joining a cell that is wholly needed.
+const JOIN_TOLL: f64 = 0.005;
+/// What is charged for a join that has to be timed, and so may miss: seconds, and a share of the horizon.
+const TIMED_TOLL: (f64, f64) = (0.03, 0.002);
+/// With this many spans to go, the mean time at which bytes arrive counts as much as the finish.
+const FAR_FROM_THE_END: f64 = 20.0;
 
 /// An entry in the order of channels.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Turn {
     pub channel: usize,
+    /// Seconds from now. Any earlier, and the channel would be at other blocks than were meant.
+    pub not_before: f64,
     /// Whether it cuts other steps short to catch its blocks, instead of waiting for room.
     pub interrupts: bool,
 }
@@ -17,7 +25,7 @@ pub(super) struct Turn {
 /// One stay on a channel. Times are seconds from now.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Step {
-    pub channel: usize,
+    pub turn: Turn,
     /// When it brings its first needed block.
     pub start: f64,
     pub end: f64,
@@ -25,25 +33,24 @@ pub(super) struct Step {
     pub stays: bool,
     /// Whether it has to catch a certain block as that goes by.
     pub timed: bool,
-    /// Whether it cuts other steps short.
-    pub interrupts: bool,
     /// Whether another step cuts it short.
     pub cut: bool,
 }
 
 impl Step {
-    pub fn turn(&self) -> Turn {
-        Turn { channel: self.channel, interrupts: self.interrupts }
+    /// Whether it is time to get the channel's key.
+    pub fn is_near(&self, outlook: &Outlook) -> bool {
+        self.start <= outlook.notice + EARLY + 5.0 * TICK
+    }
+
+    /// Whether its channel is joined, and is bringing needed blocks or about to.
+    pub fn is_running(&self, outlook: &Outlook) -> bool {
+        self.stays && self.start <= outlook.patience(self.turn.channel)
     }
 
     /// Whether it has been cut short, and the moment has come.
     pub fn is_over(&self) -> bool {
-        self.cut && self.end <= 2.0 * super::switching::TICK
-    }
-
-    /// Whether it is time to get the channel's key.
-    pub fn is_near(&self, outlook: &Outlook) -> bool {
-        self.start <= outlook.notice + EARLY + 0.01
+        self.cut && self.end <= 2.0 * TICK
     }
 }
 
@@ -69,7 +76,7 @@ pub(super) struct Schedule {
     pub finish: f64,
     /// The latest first.
     loads: Vec<Load>,
-    /// The sum over all steps of line time, times when it is spent.
+    /// The sum over all steps of their seconds of the whole budget, each times its midpoint.
     moment: f64,
     /// Seconds charged for joins.
     tolls: f64,
@@ -89,7 +96,7 @@ impl Schedule {
         while let Some(turn) = order.next_if(|turn| {
             outlook.channels[turn.channel].joined && self.fits(turn.channel, outlook)
         }) {
-            self.place(turn.channel, true, false, outlook);
+            self.place(Turn { interrupts: false, ..turn }, true, outlook);
         }
         for &channel in &outlook.joined {
             if !self.is_on(channel) {
@@ -103,7 +110,8 @@ impl Schedule {
     }
 
     /// Adds a step on this channel, as soon as there is room, unless it has nothing to bring.
-    pub fn take(&mut self, Turn { channel, interrupts }: Turn, outlook: &Outlook) {
+    pub fn take(&mut self, turn: Turn, outlook: &Outlook) {
+        let channel = turn.channel;
         let cell = outlook.channels[channel].cell;
         if !outlook.channels[channel].usable || self.spans.iter().all(|span| span.cell != cell) {
             return;
@@ -112,7 +120,9 @@ impl Schedule {
         if let Some(at) = own {
             self.free += outlook.channels[self.loads.remove(at).channel].rate;
         }
-        if interrupts {
+        self.advance_to(turn.not_before, outlook);
+        self.time = self.time.max(turn.not_before);
+        if turn.interrupts {
             self.make_room(channel, outlook);
         }
         while !self.fits(channel, outlook) && self.advance(outlook) {}
@@ -120,7 +130,7 @@ impl Schedule {
         let stays = own.is_some()
             && outlook.channels[channel].joined
             && self.time <= outlook.join_delay + SPARE;
-        self.place(channel, stays, interrupts, outlook);
+        self.place(turn, stays, outlook);
     }
 
     /// Moves on to when the next channel stops, if there is one.
@@ -129,6 +139,13 @@ impl Schedule {
         self.time = self.time.max(load.until);
         self.free += outlook.channels[load.channel].rate;
         true
+    }
+
+    /// Moves on past every channel that stops by this time.
+    pub fn advance_to(&mut self, time: f64, outlook: &Outlook) {
+        while self.next_stop().is_some_and(|stop| stop <= time) {
+            self.advance(outlook);
+        }
     }
 
     pub fn free_groups(&self, outlook: &Outlook) -> usize {
@@ -145,12 +162,8 @@ impl Schedule {
 
     /// The share of the budget that is free, or taken by cells that come round within this time.
     pub fn yielding(&self, lap: f64, outlook: &Outlook) -> f64 {
-        let channels = self.loads.iter().map(|load| &outlook.channels[load.channel]);
-        self.free
-            + channels
-                .filter(|channel| outlook.shortest_lap(channel.cell) <= lap)
-                .map(|channel| channel.rate)
-                .sum::<f64>()
+        let quick = self.loads.iter().filter(|load| outlook.shortest_lap(load.channel) <= lap);
+        self.free + quick.map(|load| outlook.channels[load.channel].rate).sum::<f64>()
     }
 
     /// When the next channel stops.
@@ -161,10 +174,8 @@ impl Schedule {
     /// The finishing time, with a little extra for each join and for idling early: the end of
     /// the schedule will be searched again, and the start will not.
     pub fn cost(&self, outlook: &Outlook) -> f64 {
-        self.finish
-            + self.tolls
-            + 1.0_f64 * (outlook.spans.len() as f64 / 20.0).min(1.0).powf(1.0_f64) * self.moment
-                / outlook.horizon
+        let earliness = (outlook.spans.len() as f64 / FAR_FROM_THE_END).min(1.0);
+        self.finish + self.tolls + earliness * self.moment / outlook.horizon
     }
 
     fn is_on(&self, channel: usize) -> bool {
@@ -190,11 +201,12 @@ impl Schedule {
     }
 
     /// The span that a channel brings first from this time on, by its index.
-    fn next_run(&self, channel: &Channel, from: f64) -> Option<(usize, Run)> {
-        let position = channel.position + from / channel.block_time;
+    fn next_run(&self, channel: &Channel, from: f64, stays: bool) -> Option<(usize, Run)> {
+        let position = channel.position_at(from);
+        let run = if stays { Span::run_from } else { Span::run_on_joining };
         let of_cell = self.spans.iter().enumerate().filter(|(_, span)| span.cell == channel.cell);
         of_cell
-            .map(|(at, span)| (at, span.run_from(position)))
+            .map(|(at, span)| (at, run(span, position)))
             .min_by(|a, b| a.1.wait.total_cmp(&b.1.wait))
     }
 
@@ -202,24 +214,23 @@ impl Schedule {
     fn make_room(&mut self, index: usize, outlook: &Outlook) {
         let channel = &outlook.channels[index];
         let from = if channel.joined { self.time } else { self.time.max(channel.lead) };
-        let Some((_, run)) = self.next_run(channel, from) else { return };
+        let Some((_, run)) = self.next_run(channel, from, channel.joined) else { return };
         // A group has to be free for the join, well before its first block.
         let due = from + run.wait * channel.block_time
             - EARLY
             - if channel.joined { 0.0 } else { outlook.join_delay };
-        while self.next_stop().is_some_and(|stop| stop <= due) {
-            self.advance(outlook);
-        }
+        self.advance_to(due, outlook);
         let end = (due - outlook.leave_delay).max(0.0);
         while !self.fits(index, outlook) {
-            let lap = |load: &Load| outlook.shortest_lap(outlook.channels[load.channel].cell);
+            let lap = |load: &Load| outlook.shortest_lap(load.channel);
             let running = self
                 .loads
                 .iter()
                 .enumerate()
                 .filter_map(|(at, load)| Some((at, load.step?, lap(load))));
-            let running = running
-                .filter(|&(_, step, _)| self.steps[step].end > end && !self.steps[step].interrupts);
+            let running = running.filter(|&(_, step, _)| {
+                self.steps[step].end > end && !self.steps[step].turn.interrupts
+            });
             let Some((at, step, _)) = running.min_by(|a, b| a.2.total_cmp(&b.2)) else { return };
             self.free += outlook.channels[self.loads.remove(at).channel].rate;
             self.time = self.time.max(end + outlook.leave_delay);
@@ -230,46 +241,46 @@ impl Schedule {
     /// Ends a step early, and puts back what it no longer brings.
     fn cut(&mut self, step: usize, end: f64, outlook: &Outlook) {
         let step = &mut self.steps[step];
-        let (channel, end) = (&outlook.channels[step.channel], end.max(step.start));
-        let (lap, length) = (outlook.laps[channel.cell], (step.end - end) / channel.block_time);
+        let (channel, end) = (&outlook.channels[step.turn.channel], end.max(step.start));
+        let (lap, length) =
+            (outlook.cells[channel.cell].blocks, (step.end - end) / channel.block_time);
         self.spans.push(Span {
             cell: channel.cell,
             lap,
-            start: channel.position + end / channel.block_time,
+            start: channel.position_at(end),
             length,
             last_held: 0.0,
+            nearly_whole: false,
         });
         self.moment -= length * outlook.block_time * (end + step.end) / 2.0;
         (step.end, step.cut) = (end, true);
         self.finish = self.steps.iter().map(|step| step.end).fold(0.0, f64::max);
     }
 
-    fn place(&mut self, index: usize, stays: bool, interrupts: bool, outlook: &Outlook) {
-        let channel = &outlook.channels[index];
+    fn place(&mut self, turn: Turn, stays: bool, outlook: &Outlook) {
+        let channel = &outlook.channels[turn.channel];
         // The last group can't be joined ahead of time.
         let handover = if self.free_groups(outlook) == 1 { outlook.join_delay } else { 0.0 };
         let from = if stays { 0.0 } else { channel.lead.max(self.time + handover) };
-        let Some((at, Run { wait, length, missed })) = self.next_run(channel, from) else { return };
+        let Some((at, Run { wait, length, missed })) = self.next_run(channel, from, stays) else {
+            return;
+        };
 
         let span = self.spans.remove(at);
+        // A joined channel's current block is already partly held.
         let missed = if stays { missed.floor() } else { missed };
         if missed > 0.0 && (stays || missed * channel.block_time > EARLY / 2.0) {
-            self.spans.insert(at, Span { length: missed, last_held: 0.0, ..span });
+            self.spans
+                .insert(at, Span { length: missed, last_held: 0.0, nearly_whole: false, ..span });
         }
         let start = from + wait * channel.block_time;
         let end = start + length * channel.block_time;
-        self.steps.push(Step {
-            channel: index,
-            start,
-            end,
-            stays,
-            timed: wait > 0.0,
-            interrupts,
-            cut: false,
-        });
+        let not_before = if stays || span.nearly_whole { 0.0 } else { turn.not_before };
+        let turn = Turn { not_before, ..turn };
+        self.steps.push(Step { turn, start, end, stays, timed: wait > 0.0, cut: false });
         self.add(
             Load {
-                channel: index,
+                channel: turn.channel,
                 until: end + outlook.leave_delay,
                 step: Some(self.steps.len() - 1),
             },
@@ -279,8 +290,11 @@ impl Schedule {
         self.moment += length * outlook.block_time * (start + end) / 2.0;
 
         if !stays {
-            self.tolls +=
-                if span.is_whole() { 0.005 } else { 0.03_f64 + 0.002_f64 * outlook.horizon };
+            self.tolls += if span.nearly_whole {
+                JOIN_TOLL
+            } else {
+                TIMED_TOLL.0 + TIMED_TOLL.1 * outlook.horizon
+            };
         }
     }
 }
