@@ -93,6 +93,8 @@ impl Fleet {
     }
 
     /// Lets an edge join, or changes its addresses. It enters the catalogue once it is up and has the log.
+    ///
+    /// An edge whose own config lists the peer goes on dialling the address there.
     pub async fn add_edge(&self, peer: Peer) -> Result<(), Error> {
         self.change(Change::AddEdge(peer.id, (&peer).into())).await
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quinn::Connection;
+use quinn::{Connection, ConnectionError};
 use tidecast_proto::ids::EdgeId;
 use tokio::sync::{Mutex, watch};
 use tokio::task::AbortHandle;
@@ -115,7 +115,7 @@ async fn keep_up(dialler: Dialler, report: watch::Sender<Control>, wall_clock: A
         }
         report.send_modify(|control| control.answering = false);
         tracing::info!(%peer, "a peer has stopped answering");
-        if connection.close_reason().is_some() {
+        if connection.close_reason().is_some_and(|reason| reason != ConnectionError::TimedOut) {
             sleep(RETRY).await;
         }
         tokio::select! {
@@ -160,7 +160,9 @@ async fn revival(connection: &Connection, wall_clock: &WallClock) {
 /// rise when a peer that no longer hears us repeats old ones.
 async fn check(connection: &Connection, wall_clock: &WallClock) -> bool {
     let before = connection.rtt();
-    sleep(CHECK).await;
+    // All links check at the same moments, so that the thread wakes once for them all.
+    let into_check = tidecast_net::now().0.as_nanos() % CHECK.as_nanos();
+    sleep(CHECK - Duration::from_nanos(into_check as u64)).await;
     let heard = connection.rtt() != before;
     if !heard {
         connection.send_datagram(stamp(wall_clock, Bytes::new())).ok();

@@ -5,17 +5,15 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{
-    ClientConfig, Connection, ConnectionError, ConnectionId, Endpoint, EndpointConfig, Incoming,
-    MtuDiscoveryConfig, ServerConfig, TokioRuntime, TransportConfig,
+    ClientConfig, Connection, ConnectionId, Endpoint, EndpointConfig, Incoming, MtuDiscoveryConfig,
+    ServerConfig, TokioRuntime, TransportConfig,
 };
 use rustix::net::sockopt;
 use tidecast_proto::ids::EdgeId;
 use tidecast_trust::edge_server_name;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::Error;
 
@@ -126,23 +124,30 @@ pub struct Dialler {
 
 impl Dialler {
     /// Dials until the edge answers. An error is a refusal or a failed handshake, never silence.
+    ///
+    /// Patient handshakes get through to a slow edge, and quick ones find an edge as soon as it is back.
     pub async fn dial(&self) -> Result<Connection, Error> {
+        let quick = async {
+            sleep(REDIAL).await;
+            self.dial_every(REDIAL).await
+        };
+        tokio::select! {
+            outcome = self.dial_every(HANDSHAKE_TIMEOUT) => outcome,
+            outcome = quick => outcome,
+        }
+    }
+
+    async fn dial_every(&self, period: Duration) -> Result<Connection, Error> {
         let name = edge_server_name(self.edge);
-        let mut attempts = FuturesUnordered::new();
-        let mut redial = interval(REDIAL);
-        redial.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            tokio::select! {
-                biased;
-                Some(outcome) = attempts.next() => match outcome {
-                    Err(_) | Ok(Err(ConnectionError::TimedOut)) => {}
-                    Ok(answer) => return Ok(answer?),
-                },
-                _ = redial.tick() => {
-                    let connecting = (self.endpoint.connect_with(self.config.clone(), self.address, &name.to_str()))
-                        .map_err(|error| Error::Address { address: self.address, source: io::Error::other(error) })?;
-                    attempts.push(timeout(HANDSHAKE_TIMEOUT, connecting));
-                }
+            let connecting =
+                (self.endpoint.connect_with(self.config.clone(), self.address, &name.to_str()))
+                    .map_err(|error| Error::Address {
+                        address: self.address,
+                        source: io::Error::other(error),
+                    })?;
+            if let Ok(outcome) = timeout(period, connecting).await {
+                return Ok(outcome?);
             }
         }
     }
