@@ -81,6 +81,10 @@ impl Kind {
             Self::Control => {
                 config.mtu_discovery_config(None).datagram_send_buffer_size(64 << 10);
                 config.datagram_receive_buffer_size(Some(64 << 10));
+                // Packets are too sparse to share an acknowledgement, and a delayed one costs a wake-up.
+                let mut at_once = quinn::AckFrequencyConfig::default();
+                at_once.ack_eliciting_threshold(0u8.into());
+                config.ack_frequency_config(Some(at_once));
                 Duration::from_secs(5)
             }
             Self::Bulk => {
