@@ -3,7 +3,7 @@
 //! Each edge broadcasts 200 bytes ten times a second, as a real one does, except while idle CPU is measured.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::process::{Child, Command};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -180,7 +180,7 @@ async fn measure(edges: u16, rounds: usize) -> Result<()> {
     let mut figures = Figures::default();
     for _ in 0..rounds {
         let folder = tempfile::tempdir()?;
-        let dir = FleetDir::create(folder.path(), &spec(edges)?)?;
+        let dir = FleetDir::create(folder.path(), &spec(edges))?;
         let mut fleet = start_all(&dir, "form a new fleet, s", &mut figures).await?;
         steady(&fleet, &mut figures).await?;
         faults(&dir, &mut fleet, &mut figures).await?;
@@ -200,19 +200,20 @@ async fn measure(edges: u16, rounds: usize) -> Result<()> {
     Ok(())
 }
 
-fn spec(edges: u16) -> Result<FleetSpec> {
+fn spec(edges: u16) -> FleetSpec {
+    // Not an ephemeral port, which could be taken while its edge is down.
+    let port = rand::random_range(20_000..30_000);
     let edge = |index: u16| {
-        let peer_address =
-            UdpSocket::bind(SocketAddr::from(([127, 78, 0, index as u8 + 1], 0)))?.local_addr()?;
-        Ok(EdgeSpec {
+        let peer_address = SocketAddr::from(([127, 78, 0, index as u8 + 1], port));
+        EdgeSpec {
             console_address: SocketAddr::new(peer_address.ip(), 443),
             peer_address,
             metrics_listen: None,
-        })
+        }
     };
     let rate = 1_000_000_000;
-    Ok(FleetSpec {
-        edges: (0..edges).map(edge).collect::<Result<_>>()?,
+    FleetSpec {
+        edges: (0..edges).map(edge).collect(),
         network: Network::Kernel { interface: None, ttl: 1 },
         provider: Provider {
             slowest_line_bps: rate,
@@ -220,7 +221,7 @@ fn spec(edges: u16) -> Result<FleetSpec> {
             backbone_bps: rate,
             narrowest_link_bps: rate,
         },
-    })
+    }
 }
 
 async fn start_all(dir: &FleetDir, figure: &str, figures: &mut Figures) -> Result<Vec<Process>> {

@@ -26,6 +26,20 @@ pub struct Reading {
     pub held: Duration,
 }
 
+/// A reading, with when this edge asked for it and got it.
+pub struct TimedReading {
+    pub asked: Time,
+    pub reading: Reading,
+    pub answered: Time,
+}
+
+impl TimedReading {
+    /// The time spent on the way there and back.
+    pub fn round_trip(&self) -> Duration {
+        (self.answered - self.asked).saturating_sub(self.reading.held)
+    }
+}
+
 #[derive(Default)]
 pub struct Clock(RwLock<Setting>);
 
@@ -81,8 +95,8 @@ impl Clock {
     }
 
     /// Takes a timed reading if it is tighter than the anchor, or shows that the anchor is wrong.
-    pub fn adjust(&self, asked: Time, reading: Reading, answered: Time) {
-        let error = (answered - asked).saturating_sub(reading.held) / 2;
+    pub fn adjust(&self, timed: &TimedReading) {
+        let (reading, answered, error) = (timed.reading, timed.answered, timed.round_trip() / 2);
         let new = Anchor { era: reading.era, local: answered, fleet: reading.time + error, error };
         let mut setting = self.0.write().unwrap();
         let improves = |old: Anchor| {
@@ -103,14 +117,15 @@ mod tests {
         Duration::from_millis(millis)
     }
 
-    fn reading(era: u64, time: u64, held: u64) -> Reading {
-        Reading { era: Era(era), time: FleetTime(ms(time)), held: ms(held) }
+    fn timed(asked: u64, (era, time, held): (u64, u64, u64), answered: u64) -> TimedReading {
+        let reading = Reading { era: Era(era), time: FleetTime(ms(time)), held: ms(held) };
+        TimedReading { asked: Time(ms(asked)), reading, answered: Time(ms(answered)) }
     }
 
     fn anchored() -> Clock {
         let clock = Clock::default();
         clock.enter(Era(1));
-        clock.adjust(Time(ms(1000)), reading(1, 50_000, 96), Time(ms(1100)));
+        clock.adjust(&timed(1000, (1, 50_000, 96), 1100));
         clock
     }
 
@@ -123,14 +138,14 @@ mod tests {
     #[test]
     fn a_reading_that_was_held_up_moves_nothing() {
         let clock = anchored();
-        clock.adjust(Time(ms(2100)), reading(1, 51_003, 0), Time(ms(32_100)));
+        clock.adjust(&timed(2100, (1, 51_003, 0), 32_100));
         assert_eq!(clock.at(Time(ms(32_100))), Some(FleetTime(ms(81_002))));
     }
 
     #[test]
     fn a_looser_reading_wins_when_the_two_cant_both_be_right() {
         let clock = anchored();
-        clock.adjust(Time(ms(2100)), reading(1, 52_000, 0), Time(ms(2120)));
+        clock.adjust(&timed(2100, (1, 52_000, 0), 2120));
         assert_eq!(clock.at(Time(ms(2120))), Some(FleetTime(ms(52_010))));
     }
 
@@ -138,7 +153,7 @@ mod tests {
     fn an_anchor_is_void_in_another_era() {
         let clock = anchored();
         clock.enter(Era(2));
-        clock.adjust(Time(ms(2000)), reading(1, 50_902, 0), Time(ms(2000)));
+        clock.adjust(&timed(2000, (1, 50_902, 0), 2000));
         assert_eq!(clock.at(Time(ms(2000))), None);
     }
 }

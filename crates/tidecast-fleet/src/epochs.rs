@@ -13,7 +13,7 @@ use tidecast_proto::secret::Secret;
 use tidecast_proto::time::FleetTime;
 use tokio::time::sleep;
 
-use crate::clock::{Era, Reading};
+use crate::clock::{Era, TimedReading};
 use crate::leader::{RETRY, commit, confirm_leadership};
 use crate::log::state::Command;
 use crate::node::Node;
@@ -25,6 +25,8 @@ const OUTAGE: Duration = Duration::from_secs(2);
 const REVOCATIONS_FIRST: Duration = Duration::from_millis(400);
 /// The longest sleep. tokio's timers stop while the machine is suspended, and fleet time does not.
 const CHECK_EVERY: Duration = Duration::from_millis(250);
+/// How often the others are asked for the time. The quickest answer counts.
+const BORROW_ROUNDS: usize = 3;
 
 pub async fn keep_committing(node: Arc<Node>) {
     while node.leads().await {
@@ -41,7 +43,7 @@ fn fleet_time(node: &Node) -> Option<FleetTime> {
 }
 
 fn last_end(node: &Node) -> Option<FleetTime> {
-    node.state.borrow().catalogue.epochs.last().map(|epoch| epoch.end)
+    node.applied.state.borrow().catalogue.epochs.last().map(|epoch| epoch.end)
 }
 
 /// How long until the next epoch is to be proposed, if that is known and is not now.
@@ -59,7 +61,7 @@ async fn commit_next(node: &Node) -> Result<(), Refusal> {
             sleep(REVOCATIONS_FIRST).await;
         }
     }
-    let state = node.state.borrow().clone();
+    let state = node.applied.state.borrow().clone();
     let end = state.catalogue.epochs.last().map(|epoch| epoch.end).unwrap_or_default();
     let (era, start) = match fleet_time(node) {
         Some(now) if now < end - EPOCH_LEAD => return Ok(()),
@@ -86,8 +88,10 @@ fn fresh_secret() -> Secret {
 
 /// A leader that has only just restarted takes the time from edges that have not.
 async fn borrow_time(node: &Node) {
-    let asked = tidecast_net::now();
-    for (_, reading, answered) in poll::<Reading>(&node.mesh, &Request::Clock).await {
-        node.clock.adjust(asked, reading, answered);
+    for _ in 0..BORROW_ROUNDS {
+        let asked = tidecast_net::now();
+        for (_, reading, answered) in poll(&node.mesh, &Request::Clock).await {
+            node.clock.adjust(&TimedReading { asked, reading, answered });
+        }
     }
 }

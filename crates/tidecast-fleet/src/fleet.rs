@@ -42,7 +42,7 @@ impl Fleet {
 
     /// What the fleet has agreed on. It is empty until this edge has caught up with a leader.
     pub fn catalogue(&self) -> watch::Receiver<Arc<Catalogue>> {
-        self.node.catalogue.subscribe()
+        self.node.applied.catalogue.subscribe()
     }
 
     /// The fleet's time at `now`, once this edge has anchored it. A tighter anchor can move it back slightly.
@@ -76,7 +76,7 @@ impl Fleet {
     /// If the name already has this object, the title that is there stands, and comes back if it was withdrawn.
     pub async fn publish(&self, name: Name, title: Title) -> Result<Arc<Title>, Error> {
         self.change(Change::Command(Command::Publish(name.clone(), title))).await?;
-        let published = self.node.state.borrow().catalogue.titles.get(&name).cloned();
+        let published = self.node.applied.state.borrow().catalogue.titles.get(&name).cloned();
         Ok(published.ok_or(Rejection::UnknownTitle(name))?)
     }
 
@@ -136,11 +136,8 @@ pub(crate) async fn in_time(
 ) -> Result<Place, Error> {
     let shown = async {
         let place = decision.await.ok_or(Error::NoQuorum)??;
-        node.caught_up.subscribe().wait_for(|caught_up| *caught_up).await.ok();
-        if !node.applied(place.index).await {
-            return Err(Error::NoQuorum);
-        }
-        node.expose();
+        node.applied.caught_up.subscribe().wait_for(|caught_up| *caught_up).await.ok();
+        node.applied.reach(place.index).await;
         Ok(place)
     };
     timeout(CHANGE_TIMEOUT, shown).await.map_err(|_| Error::NoQuorum)?

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::log::disk::Write;
 use crate::log::{Addresses, NodeId};
@@ -19,8 +19,10 @@ use crate::requests::{Refusal, stopped};
 const LISTEN_FIRST: Duration = Duration::from_millis(500);
 
 pub async fn found(node: Arc<Node>) -> Result<(), Refusal> {
-    let earliest = Instant::now() + LISTEN_FIRST;
-    let is_founder = node.configured.keys().next() == Some(&node.id.edge);
+    if node.configured.keys().next() != Some(&node.id.edge) {
+        return Ok(());
+    }
+    sleep(LISTEN_FIRST).await;
     // A call from any fleet's leader records that fleet.
     let unclaimed = || node.store.contents().fleet.is_none_or(|fleet| fleet == node.id.disk);
     while node.store.last_log_id().is_none() && unclaimed() {
@@ -29,16 +31,8 @@ pub async fn found(node: Arc<Node>) -> Result<(), Refusal> {
             .iter()
             .filter_map(|report| Some((report.id, *node.configured.get(&report.id.edge)?)))
             .collect();
-        let all_empty = reports.iter().all(|report| report.last.is_none());
-        let absent = node
-            .configured
-            .keys()
-            .filter(|edge| all_empty && members.keys().all(|id| id.edge != **edge));
-        node.wait_for("before a new fleet is founded", absent.copied().collect());
-        if is_founder
-            && all_empty
-            && members.len() == node.configured.len()
-            && Instant::now() >= earliest
+        if members.len() == node.configured.len()
+            && reports.iter().all(|report| report.last.is_none())
             && unclaimed()
         {
             tracing::info!(edges = members.len(), "founding a new fleet");
@@ -48,6 +42,5 @@ pub async fn found(node: Arc<Node>) -> Result<(), Refusal> {
         }
         sleep(SURVEY_EVERY).await;
     }
-    node.wait_for("", Vec::new());
     Ok(())
 }

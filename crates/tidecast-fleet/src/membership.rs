@@ -29,7 +29,7 @@ type Edit = ChangeMembers<NodeId, Addresses>;
 /// Keeps the links in step with the membership.
 pub async fn keep_linked(node: Arc<Node>) {
     let mut metrics = node.raft.server_metrics();
-    let mut caught_up = node.caught_up.subscribe();
+    let mut caught_up = node.applied.caught_up.subscribe();
     loop {
         let (effective, committed) = {
             let metrics = metrics.borrow_watched();
@@ -52,9 +52,14 @@ pub async fn keep_linked(node: Arc<Node>) {
 /// Brings the log up to date if this edge's config gives it a new console address.
 pub async fn announce_move(node: Arc<Node>, console: SocketAddr) -> Option<()> {
     let edge = node.id.edge;
-    let logged =
-        node.catalogue.subscribe().wait_for(|c| c.edges.contains_key(&edge)).await.ok()?.edges
-            [&edge];
+    let logged = node
+        .applied
+        .catalogue
+        .subscribe()
+        .wait_for(|c| c.edges.contains_key(&edge))
+        .await
+        .ok()?
+        .edges[&edge];
     if logged != console {
         let addresses = Addresses { console, ..*node.configured.get(&edge)? };
         submit(&node, Change::AddEdge(edge, addresses)).await.ok()?;
@@ -115,7 +120,7 @@ pub fn holds(metrics: &RaftMetrics<Types>, member: &NodeId, index: u64) -> bool 
 /// none, until it answers with its own.
 pub async fn add(node: &Node, edge: EdgeId, addresses: Addresses) -> Result<Outcome, Refusal> {
     let _changing = node.changing_members.lock().await;
-    if node.state.borrow().removed.contains(&edge) {
+    if node.applied.state.borrow().removed.contains(&edge) {
         return Ok(Err(Rejection::EdgeRemoved(edge)));
     }
     let mut members = nodes_of(&node.membership(), edge);

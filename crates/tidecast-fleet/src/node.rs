@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use openraft::rt::WatchReceiver;
 use openraft::{RaftMetrics, ServerState};
-use tidecast_proto::catalogue::Catalogue;
 use tidecast_proto::ids::EdgeId;
 use tidecast_trust::EdgeConfig;
 use tokio::runtime::{Builder, Handle};
@@ -17,10 +16,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
 use crate::clock::Clock;
+use crate::log::applied::Applied;
 use crate::log::disk::{self, Contents};
 use crate::log::machine::Machine;
 use crate::log::network::Network;
-use crate::log::state::State;
 use crate::log::store::LogStore;
 use crate::log::{Addresses, DiskId, Membership, NodeId, Raft, Types, raft_config};
 use crate::recovery::Gate;
@@ -40,12 +39,7 @@ pub struct Node {
     pub gate: Arc<Gate>,
     pub clock: Arc<Clock>,
     pub disks: Arc<Mutex<BTreeMap<EdgeId, DiskId>>>,
-    /// The applied log, however stale.
-    pub state: watch::Receiver<State>,
-    /// Whether this edge has applied a quorum read since it started.
-    pub caught_up: watch::Sender<bool>,
-    /// What the application sees.
-    pub catalogue: watch::Sender<Arc<Catalogue>>,
+    pub applied: Applied,
     pub revocations: mpsc::Sender<revocations::Pending>,
     /// Held by the leader while it changes the membership.
     pub changing_members: tokio::sync::Mutex<()>,
@@ -86,27 +80,6 @@ impl Node {
     /// Resolves at once if this edge leads, and otherwise when it does. False if the log has stopped.
     pub async fn leads(&self) -> bool {
         self.raft.wait(None).state(ServerState::Leader, "").await.is_ok()
-    }
-
-    /// Resolves once the entry at `index` is applied here, or the log has stopped.
-    pub async fn applied(&self, index: u64) -> bool {
-        self.state
-            .clone()
-            .wait_for(|state| state.applied.is_some_and(|id| id.index >= index))
-            .await
-            .is_ok()
-    }
-
-    /// Shows the application the applied log, unless that may be from an old disk.
-    pub fn expose(&self) {
-        self.catalogue.send_if_modified(|exposed| {
-            let applied = &self.state.borrow().catalogue;
-            let changed = *self.caught_up.borrow() && !Arc::ptr_eq(exposed, applied);
-            if changed {
-                exposed.clone_from(applied);
-            }
-            changed
-        });
     }
 
     /// Records for the operator which edges this one needs to hear from, if any.
@@ -165,7 +138,8 @@ async fn start(
         gate: Arc::new(Gate::new(fresh_disk)),
         disks: Arc::default(),
     };
-    let (machine, state) = Machine::new(store.clone(), clock.clone());
+    let applied = Applied::default();
+    let machine = Machine::new(store.clone(), clock.clone(), applied.clone());
     let settings = Arc::new(raft_config().validate().map_err(cant_start)?);
     let raft =
         Raft::new(id, settings, network.clone(), store, machine).await.map_err(cant_start)?;
@@ -182,9 +156,7 @@ async fn start(
         gate,
         clock,
         disks,
-        state,
-        caught_up: watch::Sender::default(),
-        catalogue: watch::Sender::default(),
+        applied,
         revocations,
         changing_members: tokio::sync::Mutex::default(),
         waiting_for: Mutex::default(),
@@ -195,7 +167,7 @@ async fn start(
     tokio::spawn(founding::found(node.clone()));
     tokio::spawn(recovery::recover(node.clone()));
     tokio::spawn(reads::keep_time(node.clone()));
-    tokio::spawn(reads::keep_exposing(node.clone()));
+
     tokio::spawn(epochs::keep_committing(node.clone()));
     tokio::spawn(membership::keep_linked(node.clone()));
     tokio::spawn(membership::announce_move(node.clone(), config.console_address));

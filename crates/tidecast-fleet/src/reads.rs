@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::clock::Reading;
+use crate::clock::{Reading, TimedReading};
 use crate::leader::{RETRY, ask_leader, confirm_leadership};
 use crate::node::Node;
 use crate::requests::{Refusal, Request};
@@ -15,8 +15,8 @@ use crate::requests::{Refusal, Request};
 const READ_EVERY: Duration = Duration::from_secs(5);
 /// How long a read waits for this edge's log to reach it.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(2);
-/// A read with a longer round trip is made again early, for a tighter anchor.
-const SLOW_ROUND_TRIP: Duration = Duration::from_millis(10);
+/// A read with a longer round trip is made again, for a tighter anchor.
+const QUICK: Duration = Duration::from_millis(10);
 
 #[derive(Serialize, Deserialize)]
 pub struct QuorumRead {
@@ -36,43 +36,45 @@ pub async fn lead_read(node: &Node) -> Result<QuorumRead, Refusal> {
 }
 
 pub async fn keep_time(node: Arc<Node>) {
-    let mut state = node.state.clone();
+    let anchored = || node.clock.at(tidecast_net::now()).is_some();
+    let mut state = node.applied.state.subscribe();
+    // The longest round trip that may set a first anchor. It grows until the network can meet it.
+    let mut tolerance = QUICK;
     loop {
         let pause = match read(&node).await {
-            Ok(round_trip) if round_trip > SLOW_ROUND_TRIP => READ_EVERY / 5,
-            Ok(_) => READ_EVERY,
-            Err(_) => RETRY,
+            Ok(timed) if !anchored() && timed.round_trip() > tolerance => {
+                tolerance += tolerance / 2;
+                continue;
+            }
+            Ok(timed) => {
+                tolerance = QUICK;
+                accept(&node, &timed);
+                if timed.round_trip() > QUICK { READ_EVERY / 5 } else { READ_EVERY }
+            }
+            Err(_) => Duration::ZERO,
         };
         sleep(RETRY).await;
         // A new era voids the anchor, and ends the pause.
-        timeout(pause - RETRY, state.wait_for(|_| node.clock.at(tidecast_net::now()).is_none()))
-            .await
-            .ok();
+        timeout(pause, state.wait_for(|_| !anchored())).await.ok();
     }
 }
 
-/// Returns the time that the read spent on the network.
-async fn read(node: &Node) -> Result<Duration, Refusal> {
+/// Makes a quorum read, and waits until this edge has applied as much.
+async fn read(node: &Node) -> Result<TimedReading, Refusal> {
     let asked = tidecast_net::now();
     let QuorumRead { index, reading } = ask_leader(node, Request::Read, lead_read(node)).await?;
     let answered = tidecast_net::now();
-    if timeout(APPLY_TIMEOUT, node.applied(index)).await != Ok(true) || !node.gate.caught_up() {
+    if timeout(APPLY_TIMEOUT, node.applied.reach(index)).await.is_err() || !node.gate.caught_up() {
         return Err(Refusal::Recovering);
     }
-    if !node.raft.is_leader() {
-        node.clock.adjust(asked, reading, answered);
-    }
-    if node.caught_up.send_if_modified(|caught_up| !std::mem::replace(caught_up, true)) {
-        tracing::info!(index, "caught up with the fleet");
-
-        node.expose();
-    }
-    Ok((answered - asked).saturating_sub(reading.held))
+    Ok(TimedReading { asked, reading, answered })
 }
 
-pub async fn keep_exposing(node: Arc<Node>) {
-    let mut state = node.state.clone();
-    while state.changed().await.is_ok() {
-        node.expose();
+fn accept(node: &Node, timed: &TimedReading) {
+    if !node.raft.is_leader() {
+        node.clock.adjust(timed);
+    }
+    if node.applied.mark_caught_up() {
+        tracing::info!("caught up with the fleet");
     }
 }

@@ -89,7 +89,7 @@ pub async fn poll<T: DeserializeOwned>(mesh: &Mesh, request: &Request) -> Vec<(E
 /// Answers other edges. QUIC's limit on open streams bounds the tasks.
 pub async fn serve(node: Arc<Node>, mut calls: mpsc::Receiver<Call>) {
     while let Some(call) = calls.recv().await {
-        if node.state.borrow().removed.contains(&call.from) {
+        if node.applied.state.borrow().removed.contains(&call.from) {
             continue;
         }
         let node = node.clone();

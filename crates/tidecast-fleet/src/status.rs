@@ -48,12 +48,14 @@ impl FleetStatus {
         let answered = node
             .metrics(|metrics| metrics.last_quorum_acked)
             .is_some_and(|at| at.elapsed() < DEPOSED_AFTER);
-        let in_reach =
-            |edge: &EdgeId| reachable.contains(edge) || (*edge == node.id.edge && answered);
+        let in_reach = |edge: &EdgeId| {
+            reachable.contains(edge) || (*edge == node.id.edge && (answered || voters.len() == 1))
+        };
         let now = node.clock.at(tidecast_net::now());
-        let caught_up = *node.caught_up.borrow();
-        let epoch = now.and_then(|now| Some(node.catalogue.borrow().epoch_at(now)?.sequence));
-        let applied = node.state.borrow().place().index;
+        let caught_up = *node.applied.caught_up.borrow();
+        let epoch =
+            now.and_then(|now| Some(node.applied.catalogue.borrow().epoch_at(now)?.sequence));
+        let applied = node.applied.state.borrow().place().index;
         Self {
             edge: node.id.edge,
             leader: leader.map(|leader| leader.edge).filter(in_reach),

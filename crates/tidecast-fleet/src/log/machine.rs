@@ -8,9 +8,10 @@ use futures_util::{Stream, TryStreamExt};
 use openraft::RaftSnapshotBuilder;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 
+use super::applied::Applied;
 use super::disk::Write;
 use super::state::State;
 use super::store::LogStore;
@@ -21,7 +22,7 @@ pub type Snapshot = SnapshotOf<Types, Bytes>;
 
 #[derive(Clone)]
 pub struct Machine {
-    state: watch::Sender<State>,
+    applied: Applied,
     clock: Arc<Clock>,
     store: LogStore,
     /// Held while a snapshot is saved, so that one being built can't overwrite a newer one being installed.
@@ -29,19 +30,18 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(store: LogStore, clock: Arc<Clock>) -> (Self, watch::Receiver<State>) {
-        let (state, applied) = watch::channel(State::default());
-        (Self { state, clock, store, saving: Arc::default() }, applied)
+    pub fn new(store: LogStore, clock: Arc<Clock>, applied: Applied) -> Self {
+        Self { applied, clock, store, saving: Arc::default() }
     }
 
     fn current(&self) -> State {
-        self.state.borrow().clone()
+        self.applied.state.borrow().clone()
     }
 
     fn set(&self, state: State) {
         // The clock first, or a new era's epochs could be read with the old era's time.
         self.clock.enter(state.era);
-        self.state.send_replace(state);
+        self.applied.set(state);
     }
 }
 

@@ -1,5 +1,6 @@
 //! The replicated log: openraft's types, storage, state machine and network.
 
+pub mod applied;
 pub mod disk;
 pub mod machine;
 pub mod network;

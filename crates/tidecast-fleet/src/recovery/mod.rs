@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 pub use self::gate::Gate;
 pub use self::survey::Report;
-use self::survey::{Verdict, judge, lost_disk};
+use self::survey::{Floor, Verdict, absent, judge, lost_disk};
 use crate::log::network::VOTE_TIMEOUT;
 use crate::log::peer_addresses;
 use crate::node::Node;
@@ -22,8 +22,9 @@ use crate::requests::{Refusal, Request, poll, stopped};
 
 /// The pause between surveys.
 pub const SURVEY_EVERY: Duration = Duration::from_millis(100);
-/// How long a survey that is merely likely to be complete waits for the absent edges.
-const PATIENCE: Duration = Duration::from_secs(2);
+/// How long a survey that one old disk could fool waits for the absent edges. One that it would take
+/// n old disks to fool waits an nth of this.
+const PATIENCE: Duration = Duration::from_secs(20);
 
 /// Surveys the fleet until this edge has caught up with a leader. Each survey replaces the last, so a
 /// floor that was set by an uncommitted entry on an edge that has since died does not block for ever.
@@ -31,31 +32,38 @@ pub async fn recover(node: Arc<Node>) {
     // By then, any election in which this edge voted before it restarted is over, and shows in the survey.
     sleep(VOTE_TIMEOUT).await;
     let mut likely_since = None;
-    while !*node.caught_up.borrow() {
+    while !*node.applied.caught_up.borrow() {
         let Ok(reports) = survey(&node).await else { return };
-        let floor = match judge(&reports, node.configured.keys().copied()) {
+        let absent = absent(&reports, node.configured.keys().copied());
+        let floor = match judge(&reports, &absent) {
             Verdict::Certain(floor) => Some(floor),
-            Verdict::Likely(floor) => (likely_since.get_or_insert_with(Instant::now).elapsed()
-                >= PATIENCE)
-                .then_some(floor),
-            Verdict::Missing(edges) => {
-                if reports.iter().any(|report| report.last.is_some()) || !node.gate.remembers() {
-                    node.wait_for("to rule out that a disk is old", edges);
-                }
+            Verdict::Likely { floor, spare } => {
+                let waited = likely_since.get_or_insert_with(Instant::now).elapsed();
+                (waited * (spare as u32 + 1) >= PATIENCE).then_some(floor)
+            }
+            Verdict::Missing => {
                 likely_since = None;
                 None
             }
         };
-        if let Some(floor) = floor {
-            node.wait_for("", Vec::new());
-            match lost_disk(&reports) {
-                Some(disk) => node.gate.stand_in(disk, floor),
-                None => node.gate.set_floor(floor),
+        match floor {
+            Some(floor) => take_part(&node, &reports, floor),
+            None if reports.iter().all(|report| report.last.is_none()) => {
+                node.wait_for("to found the fleet", absent)
             }
-            node.raft.runtime_config().elect(true);
+            None => node.wait_for("in case a disk is old", absent),
         }
         sleep(SURVEY_EVERY).await;
     }
+}
+
+fn take_part(node: &Node, reports: &[Report], floor: Floor) {
+    node.wait_for("", Vec::new());
+    match lost_disk(reports) {
+        Some(disk) => node.gate.stand_in(disk, floor),
+        None => node.gate.set_floor(floor),
+    }
+    node.raft.runtime_config().elect(true);
 }
 
 /// This edge's report, then those of the others that answer.

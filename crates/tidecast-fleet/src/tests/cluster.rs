@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, mpsc};
@@ -22,8 +22,8 @@ use super::relay::{Cuts, relay};
 use crate::log::disk::FILE_NAME;
 use crate::{Error, Fleet, Inbox};
 
-/// How long anything that must happen may take, on however busy a machine.
-const PATIENCE: Duration = Duration::from_secs(30);
+/// How long anything that must happen may take. Recovery itself may wait 20 s for absent edges.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Cluster {
     pub dir: FleetDir,
@@ -207,6 +207,7 @@ impl Cluster {
             let serving = statuses().iter().all(|status| {
                 let Fleet { node, .. } = self.edge(status.edge.0);
                 let votes = node
+                    .applied
                     .state
                     .borrow()
                     .membership
@@ -237,7 +238,7 @@ impl Cluster {
         assert!(lost.is_empty(), "edge {edge} has lost {lost:?}");
     }
 
-    /// Checks, for longer than recovery and an election take together, that these edges show no catalogue.
+    /// Checks, for longer than a survey and an election take together, that these edges show no catalogue.
     pub async fn assert_held_back(&self, edges: &[u16]) {
         for _ in 0..50 {
             sleep(Duration::from_millis(100)).await;
@@ -260,12 +261,12 @@ pub async fn until(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
-/// Addresses on a loopback IP of the edge's own, so that no one takes its port while it is down.
+/// A loopback IP of the edge's own and a port that is not ephemeral, so no one takes it while it is down.
 pub fn edge_spec() -> EdgeSpec {
     static NEXT: AtomicU8 = AtomicU8::new(0);
     let ip =
         Ipv4Addr::new(127, 77, NEXT.fetch_add(1, Ordering::Relaxed), rand::random_range(1..255));
-    let peer_address = UdpSocket::bind((ip, 0)).unwrap().local_addr().unwrap();
+    let peer_address = SocketAddr::new(ip.into(), rand::random_range(20_000..30_000));
     EdgeSpec {
         console_address: SocketAddr::new(ip.into(), 443),
         peer_address,

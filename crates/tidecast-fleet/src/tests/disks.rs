@@ -100,6 +100,20 @@ async fn a_whole_restart_survives_any_minority_of_lost_disks() {
 }
 
 #[tokio::test]
+async fn an_old_disk_that_looks_level_waits_for_an_edge_that_is_slow_to_boot() {
+    let mut cluster = Cluster::start(3).await;
+    let backup = cluster.back_up();
+    cluster.kill([2]).await;
+    cluster.publish(0).await.unwrap();
+    cluster.kill([0, 1]).await;
+    cluster.restore(&[1], &backup);
+    cluster.run([1, 2]).await;
+    cluster.assert_held_back(&[1, 2]).await;
+    cluster.run([0]).await;
+    cluster.settle().await;
+}
+
+#[tokio::test]
 async fn a_fleet_that_loses_half_its_disks_carries_on_once_every_edge_answers() {
     async fn lose(edges: u16, lost: &[u16]) {
         let mut cluster = Cluster::start(edges).await;

@@ -1,0 +1,51 @@
+//! The applied log, and the part of it that the application may see.
+
+use std::sync::Arc;
+
+use tidecast_proto::catalogue::Catalogue;
+use tokio::sync::watch;
+
+use super::state::State;
+
+#[derive(Clone, Default)]
+pub struct Applied {
+    /// However stale.
+    pub state: watch::Sender<State>,
+    /// Whether this edge has applied a quorum read since it started.
+    pub caught_up: watch::Sender<bool>,
+    /// Empty until then, as it may be from an old disk. From then on, never behind `state`.
+    pub catalogue: watch::Sender<Arc<Catalogue>>,
+}
+
+impl Applied {
+    /// Returns whether this is news.
+    pub fn mark_caught_up(&self) -> bool {
+        let state = self.state.borrow();
+        self.show(&state);
+        self.caught_up.send_if_modified(|caught_up| !std::mem::replace(caught_up, true))
+    }
+
+    /// Resolves once the application can see the entry at `index`, or would if this edge had caught up.
+    pub async fn reach(&self, index: u64) {
+        self.state
+            .subscribe()
+            .wait_for(|state| state.applied.is_some_and(|id| id.index >= index))
+            .await
+            .ok();
+    }
+
+    pub(super) fn set(&self, new: State) {
+        self.state.send_modify(|state| {
+            *state = new;
+            if *self.caught_up.borrow() {
+                self.show(state);
+            }
+        });
+    }
+
+    fn show(&self, state: &State) {
+        if !Arc::ptr_eq(&self.catalogue.borrow(), &state.catalogue) {
+            self.catalogue.send_replace(state.catalogue.clone());
+        }
+    }
+}
