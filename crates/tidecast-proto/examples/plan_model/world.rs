@@ -120,7 +120,7 @@ struct World<'a> {
 pub fn download(title: &Title, home: Home, seed: u64) -> Outcome {
     let mut world = World::new(title, home, seed);
     let ideal = world.ideal();
-    let (mut review_at, mut budget, mut troubled) = (0.0, 0.0, false);
+    let (mut review_at, mut budget, mut troubled) = (0.0_f64, 0.0, false);
     while !world.needed.is_empty() && world.now < 100.0 * ideal + 100.0 {
         if !troubled && world.now >= world.trouble_at {
             troubled = true;
@@ -289,11 +289,17 @@ impl<'a> World<'a> {
             }
         };
         let views: Vec<_> = self.channels.iter().zip(&self.title.stripes).map(view).collect();
-        let share = |block, packets: &BlockSet| {
-            packets.len() as f32 / self.title.layout.source_symbols(block) as f32
+        let entry = |(channel, stripe): (&Channel, &Stripe)| {
+            let packet =
+                self.sent(channel, channel.flows_at.filter(|&time| time < self.now)?) as u64;
+            let block = stripe.first_block + (packet / self.slot % u64::from(stripe.blocks)) as u32;
+            Some((
+                block,
+                1.0 - (packet % self.slot) as f32 / self.title.layout.source_symbols(block) as f32,
+            ))
         };
-        let held: Vec<_> =
-            self.partial.iter().map(|(&block, packets)| (block, share(block, packets))).collect();
+        let entries = self.channels.iter().zip(&self.title.stripes).filter_map(entry);
+        let held: Vec<_> = entries.filter(|entry| self.needed.contains(entry.0)).collect();
         let decision = self.planner.decide(&Situation {
             now: Time(Duration::from_secs_f64(self.now)),
             needed: &self.needed,

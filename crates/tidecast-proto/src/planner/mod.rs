@@ -58,7 +58,7 @@ pub struct Situation<'a> {
     pub now: Time,
     /// Blocks that are not proven, and not left to repair or unicast.
     pub needed: &'a BlockSet,
-    /// Needed blocks that are partly held since a join, and the share held.
+    /// The needed blocks that channels were joined in, and the share of each that came after the join.
     pub held: &'a [(BlockIndex, f32)],
     /// One for each stripe.
     pub channels: &'a [ChannelView],

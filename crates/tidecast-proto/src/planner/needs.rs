@@ -64,9 +64,8 @@ impl Span {
             return Run { wait: self.lap - into, length: self.blocks(), missed: 0.0 };
         }
         let left = self.length - into;
-        // Within the last block, the held share grows as the channel goes on.
-        let length =
-            if left > 1.0 { left - self.last_held } else { left.min(1.0 - self.last_held) };
+        // Past where it should have ended, a few symbols were lost and the end is imminent.
+        let length = (left - self.last_held).max(left.min(0.02));
         Run { wait: 0.0, length, missed: into }
     }
 }
