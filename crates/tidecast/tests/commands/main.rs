@@ -3,5 +3,6 @@
 mod downloads;
 mod edges;
 mod harness;
+mod real_multicast;
 mod releases;
 mod setup;
