@@ -16,7 +16,7 @@ use crate::say;
 
 const SAMPLE_BYTES: u64 = 24 << 20;
 /// What two cores deliver with ease in the demo's time. A larger file gets fewer consoles.
-const BYTES_IN_ALL: u64 = 1200 << 20;
+const BYTES_IN_ALL: u64 = 2400 << 20;
 /// How long the slowest line needs for the file, where the limits on lines allow.
 const SECONDS: u64 = 16;
 const MBIT: u64 = 1_000_000;

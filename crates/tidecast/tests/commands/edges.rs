@@ -1,12 +1,14 @@
 use std::net::{TcpListener, UdpSocket};
+use std::os::unix::net::UnixDatagram;
 
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
-use crate::harness::{Desk, Running, choosing_ports, wait_for};
+use crate::harness::{Desk, PATIENCE, Running, choosing_ports, wait_for};
 
 fn start_edge(desk: &Desk, edge: u16) -> Running {
-    desk.start(&format!("edge --config fleet/edge-{edge}/edge.toml --log-format json"))
+    let arguments = format!("edge --config fleet/edge-{edge}/edge.toml --log-format json");
+    desk.spawn(desk.command(&arguments).env("NOTIFY_SOCKET", desk.path("notify")))
 }
 
 #[test]
@@ -16,6 +18,8 @@ fn a_download_lives_through_a_restart_of_every_edge() {
     let mut get = desk.start("get --fleet fleet patch -o copy --max-rate 12Mbit --timeout 10s");
     desk.wait_for_partial("copy", 1);
 
+    let systemd = UnixDatagram::bind(desk.path("notify")).unwrap();
+    systemd.set_read_timeout(Some(PATIENCE)).unwrap();
     let mut restarted = Vec::new();
     for (edge, &pid) in (0..).zip(&up.children()[1..]) {
         assert!(get.is_running(), "{}", get.printed());
@@ -26,7 +30,10 @@ fn a_download_lives_through_a_restart_of_every_edge() {
         }
         up.wait_to_print(&format!("edge-{edge}/edge.log) ended with exit status: 0"));
         restarted.push(start_edge(&desk, edge));
-        desk.wait_until_serving(edge);
+        let mut notice = [0; 8];
+        systemd.recv(&mut notice).unwrap();
+        assert_eq!(&notice, b"READY=1\n");
+        assert_eq!(desk.status()["edges"][usize::from(edge)]["report"]["health"], "serving");
     }
     get.succeed();
     assert_eq!(desk.hash("copy"), object);

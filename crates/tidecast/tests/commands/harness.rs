@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const PATIENCE: Duration = Duration::from_secs(90);
+pub const PATIENCE: Duration = Duration::from_secs(90);
 
 pub struct Desk(TempDir);
 
@@ -66,9 +66,12 @@ impl Desk {
     }
 
     pub fn start(&self, arguments: &str) -> Running {
+        self.spawn(&mut self.command(arguments))
+    }
+
+    pub fn spawn(&self, command: &mut Command) -> Running {
         let (file, log): (File, _) =
             tempfile::NamedTempFile::new_in(&self.0).unwrap().keep().unwrap();
-        let mut command = self.command(arguments);
         Running {
             child: command.stdout(file.try_clone().unwrap()).stderr(file).spawn().unwrap(),
             log,
@@ -120,7 +123,7 @@ impl Desk {
         });
     }
 
-    fn command(&self, arguments: &str) -> Command {
+    pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidecast"));
         command.args(arguments.split_whitespace()).current_dir(&self.0);
         command

@@ -4,5 +4,6 @@ mod downloads;
 mod edges;
 mod harness;
 mod real_multicast;
+mod library;
 mod releases;
 mod setup;

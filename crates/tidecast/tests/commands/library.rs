@@ -1,0 +1,80 @@
+//! The console library against a running fleet, as an application would use it.
+
+use std::fs;
+use std::thread::{self, JoinHandle, sleep};
+use std::time::Duration;
+
+use tidecast_console::{
+    ConsoleProfile, Control, Download, Error, FileSink, Options, ProvenReader, Summary,
+};
+
+use crate::harness::{Desk, wait_for};
+
+const LENGTH: usize = 30_000_000;
+const SLOW_BPS: u64 = 8_000_000;
+
+/// Starts a slow download to `copy`, and returns once it has proven a block.
+fn start(desk: &Desk) -> (Control, ProvenReader, JoinHandle<Result<Summary, Error>>) {
+    let download = Download::new(Options {
+        profile: ConsoleProfile::load(desk.path("fleet/console.toml")).unwrap(),
+        token: desk.run("token --fleet fleet den").trim().to_owned(),
+        name: "patch".parse().unwrap(),
+        multicast: true,
+    });
+    let mut sink = FileSink::new(desk.path("copy")).unwrap();
+    let (control, reader) = (download.control(), sink.reader());
+    let before = reader.proven_bytes();
+    control.set_cap(Some(SLOW_BPS));
+    let running = thread::spawn(move || download.run(&mut sink, &mut |_| {}));
+    wait_for("a block", || control.progress().proven_bytes > before);
+    (control, reader, running)
+}
+
+#[test]
+fn a_paused_download_takes_nothing_and_can_be_read() {
+    let (desk, _up) = Desk::with_fleet();
+    let object = desk.publish("patch", LENGTH);
+    let (control, reader, running) = start(&desk);
+    wait_for("multicast", || control.progress().multicast_bytes > 0);
+    control.pause();
+    wait_for("the line to go quiet", || {
+        let before = control.progress();
+        sleep(Duration::from_secs(2));
+        control.progress() == before
+    });
+    let paused = control.progress();
+    assert_eq!(paused.channels, 0);
+    assert!(paused.proven_bytes < LENGTH as u64 / 2, "{paused:?}");
+    assert_eq!(reader.proven_bytes(), paused.proven_bytes);
+
+    let published = fs::read(desk.path("patch")).unwrap();
+    let mut buffer = vec![0; LENGTH];
+    for range in reader.proven_ranges() {
+        let length = reader.read_at(range.start, &mut buffer).unwrap();
+        assert!(buffer[..length] == published[range.start as usize..range.end as usize]);
+    }
+
+    control.set_cap(None);
+    control.resume();
+    assert_eq!(running.join().unwrap().unwrap().layout.object().to_string(), object);
+    assert_eq!(desk.hash("copy"), object);
+}
+
+#[test]
+fn a_cancelled_download_keeps_its_progress() {
+    let (desk, _up) = Desk::with_fleet();
+    let object = desk.publish("patch", LENGTH);
+    let (control, _, running) = start(&desk);
+    wait_for("a few blocks", || control.progress().proven_bytes > 2_000_000);
+    control.cancel();
+    assert!(matches!(running.join().unwrap(), Err(Error::Cancelled)));
+    let kept = control.progress().proven_bytes;
+
+    let (control, _, running) = start(&desk);
+    let resumed = control.progress();
+    assert!(resumed.proven_bytes > kept, "{resumed:?}");
+    assert!(resumed.multicast_bytes + resumed.unicast_bytes < resumed.proven_bytes, "{resumed:?}");
+    control.set_cap(None);
+    running.join().unwrap().unwrap();
+    assert_eq!(desk.hash("copy"), object);
+}
