@@ -3,7 +3,7 @@
 mod downloads;
 mod edges;
 mod harness;
-mod real_multicast;
 mod library;
+mod real_multicast;
 mod releases;
 mod setup;
