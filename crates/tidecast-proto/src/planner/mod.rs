@@ -30,6 +30,9 @@ use crate::time::Time;
 const REVIEW: Range<f64> = 0.004..10.0;
 /// A schedule that slips by these seconds, plus this share of the time left, no longer holds.
 const LATE: (f64, f64) = (0.1, 0.01);
+/// After an upset, this many more searches, at most these seconds apart. The first channels
+/// chosen run longest, and changing one is cheap only while it has brought next to nothing.
+const SECOND_THOUGHTS: (u8, f64) = (6, 0.03);
 
 /// One console's planner for one title.
 #[derive(Debug)]
@@ -43,6 +46,8 @@ pub struct Planner {
     decided: Time,
     /// The budget, groups and count of open channels that it was for.
     room: (u64, usize, usize),
+    /// Searches still to make after the last upset.
+    second_thoughts: u8,
     /// Channels that were left, and when they stop flowing.
     leaving: Vec<(usize, Time)>,
     /// Since when the joined rates have been above the budget, in the hope of a channel's end.
@@ -133,6 +138,7 @@ impl Planner {
             schedule: Schedule::default(),
             decided: Time::default(),
             room: (0, 0, 0),
+            second_thoughts: 0,
             leaving: Vec::new(),
             overlap_since: None,
             search: Search::new(layout),
@@ -165,6 +171,7 @@ impl Planner {
             self.last_blocks.order(situation, &self.cells, &self.schedule.steps, &outlook);
         let idle = !unicast.is_empty() || LastBlocks::is_slack(&self.schedule.steps, &outlook);
         let review = switch.review.min(if idle { LastBlocks::ROUND } else { REVIEW.end });
+        let review = if self.second_thoughts > 0 { review.min(SECOND_THOUGHTS.1) } else { review };
         let indices = |channels: Vec<usize>| {
             channels.into_iter().map(|channel| channel as ChannelIndex).collect()
         };
@@ -193,6 +200,10 @@ impl Planner {
         let room = (situation.budget_bps, situation.max_groups, open);
         let late = self.schedule.finish - expected_finish > LATE.0 + LATE.1 * outlook.horizon;
         if std::mem::replace(&mut self.room, room) != room || late {
+            self.second_thoughts = SECOND_THOUGHTS.0;
+            self.search.improve(&mut self.schedule, Occasion::Upset, outlook);
+        } else if self.second_thoughts > 0 {
+            self.second_thoughts -= 1;
             self.search.improve(&mut self.schedule, Occasion::Upset, outlook);
         } else if self
             .schedule
