@@ -114,8 +114,7 @@ fn generate(words: Seeded, offset: u64, out: &mut [u8]) {
     }
 }
 
-/// The usual case, with no stores. A branch every four words keeps the compiler from vectorising
-/// the loop, which halves its speed: SIMD has no 128-bit multiply.
+/// The usual case, with no stores. With a branch every four words it runs twice as fast as with none.
 fn matches(words: Seeded, offset: u64, bytes: &[u8]) -> bool {
     if bytes.is_empty() {
         return true;

@@ -7,7 +7,7 @@ use crate::report::row::INCOMPLETE_STRETCH;
 use crate::report::summary::{grouped, number, scaled};
 use crate::report::{Report, Row};
 
-const CROWD_COLOURS: [&str; 8] = ["c0", "c1", "c2", "c3", "c4", "c5", "c6", "c7"];
+const CROWD_COLOURS: [&str; 10] = ["c0", "c1", "c2", "c3", "c4", "c5", "c6", "c7", "c8", "c9"];
 
 pub(super) fn bits_per_second(value: f64) -> String {
     scaled(value, "bit/s")

@@ -7,7 +7,7 @@ use super::escape;
 
 const WIDTH: f64 = 1000.0;
 /// The part of the width that holds data.
-pub(super) const ACROSS: Range<f64> = 82.0..915.0;
+pub(super) const ACROSS: Range<f64> = 82.0..905.0;
 const ABOVE: f64 = 10.0;
 const BELOW: f64 = 24.0;
 /// Dots closer than this many pixels are drawn once.
