@@ -7,7 +7,8 @@ use tidecast_proto::console::{self, Output, Settings};
 
 use crate::edge_link::EdgeLink;
 use crate::{
-    ConsoleProfile, Control, Event, Layout, Name, Progress, Refusal, Sink, SinkError, TimeSpent,
+    ConsoleProfile, Control, Event, Layout, Name, Progress, ProvenBlock, Refusal, Sink, SinkError,
+    TimeSpent,
 };
 
 /// What to download, and as whom.
@@ -132,15 +133,29 @@ impl Running<'_> {
             let due = self.download.run(now());
             self.obey(socket)?;
             let timer = self.edge.transmit(now(), &mut self.download, socket);
+            let mut stored = Ok(());
             socket.receive(timer.map_or(due, |timer| timer.min(due)), &mut |datagram| {
                 if datagram.multicast {
+                    // A block goes on at once, while it is in cache and its buffer can serve the next.
                     self.download.hear_channel(datagram.arrived, datagram.bytes);
+                    if stored.is_ok()
+                        && let Some(block) = self.download.take_block()
+                    {
+                        stored = self.store(block);
+                    }
                 } else {
                     self.download.note_unicast(datagram.arrived, datagram.bytes.len());
                     self.edge.take_datagram(datagram.from, datagram.bytes);
                 }
             })?;
+            stored?;
         }
+    }
+
+    fn store(&mut self, block: ProvenBlock) -> Result<(), SinkError> {
+        self.sink.write(block.layout().block_range(block.index()).start, &block)?;
+        self.download.recycle(block);
+        Ok(())
     }
 
     fn obey(&mut self, socket: &mut Socket) -> Result<(), Error> {
@@ -158,13 +173,12 @@ impl Running<'_> {
                     self.download.resume(self.sink.open(&layout)?);
                     self.layout = Some(layout);
                 }
-                Output::Block(block) => {
-                    self.sink.write(block.layout().block_range(block.index()).start, &block)?;
-                    self.download.recycle(block);
-                }
+                Output::Block(block) => self.store(block)?,
                 Output::Event(event) => {
-                    if matches!(event, Event::Progress(_)) {
-                        self.edge.dialer.served();
+                    match event {
+                        Event::Progress(_) => self.edge.dialer.served(),
+                        Event::Key { .. } => {}
+                        _ => tracing::debug!(?event),
                     }
                     (self.events)(event);
                 }

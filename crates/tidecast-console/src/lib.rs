@@ -11,7 +11,7 @@ pub use download::{Download, Error, Options, Summary};
 pub use file_sink::{FileSink, ProvenReader};
 pub use sink::{Sink, SinkError};
 pub use tidecast_proto::block_set::BlockSet;
-pub use tidecast_proto::console::{Event, Progress, TimeSpent};
+pub use tidecast_proto::console::{Event, Findings, Progress, TimeSpent};
 pub use tidecast_proto::ids::Name;
 pub use tidecast_proto::layout::Layout;
 pub use tidecast_proto::proof::ProvenBlock;

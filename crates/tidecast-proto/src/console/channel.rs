@@ -112,10 +112,16 @@ impl Channel {
         }
     }
 
-    /// Leaves the group if it is joined, forgets the keys and tells the edge.
-    pub fn release(&mut self, now: Time, reason: Reason, outbox: &mut Outbox) {
+    /// Leaves the group and tells the edge. Returns the grant, if the group was joined.
+    pub fn release(
+        &mut self,
+        now: Time,
+        reason: Reason,
+        outbox: &mut Outbox,
+    ) -> Option<Box<Grant>> {
         self.acknowledge(now, outbox);
-        let state = if self.grant.take().is_some_and(|grant| grant.reception.is_some()) {
+        let joined = self.grant.take().filter(|grant| grant.reception.is_some());
+        let state = if joined.is_some() {
             // An edge only tells a console to leave when it has not confirmed a key.
             let for_want_of_key =
                 matches!(reason, Reason::UnsynchronizedProperties | Reason::RequestedByServer);
@@ -126,6 +132,7 @@ impl Channel {
             ChannelState::DeclinedJoin(reason)
         };
         outbox.send_soon(now, self.state(state));
+        joined
     }
 
     pub fn state(&mut self, state: ChannelState) -> Frame {

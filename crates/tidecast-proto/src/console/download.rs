@@ -30,6 +30,8 @@ const REPORT_BYTES: f64 = 16e6;
 const BOARD_INTERVAL: Duration = Duration::from_secs(5);
 /// Channels, keys and the line are looked over this often.
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// Waking costs more than the work, so the watch waits this long for a packet to wake the console.
+const LONGEST_SLEEP: Duration = Duration::from_millis(300);
 /// A console that has not run for this long was paused, and blames no one for that time.
 const ASLEEP: Duration = Duration::from_millis(800);
 /// With no block for this long the console says so, and again after each `STALL_REPEAT`.
@@ -119,6 +121,11 @@ impl Download {
     /// The next thing for the caller to do.
     pub fn poll(&mut self) -> Option<Output> {
         self.outbox.pop()
+    }
+
+    /// The block that the last packet completed, ahead of its turn in [`Self::poll`].
+    pub fn take_block(&mut self) -> Option<ProvenBlock> {
+        self.outbox.take_newest_block()
     }
 
     /// Whether every block is proven.
@@ -247,10 +254,10 @@ impl Download {
                 transfer.tuner.invited(now, &join, outbox)
             }
             (Message::Draft(Frame::Leave(leave)), Some(transfer)) => {
-                transfer.tuner.dismissed(now, leave.channel, &mut transfer.ledger, outbox);
+                transfer.tuner.dismissed(now, leave.channel, outbox);
             }
             (Message::Draft(Frame::Retire(retire)), Some(transfer)) => {
-                transfer.tuner.retired(now, retire.channel, &mut transfer.ledger, outbox);
+                transfer.tuner.retired(now, retire.channel, outbox);
             }
             _ => return Err(EdgeFault("sent a message out of turn")),
         }
@@ -262,7 +269,8 @@ impl Download {
         if now - std::mem::replace(&mut self.last_run, now) > ASLEEP || self.paused {
             self.awake_since = now;
         }
-        let watch = now >= self.next_watch;
+        let deadline = self.transfer.as_ref().and_then(|transfer| transfer.tuner.deadline());
+        let watch = now >= self.next_watch || deadline.is_some_and(|deadline| now >= deadline);
         if watch {
             self.next_watch = now + WATCH_INTERVAL;
         }
@@ -272,21 +280,23 @@ impl Download {
             self.hang_up(Duration::ZERO);
         }
         let allowed = Allowed { multicast: self.settings.multicast, cap_bps: self.cap_bps };
-        let Some(transfer) = &mut self.transfer else { return self.next_watch };
+        let Some(transfer) = &mut self.transfer else { return now + LONGEST_SLEEP };
         let outbox = &mut self.outbox;
+        transfer.tuner.end_trails(now, &mut transfer.ledger);
         if watch {
-            transfer.tuner.watch(now, self.awake_since, &mut transfer.ledger, outbox);
+            transfer.tuner.watch(now, self.awake_since, outbox);
         }
         if watch || transfer.account.channel_packets == 0 {
             transfer.measure(now, &mut self.line, allowed);
         }
-        let mut due = self.next_watch;
+        let mut due = now + LONGEST_SLEEP;
         if self.paused {
-            transfer.tuner.release_all(now, &mut transfer.ledger, outbox);
+            transfer.tuner.release_all(now, outbox);
         } else {
             transfer.steer(now, allowed, outbox);
             due = due.min(transfer.tuner.plan_at);
         }
+        due = due.min(transfer.tuner.deadline().unwrap_or(due));
         if outbox.connected {
             self.talk(now, allowed);
         }

@@ -23,6 +23,8 @@ pub enum Event {
         /// How long the edge told the console to wait.
         retry_after: Option<Duration>,
     },
+    /// The console changed its mind about its line or its gateway.
+    Adapted(Findings),
     /// The console joined a channel.
     Joined {
         /// The channel.
@@ -56,6 +58,21 @@ pub enum Event {
         /// When it ends.
         ends: Time,
     },
+}
+
+/// What a console has found out about its way to the fleet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Findings {
+    /// The line's rate.
+    pub line_bps: u64,
+    /// What channels may take of it.
+    pub budget_bps: u64,
+    /// How many groups the gateway allows, as far as it is known.
+    pub max_groups: usize,
+    /// How long a leave takes.
+    pub leave_delay: Duration,
+    /// Whether unicast is filling the line, because channels can't.
+    pub falling_back: bool,
 }
 
 /// How far a download has come.

@@ -20,5 +20,5 @@ mod tuner;
 
 pub use dialer::{Dialer, HANDSHAKE_PATIENCE};
 pub use download::{Download, EdgeFault, Settings};
-pub use event::{Event, Progress, TimeSpent};
+pub use event::{Event, Findings, Progress, TimeSpent};
 pub use outbox::Output;

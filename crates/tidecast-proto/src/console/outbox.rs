@@ -56,6 +56,19 @@ impl Outbox {
         self.outputs.pop_front()
     }
 
+    pub fn take_newest_block(&mut self) -> Option<ProvenBlock> {
+        // A block is followed only by its progress event.
+        let place = self
+            .outputs
+            .len()
+            .checked_sub(2)
+            .filter(|at| matches!(self.outputs[*at], Output::Block(_)))?;
+        match self.outputs.remove(place) {
+            Some(Output::Block(block)) => Some(block),
+            _ => None,
+        }
+    }
+
     pub fn event(&mut self, event: Event) {
         self.push(Output::Event(event));
     }

@@ -95,6 +95,21 @@ impl Reception {
         self.head.map(|head| (head.place as f64 / self.per_block as f64, head.at))
     }
 
+    /// The blocks that the channel has brought all that is wanted of, once it is at `position`,
+    /// which counts on from [`Self::position`] without wrapping.
+    pub fn finished_by(&self, position: f64) -> impl Iterator<Item = BlockIndex> + '_ {
+        let from = self.position().map_or(0, |(from, _)| from as u32);
+        (from..=position as u32).take(self.stripe.blocks as usize + 1).filter_map(move |place| {
+            let block = self.stripe.first_block + place % self.stripe.blocks;
+            let wanted = match self.entry.filter(|(entry, _)| *entry == block) {
+                Some(_) if place == from && !self.left_entry => return None,
+                Some((_, first_seen)) => f64::from(first_seen) / self.per_block as f64,
+                None => 1.0,
+            };
+            (position >= f64::from(place) + wanted).then_some(block)
+        })
+    }
+
     /// The block now passing.
     pub fn current(&self) -> Option<BlockIndex> {
         self.head.map(|head| self.numbering.locate(head.number).0)

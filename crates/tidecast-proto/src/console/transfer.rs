@@ -8,7 +8,7 @@ use super::ledger::Ledger;
 use super::line::Line;
 use super::outbox::{Outbox, Output};
 use super::tuner::Tuner;
-use super::{Event, Progress};
+use super::{Event, Findings, Progress};
 use crate::assembler::Added;
 use crate::block_set::BlockSet;
 use crate::ids::BlockIndex;
@@ -53,6 +53,7 @@ pub(super) struct Transfer {
     losses: [u32; LOSS_BUCKETS],
     spoiled_lead: u32,
     resting_until: Time,
+    findings: Findings,
     pub last_proven: Time,
 }
 
@@ -80,6 +81,7 @@ impl Transfer {
             losses: [0; LOSS_BUCKETS],
             spoiled_lead: 0,
             resting_until: now,
+            findings: Findings::default(),
             last_proven: now,
         }
     }
@@ -102,6 +104,7 @@ impl Transfer {
         packet: &mut [u8],
         outbox: &mut Outbox,
     ) -> Option<()> {
+        self.tuner.heard_until = arrived;
         let (channel, grant) = self.tuner.grant_mut(channel_id_of(packet)?)?;
         let reception = grant.reception.as_mut()?;
         let opened = grant.opener.open(packet).ok()?;
@@ -221,8 +224,18 @@ impl Transfer {
             (self.spoiled_lead, self.resting_until) = (0, now + SPOILED_REST);
         }
         let falling_back = self.is_falling_back(now, allowed);
+        let findings = Findings {
+            line_bps: self.line_bps as u64,
+            budget_bps: self.budget_bps as u64,
+            max_groups: self.tuner.gateway.max_groups,
+            leave_delay: self.tuner.gateway.leave_delay(now),
+            falling_back,
+        };
+        if std::mem::replace(&mut self.findings, findings) != findings {
+            outbox.event(Event::Adapted(findings));
+        }
         if !allowed.multicast || now < self.resting_until {
-            self.tuner.release_all(now, &mut self.ledger, outbox);
+            self.tuner.release_all(now, outbox);
             self.tuner.plan_at = now + Duration::from_secs(1);
         } else if now >= self.tuner.plan_at {
             let unicast = self.tuner.plan(now, self.budget_bps as u64, &mut self.ledger, outbox);
@@ -280,7 +293,7 @@ impl Transfer {
         self.repair = (self.repair.0 + (rate - self.repair.0) * weight, self.ledger.repair_symbols);
 
         let in_use: Vec<_> =
-            self.tuner.joined().flat_map(|(_, r)| [r.current(), r.entry.map(|e| e.0)]).collect();
+            self.tuner.receptions().flat_map(|r| [r.current(), r.entry.map(|e| e.0)]).collect();
         self.ledger.tidy(|block| in_use.contains(&Some(block)));
         self.tuner.acknowledge(now, outbox);
         let mut losses = std::mem::take(&mut self.losses).to_vec();

@@ -34,6 +34,9 @@ const KEY_GRACE: Duration = Duration::from_secs(1);
 /// Keys that were asked for ahead, and then not used, are given back after this long.
 const UNUSED_GRANT: Duration = Duration::from_secs(1);
 
+/// Packets may be handed over in batches, up to this long after they came off the line.
+const HANDOVER: Duration = Duration::from_millis(220);
+
 pub(super) struct Tuner {
     layout: Layout,
     stripes: Vec<Stripe>,
@@ -44,6 +47,10 @@ pub(super) struct Tuner {
     channels: BTreeMap<ChannelIndex, Channel>,
     /// The channels whose keys it holds. Every packet is looked up here.
     granted: Vec<(ChannelId, ChannelIndex)>,
+    /// Channels just left, whose last packets may not have been handed over yet, and when.
+    trailing: Vec<(ChannelId, ChannelIndex, Box<Grant>, Time)>,
+    /// When the latest packet to be handed over came off the line.
+    pub heard_until: Time,
     asked: BTreeMap<ChannelIndex, Time>,
     avoided: BTreeMap<ChannelIndex, Time>,
     grant_delay: Duration,
@@ -68,6 +75,8 @@ impl Tuner {
             gateway: Gateway::new(),
             channels: BTreeMap::new(),
             granted: Vec::new(),
+            trailing: Vec::new(),
+            heard_until: Time::default(),
             asked: BTreeMap::new(),
             avoided: BTreeMap::new(),
             grant_delay: Duration::from_millis(40),
@@ -88,6 +97,12 @@ impl Tuner {
         })
     }
 
+    /// The receptions of the joined channels, and of those just left.
+    pub fn receptions(&self) -> impl Iterator<Item = &Reception> {
+        let left = self.trailing.iter().filter_map(|trail| trail.2.reception.as_ref());
+        self.joined().map(|(_, reception)| reception).chain(left)
+    }
+
     /// The sum of the rates of the joined channels that have delivered.
     pub fn flowing_bps(&self) -> u64 {
         let flowing = self.joined().filter(|(_, reception)| reception.last_heard.is_some());
@@ -95,6 +110,11 @@ impl Tuner {
     }
 
     pub fn grant_mut(&mut self, id: ChannelId) -> Option<(ChannelIndex, &mut Grant)> {
+        if let Some(trail) =
+            self.trailing.iter_mut().find(|trail| trail.0 == id && self.heard_until <= trail.3)
+        {
+            return Some((trail.1, &mut trail.2));
+        }
         let &(_, index) = self.granted.iter().find(|(granted, _)| *granted == id)?;
         Some((index, self.channels.get_mut(&index)?.grant.as_mut()?))
     }
@@ -171,21 +191,15 @@ impl Tuner {
     }
 
     /// Obeys `MC_LEAVE`, unless the console has asked for the channel again since.
-    pub fn dismissed(
-        &mut self,
-        now: Time,
-        id: ChannelId,
-        ledger: &mut Ledger,
-        outbox: &mut Outbox,
-    ) {
+    pub fn dismissed(&mut self, now: Time, id: ChannelId, outbox: &mut Outbox) {
         if let Some(index) = self.index_of(id).filter(|index| !self.asked.contains_key(index)) {
-            self.release(now, index, Reason::RequestedByServer, ledger, outbox);
+            self.release(now, index, Reason::RequestedByServer, outbox);
         }
     }
 
-    pub fn retired(&mut self, now: Time, id: ChannelId, ledger: &mut Ledger, outbox: &mut Outbox) {
+    pub fn retired(&mut self, now: Time, id: ChannelId, outbox: &mut Outbox) {
         if let Some(index) = self.index_of(id) {
-            self.release(now, index, Reason::Unspecified, ledger, outbox);
+            self.release(now, index, Reason::Unspecified, outbox);
             outbox.send_soon(now, self.channel(index).state(ChannelState::Retired));
             self.channels.remove(&index);
         }
@@ -194,7 +208,9 @@ impl Tuner {
     /// Notes a channel's first packet since it was joined.
     pub fn first_packet(&mut self, arrived: Time, index: ChannelIndex) {
         let delivering = self.joined().filter(|(_, r)| r.last_heard.is_some()).count();
-        let reception = self.channels[&index].reception().expect("it has just had a packet");
+        let Some(reception) = self.channels.get(&index).and_then(Channel::reception) else {
+            return;
+        };
         let delay = (arrived - reception.joined).saturating_sub(reception.packet_interval() / 2);
         if self.down_since.take().is_none() {
             self.gateway.join_worked(delay, delivering);
@@ -208,20 +224,14 @@ impl Tuner {
 
     /// Leaves channels that are silent or about to be unreadable. The console was not listening
     /// before `awake_since`.
-    pub fn watch(
-        &mut self,
-        now: Time,
-        awake_since: Time,
-        ledger: &mut Ledger,
-        outbox: &mut Outbox,
-    ) {
+    pub fn watch(&mut self, now: Time, awake_since: Time, outbox: &mut Outbox) {
         self.gateway.review(now);
         self.avoided.retain(|_, until| now < *until);
         let heard_lately = |r: &Reception| r.last_heard.is_some_and(|at| now - at < JOIN_SILENCE);
         let delivering = self.joined().filter(|(_, reception)| heard_lately(reception)).count();
         for (_, index) in self.granted.clone() {
             if now + KEY_MARGIN >= self.key_end(index) {
-                self.release(now, index, Reason::UnsynchronizedProperties, ledger, outbox);
+                self.release(now, index, Reason::UnsynchronizedProperties, outbox);
                 self.avoided.insert(index, now + KEY_MARGIN);
                 continue;
             }
@@ -238,7 +248,7 @@ impl Tuner {
             };
             let patience = patience + reception.packet_interval() * 4;
             if now - last_heard.unwrap_or(joined).max(awake_since) > patience {
-                self.release(now, index, Reason::HighLoss, ledger, outbox);
+                self.release(now, index, Reason::HighLoss, outbox);
                 if delivering == 0 {
                     self.down_since.get_or_insert(now);
                 } else if last_heard.is_none() {
@@ -249,6 +259,21 @@ impl Tuner {
                 }
             }
         }
+    }
+
+    /// Closes the books on channels that were left, once their last packets are in.
+    pub fn end_trails(&mut self, now: Time, ledger: &mut Ledger) {
+        let heard_until = self.heard_until.max(now - HANDOVER);
+        for (_, index, _, _) in self.trailing.extract_if(.., |trail| trail.3 < heard_until) {
+            ledger.left(index, self.stripes[usize::from(index)].range());
+        }
+    }
+
+    /// When [`Self::watch`] or [`Self::end_trails`] must not be late.
+    pub fn deadline(&self) -> Option<Time> {
+        let trails =
+            self.trailing.iter().map(|trail| trail.3 + HANDOVER + Duration::from_millis(1));
+        trails.chain(self.keys_end().map(|end| end - KEY_MARGIN)).min()
     }
 
     /// Joins and leaves channels for `budget_bps`, and returns the blocks to fetch by unicast.
@@ -262,6 +287,9 @@ impl Tuner {
         let views: Vec<_> = (0..self.stripes.len() as ChannelIndex)
             .map(|index| self.view(now, index, outbox))
             .collect();
+        // Blocks that are on their way up from the line must not be planned for again.
+        let mut unseen = self.unseen_blocks(now);
+        unseen.retain(|block| ledger.needed.remove(*block));
         let held = self.joined().filter_map(|(_, reception)| {
             let (block, first_seen) =
                 reception.entry.filter(|(b, _)| ledger.needed.contains(*b))?;
@@ -279,6 +307,9 @@ impl Tuner {
             join_delay: self.gateway.join_delay,
             leave_delay: self.gateway.leave_delay(now),
         });
+        for block in unseen {
+            ledger.needed.insert(block);
+        }
         if self.down_since.is_some() {
             decision.soon.clear();
             decision.join = self.probe(&views, budget_bps).into_iter().collect();
@@ -290,7 +321,7 @@ impl Tuner {
             if decision.join.contains(&index) || (!joined && decision.soon.contains(&index)) {
                 grant.last_wanted = now;
             } else if joined || now - grant.last_wanted > UNUSED_GRANT {
-                self.release(now, index, Reason::Unspecified, ledger, outbox);
+                self.release(now, index, Reason::Unspecified, outbox);
             }
         }
         for &index in decision.join.iter().chain(&decision.soon) {
@@ -315,9 +346,9 @@ impl Tuner {
         decision.unicast
     }
 
-    pub fn release_all(&mut self, now: Time, ledger: &mut Ledger, outbox: &mut Outbox) {
+    pub fn release_all(&mut self, now: Time, outbox: &mut Outbox) {
         for (_, index) in self.granted.clone() {
-            self.release(now, index, Reason::Unspecified, ledger, outbox);
+            self.release(now, index, Reason::Unspecified, outbox);
         }
         self.planned_bps = 0;
     }
@@ -333,12 +364,35 @@ impl Tuner {
         best.map(|(index, _)| index)
     }
 
+    /// A channel's position at its last packet, and how long it has run unseen by `until`.
+    fn last_seen(&self, reception: &Reception, until: Time) -> Option<(f64, Duration)> {
+        let (position, at) = reception.position()?;
+        // While other packets came and none of its own, it was standing still.
+        let unseen_from = at.max(self.heard_until - reception.packet_interval() * 3);
+        Some((position, (until - unseen_from).min(HANDOVER)))
+    }
+
+    /// The blocks that should have gone by on the line, though their last packets are not in yet.
+    fn unseen_blocks(&self, now: Time) -> Vec<BlockIndex> {
+        let joined = self.joined().map(|(stripe, reception)| (stripe, reception, now, 0.0));
+        // What was left with a few symbols to go is finished by unicast.
+        let left = self.trailing.iter().filter_map(|(_, index, grant, left)| {
+            Some((&self.stripes[usize::from(*index)], grant.reception.as_ref()?, *left, 0.1))
+        });
+        let unseen = joined.chain(left).filter_map(|(stripe, reception, until, grace)| {
+            let (from, elapsed) = self.last_seen(reception, until)?;
+            let speed = position::blocks_per_second(&self.layout, stripe, self.board.parity);
+            Some(reception.finished_by(from + speed * elapsed.as_secs_f64() + grace))
+        });
+        unseen.flatten().collect()
+    }
+
     fn view(&self, now: Time, index: ChannelIndex, outbox: &Outbox) -> ChannelView {
         let stripe = &self.stripes[usize::from(index)];
         let grant = self.channels.get(&index).and_then(|channel| channel.grant.as_ref());
         let reception = grant.and_then(|grant| grant.reception.as_ref());
-        let (from, elapsed) = match reception.and_then(Reception::position) {
-            Some((position, at)) => (position, now - at),
+        let (from, elapsed) = match reception.and_then(|r| self.last_seen(r, now)) {
+            Some(seen) => seen,
             None => {
                 let share = f64::from(self.board.positions[usize::from(index)]) / 65536.0;
                 (share * f64::from(stripe.blocks), self.keyring.fleet_time(now) - self.board.at)
@@ -357,23 +411,17 @@ impl Tuner {
         }
     }
 
-    fn release(
-        &mut self,
-        now: Time,
-        index: ChannelIndex,
-        reason: Reason,
-        ledger: &mut Ledger,
-        outbox: &mut Outbox,
-    ) {
+    fn release(&mut self, now: Time, index: ChannelIndex, reason: Reason, outbox: &mut Outbox) {
         let Some(place) = self.granted.iter().position(|(_, i)| *i == index) else { return };
         self.granted.remove(place);
-        if let Some(reception) = self.channels[&index].reception() {
-            if reception.last_heard.is_some() {
+        let channel = self.channel(index);
+        let (id, grant) = (channel.id, channel.release(now, reason, outbox));
+        if let Some(grant) = grant {
+            if grant.reception.as_ref().is_some_and(|reception| reception.last_heard.is_some()) {
                 self.gateway.left(now);
             }
-            ledger.left(index, self.stripes[usize::from(index)].range());
+            self.trailing.push((id, index, grant, now));
         }
-        self.channel(index).release(now, reason, outbox);
         self.plan_at = now;
     }
 
