@@ -150,6 +150,10 @@ pub(crate) fn check_peers(peers: &[Peer]) -> Result<(), String> {
         if !ids.insert(peer.id) {
             return Err(format!("edge {} is listed twice", peer.id));
         }
+        // A console has one socket for all edges.
+        if peer.console_address.is_ipv4() != peers[0].console_address.is_ipv4() {
+            return Err("the edges' console addresses must be all IPv4 or all IPv6".into());
+        }
         for address in [peer.peer_address, peer.console_address] {
             check_reachable(address)?;
             if !addresses.insert(address) {

@@ -28,6 +28,7 @@ use crate::{
 };
 
 const MANIFEST: &str = "fleet.toml";
+const PROFILE: &str = "console.toml";
 const AUTHORITY_KEY: &str = "authority.key";
 const TOKEN_KEY: &str = "token.key";
 const ADMIN_CERTIFICATE: &str = "admin.pem";
@@ -91,6 +92,13 @@ impl FleetDir {
         if Self::exists(&path) {
             return Err(Error::invalid(&path, "there is a fleet here already"));
         }
+        let names = [PROFILE, AUTHORITY_KEY, TOKEN_KEY, ADMIN_CERTIFICATE, ADMIN_KEY];
+        if let Some(taken) = names.map(|name| path.join(name)).iter().find(|file| file.exists()) {
+            return Err(Error::invalid(
+                taken,
+                "a new fleet would overwrite this: use another folder",
+            ));
+        }
         let count = u16::try_from(spec.edges.len()).map_err(|_| too_many_edges(&path))?;
         let edges: Vec<_> = (0..count).zip(&spec.edges).map(|(id, e)| e.peer(EdgeId(id))).collect();
         check(&edges, &spec.provider).map_err(|cause| Error::invalid(&path, cause))?;
@@ -153,17 +161,22 @@ impl FleetDir {
 
     /// What a console needs to reach this fleet.
     pub fn console_profile(&self) -> ConsoleProfile {
+        let mut network = self.manifest.network.clone();
+        // The edges' interface means nothing on a console.
+        if let Network::Kernel { interface, .. } = &mut network {
+            *interface = None;
+        }
         ConsoleProfile {
             version: Version,
             edges: self.edges().iter().map(|edge| edge.console_address).collect(),
             authority: self.manifest.authority.clone(),
-            network: self.manifest.network.clone(),
+            network,
         }
     }
 
     /// Where the console profile is written.
     pub fn console_profile_path(&self) -> PathBuf {
-        self.path.join("console.toml")
+        self.path.join(PROFILE)
     }
 
     /// Mutual TLS for admin commands.
@@ -257,7 +270,7 @@ impl FleetDir {
         config.save(self.edge_config_path(id))
     }
 
-    /// The manifest goes last: a folder without one is an unfinished `create`, which may be redone.
+    /// The manifest goes last, so a folder that has one is complete.
     fn save(&self) -> Result<(), Error> {
         self.console_profile().save(self.console_profile_path())?;
         write_toml(&self.path.join(MANIFEST), &self.manifest)

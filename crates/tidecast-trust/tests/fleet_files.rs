@@ -8,6 +8,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use fixture::{edge, fleet, spec};
+use tidecast_net::Network;
 use tidecast_proto::ids::EdgeId;
 use tidecast_trust::{ConsoleProfile, EdgeConfig, FleetDir};
 
@@ -41,7 +42,10 @@ fn an_edge_folder_and_a_profile_work_alone_somewhere_else() {
     let config = EdgeConfig::load(moved.join("edge.toml")).unwrap();
     assert_eq!(config.data_dir, moved.join("data"));
     assert_eq!(config.provider, spec().provider);
-    assert_eq!(ConsoleProfile::load(profile).unwrap().edges.len(), 2);
+    assert_eq!(config.network, spec().network);
+    let profile = ConsoleProfile::load(profile).unwrap();
+    assert_eq!(profile.edges.len(), 2);
+    assert_eq!(profile.network, Network::Kernel { interface: None, ttl: 16 });
 }
 
 #[test]
@@ -67,6 +71,7 @@ fn a_wrong_config_names_the_cause() {
         ("25Mbit", "25Gbit", "slowest line is faster"),
         ("id = 1", "id = 0", "edge 0 is listed twice"),
         ("127.0.0.2:4433", "0.0.0.0:4433", "0.0.0.0:4433 is not an address"),
+        ("127.0.0.2:4433", "[::1]:4433", "all IPv4 or all IPv6"),
         ("edge.key", "../edge-1/edge.key", "doesn't go with"),
         ("edge.pem", "../edge-1/edge.pem", "not the certificate of edge-0"),
         ("edge.pem", "absent.pem", "absent.pem: No such file"),
@@ -81,6 +86,8 @@ fn a_wrong_config_names_the_cause() {
 fn an_existing_fleet_is_never_overwritten() {
     let (_scratch, fleet) = fleet();
     let key = fs::read(fleet.path().join("authority.key")).unwrap();
+    assert!(FleetDir::create(fleet.path(), &spec()).is_err());
+    fs::remove_file(fleet.path().join("fleet.toml")).unwrap();
     assert!(FleetDir::create(fleet.path(), &spec()).is_err());
     assert_eq!(fs::read(fleet.path().join("authority.key")).unwrap(), key);
 }

@@ -11,6 +11,7 @@ use indicatif::DecimalBytes;
 use tidecast_console::{
     Control, Download, Error, Event, FileSink, Name, Options, Progress, Refusal, SinkError,
 };
+use tidecast_net::Network;
 use tidecast_proto::ids::ConsoleId;
 use tidecast_trust::units::{Rate, Span};
 use tidecast_trust::{ConsoleProfile, FleetDir, read_text};
@@ -53,6 +54,9 @@ pub struct Get {
     /// The most to take from the line, multicast included, such as 50Mbit
     #[arg(long, value_name = "RATE")]
     max_rate: Option<Rate>,
+    /// The interface on which to join channels [default: the routing table's choice]
+    #[arg(long)]
+    interface: Option<String>,
     /// Join no channel
     #[arg(long)]
     unicast_only: bool,
@@ -117,10 +121,13 @@ impl Get {
 
     fn options(&self) -> Result<Options> {
         let fleet = || FleetDir::open(self.fleet.as_ref().expect("clap demands one or the other"));
-        let profile = match &self.profile {
+        let mut profile = match &self.profile {
             Some(path) => ConsoleProfile::load(path)?,
             None => fleet()?.console_profile(),
         };
+        if let Network::Kernel { interface, .. } = &mut profile.network {
+            *interface = self.interface.clone().or(interface.take());
+        }
         let token = match &self.token_file {
             Some(path) => read_text(path)?.trim().to_owned(),
             None => fleet()?.token_issuer()?.issue(&self.console, OWN_TOKEN_LIFE),

@@ -32,7 +32,7 @@ pub struct Init {
     /// The fastest line on sale
     #[arg(long, value_name = "RATE", default_value = "1Gbit")]
     fastest_line: Rate,
-    /// The interface on which edges send multicast [default: that of the edge's address]
+    /// The interface on which edges send multicast [default: the routing table's choice]
     #[arg(long)]
     interface: Option<String>,
     /// The hop limit of multicast packets
@@ -49,7 +49,7 @@ pub struct Ports {
     #[arg(long, value_name = "PORT", default_value_t = 4433)]
     console_port: u16,
     /// The UDP port for other edges and admin commands
-    #[arg(long, value_name = "PORT", default_value_t = 4434)]
+    #[arg(long, value_name = "PORT", default_value_t = 4435)]
     peer_port: u16,
     /// Where metrics and the health check are served, with no authentication
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:9433")]

@@ -51,7 +51,9 @@ fn release(bridge: &Bridge) {
     let before = EDGES.map(|edge| bridge.bytes(edge, SENT));
     let sent = |id: usize| bridge.bytes(EDGES[id], SENT) - before[id];
     let mut consoles = CONSOLES.map(|host| {
-        let get = format!("get --fleet fleet patch --console home-{host} -o copy-{host}");
+        let get = format!(
+            "get --fleet fleet patch --interface eth0 --console home-{host} -o copy-{host}"
+        );
         bridge.on_new_host(host, || desk.start(&get))
     });
     let has_a_third = |host: u8| bridge.bytes(host, RECEIVED) > OBJECT / 3;
