@@ -41,6 +41,10 @@ pub struct Record {
     pub fabric_packets: u64,
     /// Packets lost to an overloaded host and not to the scenario.
     pub unplanned_drops: u64,
+    /// Packets that its part of the fabric handled 50 ms or more after their time.
+    pub late_packets: u64,
+    /// The furthest that its part of the fabric fell behind.
+    pub worst_lag: Duration,
     /// What the packet checker made of its edges' channel packets.
     pub packets: Findings,
     /// Reasons why the run is void, such as a process that could not start.
@@ -229,6 +233,8 @@ impl Record {
             channels: Vec::new(),
             fabric_packets: 0,
             unplanned_drops: 0,
+            late_packets: 0,
+            worst_lag: Duration::ZERO,
             packets: Findings::default(),
             void: Vec::new(),
         }

@@ -54,6 +54,8 @@ impl Measured {
         }
         record.fabric_packets = counters.health.packets;
         record.unplanned_drops = counters.health.unplanned_drops;
+        record.late_packets = counters.health.late_packets;
+        record.worst_lag = counters.health.worst_lag;
         record.packets = findings;
     }
 }

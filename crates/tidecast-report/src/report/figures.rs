@@ -71,7 +71,7 @@ tables! {
     /// How far the run itself can be trusted.
     Fabric {
         unplanned_drops: u64, packets: u64, checked_packets: u64, unchecked_packets: u64,
-        missing_hosts: u64,
+        missing_hosts: u64, late_packets: u64, worst_lag_s: f64,
     }
 }
 
@@ -112,6 +112,8 @@ impl Figures {
             fabric: Fabric {
                 unplanned_drops: merged.unplanned_drops,
                 packets: merged.fabric_packets,
+                late_packets: merged.late_packets,
+                worst_lag_s: seconds(merged.worst_lag),
                 checked_packets: merged.packets.checked,
                 unchecked_packets: merged.packets.unchecked.values().sum(),
                 missing_hosts: u64::from(merged.hosts) - merged.hosts_heard.len() as u64,

@@ -44,6 +44,8 @@ pub(super) struct Merged {
     pub longest_gap: Duration,
     pub fabric_packets: u64,
     pub unplanned_drops: u64,
+    pub late_packets: u64,
+    pub worst_lag: Duration,
     pub packets: Findings,
     pub void: Vec<String>,
 }
@@ -102,6 +104,8 @@ impl Merged {
         self.ended = self.ended.max(record.ended);
         self.fabric_packets += record.fabric_packets;
         self.unplanned_drops += record.unplanned_drops;
+        self.late_packets += record.late_packets;
+        self.worst_lag = self.worst_lag.max(record.worst_lag);
         let whose = if self.hosts > 1 { format!("host {host}: ") } else { String::new() };
         self.void.extend(record.void.iter().map(|reason| format!("{whose}{reason}")));
         Ok(())

@@ -34,6 +34,15 @@ impl fmt::Display for Report {
             scaled(backbone.peak_bps as f64, "bit/s"),
         )?;
         writeln!(f, "  unicast    {:.2}% of the bytes", 100.0 * figures.unicast_share)?;
+        let fabric = &figures.fabric;
+        if fabric.late_packets > 0 {
+            let (late, all) = (grouped(fabric.late_packets), grouped(fabric.packets));
+            writeln!(
+                f,
+                "  fabric     ran late for {late} of {all} packets, by up to {:.2} s",
+                fabric.worst_lag_s
+            )?;
+        }
         for reason in &verdict.void {
             writeln!(f, "  void       {reason}")?;
         }

@@ -48,6 +48,7 @@ fn report_json_has_every_figure_of_the_contract() {
     records[0].edges[0].cpu_ms = [[100; 10], [1500; 10], [0; 10]].concat();
     (records[0].edges[0].joins_refused, records[0].edges[1].joins_refused) = (2, 3);
     (records[0].edges[0].peak_connections, records[0].edges[1].peak_connections) = (60, 40);
+    (records[1].worst_lag, records[2].worst_lag) = (s(0.3), s(0.1));
     let json = written(&Report::merge(records).unwrap(), "report.json");
     let json: Value = serde_json::from_str(&json).unwrap();
     let stretch = json!({ "p50": 1.5, "p99": 1.99, "max": 2.0 });
@@ -70,6 +71,7 @@ fn report_json_has_every_figure_of_the_contract() {
             "longest_silence_s": 0.2, "longest_lockout_s": 0.0, "opened_after_lockout": 0,
             "members_without_key_at_switch": 0 },
         "/fabric/unplanned_drops": 0,
+        "/fabric/worst_lag_s": 0.3,
         "/verdict/exit_code": 0,
     });
     for (path, value) in expected.as_object().unwrap() {
