@@ -136,12 +136,19 @@ pub async fn remove(node: &Node, edge: EdgeId) -> Result<Outcome, Refusal> {
     let membership = node.membership();
     let reachable = node.mesh.reachable();
     let staying: Vec<_> = membership.voter_ids().filter(|voter| voter.edge != edge).collect();
-    let up = staying
-        .iter()
-        .filter(|voter| **voter == node.id || reachable.contains(&voter.edge))
-        .count();
-    if up <= staying.len() / 2 {
+    let up = staying.iter().filter(|voter| **voter == node.id || reachable.contains(&voter.edge));
+    if up.clone().count() <= staying.len() / 2 {
         return Ok(Err(Rejection::NeededForQuorum(edge)));
+    }
+    // An edge with a new disk is reachable, but its lost disk is the voter until it has the log.
+    let disks = node.disks.lock().unwrap().clone();
+    let votes = |voter: &NodeId| {
+        *voter == node.id
+            || (disks.get(&voter.edge) == Some(&voter.disk)
+                && node.metrics(|metrics| holds(metrics, voter, 0)))
+    };
+    if up.filter(|voter| votes(voter)).count() <= staying.len() / 2 {
+        return Err(Refusal::Recovering);
     }
     if edge == node.id.edge {
         // The others stop listening to an edge as soon as it is removed, so its successor does that.
