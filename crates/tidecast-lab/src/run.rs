@@ -25,7 +25,7 @@ use crate::{bundle, objects};
 /// Room for each log of a run on one machine.
 const LOG_BYTES: usize = 4 << 20;
 /// Room for all the logs of one host among many, whose output has to be gathered.
-const HOST_LOG_BYTES: usize = 160_000;
+const HOST_LOG_BYTES: usize = 100_000;
 /// Every run makes this file, so a folder that has it is the lab's to clear.
 const FABRIC_LOG: &str = "logs/fabric.log";
 const OUTPUT_FOLDERS: [&str; 4] = ["scratch", "objects", "files", "logs"];
@@ -189,6 +189,7 @@ pub fn run(
         profile: fleet.console_profile(),
         tokens: fleet.token_issuer()?,
         multicast: !options.unicast_only,
+        own: own_consoles,
         diaries,
         copies: options.keep_files.then(|| folder("files")).transpose()?,
         own_logs: options.console_logs.then(|| folder("logs/consoles")).transpose()?,
@@ -207,7 +208,7 @@ pub fn run(
         exchange,
         happenings,
     };
-    let record = stage.play(briefing, own_consoles, &sender, progress)?;
+    let record = stage.play(briefing, &sender, progress)?;
     record.save(&out).at(&out)?;
     Ok(record)
 }

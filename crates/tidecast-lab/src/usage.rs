@@ -47,3 +47,8 @@ pub(crate) fn cpu_time(pid: Pid) -> io::Result<Duration> {
     let ticks: u64 = times.sum::<Result<_, _>>().map_err(io::Error::other)?;
     Ok(Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64))
 }
+
+/// The cores that this process may use.
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

@@ -19,11 +19,8 @@ use crate::usage::Memory;
 
 const MEMORY_INTERVAL: Duration = Duration::from_secs(2);
 const STALL_POLL: Duration = Duration::from_millis(20);
-/// Real consoles take nothing from the edges' and the network's processors.
-const NICENESS: i32 = 5;
 
 pub(crate) fn main(path: &Path) -> Result<(), Error> {
-    rustix::process::nice(NICENESS).to("lower a console's priority")?;
     let mut brief = None;
     diary::read(path, 0, |_, note| {
         if let Note::Brief(found) = note {
@@ -31,8 +28,9 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
         }
     })
     .at(path)?;
-    let Brief { profile, token, object, multicast, truth, copy, stall_file } =
+    let Brief { profile, token, object, multicast, niceness, truth, copy, stall_file } =
         brief.ok_or(io::ErrorKind::InvalidData).at(path)?;
+    rustix::process::nice(niceness).to("lower a console's priority")?;
     let truth = match truth {
         Truth::Seeded { seed, size } => ObjectBytes::seeded(seed, object.as_str(), size),
         Truth::File(file) => ObjectBytes::file(&file).at(&file)?,

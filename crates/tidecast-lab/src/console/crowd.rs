@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use tidecast_report::record::ConsoleRecord;
-use tidecast_report::scenario::Action;
+use tidecast_report::scenario::{Action, Event};
 
 use super::diary::{self, Diary, Note};
 use super::launcher::{Briefing, Launched, Launcher};
@@ -59,13 +59,8 @@ enum Life {
 }
 
 impl Crowd {
-    pub fn new(
-        briefing: Briefing,
-        mut own: Vec<u32>,
-        clock: Clock,
-        happenings: &mpsc::Sender<Happening>,
-    ) -> Self {
-        let briefing = Arc::new(briefing);
+    pub fn new(briefing: Briefing, clock: Clock, happenings: &mpsc::Sender<Happening>) -> Self {
+        let (mut own, briefing) = (briefing.own.clone(), Arc::new(briefing));
         own.sort_by_key(|&console| {
             std::cmp::Reverse(briefing.cast.consoles[console as usize].arrives)
         });
@@ -98,7 +93,6 @@ impl Crowd {
         Launched { console: number, process }: Launched,
     ) -> Result<(), Error> {
         let console = self.console(number);
-        console.life = Life::Dead;
         console.life = Life::Running(process.to("start a console")?);
         self.settle(number)
     }
@@ -132,40 +126,41 @@ impl Crowd {
             .collect()
     }
 
-    /// Applies, or undoes, what an event does to a console's process. `lasts` is the event's.
-    pub fn hit(
-        &mut self,
-        number: u32,
-        action: Action,
-        lasts: Option<Duration>,
-        undo: bool,
-    ) -> Result<(), Error> {
-        let (now, stall_file) = (self.clock.elapsed(), self.briefing.stall_file(number));
-        let console = self.console(number);
+    /// Applies, or undoes, what an event does to consoles' processes.
+    pub fn hit(&mut self, numbers: &[u32], event: &Event, undo: bool) -> Result<(), Error> {
+        let now = self.clock.elapsed();
         let step = |count: &mut u32| *count = if undo { *count - 1 } else { *count + 1 };
-        match action {
-            Action::Kill { .. } => {
-                step(&mut console.kills);
-                console.killed_for_good |= lasts.is_none();
-            }
-            Action::Pause => step(&mut console.pauses),
-            Action::StallReader => {
-                step(&mut console.stalls);
-                let stalled = console.stalls > 0;
-                return if stalled {
-                    fs::write(&stall_file, "")
-                } else {
-                    fs::remove_file(&stall_file)
+        for &number in numbers {
+            let stall_file = self.briefing.stall_file(number);
+            let console = self.console(number);
+            match event.action {
+                Action::Kill { .. } => {
+                    step(&mut console.kills);
+                    console.killed_for_good |= event.lasts.is_none();
+                    // All die at once, and are reaped afterwards.
+                    if let Life::Running(process) = &console.life {
+                        let memory =
+                            Memory::of(process.pid()).map_or(0, |used| used.peak_private());
+                        process.signal(Signal::KILL);
+                        self.note(number, &Note::PrivateBytes(memory))?;
+                    }
                 }
-                .at(&stall_file);
+                Action::Pause => step(&mut console.pauses),
+                Action::StallReader => {
+                    step(&mut console.stalls);
+                    match console.stalls {
+                        0 => fs::remove_file(&stall_file).at(&stall_file)?,
+                        _ => fs::write(&stall_file, "").at(&stall_file)?,
+                    }
+                }
+                Action::Revoke => {
+                    console.revoked = Some(now);
+                    self.note(number, &Note::Revoked)?;
+                }
+                _ => return Ok(()),
             }
-            Action::Revoke => {
-                console.revoked = Some(now);
-                return self.note(number, &Note::Revoked);
-            }
-            _ => return Ok(()),
         }
-        self.settle(number)
+        numbers.iter().try_for_each(|&number| self.settle(number))
     }
 
     pub fn removal_confirmed(&mut self, number: u32, locked_out_from: u64) {
@@ -177,14 +172,12 @@ impl Crowd {
         let now = self.clock.elapsed();
         let console = self.console(number);
         match &console.life {
-            Life::Running(process) if console.kills > 0 => {
-                let memory = Memory::of(process.pid()).map_or(0, |memory| memory.peak_private());
+            Life::Running(_) if console.kills > 0 => {
                 let for_good = console.killed_for_good;
                 console.stop(if for_good { Life::Ended(now) } else { Life::Dead });
                 if for_good {
                     self.active.remove(&number);
                 }
-                self.note(number, &Note::PrivateBytes(memory))?;
                 self.note(number, &Note::Killed)?;
             }
             Life::Running(process) => {
@@ -232,11 +225,11 @@ impl Crowd {
         progress
     }
 
-    /// Freezes every console, so that none sees the edges go.
-    pub fn freeze(&self) {
+    /// Kills every console at once, before any sees the edges go.
+    pub fn kill_all(&self) {
         for console in self.arrived.values() {
             if let Life::Running(process) = &console.life {
-                process.signal(Signal::STOP);
+                process.signal(Signal::KILL);
             }
         }
     }

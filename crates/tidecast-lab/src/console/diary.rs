@@ -60,6 +60,7 @@ pub(super) struct Brief {
     pub token: String,
     pub object: Name,
     pub multicast: bool,
+    pub niceness: i32,
     pub truth: Truth,
     pub copy: Option<PathBuf>,
     /// The application takes no bytes while this file exists.

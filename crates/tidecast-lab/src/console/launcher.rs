@@ -16,8 +16,11 @@ use super::diary::{Brief, Diary, Note, Truth};
 use crate::child::{self, Part, Process};
 use crate::log::Log;
 use crate::play::Happening;
+use crate::usage::cores;
 
 const MAX_THREADS: usize = 16;
+/// A crowd together weighs with the scheduler as this many ordinary processes on each core.
+const CROWD_WEIGHT: f64 = 8.0;
 /// Tokens outlive any run, and any clock that an event skews.
 const TOKEN_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
 
@@ -29,6 +32,8 @@ pub(crate) struct Briefing {
     pub profile: ConsoleProfile,
     pub tokens: TokenIssuer,
     pub multicast: bool,
+    /// This host's consoles.
+    pub own: Vec<u32>,
     pub diaries: PathBuf,
     /// Where copies go, if they are kept.
     pub copies: Option<PathBuf>,
@@ -48,7 +53,7 @@ pub(super) struct Launcher(Vec<(mpsc::Sender<u32>, JoinHandle<()>)>);
 
 impl Launcher {
     pub fn start(briefing: &Arc<Briefing>, results: &mpsc::Sender<Happening>) -> Self {
-        let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+        let threads = cores().min(MAX_THREADS);
         let start_thread = |_| {
             let (briefing, results) = (briefing.clone(), results.clone());
             // It holds each console once at most.
@@ -124,6 +129,7 @@ impl Briefing {
             token: self.tokens.issue(&name, TOKEN_LIFE),
             object: object.name.clone(),
             multicast: self.multicast,
+            niceness: niceness(self.own.len()),
             truth: match &object.file {
                 Some(file) => Truth::File(std::path::absolute(file)?),
                 None => Truth::Seeded { seed: self.scenario.seed, size: object.size },
@@ -132,4 +138,11 @@ impl Briefing {
             stall_file: stalls.then(|| self.stall_file(number)),
         })
     }
+}
+
+/// Real consoles take no processor time from edges or the network. Each step of niceness divides
+/// a process's weight by 1.25.
+fn niceness(consoles: usize) -> i32 {
+    let excess = consoles as f64 / cores() as f64 / CROWD_WEIGHT;
+    (excess.log(1.25).ceil() as i32).clamp(0, 19)
 }

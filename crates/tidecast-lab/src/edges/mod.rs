@@ -212,8 +212,7 @@ impl Edge {
         config.key_log = Some(key_log(fleet, id));
         config.wall_clock_offset_file = Some(skew_file(&path));
         if setup.own.len() > 1 {
-            let cores = std::thread::available_parallelism().map_or(1, usize::from);
-            config.threads = Some(cores.div_ceil(2 * setup.own.len()));
+            config.threads = Some(usage::cores().div_ceil(2 * setup.own.len()));
         }
         let mut relays = BTreeMap::new();
         if scenario.events.iter().any(|event| event.action == Action::Isolate) {

@@ -78,10 +78,11 @@ impl Tally {
     pub fn conclusions(&mut self, now: Duration) -> Vec<Fact> {
         let mut facts = std::mem::take(&mut self.to_pass_on);
         let waited = self.fleet_up.is_some_and(|since| now >= since + WAIT_FOR_HOSTS);
-        if !self.started && (waited || !self.hosts.contains(&Host::Absent)) {
+        let hopeless = self.hosts[..self.edge_hosts].contains(&Host::Lost);
+        if !self.started && (waited || hopeless || !self.hosts.contains(&Host::Absent)) {
             self.started = true;
-            let missing =
-                self.hosts[..self.edge_hosts].iter().position(|&host| host != Host::Ready);
+            let find = |state| self.hosts[..self.edge_hosts].iter().position(|&host| host == state);
+            let missing = find(Host::Lost).or(find(Host::Absent));
             facts.push(match missing {
                 Some(host) => Fact::Failed(format!("host {host}, which runs edges, is missing")),
                 None => Fact::TimeZero(Clock::propose(self.hosts.len())),

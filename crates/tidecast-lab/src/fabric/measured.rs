@@ -1,13 +1,18 @@
 //! What the fabric counted, in a record's terms.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use tidecast_fabric::{Counters, Series};
+use tidecast_fabric::{Counters, Health, Series};
 use tidecast_report::checker::Findings;
 use tidecast_report::record::{ChannelRecord, LinkRecord, Traffic};
 use tidecast_report::{Record, Scenario};
 
 use super::topology::all_copies;
 use crate::clock::Clock;
+
+/// A fabric that falls further behind drops nothing, but may break promises by itself.
+const MAX_LAG: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Measured {
@@ -57,5 +62,16 @@ impl Measured {
         record.late_packets = counters.health.late_packets;
         record.worst_lag = counters.health.worst_lag;
         record.packets = findings;
+        let Health { late_packets, packets, worst_lag, .. } = counters.health;
+        let lag = format!(
+            "the fabric on host {} fell {worst_lag:.1?} behind, and was late with {late_packets} of \
+             {packets} packets",
+            record.host
+        );
+        if worst_lag > MAX_LAG {
+            record.void.push(lag);
+        } else if late_packets > packets / 1000 {
+            tracing::warn!("{lag}");
+        }
     }
 }

@@ -16,6 +16,7 @@ use super::forger::{Forger, Forgeries};
 use super::topology::indices_of;
 use super::{Measured, NodeSetup, Request, receive, send};
 use crate::error::{At, Error, cannot};
+use crate::usage::cores;
 
 /// The backbone rate that each tap is given to check.
 const BPS_PER_TAP: u64 = 2_000_000_000;
@@ -33,8 +34,7 @@ pub(crate) fn main(file: &Path) -> Result<(), Error> {
     let capture = setup.capture.as_deref().filter(|_| runs_edges);
     let checker =
         Checker::start(&scenario, setup.key_logs.clone(), capture).to("start the checker")?;
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    let taps = (scenario.links[0].rate_bps.div_ceil(BPS_PER_TAP) as usize).min(cores);
+    let taps = (scenario.links[0].rate_bps.div_ceil(BPS_PER_TAP) as usize).min(cores());
     let options = Options { workers: None, taps: if runs_edges { taps } else { 0 } };
     let (node, taps) =
         Node::start(&setup.fabric, setup.host, options).map_err(cannot("start the fabric"))?;

@@ -77,9 +77,7 @@ impl Play {
             return self.stage.edges.begin(index, event.action, &hit.edges);
         }
         self.stage.node.begin(index, &hit.consoles)?;
-        for &console in &hit.consoles {
-            self.crowd.hit(console, event.action, event.lasts, false)?;
-        }
+        self.crowd.hit(&hit.consoles, event, false)?;
         if event.action == Action::Revoke && !hit.consoles.is_empty() {
             let name = |&console: &u32| self.stage.cast.consoles[console as usize].name(&scenario);
             self.stage.operator.revoke(index, hit.consoles.iter().map(name).collect());
@@ -95,9 +93,7 @@ impl Play {
             self.stage.node.end(index)?;
         }
         for hit in self.stage.record.events.iter_mut().filter(|hit| hit.event == index) {
-            for &console in &hit.consoles {
-                self.crowd.hit(console, event.action, event.lasts, true)?;
-            }
+            self.crowd.hit(&hit.consoles, &event, true)?;
             hit.until = Some(self.clock.elapsed());
         }
         Ok(())

@@ -85,11 +85,9 @@ struct Play {
 }
 
 impl Stage {
-    /// Plays the scenario with `own` as this host's consoles.
     pub fn play(
         mut self,
         briefing: Briefing,
-        own: Vec<u32>,
         happenings: &mpsc::Sender<Happening>,
         mut progress: Option<&mut dyn FnMut(Progress)>,
     ) -> Result<Record, Error> {
@@ -111,7 +109,7 @@ impl Stage {
         let releases =
             objects.filter_map(|(index, object)| Some((object.publish_at?, Cue::Publish(index))));
         let cues = events.chain(releases).chain([(CHECK_INTERVAL, Cue::Check)]).collect();
-        let crowd = Crowd::new(briefing, own, clock, happenings);
+        let crowd = Crowd::new(briefing, clock, happenings);
         let (candidates, censuses, told_finished, over) = Default::default();
         let mut play =
             Play { crowd, stage: self, clock, cues, candidates, censuses, told_finished, over };
@@ -243,7 +241,7 @@ impl Play {
         let Self { crowd, mut stage, clock, .. } = self;
         let mut record = stage.record;
         record.ended = clock.elapsed();
-        crowd.freeze();
+        crowd.kill_all();
         stage.exchange.tell(Fact::Over);
         drop(stage.operator);
         stage.edges.measure(Some(record.ended.as_secs() as usize));
