@@ -16,7 +16,7 @@ use crate::model::{MILLISECOND, Nanos, SECOND};
 
 /// Multicast is held this long, or longer on a line that would bring under `SMALL_BATCH` bytes meanwhile.
 const USUAL_HOLD: Nanos = 20 * MILLISECOND;
-const LONGEST_HOLD: Nanos = 160 * MILLISECOND;
+const LONGEST_HOLD: Nanos = 360 * MILLISECOND;
 const SMALL_BATCH: u64 = 32_000;
 /// A fast line's batch is cut off here, so that it is still in cache when the console reads it.
 const LARGE_BATCH: u64 = 512_000;

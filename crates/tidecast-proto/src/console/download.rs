@@ -31,9 +31,9 @@ const BOARD_INTERVAL: Duration = Duration::from_secs(5);
 /// Channels, keys and the line are looked over this often.
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Waking costs more than the work, so the watch waits this long for a packet to wake the console.
-const LONGEST_SLEEP: Duration = Duration::from_millis(300);
+const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 /// A console that has not run for this long was paused, and blames no one for that time.
-const ASLEEP: Duration = Duration::from_millis(800);
+const ASLEEP: Duration = Duration::from_millis(1000);
 /// With no block for this long the console says so, and again after each `STALL_REPEAT`.
 const STALL: Duration = Duration::from_millis(4500);
 const STALL_REPEAT: Duration = Duration::from_millis(2200);
@@ -78,6 +78,8 @@ pub struct Download {
     unconfirmed: Option<u64>,
     started: Time,
     last_run: Time,
+    /// When the first channel packet since then came off the line.
+    batch_began: Option<Time>,
     awake_since: Time,
     next_watch: Time,
     last_report: Time,
@@ -107,6 +109,7 @@ impl Download {
             unconfirmed: None,
             started: now,
             last_run: now,
+            batch_began: None,
             awake_since: now,
             next_watch: now,
             last_report: now,
@@ -198,6 +201,7 @@ impl Download {
     /// Takes in a multicast datagram, which it overwrites.
     pub fn hear_channel(&mut self, arrived: Time, packet: &mut [u8]) {
         self.line.note(arrived, packet.len());
+        self.batch_began.get_or_insert(arrived);
         let transfer = self.transfer.as_mut();
         if transfer.and_then(|t| t.hear_channel(arrived, packet, &mut self.outbox)).is_none() {
             self.dropped_packets += 1;
@@ -282,6 +286,9 @@ impl Download {
         let allowed = Allowed { multicast: self.settings.multicast, cap_bps: self.cap_bps };
         let Some(transfer) = &mut self.transfer else { return now + LONGEST_SLEEP };
         let outbox = &mut self.outbox;
+        if let Some(began) = self.batch_began.take() {
+            transfer.tuner.note_handover(now - began);
+        }
         transfer.tuner.end_trails(now, &mut transfer.ledger);
         if watch {
             transfer.tuner.watch(now, self.awake_since, outbox);

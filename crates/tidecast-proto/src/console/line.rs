@@ -24,13 +24,22 @@ pub(super) struct Line {
     last_arrival: Time,
     started: Time,
     samples: Vec<f32>,
-    fresh: Option<f32>,
+    fresh: bool,
+    /// The last few measurements.
+    recent: [f32; 3],
 }
 
 impl Line {
     pub fn new() -> Self {
         let (last_arrival, started) = Default::default();
-        Self { bits: 0, last_arrival, started, samples: Vec::with_capacity(SAMPLES), fresh: None }
+        Self {
+            bits: 0,
+            last_arrival,
+            started,
+            samples: Vec::with_capacity(SAMPLES),
+            fresh: false,
+            recent: [f32::MAX; 3],
+        }
     }
 
     pub fn note(&mut self, arrived: Time, udp_payload: usize) {
@@ -45,15 +54,18 @@ impl Line {
         }
         self.samples.push(bits as f32 / gap.as_secs_f32());
         if self.samples.len() == SAMPLES {
-            self.fresh = self.glance();
+            self.fresh = true;
+            self.recent.rotate_left(1);
+            self.recent[2] = self.glance().unwrap_or(f32::MAX);
             self.samples.clear();
             self.started = (self.started + INTERVAL).max(arrived - INTERVAL);
         }
     }
 
-    /// A full measurement, in bits a second, if one has ended since the last call.
+    /// If a measurement has ended since the last call, the least of the last few, in bits a
+    /// second. Reordering can make one too high, but hardly several running.
     pub fn measurement(&mut self) -> Option<f32> {
-        self.fresh.take()
+        std::mem::take(&mut self.fresh).then(|| self.recent.into_iter().fold(f32::MAX, f32::min))
     }
 
     /// What the gaps so far suggest. With few of them, it may be far too low.

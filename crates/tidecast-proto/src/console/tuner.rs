@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::channel::{Channel, Grant};
@@ -22,7 +23,7 @@ use crate::time::Time;
 /// A join that has brought nothing for this long has failed. It outlasts a failover.
 const JOIN_SILENCE: Duration = Duration::from_millis(700);
 /// A channel that was flowing has failed after this long.
-const FLOW_SILENCE: Duration = Duration::from_millis(1300);
+const FLOW_SILENCE: Duration = Duration::from_millis(1000);
 /// How long a failed channel is passed over.
 const AVOID: Duration = Duration::from_secs(2);
 /// While no multicast comes, one channel stays joined, and is changed this often.
@@ -34,8 +35,8 @@ const KEY_GRACE: Duration = Duration::from_secs(1);
 /// Keys that were asked for ahead, and then not used, are given back after this long.
 const UNUSED_GRANT: Duration = Duration::from_secs(1);
 
-/// Packets may be handed over in batches, up to this long after they came off the line.
-const HANDOVER: Duration = Duration::from_millis(220);
+/// Packets may be handed over in batches, this long after they came off the line.
+const HANDOVER: RangeInclusive<Duration> = Duration::from_millis(60)..=Duration::from_millis(500);
 
 pub(super) struct Tuner {
     layout: Layout,
@@ -51,6 +52,8 @@ pub(super) struct Tuner {
     trailing: Vec<(ChannelId, ChannelIndex, Box<Grant>, Time)>,
     /// When the latest packet to be handed over came off the line.
     pub heard_until: Time,
+    /// How late packets have been handed over lately, with a margin.
+    handover: Duration,
     asked: BTreeMap<ChannelIndex, Time>,
     avoided: BTreeMap<ChannelIndex, Time>,
     grant_delay: Duration,
@@ -77,6 +80,7 @@ impl Tuner {
             granted: Vec::new(),
             trailing: Vec::new(),
             heard_until: Time::default(),
+            handover: *HANDOVER.end(),
             asked: BTreeMap::new(),
             avoided: BTreeMap::new(),
             grant_delay: Duration::from_millis(40),
@@ -227,7 +231,9 @@ impl Tuner {
     pub fn watch(&mut self, now: Time, awake_since: Time, outbox: &mut Outbox) {
         self.gateway.review(now);
         self.avoided.retain(|_, until| now < *until);
-        let heard_lately = |r: &Reception| r.last_heard.is_some_and(|at| now - at < JOIN_SILENCE);
+        let heard_until = self.heard_until.max(now - self.handover);
+        let heard_lately =
+            |r: &Reception| r.last_heard.is_some_and(|at| heard_until - at < JOIN_SILENCE);
         let delivering = self.joined().filter(|(_, reception)| heard_lately(reception)).count();
         for (_, index) in self.granted.clone() {
             if now + KEY_MARGIN >= self.key_end(index) {
@@ -247,7 +253,7 @@ impl Tuner {
                 Some(_) => FLOW_SILENCE,
             };
             let patience = patience + reception.packet_interval() * 4;
-            if now - last_heard.unwrap_or(joined).max(awake_since) > patience {
+            if heard_until - last_heard.unwrap_or(joined).max(awake_since) > patience {
                 self.release(now, index, Reason::HighLoss, outbox);
                 if delivering == 0 {
                     self.down_since.get_or_insert(now);
@@ -261,9 +267,15 @@ impl Tuner {
         }
     }
 
+    /// Notes that a batch was handed over `late` after its first packet came off the line.
+    pub fn note_handover(&mut self, late: Duration) {
+        let late = (late + late / 4 + *HANDOVER.start() / 2).max(self.handover.mul_f32(0.97));
+        self.handover = late.clamp(*HANDOVER.start(), *HANDOVER.end());
+    }
+
     /// Closes the books on channels that were left, once their last packets are in.
     pub fn end_trails(&mut self, now: Time, ledger: &mut Ledger) {
-        let heard_until = self.heard_until.max(now - HANDOVER);
+        let heard_until = self.heard_until.max(now - self.handover);
         for (_, index, _, _) in self.trailing.extract_if(.., |trail| trail.3 < heard_until) {
             ledger.left(index, self.stripes[usize::from(index)].range());
         }
@@ -272,7 +284,7 @@ impl Tuner {
     /// When [`Self::watch`] or [`Self::end_trails`] must not be late.
     pub fn deadline(&self) -> Option<Time> {
         let trails =
-            self.trailing.iter().map(|trail| trail.3 + HANDOVER + Duration::from_millis(1));
+            self.trailing.iter().map(|trail| trail.3 + self.handover + Duration::from_millis(1));
         trails.chain(self.keys_end().map(|end| end - KEY_MARGIN)).min()
     }
 
@@ -369,7 +381,7 @@ impl Tuner {
         let (position, at) = reception.position()?;
         // While other packets came and none of its own, it was standing still.
         let unseen_from = at.max(self.heard_until - reception.packet_interval() * 3);
-        Some((position, (until - unseen_from).min(HANDOVER)))
+        Some((position, (until - unseen_from).min(self.handover)))
     }
 
     /// The blocks that should have gone by on the line, though their last packets are not in yet.
