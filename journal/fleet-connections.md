@@ -35,7 +35,7 @@ QUIC's retries back off, so a link that is silent for 0.6 s races a new connecti
 ## Idle cost is wake-ups
 
 24 edges have 552 connections. A profile put 47% of the time in the kernel, mostly in switching tasks, and no
-function of ours over 2%. Cores for all 24 edges, median of three:
+function in the program over 2%. Cores for all 24 edges, median of three:
 
 | | Idle | Each broadcasting 10 times a second |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 Raft assumes that a member remembers its votes and entries. An edge restored from a backup does not, and
-can't tell. With the gate switched off, three tests in `tidecast-fleet/src/tests/disks.rs` fail: a deposed
+can't tell. With the gate switched off, four tests in `tidecast-fleet/src/tests/disks.rs` fail: a deposed
 leader commits through the old disk, and an old disk with a lagging edge elects a leader that lacks a confirmed title.
 
 ## A floor, not a copy
