@@ -78,7 +78,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let cores =
         [threads_cpu("fabric-switch")?, threads_cpu("fabric-worker")?].map(|cpu| cpu / seconds);
     println!(
-        "{gbit:.2} of {:.2} Gbit/s, {wakes:.0} wakes/s",
+        "{gbit:.3} of {:.3} Gbit/s, {wakes:.0} wakes/s",
         (load.consoles * load.joins) as f64 * load.mbit / 1e3
     );
     println!(

@@ -45,6 +45,12 @@ impl Pipe {
         }
     }
 
+    /// Makes this one of `shards` pipes that stand for one.
+    pub fn sharded(mut self, shards: usize) -> Self {
+        self.queue.shard(shards);
+        self
+    }
+
     /// `rate_bps` is before the conditions' factor.
     pub fn set(&mut self, conditions: &Conditions, rate_bps: f64, buffer: Nanos) {
         let rate_bps = rate_bps * conditions.rate_factor;

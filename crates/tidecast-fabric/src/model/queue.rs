@@ -23,7 +23,9 @@ pub(super) struct Queue {
     clock: Nanos,
     busy_until: Nanos,
     grace: Nanos,
-    oldest: usize,
+    newest: usize,
+    /// How many of the usual 16 packets it is not bound to hold.
+    waived: usize,
     /// When each of the last few packets leaves.
     departures: [Nanos; MIN_PACKETS],
 }
@@ -33,6 +35,12 @@ impl Queue {
         self.nanos_per_byte =
             (((8 * SECOND) << FRACTION_BITS) as f64 / rate_bps.max(MIN_RATE_BPS)).ceil() as u64;
         self.buffer = buffer;
+    }
+
+    /// Makes this one of `shards` queues that together hold 16 packets at least. If each held 16,
+    /// a burst at a shard with a tiny rate would book its wire for seconds.
+    pub fn shard(&mut self, shards: usize) {
+        self.waived = MIN_PACKETS - MIN_PACKETS.div_ceil(shards);
     }
 
     /// Returns when the packet's last bit is on the wire, or `None` if the queue is full.
@@ -50,13 +58,14 @@ impl Queue {
         }
         self.grace = self.grace.max(held_up);
         let horizon = self.clock + self.grace;
-        if self.busy_until > horizon + self.buffer && self.departures[self.oldest] > horizon {
+        let oldest = self.departures[(self.newest + 1 + self.waived) % MIN_PACKETS];
+        if self.busy_until > horizon + self.buffer && oldest > horizon {
             return None;
         }
         self.busy_until = self.busy_until.max(self.clock)
             + (bytes * self.nanos_per_byte).div_ceil(1 << FRACTION_BITS);
-        self.departures[self.oldest] = self.busy_until;
-        self.oldest = (self.oldest + 1) % MIN_PACKETS;
+        self.newest = (self.newest + 1) % MIN_PACKETS;
+        self.departures[self.newest] = self.busy_until;
         Some(Moment { at: self.busy_until, held_up })
     }
 }

@@ -222,6 +222,17 @@ fn shards_of_a_link_with_room_drop_nothing_when_the_load_moves() {
     assert_eq!((carried.total(), dropped), (46_000_000, 0));
 }
 
+#[test]
+fn a_burst_at_an_idle_shard_of_a_full_link_does_not_book_it_for_long() {
+    let mut idle = Trunk::new(&topology(LineKind::default()), 0, 24, Calendar::default());
+    idle.share_out(&vec![[0; 2]], [vec![[RATE; 2]]].iter());
+    let (route, mut booked) = (idle.route([0].into_iter()), Vec::new());
+    for _ in 0..100 {
+        idle.down(&route, (0, Moment::on_time(0)), PAYLOAD, false, |_, left| booked.push(left.at));
+    }
+    assert_eq!(booked.len(), 1, "{booked:?}");
+}
+
 fn join(serial: u32, group: u8) -> Join {
     Join {
         serial,

@@ -66,7 +66,8 @@ impl Trunk {
                             nanos(settings.delay),
                             0.0,
                             stream.generator(topology.seed),
-                        ),
+                        )
+                        .sharded(shards),
                         offered_bytes: 0,
                         share: 1.0 / shards as f64,
                         room_elsewhere: shards > 1,

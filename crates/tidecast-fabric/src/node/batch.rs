@@ -8,7 +8,7 @@ use std::sync::Arc;
 use crate::model::{Moment, Nanos};
 
 /// Covers the time that a fast line holds its packets, after which a batch's memory is already mapped and warm.
-const POOLED_BATCHES: usize = 256;
+const POOLED_BATCHES: usize = 512;
 const MAX_POOLED_BYTES: usize = 8 << 20;
 
 #[derive(Debug, Default)]

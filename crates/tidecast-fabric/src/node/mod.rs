@@ -43,7 +43,7 @@ const SOCKET_BUFFER: usize = 128 << 20;
 /// How many rounds a worker may fall behind.
 const WORK_BACKLOG: usize = 1024;
 /// The fabric stands in for hardware, so it goes ahead of the processes that it serves where that is allowed.
-const NICENESS: i32 = -10;
+const NICENESS: i32 = -20;
 
 /// How a node uses its host.
 #[derive(Clone, Copy, Debug, Default)]

@@ -15,10 +15,14 @@ use crate::node::batch::{Origin, Passage};
 use crate::node::message::{Downstream, Message, Upstream};
 
 const FRAMES_PER_SOCKET: usize = 128;
+/// Keeps a batch small enough to be pooled. Larger ones cost page faults, so a switch that had
+/// fallen behind would slow down and never catch up.
+const BYTES_PER_SOCKET: usize = 400_000;
 
 impl Switch {
     /// Reads a bounded number of frames, and returns whether more may be waiting.
     pub fn read(&mut self, socket: &UdpSocket) -> bool {
+        let full = self.batch.bytes.len() + BYTES_PER_SOCKET;
         for _ in 0..FRAMES_PER_SOCKET {
             let (start, listed) = (self.batch.bytes.len(), self.batch.packets.len());
             self.batch.bytes.reserve(MAX_DATAGRAM);
@@ -32,6 +36,8 @@ impl Switch {
                 u64::from(from.and_then(|from| self.take_frame(start, from)).is_err());
             if self.batch.packets.len() == listed {
                 self.batch.bytes.truncate(start);
+            } else if self.batch.bytes.len() >= full {
+                break;
             }
         }
         true
