@@ -6,6 +6,10 @@ use crate::time::Time;
 
 /// Groups to try until a join fails. Gateways allow 4 to 25.
 const USUAL_GROUPS: usize = 16;
+const FEWEST_GROUPS: usize = 4;
+/// A join that has brought nothing for this long has failed. It outlasts a failover.
+pub(super) const JOIN_SILENCE: Duration = Duration::from_millis(700);
+const DOUBT: Duration = Duration::from_millis(150);
 /// One more group is tried this long after a join failed, and twice as late each time.
 const RETRY_GROUPS: Duration = Duration::from_secs(20);
 const FAST_LEAVE: Duration = Duration::from_millis(20);
@@ -55,23 +59,35 @@ impl Gateway {
     /// A join's first packet came after `delay`, which makes `delivering` groups.
     pub fn join_worked(&mut self, delay: Duration, delivering: usize) {
         self.proven_groups = self.proven_groups.max(delivering);
+        self.max_groups = self.max_groups.max(self.proven_groups.min(USUAL_GROUPS));
         // A channel that had to be started makes a join seem slow, so rises count for less.
         let weight = if delay < self.join_delay { 0.5 } else { 0.2 };
         let delay = delay.min(self.join_delay * 3 + FAST_LEAVE);
         self.join_delay = self.join_delay.mul_f32(1.0 - weight) + delay.mul_f32(weight);
     }
 
-    /// A join made at `joined` brought nothing, while `delivering` other groups work.
-    pub fn join_failed(&mut self, now: Time, joined: Time, delivering: usize) {
-        if delivering < self.proven_groups {
-            // It has had more than this, so a group that was left still holds the place, or the
+    /// How long to wait for a join that made `groups` groups. One that may be past the limit gets
+    /// little benefit of the doubt, as the line has a hole in it meanwhile.
+    pub fn patience(&self, groups: usize) -> Duration {
+        let doubtful = groups > self.proven_groups && self.proven_groups >= FEWEST_GROUPS;
+        if doubtful { JOIN_SILENCE.min(self.join_delay * 2 + DOUBT) } else { JOIN_SILENCE }
+    }
+
+    /// A join at `joined`, which made `groups` groups, brought nothing while others work.
+    /// Returns whether the gateway's limit explains it.
+    pub fn join_failed(&mut self, now: Time, joined: Time, groups: usize) -> bool {
+        if groups <= self.proven_groups.max(FEWEST_GROUPS) {
+            // It has had this many, so a group that was left still holds the place, or the
             // channel itself is at fault.
             self.blame_slow_leave(joined);
-        } else if delivering < self.max_groups {
-            self.max_groups = delivering.max(1);
-            self.retry_groups_at = Some(now + RETRY_GROUPS * (1 << self.failures.min(6)));
-            self.failures += 1;
+            return false;
         }
+        if groups <= self.max_groups {
+            self.failures += 1;
+            self.max_groups = groups - 1;
+            self.retry_groups_at = Some(now + RETRY_GROUPS * (1 << self.failures.min(6)));
+        }
+        true
     }
 
     /// Takes trouble at `when` for a slow leave, if one could explain it and is not yet allowed for.

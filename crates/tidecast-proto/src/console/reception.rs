@@ -24,6 +24,8 @@ const OUTAGE: Duration = Duration::from_millis(250);
 
 pub(super) struct Reception {
     pub joined: Time,
+    /// How many groups the join made.
+    pub groups: usize,
     pub last_heard: Option<Time>,
     /// The block in which the join took effect, and its first symbol seen, until a lap later.
     pub entry: Option<(BlockIndex, u8)>,
@@ -67,11 +69,12 @@ pub(super) struct Step {
 }
 
 impl Reception {
-    pub fn new(now: Time, layout: &Layout, stripe: &Stripe) -> Self {
+    pub fn new(now: Time, layout: &Layout, stripe: &Stripe, groups: usize) -> Self {
         let per_block = layout.source_symbols(0) as u64;
         let in_last = layout.source_symbols(stripe.range().end - 1) as u64;
         Self {
             joined: now,
+            groups,
             last_heard: None,
             entry: None,
             numbering: Numbering::new(layout, stripe),

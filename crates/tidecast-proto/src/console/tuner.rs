@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::channel::{Channel, Grant};
-use super::gateway::Gateway;
+use super::gateway::{Gateway, JOIN_SILENCE};
 use super::keyring::Keyring;
 use super::ledger::Ledger;
 use super::outbox::Outbox;
@@ -20,8 +20,6 @@ use crate::planner::{ChannelView, Planner, Situation};
 use crate::position;
 use crate::time::Time;
 
-/// A join that has brought nothing for this long has failed. It outlasts a failover.
-const JOIN_SILENCE: Duration = Duration::from_millis(700);
 /// A channel that was flowing has failed after this long.
 const FLOW_SILENCE: Duration = Duration::from_millis(1000);
 /// How long a failed channel is passed over.
@@ -246,21 +244,22 @@ impl Tuner {
             let Some(grant) = &mut self.channel(index).grant else { continue };
             grant.opener.drop_keys_before(oldest);
             let Some(reception) = &grant.reception else { continue };
-            let (joined, last_heard) = (reception.joined, reception.last_heard);
+            let Reception { joined, last_heard, groups, .. } = *reception;
+            let spacing = reception.packet_interval() * 4;
             let patience = match last_heard {
                 None if down => PROBE_SILENCE,
-                None => JOIN_SILENCE,
+                None => self.gateway.patience(groups),
                 Some(_) => FLOW_SILENCE,
             };
-            let patience = patience + reception.packet_interval() * 4;
-            if heard_until - last_heard.unwrap_or(joined).max(awake_since) > patience {
+
+            if heard_until - last_heard.unwrap_or(joined).max(awake_since) > patience + spacing {
                 self.release(now, index, Reason::HighLoss, outbox);
                 if delivering == 0 {
                     self.down_since.get_or_insert(now);
-                } else if last_heard.is_none() {
-                    self.gateway.join_failed(now, joined, delivering);
                 }
-                if last_heard.is_none() && self.stripes.len() > 1 {
+                let excused = last_heard.is_some()
+                    || (delivering > 0 && self.gateway.join_failed(now, joined, groups));
+                if !excused && self.stripes.len() > 1 {
                     self.avoided.insert(index, now + AVOID);
                 }
             }
@@ -339,8 +338,9 @@ impl Tuner {
         for &index in decision.join.iter().chain(&decision.soon) {
             let view = views[usize::from(index)];
             if view.granted && !view.joined && decision.join.contains(&index) {
-                let reception =
-                    Reception::new(now, &self.layout, &self.stripes[usize::from(index)]);
+                let (stripe, groups) =
+                    (&self.stripes[usize::from(index)], self.joined().count() + 1);
+                let reception = Reception::new(now, &self.layout, stripe, groups);
                 self.channel(index).join(reception, outbox);
             } else if !view.granted
                 && !view.joined
