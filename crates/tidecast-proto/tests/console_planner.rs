@@ -16,21 +16,25 @@ use world::{Home, Outcome, Title, Trouble};
 
 /// For lines of 9 to 60 Mbit/s.
 fn title(length: u64, channel_limit: Option<u32>) -> Title {
+    title_on_faster_lines(1, length, channel_limit)
+}
+
+fn title_on_faster_lines(factor: u64, length: u64, channel_limit: Option<u32>) -> Title {
     let provider = Provider {
-        slowest_line_bps: 9_000_000,
-        fastest_line_bps: 60_000_000,
-        backbone_bps: 1_500_000_000,
-        narrowest_link_bps: 1_200_000_000,
+        slowest_line_bps: factor * 9_000_000,
+        fastest_line_bps: factor * 60_000_000,
+        backbone_bps: factor * 1_500_000_000,
+        narrowest_link_bps: factor * 1_200_000_000,
     };
     let plan = plan::derive(length, &provider, channel_limit);
     let layout = Layout::new(ObjectId([0; 32]), length, plan.block_log2).unwrap();
-    Title { layout, stripes: plan.stripes, parity: 2, slowest_line: 9e6 }
+    Title { layout, stripes: plan.stripes, parity: 2, slowest_line: factor as f64 * 9e6 }
 }
 
 /// Downloads across the range of lines, each checked for what must always hold.
 fn downloads(title: &Title, groups: usize, leave_delay: f64, trouble: Trouble) -> Vec<Outcome> {
     let download = |seed: u32| {
-        let line = 9e6 * (60.0_f64 / 9.0).powf(f64::from(seed) / 11.0);
+        let line = title.slowest_line * (60.0_f64 / 9.0).powf(f64::from(seed) / 11.0);
         let outcome =
             world::download(title, Home { line, groups, leave_delay, trouble }, seed.into());
         assert!(outcome.stretch.is_finite(), "{trouble:?}: {outcome:?}");
@@ -47,6 +51,14 @@ fn an_undisturbed_console_keeps_its_line_full_without_overflow() {
     for outcome in downloads(&title(256 << 20, None), 8, 0.02, Trouble::None) {
         assert!(outcome.stretch < 1.07 && outcome.overflow == 0.0, "{outcome:?}");
         assert!(outcome.unicast < 0.003 && outcome.joins < 80, "{outcome:?}");
+    }
+}
+
+/// On a large object, many blocks arrive while the budget is still being found.
+#[test]
+fn blocks_left_over_from_the_start_do_not_make_it_switch_for_ever() {
+    for outcome in downloads(&title_on_faster_lines(16, 40 << 30, None), 8, 0.02, Trouble::None) {
+        assert!(outcome.joins < 100, "{outcome:?}");
     }
 }
 

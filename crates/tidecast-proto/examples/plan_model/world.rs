@@ -16,6 +16,9 @@ const BUDGET_SHARE: f64 = 0.985;
 /// The line's queue, in seconds.
 const BUFFER: f64 = 0.05;
 
+/// A download that takes more decisions than this counts as never finishing.
+const MOST_DECISIONS: u32 = 10_000;
+
 /// A title on the air.
 pub struct Title {
     pub layout: Layout,
@@ -121,7 +124,7 @@ pub fn download(title: &Title, home: Home, seed: u64) -> Outcome {
     let mut world = World::new(title, home, seed);
     let ideal = world.ideal();
     let (mut review_at, mut budget, mut troubled) = (0.0_f64, 0.0, false);
-    while !world.needed.is_empty() && world.now < 100.0 * ideal + 100.0 {
+    while !world.needed.is_empty() && world.outcome.decisions < MOST_DECISIONS {
         if !troubled && world.now >= world.trouble_at {
             troubled = true;
             world.interrupt();

@@ -32,7 +32,7 @@ const REVIEW: Range<f64> = 0.004..10.0;
 const LATE: (f64, f64) = (0.1, 0.01);
 /// After an upset, this many more searches, at most these seconds apart. The first channels
 /// chosen run longest, and changing one is cheap only while it has brought next to nothing.
-const SECOND_THOUGHTS: (u8, f64) = (6, 0.03);
+const SECOND_THOUGHTS: (u8, f64) = (5, 0.03);
 
 /// One console's planner for one title.
 #[derive(Debug)]
@@ -199,7 +199,7 @@ impl Planner {
         let open = situation.channels.iter().filter(|view| view.open).count();
         let room = (situation.budget_bps, situation.max_groups, open);
         let late = self.schedule.finish - expected_finish > LATE.0 + LATE.1 * outlook.horizon;
-        if std::mem::replace(&mut self.room, room) != room || late {
+        if std::mem::replace(&mut self.room, room) != room || (late && self.second_thoughts == 0) {
             self.second_thoughts = SECOND_THOUGHTS.0;
             self.search.improve(&mut self.schedule, Occasion::Upset, outlook);
         } else if self.second_thoughts > 0 {

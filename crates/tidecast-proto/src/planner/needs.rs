@@ -63,6 +63,10 @@ impl Span {
         if into >= self.length {
             return Run { wait: self.lap - into, length: self.blocks(), missed: 0.0 };
         }
+        if self.nearly_whole && into >= 1.0 {
+            // The few blocks held are from some earlier stay, and no reason to stop.
+            return self.run_on_joining(position);
+        }
         let left = self.length - into;
         // Past where it should have ended, a few symbols were lost and the end is imminent.
         let length = (left - self.last_held).max(left.min(0.02));

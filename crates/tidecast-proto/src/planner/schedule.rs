@@ -9,6 +9,8 @@ pub(super) const SLACK: f64 = 1e-9;
 const JOIN_TOLL: f64 = 0.005;
 /// What is charged for a join that has to be timed, and so may miss: seconds, and a share of the horizon.
 const TIMED_TOLL: (f64, f64) = (0.03, 0.002);
+/// The share of the horizon that is charged for leaving a channel now, so that near ties don't switch.
+const DROP_TOLL: f64 = 0.0005;
 /// With this many spans to go, the mean time at which bytes arrive counts as much as the finish.
 const FAR_FROM_THE_END: f64 = 20.0;
 
@@ -100,6 +102,7 @@ impl Schedule {
         }
         for &channel in &outlook.joined {
             if !self.is_on(channel) {
+                self.tolls += DROP_TOLL * outlook.horizon;
                 self.add(Load { channel, until: outlook.leave_delay, step: None }, outlook);
             }
         }

@@ -9,7 +9,7 @@ use super::schedule::{Schedule, Step, Turn};
 use crate::layout::Layout;
 
 /// Trials before a switch, for an object of [`USUAL_BYTES`] with [`USUAL_SPANS`] to go.
-const USUAL_TRIALS: f64 = 25.0;
+const USUAL_TRIALS: f64 = 16.0;
 const USUAL_BYTES: f64 = (256 << 20) as f64;
 const USUAL_SPANS: f64 = 16.0;
 
@@ -54,7 +54,7 @@ impl Search {
             return;
         }
         let (boost, restart_chance) =
-            if occasion == Occasion::Upset { (3.0, 0.6) } else { (1.0, 0.1) };
+            if occasion == Occasion::Upset { (4.0, 0.6) } else { (1.0, 0.1) };
         // Trials get cheaper toward the end, where they also matter most.
         let trials = USUAL_TRIALS * self.effort * boost * (USUAL_SPANS + 4.0)
             / (outlook.spans.len() as f64 + 4.0);
