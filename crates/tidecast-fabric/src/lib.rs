@@ -18,6 +18,7 @@ pub use address::edge_address;
 pub use change::{Change, ChangeId, Target};
 pub use counters::{Counters, GroupCounters, Health, LineCounters, LinkCounters, Series};
 pub use fabric::{Fabric, Placement};
+pub use model::household::Household;
 pub use node::message::recode_peer_message;
 pub use node::{Node, Options};
 pub use tap::{ChannelPacket, Tap};

@@ -2,6 +2,7 @@
 
 pub(crate) mod census;
 pub(crate) mod gateway;
+pub(crate) mod household;
 pub(crate) mod line;
 mod loss;
 mod pipe;

@@ -1,0 +1,156 @@
+//! One checker for each promise. They see only what crosses the wire or reaches an application.
+
+mod bytes;
+mod leftovers;
+mod lockout;
+mod nonces;
+mod overload;
+mod silence;
+
+use std::fmt;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+pub(crate) use nonces::Sealed;
+pub(crate) use overload::Party;
+use tidecast_proto::catalogue::Title;
+use tidecast_proto::frame::Frame;
+use tidecast_proto::keys::TAG_LEN;
+use tidecast_proto::message::{Message, Notice, ToConsole};
+use tidecast_proto::refusal::Refusal;
+use tidecast_proto::time::Time;
+
+use crate::Scenario;
+use crate::object::Object;
+use crate::world::START;
+
+/// Why a run failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its variant and fields mean")]
+pub enum Breach {
+    #[error("promise 1: console {console} was handed wrong or repeated bytes at offset {offset}")]
+    WrongBytes { console: usize, offset: u64 },
+    #[error("promise 1: console {console} finished without the whole object")]
+    Unfinished { console: usize },
+    #[error("promise 2: two packets were sealed with number {number} under one key")]
+    ReusedNonce { number: u64 },
+    #[error("promise 2: a packet opens under no key that its edge declared")]
+    UnknownKey,
+    #[error("promise 3: console {console} had no block and no refusal for 10 s, up to {at:?}")]
+    Silence { console: usize, at: Duration },
+    #[error("promise 3: console {console} did not complete once the faults had healed")]
+    Incomplete { console: usize },
+    #[error("promise 4: revoked console {console} was given the key of epoch {sequence}")]
+    KeyAfterRevocation { console: usize, sequence: u64 },
+    #[error("promise 4: console {console} could decrypt {after:?} after its revocation")]
+    LateLockout { console: usize, after: Duration },
+    #[error("promise 4: console {console} was given a key to a channel that it was not on")]
+    KeyAfterLeaving { console: usize },
+    #[error("promise 5: edge {edge} went past its limit on {what}")]
+    OverLimit { edge: usize, what: &'static str },
+    #[error("promise 5: edge {edge} did not answer a request to join")]
+    UnansweredJoin { edge: usize },
+    #[error("honest console {console} and its edge fell out: {why}")]
+    Misunderstood { console: usize, why: String },
+    #[error("the edges still count {what} after every console has gone")]
+    Leftover { what: &'static str },
+    #[error("honest consoles took {with:?} with hostile members, and {without:?} without")]
+    HostileCost { with: Duration, without: Duration },
+    #[error("something panicked")]
+    Panic,
+}
+
+pub(crate) struct Checks<'a> {
+    bytes: bytes::Bytes<'a>,
+    pub nonces: nonces::Nonces,
+    pub silence: silence::Silence,
+    pub lockout: lockout::Lockout,
+    pub overload: overload::Overload,
+    pub leftovers: leftovers::Leftovers,
+    honest: usize,
+    breach: Option<Breach>,
+    digest: DefaultHasher,
+    tracing: bool,
+}
+
+impl<'a> Checks<'a> {
+    pub fn new(scenario: &Scenario, object: &'a Object, title: &Title, tracing: bool) -> Self {
+        let honest = scenario.customers.len();
+        Self {
+            bytes: bytes::Bytes::new(&object.bytes, honest),
+            nonces: Default::default(),
+            silence: silence::Silence::new(honest),
+            lockout: Default::default(),
+            overload: overload::Overload::new(scenario.limits, title),
+            leftovers: Default::default(),
+            honest,
+            breach: None,
+            digest: DefaultHasher::new(),
+            tracing,
+        }
+    }
+
+    /// Keeps the first breach.
+    pub fn record(&mut self, result: Result<(), Breach>) {
+        self.breach = self.breach.take().or(result.err());
+    }
+
+    /// The first breach so far. Call it once the edges have answered all that they have heard.
+    pub fn verdict(&mut self) -> Result<(), Breach> {
+        self.breach.take().map_or_else(|| self.overload.all_answered(), Err)
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.digest.finish()
+    }
+
+    pub fn trace(&self, now: Time, what: fmt::Arguments<'_>) {
+        if self.tracing {
+            println!("{:.3} {what}", (now - START).as_secs_f64());
+        }
+    }
+
+    /// A console's application was handed bytes.
+    pub fn delivered(&mut self, now: Time, console: usize, offset: u64, bytes: &[u8]) {
+        (now, console, offset).hash(&mut self.digest);
+        self.silence.answered(console, now);
+        let result = self.bytes.delivered(console, offset, bytes);
+        self.record(result);
+    }
+
+    /// A console says that it has the whole object.
+    pub fn finished(&mut self, console: usize) {
+        self.record(self.bytes.finished(console));
+    }
+
+    /// An edge sent a channel packet.
+    pub fn channel_packet(&mut self, now: Time, packet: &[u8]) -> Option<Sealed> {
+        (now, packet.last_chunk::<TAG_LEN>()).hash(&mut self.digest);
+        let sealed = self.nonces.packet(packet).map_err(|breach| self.record(Err(breach))).ok()?;
+        self.record(self.lockout.packet(now, &sealed));
+        Some(sealed)
+    }
+
+    /// An edge sent a console a message.
+    pub fn told(&mut self, now: Time, party: Party, message: &ToConsole<'_>) {
+        let console = party.console;
+        let result = match message {
+            Message::Draft(Frame::Key(key)) if !self.overload.is_on(party, key.channel) => {
+                Err(Breach::KeyAfterLeaving { console })
+            }
+            Message::Draft(Frame::Key(key)) => self.lockout.keyed(console, key),
+            Message::Own(Notice::Refused { reason: reason @ Refusal::Misbehaved, .. })
+                if console < self.honest =>
+            {
+                Err(Breach::Misunderstood { console, why: reason.to_string() })
+            }
+            Message::Own(Notice::Offer(_)) => {
+                self.trace(now, format_args!("edge {} admits console {console}", party.edge));
+                Ok(())
+            }
+            _ => Ok(()),
+        };
+        let within_limits = self.overload.told(party, message);
+        self.record(result.and(within_limits));
+    }
+}

@@ -1,0 +1,57 @@
+//! Promise 2: no key and packet number seal two different packets, fleet-wide.
+
+use std::collections::BTreeMap;
+
+use tidecast_proto::edge::KeyInUse;
+use tidecast_proto::ids::ChannelId;
+use tidecast_proto::keys::TAG_LEN;
+use tidecast_proto::packet::{Opener, channel_id_of};
+
+use super::Breach;
+
+#[derive(Default)]
+pub(crate) struct Nonces {
+    keys: BTreeMap<ChannelId, Vec<([u8; 32], Opener)>>,
+    /// By secret and number. Under one nonce, different packets have different tags.
+    tags: BTreeMap<[u8; 32], BTreeMap<u64, [u8; TAG_LEN]>>,
+    /// Each channel's last packet number.
+    pub latest: BTreeMap<ChannelId, u64>,
+}
+
+/// What a packet was sealed with.
+pub(crate) struct Sealed {
+    pub channel: ChannelId,
+    pub sequence: u64,
+    pub secret: [u8; 32],
+    pub number: u64,
+}
+
+impl Nonces {
+    pub fn key_in_use(&mut self, key: KeyInUse) {
+        let mut opener = Opener::new(key.channel, &key.header_secret);
+        opener.add_key(key.sequence, key.from_packet_number, &key.secret);
+        self.keys.entry(key.channel).or_default().push((*key.secret.expose(), opener));
+    }
+
+    pub fn packet(&mut self, packet: &[u8]) -> Result<Sealed, Breach> {
+        let (sealed, tag) = self.open(packet).zip(packet.last_chunk()).ok_or(Breach::UnknownKey)?;
+        self.latest.insert(sealed.channel, sealed.number);
+        let first =
+            self.tags.entry(sealed.secret).or_default().entry(sealed.number).or_insert(*tag);
+        if first == tag { Ok(sealed) } else { Err(Breach::ReusedNonce { number: sealed.number }) }
+    }
+
+    fn open(&self, packet: &[u8]) -> Option<Sealed> {
+        let channel = channel_id_of(packet)?;
+        self.keys.get(&channel)?.iter().rev().find_map(|(secret, opener)| {
+            let mut copy = packet.to_vec();
+            let opened = opener.open(&mut copy).ok()?;
+            Some(Sealed {
+                channel,
+                sequence: opened.sequence,
+                secret: *secret,
+                number: opened.number,
+            })
+        })
+    }
+}

@@ -1,0 +1,31 @@
+//! Promise 3: a console that can reach a running edge gets a block or a refusal every 10 s.
+
+use std::time::Duration;
+
+use tidecast_proto::time::Time;
+
+use super::Breach;
+use crate::world::START;
+
+const LONGEST: Duration = Duration::from_secs(10);
+
+/// For each console, the time that it has waited, and when the retry time it was given ends.
+pub(crate) struct Silence(Vec<(Duration, Time)>);
+
+impl Silence {
+    pub fn new(consoles: usize) -> Self {
+        Self(vec![Default::default(); consoles])
+    }
+
+    /// A block or a refusal came, and no more is owed before `until`.
+    pub fn answered(&mut self, console: usize, until: Time) {
+        self.0[console] = (Duration::ZERO, until);
+    }
+
+    /// Waits add up until there is an answer, whatever excused time lies between them.
+    pub fn waited(&mut self, console: usize, now: Time, span: Duration) -> Result<(), Breach> {
+        let (waited, excused_until) = &mut self.0[console];
+        *waited += span.min(now - *excused_until);
+        (*waited <= LONGEST).then_some(()).ok_or(Breach::Silence { console, at: now - START })
+    }
+}

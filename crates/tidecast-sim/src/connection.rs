@@ -1,0 +1,190 @@
+//! Stands in for QUIC: two reliable streams over lossy packets, with a window and timeouts.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidecast_proto::message::Message;
+use tidecast_proto::time::Time;
+use tidecast_proto::varint::WireError;
+
+const SEGMENT_BYTES: usize = 1415;
+const HEADER_BYTES: usize = 37;
+const HANDSHAKE_BYTES: usize = 1200;
+/// These three are the product's own settings.
+const IDLE: Duration = Duration::from_secs(12);
+const CONTROL_BACKLOG: usize = 128 << 10;
+const DATA_BACKLOG: usize = 64 << 10;
+/// The first timeout, which doubles while nothing is acknowledged.
+pub(crate) const TIMEOUT: Duration = Duration::from_millis(240);
+/// Segments in flight.
+const WINDOW: std::ops::RangeInclusive<f64> = 4.0..=96.0;
+
+/// Control goes before data.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lane {
+    Control,
+    Data,
+}
+
+pub(crate) struct Packet {
+    /// The connection, among all of one console's.
+    pub id: u64,
+    pub body: Body,
+}
+
+pub(crate) enum Body {
+    Call,
+    Answer,
+    /// Ends a connection, or refuses a call.
+    Close,
+    Segment(u64, Segment),
+    Ack(u64),
+}
+
+#[derive(Clone)]
+pub(crate) struct Segment {
+    lane: Lane,
+    place: u64,
+    bytes: Vec<u8>,
+}
+
+/// One end of a connection.
+pub(crate) struct Connection {
+    pub id: u64,
+    streams: [Stream; 2],
+    in_flight: BTreeMap<u64, Segment>,
+    lost: VecDeque<Segment>,
+    next_number: u64,
+    acks: Vec<u64>,
+    window: f64,
+    timeouts: u32,
+    timer_from: Time,
+    last_heard: Time,
+}
+
+#[derive(Default)]
+struct Stream {
+    unsent: Vec<u8>,
+    sent: u64,
+    early: BTreeMap<u64, Vec<u8>>,
+    received: u64,
+    unread: Vec<u8>,
+}
+
+impl Packet {
+    pub fn len(&self) -> usize {
+        match &self.body {
+            Body::Call | Body::Answer => HANDSHAKE_BYTES,
+            Body::Close | Body::Ack(_) => HEADER_BYTES,
+            Body::Segment(_, segment) => HEADER_BYTES + segment.bytes.len(),
+        }
+    }
+}
+
+impl Connection {
+    pub fn new(now: Time, id: u64) -> Self {
+        Self {
+            id,
+            streams: Default::default(),
+            in_flight: BTreeMap::new(),
+            lost: VecDeque::new(),
+            next_number: 0,
+            acks: Vec::new(),
+            window: 32.0,
+            timeouts: 0,
+            timer_from: now,
+            last_heard: now,
+        }
+    }
+
+    /// Bytes that wait to be sent, to be added to.
+    pub fn stream(&mut self, lane: Lane) -> &mut Vec<u8> {
+        &mut self.streams[lane as usize].unsent
+    }
+
+    pub fn has_room(&self, lane: Lane) -> bool {
+        self.streams[lane as usize].unsent.len() < DATA_BACKLOG
+    }
+
+    /// Whether the peer has been silent, or has not been reading, for too long.
+    pub fn is_over(&self, now: Time) -> bool {
+        now - self.last_heard > IDLE || self.streams[0].unsent.len() > 2 * CONTROL_BACKLOG
+    }
+
+    pub fn take(&mut self, now: Time, body: Body) {
+        self.last_heard = now;
+        match body {
+            Body::Segment(number, Segment { lane, place, bytes }) => {
+                self.acks.push(number);
+                let stream = &mut self.streams[lane as usize];
+                if place >= stream.received {
+                    stream.early.insert(place, bytes);
+                }
+                while let Some(bytes) = stream.early.remove(&stream.received) {
+                    stream.unread.extend(bytes);
+                    stream.received += 1;
+                }
+            }
+            Body::Ack(number) => {
+                (self.timeouts, self.timer_from) = (0, now);
+                self.in_flight.remove(&number);
+                self.window = (self.window + 0.25).min(*WINDOW.end());
+                for (_, segment) in self.in_flight.extract_if(..number, |_, _| true) {
+                    self.lost.push_back(segment);
+                    self.window = (self.window * 0.8).max(*WINDOW.start());
+                }
+            }
+            Body::Call | Body::Answer | Body::Close => {}
+        }
+    }
+
+    /// Hands over each whole message that has arrived.
+    pub fn read<Own: Serialize + DeserializeOwned>(
+        &mut self,
+        limit: usize,
+        each: &mut dyn FnMut(Message<'_, Own>),
+    ) -> Result<(), WireError> {
+        for stream in self.streams.iter_mut().filter(|stream| !stream.unread.is_empty()) {
+            let unread = std::mem::take(&mut stream.unread);
+            let mut rest = &unread[..];
+            while let Some(message) = Message::decode(&mut rest, limit)? {
+                each(message);
+            }
+            stream.unread = rest.to_vec();
+        }
+        Ok(())
+    }
+
+    pub fn transmit(&mut self, now: Time, send: &mut dyn FnMut(Packet)) {
+        let id = self.id;
+        self.acks.drain(..).for_each(|number| send(Packet { id, body: Body::Ack(number) }));
+        let mut probes = Vec::new();
+        if self.in_flight.is_empty() {
+            self.timer_from = now;
+        } else if now - self.timer_from > TIMEOUT * (1 << self.timeouts) {
+            (self.timeouts, self.timer_from) = (self.timeouts + 1, now);
+            let oldest = self.in_flight.pop_first().expect("it is not empty").1;
+            probes = vec![oldest.clone(), oldest];
+        }
+        while let Some(segment) = probes.pop().or_else(|| self.next_segment()) {
+            self.in_flight.insert(self.next_number, segment.clone());
+            send(Packet { id, body: Body::Segment(self.next_number, segment) });
+            self.next_number += 1;
+        }
+    }
+
+    fn next_segment(&mut self) -> Option<Segment> {
+        if self.in_flight.len() as f64 >= self.window {
+            return None;
+        }
+        self.lost.pop_front().or_else(|| {
+            let mut lanes = [Lane::Control, Lane::Data].into_iter().zip(&mut self.streams);
+            let (lane, stream) = lanes.find(|(_, stream)| !stream.unsent.is_empty())?;
+            let bytes = stream.unsent.drain(..stream.unsent.len().min(SEGMENT_BYTES)).collect();
+            stream.sent += 1;
+            Some(Segment { lane, place: stream.sent - 1, bytes })
+        })
+    }
+}

@@ -1,0 +1,186 @@
+//! An edge: the real station and desks, driven as the edge's threads drive them.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use tidecast_fabric::edge_address;
+use tidecast_proto::edge::stats::Stats;
+use tidecast_proto::edge::{Air, Blocks, Desk, Hub, KeyInUse, Limits, Moment, Station};
+use tidecast_proto::ids::{BlockIndex, EdgeId};
+use tidecast_proto::layout::Layout;
+use tidecast_proto::proof::ProvenBlock;
+use tidecast_proto::time::Time;
+
+use crate::forger::Forger;
+use crate::log::{Log, Replica};
+use crate::object::Object;
+use crate::shard::Shard;
+use crate::world::Surroundings;
+use crate::{Disk, Sabotage, Scenario};
+
+const SHARDS: usize = 2;
+/// How long an edge with an empty disk takes to get the object.
+const FILLING: Duration = Duration::from_secs(4);
+
+pub(crate) struct Edge {
+    index: usize,
+    pub ailments: Ailments,
+    /// What it will find when it next starts.
+    pub disk: Disk,
+    pub process: Option<Process>,
+    /// The figures of each process that it has run.
+    pub stats: Vec<Arc<Stats>>,
+    rng: SmallRng,
+}
+
+/// What the faults now in force do to an edge.
+#[derive(Default)]
+pub(crate) struct Ailments {
+    pub dead: bool,
+    pub frozen: bool,
+    pub draining: bool,
+    pub strained: bool,
+    pub lag: Duration,
+    /// One block in this many is unreadable.
+    pub rot: Option<u32>,
+}
+
+pub(crate) struct Process {
+    pub replica: Replica,
+    station: Station,
+    station_due: Time,
+    shards: Vec<Shard>,
+    filled_at: Time,
+    drained: bool,
+}
+
+impl Edge {
+    pub fn new(scenario: &Scenario, index: usize) -> Self {
+        let rng = scenario.generator(&format!("edge {index}"));
+        let (ailments, process, stats) = Default::default();
+        Self { index, ailments, disk: Disk::Kept, process, stats, rng }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some() && !self.ailments.frozen
+    }
+
+    pub fn step(&mut self, log: &mut Log, forger: &mut Forger, around: &mut Surroundings<'_>) {
+        let (now, index) = (around.now, self.index);
+        let drained = self.process.as_ref().is_some_and(|p| p.drained && !self.ailments.draining);
+        if self.ailments.dead || drained {
+            self.process = None;
+            around.checks.overload.edge_stopped(index);
+            around.network.at_edges[index].clear();
+            return around.network.heartbeats[index].clear();
+        }
+        if self.ailments.frozen {
+            return;
+        }
+        if self.process.is_none() {
+            self.process = Some(self.start(log, around));
+        }
+        let Some(Process { replica, station, station_due, shards, filled_at, drained }) =
+            &mut self.process
+        else {
+            return;
+        };
+        let moment =
+            Moment { now, fleet_now: replica.fleet_time(now), catalogue: &replica.catalogue };
+        let filled = now >= *filled_at && around.scenario.sabotage != Some(Sabotage::NeverFill);
+        let mut store = Store { object: around.object, filled, rot: self.ailments.rot };
+
+        if self.ailments.draining {
+            *drained = true;
+            station.drain();
+        }
+        if now >= *station_due {
+            while let Some((_, (from, heartbeat))) = around.network.heartbeats[index].take(now) {
+                station.hear(now, EdgeId(from as u16), &heartbeat);
+            }
+            let mut antenna = Antenna { edge: index, log, forger, around };
+            *station_due = station.run(moment, &mut store, &mut antenna);
+        }
+        while let Some((_, (console, packet))) = around.network.at_edges[index].take(now) {
+            shards[console % SHARDS].take(console, packet, around);
+        }
+        for shard in shards {
+            shard.desk.set_strained(self.ailments.strained);
+            shard.step(moment, &mut store, around);
+        }
+    }
+
+    fn start(&mut self, log: &mut Log, around: &Surroundings<'_>) -> Process {
+        let (scenario, index) = (around.scenario, self.index);
+        let limits = match scenario.sabotage {
+            Some(Sabotage::IgnoreLimits) => Limits { members: u64::MAX, connections: u64::MAX },
+            _ => scenario.limits,
+        };
+        let stats = Arc::<Stats>::default();
+        self.stats.push(stats.clone());
+        let hub = Hub::new(stats, limits, scenario.provider);
+        let disk = std::mem::replace(&mut self.disk, Disk::Kept);
+        let mut shard = || Shard::new(index, Desk::new(hub.clone(), self.rng.random()));
+        Process {
+            replica: log.replica(disk == Disk::Old),
+            shards: (0..SHARDS).map(|_| shard()).collect(),
+            station: Station::new(EdgeId(index as u16), edge_address(index).ip(), hub),
+            station_due: around.now,
+            filled_at: around.now + if disk == Disk::Empty { FILLING } else { Duration::ZERO },
+            drained: false,
+        }
+    }
+}
+
+struct Store<'a> {
+    object: &'a Object,
+    filled: bool,
+    rot: Option<u32>,
+}
+
+impl Blocks for Store<'_> {
+    fn holds(&mut self, _: &Layout) -> bool {
+        self.filled
+    }
+
+    fn block(&mut self, _: &Layout, block: BlockIndex) -> Option<Arc<ProvenBlock>> {
+        let readable = self.filled && self.rot.is_none_or(|one_in| !block.is_multiple_of(one_in));
+        readable.then(|| self.object.blocks[block as usize].clone())
+    }
+}
+
+struct Antenna<'a, 'b> {
+    edge: usize,
+    log: &'a Log,
+    forger: &'a mut Forger,
+    around: &'a mut Surroundings<'b>,
+}
+
+impl Air for Antenna<'_, '_> {
+    fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) {
+        let Surroundings { now, network, checks, scenario, object } = self.around;
+        for packet in packets.chunks(packet_len) {
+            let Some(sealed) = checks.channel_packet(*now, packet) else { continue };
+            if scenario.sabotage == Some(Sabotage::ReuseNonce) {
+                checks.channel_packet(*now, &self.forger.twin(&sealed, self.log, object));
+            }
+            let (before, after) = self.forger.around(&sealed, self.log, object);
+            for packet in [before.as_deref(), Some(packet), after.as_deref()].into_iter().flatten()
+            {
+                network.multicast(*now, self.edge, group, packet);
+            }
+        }
+    }
+
+    fn broadcast(&mut self, heartbeat: Vec<u8>) {
+        self.around.checks.leftovers.heartbeat(self.around.now, &heartbeat);
+        self.around.network.broadcast(self.around.now, self.edge, &heartbeat);
+    }
+
+    fn key_in_use(&mut self, key: KeyInUse) {
+        self.around.checks.nonces.key_in_use(key);
+    }
+}

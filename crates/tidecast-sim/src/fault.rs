@@ -1,0 +1,139 @@
+//! What can go wrong.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use tidecast_fabric::Change;
+
+use crate::Scenario;
+use crate::scenario::{BUSY, pick};
+
+/// A trouble, and when it begins and ends.
+#[derive(Clone, Debug)]
+pub struct Fault {
+    /// When it begins.
+    pub at: Duration,
+    /// How long until it heals.
+    pub lasts: Duration,
+    /// What it is.
+    pub trouble: Trouble,
+}
+
+/// One kind of fault. Numbers name consoles or edges.
+#[derive(Clone, Debug)]
+pub enum Trouble {
+    /// Something happens to a console's line.
+    Line(usize, Change),
+    /// Something happens to the link that all share.
+    Backbone(Change),
+    /// A console's gateway forgets its groups.
+    ExpireGroups(usize),
+    /// A console's application pauses the download.
+    PauseDownload(usize),
+    /// A console's application caps the download, in bits a second.
+    CapDownload(usize, u64),
+    /// A console's process stops running.
+    FreezeConsole(usize),
+    /// A console is killed, and later resumes with the blocks that it had.
+    KillConsole(usize),
+    /// The operator revokes a console, honest or hostile. This never heals.
+    Revoke(usize),
+    /// Edges crash, and restart.
+    KillEdges(Vec<usize>, Disk),
+    /// Edges' processes stop running.
+    FreezeEdges(Vec<usize>),
+    /// An edge drains, and then restarts.
+    DrainEdge(usize),
+    /// An edge is out of CPU.
+    StrainEdge(usize),
+    /// An edge still hears its peers, but no console.
+    StrandEdge(usize),
+    /// An edge applies the log this much late.
+    LagEdge(usize, Duration),
+    /// One block in this many is unreadable at an edge.
+    RotBlocks(usize, u32),
+    /// These edges can't reach the others, and unless it is one way, can't be reached either.
+    Partition {
+        /// The edges on one side.
+        side: Vec<usize>,
+        /// Whether they still hear the others.
+        one_way: bool,
+    },
+    /// This share of the heartbeats between edges is lost.
+    LoseHeartbeats(f64),
+}
+
+/// What an edge finds when it restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    /// All that it had.
+    Kept,
+    /// Nothing, so it must fetch the object again.
+    Empty,
+    /// The log as it stood at the start.
+    Old,
+}
+
+/// A bug planted around the state machines, for one check to catch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sabotage {
+    /// A bit flips between a console's proof and its application.
+    WrongByte,
+    /// Edges seal a second, different packet under a number.
+    ReuseNonce,
+    /// Edges acknowledge what consoles say, and then ignore it.
+    IgnoreConsoles,
+    /// Revocations never reach the edges' copies of the log.
+    ForgetRevocations,
+    /// Edges take no notice when a console leaves a channel.
+    ForgetLeaves,
+    /// Edges run with no limits.
+    IgnoreLimits,
+    /// Edges never get the object, so they refuse for ever.
+    NeverFill,
+    /// Edges never tell their desks that a connection has ended.
+    ForgetDisconnects,
+}
+
+impl Fault {
+    pub(crate) fn draw(rng: &mut SmallRng, scenario: &Scenario) -> Self {
+        let console = rng.random_range(0..scenario.customers.len());
+        let edge = rng.random_range(0..scenario.edges);
+        let some = (0..scenario.edges).filter(|e| *e == edge || rng.random_bool(0.3)).collect();
+        let all = (0..scenario.edges).collect();
+        let disk = pick(rng, &[Disk::Kept, Disk::Kept, Disk::Empty, Disk::Old]);
+        let loss = Change::Loss {
+            loss: pick(rng, &[0.02, 0.05, 0.2]),
+            burst: Some(pick(rng, &[1.0, 3.0])),
+        };
+        let halved = Change::Rate { factor: 0.5 };
+        let changes =
+            [loss, loss, halved, Change::Cut, Change::BlockMulticast, Change::BlockUnicast];
+        let trouble = match rng.random_range(0..26) {
+            0..4 => Trouble::Line(console, pick(rng, &changes)),
+            4..7 => Trouble::Backbone(pick(rng, &changes)),
+            7 => Trouble::ExpireGroups(console),
+            8 => Trouble::PauseDownload(console),
+            9 => Trouble::CapDownload(console, rng.random_range(100_000..2_000_000)),
+            10 => Trouble::FreezeConsole(console),
+            11 => Trouble::KillConsole(console),
+            12 | 13 => Trouble::Revoke(
+                rng.random_range(0..scenario.customers.len() + scenario.hostile.len()),
+            ),
+            14 | 15 => Trouble::KillEdges(some, disk),
+            16 => Trouble::KillEdges(all, Disk::Kept),
+            17 => Trouble::FreezeEdges(if rng.random_bool(0.8) { some } else { all }),
+            18 => Trouble::DrainEdge(edge),
+            19 => Trouble::StrainEdge(edge),
+            20 => Trouble::StrandEdge(edge),
+            21 => Trouble::LagEdge(edge, Duration::from_millis(rng.random_range(500..12_000))),
+            22 => Trouble::RotBlocks(edge, pick(rng, &[1, 3, 20])),
+            23 | 24 => Trouble::Partition { side: some, one_way: rng.random() },
+            _ => Trouble::LoseHeartbeats(pick(rng, &[0.1, 0.5])),
+        };
+        let longest = Duration::from_secs(pick(rng, &[1, 5, 15, 40]));
+        let lasts = Duration::from_millis(20) + longest.mul_f64(rng.random());
+        Self { at: BUSY.mul_f64(rng.random()), lasts, trouble }
+    }
+}

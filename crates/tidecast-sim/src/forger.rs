@@ -1,0 +1,83 @@
+//! Forges channel packets under the real key, as any member can.
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use tidecast_proto::catalogue::Title;
+use tidecast_proto::descriptor::{Descriptor, USABLE_SYMBOLS};
+use tidecast_proto::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
+use tidecast_proto::layout::SYMBOLS_PER_SLOT;
+use tidecast_proto::packet::{HEADER_LEN, NUMBER_AT, Sealer};
+
+use crate::Scenario;
+use crate::check::Sealed;
+use crate::log::Log;
+use crate::object::Object;
+
+const SLOT: u64 = SYMBOLS_PER_SLOT as u64;
+
+pub(crate) struct Forger {
+    descriptors: Vec<Descriptor>,
+    share: f64,
+    rng: SmallRng,
+}
+
+impl Forger {
+    pub fn new(scenario: &Scenario, title: &Title) -> Self {
+        let descriptors =
+            (0..title.stripes.len() as u16).map(|c| Descriptor::new(title, c)).collect();
+        Self { descriptors, share: scenario.forged_share, rng: scenario.generator("forger") }
+    }
+
+    /// What to send just before a true packet, and just after it.
+    pub fn around(
+        &mut self,
+        sealed: &Sealed,
+        log: &Log,
+        object: &Object,
+    ) -> (Option<Vec<u8>>, Option<Vec<u8>>) {
+        if !self.rng.random_bool(self.share) {
+            return (None, None);
+        }
+        let number = match self.rng.random_range(0..6) {
+            0 | 1 => sealed.number,
+            2 => sealed.number + self.rng.random_range(1..8),
+            3 => sealed.number / SLOT * SLOT + self.rng.random_range(0..4 * SLOT),
+            4 => sealed.number + SLOT * self.rng.random_range(1..1 << 16),
+            _ => self.rng.random::<u32>().into(),
+        };
+        let forged = Some(self.forge(sealed, number, log, object));
+        if self.rng.random() { (forged, None) } else { (None, forged) }
+    }
+
+    /// Another packet with the same key and number.
+    pub fn twin(&mut self, sealed: &Sealed, log: &Log, object: &Object) -> Vec<u8> {
+        self.forge(sealed, sealed.number, log, object)
+    }
+
+    /// A packet with the frames that `number` should have, where it has any, and a bit changed.
+    fn forge(&mut self, sealed: &Sealed, number: u64, log: &Log, object: &Object) -> Vec<u8> {
+        let descriptor = self.descriptors.iter().find(|d| d.channel_id() == sealed.channel);
+        let descriptor = descriptor.expect("the channel is the title's");
+        let epoch = log.epoch(sealed.sequence).expect("only committed epochs are used");
+        let numbering = descriptor.numbering();
+        let (block, symbol) = numbering.locate(number);
+        let model = numbering.number(
+            numbering.first_lap(epoch.sequence),
+            block,
+            symbol % USABLE_SYMBOLS as u8,
+        );
+        let mut packet = vec![0; descriptor.layout().packet_len()];
+        Sealer::new(descriptor, epoch).seal(model, &object.blocks[block as usize], &mut packet);
+
+        let header_key = HeaderKey::new(CHANNEL_SUITE, &descriptor.header_secret());
+        let packet_key = PacketKey::new(CHANNEL_SUITE, &descriptor.secret(epoch));
+        header_key.unprotect(&mut packet, NUMBER_AT).expect("it was just sealed");
+        packet_key.open(model, &mut packet, HEADER_LEN).expect("it was just sealed");
+        packet[NUMBER_AT..HEADER_LEN].copy_from_slice(&(number as u32).to_be_bytes());
+        let end = if self.rng.random_bool(0.1) { HEADER_LEN + 16 } else { packet.len() - TAG_LEN };
+        packet[self.rng.random_range(HEADER_LEN..end)] ^= 1 << self.rng.random_range(0..8);
+        packet_key.seal(number, &mut packet, HEADER_LEN);
+        header_key.protect(&mut packet, NUMBER_AT);
+        packet
+    }
+}

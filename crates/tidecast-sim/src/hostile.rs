@@ -1,0 +1,240 @@
+//! A member with a valid token that says whatever it likes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use tidecast_proto::frame::{self, ChannelState, Frame, Reason};
+use tidecast_proto::ids::{ChannelId, ChannelIndex};
+use tidecast_proto::layout::SYMBOLS_PER_SLOT;
+use tidecast_proto::message::{
+    Fetch, LOSS_BUCKETS, MAX_FETCHES, MAX_NOTICE_LEN, Message, Notice, Offer, Report, Request,
+    ToEdge,
+};
+use tidecast_proto::time::Time;
+
+use crate::Scenario;
+use crate::connection::Lane;
+use crate::edge_link::{EdgeLink, News};
+use crate::network::Arrival;
+use crate::object::title_name;
+use crate::scenario::pick;
+use crate::world::Surroundings;
+
+const PACE: Duration = Duration::from_millis(20);
+/// The largest number that a frame can carry.
+const MAX_VARINT: u64 = (1 << 62) - 1;
+
+/// What a hostile member does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Vice {
+    /// Joins every channel that it can, and reports losses, shortfalls and packets that never were.
+    Lies,
+    /// Keeps its queue of fetches full, allows any rate and claims to be stalled.
+    EndlessFetches,
+    /// Joins and leaves channels in a loop, and confirms no key.
+    Churn,
+    /// Sends well-formed messages that are out of turn or have extreme numbers.
+    Extremes,
+    /// Sends damaged messages.
+    Garbage,
+}
+
+impl Vice {
+    /// Every one of them.
+    pub const ALL: [Self; 5] =
+        [Self::Lies, Self::EndlessFetches, Self::Churn, Self::Extremes, Self::Garbage];
+}
+
+pub(crate) struct Hostile {
+    index: usize,
+    vice: Vice,
+    link: EdgeLink,
+    session: Option<Session>,
+    next_act: Time,
+    rng: SmallRng,
+}
+
+/// What it knows on one connection.
+struct Session {
+    offer: Box<Offer>,
+    channels: BTreeMap<ChannelIndex, ChannelId>,
+    sequence: u64,
+    states: u64,
+    fetches: usize,
+}
+
+impl Hostile {
+    pub fn new(scenario: &Scenario, index: usize, vice: Vice) -> Self {
+        let mut rng = scenario.generator(&format!("hostile {index}"));
+        let link = EdgeLink::new(index, scenario.edges, rng.random());
+        Self { index, vice, link, session: None, next_act: Time::default(), rng }
+    }
+
+    pub fn step(&mut self, around: &mut Surroundings<'_>) {
+        let now = around.now;
+        while let Some((_, arrival)) = around.network.at_consoles[self.index].take(now) {
+            if let Arrival::Unicast(packet) = arrival
+                && let Some(News::Connected) = self.link.take(now, packet)
+            {
+                let hello = Request::Hello { token: self.index.to_string(), name: title_name() };
+                self.link.tell(now, &Message::Own(hello));
+                self.session = None;
+            }
+        }
+        if self.listen() || self.link.has_failed(now) {
+            self.link.lose(now);
+        }
+        let room = self.link.current.as_ref().is_some_and(|(_, c)| c.has_room(Lane::Control));
+        if let Some(session) = self.session.as_mut().filter(|_| room && now >= self.next_act) {
+            self.next_act = now + PACE;
+            let rng = &mut self.rng;
+            let messages = match self.vice {
+                Vice::Lies => session.lie(rng, &around.checks.nonces.latest),
+                Vice::EndlessFetches => session.fetch(rng),
+                Vice::Churn => session.churn(rng),
+                Vice::Extremes | Vice::Garbage => vec![session.extreme(rng)],
+            };
+            messages.iter().for_each(|message| self.link.tell(now, message));
+            if let Some((_, connection)) =
+                self.link.current.as_mut().filter(|_| self.vice == Vice::Garbage)
+            {
+                let bytes = connection.stream(Lane::Control);
+                let place = rng.random_range(0..bytes.len());
+                bytes[place] = rng.random();
+            }
+        }
+        self.link.transmit(now, &mut around.network);
+    }
+
+    /// Returns whether the edge has turned it away.
+    fn listen(&mut self) -> bool {
+        let Some((_, connection)) = &mut self.link.current else { return false };
+        let mut refused = false;
+        let read =
+            connection.read(MAX_NOTICE_LEN, &mut |message| match (message, &mut self.session) {
+                (Message::Own(Notice::Offer(offer)), session) => {
+                    let (channels, sequence, states, fetches) = Default::default();
+                    *session = Some(Session { offer, channels, sequence, states, fetches });
+                }
+                (Message::Own(Notice::Refused { reason, .. }), _) => {
+                    refused |= reason != tidecast_proto::refusal::Refusal::Busy;
+                }
+                (Message::Own(Notice::Announced { id, channel, .. }), Some(session)) => {
+                    session.channels.insert(channel, id);
+                }
+                (Message::Own(Notice::Epoch { sequence, .. }), Some(session)) => {
+                    session.sequence = sequence
+                }
+                (Message::Symbols { first: 0, .. }, Some(session)) => {
+                    session.fetches = session.fetches.saturating_sub(1);
+                }
+                _ => {}
+            });
+        refused || read.is_err()
+    }
+}
+
+impl Session {
+    fn any_channel(&self, rng: &mut SmallRng) -> (ChannelIndex, ChannelId) {
+        let channel = rng.random_range(0..self.offer.stripes.len()) as ChannelIndex;
+        (channel, self.channels.get(&channel).copied().unwrap_or(ChannelId([0; 8])))
+    }
+
+    /// `latest` has each channel's last packet number, as a member would see it.
+    fn lie(
+        &mut self,
+        rng: &mut SmallRng,
+        latest: &BTreeMap<ChannelId, u64>,
+    ) -> Vec<ToEdge<'static>> {
+        let (channel, id) = self.any_channel(rng);
+        let slot = SYMBOLS_PER_SLOT as u64;
+        let last_block = |id| Some((latest.get(id)? / slot).checked_sub(1)? * slot);
+        let shortfalls =
+            self.channels.iter().filter_map(|(c, id)| Some((*c, last_block(id)? + 200)));
+        let mut losses = vec![0; LOSS_BUCKETS];
+        losses[LOSS_BUCKETS - 2] = u32::MAX;
+        let report =
+            Report { losses, shortfalls: shortfalls.take(64).collect(), wants_board: true };
+        let ack = frame::Ack { channel: id, delay: Duration::ZERO, ranges: vec![0..=MAX_VARINT] };
+        vec![
+            Message::Own(Request::Join(channel)),
+            Message::Own(Request::HasKeys(self.sequence)),
+            Message::Own(Request::Report(report)),
+            Message::Draft(Frame::Ack(ack)),
+        ]
+    }
+
+    fn fetch(&mut self, rng: &mut SmallRng) -> Vec<ToEdge<'static>> {
+        let count = (MAX_FETCHES / 2).saturating_sub(self.fetches);
+        self.fetches += count;
+        let any = |_| Fetch {
+            block: rng.random_range(0..self.offer.layout.blocks()),
+            symbols: Vec::new(),
+        };
+        let fetch = Request::Fetch((0..count).map(any).collect());
+        [Request::Allow(u64::MAX), fetch, Request::Stalled(Duration::from_secs(5))]
+            .map(Message::Own)
+            .into()
+    }
+
+    fn churn(&mut self, rng: &mut SmallRng) -> Vec<ToEdge<'static>> {
+        self.states += 1;
+        let (channel, state) = (self.any_channel(rng).1, ChannelState::Left(Reason::Unspecified));
+        let leave = frame::State { channel, sequence: self.states, state };
+        vec![
+            Message::Own(Request::Join(self.any_channel(rng).0)),
+            Message::Draft(Frame::State(leave)),
+        ]
+    }
+
+    fn extreme(&mut self, rng: &mut SmallRng) -> ToEdge<'static> {
+        let (channel, id) = self.any_channel(rng);
+        let any = rng.random();
+        let number =
+            pick(rng, &[0, 1, 255, 256, u32::MAX.into(), 1 << 61, MAX_VARINT, u64::MAX, any]);
+        let varint = number.min(MAX_VARINT);
+        let last_block = self.offer.layout.blocks() - 1;
+        Message::Own(match rng.random_range(0..24) {
+            0..4 => Request::Join(channel),
+            4 | 5 => Request::HasKeys(number),
+            6 | 7 => Request::Allow(number),
+            8 | 9 => Request::Stalled(Duration::new(number, 999_999_999)),
+            10..13 => Request::Report(Report {
+                losses: vec![number as u32; rng.random_range(0..=LOSS_BUCKETS)],
+                shortfalls: vec![(channel, number), (number as u16, number)],
+                wants_board: true,
+            }),
+            13 | 14 => Request::Fetch(vec![Fetch { block: last_block, symbols: vec![0] }; 40]),
+            15 => {
+                Request::Fetch(vec![Fetch { block: number as u32, symbols: vec![0, number as u8] }])
+            }
+            16 => pick(rng, &[Request::Join, |_| Request::Fetch(Vec::new())])(number as u16),
+            17 | 18 => {
+                let delay = Duration::from_micros(varint);
+                let ranges = vec![0..=0, varint / 2..=varint];
+                return Message::Draft(Frame::Ack(frame::Ack { channel: id, delay, ranges }));
+            }
+            19..22 => {
+                let state = pick(rng, &[ChannelState::Joined, ChannelState::Retired]);
+                return Message::Draft(Frame::State(frame::State {
+                    channel: id,
+                    sequence: varint,
+                    state,
+                }));
+            }
+            22 => {
+                return Message::Draft(Frame::Limits(frame::Limits {
+                    sequence: varint,
+                    ipv4_allowed: rng.random(),
+                    ipv6_allowed: rng.random(),
+                    max_aggregate_rate_kibps: varint,
+                    max_channel_ids: varint,
+                    max_joined_count: varint,
+                }));
+            }
+            _ => Request::Hello { token: String::new(), name: title_name() },
+        })
+    }
+}

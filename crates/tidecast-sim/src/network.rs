@@ -1,0 +1,164 @@
+//! Carries packets over one shared link and each console's line, and heartbeats between edges.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use tidecast_fabric::{Household, LineKind, edge_address};
+use tidecast_proto::time::Time;
+
+use crate::Scenario;
+use crate::connection::Packet;
+use crate::scenario::pick;
+
+/// Packets that a socket holds for a process that is not reading.
+const SOCKET_PACKETS: usize = 2048;
+/// Sockets hand multicast over in batches, to save wake-ups.
+const HANDOVER_MS: [u64; 3] = [1, 20, 160];
+const PEER_DELAY: Duration = Duration::from_millis(2);
+
+pub(crate) struct Network {
+    pub backbone: Household,
+    pub lines: Vec<Household>,
+    pub at_consoles: Vec<Mailbox<Arrival>>,
+    /// Packets, by the console that sent them.
+    pub at_edges: Vec<Mailbox<(usize, Packet)>>,
+    /// Heartbeats, by the edge that sent them.
+    pub heartbeats: Vec<Mailbox<(usize, Vec<u8>)>>,
+    /// Pairs of edges, where the first can't reach the second.
+    pub severed: Vec<(usize, usize)>,
+    /// Edges that are cut off from every console.
+    pub stranded: Vec<usize>,
+    pub heartbeat_loss: f64,
+    /// How often each console is handed its multicast.
+    handovers: Vec<Duration>,
+    rng: SmallRng,
+}
+
+pub(crate) enum Arrival {
+    /// A packet, and when it came off the line.
+    Channel(Time, Rc<[u8]>),
+    Unicast(Packet),
+}
+
+/// What is on its way to one socket, or waiting in it.
+pub(crate) struct Mailbox<T> {
+    items: BTreeMap<(Time, u64), T>,
+    count: u64,
+}
+
+impl Network {
+    pub fn new(scenario: &Scenario) -> Self {
+        let mut rng = scenario.generator("network");
+        let shared = LineKind { delay: Duration::from_millis(1), ..LineKind::default() };
+        let backbone = Household::new(rng.random(), scenario.provider.backbone_bps, &shared);
+        let honest = scenario.customers.iter().map(|customer| (customer.rate_bps, &customer.line));
+        let hostile =
+            scenario.hostile.iter().map(|_| (scenario.provider.fastest_line_bps, &shared));
+        let lines: Vec<_> = honest
+            .chain(hostile)
+            .map(|(rate_bps, kind)| Household::new(rng.random(), rate_bps, kind))
+            .collect();
+        Self {
+            backbone,
+            at_consoles: Mailbox::many(lines.len()),
+            handovers: lines
+                .iter()
+                .map(|_| Duration::from_millis(pick(&mut rng, &HANDOVER_MS)))
+                .collect(),
+            lines,
+            at_edges: Mailbox::many(scenario.edges),
+            heartbeats: Mailbox::many(scenario.edges),
+            severed: Vec::new(),
+            stranded: Vec::new(),
+            heartbeat_loss: 0.0,
+            rng,
+        }
+    }
+
+    pub fn multicast(&mut self, now: Time, edge: usize, group: SocketAddr, packet: &[u8]) {
+        let (source, group) = (v4(edge_address(edge).ip()), v4(group.ip()));
+        let pruned = self.lines.iter().all(|line| line.carries(source, group).is_none());
+        if pruned || self.stranded.contains(&edge) {
+            return;
+        }
+        let Some(below) = self.backbone.down(now, packet.len(), true) else { return };
+        let packet: Rc<[u8]> = packet.into();
+        for (console, line) in self.lines.iter_mut().enumerate() {
+            if let Some(wanted) = line.carries(source, group)
+                && let Some(arrives) = line.down(below, packet.len(), true)
+                && wanted
+            {
+                let period = self.handovers[console];
+                let handed = Time(period * arrives.0.div_duration_f64(period).ceil() as u32);
+                self.at_consoles[console].put(handed, Arrival::Channel(arrives, packet.clone()));
+            }
+        }
+    }
+
+    pub fn send_down(&mut self, now: Time, edge: usize, console: usize, packet: Packet) {
+        if !self.stranded.contains(&edge)
+            && let Some(below) = self.backbone.down(now, packet.len(), false)
+            && let Some(arrives) = self.lines[console].down(below, packet.len(), false)
+        {
+            self.at_consoles[console].put(arrives, Arrival::Unicast(packet));
+        }
+    }
+
+    pub fn send_up(&mut self, now: Time, console: usize, edge: usize, packet: Packet) {
+        // The shared link takes packets in order, so it goes first.
+        if !self.stranded.contains(&edge)
+            && let Some(crossed) = self.backbone.up(now, packet.len())
+            && let Some(arrives) = self.lines[console].up(crossed, packet.len())
+        {
+            self.at_edges[edge].put(arrives, (console, packet));
+        }
+    }
+
+    pub fn broadcast(&mut self, now: Time, from: usize, heartbeat: &[u8]) {
+        for to in (0..self.heartbeats.len()).filter(|to| *to != from) {
+            if !self.severed.contains(&(from, to)) && !self.rng.random_bool(self.heartbeat_loss) {
+                self.heartbeats[to].put(now + PEER_DELAY, (from, heartbeat.to_vec()));
+            }
+        }
+    }
+
+    /// Whether two edges reach each other both ways.
+    pub fn links(&self, one: usize, other: usize) -> bool {
+        !self.severed.contains(&(one, other)) && !self.severed.contains(&(other, one))
+    }
+}
+
+impl<T> Mailbox<T> {
+    fn many(count: usize) -> Vec<Self> {
+        (0..count).map(|_| Self { items: BTreeMap::new(), count: 0 }).collect()
+    }
+
+    fn put(&mut self, arrives: Time, item: T) {
+        if self.items.len() < SOCKET_PACKETS {
+            self.count += 1;
+            self.items.insert((arrives, self.count), item);
+        }
+    }
+
+    /// The next item that has arrived by `now`, and when it did.
+    pub fn take(&mut self, now: Time) -> Option<(Time, T)> {
+        let ((arrived, _), item) =
+            self.items.first_entry().filter(|e| e.key().0 <= now)?.remove_entry();
+        Some((arrived, item))
+    }
+
+    pub fn clear(&mut self) {
+        self.items.clear();
+    }
+}
+
+pub(crate) fn v4(address: IpAddr) -> Ipv4Addr {
+    match address {
+        IpAddr::V4(address) => address,
+        IpAddr::V6(_) => unreachable!("every simulated edge has an IPv4 address"),
+    }
+}

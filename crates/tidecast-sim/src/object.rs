@@ -1,0 +1,67 @@
+//! The published object and its title.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, OnceLock};
+
+use rand::rngs::SmallRng;
+use rand::{Rng, RngCore, SeedableRng};
+use tidecast_proto::catalogue::Title;
+use tidecast_proto::descriptor::reference_digest;
+use tidecast_proto::ids::{EdgeId, Name};
+use tidecast_proto::layout::Layout;
+use tidecast_proto::plan;
+use tidecast_proto::proof::{ProvenBlock, lone_block_hash, prove_all};
+use tidecast_proto::secret::Secret;
+
+use crate::Scenario;
+
+pub(crate) struct Object {
+    pub bytes: Vec<u8>,
+    pub blocks: Vec<Arc<ProvenBlock>>,
+    title: Title,
+}
+
+impl Object {
+    /// Planning takes longer than most runs, so seeds that have the same object share it.
+    pub fn of(scenario: &Scenario) -> Arc<Self> {
+        type Slot = Arc<OnceLock<Arc<Object>>>;
+        static MADE: Mutex<BTreeMap<String, Slot>> = Mutex::new(BTreeMap::new());
+        let key = format!("{:?}", (scenario.length, scenario.provider, scenario.channels));
+        let slot =
+            MADE.lock().expect("no one panics while holding it").entry(key).or_default().clone();
+        slot.get_or_init(|| Arc::new(Self::make(scenario))).clone()
+    }
+
+    /// The title as this scenario's fleet publishes it.
+    pub fn title(&self, scenario: &Scenario) -> Arc<Title> {
+        Arc::new(Title {
+            incarnation: Secret::new(scenario.generator("incarnation").random()),
+            senders: (0..scenario.edges as u16).map(EdgeId).collect(),
+            ..self.title.clone()
+        })
+    }
+
+    fn make(scenario: &Scenario) -> Self {
+        let mut bytes = vec![0; scenario.length as usize];
+        SmallRng::seed_from_u64(scenario.length).fill_bytes(&mut bytes);
+        let plan = plan::derive(scenario.length, &scenario.provider, scenario.channels);
+        let layout = Layout::new(lone_block_hash(&bytes), scenario.length, plan.block_log2)
+            .expect("the plan suits the object");
+        let blocks = prove_all(&layout, &bytes).expect("the layout is of these bytes");
+        let title = Title {
+            number: 0,
+            layout,
+            stripes: plan.stripes,
+            incarnation: Secret::new([0; 32]),
+            reference: reference_digest(&layout),
+            senders: Vec::new(),
+            release_at: None,
+            withdrawn: false,
+        };
+        Self { bytes, blocks: blocks.into_iter().map(Arc::new).collect(), title }
+    }
+}
+
+pub(crate) fn title_name() -> Name {
+    "patch".parse().expect("it is a valid name")
+}

@@ -1,0 +1,169 @@
+//! Draws a fleet, an object, a crowd and its troubles from a seed.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tidecast_fabric::LineKind;
+use tidecast_proto::catalogue::Provider;
+use tidecast_proto::edge::Limits;
+
+use crate::{Fault, Sabotage, Vice};
+
+/// Lines are slow so that a download lasts several key epochs and still costs few packets.
+const PROVIDERS: [Provider; 3] = [provider(1, 4, 100), provider(2, 2, 100), provider(1, 8, 24)];
+/// Lengths around the edges of a symbol and a block, and then ones that take up to a minute.
+const SHORT: [u64; 8] = [1, 2, 1365, 1366, 16_384, 16_385, 49_153, 300_000];
+const LONG: [u64; 3] = [1_500_001, 4 << 20, 7_000_000];
+/// Consoles arrive and faults begin within this long.
+pub(crate) const BUSY: Duration = Duration::from_secs(25);
+
+/// Everything that decides a run.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Decides every loss, secret and jitter.
+    pub seed: u64,
+    /// Edges in the fleet.
+    pub edges: usize,
+    /// Each edge's limits.
+    pub limits: Limits,
+    /// The network, as the operator states it and as it is.
+    pub provider: Provider,
+    /// The object's bytes.
+    pub length: u64,
+    /// The most channels that the title may have.
+    pub channels: Option<u32>,
+    /// The honest consoles. They are numbered from 0.
+    pub customers: Vec<Customer>,
+    /// The hostile members. They are numbered after the honest ones.
+    pub hostile: Vec<Vice>,
+    /// Forged packets, as a share of each channel's own.
+    pub forged_share: f64,
+    /// What goes wrong. Everything heals in the end.
+    pub faults: Vec<Fault>,
+    /// A breach planted to show that a check can fail.
+    pub sabotage: Option<Sabotage>,
+}
+
+/// An honest console and its line.
+#[derive(Clone, Debug)]
+pub struct Customer {
+    /// When it first starts.
+    pub arrives: Duration,
+    /// Its line's rate.
+    pub rate_bps: u64,
+    /// The rest of its line, and its gateway.
+    pub line: LineKind,
+    /// Whether it tries channels at all.
+    pub multicast: bool,
+}
+
+impl Scenario {
+    /// A crowd on imperfect lines, with no faults, limits or hostile members.
+    pub fn calm(seed: u64) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let provider = pick(rng, &PROVIDERS);
+        let lengths = if rng.random_bool(0.15) { &SHORT[..] } else { &LONG };
+        let spread = BUSY.mul_f64(pick(rng, &[0.0, 0.2, 0.6]));
+        Self {
+            seed,
+            edges: pick(rng, &[1, 2, 3, 3, 3, 5, 5, 7]),
+            limits: Limits { members: u64::MAX, connections: u64::MAX },
+            provider,
+            length: pick(rng, lengths),
+            channels: pick(rng, &[None, None, Some(1), Some(6), Some(24)]),
+            customers: (0..rng.random_range(2..=8))
+                .map(|_| Customer::draw(rng, &provider, spread))
+                .collect(),
+            hostile: Vec::new(),
+            forged_share: 0.0,
+            faults: Vec::new(),
+            sabotage: None,
+        }
+    }
+
+    /// Like consoles on perfect lines, which arrive 100 ms apart and take half a minute.
+    pub fn steady(edges: usize, consoles: u64) -> Self {
+        let customer = |index| Customer {
+            arrives: Duration::from_millis(1000 + 100 * index),
+            rate_bps: 2_000_000,
+            line: LineKind::default(),
+            multicast: true,
+        };
+        let (provider, customers) = (PROVIDERS[0], (0..consoles).map(customer).collect());
+        Self { edges, provider, length: LONG[2], channels: None, customers, ..Self::calm(0) }
+    }
+
+    /// Adds up to eight faults, and sometimes limits and hostile members.
+    pub fn with_faults(mut self) -> Self {
+        let rng = &mut self.generator("faults");
+        if rng.random_bool(0.25) {
+            self = self.with_hostile_members();
+            self.forged_share *= pick(rng, &[1.0, 10.0, 50.0]);
+        }
+        if rng.random_bool(0.2) {
+            self.limits.members = rng.random_range(0..=2);
+        }
+        if rng.random_bool(0.15) {
+            self.limits.connections = rng.random_range(1..=3);
+        }
+        self.faults = (0..rng.random_range(1..=8)).map(|_| Fault::draw(rng, &self)).collect();
+        self
+    }
+
+    /// Adds one or two hostile members, who sometimes forge packets too.
+    pub fn with_hostile_members(mut self) -> Self {
+        let rng = &mut self.generator("hostile");
+        self.hostile = (0..rng.random_range(1..=2)).map(|_| pick(rng, &Vice::ALL)).collect();
+        self.forged_share = pick(rng, &[0.0, 0.002, 0.01]);
+        self
+    }
+
+    /// Random numbers for one purpose, which other parts of the scenario don't disturb.
+    pub(crate) fn generator(&self, purpose: &str) -> SmallRng {
+        let mix = |seed: u64, byte: u8| SmallRng::seed_from_u64(seed ^ u64::from(byte)).random();
+        SmallRng::seed_from_u64(purpose.bytes().fold(mix(self.seed, 0), mix))
+    }
+
+    /// When the last console has arrived and the last fault has healed.
+    pub(crate) fn healed(&self) -> Duration {
+        let arrivals = self.customers.iter().map(|customer| customer.arrives);
+        arrivals.chain(self.faults.iter().map(|f| f.at + f.lasts)).max().unwrap_or_default()
+    }
+}
+
+impl Customer {
+    fn draw(rng: &mut SmallRng, provider: &Provider, spread: Duration) -> Self {
+        let rate_bps = rng.random_range(provider.slowest_line_bps..=provider.fastest_line_bps);
+        let mut line = LineKind {
+            delay: Duration::from_millis(rng.random_range(1..=40)),
+            loss: pick(rng, &[0.0, 0.0, 0.001, 0.01, 0.03]),
+            burst: pick(rng, &[1.0, 1.0, 4.0]),
+            reorder: pick(rng, &[0.0, 0.0, 0.01]),
+            ..LineKind::default()
+        };
+        match rng.random_range(0..12) {
+            0 => line.multicast = false,
+            1 => line.multicast_rate_bps = Some(rate_bps / rng.random_range(2..=20)),
+            2 | 3 => (line.max_groups, line.leave_delay) = (4, Duration::from_secs(2)),
+            4 => line.join_delay = Duration::from_millis(rng.random_range(100..=1000)),
+            _ => {}
+        }
+        let arrives = Duration::from_secs(1) + spread.mul_f64(rng.random());
+        Self { arrives, rate_bps, line, multicast: rng.random_bool(0.95) }
+    }
+}
+
+pub(crate) fn pick<T: Copy>(rng: &mut SmallRng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("there is a choice")
+}
+
+const fn provider(slowest_mbit: u64, fastest_mbit: u64, backbone_mbit: u64) -> Provider {
+    Provider {
+        slowest_line_bps: slowest_mbit * 1_000_000,
+        fastest_line_bps: fastest_mbit * 1_000_000,
+        backbone_bps: backbone_mbit * 1_000_000,
+        narrowest_link_bps: backbone_mbit * 1_000_000,
+    }
+}

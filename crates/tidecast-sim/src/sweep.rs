@@ -1,0 +1,86 @@
+//! Runs many seeds, and says how to replay those that fail.
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use crate::{Breach, Outcome, Scenario, run};
+
+/// Hostile members may slow the honest crowd by this factor, and this much more for each console.
+const CROWD_COST: (f64, Duration) = (1.15, Duration::from_secs(1));
+/// The same, for the one that they slow most.
+const WORST_COST: (f64, Duration) = (1.5, Duration::from_secs(3));
+
+/// What a seed is run under.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Trial {
+    /// Random faults and limits, and sometimes hostile members too.
+    Faults,
+    /// Hostile members, whose cost is judged against the same seed without them.
+    Hostile,
+}
+
+impl Trial {
+    /// Runs one seed.
+    pub fn run(self, seed: u64, trace: bool) -> Result<Outcome, Breach> {
+        match self {
+            Self::Faults => run(&Scenario::calm(seed).with_faults(), trace),
+            Self::Hostile => {
+                let calm = Scenario::calm(seed);
+                let without = run(&calm, false)?;
+                let with = run(&calm.with_hostile_members(), trace)?;
+                with.costs_little_more_than(&without).map(|()| with)
+            }
+        }
+    }
+}
+
+impl Outcome {
+    /// Checks that the honest consoles took hardly longer in this run than in `without`.
+    pub fn costs_little_more_than(&self, without: &Self) -> Result<(), Breach> {
+        let within = |(factor, slack): (f64, Duration), with: Duration, without: Duration| {
+            let little = with <= without.mul_f64(factor) + slack;
+            little.then_some(()).ok_or(Breach::HostileCost { with, without })
+        };
+        for (with, without) in self.took.iter().flatten().zip(without.took.iter().flatten()) {
+            within(WORST_COST, *with, *without)?;
+        }
+        let mean = |run: &Self| run.took.iter().flatten().sum::<Duration>() / run.took.len() as u32;
+        within(CROWD_COST, mean(self), mean(without))
+    }
+}
+
+/// Returns the outcomes of the seeds that passed, and a line for each that did not.
+pub fn sweep(
+    trial: Trial,
+    seeds: Range<u64>,
+    threads: usize,
+    trace: bool,
+) -> (Vec<Outcome>, Vec<String>) {
+    let seeds = Mutex::new(seeds);
+    let work = || -> Vec<_> {
+        let next = || seeds.lock().expect("no one panics while holding it").next();
+        std::iter::from_fn(next)
+            .map(|seed| {
+                (seed, catch_unwind(|| trial.run(seed, trace)).unwrap_or(Err(Breach::Panic)))
+            })
+            .collect()
+    };
+    let mut results: Vec<_> = std::thread::scope(|scope| {
+        let workers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().flat_map(|worker| worker.join().expect("panics are caught")).collect()
+    });
+    results.sort_by_key(|(seed, _)| *seed);
+    let (mut outcomes, mut failures) = (Vec::new(), Vec::new());
+    let name = format!("{trial:?}").to_lowercase();
+    for (seed, result) in results {
+        match result {
+            Ok(outcome) => outcomes.push(outcome),
+            Err(breach) => failures.push(format!(
+                "cargo run -p tidecast-sim -- {name} --trace --seed {seed} # {breach}"
+            )),
+        }
+    }
+    (outcomes, failures)
+}

@@ -1,0 +1,235 @@
+//! Runs one scenario: steps the clock, applies the faults, and waits for everything to end.
+
+use std::time::Duration;
+
+use tidecast_fabric::Change;
+use tidecast_proto::edge::stats::StatsSnapshot;
+use tidecast_proto::time::Time;
+
+use crate::check::Checks;
+use crate::console::{Console, Fate};
+use crate::edge::Edge;
+use crate::forger::Forger;
+use crate::hostile::Hostile;
+use crate::log::Log;
+use crate::network::Network;
+use crate::object::Object;
+use crate::{Breach, Scenario, Trouble};
+
+/// What every machine's clock reads when a run begins.
+pub(crate) const START: Time = Time(Duration::from_secs(1000));
+const TICK: Duration = Duration::from_millis(5);
+/// Once faults have healed, a download may take this many times its slowest line's need, and this
+/// much longer.
+const TO_COMPLETE: (f64, Duration) = (3.0, Duration::from_secs(30));
+/// Once consoles have gone, an edge has this long to forget them: an idle timeout, the grace for
+/// orphans and a channel's linger, with a margin.
+const TO_FORGET: Duration = Duration::from_secs(30);
+
+/// What came of a run that broke no promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// How long each honest console took, unless it was revoked.
+    pub took: Vec<Option<Duration>>,
+    /// The simulated time.
+    pub lasted: Duration,
+    /// The last figures of each edge process.
+    pub stats: Vec<StatsSnapshot>,
+    /// A hash of every channel packet and delivered block, and their times.
+    pub digest: u64,
+}
+
+/// What every machine in a run shares.
+pub(crate) struct Surroundings<'a> {
+    pub now: Time,
+    pub scenario: &'a Scenario,
+    pub object: &'a Object,
+    pub network: Network,
+    pub checks: Checks<'a>,
+}
+
+struct World<'a> {
+    around: Surroundings<'a>,
+    log: Log,
+    forger: Forger,
+    edges: Vec<Edge>,
+    consoles: Vec<Console>,
+    hostile: Vec<Hostile>,
+    /// Whether each fault is in force.
+    active: Vec<bool>,
+}
+
+/// Runs a scenario to its end or its first breach. With `trace`, it prints what happens.
+pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
+    let object = Object::of(scenario);
+    let mut world = World::new(scenario, &object, trace);
+
+    // With a limit on connections, consoles take turns, and hostile ones must first give way.
+    let limited = scenario.limits.connections < u64::MAX;
+    let turns = if limited { scenario.customers.len() as u32 } else { 1 };
+    let need = 8.0 * scenario.length as f64 / scenario.provider.slowest_line_bps as f64;
+    let healed = START + scenario.healed();
+    let deadline = healed + (Duration::from_secs_f64(need * TO_COMPLETE.0) + TO_COMPLETE.1) * turns;
+    while let Some(console) = world.consoles.iter().position(|console| console.fate.is_none()) {
+        if world.around.now > deadline {
+            return Err(Breach::Incomplete { console });
+        }
+        if limited && world.around.now > healed {
+            world.hostile.clear();
+        }
+        world.tick()?;
+    }
+
+    world.hostile.clear();
+    let deadline = world.around.now + TO_FORGET;
+    while let Err(breach) = world.around.checks.leftovers.verdict(world.around.now, &world.edges) {
+        if world.around.now > deadline.max(healed + TO_FORGET) {
+            return Err(breach);
+        }
+        world.tick()?;
+    }
+    let took = |console: &Console| match console.fate {
+        Some(Fate::Complete(took)) => Some(took),
+        _ => None,
+    };
+    Ok(Outcome {
+        took: world.consoles.iter().map(took).collect(),
+        lasted: world.around.now - START,
+        stats: world.edges.iter().flat_map(|edge| &edge.stats).map(|s| s.snapshot()).collect(),
+        digest: world.around.checks.digest(),
+    })
+}
+
+impl<'a> World<'a> {
+    fn new(scenario: &'a Scenario, object: &'a Object, trace: bool) -> Self {
+        let (title, honest) = (object.title(scenario), scenario.customers.len());
+        let checks = Checks::new(scenario, object, &title, trace);
+        checks.trace(START, format_args!("{scenario:?}\n{:?}", title.stripes));
+        let vices = (honest..).zip(&scenario.hostile);
+        Self {
+            around: Surroundings {
+                now: START,
+                scenario,
+                object,
+                network: Network::new(scenario),
+                checks,
+            },
+            forger: Forger::new(scenario, &title),
+            log: Log::new(scenario, title),
+            edges: (0..scenario.edges).map(|index| Edge::new(scenario, index)).collect(),
+            consoles: (0..honest).map(|index| Console::new(scenario, index)).collect(),
+            hostile: vices.map(|(index, vice)| Hostile::new(scenario, index, *vice)).collect(),
+            active: vec![false; scenario.faults.len()],
+        }
+    }
+
+    fn tick(&mut self) -> Result<(), Breach> {
+        self.around.now += TICK;
+        self.play_faults();
+        let around = &mut self.around;
+        around.network.lines.iter_mut().for_each(|line| line.advance(around.now));
+        let replicas = self.edges.iter_mut().map(|edge| {
+            let process = edge.process.as_mut().filter(|_| !edge.ailments.frozen)?;
+            Some((&mut process.replica, edge.ailments.lag))
+        });
+        self.log.step(&mut replicas.collect::<Vec<_>>(), around);
+        self.edges.iter_mut().for_each(|edge| edge.step(&mut self.log, &mut self.forger, around));
+        self.consoles.iter_mut().for_each(|console| console.step(around));
+        self.hostile.iter_mut().for_each(|hostile| hostile.step(around));
+
+        let reachable = |(index, edge): (usize, &Edge)| {
+            edge.is_running() && !around.network.stranded.contains(&index)
+        };
+        if self.edges.iter().enumerate().any(reachable) {
+            for (index, _) in self.consoles.iter().enumerate().filter(|(_, c)| c.is_waiting()) {
+                around.checks.silence.waited(index, around.now, TICK)?;
+            }
+        }
+        around.checks.verdict()
+    }
+
+    /// Begins and heals the faults that are due.
+    fn play_faults(&mut self) {
+        let Surroundings { now, scenario, network, checks, .. } = &mut self.around;
+        let mut changed = false;
+        for ((id, fault), active) in (0..).zip(&scenario.faults).zip(&mut self.active) {
+            let on = (fault.at..fault.at + fault.lasts).contains(&(*now - START));
+            if std::mem::replace(active, on) == on {
+                continue;
+            }
+            changed = true;
+            checks.trace(
+                *now,
+                format_args!("fault {}: {:?}", if on { "begins" } else { "heals" }, fault.trouble),
+            );
+            match &fault.trouble {
+                Trouble::Line(console, change) => {
+                    network.lines[*console].change(id, on.then_some(*change))
+                }
+                Trouble::Backbone(change) => network.backbone.change(id, on.then_some(*change)),
+                Trouble::ExpireGroups(console) if on => network.lines[*console].expire(),
+                Trouble::Revoke(console) if on => {
+                    checks.lockout.requested(*console, *now);
+                    self.log.revoking.push(*console);
+                }
+                Trouble::KillEdges(edges, disk) => {
+                    edges.iter().for_each(|e| self.edges[*e].disk = *disk)
+                }
+                _ => {}
+            }
+        }
+        if changed {
+            self.sum_faults();
+        }
+    }
+
+    /// Works out anew what the faults in force add up to, since they may overlap.
+    fn sum_faults(&mut self) {
+        let Self {
+            around: Surroundings { scenario, network, .. }, edges, consoles, active, ..
+        } = self;
+        edges.iter_mut().for_each(|edge| edge.ailments = Default::default());
+        consoles.iter_mut().for_each(|console| console.restraints = Default::default());
+        (network.severed, network.stranded, network.heartbeat_loss) = Default::default();
+        for (fault, _) in scenario.faults.iter().zip(active).filter(|(_, active)| **active) {
+            match &fault.trouble {
+                Trouble::Line(console, Change::Cut | Change::BlockUnicast) => {
+                    consoles[*console].restraints.cut_off = true
+                }
+                Trouble::Backbone(Change::Cut | Change::BlockUnicast) => {
+                    consoles.iter_mut().for_each(|console| console.restraints.cut_off = true);
+                }
+                Trouble::PauseDownload(console) => consoles[*console].restraints.paused = true,
+                Trouble::CapDownload(console, bps) => {
+                    consoles[*console].restraints.cap_bps = Some(*bps)
+                }
+                Trouble::FreezeConsole(console) => consoles[*console].restraints.frozen = true,
+                Trouble::KillConsole(console) => consoles[*console].restraints.dead = true,
+                Trouble::KillEdges(some, _) => {
+                    some.iter().for_each(|e| edges[*e].ailments.dead = true)
+                }
+                Trouble::FreezeEdges(some) => {
+                    some.iter().for_each(|e| edges[*e].ailments.frozen = true)
+                }
+                Trouble::DrainEdge(edge) => edges[*edge].ailments.draining = true,
+                Trouble::StrainEdge(edge) => edges[*edge].ailments.strained = true,
+                Trouble::StrandEdge(edge) => network.stranded.push(*edge),
+                Trouble::LagEdge(edge, lag) => edges[*edge].ailments.lag = *lag,
+                Trouble::RotBlocks(edge, one_in) => edges[*edge].ailments.rot = Some(*one_in),
+                Trouble::Partition { side, one_way } => {
+                    for other in (0..edges.len()).filter(|edge| !side.contains(edge)) {
+                        network.severed.extend(side.iter().map(|edge| (*edge, other)));
+                        network
+                            .severed
+                            .extend(side.iter().filter(|_| !one_way).map(|edge| (other, *edge)));
+                    }
+                }
+                Trouble::LoseHeartbeats(share) => network.heartbeat_loss = *share,
+                Trouble::Line(..)
+                | Trouble::Backbone(_)
+                | Trouble::ExpireGroups(_)
+                | Trouble::Revoke(_) => {}
+            }
+        }
+    }
+}

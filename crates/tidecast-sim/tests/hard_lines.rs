@@ -1,0 +1,43 @@
+//! Situations in which a console once stalled or crawled.
+
+use std::time::Duration;
+
+use tidecast_sim::{Scenario, Vice, run};
+
+/// The slowest console's time, over what its line needs for the bare bytes.
+fn worst_stretch(scenario: &Scenario) -> f64 {
+    let took = run(scenario, false).unwrap().took.into_iter().flatten().max().unwrap();
+    took.as_secs_f64() * scenario.customers[0].rate_bps as f64 / (8.0 * scenario.length as f64)
+}
+
+#[test]
+fn a_flood_of_forgeries_sends_consoles_to_unicast() {
+    for forged_share in [0.2, 0.5, 1.0] {
+        let stretch = worst_stretch(&Scenario { forged_share, ..Scenario::steady(3, 3) });
+        assert!(stretch < 2.0, "{stretch} with {forged_share} forged");
+    }
+}
+
+#[test]
+fn a_gateway_that_takes_a_second_to_join_is_waited_for() {
+    let mut scenario = Scenario::steady(3, 1);
+    scenario.customers[0].line.join_delay = Duration::from_secs(1);
+    let stretch = worst_stretch(&scenario);
+    assert!(stretch < 1.6, "{stretch}");
+}
+
+#[test]
+fn unicast_keeps_the_line_full_while_multicast_is_capped() {
+    let mut scenario = Scenario::steady(3, 1);
+    scenario.customers[0].line.multicast_rate_bps = Some(600_000);
+    let stretch = worst_stretch(&scenario);
+    assert!(stretch < 1.6, "{stretch}");
+}
+
+#[test]
+fn two_liars_do_not_set_the_parity() {
+    let honest = Scenario::steady(3, 4);
+    let lied_to = Scenario { hostile: vec![Vice::Lies; 2], ..honest.clone() };
+    let cost = worst_stretch(&lied_to) / worst_stretch(&honest);
+    assert!(cost < 1.1, "{cost}");
+}

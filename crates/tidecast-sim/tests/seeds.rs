@@ -1,0 +1,35 @@
+//! Runs the first few hundred seeds. Each failure is printed with the command that replays it.
+
+use tidecast_sim::{Trial, sweep};
+
+#[test]
+fn the_promises_hold_under_random_faults() {
+    let (outcomes, failures) = sweep(Trial::Faults, 0..240, 2, false);
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+
+    // Faults that reached none of the rare paths would prove little.
+    let stats = || outcomes.iter().flat_map(|outcome| &outcome.stats);
+    assert!(stats().any(|stats| stats.takeovers > 0));
+    assert!(stats().any(|stats| stats.evictions > 0));
+    assert!(stats().any(|stats| stats.joins_refused > 0));
+    assert!(stats().any(|stats| stats.channel_repair_bytes > 0));
+    assert!(stats().any(|stats| stats.dropped_messages > 0));
+    assert!(outcomes.iter().any(|outcome| outcome.took.contains(&None)), "no one was revoked");
+}
+
+#[test]
+fn hostile_members_cost_honest_consoles_little() {
+    let (_, failures) = sweep(Trial::Hostile, 0..40, 2, false);
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let digests = |threads| -> Vec<_> {
+        sweep(Trial::Faults, 0..8, threads, false).0.iter().map(|outcome| outcome.digest).collect()
+    };
+    let mut first = digests(1);
+    assert_eq!(first, digests(2));
+    first.dedup();
+    assert_eq!(first.len(), 8);
+}
