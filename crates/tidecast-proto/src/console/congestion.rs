@@ -21,6 +21,9 @@ const SETTLE: Duration = Duration::from_millis(300);
 pub(super) struct Congestion {
     /// What channels may take while something other than the line holds them back.
     pub ceiling_bps: Option<f64>,
+    /// The most that channels have brought cleanly since the last back-off, if there was one. The
+    /// ceiling rises with time alone, so it is no sign that they can bring more.
+    pub carried_bps: Option<f64>,
     window_from: Time,
     expected: u64,
     received: u64,
@@ -35,6 +38,7 @@ impl Congestion {
     pub fn new(now: Time) -> Self {
         Self {
             ceiling_bps: None,
+            carried_bps: None,
             window_from: now,
             expected: 0,
             received: 0,
@@ -59,7 +63,7 @@ impl Congestion {
     }
 
     /// The share lost, if the window just ended shows congestion.
-    pub fn verdict(&mut self, now: Time) -> Option<f64> {
+    pub fn verdict(&mut self, now: Time, flowing_bps: f64) -> Option<f64> {
         let loss = 1.0 - self.received as f64 / self.expected.max(1) as f64;
         let enough = if loss > SEVERE { SEVERE_PACKETS } else { WINDOW_PACKETS };
         if now < self.window_from + WINDOW || self.expected < enough {
@@ -76,6 +80,9 @@ impl Congestion {
         }
         self.tolerated = (self.tolerated * 0.99).max(TOLERATED);
         let lossy = loss > self.tolerated;
+        if !lossy {
+            self.carried_bps = self.carried_bps.map(|carried| carried.max(flowing_bps));
+        }
         let twice = std::mem::replace(&mut self.lossy_before, lossy) && lossy;
         (twice || loss > SEVERE).then_some(loss)
     }
@@ -84,6 +91,7 @@ impl Congestion {
     pub fn back_off(&mut self, now: Time, loss: f64, flowing_bps: f64) {
         self.backed_off = Some((loss, self.ceiling_bps));
         self.ceiling_bps = Some(flowing_bps * (1.0 - loss) * 0.95);
+        self.carried_bps = self.ceiling_bps;
         self.grows_from = now + HOLD;
         self.excuse(now);
     }
@@ -115,7 +123,7 @@ mod tests {
                 packets as u64,
                 (packets.floor() * (1.0 - loss_at(rate))).round() as u64,
             );
-            if let Some(loss) = congestion.verdict(now) {
+            if let Some(loss) = congestion.verdict(now, rate) {
                 congestion.back_off(now, loss, rate);
             }
             congestion.recover(now, 10e6);

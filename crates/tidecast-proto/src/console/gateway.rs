@@ -9,6 +9,8 @@ const USUAL_GROUPS: usize = 16;
 const FEWEST_GROUPS: usize = 4;
 /// A join that has brought nothing for this long has failed. It outlasts a failover.
 pub(super) const JOIN_SILENCE: Duration = Duration::from_millis(700);
+/// A gateway that has been slower is given twice as long as it last took, up to this.
+const SLOWEST_JOIN: Duration = Duration::from_secs(3);
 const DOUBT: Duration = Duration::from_millis(150);
 /// One more group is tried this long after a join failed, and twice as late each time.
 const RETRY_GROUPS: Duration = Duration::from_secs(20);
@@ -21,6 +23,8 @@ const EVIDENCE_LASTS: Duration = Duration::from_secs(90);
 pub(super) struct Gateway {
     pub max_groups: usize,
     pub join_delay: Duration,
+    /// How long the last join took. A probe counts, since it is all that a slow gateway lets through.
+    pub last_join: Duration,
     /// The most groups that have delivered at once.
     proven_groups: usize,
     retry_groups_at: Option<Time>,
@@ -35,6 +39,7 @@ impl Gateway {
         Self {
             max_groups: USUAL_GROUPS,
             join_delay: Duration::from_millis(30),
+            last_join: Duration::ZERO,
             proven_groups: 0,
             retry_groups_at: None,
             failures: 0,
@@ -70,7 +75,9 @@ impl Gateway {
     /// little benefit of the doubt, as the line has a hole in it meanwhile.
     pub fn patience(&self, groups: usize) -> Duration {
         let doubtful = groups > self.proven_groups && self.proven_groups >= FEWEST_GROUPS;
-        if doubtful { JOIN_SILENCE.min(self.join_delay * 2 + DOUBT) } else { JOIN_SILENCE }
+        let usual =
+            if doubtful { JOIN_SILENCE.min(self.join_delay * 2 + DOUBT) } else { JOIN_SILENCE };
+        usual.max(SLOWEST_JOIN.min(self.last_join * 2))
     }
 
     /// A join at `joined`, which made `groups` groups, brought nothing while others work.

@@ -32,6 +32,8 @@ pub(super) struct Ledger {
     pub needed: BlockSet,
     pub assembler: Assembler,
     short: BTreeMap<BlockIndex, Short>,
+    /// Blocks that a channel has once brought too little of, or spoiled.
+    failed: BlockSet,
     /// Symbols still to come for each block on order.
     fetching: BTreeMap<BlockIndex, usize>,
     /// Orders not yet sent.
@@ -56,6 +58,7 @@ impl Ledger {
             have,
             assembler: Assembler::new(layout, PARTIAL_BYTES / layout.block_size()),
             short: BTreeMap::new(),
+            failed: BlockSet::empty(layout.blocks()),
             fetching: BTreeMap::new(),
             orders: Vec::new(),
             repair_symbols: 0,
@@ -168,6 +171,10 @@ impl Ledger {
                 self.order_symbols(block, symbols);
             } else {
                 self.needed.insert(block);
+                // A forger can spoil a block on every lap, so channels get only two tries at it.
+                if self.assembler.shortfall(block).is_some() && !self.failed.insert(block) {
+                    self.order(block);
+                }
             }
         }
     }

@@ -16,6 +16,7 @@ mod line;
 mod outbox;
 mod reception;
 mod transfer;
+mod trust;
 mod tuner;
 
 pub use dialer::{Dialer, HANDSHAKE_PATIENCE};

@@ -7,6 +7,7 @@ use super::congestion::Congestion;
 use super::ledger::Ledger;
 use super::line::Line;
 use super::outbox::{Outbox, Output};
+use super::trust::Trust;
 use super::tuner::Tuner;
 use super::{Event, Findings, Progress};
 use crate::assembler::Added;
@@ -31,9 +32,6 @@ const FALLBACK_WAIT: Duration = Duration::from_millis(250);
 const LAST_STRETCH: Duration = Duration::from_secs(3);
 /// With this little, it no longer waits for parity on a channel either.
 const LAST_MOMENT: Duration = Duration::from_millis(500);
-/// Channels are left for a while after this many more blocks have been spoiled than proven.
-const SPOILED_LEAD: u32 = 24;
-const SPOILED_REST: Duration = Duration::from_secs(5);
 
 pub(super) struct Transfer {
     pub layout: Layout,
@@ -51,8 +49,7 @@ pub(super) struct Transfer {
     /// Repair lately, in bits a second, and the symbols ordered when that was worked out.
     repair: (f64, u64),
     losses: [u32; LOSS_BUCKETS],
-    spoiled_lead: u32,
-    resting_until: Time,
+    trust: Trust,
     findings: Findings,
     pub last_proven: Time,
 }
@@ -79,8 +76,7 @@ impl Transfer {
             allowed_bps: None,
             repair: (0.0, 0),
             losses: [0; LOSS_BUCKETS],
-            spoiled_lead: 0,
-            resting_until: now,
+            trust: Trust::default(),
             findings: Findings::default(),
             last_proven: now,
         }
@@ -114,6 +110,7 @@ impl Transfer {
         let first = reception.last_heard.is_none();
         let step = reception.note(arrived, opened.number, &self.layout);
         self.congestion.note(arrived, step.expected, step.received);
+        self.trust.note_packet(arrived);
         self.account.channel_packets += 1;
         self.account.lost += step.missed;
         let added = self.ledger.add_from_channel((block, number), symbol, step.in_place);
@@ -135,9 +132,10 @@ impl Transfer {
         match added {
             Added::Proven(_) => {
                 reception.acknowledge(opened.number);
-                self.spoiled_lead = self.spoiled_lead.saturating_sub(1);
+                self.trust.note_proven();
             }
-            Added::Spoiled => self.spoiled_lead += 1,
+            Added::Contested => self.trust.note_forgery(),
+            Added::Spoiled => self.trust.note_spoiled(),
             Added::Duplicate if usize::from(number) >= self.layout.source_symbols(block) => {
                 self.account.spare_parity += 1;
             }
@@ -175,6 +173,7 @@ impl Transfer {
         }
         for (number, symbol) in (first..).zip(symbols) {
             self.account.unicast_symbols += 1;
+            self.trust.note_gain(-1);
             let added = self.ledger.add_from_edge(block, number, symbol);
             self.deliver(now, added, outbox);
         }
@@ -196,7 +195,7 @@ impl Transfer {
                 self.congestion.excuse(now);
             }
         }
-        if let Some(loss) = self.congestion.verdict(now) {
+        if let Some(loss) = self.congestion.verdict(now, flowing) {
             if self.tuner.gateway.blame_slow_leave(now) {
                 self.congestion.excuse(now + Duration::from_secs(1));
             } else {
@@ -220,9 +219,7 @@ impl Transfer {
 
     /// Joins and leaves channels, and orders what they won't bring.
     pub fn steer(&mut self, now: Time, allowed: Allowed, outbox: &mut Outbox) {
-        if self.spoiled_lead >= SPOILED_LEAD {
-            (self.spoiled_lead, self.resting_until) = (0, now + SPOILED_REST);
-        }
+        self.trust.review(now, self.last_proven);
         let falling_back = self.is_falling_back(now, allowed);
         let findings = Findings {
             line_bps: self.line_bps as u64,
@@ -234,7 +231,7 @@ impl Transfer {
         if std::mem::replace(&mut self.findings, findings) != findings {
             outbox.event(Event::Adapted(findings));
         }
-        if !allowed.multicast || now < self.resting_until {
+        if !allowed.multicast || self.trust.is_resting(now) {
             self.tuner.release_all(now, outbox);
             self.tuner.plan_at = now + Duration::from_secs(1);
         } else if now >= self.tuner.plan_at {
@@ -308,7 +305,9 @@ impl Transfer {
         if let Added::Proven(block) = added {
             self.last_proven = self.last_proven.max(now);
             self.account.bare_bytes += block.data().len() as u64;
-            self.account.source_symbols += self.layout.source_symbols(block.index()) as u64;
+            let symbols = self.layout.source_symbols(block.index());
+            self.account.source_symbols += symbols as u64;
+            self.trust.note_gain(symbols as i64);
             outbox.push(Output::Block(block));
             outbox.event(Event::Progress(self.progress()));
         }
@@ -327,9 +326,9 @@ impl Transfer {
         let starved = self.usable_bps(allowed) * STARVED;
         let never_heard = self.account.channel_packets == 0;
         !allowed.multicast
-            || now < self.resting_until
+            || self.trust.is_resting(now)
             || self.tuner.down_since.is_some_and(|since| never_heard || now - since > FALLBACK_WAIT)
-            || self.congestion.ceiling_bps.is_some_and(|ceiling| ceiling < starved)
+            || self.congestion.carried_bps.is_some_and(|carried| carried < starved)
             || (now < self.tuner.refused_until && (self.tuner.planned_bps as f64) < starved)
     }
 

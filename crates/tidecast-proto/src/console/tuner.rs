@@ -214,6 +214,7 @@ impl Tuner {
             return;
         };
         let delay = (arrived - reception.joined).saturating_sub(reception.packet_interval() / 2);
+        self.gateway.last_join = delay;
         if self.down_since.take().is_none() {
             self.gateway.join_worked(delay, delivering);
         }

@@ -10,6 +10,8 @@ use crate::message::LOSS_BUCKETS;
 const WORTHWHILE: u32 = 16;
 /// Fewer members than this are cheaper to mend by unicast, and two liars can't reach it.
 const FEWEST_TO_GAIN: u32 = 3;
+/// So few members can add at most one parity symbol for this many source symbols.
+const FOR_THE_FEW: usize = 32;
 /// How long reported loss is remembered.
 const MEMORY: Duration = Duration::from_secs(4);
 
@@ -39,8 +41,14 @@ impl LossRecord {
         // Losses in the last bucket are outages, which no standing parity would mend.
         let mendable = &self.0[..LOSS_BUCKETS - 1];
         let total: f32 = self.0.iter().sum();
-        let gain = |nth: &usize| mendable[*nth..].iter().sum::<f32>() * WORTHWHILE as f32 > total;
-        (1..mendable.len()).take_while(gain).count().min(source_symbols.div_ceil(4)) as u8
+        let needed_by = |weight: f32| {
+            let gain = |nth: &usize| mendable[*nth..].iter().sum::<f32>() > weight;
+            (1..mendable.len()).take_while(gain).count()
+        };
+        // A member that keeps reporting weighs as many seconds as are remembered.
+        let vouched = needed_by(FEWEST_TO_GAIN as f32 * MEMORY.as_secs_f32());
+        let most = (vouched + source_symbols.div_ceil(FOR_THE_FEW)).min(source_symbols.div_ceil(4));
+        needed_by(total / WORTHWHILE as f32).min(most) as u8
     }
 }
 
@@ -54,6 +62,17 @@ mod tests {
         assert_eq!(record.parity(94), 0);
         record.add(&[60.0, 25.0, 10.0, 2.0, 0.0, 0.0, 0.0, 0.0, 3.0]);
         assert_eq!(record.parity(94), 2);
+    }
+
+    #[test]
+    fn two_liars_in_a_small_crowd_add_little() {
+        let mut record = LossRecord::default();
+        let mut losses = [0.0; LOSS_BUCKETS];
+        (losses[0], losses[20]) = (16.0, 8.0);
+        record.add(&losses);
+        assert_eq!(record.parity(94), 3);
+        record.add(&losses);
+        assert_eq!(record.parity(94), 20);
     }
 
     #[test]
