@@ -30,9 +30,16 @@ on no assumption about the carousel. A test sends other parity under a fresh num
 
 ## Several hosts
 
-Two hosts send under one key only around a handover. Each record lists every run of slots sent, with 16-bit digests for
-the 60,000 packets nearest a start or stop of sending. The merge compares those. An overlap outside them can't be judged,
-so it voids the run. A long split brain in a fast run on several hosts would do that: play it on one host.
+Each record lists every run of slots sent, and has room for 16-bit digests of 60,000 packets. The merge compares those.
+An overlap outside them can't be judged, so it voids the run.
+
+At first each host guessed where to keep digests: nearest to its own starts and stops of sending, on the idea that hosts
+overlap only at a handover. The first run with three hosts of edges (a 217 s variant of `rotation.toml`, 472,219 packets)
+was void, with 3 slots that two hosts had sent in and one had not kept, though each record was full at about 100 kB. A
+host that keeps sending while another briefly does too has no start or stop to go by.
+
+Now the hosts of edges tell each other their runs of slots when the run ends, and keep digests only where they really
+overlap. Only a split brain of over 60,000 packets is left to void a run: play that on one host.
 
 ## The byte compare
 

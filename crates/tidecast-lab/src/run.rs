@@ -195,7 +195,8 @@ pub fn run(
         own_logs: options.console_logs.then(|| folder("logs/consoles")).transpose()?,
         shared_log: Log::create(&logs.join("consoles.log"), log_bytes)?,
     };
-    let (operator, runs_edges) = (Operator::new(&fleet, sender.clone())?, !own_edges.is_empty());
+    let (operator, runs_edges) =
+        (Operator::new(&fleet, sender.clone())?, hosts.me < hosts.edge_hosts);
     let stage = Stage {
         scenario,
         cast,

@@ -93,7 +93,7 @@ fn check_carousel(
         }
     }
     drop(tap);
-    let findings = checker.finish(Time::default(), 0)?;
+    let findings = checker.finish(Time::default(), 0, &Default::default())?;
     assert_eq!(
         (findings.nonce_reuses, findings.offset_conflicts, findings.unchecked.len()),
         (0, 0, 0)

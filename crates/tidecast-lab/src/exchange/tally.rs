@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidecast_report::checker::Slots;
+
 use super::Fact;
 use crate::clock::Clock;
 
@@ -30,6 +32,8 @@ pub(super) struct Tally {
     over: bool,
     /// By event. `None` once it is concluded.
     censuses: BTreeMap<usize, Option<Census>>,
+    /// By host. `None` once it is concluded.
+    sent: Option<BTreeMap<usize, Slots>>,
     to_pass_on: Vec<Fact>,
 }
 
@@ -43,6 +47,7 @@ impl Tally {
             started,
             over,
             censuses,
+            sent: Some(BTreeMap::new()),
             to_pass_on,
         }
     }
@@ -59,6 +64,7 @@ impl Tally {
                     counts[host] = Some(count);
                 }
             }
+            Fact::Sent(slots) => drop(self.sent.as_mut().map(|sent| sent.insert(host, slots))),
             Fact::Failed(_) if host < self.edge_hosts => self.to_pass_on.push(fact),
             Fact::FleetUp | Fact::EdgeWas { .. } | Fact::Over if host == 0 => {
                 self.fleet_up.get_or_insert(now);
@@ -109,6 +115,12 @@ impl Tally {
             self.over = true;
             facts.push(Fact::Over);
         }
+        let all_told = |sent: &mut BTreeMap<_, _>| {
+            (0..self.edge_hosts)
+                .all(|host| sent.contains_key(&host) || self.hosts[host] == Host::Lost)
+        };
+        let sent = self.sent.take_if(all_told);
+        facts.extend(sent.map(|sent| Fact::Contested(Slots::shared(sent.into_values()))));
         facts
     }
 }

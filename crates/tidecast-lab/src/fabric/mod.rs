@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidecast_fabric::Fabric;
 use tidecast_proto::time::Time;
+use tidecast_report::checker::Slots;
 use tidecast_report::record::Run;
 
 use crate::child::{self, Part, Process};
@@ -46,7 +47,8 @@ enum Request {
     End { event: usize },
     BusiestSource,
     BackboneBytes,
-    Stop { time_zero: Time },
+    Stop,
+    Finish { time_zero: Time, contested: Slots },
 }
 
 pub(crate) struct FabricNode {
@@ -102,8 +104,13 @@ impl FabricNode {
         self.ask(&Request::BackboneBytes)
     }
 
-    pub fn stop(mut self, clock: Clock) -> Result<Measured, Error> {
-        self.ask(&Request::Stop { time_zero: clock.zero })
+    /// Stops all traffic, and says where this host's edges sent. Only `finish` may follow.
+    pub fn stop(&mut self) -> Result<Slots, Error> {
+        self.ask(&Request::Stop)
+    }
+
+    pub fn finish(mut self, clock: Clock, contested: Slots) -> Result<Measured, Error> {
+        self.ask(&Request::Finish { time_zero: clock.zero, contested })
     }
 
     fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> Result<T, Error> {

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::thread;
 
 use tidecast_fabric::{Change, Node, Options, Tap};
-use tidecast_proto::time::Time;
 use tidecast_report::scenario::{Action, Target};
 use tidecast_report::{Checker, Scenario};
 
@@ -56,7 +55,7 @@ pub(crate) fn main(file: &Path) -> Result<(), Error> {
     };
     let taps: Vec<_> = taps.into_iter().map(start_tap).collect();
 
-    let time_zero = serve(&node, &scenario, &forgeries).to("talk to the lab")?;
+    serve(&node, &scenario, &forgeries).to("talk to the lab")?;
     // A tap holds the node only while it injects a packet.
     let counters = loop {
         match Arc::try_unwrap(node) {
@@ -65,13 +64,19 @@ pub(crate) fn main(file: &Path) -> Result<(), Error> {
         }
     };
     taps.into_iter().for_each(|tap| tap.join().expect("a tap does not panic"));
-    let findings = checker.finish(time_zero, counters.health.untapped).to("finish the checks")?;
+    let last =
+        send(&mut io::stdout(), &checker.slots()).and_then(|()| receive(&mut io::stdin().lock()));
+    let Request::Finish { time_zero, contested } = last.to("talk to the lab")? else {
+        return Ok(());
+    };
+    let findings =
+        checker.finish(time_zero, counters.health.untapped, &contested).to("finish the checks")?;
     tracing::info!(health = ?counters.health, "the fabric has stopped");
     send(&mut io::stdout(), &Measured { counters, findings }).to("talk to the lab")
 }
 
-/// Answers the lab until it says to stop, and returns time 0.
-fn serve(node: &Node, scenario: &Scenario, forgeries: &Forgeries) -> io::Result<Time> {
+/// Answers the lab until it says to stop.
+fn serve(node: &Node, scenario: &Scenario, forgeries: &Forgeries) -> io::Result<()> {
     let (mut requests, out) = (io::stdin().lock(), &mut io::stdout());
     let mut changes = BTreeMap::new();
     loop {
@@ -110,7 +115,7 @@ fn serve(node: &Node, scenario: &Scenario, forgeries: &Forgeries) -> io::Result<
                     &backbone.map_or(0, |link| link.multicast.total() + link.unicast.total()),
                 )?;
             }
-            Request::Stop { time_zero } => return Ok(time_zero),
+            Request::Stop | Request::Finish { .. } => return Ok(()),
         }
     }
 }

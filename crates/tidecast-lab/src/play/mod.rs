@@ -4,9 +4,10 @@ mod events;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidecast_edge::admin::Status;
+use tidecast_report::checker::Slots;
 use tidecast_report::scenario::{Action, Disk};
 use tidecast_report::{Cast, Record, Scenario};
 
@@ -21,6 +22,8 @@ use crate::operator::Operator;
 use crate::run::Progress;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// How long hosts of edges wait for each other at the end.
+const WAIT_FOR_SLOTS: Duration = Duration::from_secs(30);
 /// One edge that keeps crashing must not fill the record.
 const MAX_VOID_REASONS: usize = 16;
 
@@ -245,8 +248,13 @@ impl Play {
         stage.exchange.tell(Fact::Over);
         drop(stage.operator);
         stage.edges.measure(Some(record.ended.as_secs() as usize));
-        let measured = stage.node.stop(clock);
+        let sent = stage.node.stop();
         record.edges = stage.edges.finish();
+        let measured = sent.and_then(|sent| {
+            let contested =
+                stage.runs_edges.then(|| find_contested(&stage.exchange, &stage.happenings, sent));
+            stage.node.finish(clock, contested.flatten().unwrap_or_default())
+        });
         // A console whose start was under way is killed with its message.
         drop(stage.happenings);
         record.consoles = crowd.finish(record.ended)?;
@@ -255,5 +263,22 @@ impl Play {
             Err(error) => record.void.push(error.to_string()),
         }
         Ok(record)
+    }
+}
+
+/// With no answer, the merge makes the run void if hosts did send the same numbers.
+fn find_contested(
+    exchange: &Exchange,
+    happenings: &mpsc::Receiver<Happening>,
+    sent: Slots,
+) -> Option<Slots> {
+    exchange.tell(Fact::Sent(sent));
+    let deadline = Instant::now() + WAIT_FOR_SLOTS;
+    loop {
+        if let Happening::Heard(Fact::Contested(slots)) =
+            happenings.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()?
+        {
+            return Some(slots);
+        }
     }
 }

@@ -4,20 +4,17 @@
 //! kept in slots of 256, and slots that begin with the same payload share one row of digests. A
 //! slot that turns out to differ gets its own copy: sharing saves memory, and decides nothing.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::time::Duration;
 
 use tidecast_proto::time::Time;
 
 use super::findings::{Findings, KeyUse, SLOT, Symbols};
+use super::slots::Slots;
 
 /// Distinct faults of one kind that are counted. One is enough to fail a run.
 pub(super) const MAX_FAULTS_KEPT: usize = 1 << 20;
 /// Digests put in a record, for comparing with other hosts: two bytes each.
 const MAX_EXPORTED: usize = 60_000;
-/// A pause this long under a key may mean that another edge sent in between.
-const HANDOVER: Duration = Duration::from_millis(250);
 
 /// Stands for a secret, whichever channels it was used on.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -51,8 +48,6 @@ pub(super) struct Ledger {
 struct KeyHistory {
     fingerprint: u64,
     slots: BTreeMap<u64, Slot>,
-    /// When this host began and stopped sending under the key, in order.
-    handovers: Vec<Time>,
 }
 
 struct Slot {
@@ -60,7 +55,6 @@ struct Slot {
     /// The header's digest in its first packet. Rows leave it out, so channels can share them.
     header: u32,
     seen: Symbols,
-    first_seen: Time,
 }
 
 impl Ledger {
@@ -78,10 +72,6 @@ impl Ledger {
         let first_seen = self.epochs.entry(packet.sequence).or_insert(packet.at);
         *first_seen = packet.at.min(*first_seen);
         let key = &mut self.keys[packet.key.0 as usize];
-        match key.handovers.last_mut() {
-            Some(last) if packet.at < *last + HANDOVER => *last = packet.at.max(*last),
-            _ => key.handovers.extend([packet.at; 2]),
-        }
 
         let place = (packet.number % SLOT) as u8;
         let slot = key.slots.entry(packet.number / SLOT).or_insert_with(|| {
@@ -93,7 +83,7 @@ impl Ledger {
                 0 => *self.rows_by_first_payload.entry(packet.payload).or_insert_with(new_row),
                 _ => new_row(),
             };
-            Slot { row, header: packet.header, seen: Symbols::default(), first_seen: packet.at }
+            Slot { row, header: packet.header, seen: Symbols::default() }
         });
         let digest = (packet.payload as u32 ^ packet.header ^ slot.header).max(1);
         let is_first = slot.seen.insert(place);
@@ -110,15 +100,26 @@ impl Ledger {
         }
     }
 
-    pub fn findings(&self, time_zero: Time) -> Findings {
-        let exported = self.slots_to_export();
-        let used = self.keys.iter().enumerate().filter(|(_, key)| !key.slots.is_empty());
-        let uses = used.map(|(id, key)| {
+    pub fn slots(&self) -> Slots {
+        let mut slots = Slots::default();
+        for key in &self.keys {
+            key.slots.keys().for_each(|&slot| slots.add(key.fingerprint, slot..slot + 1));
+        }
+        slots
+    }
+
+    pub fn findings(&self, time_zero: Time, shared: &Slots) -> Findings {
+        let mut exported = 0;
+        let used = self.keys.iter().filter(|key| !key.slots.is_empty());
+        let uses = used.map(|key| {
             let mut key_use = KeyUse::default();
             for (&index, slot) in &key.slots {
                 let row = &self.rows[slot.row as usize];
                 let digest = |place: u8| (row[usize::from(place)] ^ slot.header) as u16;
-                let digests = exported.contains(&(id, index)).then(|| slot.seen.iter().map(digest));
+                let is_shared = shared.contains(key.fingerprint, index);
+                exported += if is_shared { slot.seen.len() } else { 0 };
+                let digests =
+                    (is_shared && exported <= MAX_EXPORTED).then(|| slot.seen.iter().map(digest));
                 key_use.add(index, slot.seen, digests.map(Iterator::collect));
             }
             (key.fingerprint, key_use)
@@ -130,32 +131,6 @@ impl Ledger {
             keys: uses.collect(),
             ..Findings::default()
         }
-    }
-
-    /// As many slots as fit, those nearest a handover first, since that is where hosts overlap.
-    fn slots_to_export(&self) -> HashSet<(usize, u64)> {
-        let mut slots = Vec::new();
-        for (id, key) in self.keys.iter().enumerate() {
-            let handovers: Vec<Time> =
-                key.handovers.iter().copied().filter(|&at| !self.is_key_switch(at)).collect();
-            for (&index, slot) in &key.slots {
-                let distances = handovers.iter().map(|at| at.0.abs_diff(slot.first_seen.0));
-                let nearest = distances.min().unwrap_or(Duration::MAX);
-                slots.push((nearest, Reverse(slot.seen.len()), id, index));
-            }
-        }
-        slots.sort_unstable();
-        let mut room = MAX_EXPORTED;
-        let fitting = slots.into_iter().map_while(|(_, Reverse(packets), id, index)| {
-            room = room.checked_sub(packets)?;
-            Some((id, index))
-        });
-        fitting.collect()
-    }
-
-    /// Every key begins and ends at a switch, which is no sign of another sender.
-    fn is_key_switch(&self, at: Time) -> bool {
-        self.epochs.values().skip(1).any(|start| start.0.abs_diff(at.0) < HANDOVER / 5)
     }
 }
 

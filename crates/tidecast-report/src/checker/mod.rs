@@ -9,6 +9,7 @@ mod capture;
 mod findings;
 mod key_log;
 mod ledger;
+mod slots;
 mod streams;
 mod tap;
 
@@ -20,6 +21,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tidecast_proto::time::Time;
 
 pub use findings::{Findings, Unchecked};
+pub use slots::Slots;
 pub use tap::Tap;
 
 use crate::object_bytes::ObjectBytes;
@@ -64,8 +66,14 @@ impl Checker {
         Tap::new(Arc::clone(&self.0))
     }
 
+    /// Where this host has sent. Call once every tap is dropped.
+    pub fn slots(&self) -> Slots {
+        lock(&self.0.ledger).slots()
+    }
+
     /// Call once every tap is dropped. `untapped` packets entered the fabric but reached no tap.
-    pub fn finish(self, time_zero: Time, untapped: u64) -> io::Result<Findings> {
+    /// The findings keep digests of the `contested` slots, in which other hosts sent too.
+    pub fn finish(self, time_zero: Time, untapped: u64, contested: &Slots) -> io::Result<Findings> {
         self.0.give_up(Unchecked::Untapped, untapped);
         let shared = Arc::into_inner(self.0).ok_or(io::Error::other("a tap is still in use"))?;
         if let Some(capture) = &shared.capture {
@@ -73,7 +81,7 @@ impl Checker {
             keys.read_new_rows();
             lock(capture).finish(keys.rows())?;
         }
-        let mut findings = lock(&shared.ledger).findings(time_zero);
+        let mut findings = lock(&shared.ledger).findings(time_zero, contested);
         findings.offset_conflicts = lock(&shared.conflicts).offsets();
         findings.unchecked = lock(&shared.unchecked).clone();
         Ok(findings)

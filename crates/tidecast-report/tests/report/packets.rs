@@ -16,7 +16,7 @@ use tidecast_proto::packet::{HEADER_LEN, NUMBER_AT, Sealer};
 use tidecast_proto::proof::{ProvenBlock, prove_all};
 use tidecast_proto::secret::Secret;
 use tidecast_proto::time::{FleetTime, Time};
-use tidecast_report::checker::{Findings, Tap, Unchecked};
+use tidecast_report::checker::{Findings, Slots, Tap, Unchecked};
 use tidecast_report::{Checker, ObjectBytes, Record, Report};
 
 use crate::run::*;
@@ -108,7 +108,7 @@ fn epoch(sequence: u64) -> Epoch {
 struct Host {
     dir: TempDir,
     checker: Checker,
-    taps: [Tap; 2],
+    taps: Vec<Tap>,
     now: Time,
 }
 
@@ -118,7 +118,7 @@ impl Host {
         let logs = vec![dir.path().join("absent.log"), dir.path().join("edge.log")];
         let checker = Checker::start(&scenario(SECOND_OBJECT), logs, Some(dir.path())).unwrap();
         let host =
-            Self { dir, taps: [checker.tap(), checker.tap()], checker, now: Time::default() };
+            Self { dir, taps: vec![checker.tap(), checker.tap()], checker, now: Time::default() };
         sequences.into_iter().for_each(|n| host.log(&format!("{}\n", channel.key_row(n))));
         host
     }
@@ -136,13 +136,19 @@ impl Host {
     }
 
     fn finish(self) -> (Findings, TempDir) {
+        self.finish_with(&Slots::default())
+    }
+
+    fn finish_with(self, contested: &Slots) -> (Findings, TempDir) {
         drop(self.taps);
-        (self.checker.finish(Time::default(), 0).unwrap(), self.dir)
+        (self.checker.finish(Time::default(), 0, contested).unwrap(), self.dir)
     }
 }
 
 /// Through each host's record on disk.
-fn report_of<const N: usize>(hosts: [Host; N]) -> Report {
+fn report_of<const N: usize>(mut hosts: [Host; N]) -> Report {
+    hosts.iter_mut().for_each(|host| host.taps.clear());
+    let contested = Slots::shared(hosts.iter().map(|host| host.checker.slots()));
     let records = (0..).zip(hosts).map(|(number, host)| {
         let scenario = scenario("");
         let mut record = if number == 0 {
@@ -150,7 +156,7 @@ fn report_of<const N: usize>(hosts: [Host; N]) -> Report {
         } else {
             Record::new(&scenario, false, number, 0)
         };
-        let (findings, dir) = host.finish();
+        let (findings, dir) = host.finish_with(&contested);
         (record.packets, record.run.hosts) = (findings, N as u32);
         record.save(dir.path()).unwrap();
         Record::load(dir.path()).unwrap()
@@ -216,14 +222,15 @@ fn a_nonce_reused_by_an_edge_on_another_host_is_caught() {
 }
 
 #[test]
-fn a_long_run_still_compares_hosts_at_a_handover_and_is_void_where_it_cannot() {
+fn a_long_run_compares_hosts_wherever_they_overlap_and_is_void_if_they_always_do() {
     let channel = Channel::new(0);
     let laps: Vec<_> = (0..90).flat_map(|lap| channel.lap(1, lap)).collect();
-    for (lap, exit_code) in [(89, 1), (45, 2)] {
+    let wrong = |lap| vec![channel.seal_wrongly(1, channel.number(1, lap, 60, PARITY), 700)];
+    for (other, exit_code) in [(wrong(89), 1), (wrong(45), 1), (laps.clone(), 2)] {
         let mut hosts = [Host::with_keys(&channel, [1]), Host::with_keys(&channel, [1])];
         hosts[0].send(0, &laps);
-        hosts[1].send(0, &[channel.seal_wrongly(1, channel.number(1, lap, 60, PARITY), 700)]);
-        assert_eq!(report_of(hosts).exit_code(), exit_code, "lap {lap}");
+        hosts[1].send(0, &other);
+        assert_eq!(report_of(hosts).exit_code(), exit_code, "{} packets", other.len());
     }
 }
 
