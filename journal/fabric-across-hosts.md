@@ -1,0 +1,55 @@
+# Shared links are modelled where the edges are
+
+## The problem
+
+Across 100 to 1,000 machines, a shared link's cap has to hold in sum, everyone below it has to lose the
+same multicast packets, and no machine can carry more than about 650 Mbit/s or 60,000 datagrams a second.
+
+| Where a link lives | Verdict |
+|---|---|
+| On one host | Exact, but all unicast goes through that host |
+| A shard on each console host | Random loss can be agreed by hashing the packet, but queue drops can't. And 1,000 shards each get a sliver |
+| **A shard on each edge host** | A packet crosses the tree once, before it is copied, so shared loss needs no agreement. There are 24 shards whatever the crowd, and one on a single machine |
+
+Only the last was built. The same code runs on one host, where it is exact.
+
+## Sharing a link's rate
+
+Each shard gets its demand over the last 100 ms, and an even part of what is left. On a full link shares
+follow demand, so all lose the same proportion, as in one queue. With four shards offered 2.7 times the
+rate, every second after the first carried the link's rate to within 1%.
+
+A shard lags a jump in its load. In a test where 40% of a link's rate moves from one shard to another:
+
+| Variant | Dropped, of 46,000 |
+|---|---|
+| The link's own 50 ms queue | 532 |
+| **200 ms more while the link has room elsewhere** | 0 |
+| That, with half the spare rate given in proportion to demand | 165 |
+
+The third was tried because of a harsher case: one 580 kbit/s channel on links of twice that rate, split
+24 ways. It lost a quarter to a third of a 4 s run. An idle shard's rate there is 48 kbit/s, and its
+queue held the 16 packets that every queue must, which booked the wire for almost 4 s. Making the shards
+hold 16 packets between them cut the loss to 5 to 10%, in runs with fewer hosts. Favouring busy shards did
+not help further (4 to 15%), and starves the shard that wakes next, so it was dropped. With eight such
+channels on links of twice their sum, no link dropped anything. `fleet-200k.toml` leaves an idle
+shard 35 times its channel's rate.
+
+## The relay tree travels with the packets
+
+The edge's host lists the hosts that want a flow, and each relay splits its list among 8 others. No host
+keeps tree state, so there is nothing to repair: the origin stops naming a silent host as a relay. The
+price is a few bytes for each host below, and 300 ms of loss under a relay that dies. The list also carries a
+packet count for each host, because counting hop by hop would miss exactly those losses.
+
+## Clocks
+
+Boot times are unrelated, and consoles find their line's rate from packet spacing, so times can't simply
+be restamped on arrival. A node adds the smallest difference that it has seen between its clock and a
+peer's send time, and lets that grow by 0.05% to follow drift. In a test with 9 ms of jitter and 100 ppm
+of drift either way, times stay within 0.1 ms.
+
+## Not yet shown
+
+These figures come from nodes on one machine's loopback, up to 129 of them, and from the model on a
+virtual clock.
