@@ -81,13 +81,14 @@ impl StoredObject {
     }
 
     /// Proves and writes consecutive blocks from `first`.
-    pub(crate) fn store(&self, first: BlockIndex, coded: Vec<Vec<u8>>) -> Result<(), Error> {
+    pub(crate) fn store(&self, first: BlockIndex, coded: &mut [Vec<u8>]) -> Result<(), Error> {
         let layout = self.layout();
         let Some(last) = (first..).take(coded.len()).last() else { return Ok(()) };
         for (index, coded) in (first..).zip(coded) {
-            let block =
-                ProvenBlock::prove(&layout, index, coded).map_err(|_| Error::WrongBlock(index))?;
+            let block = ProvenBlock::prove(&layout, index, std::mem::take(coded))
+                .map_err(|_| Error::WrongBlock(index))?;
             self.files.write(&block).map_err(|cause| self.fail(cause))?;
+            *coded = block.into_buffer();
         }
         let written = layout.block_range(first).start..layout.block_range(last).end;
         start_writeback(&self.files.data, written);

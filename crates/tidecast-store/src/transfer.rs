@@ -58,39 +58,47 @@ pub(crate) async fn receive(
     stream: &mut RecvStream,
 ) -> Result<(), Error> {
     let layout = object.layout();
-    let store = |first, coded| {
+    let store = |mut batch: Batch| {
         let object = object.clone();
-        blocking(move || object.store(first, coded))
+        blocking(move || object.store(batch.first, &mut batch.coded).map(|()| batch))
     };
-    let (mut first, mut coded) = (blocks.start, Vec::new());
-    let mut arrived = Ok(());
-    for batch in batches(&layout, blocks) {
-        let mut next = Vec::with_capacity(batch.len());
-        let stored;
-        // One batch goes to the disk while the next comes off the network.
-        (stored, arrived) =
-            tokio::join!(store(first, coded), gather(&layout, batch.clone(), stream, &mut next));
-        stored?;
-        (first, coded) = (batch.start, next);
+    // Two batches take turns: one goes to the disk while the other comes off the network.
+    let (mut full, mut filling) = (Batch::default(), Batch::default());
+    for blocks in batches(&layout, blocks) {
+        let (stored, arrived) = tokio::join!(store(full), filling.gather(&layout, blocks, stream));
+        (full, filling) = (filling, stored?);
         if arrived.is_err() {
-            break;
+            return store(full).await.and(arrived);
         }
     }
-    store(first, coded).await.and(arrived)
+    store(full).await.map(drop)
 }
 
-async fn gather(
-    layout: &Layout,
-    blocks: Range<BlockIndex>,
-    stream: &mut RecvStream,
-    coded: &mut Vec<Vec<u8>>,
-) -> Result<(), Error> {
-    for block in blocks {
-        let mut buffer = vec![0; layout.coded_len(block)];
-        match timeout(STALL, stream.read_exact(&mut buffer)).await {
-            Ok(Ok(())) => coded.push(buffer),
-            _ => return Err(Error::BrokenOff(block)),
+/// Consecutive blocks as they arrived.
+#[derive(Default)]
+struct Batch {
+    first: BlockIndex,
+    coded: Vec<Vec<u8>>,
+}
+
+impl Batch {
+    /// Replaces the batch with as many of `blocks` as arrive, in the buffers that it has.
+    async fn gather(
+        &mut self,
+        layout: &Layout,
+        blocks: Range<BlockIndex>,
+        stream: &mut RecvStream,
+    ) -> Result<(), Error> {
+        self.first = blocks.start;
+        let mut spare = std::mem::take(&mut self.coded);
+        for block in blocks {
+            let mut buffer = spare.pop().unwrap_or_default();
+            buffer.resize(layout.coded_len(block), 0);
+            match timeout(STALL, stream.read_exact(&mut buffer)).await {
+                Ok(Ok(())) => self.coded.push(buffer),
+                _ => return Err(Error::BrokenOff(block)),
+            }
         }
+        Ok(())
     }
-    Ok(())
 }
