@@ -167,5 +167,6 @@ impl Drop for Hold {
             entry.holds -= 1;
             entry.unlisted_since = Some(Instant::now());
         }
+        self.store.0.changed.notify_one();
     }
 }

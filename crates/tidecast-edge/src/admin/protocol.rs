@@ -14,8 +14,9 @@ pub(super) enum Request {
     Report,
     /// [`Outlook`].
     Outlook { name: Name, length: u64, channels: Option<u32> },
-    /// `Holding`, again at each change. The edge fills and keeps the object until the stream ends.
-    Hold(Layout),
+    /// `Holding`, again at each change. The edge fills the object, and keeps it until the stream
+    /// ends or the log lists the name.
+    Hold { name: Name, layout: Layout },
     /// `()`, once the blocks that follow the request are written.
     Upload { layout: Layout, first: BlockIndex },
     /// `TitleStatus`.

@@ -135,7 +135,7 @@ impl<'a> Publish<'a> {
     ) -> Result<Published, Error> {
         self.check_name(|published| *published == layout)?;
         // The edges keep the object while `spread` lives, which is until the log has answered.
-        let spread = Spread::start(self.fleet, layout, &self.outlook.edges);
+        let spread = Spread::start(self.fleet, &self.name, layout, &self.outlook.edges);
         let held_by = spread.to_majority(source, progress).await?;
         source.map_or(Ok(()), SourceFile::check_unchanged)?;
         let request = Request::Publish { name: self.name, layout, options: self.options };

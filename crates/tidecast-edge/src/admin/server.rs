@@ -94,9 +94,9 @@ impl Server {
             Request::Outlook { name, length, channels } => {
                 reply(send, self.outlook(&name, length, channels).await).await;
             }
-            Request::Hold(layout) => {
+            Request::Hold { name, layout } => {
                 tokio::select! {
-                    () = self.hold(layout, send) => {}
+                    () = self.hold(&name, layout, send) => {}
                     _ = receive.read_to_end(0) => {}
                 }
             }
@@ -147,20 +147,30 @@ impl Server {
         Ok(Outlook { block_log2, edges, published, live })
     }
 
-    async fn hold(&self, layout: Layout, send: &mut SendStream) {
+    async fn hold(&self, name: &Name, layout: Layout, send: &mut SendStream) {
         let hold = match self.store.hold(layout).await {
             Ok(hold) => hold,
             Err(error) => return reply::<()>(send, Err(refused(error))).await,
         };
         let mut changes = hold.holding();
-        loop {
-            let holding = changes.borrow_and_update().clone();
-            reply(send, Ok(holding)).await;
-            sleep(PROGRESS_GAP).await;
-            if changes.changed().await.is_err() {
-                return;
+        let report = async {
+            loop {
+                let holding = changes.borrow_and_update().clone();
+                reply(send, Ok(holding)).await;
+                sleep(PROGRESS_GAP).await;
+                if changes.changed().await.is_err() {
+                    return;
+                }
             }
-        }
+        };
+        // A command that exits may leave its stream to time out, which must not delay a withdrawal.
+        let release = async {
+            let listed = |title: &Arc<Title>| title.layout == layout && !title.withdrawn;
+            let mut catalogues = self.fleet.catalogue();
+            let _ = catalogues.wait_for(|now| now.titles.get(name).is_some_and(listed)).await;
+            drop(hold);
+        };
+        tokio::join!(report, release);
     }
 
     async fn upload(&self, layout: Layout, first: BlockIndex, from: &mut RecvStream) -> Answer<()> {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidecast_proto::ids::{BlockIndex, EdgeId};
+use tidecast_proto::ids::{BlockIndex, EdgeId, Name};
 use tidecast_proto::layout::Layout;
 use tidecast_store::{Holding, SourceFile};
 use tidecast_trust::FleetDir;
@@ -29,12 +29,14 @@ pub(super) struct Spread<'a> {
 }
 
 impl<'a> Spread<'a> {
-    pub fn start(fleet: &'a FleetDir, layout: Layout, edges: &[EdgeId]) -> Self {
+    pub fn start(fleet: &'a FleetDir, name: &Name, layout: Layout, edges: &[EdgeId]) -> Self {
         let unheard = |&edge| (edge, Err("no answer".to_owned()));
         let copies =
             Copies { layout, edges: edges.iter().map(unheard).collect(), grew: Instant::now() };
         let copies = watch::Sender::new(copies);
-        let holds = edges.iter().map(|&edge| keep_holding(fleet.clone(), edge, copies.clone()));
+        let holds = edges
+            .iter()
+            .map(|&edge| keep_holding(fleet.clone(), edge, name.clone(), copies.clone()));
         Self { fleet, _holds: holds.collect(), copies }
     }
 
@@ -104,8 +106,8 @@ impl<'a> Spread<'a> {
 }
 
 /// Follows one edge's copy, through restarts of the edge.
-async fn keep_holding(fleet: FleetDir, edge: EdgeId, copies: watch::Sender<Copies>) {
-    let request = Request::Hold(copies.borrow().layout);
+async fn keep_holding(fleet: FleetDir, edge: EdgeId, name: Name, copies: watch::Sender<Copies>) {
+    let request = Request::Hold { name, layout: copies.borrow().layout };
     let note = |copy| copies.send_modify(|copies| copies.note(edge, copy));
     loop {
         let followed: Answer<String> = async {
