@@ -1,0 +1,1 @@
+"""Checks Tidecast's records against its promises. Written from the docs alone."""

@@ -1,0 +1,71 @@
+"""The parts of a scenario file (docs/scenarios.md) that the checks need."""
+
+import math
+import re
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+from .findings import BadRecordError, Json
+
+UNITS = {
+    **{"B": 1, "kB": 1e3, "MB": 1e6, "GB": 1e9, "KiB": 2**10, "MiB": 2**20, "GiB": 2**30},
+    **{"kbit": 1e3, "Mbit": 1e6, "Gbit": 1e9, "ms": 1e-3, "s": 1, "m": 60, "h": 3600},
+}
+# An edge that comes back has to catch up before it counts.
+RECOVERY_S = 3.0
+
+
+def quantity(text: str) -> float:
+    """A size in bytes, a rate in bits a second or a time in seconds."""
+    match = re.fullmatch(r"(-?[0-9.]+) ?([A-Za-z]+)", text)
+    if not match or match[2] not in UNITS:
+        raise BadRecordError(f"not a quantity: {text!r}")
+    return float(match[1]) * UNITS[match[2]]
+
+
+def span(event: Json) -> tuple[float, float]:
+    start = quantity(event["at"])
+    return start, start + quantity(event["for"]) if "for" in event else math.inf
+
+
+@dataclass(frozen=True)
+class Scenario:
+    name: str
+    edges: int
+    sizes: dict[str, int]
+    sources: dict[str, Path]
+    crowds: dict[str, Json]
+    all_events: list[Json]
+    expect: dict[str, Json]
+
+    @staticmethod
+    def load(path: Path) -> "Scenario":
+        file = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        sources = {o["name"]: path.parent / o["file"] for o in file["object"] if "file" in o}
+        sizes = {o["name"]: round(quantity(o["size"])) for o in file["object"] if "size" in o}
+        sizes |= {name: source.stat().st_size for name, source in sources.items()}
+        crowds = {crowd["name"]: crowd for crowd in file["crowd"]}
+        events, expect = file.get("event", []), file.get("expect", {})
+        return Scenario(file["name"], file["fleet"]["edges"], sizes, sources, crowds, events, expect)
+
+    def events(self, *kinds: str) -> list[Json]:
+        return [event for event in self.all_events if event["do"] in kinds]
+
+    def edges_hit(self, event: Json) -> int:
+        edge = event.get("edge", [])
+        return self.edges if edge == "all" else len(edge) if isinstance(edge, list) else 1
+
+    def failovers(self) -> list[float]:
+        """When an edge fails while a majority surely stays in touch, whoever the events hit."""
+        outages = [(*span(event), self.edges_hit(event)) for event in self.events("kill", "pause", "isolate")]
+
+        def out_around(now: float) -> int:
+            return sum(hit for start, end, hit in outages if start - RECOVERY_S < now < end + RECOVERY_S)
+
+        return [start for start, _, _ in outages if 2 * out_around(start) < self.edges]
+
+    def may_rewind_log(self) -> bool:
+        """Whether half the disks are lost at once, after which docs/fleet.md lets epochs be committed again."""
+        lost = [event for event in self.events("kill") if event.get("disk", "kept") != "kept"]
+        return any(2 * self.edges_hit(event) >= self.edges for event in lost)

@@ -1,0 +1,118 @@
+"""When keys and channels were in use: promise 4's epochs, gaps at failover, and double rates."""
+
+from array import array
+from collections import defaultdict
+from dataclasses import dataclass, field
+from itertools import groupby, pairwise
+from statistics import median
+from typing import NamedTuple
+
+from .findings import Findings
+from .keys import Key, Opened
+from .pcap import Datagram
+
+EPOCH_S = 10.0
+# Packets are stamped after they are sealed, and edges' clocks differ a little.
+SLACK_S = 1.0
+FAILOVER_S = 1.0
+# The first packet stands in for the first console's start, since a run does not record its time 0.
+ALIGNMENT_S = 2.0
+DOUBLED_S = 3
+DOUBLE = 1.75
+
+
+class Gap(NamedTuple):
+    seconds: float
+    start: float
+    channel: str
+
+
+@dataclass
+class Track:
+    """One channel's packets."""
+
+    times: "array[float]" = field(default_factory=lambda: array("d"))
+    numbers: "array[int]" = field(default_factory=lambda: array("q"))
+    sources: list[bytes] = field(default_factory=list)
+
+    def takeover_gaps(self, channel: str) -> list[Gap]:
+        """Pauses after which another edge went on from the same block, as a standby does."""
+        packets = sorted(zip(self.times, self.numbers, self.sources, strict=True))
+        return [
+            Gap(end - start, start, channel)
+            for (start, last, old), (end, first, new) in pairwise(packets)
+            if old != new and abs(first // 256 - last // 256) <= 1
+        ]
+
+    def doubled_runs(self) -> list[tuple[int, int]]:
+        """The start and length of each run of seconds in which two edges together sent near twice the usual rate."""
+        seconds: dict[int, list[bytes]] = defaultdict(list)
+        for at, source in zip(self.times, self.sources, strict=True):
+            seconds[int(at // 1)].append(source)
+        alone = [len(sources) for sources in seconds.values() if len(set(sources)) == 1]
+        limit = DOUBLE * median(alone or [0])
+        doubled = sorted(at for at, sources in seconds.items() if len(set(sources)) > 1 and len(sources) > limit)
+        runs = (list(run) for _, run in groupby(enumerate(doubled), lambda pair: pair[1] - pair[0]))
+        return [(run[0][1], len(run)) for run in runs]
+
+
+class Timeline:
+    def __init__(self, findings: Findings) -> None:
+        self._findings = findings
+        self._tracks: dict[bytes, Track] = defaultdict(Track)
+        self._used: dict[Key, tuple[float, float]] = {}
+        self._sources: dict[bytes, bytes] = {}
+
+    def add(self, opened: Opened, datagram: Datagram, at: float) -> None:
+        key, track = opened.key, self._tracks[opened.key.channel]
+        track.times.append(at)
+        track.numbers.append(opened.number)
+        track.sources.append(self._sources.setdefault(datagram.source, datagram.source))
+        first, last = self._used.get(key, (at, at))
+        self._used[key] = (min(first, at), max(last, at))
+        if not key.first_number <= opened.number < key.first_number // max(key.sequence, 1) * (key.sequence + 1):
+            self._findings.breach("key-range", f"{key} sealed number {opened.number}, another epoch's, at {at:.3f}")
+        if datagram.group[0] != 232:
+            self._findings.breach("not-ssm", f"{key} went to {'.'.join(map(str, datagram.group))} at {at:.3f}")
+
+    def check_epochs(self, log_may_rewind: bool) -> None:
+        """No key, and no epoch fleet-wide, outlasts its 10 s or the start of the next."""
+        for key, (first, last) in self._used.items():
+            if last - first > EPOCH_S + SLACK_S:
+                self._findings.breach("key-too-long", f"{key} was used from {first:.3f} to {last:.3f}")
+        if log_may_rewind:
+            self._findings.note("not checked: the order of epochs, since the scenario loses half the disks at once")
+            return
+        uses: dict[int, list[float]] = defaultdict(list)
+        for key, used in self._used.items():
+            uses[key.sequence] += used
+        epochs = [(sequence, min(times), max(times)) for sequence, times in sorted(uses.items())]
+        for index, (sequence, first, last) in enumerate(epochs):
+            successor = min((start for _, start, _ in epochs[index + 1 :]), default=last)
+            if last > min(first + EPOCH_S, successor) + SLACK_S:
+                evidence = f"epoch {sequence} ran from {first:.3f} to {last:.3f}; the next began at {successor:.3f}"
+                self._findings.breach("key-outside-epoch", evidence)
+        longest = max((last - first for _, first, last in epochs), default=0)
+        self._findings.note(f"{len(epochs)} epochs, the longest in use for {longest:.2f} s")
+
+    def check_channels(self, failovers: list[float]) -> None:
+        """Only gaps that begin at a failover count: the capture doesn't say when a channel had members."""
+        gaps = [
+            gap
+            for channel, track in self._tracks.items()
+            for gap in track.takeover_gaps(channel.hex())
+            if any(abs(gap.start - at) < ALIGNMENT_S for at in failovers)
+        ]
+        for gap in gaps:
+            if gap.seconds > FAILOVER_S:
+                evidence = f"channel {gap.channel} was silent for {gap.seconds:.2f} s from {gap.start:.3f}"
+                self._findings.breach("channel-gap", evidence)
+        runs = [(length, at, channel) for channel, track in self._tracks.items() for at, length in track.doubled_runs()]
+        for length, at, channel in runs:
+            if length >= DOUBLED_S:
+                self._findings.breach("double-rate", f"channel {channel.hex()} for {length} s from {at}")
+        worst = max(gaps, default=Gap(0, 0, ""))
+        self._findings.note(
+            f"{len(self._tracks)} channels; longest gap at a failover {worst.seconds:.2f} s"
+            f" (at {worst.start:.1f}); longest double rate {max(runs, default=(0,))[0]} s"
+        )

@@ -1,0 +1,183 @@
+"""Each breach, planted in a clean run, is caught."""
+
+import base64
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+from made_up_run import BLOCKS, DATA, Run, make_key
+
+from auditor.findings import BadRecordError
+from auditor.pcap import datagrams
+
+SECRET = make_key(1).secret
+
+
+@pytest.fixture
+def run() -> Run:
+    return Run()
+
+
+def test_a_clean_run_passes_with_or_without_its_files(tmp_path: Path) -> None:
+    assert Run(files={}).breaches(tmp_path) == set()
+    assert Run().breaches(tmp_path) == set()
+
+
+def test_an_exact_repeat_by_another_edge_is_allowed(run: Run, tmp_path: Path) -> None:
+    run.packets.append(replace(run.packets[0], edge=1))
+    assert run.breaches(tmp_path) == set()
+
+
+def test_one_number_with_two_contents(run: Run, tmp_path: Path) -> None:
+    run.packets.append(replace(run.packets[13], edge=1))
+    run.packets[-1].flip(100)
+    assert run.breaches(tmp_path) == {"nonce-reuse", "wrong-symbol"}
+
+
+def test_one_offset_with_two_contents(run: Run, tmp_path: Path) -> None:
+    next(packet for packet in run.packets if packet.at == BLOCKS).flip(100)
+    assert run.breaches(tmp_path) == {"offset-conflict"}
+
+
+@pytest.mark.parametrize(("files", "check"), [(True, "wrong-byte"), (False, "wrong-object")])
+def test_the_same_wrong_byte_in_every_lap(run: Run, tmp_path: Path, files: bool, check: str) -> None:
+    for packet in run.packets:
+        if packet.number % (BLOCKS * 256) == 0:
+            packet.flip(100)
+    run.files = run.files if files else {}
+    assert run.breaches(tmp_path) == {check}
+
+
+@pytest.mark.parametrize(
+    ("packet", "index", "check"),
+    [
+        (11, -20, "wrong-symbol"),  # in the proof
+        (12, 100, "wrong-symbol"),  # in parity
+        (12, -1, "malformed-packet"),
+        (0, 0, "wrong-end"),
+        (0, 3, "unknown-stream"),
+        (1, 12, "misplaced-symbol"),
+    ],
+)
+def test_a_flipped_bit_in_a_frame(run: Run, tmp_path: Path, packet: int, index: int, check: str) -> None:
+    run.packets[packet].flip(index % len(run.packets[packet].frames))
+    assert check in run.breaches(tmp_path)
+
+
+def test_a_packet_under_no_logged_key(run: Run, tmp_path: Path) -> None:
+    run.packets[5].key = make_key(1, secret=bytes(32))
+    assert run.breaches(tmp_path) == {"unopened"}
+
+
+@pytest.mark.parametrize(("index", "sequence"), [(0, 1), (-1, 2)])
+def test_a_number_of_another_epoch(run: Run, tmp_path: Path, index: int, sequence: int) -> None:
+    run.packets[index].number += make_key(1).first_number * (1 if sequence == 1 else -1)
+    assert "key-range" in run.breaches(tmp_path)
+
+
+def test_a_sender_that_wakes_with_its_old_key(run: Run, tmp_path: Path) -> None:
+    run.packets.append(replace(run.packets[0], at=15))
+    assert run.breaches(tmp_path) == {"key-too-long", "key-outside-epoch"}
+
+
+def test_a_channel_that_is_an_epoch_behind(run: Run, tmp_path: Path) -> None:
+    run.keys.append(make_key(1, b"channel1"))
+    run.packets.append(replace(run.packets[0], at=15, key=run.keys[-1]))
+    assert run.breaches(tmp_path) == {"key-outside-epoch"}
+
+
+@pytest.mark.parametrize(
+    ("sequence", "channel", "secret", "check"),
+    [
+        (3, b"channel0", SECRET, "shared-secret"),
+        (1, b"channel1", SECRET, "shared-secret"),
+        (1, b"channel0", SECRET[::-1], "two-secrets"),
+        (3, b"channel0", bytes(32), "weak-secret"),
+    ],
+)
+def test_a_bad_secret(run: Run, tmp_path: Path, sequence: int, channel: bytes, secret: bytes, check: str) -> None:
+    run.keys.append(make_key(sequence, channel, secret))
+    assert run.breaches(tmp_path) == {check}
+
+
+@pytest.mark.parametrize(("gap", "found"), [(0.5, set()), (1.5, {"channel-gap"})])
+def test_a_slow_takeover(run: Run, tmp_path: Path, gap: float, found: set[str]) -> None:
+    run.packets = [p if p.at < 5 else replace(p, at=p.at + gap, edge=1) for p in run.packets if p.at < 8]
+    assert run.breaches(tmp_path) == found
+
+
+def test_two_senders_at_once(run: Run, tmp_path: Path) -> None:
+    run.packets += [replace(packet, edge=1) for packet in run.packets if 12 <= packet.at < 15]
+    run.packets += [replace(packet, edge=2) for packet in run.packets if 12 <= packet.at < 13]
+    assert run.breaches(tmp_path) == {"double-rate"}
+
+
+def test_a_group_outside_the_ssm_range(run: Run, tmp_path: Path) -> None:
+    run.packets[0].group = 239
+    assert run.breaches(tmp_path) == {"not-ssm"}
+
+
+@pytest.mark.parametrize(
+    ("row", "field", "value", "check"),
+    [
+        (0, "wrong_bytes", 1, "wrong-byte"),
+        (0, "longest_silence_s", 10.1, "silence"),
+        (0, "switches_without_key", 1, "keyless-at-switch"),
+        (0, "outcome", "unfinished", "outcome"),
+        (0, "outcome", "killed", "outcome"),
+        (0, "outcome", "revoked", "outcome"),
+        (0, "end_s", 30, "row-arithmetic"),
+        (0, "multicast_bytes", 5, "row-arithmetic"),
+        (0, "refusals", 1, "report-disagrees"),
+        (1, "console", "homes-0", "roll-call"),
+        (1, "last_decrypt_s", 33.1, "late-lockout"),
+        (1, "opened_after_lockout", 1, "opened-after-lockout"),
+    ],
+)
+def test_a_bad_row(run: Run, tmp_path: Path, row: int, field: str, value: object, check: str) -> None:
+    run.rows[row][field] = value
+    assert check in run.breaches(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("section", "field", "value", "found"),
+    [
+        ("stretch", "p99", 1.0, {"report-disagrees"}),
+        ("verdict", "exit_code", 3, {"report-disagrees"}),
+        ("verdict", "void", ["drops"], {"void-run"}),
+        ("promises", "nonce_reuses", 1, {"promise-broken", "report-disagrees"}),
+        ("channels", "epochs", 0, {"expectation", "report-disagrees"}),
+    ],
+)
+def test_a_bad_report(run: Run, tmp_path: Path, section: str, field: str, value: object, found: set[str]) -> None:
+    run.report[section][field] = value
+    assert run.breaches(tmp_path) == found
+
+
+@pytest.mark.parametrize(
+    ("name", "data", "check"),
+    [
+        ("files/homes-0", DATA[:-1], "wrong-copy"),
+        ("files/homes-1", DATA[1:], "wrong-copy"),
+        ("logs/edge-0.log", b"key=" + SECRET.hex().encode(), "leak"),
+        ("logs/edge-0.log", f"Secret({list(SECRET)})".encode(), "leak"),
+        ("report.html", base64.b64encode(SECRET), "leak"),
+        ("logs/consoles.log", b"thread 'main' panicked at", "panic"),
+    ],
+    ids=["short", "unfinished", "hex", "decimal", "base64", "panic"],
+)
+def test_a_bad_file(run: Run, tmp_path: Path, name: str, data: bytes, check: str) -> None:
+    run.files[name] = data
+    assert run.breaches(tmp_path) == {check}
+
+
+def test_keys_that_others_can_read(tmp_path: Path) -> None:
+    assert Run(keys_mode=0o644).breaches(tmp_path) == {"leak"}
+
+
+def test_a_cut_capture_is_an_error(run: Run, tmp_path: Path) -> None:
+    run.write(tmp_path)
+    capture = tmp_path / "channels.pcap"
+    capture.write_bytes(capture.read_bytes()[:-1])
+    with pytest.raises(BadRecordError):
+        list(datagrams(capture))
