@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use crate::{Error, ReadError, StoredObject, blocking};
 
 /// How much is handed between the disk's threads and the network's at once.
-const BATCH_BYTES: usize = 4 << 20;
+const BATCH_BYTES: usize = 1 << 20;
 /// A transfer that moves no block for this long is given up, to be resumed elsewhere.
 const STALL: Duration = Duration::from_secs(3);
 
@@ -34,18 +34,11 @@ pub(crate) async fn send(
     read: impl Fn(BlockIndex) -> Result<ProvenBlock, ReadError> + Clone + Send + 'static,
     stream: &mut SendStream,
 ) -> Result<(), Error> {
-    let mut ready = Vec::new();
-    // One batch comes off the disk while the last goes to the network. An empty one ends the run.
-    for batch in batches(layout, blocks).chain(std::iter::once(0..0)) {
+    for batch in batches(layout, blocks) {
         let read = read.clone();
-        let reading = blocking(move || Ok(batch.map(read).collect::<Vec<_>>()));
-        let sending = async {
-            for block in ready {
-                send_block(block?, stream).await?;
-            }
-            Ok::<_, Error>(())
-        };
-        (ready, ()) = tokio::try_join!(reading, sending)?;
+        for block in blocking(move || batch.map(read).collect::<Vec<_>>()).await {
+            send_block(block?, stream).await?;
+        }
     }
     Ok(())
 }
