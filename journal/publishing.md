@@ -25,7 +25,7 @@ shared, with load averages from 50 to over 300, so only alternating runs can be 
 |---|---|---|---|
 | Reuse receive buffers (7855720), on disk | 2.41, 2.19, 1.73 | 1.55, 1.12, 1.09 | Yes |
 | The same, on a memory disk | 2.40, 1.68, 1.84 | 1.86, 3.03, 1.70 | |
-| 4 MiB batches, read ahead (@LOSER@) | 0.95, 1.19, 1.28, 1.14, 1.27, 1.26 | 1.29, 1.22, 1.21, 1.37, 1.68, 2.63 | No |
+| 4 MiB batches, read ahead (966ea02) | 0.95, 1.19, 1.28, 1.14, 1.27, 1.26 | 1.29, 1.22, 1.21, 1.37, 1.68, 2.63 | No |
 
 A profile showed page faults from a fresh buffer for each block, hence the first change. Its runs were taken build by
 build, not in turn, and the memory disk shows no gain, so the effect is unproven. The second was a wrong guess: that
