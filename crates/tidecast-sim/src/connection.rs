@@ -12,6 +12,7 @@ use tidecast_proto::varint::WireError;
 const SEGMENT_BYTES: usize = 1415;
 const HEADER_BYTES: usize = 37;
 const HANDSHAKE_BYTES: usize = 1200;
+const ACK_NUMBERS: usize = 96;
 /// These three are the product's own settings.
 const IDLE: Duration = Duration::from_secs(12);
 const CONTROL_BACKLOG: usize = 128 << 10;
@@ -40,7 +41,8 @@ pub(crate) enum Body {
     /// Ends a connection, or refuses a call.
     Close,
     Segment(u64, Segment),
-    Ack(u64),
+    /// The last few packet numbers received, so that a lost acknowledgement costs little.
+    Ack(Vec<u64>),
 }
 
 #[derive(Clone)]
@@ -55,9 +57,9 @@ pub(crate) struct Connection {
     pub id: u64,
     streams: [Stream; 2],
     in_flight: BTreeMap<u64, Segment>,
-    lost: VecDeque<Segment>,
     next_number: u64,
-    acks: Vec<u64>,
+    received: VecDeque<u64>,
+    ack_due: bool,
     window: f64,
     timeouts: u32,
     timer_from: Time,
@@ -68,6 +70,7 @@ pub(crate) struct Connection {
 struct Stream {
     unsent: Vec<u8>,
     sent: u64,
+    lost: VecDeque<Segment>,
     early: BTreeMap<u64, Vec<u8>>,
     received: u64,
     unread: Vec<u8>,
@@ -89,9 +92,9 @@ impl Connection {
             id,
             streams: Default::default(),
             in_flight: BTreeMap::new(),
-            lost: VecDeque::new(),
             next_number: 0,
-            acks: Vec::new(),
+            received: VecDeque::new(),
+            ack_due: false,
             window: 32.0,
             timeouts: 0,
             timer_from: now,
@@ -117,7 +120,9 @@ impl Connection {
         self.last_heard = now;
         match body {
             Body::Segment(number, Segment { lane, place, bytes }) => {
-                self.acks.push(number);
+                self.received.truncate(ACK_NUMBERS - 1);
+                self.received.push_front(number);
+                self.ack_due = true;
                 let stream = &mut self.streams[lane as usize];
                 if place >= stream.received {
                     stream.early.insert(place, bytes);
@@ -127,12 +132,14 @@ impl Connection {
                     stream.received += 1;
                 }
             }
-            Body::Ack(number) => {
+            Body::Ack(numbers) => {
                 (self.timeouts, self.timer_from) = (0, now);
-                self.in_flight.remove(&number);
-                self.window = (self.window + 0.25).min(*WINDOW.end());
+                let acked =
+                    numbers.iter().filter_map(|number| self.in_flight.remove(number)).count();
+                self.window = (self.window + 0.25 * acked as f64).min(*WINDOW.end());
+                let number = numbers.into_iter().max().unwrap_or_default();
                 for (_, segment) in self.in_flight.extract_if(..number, |_, _| true) {
-                    self.lost.push_back(segment);
+                    self.streams[segment.lane as usize].lost.push_back(segment);
                     self.window = (self.window * 0.8).max(*WINDOW.start());
                 }
             }
@@ -159,7 +166,9 @@ impl Connection {
 
     pub fn transmit(&mut self, now: Time, send: &mut dyn FnMut(Packet)) {
         let id = self.id;
-        self.acks.drain(..).for_each(|number| send(Packet { id, body: Body::Ack(number) }));
+        if std::mem::take(&mut self.ack_due) {
+            send(Packet { id, body: Body::Ack(self.received.iter().copied().collect()) });
+        }
         let mut probes = Vec::new();
         if self.in_flight.is_empty() {
             self.timer_from = now;
@@ -179,12 +188,16 @@ impl Connection {
         if self.in_flight.len() as f64 >= self.window {
             return None;
         }
-        self.lost.pop_front().or_else(|| {
-            let mut lanes = [Lane::Control, Lane::Data].into_iter().zip(&mut self.streams);
-            let (lane, stream) = lanes.find(|(_, stream)| !stream.unsent.is_empty())?;
-            let bytes = stream.unsent.drain(..stream.unsent.len().min(SEGMENT_BYTES)).collect();
-            stream.sent += 1;
-            Some(Segment { lane, place: stream.sent - 1, bytes })
+        [Lane::Control, Lane::Data].into_iter().zip(&mut self.streams).find_map(|(lane, stream)| {
+            stream.lost.pop_front().or_else(|| {
+                let len = Some(stream.unsent.len().min(SEGMENT_BYTES)).filter(|len| *len > 0)?;
+                stream.sent += 1;
+                Some(Segment {
+                    lane,
+                    place: stream.sent - 1,
+                    bytes: stream.unsent.drain(..len).collect(),
+                })
+            })
         })
     }
 }

@@ -39,15 +39,17 @@ impl Trial {
 impl Outcome {
     /// Checks that the honest consoles took hardly longer in this run than in `without`.
     pub fn costs_little_more_than(&self, without: &Self) -> Result<(), Breach> {
-        let within = |(factor, slack): (f64, Duration), with: Duration, without: Duration| {
+        let within = |who: String, (factor, slack): (f64, Duration), with, without: Duration| {
             let little = with <= without.mul_f64(factor) + slack;
-            little.then_some(()).ok_or(Breach::HostileCost { with, without })
+            little.then_some(()).ok_or(Breach::HostileCost { who, with, without })
         };
-        for (with, without) in self.took.iter().flatten().zip(without.took.iter().flatten()) {
-            within(WORST_COST, *with, *without)?;
+        for (console, pair) in self.took.iter().zip(&without.took).enumerate() {
+            if let (Some(with), Some(without)) = pair {
+                within(format!("console {console}"), WORST_COST, *with, *without)?;
+            }
         }
         let mean = |run: &Self| run.took.iter().flatten().sum::<Duration>() / run.took.len() as u32;
-        within(CROWD_COST, mean(self), mean(without))
+        within("the mean console".into(), CROWD_COST, mean(self), mean(without))
     }
 }
 

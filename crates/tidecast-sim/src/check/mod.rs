@@ -54,8 +54,8 @@ pub enum Breach {
     Misunderstood { console: usize, why: String },
     #[error("the edges still count {what} after every console has gone")]
     Leftover { what: &'static str },
-    #[error("honest consoles took {with:?} with hostile members, and {without:?} without")]
-    HostileCost { with: Duration, without: Duration },
+    #[error("{who} took {with:?} with hostile members, and {without:?} without")]
+    HostileCost { who: String, with: Duration, without: Duration },
     #[error("something panicked")]
     Panic,
 }
