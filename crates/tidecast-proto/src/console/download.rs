@@ -36,7 +36,9 @@ const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 const ASLEEP: Duration = Duration::from_millis(1000);
 /// With no block for this long the console says so, and again after each `STALL_REPEAT`.
 const STALL: Duration = Duration::from_millis(4500);
-const STALL_REPEAT: Duration = Duration::from_millis(2200);
+const STALL_REPEAT: Duration = Duration::from_millis(1100);
+/// The longest that it holds its peace once its edge has said that it is busy.
+const BUSY_WAIT: Duration = Duration::from_millis(2200);
 /// An edge that has sent no block for this long is left for another.
 const HOPELESS: Duration = Duration::from_secs(20);
 /// How long an edge has to answer a hello.
@@ -409,7 +411,7 @@ impl Download {
         let named = (!reason.is_final()).then_some(retry_after);
         self.outbox.event(Event::Refused { reason: Some(reason), retry_after: named });
         match reason {
-            Refusal::Busy => self.next_stall = now + retry_after.min(STALL_REPEAT),
+            Refusal::Busy => self.next_stall = now + retry_after.min(BUSY_WAIT),
             _ if reason.is_final() => {
                 self.disconnected();
                 self.outbox.push(Output::Refused(reason));

@@ -13,6 +13,8 @@ const FRUITLESS: Duration = Duration::from_millis(5500);
 /// Or once, with a forger about, fewer than one packet in `POOR` has gone into a block for this long.
 const TRIAL: Duration = Duration::from_secs(8);
 const POOR: i64 = 2;
+/// A console that has seen a forgery does not wait that long for a block.
+const SUSPICIOUS: Duration = Duration::from_secs(4);
 /// Packets further apart than this are not one flow.
 const GAP: Duration = Duration::from_secs(1);
 /// The rest doubles each time that the trouble is back within the longest.
@@ -64,7 +66,8 @@ impl Trust {
 
     /// Begins a rest if one is called for. A block was last proven, by any means, at `last_proven`.
     pub fn review(&mut self, now: Time, last_proven: Time) {
-        let fruitless = self.flow.1 - self.flow.0.max(last_proven) > FRUITLESS;
+        let fruitless = self.flow.1 - self.flow.0.max(last_proven) > FRUITLESS
+            || self.trial.is_some() && now - last_proven > SUSPICIOUS;
         let trial = self.trial.take_if(|trial| now - trial.began > TRIAL);
         let poor = trial.is_some_and(|trial| trial.gained.max(0) * POOR < trial.packets);
         if (fruitless || poor || self.spoiled_lead >= SPOILED_LEAD) && !self.is_resting(now) {

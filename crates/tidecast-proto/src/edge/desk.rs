@@ -44,6 +44,8 @@ pub struct Desk {
     /// Consoles with fetches, by when their turn is. Entries that `turns` disowns are stale.
     waiting: BinaryHeap<Reverse<(Time, Seat)>>,
     turns: BTreeMap<Seat, Time>,
+    /// When the edge's budget has covered all that this desk has sent.
+    paid_at: Time,
     sweep_from: Seat,
     last_sweep: Time,
     strained: bool,
@@ -69,6 +71,7 @@ impl Desk {
             lineups: BTreeMap::new(),
             waiting: BinaryHeap::new(),
             turns: BTreeMap::new(),
+            paid_at: Time::default(),
             sweep_from: 0,
             last_sweep: Time::default(),
             strained: false,
@@ -269,7 +272,7 @@ impl Desk {
     ) -> Option<Time> {
         for _ in 0..TURNS_AT_ONCE {
             let &Reverse((turn, seat)) = self.waiting.peek()?;
-            let due = turn.max(self.hub.unicast_free_at());
+            let due = turn.max(self.paid_at);
             if due > now {
                 return Some(due);
             }
@@ -294,7 +297,7 @@ impl Desk {
             stats.unicast_repair_bytes.add(served.repair_symbols * symbol);
             stats.delivered_bytes.add(served.symbols * symbol);
             let bits = served.symbols * layout.packet_bits();
-            self.hub.spend_unicast(now, bits, self.outlook.unicast_bps);
+            self.paid_at = self.hub.spend_unicast(now, bits, self.outlook.unicast_bps);
             self.queue(now, seat);
         }
         Some(now)

@@ -91,13 +91,12 @@ impl Hub {
         *lock(&self.outlook) = Arc::new(outlook);
     }
 
-    /// When the edge's unicast budget next has room.
-    pub(super) fn unicast_free_at(&self) -> Time {
-        lock(&self.unicast).free_at()
-    }
-
-    pub(super) fn spend_unicast(&self, now: Time, bits: u64, budget_bps: u64) {
-        lock(&self.unicast).spend(now, time_to_send(bits, budget_bps), UNICAST_BURST);
+    /// Charges the edge's unicast budget, and returns when the caller may send again. Each desk
+    /// waits out its own place in the queue, so one that wakes first can't take it all.
+    pub(super) fn spend_unicast(&self, now: Time, bits: u64, budget_bps: u64) -> Time {
+        let mut budget = lock(&self.unicast);
+        budget.spend(now, time_to_send(bits, budget_bps), UNICAST_BURST);
+        budget.free_at()
     }
 }
 

@@ -28,7 +28,7 @@ const JOIN_RETRY: Duration = Duration::from_secs(3);
 const LONGEST_REPORT: Duration = Duration::from_secs(3);
 const BOARD_INTERVAL: Duration = Duration::from_secs(1);
 /// A console that has waited this long for a block is told to wait, rather than left in silence.
-const TOO_LONG: Duration = Duration::from_millis(6500);
+const TOO_LONG: Duration = Duration::from_millis(5500);
 const BUSY_RETRY: Duration = Duration::from_secs(2);
 /// A console is put first no more often than this.
 const URGENT_INTERVAL: Duration = Duration::from_secs(2);

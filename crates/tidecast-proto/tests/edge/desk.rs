@@ -1,0 +1,200 @@
+//! Admission, keys and unicast.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_proto::catalogue::Title;
+use tidecast_proto::edge::{Desk, Limits, Lines, Seat};
+use tidecast_proto::frame::Frame;
+use tidecast_proto::ids::ConsoleId;
+use tidecast_proto::message::{Fetch, Message, Notice, Request, ToConsole};
+use tidecast_proto::refusal::Refusal;
+use tidecast_proto::time::Time;
+
+use crate::{Edge, moment, room_for};
+
+/// What a console was told.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Told {
+    Offer,
+    Refused(Refusal),
+    JoinRefused,
+    Key(u64),
+    Leave,
+    Symbols,
+}
+
+#[derive(Default)]
+struct Transcript(Vec<(Seat, Told)>);
+
+impl Lines for Transcript {
+    fn tell(&mut self, seat: Seat, message: &ToConsole<'_>) {
+        let told = match message {
+            Message::Own(Notice::Offer(_)) => Told::Offer,
+            Message::Own(Notice::Refused { reason, .. }) => Told::Refused(*reason),
+            Message::Own(Notice::JoinRefused { .. }) => Told::JoinRefused,
+            Message::Draft(Frame::Key(key)) => Told::Key(key.sequence),
+            Message::Draft(Frame::Leave(_)) => Told::Leave,
+            _ => return,
+        };
+        self.0.push((seat, told));
+    }
+
+    fn has_room(&mut self, _: Seat) -> bool {
+        true
+    }
+
+    fn supply(&mut self, seat: Seat, _: &ToConsole<'_>) {
+        self.0.push((seat, Told::Symbols));
+    }
+
+    fn close(&mut self, _: Seat) {}
+
+    fn identify(&self, token: &str) -> Option<ConsoleId> {
+        token.parse().ok()
+    }
+
+    fn wall_clock(&self) -> u64 {
+        0
+    }
+}
+
+/// A lone edge with two desks, of which the first has the even seats and always runs first.
+struct Office {
+    edge: Edge,
+    desks: [Desk; 2],
+    transcript: Transcript,
+}
+
+impl Office {
+    fn new(limits: Limits) -> Self {
+        let mut edge = Edge::new(1, limits);
+        edge.tick();
+        let desks = [0, 1].map(|seed| Desk::new(edge.hub.clone(), seed));
+        Self { edge, desks, transcript: Transcript::default() }
+    }
+
+    fn say(&mut self, seat: Seat, request: Request) -> Vec<Told> {
+        let Edge { now, catalogue, store, .. } = &mut self.edge;
+        let message = Message::Own(request);
+        self.desks[seat % 2].hear(
+            moment(*now, catalogue),
+            seat,
+            message,
+            store,
+            &mut self.transcript,
+        );
+        self.transcript.0.drain(..).map(|(_, told)| told).collect()
+    }
+
+    fn hello(&mut self, seat: Seat, token: &str) -> Told {
+        self.desks[seat % 2].connect(self.edge.now, seat);
+        self.say(seat, Request::Hello { token: token.into(), name: "patch".parse().unwrap() })[0]
+    }
+
+    /// Seats a console, puts it on the channel and has it confirm the first key.
+    fn enrol(&mut self, seat: Seat) {
+        assert_eq!(self.hello(seat, &seat.to_string()), Told::Offer);
+        assert_eq!(self.say(seat, Request::Join(0)), [Told::Key(1)]);
+        self.say(seat, Request::HasKeys(1));
+    }
+
+    fn run_until(&mut self, millis: u64) -> Vec<(Seat, Told)> {
+        while self.edge.now < Time(Duration::from_millis(millis)) {
+            self.edge.tick();
+            let Edge { now, catalogue, store, .. } = &mut self.edge;
+            for desk in &mut self.desks {
+                desk.run(moment(*now, catalogue), store, &mut self.transcript);
+            }
+        }
+        std::mem::take(&mut self.transcript.0)
+    }
+
+    fn title(&mut self) -> &mut Title {
+        Arc::make_mut(self.edge.catalogue.titles.values_mut().next().unwrap())
+    }
+
+    fn revoke(&mut self, console: &str) {
+        Arc::make_mut(&mut self.edge.catalogue.revoked).insert(console.parse().unwrap());
+    }
+}
+
+#[test]
+fn of_several_reasons_to_refuse_the_weightiest_is_given() {
+    let mut office = Office::new(room_for(0));
+    assert_eq!(office.hello(0, "a"), Told::Refused(Refusal::Overloaded));
+    office.edge.store.0.clear();
+    assert_eq!(office.hello(0, "a"), Told::Refused(Refusal::Filling));
+    office.title().release_at = Some(1);
+    assert_eq!(office.hello(0, "a"), Told::Refused(Refusal::NotReleased));
+    office.title().withdrawn = true;
+    assert_eq!(office.hello(0, "a"), Told::Refused(Refusal::Withdrawn));
+    office.revoke("a");
+    assert_eq!(office.hello(0, "a"), Told::Refused(Refusal::Revoked));
+    assert_eq!(office.hello(0, ""), Told::Refused(Refusal::BadToken));
+    // An edge with no lease passes no final judgement.
+    office.edge.catalogue.epochs.clear();
+    assert_eq!(office.hello(0, ""), Told::Refused(Refusal::NoQuorum));
+}
+
+#[test]
+fn joins_are_refused_before_consoles_are() {
+    let mut office = Office::new(Limits { members: 1, connections: 2 });
+    office.enrol(0);
+    assert_eq!(office.hello(1, "1"), Told::Offer);
+    assert_eq!(office.say(1, Request::Join(0)), [Told::JoinRefused]);
+    assert_eq!(office.hello(2, "2"), Told::Refused(Refusal::Overloaded));
+    office.desks[0].disconnect(0);
+    office.run_until(100);
+    assert_eq!(office.say(1, Request::Join(0)), [Told::Key(1)]);
+}
+
+#[test]
+fn the_next_key_goes_once_to_each_member_spread_over_seconds() {
+    let mut office = Office::new(room_for(20));
+    (0..20).for_each(|seat| office.enrol(seat));
+    assert_eq!(office.run_until(1400), []);
+    let mut told = office.run_until(3000);
+    assert!((5..15).contains(&told.len()), "{told:?}");
+    told.extend(office.run_until(5000));
+    told.sort_by_key(|(seat, _)| *seat);
+    assert_eq!(told, (0..20).map(|seat| (seat, Told::Key(2))).collect::<Vec<_>>());
+}
+
+#[test]
+fn only_the_member_that_does_not_confirm_is_taken_off_before_the_switch() {
+    let mut office = Office::new(room_for(2));
+    (0..2).for_each(|seat| office.enrol(seat));
+    // Confirming a key before it has come counts for nothing.
+    office.say(1, Request::HasKeys(2));
+    office.run_until(8000);
+    office.say(0, Request::HasKeys(2));
+    assert_eq!(office.run_until(9900), [(1, Told::Leave)]);
+    assert_eq!(office.run_until(18_000), [(0, Told::Key(3))]);
+}
+
+#[test]
+fn a_revoked_member_is_refused_and_gets_no_further_key() {
+    let mut office = Office::new(room_for(1));
+    office.enrol(0);
+    office.revoke("0");
+    assert_eq!(office.run_until(2000), [(0, Told::Refused(Refusal::Revoked))]);
+    assert_eq!(office.say(0, Request::Join(0)), []);
+    assert_eq!(office.run_until(25_000), []);
+}
+
+#[test]
+fn desks_share_a_tight_unicast_budget_evenly() {
+    let mut office = Office::new(room_for(2));
+    for seat in 0..2 {
+        office.hello(seat, "any");
+        office.say(seat, Request::Fetch(vec![Fetch { block: 0, symbols: Vec::new() }; 100]));
+    }
+    let told = office.run_until(3000);
+    let second = told.iter().filter(|(seat, _)| *seat == 1).count();
+    assert!(
+        (0.45..0.55).contains(&(second as f64 / told.len() as f64)),
+        "{second} of {}",
+        told.len()
+    );
+}
