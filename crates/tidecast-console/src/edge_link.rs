@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidecast_link::{Arrival, ClientConfig, Link, LinkEvent, Port, client_config};
 use tidecast_net::Socket;
-use tidecast_proto::console::{Dialer, Download, HANDSHAKE_PATIENCE};
+use tidecast_proto::console::{Call, Dialer, Download, HANDSHAKE_PATIENCE};
 use tidecast_proto::message::{Notice, ToEdge};
 use tidecast_proto::time::Time;
 use tidecast_trust::{ConsoleProfile, FLEET_SERVER_NAME};
@@ -44,8 +44,10 @@ impl EdgeLink {
     }
 
     pub fn take_datagram(&mut self, from: SocketAddr, datagram: &[u8]) {
-        let Arrival::ForLink(handle, event) = self.port.sort(Instant::now(), from, datagram) else {
-            return;
+        let (handle, event) = match self.port.sort(Instant::now(), from, datagram) {
+            Arrival::ForLink(handle, event) => (handle, event),
+            Arrival::Knock => return self.dialer.answered(from),
+            Arrival::Caller(_) | Arrival::Dropped => return,
         };
         if let Some(link) = self.current.as_mut().filter(|link| link.handle() == handle) {
             self.dialer.heard();
@@ -102,7 +104,14 @@ impl EdgeLink {
         socket: &mut Socket,
     ) -> Option<Time> {
         let instant = Instant::now();
-        for edge in self.dialer.dial(now) {
+        for call in self.dialer.dial(now) {
+            let edge = match call {
+                Call::Handshake(edge) => edge,
+                Call::Knock(edge) => {
+                    Port::knock(edge, socket);
+                    continue;
+                }
+            };
             match self.port.connect(instant, &self.config, (edge, FLEET_SERVER_NAME)) {
                 Ok(link) => self.attempts.push((link, now)),
                 Err(error) => tracing::warn!(%edge, %error, "can't dial an edge"),

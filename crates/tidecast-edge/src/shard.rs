@@ -112,6 +112,7 @@ impl Shard {
                     .map(|jack| Port::deliver(&mut jack.link, event))
                     .is_none(),
                 Arrival::Caller(caller) => !self.answer(instant, *caller),
+                Arrival::Knock => false,
                 Arrival::Dropped => true,
             },
         };

@@ -18,12 +18,17 @@ use crate::config::ShardIds;
 const BATCH: usize = 44;
 /// quinn takes ownership of each datagram, so they are cut from blocks of this size.
 const ARENA_BYTES: usize = 16 << 10;
+/// Asks whether an edge is there. It is shaped like a long header of a reserved version (RFC 9000,
+/// section 15), and the answer is no longer, so it can't amplify an attack.
+const KNOCK: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1?";
+const KNOCK_ANSWER: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1!";
 /// Answers to strangers that may wait for the socket.
 const MAX_ANSWERS: usize = 1024;
 
 /// A console's endpoint, or one shard of an edge's.
 pub struct Port {
     endpoint: Endpoint,
+    at_edge: bool,
     arena: BytesMut,
     buffer: Vec<u8>,
     answers: Vec<(SocketAddr, Vec<u8>)>,
@@ -39,6 +44,8 @@ pub enum Arrival {
     ForLink(ConnectionHandle, ConnectionEvent),
     /// A console that wants to connect.
     Caller(Box<Incoming>),
+    /// A knock, which has been answered, or the answer to one.
+    Knock,
     /// Nothing that any link needs.
     Dropped,
 }
@@ -57,8 +64,9 @@ impl Port {
     fn new(server: Option<Arc<ServerConfig>>, shard: usize, shards: usize, len: usize) -> Self {
         let mut config = EndpointConfig::default();
         config.cid_generator(move || Box::new(ShardIds { shard, shards, len }));
+        let at_edge = server.is_some();
         let endpoint = Endpoint::new(Arc::new(config), server, true, None);
-        Self { endpoint, arena: BytesMut::new(), buffer: Vec::new(), answers: Vec::new() }
+        Self { endpoint, at_edge, arena: BytesMut::new(), buffer: Vec::new(), answers: Vec::new() }
     }
 
     /// Starts a handshake.
@@ -72,8 +80,19 @@ impl Port {
         Ok(Link::new(handle, connection))
     }
 
+    /// Asks an edge whether it is there.
+    pub fn knock(edge: SocketAddr, socket: &mut Socket) {
+        socket.send(edge, KNOCK, KNOCK.len());
+    }
+
     /// Finds out what a datagram is.
     pub fn sort(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) -> Arrival {
+        if datagram == if self.at_edge { KNOCK } else { KNOCK_ANSWER } {
+            if self.at_edge && self.answers.len() < MAX_ANSWERS {
+                self.answers.push((from, KNOCK_ANSWER.to_vec()));
+            }
+            return Arrival::Knock;
+        }
         if self.arena.capacity() < datagram.len() {
             self.arena.reserve(ARENA_BYTES);
         }

@@ -36,6 +36,8 @@ pub(crate) struct Packet {
 }
 
 pub(crate) enum Body {
+    /// A knock, or the answer to one. Its packet's ID is the edge.
+    Knock,
     Call,
     Answer,
     /// Ends a connection, or refuses a call.
@@ -80,7 +82,7 @@ impl Packet {
     pub fn len(&self) -> usize {
         match &self.body {
             Body::Call | Body::Answer => HANDSHAKE_BYTES,
-            Body::Close | Body::Ack(_) => HEADER_BYTES,
+            Body::Knock | Body::Close | Body::Ack(_) => HEADER_BYTES,
             Body::Segment(_, segment) => HEADER_BYTES + segment.bytes.len(),
         }
     }
@@ -143,7 +145,7 @@ impl Connection {
                     self.window = (self.window * 0.8).max(*WINDOW.start());
                 }
             }
-            Body::Call | Body::Answer | Body::Close => {}
+            Body::Knock | Body::Call | Body::Answer | Body::Close => {}
         }
     }
 

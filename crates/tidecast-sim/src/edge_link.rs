@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidecast_fabric::edge_address;
-use tidecast_proto::console::{Dialer, HANDSHAKE_PATIENCE};
+use tidecast_proto::console::{Call, Dialer, HANDSHAKE_PATIENCE};
 use tidecast_proto::message::ToEdge;
 use tidecast_proto::time::Time;
 
@@ -52,6 +52,10 @@ impl EdgeLink {
     }
 
     pub fn take(&mut self, now: Time, Packet { id, body }: Packet) -> Option<News> {
+        if matches!(body, Body::Knock) {
+            self.dialer.answered(edge_address(id as usize));
+            return None;
+        }
         if let Some((_, connection)) = self.current.as_mut().filter(|(_, c)| c.id == id) {
             self.dialer.heard();
             if matches!(body, Body::Close) {
@@ -99,8 +103,18 @@ impl EdgeLink {
     }
 
     pub fn transmit(&mut self, now: Time, network: &mut Network) {
-        for address in self.dialer.dial(now) {
+        for call in self.dialer.dial(now) {
+            let (Call::Handshake(address) | Call::Knock(address)) = call;
             let edge = (0..self.edges).find(|edge| edge_address(*edge) == address);
+            if let (Call::Knock(_), Some(edge)) = (call, edge) {
+                network.send_up(
+                    now,
+                    self.console,
+                    edge,
+                    Packet { id: edge as u64, body: Body::Knock },
+                );
+                continue;
+            }
             self.next_id += 1;
             let id = self.next_id;
             self.attempts.extend(edge.map(|edge| Attempt { edge, id, began: now, calls: 0 }));

@@ -37,6 +37,7 @@ impl Shard {
         let (now, party) = (around.now, Party { edge: self.edge, console, id });
         let jack = self.jacks.iter_mut().flatten().find(|jack| jack.party == party);
         let reply = match (jack, body) {
+            (_, Body::Knock) => Body::Knock,
             (Some(_), Body::Call) => Body::Answer,
             (Some(jack), body) => {
                 jack.closing |= matches!(body, Body::Close);

@@ -1,4 +1,8 @@
 //! Which edge to connect to, and when to give up on it.
+//!
+//! A handshake costs both ends a millisecond and the line 3 kB, so a crowd that tried many at
+//! once would keep a struggling fleet down. A console that gets no answer knocks on other edges
+//! instead, which costs next to nothing, and shakes hands only with one that answers.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -10,18 +14,30 @@ use rand::{Rng, SeedableRng};
 use crate::time::Time;
 
 /// How long one handshake may take before it is abandoned.
-pub const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(3);
+pub const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(6);
 /// How long an edge may leave the console's packets unanswered.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// More edges are tried this often while none answers.
-const ROUND: Duration = Duration::from_secs(1);
-/// Edges tried in each round. All of 24 have been tried within 6 s.
-const TRIES: [usize; 6] = [1, 1, 2, 4, 8, 8];
+/// For this long after one edge fell silent the next gets twice that, as the network may be slow.
+const WARY: Duration = Duration::from_secs(20);
+/// While it has no connection, a console knocks on this many edges, this often.
+const KNOCKS: usize = 6;
+const ROUND: Duration = Duration::from_millis(600);
+/// Each further handshake waits one more round, up to this many.
+const SLOWEST_HANDSHAKES: u32 = 4;
 /// Consoles that lose one edge come back spread over this long.
 const JITTER: Duration = Duration::from_millis(400);
 /// The longest that a console holds off by its own choice, which keeps its silence short.
 const LONGEST_BACKOFF: Duration = Duration::from_secs(3);
 const MAX_EDGES: usize = 256;
+
+/// Something to send to an edge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Call {
+    /// Start a handshake. The first to finish is the one to keep.
+    Handshake(SocketAddr),
+    /// Ask whether it is there, and pass its answer to [`Dialer::answered`].
+    Knock(SocketAddr),
+}
 
 /// Takes a console through the fleet's edges in an order of its own.
 pub struct Dialer {
@@ -29,10 +45,15 @@ pub struct Dialer {
     next_edge: usize,
     /// When to try more edges, unless one has answered.
     next_round: Option<Time>,
-    rounds: usize,
+    /// Handshakes begun since the last connection, and when the last began.
+    handshakes: (u32, Time),
+    /// The first edge to answer this round's knocks.
+    live: Option<SocketAddr>,
     /// Times turned away since the console was last served.
     rebuffs: u32,
-    unanswered_since: Option<Time>,
+    /// When the edge will have been silent for too long.
+    gives_up: Option<Time>,
+    wary_until: Time,
     rng: SmallRng,
 }
 
@@ -43,9 +64,11 @@ impl Dialer {
             edges: Vec::new(),
             next_edge: 0,
             next_round: Some(Time::default()),
-            rounds: 0,
+            handshakes: (0, Time::default()),
+            live: None,
             rebuffs: 0,
-            unanswered_since: None,
+            gives_up: None,
+            wary_until: Time::default(),
             rng: SmallRng::seed_from_u64(seed),
         };
         dialer.learn(edges);
@@ -63,23 +86,36 @@ impl Dialer {
         self.edges[known..].shuffle(&mut self.rng);
     }
 
-    /// The edges to start handshakes with now. The first to finish is the one to keep.
-    pub fn dial(&mut self, now: Time) -> Vec<SocketAddr> {
-        if self.next_round.is_none_or(|due| now < due) {
+    /// The calls to make now.
+    pub fn dial(&mut self, now: Time) -> Vec<Call> {
+        let Some(round) = self.next_round else { return Vec::new() };
+        let (begun, last) = self.handshakes;
+        let may_shake = begun > 0 && now >= last + ROUND * begun.min(SLOWEST_HANDSHAKES);
+        if let Some(edge) = self.live.take_if(|_| may_shake) {
+            self.handshakes = (begun + 1, now);
+            return vec![Call::Handshake(edge)];
+        }
+        if now < round {
             return Vec::new();
         }
-        // A long outage goes round all the edges again and again, at no more than this pace.
-        let tries = TRIES[self.rounds.min(TRIES.len() - 1)].min(self.edges.len());
-        self.rounds += 1;
-        self.next_round = Some(now + ROUND);
-        let chosen = self.edges.iter().cycle().skip(self.next_edge).take(tries).copied().collect();
-        self.next_edge = (self.next_edge + tries) % self.edges.len().max(1);
-        chosen
+        (self.next_round, self.live) = (Some(now + ROUND), None);
+        if begun == 0 {
+            self.handshakes = (1, now);
+            return self.next_edges(1).map(Call::Handshake).collect();
+        }
+        self.next_edges(KNOCKS).map(Call::Knock).collect()
+    }
+
+    /// An edge answered a knock.
+    pub fn answered(&mut self, edge: SocketAddr) {
+        if self.edges.contains(&edge) {
+            self.live.get_or_insert(edge);
+        }
     }
 
     /// A handshake finished.
     pub fn connected(&mut self) {
-        (self.next_round, self.rounds, self.unanswered_since) = (None, 0, None);
+        self.start_over(None);
     }
 
     /// An edge made an offer.
@@ -89,8 +125,9 @@ impl Dialer {
 
     /// The connection was lost, or its edge fell silent.
     pub fn lost(&mut self, now: Time) {
-        self.unanswered_since = None;
-        self.next_round = Some(now + JITTER.mul_f32(self.rng.random()));
+        self.wary_until = now + WARY;
+        let jitter = JITTER.mul_f32(self.rng.random());
+        self.start_over(Some(now + jitter));
     }
 
     /// An edge turned the console away, for `retry_after` if it said.
@@ -99,28 +136,39 @@ impl Dialer {
         let least = if retry_after.is_some() { 25 } else { 250 };
         let backoff = Duration::from_millis(least << self.rebuffs.min(8)).min(LONGEST_BACKOFF);
         let backoff = backoff.mul_f32(self.rng.random_range(0.5..1.0));
-        (self.rounds, self.unanswered_since) = (0, None);
-        self.next_round = Some(now + backoff.max(retry_after.unwrap_or_default()));
+        self.start_over(Some(now + backoff.max(retry_after.unwrap_or_default())));
     }
 
     /// The console sent something that its edge must acknowledge.
     pub fn sent(&mut self, now: Time) {
-        self.unanswered_since.get_or_insert(now);
+        self.gives_up.get_or_insert(now + PATIENCE * if now < self.wary_until { 2 } else { 1 });
     }
 
     /// A packet came from the edge.
     pub fn heard(&mut self) {
-        self.unanswered_since = None;
+        self.gives_up = None;
     }
 
     /// Whether the edge has been silent for too long.
     pub fn edge_is_dead(&self, now: Time) -> bool {
-        self.unanswered_since.is_some_and(|since| now >= since + PATIENCE)
+        self.gives_up.is_some_and(|at| now >= at)
     }
 
     /// When [`Self::dial`] or [`Self::edge_is_dead`] next has news.
     pub fn deadline(&self) -> Option<Time> {
-        self.next_round.or(self.unanswered_since.map(|since| since + PATIENCE))
+        self.next_round.or(self.gives_up)
+    }
+
+    fn start_over(&mut self, at: Option<Time>) {
+        (self.next_round, self.handshakes.0, self.live, self.gives_up) = (at, 0, None, None);
+    }
+
+    fn next_edges(&mut self, count: usize) -> impl Iterator<Item = SocketAddr> + '_ {
+        let (first, count) = (self.next_edge, count.min(self.edges.len()));
+        // One more than was tried, so that a small fleet is not always knocked on in one order.
+        self.next_edge =
+            (first + count + usize::from(count == self.edges.len())) % self.edges.len().max(1);
+        self.edges.iter().cycle().skip(first).take(count).copied()
     }
 }
 
@@ -128,15 +176,33 @@ impl Dialer {
 mod tests {
     use super::*;
 
-    #[test]
-    fn the_one_live_edge_of_24_is_tried_within_6_seconds() {
+    /// The handshakes of `seconds`, and when each began, if `answers` says who answers a knock.
+    fn handshakes(seconds: u64, answers: impl Fn(u16) -> bool) -> Vec<(u16, Duration)> {
         let edges: Vec<SocketAddr> = (1..=24).map(|port| ([127, 0, 0, 1], port).into()).collect();
-        let mut dialer = Dialer::new(&edges, 1);
-        let mut tried: Vec<_> = (0..60)
-            .flat_map(|tenth| dialer.dial(Time(Duration::from_millis(100 * tenth))))
-            .collect();
-        tried.sort();
-        assert_eq!(tried, edges);
+        let (mut dialer, mut begun) = (Dialer::new(&edges, 1), Vec::new());
+        for now in (0..seconds * 50).map(|step| Duration::from_millis(20 * step)) {
+            for call in dialer.dial(Time(now)) {
+                match call {
+                    Call::Handshake(edge) => begun.push((edge.port(), now)),
+                    Call::Knock(edge) if answers(edge.port()) => dialer.answered(edge),
+                    Call::Knock(_) => {}
+                }
+            }
+        }
+        begun
+    }
+
+    #[test]
+    fn the_one_live_edge_of_24_is_found_within_3_seconds() {
+        for live in 1..=24 {
+            assert!(handshakes(3, |edge| edge == live).iter().any(|(edge, _)| *edge == live));
+        }
+    }
+
+    #[test]
+    fn a_fleet_that_is_down_costs_one_handshake_and_a_slow_one_few() {
+        assert_eq!(handshakes(60, |_| false).len(), 1);
+        assert!((20..30).contains(&handshakes(60, |_| true).len()));
     }
 
     #[test]

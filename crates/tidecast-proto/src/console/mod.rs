@@ -19,7 +19,7 @@ mod transfer;
 mod trust;
 mod tuner;
 
-pub use dialer::{Dialer, HANDSHAKE_PATIENCE};
+pub use dialer::{Call, Dialer, HANDSHAKE_PATIENCE};
 pub use download::{Download, EdgeFault, Settings};
 pub use event::{Event, Findings, Progress, TimeSpent};
 pub use outbox::Output;
