@@ -25,6 +25,7 @@ SIZES = (1, 1023, 16_384, 16_385, 300_000, 1_048_577)
 # At the victims' 1 Mbit/s this takes 48 s, so one that finishes was served past its 30 s.
 LONG_TITLE = 6_000_000
 HUNG_S = 120
+ASKING_S = 90
 
 
 class Drill:
@@ -121,6 +122,7 @@ class Drill:
         for edge in hit:
             self.fleet.send(edge, signal.SIGCONT) if pause else self.fleet.restart(edge, disk)
         time.sleep(rng.uniform(2, 8))
+        self.fleet.revive()
 
     def play(self, seconds: float) -> None:
         def repeat(index: int, actor: Callable[[random.Random], None]) -> None:
@@ -143,17 +145,26 @@ class Drill:
         self.watcher(random.Random())
         asks = [(call.name, "customer") for call in self.confirmed("publish")]
         asks += [("tiny", call.console) for call in self.confirmed("revoke")]
-        with ThreadPoolExecutor(4) as pool:
-            for done in [pool.submit(self.get, *ask, edge) for ask in asks for edge in range(self.edges)]:
-                done.result()
+        deadline = self.now() + ASKING_S
+
+        def ask(edge: int) -> None:
+            for name, console in asks:
+                if self.now() > deadline:
+                    self.calls.append(Call("get", deadline, self.now(), -1, stderr="too slow to ask", edge=edge))
+                    return
+                self.get(name, console, edge)
+
+        with ThreadPoolExecutor(self.edges) as pool:
+            list(pool.map(ask, range(self.edges)))
 
     def check(self) -> Findings:
         (self.folder / "history.jsonl").write_text("".join(json.dumps(asdict(call)) + "\n" for call in self.calls))
         (self.folder / "faults.txt").write_text("\n".join(self.faults) + "\n")
         findings = History(self.calls, self.edges).check()
         findings.note(f"{len(self.faults)} faults, seed {self.seed}")
-        for edge in filter(self.fleet.has_ended, range(self.edges)):
-            findings.breach("hang-or-crash", f"edge {edge} ended by itself")
+        self.fleet.revive()
+        for crash in self.fleet.crashes:
+            findings.breach("hang-or-crash", crash)
         keys = list(self.fleet.folder.rglob("*.key"))
         secrets = [("a token", token) for token in self.tokens]
         secrets += [(str(key), b"".join(key.read_bytes().splitlines()[1:-1])[24:]) for key in keys]

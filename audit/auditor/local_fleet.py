@@ -16,6 +16,7 @@ class LocalFleet:
         self.binary, self.folder = binary, folder
         self._up = subprocess.Popen([binary, "up", "--edges", str(edges), "--dir", folder], stdout=subprocess.PIPE)
         self._restarted: list[subprocess.Popen[bytes]] = []
+        self.crashes: list[str] = []
         # A pidfd can't come to mean another process, as a number can.
         self._processes: dict[int, int] = {}
         for line in self._up.stdout or ():
@@ -57,6 +58,15 @@ class LocalFleet:
         self._restarted.append(process)
         os.close(self._processes[edge])
         self._processes[edge] = os.pidfd_open(process.pid)
+
+    def revive(self) -> None:
+        """Restarts edges that ended by themselves. That is a crash, unless another socket had taken their port."""
+        for edge in filter(self.has_ended, self._processes):
+            log = self.folder / f"edge-{edge}" / "restarts.log"
+            last_words = log.read_text().strip().rpartition("\n")[2] if log.exists() else ""
+            if "Address already in use" not in last_words:
+                self.crashes.append(f"edge {edge} ended by itself: {last_words}")
+            self.restart(edge, "kept")
 
     def close(self) -> None:
         for edge in self._processes:
