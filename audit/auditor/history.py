@@ -61,7 +61,7 @@ class History:
         for call in self.calls:
             if call.code not in (0, 1):
                 self.findings.breach("hang-or-crash", str(call))
-            elif call.healed and not call.ok and call.console not in self.revoked:
+            elif call.healed and not call.ok and not call.said("revoked"):
                 self.findings.breach("not-recovered", str(call))
         if not self.published or not self.revoked:
             self.findings.breach("void-run", "no publish or no revocation was confirmed")
@@ -90,7 +90,7 @@ class History:
         if publish and publish.end < call.start and call.said("no title has this name"):
             self.findings.breach("confirmed-lost", f"{call} after {publish}")
         if revoke := self.revoked.get(call.console):
-            if (revoke.end < call.start and call.ok) or (call.healed and not call.said("revoked")):
+            if revoke.end < call.start and call.ok:
                 self.findings.breach("revoked-served", f"{call} after {revoke}")
             elif call.ok and call.end > max(revoke.start + LOCKOUT_S, revoke.end):
                 self.findings.breach("late-lockout", f"{call} during {revoke}")

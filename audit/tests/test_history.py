@@ -33,7 +33,7 @@ def test_a_history_with_nothing_confirmed_is_void() -> None:
         (Call("get", 20, 21, 1, name="patch", digest="cc"), "wrong-copy"),
         (Call("get", 20, 21, 1, stderr="error: no title has this name", name="patch"), "confirmed-lost"),
         (Call("get", 20, 21, 0, "aa  copy", name="patch", console="thief", digest="aa"), "revoked-served"),
-        (Call("get", 20, 21, 1, stderr="timed out", name="patch", console="thief", healed=True), "revoked-served"),
+        (Call("get", 20, 21, 1, stderr="timed out", name="patch", console="thief", healed=True), "not-recovered"),
         (Call("get", 1, 40, 0, "aa  copy", name="patch", console="thief", digest="aa"), "late-lockout"),
         (Call("get", 20, 21, 1, stderr="error: revoked", name="patch", console="customer"), "wrongly-revoked"),
         (Call("get", 20, 21, 1, name="patch", healed=True), "not-recovered"),
