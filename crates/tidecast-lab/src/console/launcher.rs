@@ -18,7 +18,8 @@ use crate::log::Log;
 use crate::play::Happening;
 use crate::usage::cores;
 
-const MAX_THREADS: usize = 16;
+/// More threads only queue for the lab's memory map, which each spawn changes.
+const MAX_THREADS: usize = 4;
 /// A crowd together weighs with the scheduler as this many ordinary processes on each core.
 const CROWD_WEIGHT: f64 = 8.0;
 /// Tokens outlive any run, and any clock that an event skews.
