@@ -15,6 +15,7 @@ mod lineup;
 mod member;
 mod parity;
 mod programme;
+mod rationing;
 mod station;
 pub mod stats;
 

@@ -14,9 +14,9 @@ use super::duty::SILENCE;
 use super::heartbeat::{self, Item};
 use super::hub::{Hub, Outlook};
 use super::programme::Programme;
+use super::rationing::Rationing;
 use super::{Air, Blocks, Moment};
 use crate::ids::{ChannelIndex, EdgeId};
-use crate::plan;
 use crate::time::{FleetTime, Time};
 
 const BEAT: Duration = Duration::from_millis(100);
@@ -26,10 +26,6 @@ const REVIEW: Duration = Duration::from_millis(10);
 const REFRESH: Duration = Duration::from_millis(500);
 /// How long an edge goes on serving consoles once it has lost touch with the majority.
 const OUT_OF_TOUCH: Duration = Duration::from_millis(1500);
-/// The share of the narrowest link that channels and unicast may fill together.
-const LINK_FILL: f64 = 0.94;
-/// The share of it that unicast always has, so that repair never stops.
-const UNICAST_FLOOR: f64 = 0.05;
 /// Titles that a heartbeat can name as lacking. An edge that lacks more is not ready.
 const MAX_LACKING: usize = 64;
 /// Packets sealed for one channel before they are handed over.
@@ -42,6 +38,7 @@ pub struct Station {
     hub: Arc<Hub>,
     peers: BTreeMap<EdgeId, Peer>,
     programmes: BTreeMap<u32, Programme>,
+    rationing: Rationing,
     draining: bool,
     ready: bool,
     last_in_touch: Option<Time>,
@@ -65,6 +62,7 @@ impl Station {
         Self {
             me,
             source,
+            rationing: Rationing::new(hub.provider),
             hub,
             peers: BTreeMap::new(),
             programmes: BTreeMap::new(),
@@ -234,26 +232,17 @@ impl Station {
         let mut busy: Vec<_> = self.programmes.values_mut().filter(|p| !p.is_quiet(now)).collect();
         let titles: Vec<_> =
             busy.iter().map(|p| (&p.lineup.title.stripes[..], p.takers())).collect();
-        let tiers = plan::open_tiers(&titles, &self.hub.provider);
+        let multicast_bps: u64 = busy.iter().map(|programme| programme.active_bps()).sum();
+        let tiers = self.rationing.open_tiers(&titles, multicast_bps);
         for (programme, open_tier) in busy.iter_mut().zip(tiers) {
             programme.take_stock((now, fleet_now), self.me, open_tier);
         }
-        let multicast_bps: u64 = busy.iter().map(|programme| programme.active_bps()).sum();
+        let others: Vec<_> = self.peers.values().map(|peer| peer.unicast_demand_bps).collect();
         self.hub.publish(Outlook {
             in_touch: self.last_in_touch.is_some_and(|at| now - at < OUT_OF_TOUCH),
             draining: self.draining,
-            unicast_bps: self.unicast_share(multicast_bps, own_demand_bps),
+            unicast_bps: self.rationing.unicast_bps(multicast_bps, own_demand_bps, &others),
             boards: self.programmes.iter().map(|(title, p)| (*title, p.board.clone())).collect(),
         });
-    }
-
-    /// This edge's part of what the channels leave of the narrowest shared link.
-    fn unicast_share(&self, multicast_bps: u64, own_demand_bps: u64) -> u64 {
-        let link = self.hub.provider.narrowest_link_bps as f64;
-        let spare = (link * LINK_FILL - multicast_bps as f64).max(link * UNICAST_FLOOR);
-        let others: f64 = self.peers.values().map(|peer| peer.unicast_demand_bps as f64).sum();
-        let by_demand = own_demand_bps as f64 / (own_demand_bps as f64 + others).max(1.0);
-        // Demand that is too new to have been heard of starts on half of an even share.
-        (spare * by_demand.max(0.5 / (1 + self.peers.len()) as f64)) as u64
     }
 }

@@ -13,6 +13,10 @@ use crate::time::Time;
 
 /// The share of the object that a console may spend to finish sooner, rounded up to a block.
 const ALLOWANCE: f64 = 0.001;
+/// Beyond that, 1% of the object is spent to save this many percent of the time, as with parity.
+const EXCHANGE: f64 = 16.0;
+/// It is spent only once the rest would take this many times as long as it does at the full budget.
+const DRAWN_OUT: f64 = 1.5;
 /// The least share of a download's time that is worth spending the allowance on.
 const WORTHWHILE: f64 = 0.005;
 /// The longest wait for channels to bring a block.
@@ -67,6 +71,10 @@ impl LastBlocks {
             return self.paced(outlook.stranded.iter().flat_map(needed_in), now, outlook);
         };
 
+        let stragglers = Self::stragglers(steps, download, outlook);
+        if !stragglers.is_empty() {
+            return stragglers.iter().flat_map(needed_in).collect();
+        }
         let of_last = outlook
             .spans
             .iter()
@@ -85,6 +93,42 @@ impl LastBlocks {
             return needed_in(span).take(1).collect();
         }
         Vec::new()
+    }
+
+    /// What the last steps are to bring, as far as unicast would save far more time than it takes.
+    fn stragglers(steps: &[Step], download: f64, outlook: &Outlook) -> Vec<Span> {
+        let finish = steps.iter().map(|step| step.end).fold(0.0, f64::max);
+        let soonest = outlook.horizon + outlook.notice;
+        if finish < soonest * DRAWN_OUT {
+            return Vec::new();
+        }
+        let mut latest_first: Vec<_> = steps.iter().collect();
+        latest_first.sort_by(|a, b| b.end.total_cmp(&a.end));
+        let (mut spans, mut cost, mut best) = (Vec::new(), 0.0, (download * WORTHWHILE, 0));
+        for (count, step) in (1..).zip(&latest_first) {
+            let channel = &outlook.channels[step.turn.channel];
+            let lap = outlook.cells[channel.cell].blocks;
+            let (from, to) = (channel.position_at(step.start), channel.position_at(step.end));
+            cost += (to - from) * outlook.block_time;
+            // A step's ends fall on block boundaries, give or take rounding.
+            let (start, end) = ((from + 0.01).floor(), (to - 0.01).ceil());
+            let length = (end - start).min(lap);
+            spans.push(Span {
+                cell: channel.cell,
+                lap,
+                start: start % lap,
+                length,
+                last_held: 0.0,
+                nearly_whole: false,
+            });
+            let without = latest_first.get(count).map_or(0.0, |next| next.end).max(soonest);
+            let gain = finish - without - EXCHANGE * cost;
+            if gain > best.0 {
+                best = (gain, count);
+            }
+        }
+        spans.truncate(best.1);
+        spans
     }
 
     /// Whether the channels may bring no block in time, so that progress needs watching.

@@ -1,0 +1,86 @@
+//! Shares the links out between titles' channels, and between edges' unicast.
+
+use crate::catalogue::{Provider, Stripe};
+use crate::plan;
+
+/// The share of the narrowest link that channels and unicast may fill together.
+const LINK_FILL: f64 = 0.94;
+/// The share of it that unicast always has, so that repair never stops.
+const UNICAST_FLOOR: f64 = 0.05;
+/// More tiers open while channels take less than this share of their budget.
+const ROOMY: f64 = 0.85;
+const MOST_LEEWAY: f64 = 4.0;
+/// How leeway changes at each heartbeat: with room and tiers closed, over budget, and unneeded.
+const STEPS: (f64, f64, f64) = (1.02, 0.97, 0.995);
+
+pub(super) struct Rationing {
+    provider: Provider,
+    /// [`plan::open_tiers`] costs every taker as the fastest line, which leaves much of the budget
+    /// unused. It is given this many times the budget, for as long as what really flows fits.
+    leeway: f64,
+}
+
+impl Rationing {
+    pub fn new(provider: Provider) -> Self {
+        Self { provider, leeway: 1.0 }
+    }
+
+    /// Each title's highest open tier, while channels with members take `multicast_bps` in all.
+    pub fn open_tiers(&mut self, titles: &[(&[Stripe], u32)], multicast_bps: u64) -> Vec<u8> {
+        let narrowest_link_bps = (self.provider.narrowest_link_bps as f64 * self.leeway) as u64;
+        let tiers = plan::open_tiers(titles, &Provider { narrowest_link_bps, ..self.provider });
+        let mut titles = titles.iter().zip(&tiers);
+        let closed = titles.any(|((stripes, _), open)| stripes.iter().any(|s| s.tier > *open));
+        let load = multicast_bps as f64 / plan::multicast_budget_bps(&self.provider).max(1) as f64;
+        let step = match closed {
+            _ if load > 1.0 => STEPS.1,
+            true if load < ROOMY => STEPS.0,
+            true => 1.0,
+            false => STEPS.2,
+        };
+        self.leeway = (self.leeway * step).clamp(1.0, MOST_LEEWAY);
+        tiers
+    }
+
+    /// One edge's part of what channels leave of the narrowest link, by its part of the demand.
+    pub fn unicast_bps(&self, multicast_bps: u64, own_demand_bps: u64, others: &[u64]) -> u64 {
+        let link = self.provider.narrowest_link_bps as f64;
+        let spare = (link * LINK_FILL - multicast_bps as f64).max(link * UNICAST_FLOOR);
+        let demand = others.iter().fold(own_demand_bps as f64, |sum, bps| sum + *bps as f64);
+        let by_demand = own_demand_bps as f64 / demand.max(1.0);
+        // Demand that is too new to have been heard of starts on half of an even share.
+        (spare * by_demand.max(0.5 / (1 + others.len()) as f64)) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PROVIDER: Provider = Provider {
+        slowest_line_bps: 10_000_000,
+        fastest_line_bps: 40_000_000,
+        backbone_bps: 1_000_000_000,
+        narrowest_link_bps: 1_000_000_000,
+    };
+
+    #[test]
+    fn tiers_open_while_there_is_room_and_close_again_when_there_is_none() {
+        let stripes = plan::derive(64 << 20, &PROVIDER, None).stripes;
+        let titles = vec![(&stripes[..], 20); 6];
+        let mut rationing = Rationing::new(PROVIDER);
+        let mut after =
+            |beats, load| (0..beats).map(|_| rationing.open_tiers(&titles, load)).last();
+        let cautious = after(1, 0);
+        assert!(after(100, 300_000_000) > cautious);
+        assert_eq!(after(100, 800_000_000), cautious);
+    }
+
+    #[test]
+    fn edges_with_demand_together_take_what_channels_leave() {
+        let rationing = Rationing::new(PROVIDER);
+        let shares = [(300, [100]), (100, [300])]
+            .map(|(own, others)| rationing.unicast_bps(540_000_000, own, &others));
+        assert_eq!(shares, [300_000_000, 100_000_000]);
+    }
+}
