@@ -19,6 +19,7 @@ use crate::frame::{self, Frame};
 use crate::ids::Name;
 use crate::keys::CHANNEL_SUITE;
 use crate::message::{Board, MAX_GRANTS, Message, Notice, Offer, Request, ToConsole};
+use crate::pacer::time_to_send;
 use crate::proof::ProvenBlock;
 use crate::refusal::Refusal;
 use crate::time::Time;
@@ -28,6 +29,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// A fast line reports after this many bytes, since blocks that await repair take memory.
 const REPORT_BYTES: f64 = 16e6;
 const BOARD_INTERVAL: Duration = Duration::from_secs(5);
+/// A slow line gets this many bytes between boards, which keeps them a small share of it.
+const BOARD_BYTES: u64 = 1_500_000;
 /// Channels, keys and the line are looked over this often.
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Waking costs more than the work, so the watch waits this long for a packet to wake the console.
@@ -322,6 +325,10 @@ impl Download {
             self.unconfirmed.take_if(|sequence| transfer.tuner.has_keys(*sequence))
         {
             outbox.send(Request::HasKeys(sequence));
+            // A report that is half due shares the packet.
+            if self.next_report - now < now - self.last_report {
+                self.next_report = now;
+            }
         }
         if let Some(end) = transfer.tuner.keys_end().filter(|end| now + KEY_OVERDUE > *end)
             && std::mem::replace(&mut self.nudged_for, end) != end
@@ -333,7 +340,8 @@ impl Download {
             let mut report = transfer.report(now, now - self.last_report, outbox);
             report.wants_board = now >= self.next_board && transfer.tuner.stripes().len() > 1;
             if report.wants_board {
-                self.next_board = now + BOARD_INTERVAL;
+                self.next_board = now
+                    + BOARD_INTERVAL.max(time_to_send(8 * BOARD_BYTES, transfer.line_bps as u64));
             }
             outbox.send(Request::Report(report));
             let interval =

@@ -34,6 +34,9 @@ impl Keyring {
     pub fn note_epoch(&mut self, sequence: u64, start: FleetTime, end: FleetTime) {
         let (local, fleet) = self.anchor;
         let to_local = |time: FleetTime| local + (time - fleet) - (fleet - time);
+        // A fleet restored from backups counts again from an earlier number.
+        let start_here = to_local(start);
+        self.epochs.retain(|known, (began, _)| *known < sequence || *began > start_here);
         self.epochs.insert(sequence, (to_local(start), to_local(end)));
         if self.epochs.len() > Opener::MAX_KEYS {
             self.epochs.pop_first();

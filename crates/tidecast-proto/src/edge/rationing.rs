@@ -27,8 +27,13 @@ impl Rationing {
 
     /// Each title's highest open tier, while channels with members take `multicast_bps` in all.
     pub fn open_tiers(&mut self, titles: &[(&[Stripe], u32)], multicast_bps: u64) -> Vec<u8> {
-        let narrowest_link_bps = (self.provider.narrowest_link_bps as f64 * self.leeway) as u64;
-        let tiers = plan::open_tiers(titles, &Provider { narrowest_link_bps, ..self.provider });
+        let widened = |bps: u64| (bps as f64 * self.leeway) as u64;
+        let (backbone_bps, narrowest_link_bps) =
+            (widened(self.provider.backbone_bps), widened(self.provider.narrowest_link_bps));
+        let tiers = plan::open_tiers(
+            titles,
+            &Provider { backbone_bps, narrowest_link_bps, ..self.provider },
+        );
         let mut titles = titles.iter().zip(&tiers);
         let closed = titles.any(|((stripes, _), open)| stripes.iter().any(|s| s.tier > *open));
         let load = multicast_bps as f64 / plan::multicast_budget_bps(&self.provider).max(1) as f64;
