@@ -20,7 +20,7 @@ const DATA_BACKLOG: usize = 64 << 10;
 /// The first timeout, which doubles while nothing is acknowledged.
 pub(crate) const TIMEOUT: Duration = Duration::from_millis(240);
 /// Segments in flight.
-const WINDOW: std::ops::RangeInclusive<f64> = 4.0..=96.0;
+const WINDOW: std::ops::RangeInclusive<f64> = 4.0..=1024.0;
 
 /// Control goes before data.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -15,7 +15,7 @@ use crate::connection::Packet;
 use crate::scenario::pick;
 
 /// Packets that a socket holds for a process that is not reading.
-const SOCKET_PACKETS: usize = 2048;
+const SOCKET_PACKETS: usize = 8192;
 /// Sockets hand multicast over in batches, to save wake-ups.
 const HANDOVER_MS: [u64; 3] = [1, 20, 160];
 const PEER_DELAY: Duration = Duration::from_millis(2);

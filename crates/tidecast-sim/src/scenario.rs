@@ -83,6 +83,14 @@ impl Scenario {
         }
     }
 
+    /// The same kind of crowd on fast lines, with a larger object and 24 edges.
+    pub fn large(seed: u64) -> Self {
+        let calm = Self::calm(seed);
+        let (provider, rng) = (provider(12, 100, 800), &mut calm.generator("large"));
+        let customers = (0..12).map(|_| Customer::draw(rng, &provider, BUSY / 2)).collect();
+        Self { edges: 24, provider, length: 80_000_000, channels: None, customers, ..calm }
+    }
+
     /// Like consoles on perfect lines, which arrive 100 ms apart and take half a minute.
     pub fn steady(edges: usize, consoles: u64) -> Self {
         let customer = |index| Customer {

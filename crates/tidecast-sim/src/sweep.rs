@@ -17,6 +17,8 @@ const WORST_COST: (f64, Duration) = (1.5, Duration::from_secs(3));
 pub enum Trial {
     /// Random faults and limits, and sometimes hostile members too.
     Faults,
+    /// The same, with 24 edges and fast lines. A seed takes seconds.
+    Large,
     /// Hostile members, whose cost is judged against the same seed without them.
     Hostile,
 }
@@ -26,6 +28,7 @@ impl Trial {
     pub fn run(self, seed: u64, trace: bool) -> Result<Outcome, Breach> {
         match self {
             Self::Faults => run(&Scenario::calm(seed).with_faults(), trace),
+            Self::Large => run(&Scenario::large(seed).with_faults(), trace),
             Self::Hostile => {
                 let calm = Scenario::calm(seed);
                 let without = run(&calm, false)?;

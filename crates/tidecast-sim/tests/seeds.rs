@@ -18,6 +18,12 @@ fn the_promises_hold_under_random_faults() {
 }
 
 #[test]
+fn the_promises_hold_on_a_full_fleet_with_fast_lines() {
+    let (_, failures) = sweep(Trial::Large, 0..2, 2, false);
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
 fn hostile_members_cost_honest_consoles_little() {
     let (_, failures) = sweep(Trial::Hostile, 0..40, 2, false);
     assert!(failures.is_empty(), "{}", failures.join("\n"));
