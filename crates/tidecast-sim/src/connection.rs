@@ -19,6 +19,9 @@ const CONTROL_BACKLOG: usize = 128 << 10;
 const DATA_BACKLOG: usize = 64 << 10;
 /// The first timeout, which doubles while nothing is acknowledged.
 pub(crate) const TIMEOUT: Duration = Duration::from_millis(240);
+/// As in the product, losses shrink the window only when more than 5% of 280 packets are lost.
+const LOSS_MEMORY: f64 = 280.0;
+const HEAVY_LOSS: f64 = 0.05 * LOSS_MEMORY;
 /// Segments in flight.
 const WINDOW: std::ops::RangeInclusive<f64> = 4.0..=1024.0;
 
@@ -63,6 +66,7 @@ pub(crate) struct Connection {
     received: VecDeque<u64>,
     ack_due: bool,
     window: f64,
+    lost_lately: f64,
     timeouts: u32,
     timer_from: Time,
     last_heard: Time,
@@ -98,6 +102,7 @@ impl Connection {
             received: VecDeque::new(),
             ack_due: false,
             window: 32.0,
+            lost_lately: 0.0,
             timeouts: 0,
             timer_from: now,
             last_heard: now,
@@ -139,10 +144,14 @@ impl Connection {
                 let acked =
                     numbers.iter().filter_map(|number| self.in_flight.remove(number)).count();
                 self.window = (self.window + 0.25 * acked as f64).min(*WINDOW.end());
+                self.lost_lately *= 1.0 - acked as f64 / LOSS_MEMORY;
                 let number = numbers.into_iter().max().unwrap_or_default();
                 for (_, segment) in self.in_flight.extract_if(..number, |_, _| true) {
                     self.streams[segment.lane as usize].lost.push_back(segment);
-                    self.window = (self.window * 0.8).max(*WINDOW.start());
+                    self.lost_lately += 1.0;
+                    if self.lost_lately > HEAVY_LOSS {
+                        self.window = (self.window * 0.8).max(*WINDOW.start());
+                    }
                 }
             }
             Body::Knock | Body::Call | Body::Answer | Body::Close => {}
