@@ -31,6 +31,8 @@ pub const MAX_SHORTFALLS: usize = 128;
 pub const MAX_GRANTS: usize = 48;
 /// Buckets in a report's count of blocks by symbols lost. The last takes all greater losses.
 pub const LOSS_BUCKETS: usize = 24;
+/// A console that has waited this long for a block is told to wait, rather than left in silence.
+pub const TOO_LONG: Duration = Duration::from_millis(5500);
 
 const KIND_PADDING: u64 = 0;
 const KIND_OWN: u64 = 1;

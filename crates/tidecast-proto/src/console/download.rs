@@ -18,7 +18,7 @@ use crate::catalogue::MAX_CHANNELS;
 use crate::frame::{self, Frame};
 use crate::ids::Name;
 use crate::keys::CHANNEL_SUITE;
-use crate::message::{Board, MAX_GRANTS, Message, Notice, Offer, Request, ToConsole};
+use crate::message::{Board, MAX_GRANTS, Message, Notice, Offer, Request, TOO_LONG, ToConsole};
 use crate::pacer::time_to_send;
 use crate::proof::ProvenBlock;
 use crate::refusal::Refusal;
@@ -42,6 +42,8 @@ const STALL: Duration = Duration::from_millis(4500);
 const STALL_REPEAT: Duration = Duration::from_millis(1100);
 /// The longest that it holds its peace once its edge has said that it is busy.
 const BUSY_WAIT: Duration = Duration::from_millis(2200);
+/// An edge that owes a block or a refusal is left for another after this long.
+const ANSWER_PATIENCE: Duration = Duration::from_millis(1500);
 /// An edge that has sent no block for this long is left for another.
 const HOPELESS: Duration = Duration::from_secs(20);
 /// How long an edge has to answer a hello.
@@ -91,6 +93,10 @@ pub struct Download {
     next_report: Time,
     next_board: Time,
     next_stall: Time,
+    /// Since when the edge has owed an answer to a complaint.
+    unanswered: Option<Time>,
+    /// When the last refusal's retry time ended, or else the start.
+    waiting_since: Time,
     /// The end of the keys about which the edge was last checked on.
     nudged_for: Time,
     dropped_packets: u64,
@@ -121,6 +127,8 @@ impl Download {
             next_report: now,
             next_board: now,
             next_stall: now,
+            unanswered: None,
+            waiting_since: now,
             nudged_for: now,
             dropped_packets: 0,
         }
@@ -174,6 +182,7 @@ impl Download {
         let (now, offer) = self.offer.take().expect("resume answers Output::Opened");
         assert_eq!(have.capacity(), offer.layout.blocks(), "the blocks are another object's");
         let transfer = self.transfer.insert(Transfer::new(now, &offer, have));
+        transfer.last_proven = self.waiting_since.min(now);
         transfer.account.waiting = (now - self.started).as_secs_f64();
         self.outbox.event(Event::Progress(transfer.progress()));
         self.take_up(now, *offer);
@@ -191,6 +200,7 @@ impl Download {
     /// The connection has ended.
     pub fn disconnected(&mut self) {
         (self.connection, self.announce, self.unconfirmed) = (None, None, None);
+        self.unanswered = None;
         self.outbox.disconnect();
         if let Some(transfer) = &mut self.transfer {
             transfer.ledger.recall_orders();
@@ -364,7 +374,10 @@ impl Download {
         if outbox.flush_at.is_some_and(|at| now >= at) {
             outbox.flush();
         }
-        if waited.min(now - since) > HOPELESS && self.cap_bps.is_none() {
+        self.unanswered =
+            self.unanswered.or(complain.then_some(now)).filter(|_| waited >= TOO_LONG);
+        let mute = self.unanswered.is_some_and(|since| now - since > ANSWER_PATIENCE);
+        if mute || (waited.min(now - since) > HOPELESS && self.cap_bps.is_none()) {
             self.hang_up(Duration::ZERO);
         }
     }
@@ -418,6 +431,7 @@ impl Download {
     fn refused(&mut self, now: Time, reason: Refusal, retry_after: Duration) {
         let named = (!reason.is_final()).then_some(retry_after);
         self.outbox.event(Event::Refused { reason: Some(reason), retry_after: named });
+        (self.unanswered, self.waiting_since) = (None, now + retry_after);
         match reason {
             Refusal::Busy => self.next_stall = now + retry_after.min(BUSY_WAIT),
             _ if reason.is_final() => {

@@ -32,6 +32,9 @@ const FALLBACK_WAIT: Duration = Duration::from_millis(250);
 const LAST_STRETCH: Duration = Duration::from_secs(3);
 /// With this little, it no longer waits for parity on a channel either.
 const LAST_MOMENT: Duration = Duration::from_millis(500);
+/// Each stall orders twice as many blocks as the last, up to this many, so that a console whose
+/// channels keep missing its last blocks does not crawl at one block a stall.
+const LARGEST_RESCUE: usize = 32;
 
 pub(super) struct Transfer {
     pub layout: Layout,
@@ -50,6 +53,8 @@ pub(super) struct Transfer {
     repair: (f64, u64),
     losses: [u32; LOSS_BUCKETS],
     trust: Trust,
+    /// Blocks to order at the next stall.
+    rescue: usize,
     findings: Findings,
     pub last_proven: Time,
 }
@@ -63,10 +68,12 @@ pub(super) struct Allowed {
 
 impl Transfer {
     pub fn new(now: Time, offer: &Offer, have: BlockSet) -> Self {
+        let mut tuner = Tuner::new(offer.layout, offer.stripes.clone());
+        tuner.board = offer.board.clone();
         Self {
             layout: offer.layout,
             ledger: Ledger::new(offer.layout, have),
-            tuner: Tuner::new(offer.layout, offer.stripes.clone()),
+            tuner,
             account: Account::default(),
             congestion: Congestion::new(now),
             line_bps: offer.slowest_line_bps.max(1) as f64,
@@ -77,6 +84,7 @@ impl Transfer {
             repair: (0.0, 0),
             losses: [0; LOSS_BUCKETS],
             trust: Trust::default(),
+            rescue: 1,
             findings: Findings::default(),
             last_proven: now,
         }
@@ -256,10 +264,10 @@ impl Transfer {
     /// Orders whatever would prove a block soonest.
     pub fn order_anything(&mut self, now: Time) {
         self.ledger.resolve_shorts(now, true);
-        if self.ledger.on_order() == 0
-            && let Some(block) = self.ledger.needed.next_in(0..self.layout.blocks())
-        {
-            self.ledger.order_afresh(block);
+        if self.ledger.on_order() == 0 {
+            let blocks: Vec<_> = self.ledger.needed.iter().take(self.rescue).collect();
+            blocks.into_iter().for_each(|block| self.ledger.order_afresh(block));
+            self.rescue = (self.rescue * 2).min(LARGEST_RESCUE);
         }
     }
 

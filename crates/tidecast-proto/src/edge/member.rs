@@ -12,7 +12,7 @@ use crate::frame::{self, Frame};
 use crate::ids::{ChannelIndex, ConsoleId, Name};
 use crate::layout::SYMBOLS_PER_SLOT;
 use crate::message::{
-    LOSS_BUCKETS, MAX_SHORTFALLS, Message, Notice, Report, Request, ToConsole, ToEdge,
+    LOSS_BUCKETS, MAX_SHORTFALLS, Message, Notice, Report, Request, TOO_LONG, ToConsole, ToEdge,
 };
 use crate::pacer::Pacer;
 use crate::refusal::Refusal;
@@ -27,8 +27,6 @@ const JOIN_RETRY: Duration = Duration::from_secs(3);
 /// One report speaks for at most this long, so no member outweighs another.
 const LONGEST_REPORT: Duration = Duration::from_secs(3);
 const BOARD_INTERVAL: Duration = Duration::from_secs(1);
-/// A console that has waited this long for a block is told to wait, rather than left in silence.
-const TOO_LONG: Duration = Duration::from_millis(5500);
 const BUSY_RETRY: Duration = Duration::from_secs(2);
 /// A console is put first no more often than this.
 const URGENT_INTERVAL: Duration = Duration::from_secs(2);
