@@ -88,6 +88,24 @@ fn a_busy_edge_is_not_left() {
 }
 
 #[test]
+fn each_stall_orders_twice_as_many_blocks() {
+    let (mut download, mut orders) = (offered(0), Vec::new());
+    first(&mut download, 0, |output| matches!(output, Output::Edges(_)));
+    for millis in (200..7000).step_by(100) {
+        download.run(at(millis));
+        while let Some(output) = download.poll() {
+            let Output::Send(Message::Own(Request::Fetch(fetches))) = output else { continue };
+            orders.push(fetches.len());
+            for fetch in fetches {
+                let unavailable = Message::Own(Notice::Unavailable(fetch.block));
+                download.hear_edge(at(millis), unavailable).unwrap();
+            }
+        }
+    }
+    assert_eq!(orders, [1, 2, 4]);
+}
+
+#[test]
 fn time_spent_finding_an_edge_counts_toward_a_stall() {
     let complained = first(&mut offered(4000), 4000, complains).unwrap();
     assert!(complained < 5000, "{complained}");

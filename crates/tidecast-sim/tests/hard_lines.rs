@@ -19,11 +19,13 @@ fn a_flood_of_forgeries_sends_consoles_to_unicast() {
 }
 
 #[test]
-fn a_gateway_that_takes_a_second_to_join_is_waited_for() {
+fn a_gateway_that_takes_over_a_second_to_join_is_waited_for() {
     let mut scenario = Scenario::steady(3, 1);
-    scenario.customers[0].line.join_delay = Duration::from_secs(1);
+    scenario.customers[0].line.join_delay = Duration::from_millis(1400);
     let stretch = worst_stretch(&scenario);
     assert!(stretch < 1.6, "{stretch}");
+    let unicast: u64 = run(&scenario, false).unwrap().stats.iter().map(|s| s.unicast_bytes).sum();
+    assert!(unicast < scenario.length / 5, "{unicast}");
 }
 
 #[test]

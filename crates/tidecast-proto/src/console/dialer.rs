@@ -164,10 +164,10 @@ impl Dialer {
     }
 
     fn next_edges(&mut self, count: usize) -> impl Iterator<Item = SocketAddr> + '_ {
-        let (first, count) = (self.next_edge, count.min(self.edges.len()));
+        // A small fleet is gone round more than once, to outlast a burst of loss.
+        let (first, edges) = (self.next_edge, self.edges.len().max(1));
         // One more than was tried, so that a small fleet is not always knocked on in one order.
-        self.next_edge =
-            (first + count + usize::from(count == self.edges.len())) % self.edges.len().max(1);
+        self.next_edge = (first + count + usize::from(count.is_multiple_of(edges))) % edges;
         self.edges.iter().cycle().skip(first).take(count).copied()
     }
 }
@@ -203,6 +203,14 @@ mod tests {
     fn a_fleet_that_is_down_costs_one_handshake_and_a_slow_one_few() {
         assert_eq!(handshakes(60, |_| false).len(), 1);
         assert!((20..30).contains(&handshakes(60, |_| true).len()));
+    }
+
+    #[test]
+    fn a_lone_edge_gets_a_whole_round_of_knocks() {
+        let edge = ([127, 0, 0, 1], 1).into();
+        let mut dialer = Dialer::new(&[edge], 1);
+        assert_eq!(dialer.dial(Time::default()), [Call::Handshake(edge)]);
+        assert_eq!(dialer.dial(Time(ROUND)), [Call::Knock(edge); KNOCKS]);
     }
 
     #[test]
