@@ -18,6 +18,7 @@ pub mod packet;
 pub mod plan;
 pub mod planner;
 pub mod position;
+mod prefetch;
 pub mod proof;
 pub mod refusal;
 pub mod secret;

@@ -19,7 +19,12 @@ pub const NO_SIBLING: Node = [0; 32];
 
 /// A block's source symbols, every byte of which is fixed by the object's hash.
 #[derive(Clone, PartialEq, Eq)]
-pub struct ProvenBlock {
+pub struct ProvenBlock(Box<Contents>);
+
+/// Boxed so that what [`Assembler::add`](crate::assembler::Assembler::add) returns fits in
+/// registers. Returned through memory, it stalls until the symbol's copy has reached cache.
+#[derive(Clone, PartialEq, Eq)]
+struct Contents {
     layout: Layout,
     index: BlockIndex,
     coded: Vec<u8>,
@@ -51,46 +56,46 @@ impl ProvenBlock {
         coded: Vec<u8>,
     ) -> Result<Self, (ProofError, Vec<u8>)> {
         match check(layout, index, &coded) {
-            Ok(()) => Ok(Self { layout: *layout, index, coded }),
+            Ok(()) => Ok(Self(Box::new(Contents { layout: *layout, index, coded }))),
             Err(error) => Err((error, coded)),
         }
     }
 
     /// The object that it belongs to.
     pub fn layout(&self) -> &Layout {
-        &self.layout
+        &self.0.layout
     }
 
     /// Its place in the object.
     pub fn index(&self) -> BlockIndex {
-        self.index
+        self.0.index
     }
 
     /// The object's bytes.
     pub fn data(&self) -> &[u8] {
-        &self.coded[..self.layout.block_len(self.index)]
+        &self.0.coded[..self.0.layout.block_len(self.0.index)]
     }
 
     /// All its source symbols.
     pub fn coded(&self) -> &[u8] {
-        &self.coded
+        &self.0.coded
     }
 
     /// One source symbol, which must be below [`Layout::source_symbols`].
     pub fn source_symbol(&self, symbol: usize) -> &[u8] {
-        let size = self.layout.symbol_size();
-        &self.coded[symbol * size..][..size]
+        let size = self.0.layout.symbol_size();
+        &self.0.coded[symbol * size..][..size]
     }
 
     /// Gives the buffer up, for use with another block.
     pub fn into_buffer(self) -> Vec<u8> {
-        self.coded
+        self.0.coded
     }
 }
 
 impl fmt::Debug for ProvenBlock {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "ProvenBlock({} of {})", self.index, self.layout.object())
+        write!(f, "ProvenBlock({} of {})", self.0.index, self.0.layout.object())
     }
 }
 

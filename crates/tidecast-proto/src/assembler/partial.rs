@@ -9,6 +9,7 @@ use crate::ids::BlockIndex;
 use crate::layout::Layout;
 use crate::numbering::USABLE_SYMBOLS;
 use crate::packet::Symbol;
+use crate::prefetch::prefetch_next_symbol;
 use crate::proof::ProvenBlock;
 
 /// Parity that is kept beyond what the block lacks, in case a contest erases more.
@@ -149,6 +150,7 @@ impl Partial {
             self.sources_held += 1;
             self.rivals.remove(number);
             symbol.copy_to(self.held_mut(number));
+            prefetch_next_symbol(&self.coded, symbol.size(), number);
         } else if self.held() < self.sources + SPARE_PARITY {
             symbol.copy_to(self.parity.push(number, symbol.size()));
         } else {

@@ -10,6 +10,7 @@ use crate::ids::ChannelId;
 use crate::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
 use crate::layout::{BLOCK_LOG2, Layout};
 use crate::numbering::{Numbering, USABLE_SYMBOLS};
+use crate::prefetch::prefetch_next_symbol;
 use crate::proof::{ProvenBlock, lone_block_hash, prove_all};
 use crate::secret::Secret;
 
@@ -74,6 +75,7 @@ impl Sealer {
         payload::write(&self.layout, block, symbol, &mut out[HEADER_LEN..tag_at], |place| {
             erasure::encode(coded, symbol, place);
         });
+        prefetch_next_symbol(coded, self.layout.symbol_size(), symbol);
         self.packet_key.seal(number, out, HEADER_LEN);
         self.header_key.protect(out, NUMBER_AT);
     }
