@@ -6,6 +6,7 @@ use tidecast_net::{Socket, now};
 use tidecast_proto::console::{self, Output, Settings};
 
 use crate::edge_link::EdgeLink;
+use crate::intake::Intake;
 use crate::{
     ConsoleProfile, Control, Event, Layout, Name, Progress, ProvenBlock, Refusal, Sink, SinkError,
     TimeSpent,
@@ -116,6 +117,7 @@ impl Running<'_> {
         control: &Control,
         edges: usize,
     ) -> Result<Layout, Error> {
+        let mut intake = Intake::default();
         loop {
             let wishes = control.exchange(self.download.progress());
             if wishes.cancelled {
@@ -134,7 +136,13 @@ impl Running<'_> {
             self.obey(socket)?;
             let timer = self.edge.transmit(now(), &mut self.download, socket);
             let mut stored = Ok(());
-            socket.receive(timer.map_or(due, |timer| timer.min(due)), &mut |datagram| {
+            let deadline = timer.map_or(due, |timer| timer.min(due));
+            if let Some(until) = intake.gather_until(now(), self.download.progress().unicast_bytes)
+            {
+                socket.gather(until.min(deadline));
+            }
+            socket.receive(deadline, &mut |datagram| {
+                intake.note(datagram.bytes.len());
                 if datagram.multicast {
                     // A block goes on at once, while it is in cache and its buffer can serve the next.
                     self.download.hear_channel(datagram.arrived, datagram.bytes);
@@ -145,7 +153,7 @@ impl Running<'_> {
                     }
                 } else {
                     self.download.note_unicast(datagram.arrived, datagram.bytes.len());
-                    self.edge.take_datagram(datagram.from, datagram.bytes);
+                    self.edge.take_datagram(&datagram);
                 }
             })?;
             stored?;

@@ -1,10 +1,9 @@
 //! Keeps a download connected to some edge.
 
-use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use tidecast_link::{Arrival, ClientConfig, Link, LinkEvent, Port, client_config};
-use tidecast_net::Socket;
+use tidecast_net::{Datagram, Socket, now};
 use tidecast_proto::console::{Call, Dialer, Download, HANDSHAKE_PATIENCE};
 use tidecast_proto::message::{Notice, ToEdge};
 use tidecast_proto::time::Time;
@@ -43,10 +42,13 @@ impl EdgeLink {
         (self.untrusted.0 >= edges).then_some(&self.untrusted.1)
     }
 
-    pub fn take_datagram(&mut self, from: SocketAddr, datagram: &[u8]) {
-        let (handle, event) = match self.port.sort(Instant::now(), from, datagram) {
+    pub fn take_datagram(&mut self, datagram: &Datagram<'_>) {
+        // Acknowledgements then say how long it waited here, which the edge won't take for a queue.
+        let instant = Instant::now();
+        let arrived = instant.checked_sub(now() - datagram.arrived).unwrap_or(instant);
+        let (handle, event) = match self.port.sort(arrived, datagram.from, datagram.bytes) {
             Arrival::ForLink(handle, event) => (handle, event),
-            Arrival::Knock => return self.dialer.answered(from),
+            Arrival::Knock => return self.dialer.answered(datagram.from),
             Arrival::Caller(_) | Arrival::Dropped => return,
         };
         if let Some(link) = self.current.as_mut().filter(|link| link.handle() == handle) {

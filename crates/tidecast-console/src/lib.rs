@@ -4,6 +4,7 @@ mod control;
 mod download;
 mod edge_link;
 mod file_sink;
+mod intake;
 mod sink;
 
 pub use control::Control;

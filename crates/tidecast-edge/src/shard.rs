@@ -29,8 +29,8 @@ const REASONED_REFUSAL: Duration = Duration::from_millis(5);
 const CHALLENGE_PAST: usize = 1024;
 /// Past this many, it is refused.
 const MAX_HANDSHAKES: usize = 4096;
-/// Timers this close together are served in one wake.
-const TIMER_SLACK: Duration = Duration::from_millis(1);
+/// The least time between wakes. QUIC's pacer sends no more than 2 ms of a window at once.
+const WAKE_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A datagram that arrived at the wrong shard.
 pub(crate) type Stray = (SocketAddr, Vec<u8>);
@@ -81,7 +81,9 @@ impl Shard {
             }
             self.lines.ring_timers(Instant::now());
             self.attend(&mut socket);
-            let due = self.desk.run(self.view.moment(), &mut self.shelf, &mut self.lines);
+            let moment = self.view.moment();
+            let (began, due) =
+                (moment.now, self.desk.run(moment, &mut self.shelf, &mut self.lines));
             self.attend(&mut socket);
             self.port.send_answers(&mut socket);
 
@@ -89,9 +91,11 @@ impl Shard {
             self.take_load(now);
             let timer =
                 self.lines.next_timer().map_or(due, |timer| now + (timer - instant)).min(due);
-            let deadline = if timer <= now { now } else { timer.max(now + TIMER_SLACK) };
+            if due > began {
+                socket.gather(began + WAKE_INTERVAL);
+            }
             let mut woke = None;
-            socket.receive(deadline, &mut |datagram| {
+            socket.receive(timer, &mut |datagram| {
                 let woke = *woke.get_or_insert_with(Instant::now);
                 self.take_datagram(woke, datagram.from, datagram.bytes);
             })?;

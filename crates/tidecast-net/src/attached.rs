@@ -139,27 +139,30 @@ impl AttachedSocket {
         }
     }
 
+    /// Returns whether it stopped for its bound.
     pub(crate) fn receive(
         &mut self,
         waker: &Waker,
         deadline: Time,
         each: &mut dyn FnMut(Datagram<'_>),
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         self.flush();
         let deadline = self.repeat_joins_at.map_or(deadline, |repeat| repeat.min(deadline));
         let readable = waker.wait([self.socket.as_fd()].into_iter(), deadline - now())? != 0;
-        for _ in 0..if readable { FRAMES_PER_RECEIVE } else { 0 } {
+        let mut frames = 0;
+        while readable && frames < FRAMES_PER_RECEIVE {
             self.incoming.clear();
             match recv(&self.socket, spare_capacity(&mut self.incoming), RecvFlags::empty()) {
                 Ok(_) => self.counters.discarded += u64::from(self.hand_over(each).is_err()),
                 Err(Errno::AGAIN | Errno::INTR) => break,
                 Err(error) => return Err(error.into()),
             }
+            frames += 1;
         }
         if self.repeat_joins_at.is_some_and(|repeat| repeat <= now()) {
             self.send_joins();
         }
-        Ok(())
+        Ok(frames == FRAMES_PER_RECEIVE)
     }
 
     fn hand_over(&mut self, each: &mut dyn FnMut(Datagram<'_>)) -> Result<(), Malformed> {

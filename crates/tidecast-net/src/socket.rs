@@ -5,15 +5,17 @@ use std::net::{IpAddr, SocketAddr};
 
 use tidecast_proto::time::Time;
 
-use crate::Network;
 use crate::attached::AttachedSocket;
 use crate::kernel::KernelSocket;
 use crate::wait::Waker;
+use crate::{Network, now};
 
 /// A datagram socket that can join source-specific groups. It belongs to one thread.
 pub struct Socket {
     backend: Backend,
     waker: Waker,
+    /// Whether the last receive reached its bound, and so may have left packets waiting.
+    behind: bool,
 }
 
 enum Backend {
@@ -88,7 +90,7 @@ impl Socket {
     }
 
     fn new(backend: Backend) -> io::Result<Self> {
-        Ok(Self { backend, waker: Waker::new()? })
+        Ok(Self { backend, waker: Waker::new()?, behind: false })
     }
 
     /// Sends `packets`, cut every `segment_size` bytes; the last may be shorter.
@@ -150,9 +152,20 @@ impl Socket {
         deadline: Time,
         each: &mut dyn FnMut(Datagram<'_>),
     ) -> io::Result<()> {
-        match &mut self.backend {
-            Backend::Kernel(socket) => socket.receive(&self.waker, deadline, each),
-            Backend::Fabric(socket) => socket.receive(&self.waker, deadline, each),
+        self.behind = match &mut self.backend {
+            Backend::Kernel(socket) => socket.receive(&self.waker, deadline, each)?,
+            Backend::Fabric(socket) => socket.receive(&self.waker, deadline, each)?,
+        };
+        Ok(())
+    }
+
+    /// Flushes, and lets packets gather until a time, since a wake costs more than several packets.
+    ///
+    /// It does not wait if the last [`receive`](Self::receive) left some behind.
+    pub fn gather(&mut self, until: Time) {
+        self.flush();
+        if !self.behind {
+            std::thread::sleep(until - now());
         }
     }
 

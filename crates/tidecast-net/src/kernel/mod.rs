@@ -101,22 +101,25 @@ impl KernelSocket {
         self.groups.leave(group);
     }
 
+    /// Returns whether it stopped for its bound.
     pub(crate) fn receive(
         &mut self,
         waker: &Waker,
         deadline: Time,
         each: &mut dyn FnMut(Datagram<'_>),
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         let group_sockets =
             self.groups.sockets.iter().map(|group| (&group.socket, Some(&group.joined)));
         let sockets = std::iter::once((&self.unicast, None)).chain(group_sockets);
         let ready =
             waker.wait(sockets.clone().map(|(socket, _)| socket.as_fd()), deadline - now())?;
+        let mut behind = false;
         for (_, (socket, joined)) in
             sockets.enumerate().filter(|(index, _)| ready >> index & 1 == 1)
         {
-            for _ in 0..READS_PER_SOCKET {
+            for read in 1..=READS_PER_SOCKET {
                 let Some(run) = self.reader.read(socket)? else { break };
+                behind |= read == READS_PER_SOCKET;
                 // A group socket also gets unicast sent to its port, and holds packets of groups since left.
                 if joined.is_some_and(|joined| !run.to.is_some_and(|to| joined.contains(&to))) {
                     self.counters.discarded += 1;
@@ -132,7 +135,7 @@ impl KernelSocket {
                 }
             }
         }
-        Ok(())
+        Ok(behind)
     }
 }
 
