@@ -14,4 +14,5 @@ mod shelf;
 mod switchboard;
 
 pub use run::{Error, run};
+pub use shelf::Shelf;
 pub use tidecast_proto::edge::stats::{self, Stats, StatsSnapshot};

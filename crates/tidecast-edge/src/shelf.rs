@@ -9,7 +9,8 @@ use tidecast_proto::layout::Layout;
 use tidecast_proto::proof::ProvenBlock;
 use tidecast_store::Store;
 
-pub(crate) struct Shelf {
+/// The blocks that a thread has read and proven lately.
+pub struct Shelf {
     store: Store,
     blocks: LruCache<(Layout, BlockIndex), Arc<ProvenBlock>>,
     bytes: usize,

@@ -1,0 +1,177 @@
+//! How fast one core sends channels: reading blocks from the store, proving, coding, sealing and
+//! handing packets to a socket. The station's clock jumps ahead, so it never waits.
+//!
+//!     cargo run --release -p tidecast-edge --example send_speed -- fabric
+//!     unshare -rn sh -c 'ip link add out type veth peer name in && ip link set in up &&
+//!         ip link set out up && ip address add 10.0.0.1/24 dev out &&
+//!         target/release/examples/send_speed kernel out'
+
+use std::error::Error;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{env, thread};
+
+use rustix::time::{ClockId, clock_gettime};
+use tidecast_edge::{Shelf, Stats};
+use tidecast_net::{Attachment, Network, Socket, udp};
+use tidecast_proto::catalogue::{Catalogue, Epoch, Provider, Title};
+use tidecast_proto::descriptor::reference_digest;
+use tidecast_proto::edge::heartbeat::{self, Item};
+use tidecast_proto::edge::{Air, Hub, KeyInUse, Limits, Moment, Station};
+use tidecast_proto::ids::EdgeId;
+use tidecast_proto::layout::IP_UDP_OVERHEAD;
+use tidecast_proto::plan;
+use tidecast_proto::secret::Secret;
+use tidecast_proto::time::{FleetTime, Time};
+use tidecast_store::Store;
+use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
+
+type Outcome<T> = Result<T, Box<dyn Error>>;
+
+/// Far more than a processor's caches hold.
+const OBJECT_BYTES: u64 = 1 << 30;
+const PROVIDER: Provider = Provider {
+    slowest_line_bps: 250_000_000,
+    fastest_line_bps: 1_000_000_000,
+    backbone_bps: 14_000_000_000,
+    narrowest_link_bps: 14_000_000_000,
+};
+const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 1));
+const SENDER: EdgeId = EdgeId(0);
+/// The edge that claims to have the members.
+const PEER: EdgeId = EdgeId(1);
+/// As in the edge's own sender.
+const TICK: Duration = Duration::from_millis(2);
+const SHELF_BYTES: usize = 4 << 20;
+const BEAT: Duration = Duration::from_millis(100);
+const RUNS: usize = 3;
+const BEATS_IN_A_RUN: usize = 30;
+
+fn main() -> Outcome<()> {
+    let network = match &env::args().skip(1).collect::<Vec<_>>()[..] {
+        [kind] if kind == "fabric" => fabric_that_discards()?,
+        [kind, interface] if kind == "kernel" => {
+            Network::Kernel { interface: Some(interface.clone()), ttl: 1 }
+        }
+        _ => return Err("usage: send_speed fabric | send_speed kernel INTERFACE".into()),
+    };
+    let scratch = tempfile::tempdir()?;
+    let (store, title) = stored_title(scratch.path())?;
+    let (heartbeats, catalogue) = (members_on_every_channel(&title), catalogue_of(title)?);
+    let stats = Arc::new(Stats::default());
+    let hub = Hub::new(stats.clone(), Limits { members: 0, connections: 0 }, PROVIDER);
+    let mut station = Station::new(SENDER, SOURCE, hub);
+    let mut shelf = Shelf::new(store, SHELF_BYTES);
+    let mut air = CountingAir { socket: Socket::sender(&network, SOURCE)?, bits: 0 };
+
+    let mut now = Time(Duration::from_secs(1));
+    for _ in 0..RUNS {
+        let (cpu_before, began) = (thread_cpu(), now);
+        for _ in 0..BEATS_IN_A_RUN {
+            heartbeats.iter().for_each(|heartbeat| station.hear(now, PEER, heartbeat));
+            let next_beat = now + BEAT;
+            while now < next_beat {
+                let moment =
+                    Moment { now, fleet_now: Some(FleetTime(now.0)), catalogue: &catalogue };
+                let due = station.run(moment, &mut shelf, &mut air);
+                air.socket.flush();
+                now = if due > now { due.max(now + TICK) } else { now };
+            }
+        }
+        let gigabits = std::mem::take(&mut air.bits) as f64 / 1e9;
+        println!(
+            "{:.1} Gbit/s a core ({} channels, {:.1} Gbit/s in all; {} sends failed)",
+            gigabits / (thread_cpu() - cpu_before).as_secs_f64(),
+            stats.channels_sending.get(),
+            gigabits / (now - began).as_secs_f64(),
+            air.socket.counters().send_failures,
+        );
+    }
+    Ok(())
+}
+
+struct CountingAir {
+    socket: Socket,
+    bits: usize,
+}
+
+impl Air for CountingAir {
+    fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) {
+        self.bits += 8 * (packets.len() / packet_len) * (packet_len + IP_UDP_OVERHEAD);
+        self.socket.send(group, packets, packet_len);
+    }
+
+    fn broadcast(&mut self, _: Vec<u8>) {}
+
+    fn key_in_use(&mut self, _: KeyInUse) {}
+}
+
+/// A fabric node's port, from which another thread reads frames and drops them.
+fn fabric_that_discards() -> Outcome<Network> {
+    let port = udp::bind((Ipv4Addr::LOCALHOST, 0).into(), 8 << 20)?;
+    let node = port.local_addr()?;
+    thread::spawn(move || {
+        let mut frame = vec![0; udp::MAX_DATAGRAM];
+        loop {
+            while port.recv(&mut frame).is_ok() {}
+            thread::sleep(Duration::from_millis(1));
+        }
+    });
+    Ok(Network::Fabric(Attachment { node, fabric: 0, line: None }))
+}
+
+fn stored_title(scratch: &std::path::Path) -> Outcome<(Store, Title)> {
+    let address = (Ipv4Addr::LOCALHOST, 1).into();
+    let peer_address = (Ipv4Addr::LOCALHOST, 2).into();
+    let edges = vec![EdgeSpec { console_address: address, peer_address, metrics_listen: None }];
+    let spec = FleetSpec { edges, network: Network::default(), provider: PROVIDER };
+    let fleet = FleetDir::create(scratch.join("fleet"), &spec)?;
+    let mut config = EdgeConfig::load(fleet.edge_config_path(SENDER))?;
+    let objects = config.shared_objects.insert(scratch.join("objects"));
+    let plan = plan::derive(OBJECT_BYTES, &PROVIDER, None);
+    let layout = tidecast_store::import(objects, OBJECT_BYTES, plan.block_log2, &|at, bytes| {
+        blake3::Hasher::new().update(&at.to_le_bytes()).finalize_xof().fill(bytes);
+        Ok(())
+    })?;
+    let store = Store::open(&config)?;
+    // The disk's speed is not what is measured, so the object starts in the page cache.
+    let object = store.object(&layout).ok_or("the import left no object")?;
+    (0..layout.blocks()).try_for_each(|block| object.read(block, Vec::new()).map(drop))?;
+    let title = Title {
+        number: 0,
+        layout,
+        stripes: plan.stripes,
+        incarnation: Secret::new(rand::random()),
+        reference: reference_digest(&layout),
+        senders: vec![SENDER],
+        release_at: None,
+        withdrawn: false,
+    };
+    Ok((store, title))
+}
+
+fn catalogue_of(title: Title) -> Outcome<Catalogue> {
+    let (start, end) = (FleetTime::default(), FleetTime(Duration::from_secs(3600)));
+    Ok(Catalogue {
+        edges: [SENDER, PEER].map(|edge| (edge, (SOURCE, 1).into())).into(),
+        titles: [("bench".parse()?, Arc::new(title))].into(),
+        epochs: vec![Epoch { sequence: 1, start, end, secret: Secret::new(rand::random()) }],
+        revoked: Arc::default(),
+    })
+}
+
+/// Heartbeats of an edge whose members each lose up to three symbols of a block, so parity is sent.
+fn members_on_every_channel(title: &Title) -> Vec<Vec<u8>> {
+    let channels = (0..).take(title.stripes.len());
+    let mut items: Vec<_> =
+        channels.map(|channel| Item::Members { title: 0, channel, count: 1000 }).collect();
+    items.push(Item::Takers { title: 0, count: 1000, losses: vec![25.0; 4] });
+    let (hears, lacks) = (vec![SENDER], Vec::new());
+    items.push(Item::Edge { ready: true, hears, lacks, unicast_demand_bps: 0 });
+    heartbeat::encode(&items)
+}
+
+fn thread_cpu() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
