@@ -15,8 +15,9 @@ use quinn_proto::congestion::{Controller, ControllerFactory, CubicConfig};
 const QUEUE: Duration = Duration::from_millis(25);
 /// A share lost above this is congestion, queue or no queue.
 const HEAVY_LOSS: f64 = 0.05;
-/// The share lost is taken over about this many bytes.
-const MEMORY_BYTES: f64 = 400_000.0;
+/// The share lost is taken over about this many bytes. Over fewer, bursts on a line that loses 1%
+/// often pass for heavy loss.
+const MEMORY_BYTES: f64 = 1_600_000.0;
 /// A console's first fetch should not wait for slow start when its line is known to be faster.
 const INITIAL_WINDOW: u64 = 32 * 1452;
 
