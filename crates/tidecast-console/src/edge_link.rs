@@ -126,7 +126,7 @@ impl EdgeLink {
             self.port.transmit(instant, link, socket);
         }
         self.finished.drain(..).for_each(|link| self.port.close(instant, link, socket));
-        let links = self.current.iter_mut().chain(self.attempts.iter_mut().map(|(link, _)| link));
+        let links = self.current.iter().chain(self.attempts.iter().map(|(link, _)| link));
         let timers = links.filter_map(Link::deadline).map(|due| now + (due - instant));
         timers.chain(self.dialer.deadline()).min()
     }

@@ -261,7 +261,7 @@ impl StandIn {
                     _ => {}
                 })?,
                 // The count of members that is printed shows any that were lost.
-_ => self.channels.clear(),
+                _ => self.channels.clear(),
             }
         }
         replies.into_iter().for_each(|reply| self.link.tell(&ToEdge::Own(reply)));

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use tidecast_fleet::Fleet;
@@ -9,13 +10,14 @@ use tidecast_link::Link;
 use tidecast_proto::edge::{Lines, Seat};
 use tidecast_proto::ids::ConsoleId;
 use tidecast_proto::message::ToConsole;
+use tidecast_proto::proof::ProvenBlock;
 use tidecast_trust::TokenVerifier;
 
 pub(crate) struct Switchboard {
     jacks: Vec<Option<Box<Jack>>>,
     /// Seats with something to read or send.
     touched: Vec<Seat>,
-    /// Entries that are not their jack's `timer` are stale.
+    /// Entries that are not their jack's `timer` or `later_timer` are stale.
     timers: BinaryHeap<Reverse<(Instant, Seat)>>,
     verifier: TokenVerifier,
     fleet: Fleet,
@@ -27,6 +29,9 @@ pub(crate) struct Jack {
     pub closing: bool,
     touched: bool,
     timer: Option<Instant>,
+    /// The timer that `timer` went ahead of. It is mostly the idle timeout, which would otherwise
+    /// be queued again after every acknowledgement.
+    later_timer: Option<Instant>,
 }
 
 impl Switchboard {
@@ -39,7 +44,14 @@ impl Switchboard {
         if self.jacks.len() <= seat {
             self.jacks.resize_with(seat + 1, || None);
         }
-        let jack = Jack { link, handshaking: true, closing: false, touched: false, timer: None };
+        let jack = Jack {
+            link,
+            handshaking: true,
+            closing: false,
+            touched: false,
+            timer: None,
+            later_timer: None,
+        };
         self.jacks[seat] = Some(Box::new(jack));
         self.touch(seat);
         seat
@@ -74,7 +86,7 @@ impl Switchboard {
         if let Some(due) =
             jack.link.deadline().filter(|due| jack.timer.is_none_or(|set| *due < set))
         {
-            jack.timer = Some(due);
+            jack.later_timer = jack.timer.replace(due);
             self.timers.push(Reverse((due, seat)));
         }
     }
@@ -84,7 +96,7 @@ impl Switchboard {
         while let Some(&Reverse((due, seat))) = self.timers.peek().filter(|next| next.0.0 <= now) {
             self.timers.pop();
             if let Some(jack) = self.get(seat).filter(|jack| jack.timer == Some(due)) {
-                jack.timer = None;
+                jack.timer = jack.later_timer.take();
                 match jack.link.deadline() {
                     Some(deadline) if deadline > now && !jack.touched => self.settle(seat),
                     _ => drop(self.touch(seat)),
@@ -109,9 +121,9 @@ impl Lines for Switchboard {
         self.touch(seat).is_some_and(|jack| jack.link.has_room())
     }
 
-    fn supply(&mut self, seat: Seat, message: &ToConsole<'_>) {
+    fn supply(&mut self, seat: Seat, message: &ToConsole<'_>, whole: Option<&Arc<ProvenBlock>>) {
         if let Some(jack) = self.touch(seat) {
-            jack.link.supply(message);
+            jack.link.supply(message, whole);
         }
     }
 

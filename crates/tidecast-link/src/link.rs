@@ -2,9 +2,11 @@
 //!
 //! Keys and refusals go on the control stream, which has priority, so they never wait behind blocks.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use quinn_proto::{
     Connection, ConnectionError, ConnectionHandle, Dir, Event, Side, StreamEvent, StreamId,
     TransportErrorCode,
@@ -12,6 +14,7 @@ use quinn_proto::{
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidecast_proto::message::{MAX_NOTICE_LEN, MAX_REQUEST_LEN, Message};
+use tidecast_proto::proof::ProvenBlock;
 use tidecast_proto::varint::WireError;
 
 /// Control messages that may wait for a peer that is not reading. Past this, it is dropped.
@@ -23,10 +26,14 @@ const DATA_BACKLOG: u64 = 64 << 10;
 pub struct Link {
     pub(crate) handle: ConnectionHandle,
     pub(crate) connection: Connection,
+    /// Whether anything has come in or been queued since the last transmit.
+    pub(crate) stirred: bool,
+    /// The connection's next timer, as of that transmit.
+    pub(crate) deadline: Option<Instant>,
     control: Lane,
     data: Lane,
     control_out: Vec<u8>,
-    data_out: Bytes,
+    data_out: VecDeque<Bytes>,
 }
 
 /// A stream, and the start of a message that has not all arrived on it.
@@ -34,6 +41,15 @@ pub struct Link {
 struct Lane {
     id: Option<StreamId>,
     partial: Vec<u8>,
+}
+
+/// Lends a block's symbols to quinn.
+struct Coded(Arc<ProvenBlock>);
+
+impl AsRef<[u8]> for Coded {
+    fn as_ref(&self) -> &[u8] {
+        self.0.coded()
+    }
 }
 
 /// What happened on a link.
@@ -54,7 +70,16 @@ pub enum LinkEvent {
 impl Link {
     pub(crate) fn new(handle: ConnectionHandle, connection: Connection) -> Self {
         let (control, data, control_out, data_out) = Default::default();
-        Self { handle, connection, control, data, control_out, data_out }
+        Self {
+            handle,
+            connection,
+            stirred: true,
+            deadline: None,
+            control,
+            data,
+            control_out,
+            data_out,
+        }
     }
 
     /// What its port calls it.
@@ -63,8 +88,8 @@ impl Link {
     }
 
     /// When [`crate::Port::transmit`] must next be called for it.
-    pub fn deadline(&mut self) -> Option<Instant> {
-        self.connection.poll_timeout()
+    pub fn deadline(&self) -> Option<Instant> {
+        self.deadline
     }
 
     /// The next thing that happened.
@@ -100,6 +125,7 @@ impl Link {
         &mut self,
         each: &mut dyn FnMut(Message<'_, Own>),
     ) -> Result<(), WireError> {
+        self.stirred = true;
         let at_console = self.connection.side() == Side::Client;
         let limit = if at_console { MAX_NOTICE_LEN } else { MAX_REQUEST_LEN };
         for lane in
@@ -126,6 +152,7 @@ impl Link {
 
     /// Queues a control message.
     pub fn tell<Own: Serialize + DeserializeOwned>(&mut self, message: &Message<'_, Own>) {
+        self.stirred = true;
         message.encode(&mut self.control_out);
     }
 
@@ -135,11 +162,22 @@ impl Link {
         self.data_out.is_empty()
     }
 
-    /// Queues a message on the data stream.
-    pub fn supply<Own: Serialize + DeserializeOwned>(&mut self, message: &Message<'_, Own>) {
-        let mut bytes = self.data_out.to_vec();
-        message.encode(&mut bytes);
-        self.data_out = bytes.into();
+    /// Queues a message on the data stream. Given the `block` that its symbols lie in, it holds
+    /// that until they are acknowledged, and does not copy them.
+    pub fn supply<Own: Serialize + DeserializeOwned>(
+        &mut self,
+        message: &Message<'_, Own>,
+        block: Option<&Arc<ProvenBlock>>,
+    ) {
+        let mut head = Vec::new();
+        let symbols = message.encode_head(&mut head);
+        if let Some(block) = block {
+            let symbols = Bytes::from_owner(Coded(block.clone())).slice_ref(symbols);
+            self.data_out.extend([head.into(), symbols]);
+        } else {
+            head.extend_from_slice(symbols);
+            self.data_out.push_back(head.into());
+        }
         self.write_data();
     }
 
@@ -164,6 +202,7 @@ impl Link {
         if self.data_out.is_empty() {
             return;
         }
+        self.stirred = true;
         if self.data.id.is_none() {
             self.data.id = self.connection.streams().open(Dir::Uni);
             if let Some(id) = self.data.id {
@@ -173,11 +212,9 @@ impl Link {
         }
         let Some(id) = self.data.id else { return };
         self.connection.set_send_window(self.data_window());
-        let written = self.connection.send_stream(id).write_chunks(&mut [self.data_out.clone()]);
-        self.data_out.advance(written.map_or(0, |written| written.bytes));
-        if self.data_out.is_empty() {
-            self.data_out = Bytes::new();
-        }
+        // quinn takes what it writes off the front of each chunk.
+        let written = self.connection.send_stream(id).write_chunks(self.data_out.make_contiguous());
+        self.data_out.drain(..written.map_or(0, |written| written.chunks));
     }
 
     fn data_window(&self) -> u64 {

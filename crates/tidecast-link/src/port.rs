@@ -111,6 +111,7 @@ impl Port {
 
     /// Gives a link its datagram.
     pub fn deliver(link: &mut Link, event: ConnectionEvent) {
+        link.stirred = true;
         link.connection.handle_event(event);
     }
 
@@ -147,6 +148,9 @@ impl Port {
     pub fn transmit(&mut self, now: Instant, link: &mut Link, socket: &mut Socket) -> bool {
         if link.deadline().is_some_and(|deadline| deadline <= now) {
             link.connection.handle_timeout(now);
+        } else if !link.stirred {
+            // Asking quinn touches much memory, which a console that wakes for multicast has cold.
+            return true;
         }
         while let Some(event) = link.connection.poll_endpoint_events() {
             // The endpoint must keep the handle until the caller drops the link with `close`.
@@ -160,6 +164,7 @@ impl Port {
         loop {
             self.buffer.clear();
             let Some(sent) = link.connection.poll_transmit(now, BATCH, &mut self.buffer) else {
+                (link.stirred, link.deadline) = (false, link.connection.poll_timeout());
                 return reading;
             };
             let packets = &self.buffer[..sent.size];
@@ -170,6 +175,7 @@ impl Port {
     /// Tells the peer once that the link is over, and forgets it.
     pub fn close(&mut self, now: Instant, mut link: Link, socket: &mut Socket) {
         link.connection.close(now, 0u8.into(), Bytes::new());
+        link.stirred = true;
         self.transmit(now, &mut link, socket);
         self.endpoint.handle_event(link.handle, EndpointEvent::drained());
     }

@@ -188,6 +188,12 @@ pub struct Board {
 impl<'a, Own: Serialize + DeserializeOwned> Message<'a, Own> {
     /// Appends the message, with its length.
     pub fn encode(&self, out: &mut Vec<u8>) {
+        let symbols = self.encode_head(out);
+        out.extend_from_slice(symbols);
+    }
+
+    /// Appends all of the message but its symbols, and returns those, which must follow.
+    pub fn encode_head(&self, out: &mut Vec<u8>) -> &'a [u8] {
         let mut head = Vec::new();
         let mut tail: &[u8] = &[];
         match self {
@@ -209,7 +215,7 @@ impl<'a, Own: Serialize + DeserializeOwned> Message<'a, Own> {
         }
         varint::put(out, (head.len() + tail.len()) as u64);
         out.extend_from_slice(&head);
-        out.extend_from_slice(tail);
+        tail
     }
 
     /// Takes the first message off `stream`, or returns `None` if it has not all arrived.

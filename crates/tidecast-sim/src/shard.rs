@@ -1,9 +1,12 @@
 //! One desk and its connections.
 
+use std::sync::Arc;
+
 use tidecast_proto::edge::{Blocks, Desk, Lines, Moment, Seat};
 use tidecast_proto::frame::Frame;
 use tidecast_proto::ids::ConsoleId;
 use tidecast_proto::message::{MAX_REQUEST_LEN, Message, Request, ToConsole};
+use tidecast_proto::proof::ProvenBlock;
 use tidecast_proto::refusal::Refusal;
 
 use crate::Sabotage;
@@ -133,7 +136,7 @@ impl Lines for Switchboard<'_, '_> {
         self.jacks[seat].as_ref().is_some_and(|jack| jack.connection.has_room(Lane::Data))
     }
 
-    fn supply(&mut self, seat: Seat, message: &ToConsole<'_>) {
+    fn supply(&mut self, seat: Seat, message: &ToConsole<'_>, _: Option<&Arc<ProvenBlock>>) {
         self.send(seat, Lane::Data, message);
     }
 

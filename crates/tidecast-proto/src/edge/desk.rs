@@ -288,8 +288,9 @@ impl Desk {
                 continue;
             }
             let layout = member.lineup.title.layout;
-            let served =
-                member.fetches.serve(now, &layout, blocks, &mut |data| lines.supply(seat, &data));
+            let served = member
+                .fetches
+                .serve(now, &layout, blocks, &mut |data, whole| lines.supply(seat, &data, whole));
             member.urgent &= !served.finished;
             member.count_demand(&self.hub);
             let (stats, symbol) = (&self.hub.stats, layout.symbol_size() as u64);

@@ -12,7 +12,7 @@ use crate::proof::ProvenBlock;
 use crate::time::Time;
 
 /// A console is sent about this much of its allowance at a time.
-const QUANTUM: Duration = Duration::from_millis(4);
+const QUANTUM: Duration = Duration::from_millis(10);
 /// Two symbols make a pair of packets that the console can time, and 44 fill one batched send.
 const QUANTUM_SYMBOLS: std::ops::RangeInclusive<u64> = 2..=44;
 /// Time lost to a late thread is made up to this much.
@@ -68,7 +68,7 @@ impl Fetches {
         now: Time,
         layout: &Layout,
         blocks: &mut dyn Blocks,
-        send: &mut dyn FnMut(ToConsole<'_>),
+        send: &mut dyn FnMut(ToConsole<'_>, Option<&Arc<ProvenBlock>>),
     ) -> Served {
         let bits = (self.allowance_bps as f64 * QUANTUM.as_secs_f64()) as u64;
         let quantum =
@@ -81,7 +81,7 @@ impl Fetches {
             let Some((block, sent)) =
                 started.or_else(|| Some((blocks.block(layout, fetch.block)?, 0)))
             else {
-                send(ToConsole::Own(Notice::Unavailable(fetch.block)));
+                send(ToConsole::Own(Notice::Unavailable(fetch.block)), None);
                 self.queue.pop_front();
                 served.symbols += 1;
                 continue;
@@ -96,7 +96,9 @@ impl Fetches {
             let count = run.min(total - sent).min((quantum - served.symbols) as usize);
             let bytes =
                 &block.coded()[first * layout.symbol_size()..][..count * layout.symbol_size()];
-            send(ToConsole::Symbols { block: fetch.block, first: first as u8, bytes });
+            // Repair is copied, or a few bytes in flight could keep any number of blocks in memory.
+            let whole = fetch.symbols.is_empty().then_some(&block);
+            send(ToConsole::Symbols { block: fetch.block, first: first as u8, bytes }, whole);
             served.symbols += count as u64;
             served.repair_symbols += if fetch.symbols.is_empty() { 0 } else { count as u64 };
             if sent + count < total {

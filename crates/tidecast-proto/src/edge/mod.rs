@@ -92,8 +92,9 @@ pub trait Lines {
     fn tell(&mut self, seat: Seat, message: &ToConsole<'_>);
     /// Whether the data stream has taken all that it was given.
     fn has_room(&mut self, seat: Seat) -> bool;
-    /// Sends a message on the data stream.
-    fn supply(&mut self, seat: Seat, message: &ToConsole<'_>);
+    /// Sends a message on the data stream. If its symbols are part of a `whole` block that is on
+    /// its way, they may be held by reference.
+    fn supply(&mut self, seat: Seat, message: &ToConsole<'_>, whole: Option<&Arc<ProvenBlock>>);
     /// Closes the connection. The desk has already forgotten it.
     fn close(&mut self, seat: Seat);
     /// The identity in a token that the fleet signed and that has not expired.

@@ -8,6 +8,7 @@ use tidecast_proto::edge::{Desk, Limits, Lines, Seat};
 use tidecast_proto::frame::Frame;
 use tidecast_proto::ids::ConsoleId;
 use tidecast_proto::message::{Fetch, Message, Notice, Request, ToConsole};
+use tidecast_proto::proof::ProvenBlock;
 use tidecast_proto::refusal::Refusal;
 use tidecast_proto::time::Time;
 
@@ -44,7 +45,7 @@ impl Lines for Transcript {
         true
     }
 
-    fn supply(&mut self, seat: Seat, _: &ToConsole<'_>) {
+    fn supply(&mut self, seat: Seat, _: &ToConsole<'_>, _: Option<&Arc<ProvenBlock>>) {
         self.0.push((seat, Told::Symbols));
     }
 
