@@ -1,0 +1,55 @@
+# The independent audit
+
+The lab judges the product with code that shares its packet format, its idea of a key and its authors' blind spots. So
+`audit/` was written in Python from the docs alone, without reading the Rust. `docs/packets.md` was enough: the first
+capture opened, and its proofs and parity recomputed, with no correction.
+
+## What it found
+
+Over 50 captured runs and four command-line drills showed no reused nonce, wrong byte, shared secret, leaked secret, lockout
+past 30 s or lost confirmation. The first six mixes, and ten drawn at random, piled up ordinary faults and broke no promise.
+Breaks came from asking what a single extreme would do. The mixes stay in `audit/scenarios/`, and these are the figures
+from when they were written; `audit/run` gives today's.
+
+| Mix | What happened | On a later build |
+|---|---|---|
+| `last-edge`: 11 of 12 edges down | 6 of 40 consoles silent for over 10 s, up to 15.3 s, though one edge was answering | Passed 4 of 4 |
+| `narrow`: the backbone at a twentieth for 22 s | 62 of 80 silent, up to 24.5 s: not even refusals got through. At a fifth, 7.1 s | 24.2 s |
+| `lossy`: a third of packets lost, and a sender dead | 3 of 40 silent, up to 14.1 s | 10.3 s, on an overloaded machine |
+| `many-down`: 7 of 15 edges down | A channel with members was silent for 22.7 s, though a majority was up. With 11 of 24 paused, 30.5 s | 7.6 s |
+| `blackout`: every disk restored from time 0 | Key sequence numbers went from 11 back to 2, and unicast carried 24% of the bytes, against 2.2% with disks kept | 2.2% |
+| `many-down`, once | An edge woke from a pause and sent one packet 24 s after its key's epoch | Not seen again |
+
+The last is probably a stop between the check of the lease and the send, which no check in the sender can close. The
+packet is the right one for its number, but a console revoked during the pause could open it. Lockout is exact when it is
+counted in epochs; counted in seconds, it has this exception. The lab's own checks don't look at when a key is used.
+
+`up` also gave its edges ports from the ephemeral range, and on a busy machine one restart found its port taken. The drill
+now starts such an edge again, and counts any other death as a crash.
+
+Two mixes ended in refusals that are right, so they were not kept: half of every edge's copy rotten, so that some blocks were
+nowhere, and a majority of clocks 1,000 hours ahead, which expires tokens.
+
+The standard `failover` and `rotation` were audited clean. `implosion` and `overload` were played together, which swamped
+the machine, so both were stopped and void. Their packets and keys were clean; their timing was not audited.
+
+## Choices
+
+- **Python was fast enough** with one AES call for the mask and one for the packet, and the last good key tried first:
+  910,875 packets took 21 s, and 684,927 took 17 s. Nothing needed to be parallel.
+- **Parity is recomputed**, not only compared between laps, since an encoder that is wrong everywhere agrees with itself. The
+  `blake3` package has no inner nodes, so `tree.py` has the compression function, over all chunks at once with numpy. Parity
+  in a slot that sent no STREAM frame can't be placed: under 2% of it.
+- **Kept files are optional**, as they take the object's size for each console. Without them, the stream is rebuilt from the
+  capture and must hash to its own stream ID. That is 30 bits: enough for accidents.
+- **Gaps.** The first rule was that any pause after which another edge went on from the same block is a failover. It flagged
+  1.59 s in `homes`, a minute after the last fault, when the fabric's longest gap with members was 0.41 s: the channel had
+  been idle. Only pauses that begin at a fault count now. That rule also misses a channel that no standby resumes, which is
+  what `many-down` did, so that mix bounds the report's own figure too.
+- **The drill is not checked for linearizability.** Titles and revocations only accumulate, so "confirmed before this command
+  began" decides every case, and needs no search.
+
+## What would make it stronger
+
+A run's folder doesn't say when time 0 was, whom each event hit or when a revocation was confirmed, and the consoles' diaries
+are not in it. So silence and lockout are taken from the lab's rows, and only the wire is checked from raw evidence.
