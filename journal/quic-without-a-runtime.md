@@ -23,4 +23,5 @@ Cubic and BBR were not measured. Consoles without multicast reach stretch 1.06 t
 ## A wrong guess
 
 We expected crypto and copying to dominate a slow console's CPU. It is wake-ups: about 100 microseconds each, nearly all cache
-and TLB misses. Letting timers wait for the next batch of packets took a 3 Mbit/s console from 3.4 to 1.6 ms a second.
+and TLB misses. So timers now wait for the next batch of packets. That and a better-optimised build took the cut of
+release-morning from 4.3 to 2.6 CPU seconds a GB; the two were not measured apart.
