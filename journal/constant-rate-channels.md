@@ -24,7 +24,8 @@ Only the third was built. The first two were ruled out by the arithmetic above, 
 - A standby resumes at the last number claimed, and has nothing to catch up.
 - Packet numbers can't follow time, but `MC_KEY` needs a From Packet Number ahead of time. So each epoch owns a fixed run
   of laps, and the sender jumps at the switch. Late repair uses the current key, so no old key needs a grace period.
-- Senders are not in the log. Five candidates follow from the title, and heartbeats settle which one sends.
+- Senders are not in the log. Candidates follow from the title, and heartbeats settle which one sends. There were five,
+  for the four edges that may be down, until the audit killed 7 of 15 and found a channel silent for 22.7 s. There are eight.
 
 ## Measured
 

@@ -154,7 +154,8 @@ fn start_sender(
         KeyLog::open(path).map_err(cannot(format!("open the key log {}", path.display())))
     };
     let key_log = config.key_log.as_deref().map(open).transpose()?;
-    let antenna = Antenna { socket, fleet: context.fleet.clone(), key_log };
+    let antenna =
+        Antenna { socket, fleet: context.fleet.clone(), key_log, checked: tidecast_net::now() };
     let (station, context) =
         (Station::new(config.id, source, context.hub.clone()), context.clone());
     spawn("sender".to_owned(), move || {

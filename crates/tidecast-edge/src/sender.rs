@@ -9,6 +9,7 @@ use tidecast_fleet::Fleet;
 use tidecast_net::{Socket, now};
 use tidecast_proto::edge::{Air, KeyInUse, Station};
 use tidecast_proto::ids::EdgeId;
+use tidecast_proto::time::Time;
 use tokio::sync::mpsc;
 
 use crate::context::{Context, View};
@@ -17,6 +18,8 @@ use crate::shelf::Shelf;
 
 /// Packets are sent in bursts at least this far apart, which a line's buffer does not notice.
 const TICK: Duration = Duration::from_millis(2);
+/// Packets that were sealed longer ago than this are dropped.
+const STALE: Duration = Duration::from_millis(500);
 /// Repair reads its blocks again, so this only keeps buffers in use.
 const SHELF_BYTES: usize = 4 << 20;
 
@@ -24,6 +27,15 @@ pub(crate) struct Antenna {
     pub socket: Socket,
     pub fleet: Fleet,
     pub key_log: Option<KeyLog>,
+    /// When the lease was last checked.
+    pub checked: Time,
+}
+
+impl Antenna {
+    /// Whether the thread was frozen since then. Its keys may have gone out of use meanwhile.
+    fn is_stale(&self) -> bool {
+        now() - self.checked > STALE
+    }
 }
 
 pub(crate) fn run(
@@ -42,7 +54,11 @@ pub(crate) fn run(
         while let Ok((from, heartbeat)) = heartbeats.try_recv() {
             station.hear(moment.now, from, &heartbeat);
         }
+        antenna.checked = moment.now;
         let due = station.run(moment, &mut shelf, &mut antenna);
+        if antenna.is_stale() {
+            antenna.socket.discard();
+        }
         antenna.socket.flush();
         if due > moment.now {
             std::thread::sleep(due.max(moment.now + TICK) - now());
@@ -52,7 +68,9 @@ pub(crate) fn run(
 
 impl Air for Antenna {
     fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) {
-        self.socket.send(group, packets, packet_len);
+        if !self.is_stale() {
+            self.socket.send(group, packets, packet_len);
+        }
     }
 
     fn broadcast(&mut self, heartbeat: Vec<u8>) {

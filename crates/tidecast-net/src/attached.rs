@@ -115,6 +115,10 @@ impl AttachedSocket {
             self.counters.send_failures += count;
         }
         self.header.sequence += count;
+        self.discard();
+    }
+
+    pub(crate) fn discard(&mut self) {
         self.table.clear();
         self.payloads.clear();
     }

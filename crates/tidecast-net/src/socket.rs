@@ -111,6 +111,13 @@ impl Socket {
         }
     }
 
+    /// Drops whatever is waiting.
+    pub fn discard(&mut self) {
+        if let Backend::Fabric(socket) = &mut self.backend {
+            socket.discard();
+        }
+    }
+
     /// Joins `group` for each of `sources`, replacing any earlier join of it.
     ///
     /// Success does not mean that anything will arrive: networks ignore joins silently.

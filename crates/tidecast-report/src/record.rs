@@ -143,6 +143,12 @@ pub struct EdgeRecord {
     pub peak_connections: u64,
     /// Joins that it refused.
     pub joins_refused: u64,
+    /// Bytes that it sent as repair on channels.
+    pub channel_repair_bytes: u64,
+    /// Bytes that it sent as repair by unicast.
+    pub unicast_repair_bytes: u64,
+    /// The longest that its members took to be handed an epoch's key and confirm it.
+    pub key_handout_ms: u64,
 }
 
 /// What a host did for one event.

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::process::Signal;
+use tidecast_edge::StatsSnapshot;
 use tidecast_edge::admin::Status;
 use tidecast_fabric::Fabric;
 use tidecast_proto::ids::EdgeId;
@@ -64,8 +65,8 @@ struct Edge {
     record: EdgeRecord,
     cpu_of_ended: Duration,
     cpu_recorded: Duration,
-    /// The present process's count, when it was last asked.
-    joins_refused: u64,
+    /// The present process's counts, when it was last asked.
+    said: StatsSnapshot,
 }
 
 /// Where an edge writes the keys that it seals with.
@@ -183,11 +184,17 @@ impl Edges {
     pub fn note_status(&mut self, status: &Status) {
         for said in &status.edges {
             if let (Some(edge), Some(report)) = (self.own.get_mut(&said.id.0), &said.report) {
-                let (record, refused) = (&mut edge.record, report.stats.joins_refused);
+                let (record, before) =
+                    (&mut edge.record, std::mem::replace(&mut edge.said, report.stats.clone()));
                 record.peak_connections = record.peak_connections.max(report.stats.connections);
                 // A smaller count is a new process's.
-                record.joins_refused += refused.checked_sub(edge.joins_refused).unwrap_or(refused);
-                edge.joins_refused = refused;
+                let added = |count: fn(&StatsSnapshot) -> u64| {
+                    count(&edge.said).checked_sub(count(&before)).unwrap_or(count(&edge.said))
+                };
+                record.joins_refused += added(|stats| stats.joins_refused);
+                record.channel_repair_bytes += added(|stats| stats.channel_repair_bytes);
+                record.unicast_repair_bytes += added(|stats| stats.unicast_repair_bytes);
+                record.key_handout_ms = record.key_handout_ms.max(edge.said.key_handout_ms);
             }
         }
     }
@@ -233,7 +240,7 @@ impl Edge {
             record: EdgeRecord { edge: id, ..EdgeRecord::default() },
             cpu_of_ended: Duration::ZERO,
             cpu_recorded: Duration::ZERO,
-            joins_refused: 0,
+            said: StatsSnapshot::default(),
         })
     }
 

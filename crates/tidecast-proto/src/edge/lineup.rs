@@ -10,8 +10,9 @@ use crate::numbering::Numbering;
 
 /// The UDP port of every channel.
 pub const CHANNEL_PORT: u16 = 4434;
-/// A sender and four standbys, so that a channel outlives any four edges.
-const CANDIDATES: usize = 5;
+/// A sender and its standbys, so that a channel outlives any seven edges: every minority of up
+/// to 16. Each is a source in a console's join, of which Linux allows ten.
+const CANDIDATES: usize = 8;
 
 /// What every edge derives from a title.
 pub(super) struct Lineup {

@@ -60,6 +60,7 @@ tables! {
     /// All edges.
     Edges {
         cpu_s: f64, peak_cores: f64, peak_rss_bytes: u64, peak_connections: u64, joins_refused: u64,
+        channel_repair_bytes: u64, unicast_repair_bytes: u64, key_handout_s: f64,
     }
     /// All channels.
     Channels { peak_members: u64, longest_gap_s: f64, epochs: u64, evictions: u64 }
@@ -219,6 +220,9 @@ impl Edges {
             peak_rss_bytes: peak(|edge| edge.peak_rss_bytes),
             peak_connections: peak(|edge| edge.peak_connections),
             joins_refused: edges().map(|edge| edge.joins_refused).sum(),
+            channel_repair_bytes: edges().map(|edge| edge.channel_repair_bytes).sum(),
+            unicast_repair_bytes: edges().map(|edge| edge.unicast_repair_bytes).sum(),
+            key_handout_s: peak(|edge| edge.key_handout_ms) as f64 / 1e3,
         }
     }
 }

@@ -48,6 +48,8 @@ fn report_json_has_every_figure_of_the_contract() {
     records[0].edges[0].cpu_ms = [[100; 10], [1500; 10], [0; 10]].concat();
     (records[0].edges[0].joins_refused, records[0].edges[1].joins_refused) = (2, 3);
     (records[0].edges[0].peak_connections, records[0].edges[1].peak_connections) = (60, 40);
+    (records[0].edges[0].channel_repair_bytes, records[0].edges[1].unicast_repair_bytes) = (7, 9);
+    (records[0].edges[0].key_handout_ms, records[0].edges[1].key_handout_ms) = (3100, 2900);
     (records[1].worst_lag, records[2].worst_lag) = (s(0.3), s(0.1));
     let json = written(&Report::merge(records).unwrap(), "report.json");
     let json: Value = serde_json::from_str(&json).unwrap();
@@ -65,7 +67,8 @@ fn report_json_has_every_figure_of_the_contract() {
             "queue_drops": 0, "peak_bps": 6000, "peak_multicast_bps": 0, "peak_upstream_pps": 8 },
         "/links/backbone/peak_multicast_bps": 800_000,
         "/edges": { "cpu_s": 16.0, "peak_cores": 1.5, "peak_rss_bytes": 0, "peak_connections": 60,
-            "joins_refused": 5 },
+            "joins_refused": 5, "channel_repair_bytes": 7, "unicast_repair_bytes": 9,
+            "key_handout_s": 3.1 },
         "/channels": { "peak_members": 60, "longest_gap_s": 0.2, "epochs": 0, "evictions": 0 },
         "/promises": { "wrong_bytes": 0, "nonce_reuses": 0, "offset_conflicts": 0,
             "longest_silence_s": 0.2, "longest_lockout_s": 0.0, "opened_after_lockout": 0,
