@@ -15,16 +15,9 @@ const FOR_THE_FEW: usize = 32;
 /// How long reported loss is remembered.
 const MEMORY: Duration = Duration::from_secs(4);
 
-/// The rule on trial, from `TIDECAST_PARITY`: "WORTHWHILE FIXED REPAIR". A negative FIXED sizes
-/// parity from reports, and a REPAIR of 0 turns off repair on the channel.
-static TRIAL: std::sync::LazyLock<Vec<i32>> = std::sync::LazyLock::new(|| {
-    let rule = std::env::var("TIDECAST_PARITY").unwrap_or(format!("{WORTHWHILE} -1 1"));
-    rule.split(' ').filter_map(|word| word.parse().ok()).collect()
-});
-
 /// How many members must be short before a channel sends them parity.
 pub(super) fn repair_threshold(members: u32) -> u32 {
-    if TRIAL[2] == 0 { u32::MAX } else { (members / TRIAL[0] as u32).max(FEWEST_TO_GAIN) }
+    (members / WORTHWHILE).max(FEWEST_TO_GAIN)
 }
 
 /// The loss that a title's members have reported lately, fleet-wide.
@@ -45,9 +38,6 @@ impl LossRecord {
 
     /// Parity symbols to send with every block of `source_symbols`.
     pub fn parity(&self, source_symbols: usize) -> u8 {
-        if let Ok(fixed) = u8::try_from(TRIAL[1]) {
-            return fixed;
-        }
         // Losses in the last bucket are outages, which no standing parity would mend.
         let mendable = &self.0[..LOSS_BUCKETS - 1];
         let total: f32 = self.0.iter().sum();
@@ -58,7 +48,7 @@ impl LossRecord {
         // A member that keeps reporting weighs as many seconds as are remembered.
         let vouched = needed_by(FEWEST_TO_GAIN as f32 * MEMORY.as_secs_f32());
         let most = (vouched + source_symbols.div_ceil(FOR_THE_FEW)).min(source_symbols.div_ceil(4));
-        needed_by(total / TRIAL[0] as f32).min(most) as u8
+        needed_by(total / WORTHWHILE as f32).min(most) as u8
     }
 }
 
