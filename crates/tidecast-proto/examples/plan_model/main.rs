@@ -9,7 +9,7 @@ use std::time::Instant;
 use clap::Parser;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidecast_proto::catalogue::Provider;
+use tidecast_proto::catalogue::{Provider, Stripe};
 use tidecast_proto::ids::ObjectId;
 use tidecast_proto::layout::Layout;
 use tidecast_proto::plan::{self, Limits, Plan, Shape};
@@ -18,7 +18,7 @@ use world::{Home, Outcome, Title, Trouble};
 const MIB: u64 = 1 << 20;
 
 /// Name, object bytes, then the slowest line, fastest line and narrowest link in Mbit/s.
-const NETWORKS: [(&str, u64, f64, f64, f64); 11] = [
+const NETWORKS: [(&str, u64, f64, f64, f64); 14] = [
     ("256M 9-60", 256 * MIB, 9.0, 60.0, 1200.0),
     ("48G 700-1000", 48_000_000_000, 700.0, 1000.0, 14_000.0),
     ("48G 25-1000", 48_000_000_000, 25.0, 1000.0, 100_000.0),
@@ -30,6 +30,9 @@ const NETWORKS: [(&str, u64, f64, f64, f64); 11] = [
     ("256M 9-60 x4", 256 * MIB, 9.0, 60.0, 320.0),
     ("256M 9-60 x2", 256 * MIB, 9.0, 60.0, 160.0),
     ("64M 10-16 x3", 64 * MIB, 10.0, 16.0, 64.0),
+    ("64M 8-24", 64 * MIB, 8.0, 24.0, 900.0),
+    ("16M 8-24", 16 * MIB, 8.0, 24.0, 900.0),
+    ("64M 6-20 x2", 64 * MIB, 6.0, 20.0, 60.0),
 ];
 
 /// Name, groups (0: a mix of 8, 16 and 25), leave delay and trouble.
@@ -71,6 +74,9 @@ struct Options {
     /// The operator's limit on channels.
     #[arg(long)]
     channels: Option<u32>,
+    /// Close tiers until the rest take at most this many fastest lines. Tier 0 stays.
+    #[arg(long)]
+    open: Option<f64>,
     /// One whole-object carousel for each line speed, in place of the derived plan.
     #[arg(long)]
     ladder: bool,
@@ -125,13 +131,20 @@ impl Options {
             narrowest_link_bps: bps(link),
         };
         let started = Instant::now();
-        let Some(plan) = self.plan(length, &provider) else {
+        let Some(mut plan) = self.plan(length, &provider) else {
             return format!("| {name} | no such plan |");
         };
         let layout = Layout::new(ObjectId([0; 32]), length, plan.block_log2)
             .expect("plans have valid block sizes");
-        let rate =
-            plan.stripes.iter().map(|stripe| stripe.rate_bps as f64).sum::<f64>() / (fastest * 1e6);
+        let lines = |stripes: &[Stripe]| {
+            stripes.iter().map(|stripe| stripe.rate_bps as f64).sum::<f64>() / (fastest * 1e6)
+        };
+        while self.open.is_some_and(|open| lines(&plan.stripes) > open)
+            && let Some(top) = plan.stripes.iter().map(|s| s.tier).max().filter(|top| *top > 0)
+        {
+            plan.stripes.retain(|stripe| stripe.tier < top);
+        }
+        let rate = lines(&plan.stripes);
         let cells = plan.stripes.iter().filter(|stripe| stripe.tier == 0).count();
         let (channels, block, took) =
             (plan.stripes.len(), layout.block_size() >> 10, started.elapsed().as_millis());

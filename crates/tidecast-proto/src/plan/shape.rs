@@ -31,10 +31,13 @@ impl Shape {
     /// The best shape, then ones with fewer and fewer cells for when that has too many channels.
     pub(super) fn candidates(limits: &Limits) -> impl Iterator<Item = Self> {
         let block_log2 = limits.block_log2();
+        let blocks = u64::from(limits.blocks(block_log2));
         let fastest_lines = limits.total / limits.fastest;
         let cells = ((6.0 + 2.0 * fastest_lines) as u64)
             .min((limits.length / BYTES_PER_JOIN).max(8))
-            .min(u64::from(limits.blocks(block_log2)) / 4);
+            // Cells of a block or two square nothing off, and each costs a slow gateway a leave.
+            .min((blocks + blocks / 4).isqrt().max(8))
+            .min(blocks / 4);
         (FEWEST_CELLS..=cells as usize).rev().map(move |cells| {
             // Small cells cost as much rate as large ones, so the taper is what spare rate buys.
             let taper = (cells as f64 * fastest_lines / 6.0).max(8.0);
@@ -53,7 +56,7 @@ impl Shape {
                 stripes.iter().map(|stripe| stripe.rate_bps as f64).sum::<f64>() <= limits.total
             })?;
         (stripes.len() <= limits.channels)
-            .then(|| Plan { block_log2: self.block_log2, stripes: tiers::ranked(stripes) })
+            .then(|| Plan { block_log2: self.block_log2, stripes: tiers::ranked(stripes, limits) })
     }
 
     fn slowest_channel(&self) -> f64 {

@@ -1,28 +1,38 @@
 //! Which channels close when the titles together want more than the links have.
 
-use super::multicast_budget_bps;
+use super::{Limits, multicast_budget_bps};
 use crate::catalogue::{Provider, Stripe};
 
 /// Each tier raises a title's open rate by about this factor.
 const TIER_GROWTH: f64 = 1.25;
+/// Tier 1 does the most for a title's slowest downloads, so its claim counts this many times.
+const TIER_1_CLAIM: f64 = 4.0;
+/// The worth of the channels of tier 1, which open together or not at all.
+const BRISK: f64 = f64::MAX;
 
-/// Sorts channels by worth and sets their tiers. Tier 0 is each cell's slowest channel.
-pub(super) fn ranked(stripes: Vec<Stripe>) -> Vec<Stripe> {
+/// Sorts channels by worth and sets their tiers. Tier 0 is each cell's slowest channel. Tier 1
+/// adds one for each cell whose slowest would outlast the fastest line's whole download.
+pub(super) fn ranked(stripes: Vec<Stripe>, limits: &Limits) -> Vec<Stripe> {
+    let object = stripes.iter().map(|stripe| stripe.range().end).max().unwrap_or(1);
     // Seconds that a channel takes off its cell's lap, for each bit a second that it costs.
     let worth = |stripe: &Stripe| {
         let same_cell = stripes.iter().filter(|other| other.range() == stripe.range());
-        let slower =
-            same_cell.map(|other| other.rate_bps).filter(|&rate| rate < stripe.rate_bps).max();
-        let lap = |rate: u64| f64::from(stripe.blocks) / rate as f64;
-        slower.map_or(f64::INFINITY, |slower| {
-            (lap(slower) - lap(stripe.rate_bps)) / stripe.rate_bps as f64
-        })
+        let mut rates: Vec<_> = same_cell.map(|other| other.rate_bps as f64).collect();
+        rates.sort_by(f64::total_cmp);
+        let (rate, blocks) = (stripe.rate_bps as f64, f64::from(stripe.blocks));
+        match rates.iter().rfind(|&&slower| slower < rate) {
+            None => f64::INFINITY,
+            Some(_) if rate == brisk_rate(&rates, blocks / f64::from(object), limits) => BRISK,
+            Some(slower) => (blocks / slower - blocks / rate) / rate,
+        }
     };
     let mut ranked: Vec<_> = stripes.iter().map(|stripe| (worth(stripe), *stripe)).collect();
     ranked.sort_by(|a, b| b.0.total_cmp(&a.0));
     let (mut tier, mut open, mut tier_ends) = (0_u8, 0.0, 0.0);
     for (worth, stripe) in &mut ranked {
-        if worth.is_finite() && open >= tier_ends {
+        if *worth == BRISK {
+            tier = 1;
+        } else if worth.is_finite() && open >= tier_ends {
             tier = tier.saturating_add(1);
             tier_ends = open * TIER_GROWTH;
         }
@@ -30,6 +40,14 @@ pub(super) fn ranked(stripes: Vec<Stripe>) -> Vec<Stripe> {
         stripe.tier = tier;
     }
     ranked.into_iter().map(|(_, stripe)| stripe).collect()
+}
+
+/// The slowest of a cell's rising `rates` that comes round within the fastest line's download,
+/// as far as the slowest line allows. The cell is this `share` of the object.
+fn brisk_rate(rates: &[f64], share: f64, limits: &Limits) -> f64 {
+    let fitting = &rates[..rates.partition_point(|&rate| rate <= limits.slowest).max(1)];
+    let brisk = fitting.partition_point(|&rate| rate < limits.fastest * share);
+    fitting[brisk.min(fitting.len() - 1)]
 }
 
 /// The highest open tier of each title, given its channels and its takers across the fleet.
@@ -48,7 +66,8 @@ pub fn open_tiers(titles: &[(&[Stripe], u32)], provider: &Provider) -> Vec<u8> {
     for (title, &(stripes, takers)) in titles.iter().enumerate() {
         let top = stripes.iter().map(|stripe| stripe.tier).max().unwrap_or(0);
         let crowd = (rounded_up(takers).max(1) as f64).sqrt();
-        steps.extend((1..=top).map(|tier| (cost(title, tier) as f64 / crowd, title, tier)));
+        let claim = |tier| if tier == 1 { crowd * TIER_1_CLAIM } else { crowd };
+        steps.extend((1..=top).map(|tier| (cost(title, tier) as f64 / claim(tier), title, tier)));
     }
     steps.sort_by(|a, b| a.0.total_cmp(&b.0));
 
