@@ -181,6 +181,8 @@ pub struct Board {
     pub parity: u8,
     /// Channels of higher tiers can't be joined.
     pub open_tier: u8,
+    /// Whether consoles may make up for closed tiers by unicast: they are few, and it has room.
+    pub unicast_is_cheap: bool,
     /// How far each channel is through its stripe, in 65,536ths.
     pub positions: Vec<u16>,
 }

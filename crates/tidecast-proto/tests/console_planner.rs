@@ -102,6 +102,7 @@ fn first_decision(title: &Title, budget_bps: u64, view: ChannelView) -> Decision
         budget_bps,
         max_groups: 8,
         parity: 2,
+        unicast_is_cheap: false,
         grant_delay: delay,
         join_delay: delay,
         leave_delay: delay,

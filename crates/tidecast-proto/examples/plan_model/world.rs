@@ -311,6 +311,7 @@ impl<'a> World<'a> {
             budget_bps: self.budget() as u64,
             max_groups: self.home.groups,
             parity: self.title.parity,
+            unicast_is_cheap: false,
             grant_delay: Duration::from_secs_f64(self.grant_delay),
             join_delay: Duration::from_secs_f64(self.join_delay),
             leave_delay: Duration::from_secs_f64(self.home.leave_delay),

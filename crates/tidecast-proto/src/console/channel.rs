@@ -100,6 +100,14 @@ impl Channel {
         outbox.send_with_next(self.state(ChannelState::Joined));
     }
 
+    /// Tells the gateway of a joined group again.
+    pub fn renew(&self, outbox: &mut Outbox) {
+        if self.reception().is_some() {
+            outbox.push(Output::Leave(self.group));
+            outbox.push(Output::Join(self.group, self.sources.clone()));
+        }
+    }
+
     /// Sends the acknowledgements that have built up, with the next message.
     pub fn acknowledge(&mut self, now: Time, outbox: &mut Outbox) {
         let Some(reception) = self.grant.as_mut().and_then(|grant| grant.reception.as_mut()) else {

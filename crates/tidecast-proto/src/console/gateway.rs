@@ -17,6 +17,8 @@ const RETRY_GROUPS: Duration = Duration::from_secs(20);
 const FAST_LEAVE: Duration = Duration::from_millis(20);
 /// Plain IGMP's leave, with a margin.
 const SLOW_LEAVE: Duration = Duration::from_millis(2100);
+/// Trouble this soon after a sign of a slow leave is part of that sign.
+const SAME_SIGN: Duration = Duration::from_secs(1);
 /// Two signs of a slow leave within this long are believed, and for as long again.
 const EVIDENCE_LASTS: Duration = Duration::from_secs(90);
 
@@ -51,6 +53,10 @@ impl Gateway {
     pub fn leave_delay(&self, now: Time) -> Duration {
         match self.slow_leaves {
             [Some(first), Some(second)] if (second - first).max(now - second) < EVIDENCE_LASTS => {
+                SLOW_LEAVE
+            }
+            // With so few groups, every join fails until a slow leave is allowed for.
+            [_, Some(sign)] if self.max_groups <= FEWEST_GROUPS && now - sign < EVIDENCE_LASTS => {
                 SLOW_LEAVE
             }
             _ => FAST_LEAVE,
@@ -97,21 +103,34 @@ impl Gateway {
         true
     }
 
-    /// Takes trouble at `when` for a slow leave, if one could explain it and is not yet allowed for.
+    /// Whether groups that were left could have held all its places at `when`.
+    pub fn may_be_full(&self, when: Time) -> bool {
+        self.max_groups < USUAL_GROUPS && self.left_shortly_before(when)
+    }
+
+    /// Takes trouble at `when` for a slow leave, if one could explain it. Trouble that goes on has
+    /// another cause.
     pub fn blame_slow_leave(&mut self, when: Time) -> bool {
-        let suspect = self.last_leave.is_some_and(|left| when - left < SLOW_LEAVE)
-            && self.leave_delay(when) == FAST_LEAVE;
-        if suspect && self.slow_leaves[1].is_none_or(|last| when - last > SLOW_LEAVE) {
-            self.slow_leaves = [self.slow_leaves[1], Some(when)];
-            return true;
+        if !self.left_shortly_before(when) {
+            return false;
         }
-        false
+        let since_sign = self.slow_leaves[1].map_or(Duration::MAX, |last| when - last);
+        let is_new = since_sign > SLOW_LEAVE + self.leave_delay(when);
+        if is_new {
+            self.slow_leaves = [self.slow_leaves[1], Some(when)];
+        }
+        is_new || since_sign < SAME_SIGN
     }
 
     pub fn review(&mut self, now: Time) {
-        if self.retry_groups_at.is_some_and(|at| now >= at) {
+        // Where leaves are slow, the switches that a trial sets off cost more than a group gains.
+        if self.retry_groups_at.is_some_and(|at| now >= at) && self.leave_delay(now) == FAST_LEAVE {
             self.max_groups += 1;
             self.retry_groups_at = (self.max_groups < USUAL_GROUPS).then(|| now + RETRY_GROUPS);
         }
+    }
+
+    fn left_shortly_before(&self, when: Time) -> bool {
+        self.last_leave.is_some_and(|left| when - left < SLOW_LEAVE)
     }
 }

@@ -22,6 +22,8 @@ use crate::time::Time;
 
 /// A channel that was flowing has failed after this long.
 const FLOW_SILENCE: Duration = Duration::from_millis(1000);
+/// The gateway may have forgotten its groups when all are silent for this long.
+const FORGOTTEN: Duration = Duration::from_millis(200);
 /// How long a failed channel is passed over.
 const AVOID: Duration = Duration::from_secs(2);
 /// While no multicast comes, one channel stays joined, and is changed this often.
@@ -55,6 +57,8 @@ pub(super) struct Tuner {
     asked: BTreeMap<ChannelIndex, Time>,
     avoided: BTreeMap<ChannelIndex, Time>,
     grant_delay: Duration,
+    /// The last packet before the groups were last joined afresh.
+    renewed_after: Time,
     /// Until when the edge refuses joins.
     pub refused_until: Time,
     /// Since when no channel has delivered.
@@ -82,6 +86,7 @@ impl Tuner {
             asked: BTreeMap::new(),
             avoided: BTreeMap::new(),
             grant_delay: Duration::from_millis(40),
+            renewed_after: Time::default(),
             refused_until: Time::default(),
             down_since: None,
             planned_bps: 0,
@@ -234,6 +239,7 @@ impl Tuner {
         let heard_lately =
             |r: &Reception| r.last_heard.is_some_and(|at| heard_until - at < JOIN_SILENCE);
         let delivering = self.joined().filter(|(_, reception)| heard_lately(reception)).count();
+        self.renew_if_forgotten(heard_until, awake_since, outbox);
         for (_, index) in self.granted.clone() {
             if now + KEY_MARGIN >= self.key_end(index) {
                 self.release(now, index, Reason::UnsynchronizedProperties, outbox);
@@ -255,11 +261,14 @@ impl Tuner {
 
             if heard_until - last_heard.unwrap_or(joined).max(awake_since) > patience + spacing {
                 self.release(now, index, Reason::HighLoss, outbox);
-                if delivering == 0 {
+                // Groups that it has just left may hold all the gateway's places.
+                let at_gateway = last_heard.is_none()
+                    && (delivering > 0 || (!down && self.gateway.may_be_full(joined)));
+                if delivering == 0 && !at_gateway {
                     self.down_since.get_or_insert(now);
                 }
                 let excused = last_heard.is_some()
-                    || (delivering > 0 && self.gateway.join_failed(now, joined, groups));
+                    || (at_gateway && self.gateway.join_failed(now, joined, groups));
                 if !excused && self.stripes.len() > 1 {
                     self.avoided.insert(index, now + AVOID);
                 }
@@ -315,6 +324,7 @@ impl Tuner {
             budget_bps,
             max_groups: self.gateway.max_groups,
             parity: self.board.parity,
+            unicast_is_cheap: self.board.unicast_is_cheap,
             grant_delay: self.grant_delay,
             join_delay: self.gateway.join_delay,
             leave_delay: self.gateway.leave_delay(now),
@@ -364,6 +374,17 @@ impl Tuner {
             self.release(now, index, Reason::Unspecified, outbox);
         }
         self.planned_bps = 0;
+    }
+
+    /// Joins every group afresh, once, when several channels fall silent together. They come from
+    /// different edges, so the likeliest cause is a gateway that has forgotten them.
+    fn renew_if_forgotten(&mut self, heard_until: Time, awake_since: Time, outbox: &mut Outbox) {
+        let heard = || self.joined().filter_map(|(_, reception)| reception.last_heard);
+        let Some(last) = heard().max().filter(|_| heard().count() > 1) else { return };
+        if heard_until - last.max(awake_since) > FORGOTTEN && self.renewed_after < last {
+            self.renewed_after = last;
+            self.channels.values().for_each(|channel| channel.renew(outbox));
+        }
     }
 
     /// The channel to listen on for multicast's return: the slowest, as unicast has the line.
@@ -430,7 +451,8 @@ impl Tuner {
         let channel = self.channel(index);
         let (id, grant) = (channel.id, channel.release(now, reason, outbox));
         if let Some(grant) = grant {
-            if grant.reception.as_ref().is_some_and(|reception| reception.last_heard.is_some()) {
+            let heard = grant.reception.as_ref().is_some_and(|r| r.last_heard.is_some());
+            if heard && reason != Reason::HighLoss {
                 self.gateway.left(now);
             }
             self.trailing.push((id, index, grant, now));

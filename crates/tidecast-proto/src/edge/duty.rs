@@ -18,8 +18,10 @@ use crate::time::{FleetTime, Time};
 pub(super) const SILENCE: Duration = Duration::from_millis(450);
 /// How long a silent edge's members still count. They are finding another edge meanwhile.
 pub(super) const ORPHAN_GRACE: Duration = Duration::from_secs(8);
-/// How long a channel runs on after its last member, whose leave may take 2 s.
-const LINGER: Duration = Duration::from_millis(2500);
+/// How long a channel runs on after its last member has left.
+const LINGER: Duration = Duration::from_millis(100);
+/// How long it does when that member lost its connection, and may be finding another edge.
+const ABANDONED_LINGER: Duration = Duration::from_millis(2500);
 /// A standby resumes exactly where a claim this recent left off.
 const RESUMABLE: Duration = Duration::from_secs(2);
 
@@ -59,6 +61,10 @@ impl Duty {
         };
     }
 
+    pub fn note_abandoned(&mut self, now: Time) {
+        self.wanted_until = now + ABANDONED_LINGER;
+    }
+
     /// The channel's members, fleet-wide.
     pub fn members(&self) -> u32 {
         self.members.values().fold(0, |sum, (count, _)| sum.saturating_add(*count))
@@ -86,7 +92,7 @@ impl Duty {
         self.members.retain(|_, (_, heard)| now - *heard < ORPHAN_GRACE);
         let was_wanted = now < self.wanted_until;
         if !self.members.is_empty() {
-            self.wanted_until = now + LINGER;
+            self.wanted_until = self.wanted_until.max(now + LINGER);
         }
         if now >= self.wanted_until || !able(me) {
             self.carousel = None;

@@ -195,7 +195,13 @@ impl Grants {
         }
     }
 
-    pub fn release_all(&mut self, hub: &Hub, lineup: &Lineup) {
+    /// Gives up the channels of a console that is gone, and may still be listening to them.
+    pub fn abandon(&mut self, hub: &Hub, lineup: &Lineup) {
+        hub.tally().title(&lineup.title).abandoned.extend(self.held().map(|grant| grant.channel));
+        self.release_all(hub, lineup);
+    }
+
+    fn release_all(&mut self, hub: &Hub, lineup: &Lineup) {
         (0..self.channels.len()).for_each(|place| self.release(place, hub, lineup));
     }
 

@@ -66,6 +66,13 @@ pub enum Item {
         /// How many.
         count: u32,
     },
+    /// A member's connection ended while it was on a channel.
+    Abandoned {
+        /// The title.
+        title: u32,
+        /// The channel.
+        channel: ChannelIndex,
+    },
 }
 
 /// Packs items into as few heartbeats as hold them.

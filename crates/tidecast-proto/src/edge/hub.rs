@@ -1,6 +1,6 @@
 //! What an edge's desks and its station share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -49,6 +49,8 @@ pub(super) struct Tally {
 pub(super) struct TitleTally {
     pub takers: u32,
     pub members: Vec<u32>,
+    /// Channels that a member was on when its connection ended, since the last heartbeat.
+    pub abandoned: BTreeSet<ChannelIndex>,
     /// Member-seconds since the last heartbeat, by source symbols lost in a block.
     pub losses: [f32; LOSS_BUCKETS],
     /// Members short since the last heartbeat, by channel and the packet number that they need.

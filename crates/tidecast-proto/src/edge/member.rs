@@ -77,7 +77,7 @@ impl Member {
 
     /// Gives back all that the console counted for.
     pub fn depart(mut self, hub: &Hub) {
-        self.grants.release_all(hub, &self.lineup);
+        self.grants.abandon(hub, &self.lineup);
         let mut tally = hub.tally();
         tally.title(&self.lineup.title).takers -= 1;
         tally.unicast_demand_bps -= self.demand_bps;

@@ -18,6 +18,8 @@ use crate::time::{FleetTime, Time};
 
 /// Shortfalls of one title in one round of heartbeats. The most widely shared go first.
 const MAX_SHORTFALLS_TOLD: usize = 256;
+/// So few takers are seldom on one short channel together.
+const FEW_TAKERS: u32 = 16;
 /// A title with no takers for this long costs no more work until one comes.
 const QUIET_AFTER: Duration = Duration::from_secs(12);
 
@@ -81,6 +83,11 @@ impl Programme {
                     duty.note_members(now, from, count);
                 }
             }
+            Item::Abandoned { channel, .. } => {
+                if let Some(duty) = duties.get_mut(usize::from(channel)) {
+                    duty.note_abandoned(now);
+                }
+            }
             Item::Sending { channel, term, next, .. } => {
                 if let Some(duty) = duties.get_mut(usize::from(channel)) {
                     duty.note_claim(Claim { edge: from, term, next, heard: now });
@@ -108,6 +115,8 @@ impl Programme {
             losses.pop();
         }
         items.push(Item::Takers { title, count: tally.takers, losses });
+        let abandoned = mem::take(&mut tally.abandoned).into_iter();
+        items.extend(abandoned.map(|channel| Item::Abandoned { title, channel }));
         for ((channel, &count), told) in (0..).zip(&tally.members).zip(&mut self.told) {
             if mem::replace(told, count > 0) != (count > 0) || (refresh && count > 0) {
                 items.push(Item::Members { title, channel, count });
@@ -145,7 +154,13 @@ impl Programme {
     }
 
     /// Forgets what is stale, sizes the parity and draws a new board.
-    pub fn take_stock(&mut self, at: (Time, FleetTime), me: EdgeId, open_tier: u8) {
+    pub fn take_stock(
+        &mut self,
+        at: (Time, FleetTime),
+        me: EdgeId,
+        open_tier: u8,
+        unicast_has_room: bool,
+    ) {
         let (now, fleet_now) = at;
         self.takers.retain(|_, (_, heard)| now - *heard < ORPHAN_GRACE);
         self.losses.age(fleet_now - self.board.at);
@@ -156,8 +171,12 @@ impl Programme {
             (0..).zip(&self.duties).zip(&title.stripes).map(|((channel, duty), stripe)| {
                 (duty.position(channel, &review) / f64::from(stripe.blocks) * 65536.0) as u16
             });
+        let unicast_is_cheap = unicast_has_room
+            && self.takers() <= FEW_TAKERS
+            && title.stripes.iter().any(|stripe| stripe.tier > open_tier);
+        let positions = positions.collect();
         self.board =
-            Arc::new(Board { at: fleet_now, parity, open_tier, positions: positions.collect() });
+            Arc::new(Board { at: fleet_now, parity, open_tier, unicast_is_cheap, positions });
         self.parity = parity;
     }
 }

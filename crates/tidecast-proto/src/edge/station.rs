@@ -127,6 +127,7 @@ impl Station {
             }
             Item::Takers { title, .. }
             | Item::Members { title, .. }
+            | Item::Abandoned { title, .. }
             | Item::Sending { title, .. }
             | Item::Short { title, .. } => {
                 if let Some(programme) = self.programmes.get_mut(&title) {
@@ -234,14 +235,20 @@ impl Station {
             busy.iter().map(|p| (&p.lineup.title.stripes[..], p.takers())).collect();
         let multicast_bps: u64 = busy.iter().map(|programme| programme.active_bps()).sum();
         let tiers = self.rationing.open_tiers(&titles, multicast_bps);
-        for (programme, open_tier) in busy.iter_mut().zip(tiers) {
-            programme.take_stock((now, fleet_now), self.me, open_tier);
-        }
         let others: Vec<_> = self.peers.values().map(|peer| peer.unicast_demand_bps).collect();
+        let unicast_bps = self.rationing.unicast_bps(multicast_bps, own_demand_bps, &others);
+        for (programme, open_tier) in busy.iter_mut().zip(tiers) {
+            programme.take_stock(
+                (now, fleet_now),
+                self.me,
+                open_tier,
+                own_demand_bps < unicast_bps,
+            );
+        }
         self.hub.publish(Outlook {
             in_touch: self.last_in_touch.is_some_and(|at| now - at < OUT_OF_TOUCH),
             draining: self.draining,
-            unicast_bps: self.rationing.unicast_bps(multicast_bps, own_demand_bps, &others),
+            unicast_bps,
             boards: self.programmes.iter().map(|(title, p)| (*title, p.board.clone())).collect(),
         });
     }

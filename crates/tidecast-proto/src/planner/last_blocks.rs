@@ -15,6 +15,8 @@ use crate::time::Time;
 const ALLOWANCE: f64 = 0.001;
 /// Beyond that, 1% of the object is spent to save this many percent of the time, as with parity.
 const EXCHANGE: f64 = 16.0;
+/// The same, where a channel would have no other member, so that unicast costs the links no more.
+const EXCHANGE_ALONE: f64 = 1.0;
 /// It is spent only once the rest would take this many times as long as it does at the full budget.
 const DRAWN_OUT: f64 = 1.5;
 /// The least share of a download's time that is worth spending the allowance on.
@@ -71,7 +73,8 @@ impl LastBlocks {
             return self.paced(outlook.stranded.iter().flat_map(needed_in), now, outlook);
         };
 
-        let stragglers = Self::stragglers(steps, download, outlook);
+        let exchange = if situation.unicast_is_cheap { EXCHANGE_ALONE } else { EXCHANGE };
+        let stragglers = Self::stragglers(steps, download, exchange, outlook);
         if !stragglers.is_empty() {
             return stragglers.iter().flat_map(needed_in).collect();
         }
@@ -96,7 +99,7 @@ impl LastBlocks {
     }
 
     /// What the last steps are to bring, as far as unicast would save far more time than it takes.
-    fn stragglers(steps: &[Step], download: f64, outlook: &Outlook) -> Vec<Span> {
+    fn stragglers(steps: &[Step], download: f64, exchange: f64, outlook: &Outlook) -> Vec<Span> {
         let finish = steps.iter().map(|step| step.end).fold(0.0, f64::max);
         let soonest = outlook.horizon + outlook.notice;
         if finish < soonest * DRAWN_OUT {
@@ -122,7 +125,7 @@ impl LastBlocks {
                 nearly_whole: false,
             });
             let without = latest_first.get(count).map_or(0.0, |next| next.end).max(soonest);
-            let gain = finish - without - EXCHANGE * cost;
+            let gain = finish - without - exchange * cost;
             if gain > best.0 {
                 best = (gain, count);
             }

@@ -33,6 +33,8 @@ const LATE: (f64, f64) = (0.1, 0.01);
 /// After an upset, this many more searches, at most these seconds apart. The first channels
 /// chosen run longest, and changing one is cheap only while it has brought next to nothing.
 const SECOND_THOUGHTS: (u8, f64) = (5, 0.03);
+/// How long a leave is remembered, in case the gateway is then found to be slow.
+const LEAVES_REMEMBERED: Duration = Duration::from_secs(3);
 
 /// One console's planner for one title.
 #[derive(Debug)]
@@ -48,7 +50,7 @@ pub struct Planner {
     room: (u64, usize, usize),
     /// Searches still to make after the last upset.
     second_thoughts: u8,
-    /// Channels that were left, and when they stop flowing.
+    /// Channels that were left, and when. Leaves may yet turn out to be slow.
     leaving: Vec<(usize, Time)>,
     /// Since when the joined rates have been above the budget, in the hope of a channel's end.
     overlap_since: Option<Time>,
@@ -73,6 +75,8 @@ pub struct Situation<'a> {
     pub max_groups: usize,
     /// Parity symbols sent with each block.
     pub parity: u8,
+    /// Whether a block by unicast costs the links about what it does by channel.
+    pub unicast_is_cheap: bool,
     /// From asking for a key to holding it.
     pub grant_delay: Duration,
     /// From a join to its first packet.
@@ -151,12 +155,14 @@ impl Planner {
     pub fn decide(&mut self, situation: &Situation<'_>) -> Decision {
         let now = situation.now;
         let mut outlook = Outlook::new(situation, &self.layout, &self.tracks, &self.cells);
-        self.leaving.retain(|&(channel, until)| until > now && !outlook.channels[channel].joined);
-        outlook.leaving = self
-            .leaving
-            .iter()
-            .map(|&(channel, until)| (channel, (until - now).as_secs_f64()))
-            .collect();
+        let remembered = LEAVES_REMEMBERED.max(situation.leave_delay);
+        self.leaving.retain(|&(channel, left)| {
+            now - left < remembered && !outlook.channels[channel].joined
+        });
+        let flows_for = |&(channel, left): &(usize, Time)| {
+            (channel, (left + situation.leave_delay - now).as_secs_f64())
+        };
+        outlook.leaving = self.leaving.iter().map(flows_for).filter(|left| left.1 > 0.0).collect();
 
         self.reschedule(situation, &outlook);
         let overdue =
@@ -165,7 +171,7 @@ impl Planner {
         let listed: f64 = switch.join.iter().map(|&channel| outlook.channels[channel].rate).sum();
         self.overlap_since = (listed > 1.0).then(|| self.overlap_since.unwrap_or(now));
         let left = outlook.joined.iter().filter(|channel| !switch.join.contains(channel));
-        self.leaving.extend(left.map(|&channel| (channel, now + situation.leave_delay)));
+        self.leaving.extend(left.map(|&channel| (channel, now)));
 
         let unicast =
             self.last_blocks.order(situation, &self.cells, &self.schedule.steps, &outlook);
