@@ -1,14 +1,13 @@
 //! The machines that take part in a run, and their ports.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
 
 use serde::Deserialize;
+use tidecast_net::FreePorts;
 
 use crate::error::{At, Error};
 
-/// Below the kernel's ephemeral ports, so that no console takes a dead edge's port.
-const FREE_PORTS: std::ops::Range<u16> = 16_384..32_768;
 /// The exchange and the fabric come before the edges.
 const SHARED_PORTS: u16 = 2;
 
@@ -44,8 +43,7 @@ pub(crate) struct Hosts {
     pub edge_hosts: usize,
     pub me: usize,
     port: u16,
-    /// Runs that share a machine claim a UDP port by holding its TCP namesake.
-    _claims: Vec<TcpListener>,
+    _claims: Option<FreePorts>,
 }
 
 impl Hosts {
@@ -63,23 +61,16 @@ impl Hosts {
             format!("`port` = {} leaves no room for {edges} edges", list.port)
         } else {
             let (edge_hosts, port) = (list.edges.len(), list.port);
-            return Ok(Self { ips, edge_hosts, me, port, _claims: Vec::new() });
+            return Ok(Self { ips, edge_hosts, me, port, _claims: None });
         };
         Err(Error::Setup(format!("in the host list, {problem}")))
     }
 
     /// This machine alone, on ports that are free.
     pub fn alone(edges: u16) -> Result<Self, Error> {
-        let ip = IpAddr::from(Ipv4Addr::LOCALHOST);
-        let claim = |port| UdpSocket::bind((ip, port)).and_then(|_| TcpListener::bind((ip, port)));
-        let attempt = || {
-            let port = rand::random_range(FREE_PORTS);
-            let last = last_port(port, edges).filter(|last| FREE_PORTS.contains(last));
-            let claims = (port..=last.ok_or(std::io::ErrorKind::AddrNotAvailable)?).map(claim);
-            let _claims = claims.collect::<Result<_, _>>()?;
-            Ok::<_, std::io::Error>(Self { ips: vec![ip], edge_hosts: 1, me: 0, port, _claims })
-        };
-        (0..100).fold(attempt(), |tried, _| tried.or_else(|_| attempt())).to("find free ports")
+        let ports = FreePorts::claim(edges.saturating_add(SHARED_PORTS)).to("find free ports")?;
+        let ips = vec![Ipv4Addr::LOCALHOST.into()];
+        Ok(Self { ips, edge_hosts: 1, me: 0, port: ports.first, _claims: Some(ports) })
     }
 
     pub fn count(&self) -> usize {

@@ -5,6 +5,7 @@
 mod attached;
 pub mod frame;
 mod kernel;
+mod ports;
 mod socket;
 pub mod udp;
 mod wait;
@@ -16,6 +17,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tidecast_proto::time::Time;
 
+pub use ports::FreePorts;
 pub use socket::{Datagram, Socket, SocketCounters};
 pub use wait::Waker;
 

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::thread::sleep;
@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tidecast_edge::admin::{Client, Health};
 use tidecast_fabric::{Fabric, Node, Options, Topology, edge_address};
-use tidecast_net::Network;
+use tidecast_net::{FreePorts, Network};
 use tidecast_proto::catalogue::Provider;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec, Peer};
 
@@ -152,19 +152,18 @@ fn start_edge(children: &mut Children, fleet: &FleetDir, edge: &Peer) -> Result<
     Ok(say!("edge {}: pid {pid}, {}{metrics}", edge.id, log.display())?)
 }
 
-/// Each port is held until all are chosen, so that none is chosen twice.
+/// An edge's peers and its metrics share a number, one on UDP and one on TCP.
 fn on_free_ports(edges: u16) -> io::Result<Vec<EdgeSpec>> {
-    let bind = |_| Ok((UdpSocket::bind(ANY_PORT)?, TcpListener::bind(ANY_PORT)?));
-    let held = (0..edges).map(bind).collect::<io::Result<Vec<_>>>()?;
-    let spec = |(index, (peer, metrics)): (usize, &(UdpSocket, TcpListener))| {
-        let (peer_address, metrics): (SocketAddr, _) = (peer.local_addr()?, metrics.local_addr()?);
-        Ok(EdgeSpec {
-            console_address: edge_address(index),
+    let first = FreePorts::claim(edges)?.first;
+    let spec = |edge: u16| {
+        let peer_address = SocketAddr::from((Ipv4Addr::LOCALHOST, first + edge));
+        EdgeSpec {
+            console_address: edge_address(edge.into()),
             peer_address,
-            metrics_listen: Some(metrics),
-        })
+            metrics_listen: Some(peer_address),
+        }
     };
-    held.iter().enumerate().map(spec).collect()
+    Ok((0..edges).map(spec).collect())
 }
 
 fn move_to(mut fleet: FleetDir, network: Network) -> Result<FleetDir> {
