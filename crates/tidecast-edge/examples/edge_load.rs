@@ -33,7 +33,7 @@ const PROVIDER: Provider = Provider {
     backbone_bps: 100_000_000_000,
     narrowest_link_bps: 100_000_000_000,
 };
-const ARRIVALS_A_SECOND: f64 = 1000.0;
+const ARRIVALS_A_SECOND: f64 = 500.0;
 const CHANNELS_HELD: u16 = 4;
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 

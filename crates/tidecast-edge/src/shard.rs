@@ -75,6 +75,7 @@ impl Shard {
     }
 
     pub fn run(mut self, mut socket: Socket, strays: &Receiver<Stray>) -> io::Result<()> {
+        let mut last_began = now();
         while !self.context.is_stopping() {
             for (from, datagram) in strays.try_iter() {
                 self.take_datagram(Instant::now(), from, &datagram);
@@ -91,11 +92,13 @@ impl Shard {
             self.take_load(now);
             let timer =
                 self.lines.next_timer().map_or(due, |timer| now + (timer - instant)).min(due);
-            if due > began {
-                socket.gather(began + WAKE_INTERVAL);
+            let earliest = if due > began { began + WAKE_INTERVAL } else { began };
+            // On a quiet shard, nothing would gather, and the pause would only add a wake.
+            if began - std::mem::replace(&mut last_began, began) < 2 * WAKE_INTERVAL {
+                socket.gather(earliest);
             }
             let mut woke = None;
-            socket.receive(timer, &mut |datagram| {
+            socket.receive(timer.max(earliest), &mut |datagram| {
                 let woke = *woke.get_or_insert_with(Instant::now);
                 self.take_datagram(woke, datagram.from, datagram.bytes);
             })?;
