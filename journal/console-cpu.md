@@ -1,0 +1,46 @@
+# A console's CPU time
+
+The target is 1.0 s for each GB at 0.7 to 1 Gbit/s, kernel included. It was not reached in any run here.
+
+All figures are from a 32-core AMD EPYC virtual machine that other work kept at a load of 30 to 300. It has no hardware
+counters. One build's CPU time varied by a third from run to run, so builds were run side by side, and small changes
+were judged by their share of a `perf` profile. The scenario was `full-size.toml` cut to 2 GB and three consoles, with
+no kill.
+
+## Fast lines
+
+A tenth of all samples fell on one instruction: the load that moved the assembler's result after a symbol had been
+copied into its block. With 16 blocks of 256 KiB open, the symbol's place is out of cache. The result came back through
+memory, and that load could not go ahead until the copy's stores had drained.
+
+| Tried | Result | Kept |
+|---|---|---|
+| Prefetch the next symbol's place | The function with the stall fell from 10.3% to 5.2%; the prefetch costs about 2% | Yes |
+| Box `ProvenBlock`, so the result fits in registers | 3.9%, with no hot instruction left | Yes |
+| Prefetch the whole block before hashing it | BLAKE3 fell from 17.4% to 14.2%, and the prefetch cost 4.6% | No |
+
+Side by side, in seconds a GB: 1.26, 1.34 and 1.40 before; 1.13, 1.21 and 1.20 after. Three later runs gave 1.12, 1.27
+and 1.18.
+
+The guess that BLAKE3 mostly waits on cold memory was wrong: with the block in cache it is only three points cheaper.
+So hashing a block as it fills was not built. It would also have had to survive contested and rebuilt symbols. Nor was
+decrypting straight into the block: the copy is now under 2%, and a forged packet would write there before its tag was
+checked.
+
+What is left: the kernel 22% (8% is its copy), AES-GCM and its set-up for each packet about 19%, BLAKE3 17%, the lab's
+own check of every byte 7%, and many small parts.
+
+## Unicast
+
+A console woke, and acknowledged, for every few packets: 13.5 s a GB on lines of 20 to 60 Mbit/s. While it is fetching,
+it now lets up to 10 ms or 64 kB gather in the socket, which gave 6.4. It gives QUIC each packet's time of arrival, so
+the edge does not take the wait for a queue. This first made lossy lines slower: see [edge-cpu.md](edge-cpu.md).
+
+Multicast does not gather in this way. The fabric already hands it over in batches, so in the lab a pause would only add
+a wake. On a kernel socket it would probably help, and was not measured.
+
+## Slow lines
+
+With 400 consoles at 2 to 4 Mbit/s, the profile is flat: the scheduler has 10% and nothing else has 5%. Not polling a
+QUIC link that nothing has stirred, with the changes above, took 20.4 s of CPU to 19.2 and 19.6. The rest is the cold
+start of each wake, so only fewer wakes would cut it much. The system calls of a wake are unchanged.
