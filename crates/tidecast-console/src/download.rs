@@ -130,6 +130,9 @@ impl Running<'_> {
             }
             self.obey(socket)?;
             if let Some(layout) = self.layout.filter(|_| self.download.is_complete()) {
+                self.download.leave_channels(now());
+                self.obey(socket)?;
+                self.edge.transmit(now(), &mut self.download, socket);
                 return Ok(layout);
             }
             let due = self.download.run(now());

@@ -96,3 +96,15 @@ fn a_lone_title_is_wholly_open() {
     let tiers = open_tiers(&[(&stripes, 1_000_000)], &provider);
     assert_eq!(open_rate(&stripes, tiers[0]), open_rate(&stripes, u8::MAX));
 }
+
+#[test]
+fn with_tier_1_no_cell_outlasts_the_fastest_download() {
+    let stripes = derive(64 << 20, &provider(8 * MBIT, 24 * MBIT, 900 * MBIT), None).stripes;
+    let lap = |stripe: &Stripe| f64::from(stripe.blocks) / stripe.rate_bps as f64;
+    let download = 256.0 / (0.965 * 24e6);
+    let is_brisk = |cell: &Stripe, tier| {
+        stripes.iter().any(|s| s.range() == cell.range() && s.tier <= tier && lap(s) <= download)
+    };
+    assert!(!stripes.iter().all(|cell| is_brisk(cell, 0)));
+    assert!(stripes.iter().all(|cell| is_brisk(cell, 1)));
+}

@@ -149,6 +149,15 @@ impl Download {
         self.transfer.as_ref().is_some_and(|transfer| transfer.ledger.have.is_full())
     }
 
+    /// Leaves every channel and tells the edge at once, so that it stops sending them. An edge
+    /// keeps up the channels of a console that only disconnects, in case it is moving.
+    pub fn leave_channels(&mut self, now: Time) {
+        if let Some(transfer) = &mut self.transfer {
+            transfer.tuner.release_all(now, &mut self.outbox);
+            self.outbox.flush();
+        }
+    }
+
     /// How far it has come.
     pub fn progress(&self) -> Progress {
         self.transfer.as_ref().map(Transfer::progress).unwrap_or_default()

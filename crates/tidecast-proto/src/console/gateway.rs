@@ -134,3 +134,36 @@ impl Gateway {
         self.last_leave.is_some_and(|left| when - left < SLOW_LEAVE)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(millis: u64) -> Time {
+        Time(Duration::from_millis(millis))
+    }
+
+    /// A gateway that refused the join past `groups`, and then one that followed a leave.
+    fn after_one_sign(groups: usize) -> Gateway {
+        let mut gateway = Gateway::new();
+        gateway.join_worked(FAST_LEAVE, groups);
+        gateway.join_failed(at(300), at(0), groups + 1);
+        gateway.left(at(5000));
+        gateway.join_failed(at(5700), at(5000), groups);
+        gateway
+    }
+
+    #[test]
+    fn one_sign_of_a_slow_leave_is_enough_only_with_the_fewest_groups() {
+        assert_eq!(after_one_sign(4).leave_delay(at(5700)), SLOW_LEAVE);
+        assert_eq!(after_one_sign(8).leave_delay(at(5700)), FAST_LEAVE);
+    }
+
+    #[test]
+    fn trouble_that_goes_on_is_not_blamed_on_a_slow_leave() {
+        let mut gateway = after_one_sign(4);
+        assert!(gateway.blame_slow_leave(at(5900)));
+        gateway.left(at(7000));
+        assert!(!gateway.blame_slow_leave(at(7500)));
+    }
+}

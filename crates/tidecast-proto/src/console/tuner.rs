@@ -33,7 +33,8 @@ const KEY_MARGIN: Duration = Duration::from_millis(400);
 /// An old key is kept this long for late packets.
 const KEY_GRACE: Duration = Duration::from_secs(1);
 /// Keys that were asked for ahead, and then not used, are given back after this long.
-const UNUSED_GRANT: Duration = Duration::from_secs(1);
+/// Their channels are sent meanwhile.
+const UNUSED_GRANT: Duration = Duration::from_millis(300);
 
 /// Packets may be handed over in batches, this long after they came off the line.
 const HANDOVER: RangeInclusive<Duration> = Duration::from_millis(60)..=Duration::from_millis(500);
@@ -342,8 +343,10 @@ impl Tuner {
             let joined = grant.reception.is_some();
             if decision.join.contains(&index) || (!joined && decision.soon.contains(&index)) {
                 grant.last_wanted = now;
-            } else if joined || now - grant.last_wanted > UNUSED_GRANT {
+            } else if joined || now - grant.last_wanted >= UNUSED_GRANT {
                 self.release(now, index, Reason::Unspecified, outbox);
+            } else {
+                decision.review_in = decision.review_in.min(UNUSED_GRANT);
             }
         }
         for &index in decision.join.iter().chain(&decision.soon) {
