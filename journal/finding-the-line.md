@@ -19,13 +19,14 @@ of the line (26,300,474 bit/s for a line of 26,300,524).
 | Guess | What happened | Fix |
 |---|---|---|
 | Ignoring the 3 closest gaps of 64 is enough against reordering | Two reordered packets make four false gaps. Wi-Fi consoles believed in a line 35% faster every few seconds, and each error cost two replans: up to 144 joins where 35 would do, and a worst stretch of 1.35 | Take the least of the last three measurements |
+| That is enough, then | With 3% of packets reordered every measurement had false gaps: median stretch 1.62, worst 2.32 | Take the highest rate on which four gaps agree within 0.5%: 1.15 and 1.19, as with no reordering |
 | A packet is seen when it arrives | The fabric, like a NIC, hands packets over in batches. The planner left a channel on time, and the console threw away its last packets, so the block had to come round again | Keep reading a left channel until a later packet has been seen, and hide such blocks from the planner |
 | A failed join with fewer groups flowing than ever before means a slow leave | It was counted when the failure was noticed, 0.7 s late. Gateways with 8 groups were given a 2 s leave that they did not have: stretch 1.19 to 1.23 | Record the count when the join is made |
 
 | Cut of release-morning | Median | Worst |
 |---|---|---|
 | First run, 638217e | 1.100 | 2.26 |
-| With those three fixes, fed7236, and the planner's changes in between | 1.088 | 1.104 |
+| With the first, third and fourth fixes, fed7236, and the planner's changes in between | 1.088 | 1.104 |
 
 ## What is not known
 

@@ -11,7 +11,10 @@ use crate::time::Time;
 
 /// Gaps in one measurement.
 const SAMPLES: usize = 64;
-/// So many of the closest gaps are passed over, since reordering makes false ones.
+/// The line's rate is the highest that this many gaps show, within this factor.
+const AGREEING: usize = 4;
+const AGREEMENT: f32 = 1.005;
+/// Where no gaps agree, this many of the closest are passed over.
 const OUTLIERS: usize = 3;
 /// Measurements start no more often than this.
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -70,9 +73,13 @@ impl Line {
 
     /// What the gaps so far suggest. With few of them, it may be far too low.
     pub fn glance(&mut self) -> Option<f32> {
-        let rank = OUTLIERS.min(self.samples.len() / 5);
-        (rank < self.samples.len())
-            .then(|| *self.samples.select_nth_unstable_by(rank, |a, b| b.total_cmp(a)).1)
+        self.samples.sort_unstable_by(|a, b| b.total_cmp(a));
+        // Pairs agree with each other, and the false gaps that reordering makes don't.
+        let closest = &self.samples[..self.samples.len() / 2];
+        let agreed =
+            closest.windows(AGREEING).find(|rates| rates[0] < rates[AGREEING - 1] * AGREEMENT);
+        let unagreed = self.samples.get(OUTLIERS.min(self.samples.len() / 5));
+        agreed.map(|rates| rates[AGREEING / 2]).or(unagreed.copied())
     }
 }
 
@@ -81,11 +88,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn pairs_give_the_rate_of_a_nearly_empty_line_despite_a_reordered_packet() {
+    fn pairs_give_the_rate_of_a_nearly_empty_line_despite_reordered_packets() {
         let (mut line, mut at) = (Line::new(), Time(Duration::from_secs(1)));
         for packet in 0..SAMPLES {
             at += Duration::from_micros(match packet {
-                20 => 7,
+                _ if packet % 8 == 4 => 3 * packet as u64,
                 _ if packet % 8 == 1 => 240,
                 _ => 5000,
             });
