@@ -18,6 +18,8 @@ pub(crate) struct EdgeLink {
     /// Handshakes under way, and when each began.
     attempts: Vec<(Link, Time)>,
     current: Option<Link>,
+    /// Whether it has had packets since its round trip was passed on.
+    heard: bool,
     /// Links to close once the socket is free.
     finished: Vec<Link>,
     /// Edges whose certificate the console's authority did not sign, and the last such error.
@@ -32,6 +34,7 @@ impl EdgeLink {
             dialer: Dialer::new(&profile.edges, rand::random()),
             attempts: Vec::new(),
             current: None,
+            heard: false,
             finished: Vec::new(),
             untrusted: (0, String::new()),
         }
@@ -53,6 +56,7 @@ impl EdgeLink {
         };
         if let Some(link) = self.current.as_mut().filter(|link| link.handle() == handle) {
             self.dialer.heard();
+            self.heard = true;
             Port::deliver(link, event);
         } else if let Some((link, _)) = self.attempts.iter_mut().find(|(l, _)| l.handle() == handle)
         {
@@ -64,7 +68,7 @@ impl EdgeLink {
     pub fn listen(&mut self, now: Time, download: &mut Download, events: &mut dyn FnMut(Event)) {
         self.follow_handshakes(now, download, events);
         let Some(link) = &mut self.current else { return };
-        let mut fault = self.dialer.edge_is_dead(now).then(|| "the edge fell silent".to_owned());
+        let mut fault = None;
         while let Some(event) = link.poll() {
             match event {
                 LinkEvent::Readable => {
@@ -79,6 +83,11 @@ impl EdgeLink {
                 LinkEvent::Untrusted(why) => fault = Some(why),
                 LinkEvent::Connected | LinkEvent::Refused => {}
             }
+        }
+        if std::mem::take(&mut self.heard)
+            && let Some((latest, least)) = link.round_trip()
+        {
+            download.note_round_trip(latest, least);
         }
         if let Some(fault) = fault {
             tracing::debug!(fault, "moving to another edge");
@@ -111,6 +120,7 @@ impl EdgeLink {
                 Call::Handshake(edge) => edge,
                 Call::Knock(edge) => {
                     Port::knock(edge, socket);
+                    self.current.iter_mut().for_each(Link::ping);
                     continue;
                 }
             };
@@ -150,13 +160,15 @@ impl EdgeLink {
     ) {
         for (mut link, began) in std::mem::take(&mut self.attempts) {
             match link.poll() {
-                Some(LinkEvent::Connected) if self.current.is_none() => {
+                Some(LinkEvent::Connected) if self.dialer.is_searching() => {
+                    self.finished.extend(self.current.take());
+                    tracing::debug!("connected to an edge");
                     self.dialer.connected();
                     download.connected(now);
                     (self.current, self.untrusted.0) = (Some(link), 0);
                     continue;
                 }
-                Some(LinkEvent::Refused) if self.current.is_none() => {
+                Some(LinkEvent::Refused) if self.dialer.is_searching() => {
                     events(Event::Refused { reason: None, retry_after: None });
                     self.dialer.rebuffed(now, None);
                 }
@@ -169,7 +181,7 @@ impl EdgeLink {
             }
             self.finished.push(link);
         }
-        if self.current.is_some() {
+        if !self.dialer.is_searching() {
             self.finished.extend(self.attempts.drain(..).map(|(link, _)| link));
         }
     }

@@ -121,6 +121,10 @@ impl Lines for Switchboard {
         self.touch(seat).is_some_and(|jack| jack.link.has_room())
     }
 
+    fn take_loss(&mut self, seat: Seat) -> u8 {
+        self.get(seat).map_or(0, |jack| jack.link.take_loss())
+    }
+
     fn supply(&mut self, seat: Seat, message: &ToConsole<'_>, whole: Option<&Arc<ProvenBlock>>) {
         if let Some(jack) = self.touch(seat) {
             jack.link.supply(message, whole);

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
-    ClientConfig, ConnectionId, ConnectionIdGenerator, MtuDiscoveryConfig, ServerConfig,
-    TransportConfig, ValidationTokenConfig,
+    AckFrequencyConfig, ClientConfig, ConnectionId, ConnectionIdGenerator, MtuDiscoveryConfig,
+    ServerConfig, TransportConfig, ValidationTokenConfig,
 };
 use rand::Rng;
 use tidecast_proto::layout::MAX_UDP_PAYLOAD;
@@ -28,6 +28,10 @@ pub fn client_config(mut tls: rustls::ClientConfig) -> ClientConfig {
     tls.alpn_protocols = vec![ALPN.to_vec()];
     let mut transport = transport(CONSOLE_WINDOW);
     transport.max_concurrent_bidi_streams(0u8.into()).max_concurrent_uni_streams(1u8.into());
+    // Prompt acknowledgements let a console time the queues on its path.
+    let mut prompt = AckFrequencyConfig::default();
+    prompt.ack_eliciting_threshold(0u8.into());
+    transport.ack_frequency_config(Some(prompt));
     let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).expect(SUITE)));
     config.transport_config(Arc::new(transport));
     config
@@ -42,7 +46,6 @@ pub fn server_config(mut tls: rustls::ServerConfig) -> ServerConfig {
     tokens.sent(0);
     let mut transport = transport(EDGE_WINDOW);
     transport.max_concurrent_bidi_streams(1u8.into()).max_concurrent_uni_streams(0u8.into());
-    transport.congestion_controller_factory(Arc::new(QueueAware));
     let crypto = QuicServerConfig::try_from(tls).expect(SUITE);
     let mut config = ServerConfig::with_crypto(Arc::new(crypto));
     config.transport_config(Arc::new(transport)).validation_token_config(tokens);
@@ -56,6 +59,7 @@ fn transport(window: u32) -> TransportConfig {
     let mut transport = TransportConfig::default();
     transport
         .max_idle_timeout(Some(IDLE.try_into().expect("it is only seconds")))
+        .congestion_controller_factory(Arc::new(QueueAware))
         .initial_rtt(INITIAL_RTT)
         .initial_mtu(MAX_UDP_PAYLOAD as u16)
         .mtu_discovery_config(Some(discovery))

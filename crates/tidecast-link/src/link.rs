@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::{
@@ -16,6 +16,8 @@ use serde::de::DeserializeOwned;
 use tidecast_proto::message::{MAX_NOTICE_LEN, MAX_REQUEST_LEN, Message};
 use tidecast_proto::proof::ProvenBlock;
 use tidecast_proto::varint::WireError;
+
+use crate::congestion::round_trip;
 
 /// Control messages that may wait for a peer that is not reading. Past this, it is dropped.
 const CONTROL_BACKLOG: usize = 128 << 10;
@@ -34,6 +36,8 @@ pub struct Link {
     data: Lane,
     control_out: Vec<u8>,
     data_out: VecDeque<Bytes>,
+    /// Packets sent and lost when the loss was last taken.
+    counted: (u64, u64),
 }
 
 /// A stream, and the start of a message that has not all arrived on it.
@@ -79,6 +83,7 @@ impl Link {
             data,
             control_out,
             data_out,
+            counted: (0, 0),
         }
     }
 
@@ -90,6 +95,25 @@ impl Link {
     /// When [`crate::Port::transmit`] must next be called for it.
     pub fn deadline(&self) -> Option<Instant> {
         self.deadline
+    }
+
+    /// A console's latest round trip, and its least.
+    pub fn round_trip(&self) -> Option<(Duration, Duration)> {
+        round_trip(self.connection.congestion_state())
+    }
+
+    /// The percentage of the packets sent since the last call that were lost.
+    pub fn take_loss(&mut self) -> u8 {
+        let path = self.connection.stats().path;
+        let (sent, lost) =
+            std::mem::replace(&mut self.counted, (path.sent_packets, path.lost_packets));
+        (100 * (path.lost_packets - lost) / (path.sent_packets - sent).max(1)).min(100) as u8
+    }
+
+    /// Asks the peer for an acknowledgement, without waiting for QUIC's timer, which backs off.
+    pub fn ping(&mut self) {
+        self.stirred = true;
+        self.connection.ping();
     }
 
     /// The next thing that happened.

@@ -85,6 +85,8 @@ pub enum Request {
     Allow(u64),
     /// Says that no block has been proven for this long.
     Stalled(Duration),
+    /// Says that a link beyond its own line is queueing, and what percentage channels lose.
+    Crowded(u8),
 }
 
 /// What a console has seen since its last report.
@@ -183,6 +185,8 @@ pub struct Board {
     pub open_tier: u8,
     /// Whether consoles may make up for closed tiers by unicast: they are few, and it has room.
     pub unicast_is_cheap: bool,
+    /// Channels that a crowded shared link has no room for. They can't be joined, and must be left.
+    pub shed: Vec<ChannelIndex>,
     /// How far each channel is through its stripe, in 65,536ths.
     pub positions: Vec<u16>,
 }

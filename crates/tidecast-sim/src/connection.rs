@@ -70,6 +70,12 @@ pub(crate) struct Connection {
     timeouts: u32,
     timer_from: Time,
     last_heard: Time,
+    /// When the newest segment was sent.
+    last_sent: Time,
+    /// The latest round trip, and the least.
+    pub round_trip: Option<(Duration, Duration)>,
+    /// Segments sent and lost since the loss was last taken.
+    counted: (u64, u64),
 }
 
 #[derive(Default)]
@@ -106,6 +112,9 @@ impl Connection {
             timeouts: 0,
             timer_from: now,
             last_heard: now,
+            last_sent: now,
+            round_trip: None,
+            counted: (0, 0),
         }
     }
 
@@ -121,6 +130,12 @@ impl Connection {
     /// Whether the peer has been silent, or has not been reading, for too long.
     pub fn is_over(&self, now: Time) -> bool {
         now - self.last_heard > IDLE || self.streams[0].unsent.len() > 2 * CONTROL_BACKLOG
+    }
+
+    /// The percentage of the segments sent since the last call that were lost.
+    pub fn take_loss(&mut self) -> u8 {
+        let (sent, lost) = std::mem::take(&mut self.counted);
+        (100 * lost / sent.max(1)).min(100) as u8
     }
 
     pub fn take(&mut self, now: Time, body: Body) {
@@ -146,7 +161,13 @@ impl Connection {
                 self.window = (self.window + 0.25 * acked as f64).min(*WINDOW.end());
                 self.lost_lately *= 1.0 - acked as f64 / LOSS_MEMORY;
                 let number = numbers.into_iter().max().unwrap_or_default();
+                if acked > 0 && number + 1 == self.next_number {
+                    let latest = now - self.last_sent;
+                    let least = self.round_trip.map_or(latest, |(_, least)| least.min(latest));
+                    self.round_trip = Some((latest, least));
+                }
                 for (_, segment) in self.in_flight.extract_if(..number, |_, _| true) {
+                    self.counted.1 += 1;
                     self.streams[segment.lane as usize].lost.push_back(segment);
                     self.lost_lately += 1.0;
                     if self.lost_lately > HEAVY_LOSS {
@@ -192,6 +213,7 @@ impl Connection {
             self.in_flight.insert(self.next_number, segment.clone());
             send(Packet { id, body: Body::Segment(self.next_number, segment) });
             self.next_number += 1;
+            (self.last_sent, self.counted.0) = (now, self.counted.0 + 1);
         }
     }
 

@@ -127,6 +127,9 @@ impl Console {
             }
         }
         if let Some((_, connection)) = link.current.as_mut().filter(|_| woken) {
+            if let Some((latest, least)) = connection.round_trip {
+                download.note_round_trip(latest, least);
+            }
             let mut fault = None;
             let read = connection.read::<Notice>(MAX_NOTICE_LEN, &mut |message| {
                 if let Message::Own(notice) = &message {

@@ -58,6 +58,7 @@ impl EdgeLink {
         }
         if let Some((_, connection)) = self.current.as_mut().filter(|(_, c)| c.id == id) {
             self.dialer.heard();
+            self.finished.extend(self.attempts.drain(..).map(|attempt| (attempt.edge, attempt.id)));
             if matches!(body, Body::Close) {
                 self.lose(now);
                 return Some(News::Lost);
@@ -70,6 +71,7 @@ impl EdgeLink {
             self.dialer.rebuffed(now, None);
             return Some(News::Refused);
         }
+        self.close();
         self.dialer.connected();
         self.current = Some((edge, Connection::new(now, id)));
         self.finished.extend(self.attempts.drain(..).map(|attempt| (attempt.edge, attempt.id)));
@@ -78,7 +80,7 @@ impl EdgeLink {
 
     /// Whether it has a connection that should be given up.
     pub fn has_failed(&self, now: Time) -> bool {
-        self.current.as_ref().is_some_and(|(_, c)| self.dialer.edge_is_dead(now) || c.is_over(now))
+        self.current.as_ref().is_some_and(|(_, c)| c.is_over(now))
     }
 
     pub fn tell(&mut self, now: Time, message: &ToEdge<'_>) {

@@ -200,7 +200,8 @@ impl Session {
             0..4 => Request::Join(channel),
             4 | 5 => Request::HasKeys(number),
             6 | 7 => Request::Allow(number),
-            8 | 9 => Request::Stalled(Duration::new(number, 999_999_999)),
+            8 => Request::Stalled(Duration::new(number, 999_999_999)),
+            9 => Request::Crowded(number as u8),
             10..13 => Request::Report(Report {
                 losses: vec![number as u32; rng.random_range(0..=LOSS_BUCKETS)],
                 shortfalls: vec![(channel, number), (number as u16, number)],

@@ -136,6 +136,10 @@ impl Lines for Switchboard<'_, '_> {
         self.jacks[seat].as_ref().is_some_and(|jack| jack.connection.has_room(Lane::Data))
     }
 
+    fn take_loss(&mut self, seat: Seat) -> u8 {
+        self.jacks[seat].as_mut().map_or(0, |jack| jack.connection.take_loss())
+    }
+
     fn supply(&mut self, seat: Seat, message: &ToConsole<'_>, _: Option<&Arc<ProvenBlock>>) {
         self.send(seat, Lane::Data, message);
     }

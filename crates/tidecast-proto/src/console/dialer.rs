@@ -15,10 +15,9 @@ use crate::time::Time;
 
 /// How long one handshake may take before it is abandoned.
 pub const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(6);
-/// How long an edge may leave the console's packets unanswered.
+/// How long an edge may leave the console's packets unanswered before it looks for another.
+/// It keeps the connection meanwhile, since on a bad path that does better than a handshake.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// For this long after one edge fell silent the next gets twice that, as the network may be slow.
-const WARY: Duration = Duration::from_secs(20);
 /// While it has no connection, a console knocks on this many edges, this often.
 const KNOCKS: usize = 6;
 const ROUND: Duration = Duration::from_millis(600);
@@ -53,7 +52,6 @@ pub struct Dialer {
     rebuffs: u32,
     /// When the edge will have been silent for too long.
     gives_up: Option<Time>,
-    wary_until: Time,
     rng: SmallRng,
 }
 
@@ -68,7 +66,6 @@ impl Dialer {
             live: None,
             rebuffs: 0,
             gives_up: None,
-            wary_until: Time::default(),
             rng: SmallRng::seed_from_u64(seed),
         };
         dialer.learn(edges);
@@ -88,6 +85,11 @@ impl Dialer {
 
     /// The calls to make now.
     pub fn dial(&mut self, now: Time) -> Vec<Call> {
+        if self.gives_up.is_some_and(|at| now >= at) && !self.is_searching() {
+            self.lost(now);
+            // Knocks come first, as the path may be at fault and not the edge.
+            self.handshakes = (1, Time::default());
+        }
         let Some(round) = self.next_round else { return Vec::new() };
         let (begun, last) = self.handshakes;
         let may_shake = begun > 0 && now >= last + ROUND * begun.min(SLOWEST_HANDSHAKES);
@@ -123,9 +125,8 @@ impl Dialer {
         self.rebuffs = 0;
     }
 
-    /// The connection was lost, or its edge fell silent.
+    /// The connection was lost.
     pub fn lost(&mut self, now: Time) {
-        self.wary_until = now + WARY;
         let jitter = JITTER.mul_f32(self.rng.random());
         self.start_over(Some(now + jitter));
     }
@@ -141,20 +142,20 @@ impl Dialer {
 
     /// The console sent something that its edge must acknowledge.
     pub fn sent(&mut self, now: Time) {
-        self.gives_up.get_or_insert(now + PATIENCE * if now < self.wary_until { 2 } else { 1 });
+        self.gives_up.get_or_insert(now + PATIENCE);
     }
 
     /// A packet came from the edge.
     pub fn heard(&mut self) {
-        self.gives_up = None;
+        self.start_over(None);
     }
 
-    /// Whether the edge has been silent for too long.
-    pub fn edge_is_dead(&self, now: Time) -> bool {
-        self.gives_up.is_some_and(|at| now >= at)
+    /// Whether it wants a new connection, for want of one or of an answer on it.
+    pub fn is_searching(&self) -> bool {
+        self.next_round.is_some()
     }
 
-    /// When [`Self::dial`] or [`Self::edge_is_dead`] next has news.
+    /// When [`Self::dial`] next has news.
     pub fn deadline(&self) -> Option<Time> {
         self.next_round.or(self.gives_up)
     }

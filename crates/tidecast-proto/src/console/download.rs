@@ -40,10 +40,15 @@ const ASLEEP: Duration = Duration::from_millis(1000);
 /// With no block for this long the console says so, and again after each `STALL_REPEAT`.
 const STALL: Duration = Duration::from_millis(4500);
 const STALL_REPEAT: Duration = Duration::from_millis(1100);
+/// Once it is owed an answer it asks this often. Fresh packets get lost ones sent again, both ways,
+/// while QUIC's own timers back off.
+const INSIST: Duration = Duration::from_millis(300);
 /// The longest that it holds its peace once its edge has said that it is busy.
 const BUSY_WAIT: Duration = Duration::from_millis(2200);
 /// An edge that owes a block or a refusal is left for another after this long.
 const ANSWER_PATIENCE: Duration = Duration::from_millis(1500);
+/// It is kept until the console's silence is this long, as it may yet beat a handshake.
+const LAST_CHANCE: Duration = Duration::from_millis(7600);
 /// An edge that has sent no block for this long is left for another.
 const HOPELESS: Duration = Duration::from_secs(20);
 /// How long an edge has to answer a hello.
@@ -93,6 +98,8 @@ pub struct Download {
     next_report: Time,
     next_board: Time,
     next_stall: Time,
+    complained: Time,
+    next_crowded: Time,
     /// Since when the edge has owed an answer to a complaint.
     unanswered: Option<Time>,
     /// When the last refusal's retry time ended, or else the start.
@@ -127,6 +134,8 @@ impl Download {
             next_report: now,
             next_board: now,
             next_stall: now,
+            complained: now,
+            next_crowded: now,
             unanswered: None,
             waiting_since: now,
             nudged_for: now,
@@ -222,6 +231,13 @@ impl Download {
         self.line.note(arrived, len);
     }
 
+    /// Notes the connection's latest round trip, and its least.
+    pub fn note_round_trip(&mut self, latest: Duration, least: Duration) {
+        if let Some(transfer) = &mut self.transfer {
+            transfer.crowding.note_round_trip(latest, least);
+        }
+    }
+
     /// Takes in a multicast datagram, which it overwrites.
     pub fn hear_channel(&mut self, arrived: Time, packet: &mut [u8]) {
         self.line.note(arrived, packet.len());
@@ -254,7 +270,7 @@ impl Download {
             (Message::Own(Notice::Board(board)), Some(transfer)) => {
                 check_board(&board, transfer.tuner.stripes().len())?;
                 transfer.tuner.keyring.refine(now, board.at);
-                transfer.tuner.board = board;
+                transfer.take_board(now, board);
             }
             (Message::Own(Notice::Epoch { sequence, start, end }), Some(transfer)) => {
                 transfer.tuner.keyring.note_epoch(sequence, start, end);
@@ -304,6 +320,7 @@ impl Download {
         }
         if let Some((since, false)) = self.connection
             && now - since.max(self.awake_since) > OFFER_PATIENCE
+            && !self.transfer.as_ref().is_some_and(|t| t.crowding.is_path_bad(now))
         {
             self.hang_up(Duration::ZERO);
         }
@@ -369,6 +386,11 @@ impl Download {
             (self.last_report, self.next_report) = (now, now + interval);
         }
 
+        if let Some(loss) = transfer.crowding.verdict().filter(|_| now >= self.next_crowded) {
+            outbox.send(Request::Crowded(loss));
+            self.next_crowded = now + REPORT_INTERVAL;
+        }
+
         let waited = now - transfer.last_proven.max(self.awake_since);
         let stalled = waited >= STALL;
         let complain = stalled && now >= self.next_stall;
@@ -377,15 +399,20 @@ impl Download {
         }
         transfer.send_orders(allowed, stalled, outbox);
         if complain {
-            outbox.send(Request::Stalled(waited));
             self.next_stall = now + STALL_REPEAT;
+        }
+        if complain || (stalled && self.unanswered.is_some() && now - self.complained >= INSIST) {
+            outbox.send(Request::Stalled(waited));
+            self.complained = now;
         }
         if outbox.flush_at.is_some_and(|at| now >= at) {
             outbox.flush();
         }
         self.unanswered =
             self.unanswered.or(complain.then_some(now)).filter(|_| waited >= TOO_LONG);
-        let mute = self.unanswered.is_some_and(|since| now - since > ANSWER_PATIENCE);
+        let mute = self.unanswered.is_some_and(|since| now - since > ANSWER_PATIENCE)
+            && waited.min(now - self.waiting_since) > LAST_CHANCE
+            && !transfer.crowding.is_path_bad(now);
         if mute || (waited.min(now - since) > HOPELESS && self.cap_bps.is_none()) {
             self.hang_up(Duration::ZERO);
         }
@@ -431,7 +458,7 @@ impl Download {
             max_joined_count: MAX_GRANTS as u64,
         }));
         transfer.tuner.keyring.anchor(now, offer.now);
-        transfer.tuner.board = offer.board;
+        transfer.take_board(now, offer.board);
         transfer.tuner.reconnected(now, &mut self.outbox);
         self.next_report = now + REPORT_INTERVAL.mul_f32(self.rng.random_range(0.1..1.0));
         (self.next_board, self.next_stall) = (now + BOARD_INTERVAL, now);

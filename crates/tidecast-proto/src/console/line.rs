@@ -24,7 +24,7 @@ const SMALLEST_TIMED: usize = 600;
 pub(super) struct Line {
     /// Bits of all packets that have arrived.
     pub bits: u64,
-    last_arrival: Time,
+    pub last_arrival: Time,
     started: Time,
     samples: Vec<f32>,
     fresh: bool,
@@ -68,7 +68,12 @@ impl Line {
     /// If a measurement has ended since the last call, the least of the last few, in bits a
     /// second. Reordering can make one too high, but hardly several running.
     pub fn measurement(&mut self) -> Option<f32> {
-        std::mem::take(&mut self.fresh).then(|| self.recent.into_iter().fold(f32::MAX, f32::min))
+        std::mem::take(&mut self.fresh).then(|| self.lately())
+    }
+
+    /// The least of the last few measurements.
+    pub fn lately(&self) -> f32 {
+        self.recent.into_iter().fold(f32::MAX, f32::min)
     }
 
     /// What the gaps so far suggest. With few of them, it may be far too low.

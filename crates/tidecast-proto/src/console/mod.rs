@@ -6,6 +6,7 @@
 mod account;
 mod channel;
 mod congestion;
+mod crowding;
 mod dialer;
 mod download;
 mod event;

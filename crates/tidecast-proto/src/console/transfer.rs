@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::account::Account;
 use super::congestion::Congestion;
+use super::crowding::Crowding;
 use super::ledger::Ledger;
 use super::line::Line;
 use super::outbox::{Outbox, Output};
@@ -14,7 +15,7 @@ use crate::assembler::Added;
 use crate::block_set::BlockSet;
 use crate::ids::BlockIndex;
 use crate::layout::{Layout, SYMBOLS_PER_SLOT};
-use crate::message::{LOSS_BUCKETS, MAX_FETCHES, Offer, Report, Request};
+use crate::message::{Board, LOSS_BUCKETS, MAX_FETCHES, Offer, Report, Request};
 use crate::packet::{channel_id_of, symbol_of};
 use crate::time::Time;
 
@@ -26,6 +27,9 @@ const BUDGET_STEP: f64 = 0.012;
 const STARVED: f64 = 0.5;
 /// Whole blocks are on order for this much of the line.
 const ORDER_AHEAD: Duration = Duration::from_millis(300);
+const FEWEST_ON_ORDER: usize = 3;
+/// The share of its line that it asks for by unicast while a shared link is swamped.
+const TRICKLE: f64 = 0.02;
 /// Multicast has this long to come back before unicast takes over.
 const FALLBACK_WAIT: Duration = Duration::from_millis(250);
 /// With this little of the download left, repair no longer waits for a report.
@@ -35,6 +39,8 @@ const LAST_MOMENT: Duration = Duration::from_millis(500);
 /// Each stall orders twice as many blocks as the last, up to this many, so that a console whose
 /// channels keep missing its last blocks does not crawl at one block a stall.
 const LARGEST_RESCUE: usize = 32;
+/// How long the other consoles take to hear that channels have closed, and to leave them.
+const SHEDDING: Duration = Duration::from_secs(2);
 
 pub(super) struct Transfer {
     pub layout: Layout,
@@ -42,6 +48,9 @@ pub(super) struct Transfer {
     pub tuner: Tuner,
     pub account: Account,
     congestion: Congestion,
+    pub crowding: Crowding,
+    /// Whether it has backed off for a shared link, which the fleet may yet relieve.
+    yielded: bool,
     /// The line's rate, as far as it is known.
     pub line_bps: f64,
     fastest_bps: f64,
@@ -76,6 +85,8 @@ impl Transfer {
             tuner,
             account: Account::default(),
             congestion: Congestion::new(now),
+            crowding: Crowding::default(),
+            yielded: false,
             line_bps: offer.slowest_line_bps.max(1) as f64,
             fastest_bps: offer.fastest_line_bps.max(1) as f64,
             measured: false,
@@ -118,6 +129,7 @@ impl Transfer {
         let first = reception.last_heard.is_none();
         let step = reception.note(arrived, opened.number, &self.layout);
         self.congestion.note(arrived, step.expected, step.received);
+        self.crowding.note_packet(step.missed);
         self.trust.note_packet(arrived);
         self.account.channel_packets += 1;
         self.account.lost += step.missed;
@@ -188,6 +200,17 @@ impl Transfer {
         true
     }
 
+    /// Takes in a board. Once the fleet rations a shared link, backing off for it only wastes time.
+    pub fn take_board(&mut self, now: Time, board: Board) {
+        let old = std::mem::replace(&mut self.tuner.board, board);
+        if old.shed != self.tuner.board.shed {
+            self.tuner.plan_at = now;
+            if std::mem::take(&mut self.yielded) {
+                self.congestion = Congestion::new(now + SHEDDING);
+            }
+        }
+    }
+
     /// Brings the line's rate and the budget for channels up to date.
     pub fn measure(&mut self, now: Time, line: &mut Line, allowed: Allowed) {
         let flowing = self.tuner.flowing_bps() as f64;
@@ -210,6 +233,8 @@ impl Transfer {
                 self.congestion.back_off(now, loss, flowing);
             }
         }
+        self.crowding.review(now, line, self.line_bps);
+        self.yielded |= self.congestion.ceiling_bps.is_some() && self.crowding.verdict().is_some();
         self.congestion.recover(now, self.line_bps);
 
         let budget = self.usable_bps(allowed) * (1.0 - self.reserve());
@@ -245,7 +270,10 @@ impl Transfer {
         } else if now >= self.tuner.plan_at {
             let unicast = self.tuner.plan(now, self.budget_bps as u64, &mut self.ledger, outbox);
             if outbox.connected && !falling_back {
-                unicast.into_iter().for_each(|block| self.ledger.order(block));
+                // Orders can't be taken back, and shed channels will return.
+                let room = FEWEST_ON_ORDER.saturating_sub(self.ledger.on_order());
+                let most = if self.tuner.board.shed.is_empty() { usize::MAX } else { room };
+                unicast.into_iter().take(most).for_each(|block| self.ledger.order(block));
             }
         }
         if !outbox.connected {
@@ -277,6 +305,7 @@ impl Transfer {
         let free = usable * 0.998 - self.tuner.planned_bps.max(self.tuner.flowing_bps()) as f64;
         let least = if stalled { 0.5 } else { 1.5 * self.reserve() };
         let allowance = free.max(usable * least);
+        let allowance = if self.crowding.is_swamped() { usable * TRICKLE } else { allowance };
         let moved = self.allowed_bps.is_none_or(|told| (allowance - told).abs() > usable * 0.01);
         if moved && self.ledger.on_order() > 0 {
             self.allowed_bps = Some(allowance);
@@ -343,7 +372,8 @@ impl Transfer {
     /// Keeps whole blocks on order, those that no joined channel is bringing first.
     fn order_ahead(&mut self, allowed: Allowed) {
         let bytes = self.usable_bps(allowed) / 8.0 * ORDER_AHEAD.as_secs_f64();
-        let window = (bytes as usize / self.layout.block_size()).clamp(3, MAX_FETCHES / 2);
+        let window =
+            (bytes as usize / self.layout.block_size()).clamp(FEWEST_ON_ORDER, MAX_FETCHES / 2);
         if self.ledger.on_order() > window * 2 / 3 {
             return;
         }

@@ -442,7 +442,7 @@ impl Tuner {
             && !self.avoided.contains_key(&index);
         ChannelView {
             position: position::advance(&self.layout, stripe, self.board.parity, from, elapsed),
-            open: joined || granted || obtainable,
+            open: (joined || granted || obtainable) && !self.board.shed.contains(&index),
             joined,
             granted: joined || granted,
         }

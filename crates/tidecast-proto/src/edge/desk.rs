@@ -121,7 +121,12 @@ impl Desk {
                 self.admit(moment, seat, (&token, name), blocks, lines)
             }
             (Some(Occupant::Visitor { .. }), _) => Err(Refusal::Misbehaved),
-            (Some(Occupant::Member(member)), message) => {
+            (Some(Occupant::Member(member)), mut message) => {
+                // A console can't see what unicast loses, and may be on no channel.
+                if let Message::Own(Request::Crowded(percent)) = &mut message {
+                    let unicast = lines.take_loss(seat);
+                    *percent = if *percent == 0 { unicast } else { *percent };
+                }
                 standing(moment, &self.outlook, &member.console, &member.name).and_then(|_| {
                     let context = (moment, &*self.hub, &*self.outlook);
                     let heard =
@@ -204,7 +209,7 @@ impl Desk {
             return Err(Refusal::Overloaded);
         }
         let provider = &self.hub.provider;
-        if provider.slowest_line_bps < provider.fastest_line_bps {
+        if provider.slowest_line_bps < provider.fastest_line_bps && board.shed.is_empty() {
             lines.tell(seat, &ToConsole::Padding(PROBE_BYTES));
         }
         let offer = Offer {

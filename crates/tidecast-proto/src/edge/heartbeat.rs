@@ -26,6 +26,15 @@ pub enum Item {
         /// The sum of the rates of its consoles with fetches waiting.
         unicast_demand_bps: u64,
     },
+    /// What it makes of the shared links.
+    Links {
+        /// What its consoles have said since the last heartbeat.
+        poll: Poll,
+        /// The unicast that it has sent since then, in bits.
+        unicast_bits: u64,
+        /// What it takes the narrowest link to carry.
+        capacity_bps: u64,
+    },
     /// Its consoles of a title.
     Takers {
         /// The title.
@@ -73,6 +82,25 @@ pub enum Item {
         /// The channel.
         channel: ChannelIndex,
     },
+}
+
+/// Consoles' word on whether a shared link is crowded.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Poll {
+    /// How many reported.
+    pub reports: u32,
+    /// How many lose packets to a queue beyond their own lines.
+    pub crowded: u32,
+    /// The sum of the percentages that those lose.
+    pub lost_percent: u32,
+}
+
+impl Poll {
+    pub(super) fn add(&mut self, other: Self) {
+        self.reports = self.reports.saturating_add(other.reports);
+        self.crowded = self.crowded.saturating_add(other.crowded);
+        self.lost_percent = self.lost_percent.saturating_add(other.lost_percent);
+    }
 }
 
 /// Packs items into as few heartbeats as hold them.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use super::heartbeat::Poll;
 use super::stats::Stats;
 use crate::catalogue::{Provider, Title};
 use crate::ids::ChannelIndex;
@@ -43,6 +44,8 @@ pub(super) struct Tally {
     pub unicast_demand_bps: u64,
     /// Set when a channel gains its first member here, so that its sender hears at once.
     pub news: bool,
+    /// What consoles have said of the shared links since the last heartbeat.
+    pub poll: Poll,
 }
 
 #[derive(Default)]

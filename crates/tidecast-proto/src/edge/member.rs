@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::Moment;
 use super::fetches::Fetches;
 use super::grants::{Grants, Tell};
+use super::heartbeat::Poll;
 use super::hub::{Hub, Outlook};
 use super::lineup::Lineup;
 use crate::frame::{self, Frame};
@@ -32,6 +33,10 @@ const BUSY_RETRY: Duration = Duration::from_secs(2);
 const URGENT_INTERVAL: Duration = Duration::from_secs(2);
 /// However little a console allows, this much keeps its queue from hanging for ever.
 const LEAST_ALLOWANCE_BPS: u64 = 16_000;
+/// A console counts in the poll on shared links once in this long, however often it speaks.
+const POLL_INTERVAL: Duration = Duration::from_millis(1500);
+/// A queue that loses less than this percentage is not worth closing channels for.
+const CROWDED_PERCENT: u8 = 4;
 
 pub(super) struct Member {
     pub console: ConsoleId,
@@ -44,10 +49,14 @@ pub(super) struct Member {
     /// What it now adds to the edge's demand for unicast.
     demand_bps: u64,
     last_report: Time,
+    /// How many channels were shed in its last board.
+    told_shed: usize,
     joins: Pacer,
     messages: Pacer,
     boards: Pacer,
     urgencies: Pacer,
+    polls: Pacer,
+    votes: Pacer,
 }
 
 /// The console broke the protocol or a limit.
@@ -58,7 +67,7 @@ impl Member {
         hub.tally().title(&lineup.title).takers += 1;
         let mut fetches = Fetches::default();
         fetches.allowance_bps = hub.provider.slowest_line_bps;
-        let (grants, joins, messages, boards, urgencies) = Default::default();
+        let (grants, joins, messages, boards, urgencies, polls, votes) = Default::default();
         Self {
             console,
             name,
@@ -68,10 +77,13 @@ impl Member {
             urgent: false,
             demand_bps: 0,
             last_report: now,
+            told_shed: 0,
             joins,
             messages,
             boards,
             urgencies,
+            polls,
+            votes,
         }
     }
 
@@ -147,7 +159,18 @@ impl Member {
                     }));
                 }
             }
+            Message::Own(Request::Crowded(percent)) => {
+                if percent >= CROWDED_PERCENT
+                    && self.votes.try_spend(moment.now, POLL_INTERVAL, Duration::ZERO)
+                {
+                    let lost_percent = percent.min(100).into();
+                    hub.tally().poll.add(Poll { reports: 0, crowded: 1, lost_percent });
+                }
+            }
             _ => return Err(Violation),
+        }
+        if self.missed_rationing(outlook) {
+            self.send_board(moment.now, outlook, tell);
         }
         self.count_demand(hub);
         Ok(())
@@ -161,7 +184,8 @@ impl Member {
     ) -> Result<(), Violation> {
         let title = &self.lineup.title;
         let stripe = title.stripes.get(usize::from(channel)).ok_or(Violation)?;
-        let open = outlook.boards.get(&title.number).is_some_and(|b| stripe.tier <= b.open_tier);
+        let board = outlook.boards.get(&title.number);
+        let open = board.is_some_and(|b| stripe.tier <= b.open_tier && !b.shed.contains(&channel));
         let granted = open
             && self.joins.try_spend(moment.now, JOIN_COST, BURST)
             && self.grants.grant(channel, (moment, hub, &self.lineup), tell);
@@ -176,10 +200,17 @@ impl Member {
         Ok(())
     }
 
+    /// Whether channels have been shed or restored since its last board.
+    fn missed_rationing(&self, outlook: &Outlook) -> bool {
+        let board = outlook.boards.get(&self.lineup.title.number);
+        board.is_some_and(|board| board.shed.len() != self.told_shed)
+    }
+
     fn send_board(&mut self, now: Time, outlook: &Outlook, tell: Tell<'_>) {
         if let Some(board) = outlook.boards.get(&self.lineup.title.number)
             && self.boards.try_spend(now, BOARD_INTERVAL, BURST)
         {
+            self.told_shed = board.shed.len();
             tell(ToConsole::Own(Notice::Board(board.as_ref().clone())));
         }
     }
@@ -201,6 +232,9 @@ impl Member {
             return Err(Violation);
         }
         hub.stats.reports.add(1);
+        if self.polls.try_spend(now, POLL_INTERVAL, Duration::ZERO) {
+            hub.tally().poll.add(Poll { reports: 1, ..Poll::default() });
+        }
         let elapsed = (now - std::mem::replace(&mut self.last_report, now)).min(LONGEST_REPORT);
         let blocks: f32 = report.losses.iter().map(|count| *count as f32).sum();
         if !self.grants.is_member() {

@@ -4,6 +4,7 @@
 //! edges, and any number of [`Desk`]s, each of which serves some of its consoles. They meet in
 //! a [`Hub`].
 
+mod capacity;
 mod carousel;
 mod desk;
 mod duty;
@@ -95,6 +96,8 @@ pub trait Lines {
     /// Sends a message on the data stream. If its symbols are part of a `whole` block that is on
     /// its way, they may be held by reference.
     fn supply(&mut self, seat: Seat, message: &ToConsole<'_>, whole: Option<&Arc<ProvenBlock>>);
+    /// The percentage of the packets sent since the last call that were lost.
+    fn take_loss(&mut self, seat: Seat) -> u8;
     /// Closes the connection. The desk has already forgotten it.
     fn close(&mut self, seat: Seat);
     /// The identity in a token that the fleet signed and that has not expired.

@@ -62,17 +62,19 @@ impl Programme {
         self.takers.values().fold(0, |sum, (count, _)| sum.saturating_add(*count))
     }
 
-    /// The sum of the rates of channels with members.
-    pub fn active_bps(&self) -> u64 {
-        let channels = self.lineup.title.stripes.iter().zip(&self.duties);
-        channels.filter(|(_, duty)| duty.members() > 0).map(|(stripe, _)| stripe.rate_bps).sum()
+    /// The sum of the rates of channels with members, less those that are shed if they are `muted`.
+    pub fn active_bps(&self, muted: bool) -> u64 {
+        let active = (0..).zip(&self.duties).filter(|(channel, duty)| {
+            duty.members() > 0 && !(muted && self.board.shed.contains(channel))
+        });
+        active.map(|(channel, _)| self.lineup.title.stripes[usize::from(channel)].rate_bps).sum()
     }
 
     /// Takes in an item about this title, from another edge or from this one.
     pub fn hear(&mut self, now: Time, from: EdgeId, item: &Item) {
         let duties = &mut self.duties;
         match *item {
-            Item::Edge { .. } => {}
+            Item::Edge { .. } | Item::Links { .. } => {}
             Item::Takers { count, ref losses, .. } => {
                 self.takers.insert(from, (count, now));
                 self.last_taken = now;
@@ -160,6 +162,7 @@ impl Programme {
         me: EdgeId,
         open_tier: u8,
         unicast_has_room: bool,
+        shed: Vec<ChannelIndex>,
     ) {
         let (now, fleet_now) = at;
         self.takers.retain(|_, (_, heard)| now - *heard < ORPHAN_GRACE);
@@ -176,7 +179,7 @@ impl Programme {
             && title.stripes.iter().any(|stripe| stripe.tier > open_tier);
         let positions = positions.collect();
         self.board =
-            Arc::new(Board { at: fleet_now, parity, open_tier, unicast_is_cheap, positions });
+            Arc::new(Board { at: fleet_now, parity, open_tier, unicast_is_cheap, shed, positions });
         self.parity = parity;
     }
 }

@@ -1,12 +1,17 @@
 //! Shares the links out between titles' channels, and between edges' unicast.
 
 use crate::catalogue::{Provider, Stripe};
+use crate::ids::ChannelIndex;
 use crate::plan;
 
 /// The share of the narrowest link that channels and unicast may fill together.
 const LINK_FILL: f64 = 0.94;
 /// The share of it that unicast always has, so that repair never stops.
 const UNICAST_FLOOR: f64 = 0.05;
+/// The share of a crowded link that the lowest tiers may take.
+const LOWEST_TIERS: f64 = 0.85;
+/// Channels that ask this many times what a crowded link carries drown out the word to leave them.
+const SWAMPED: f64 = 1.25;
 /// More tiers open while channels take less than this share of their budget.
 const ROOMY: f64 = 0.85;
 const MOST_LEEWAY: f64 = 4.0;
@@ -18,18 +23,28 @@ pub(super) struct Rationing {
     /// [`plan::open_tiers`] costs every taker as the fastest line, which leaves much of the budget
     /// unused. It is given this many times the budget, for as long as what really flows fits.
     leeway: f64,
+    /// What the narrowest link is taken to carry now.
+    pub link_bps: u64,
 }
 
 impl Rationing {
     pub fn new(provider: Provider) -> Self {
-        Self { provider, leeway: 1.0 }
+        Self { provider, leeway: 1.0, link_bps: provider.narrowest_link_bps }
+    }
+
+    /// Whether the narrowest link carries less than the operator said.
+    fn is_rationed(&self) -> bool {
+        self.link_bps < self.provider.narrowest_link_bps
     }
 
     /// Each title's highest open tier, while channels with members take `multicast_bps` in all.
     pub fn open_tiers(&mut self, titles: &[(&[Stripe], u32)], multicast_bps: u64) -> Vec<u8> {
+        if self.is_rationed() {
+            self.leeway = 1.0;
+        }
         let widened = |bps: u64| (bps as f64 * self.leeway) as u64;
         let (backbone_bps, narrowest_link_bps) =
-            (widened(self.provider.backbone_bps), widened(self.provider.narrowest_link_bps));
+            (widened(self.provider.backbone_bps), widened(self.link_bps));
         let tiers = plan::open_tiers(
             titles,
             &Provider { backbone_bps, narrowest_link_bps, ..self.provider },
@@ -47,9 +62,40 @@ impl Rationing {
         tiers
     }
 
+    /// Each title's channels that a crowded link has no room for: those above its open tier, and
+    /// if the lowest tiers don't fit either, a like share of each.
+    pub fn shed(&self, titles: &[(&[Stripe], u32)], tiers: &[u8]) -> Vec<Vec<ChannelIndex>> {
+        if !self.is_rationed() {
+            return vec![Vec::new(); titles.len()];
+        }
+        let lowest = |stripes: &[Stripe]| -> f64 {
+            stripes.iter().filter(|s| s.tier == 0).map(|s| s.rate_bps as f64).sum()
+        };
+        let wanted = titles.iter().map(|(stripes, takers)| {
+            lowest(stripes).min(f64::from(*takers) * self.provider.fastest_line_bps as f64)
+        });
+        let share = self.link_bps as f64 * LOWEST_TIERS / wanted.sum::<f64>().max(1.0);
+        let shed = titles.iter().zip(tiers).map(|((stripes, _), open)| {
+            let mut room = lowest(stripes) * share;
+            let channels = (0..).zip(*stripes).filter(|(_, stripe)| {
+                let rate = stripe.rate_bps as f64;
+                let fits = stripe.tier == 0 && rate <= room;
+                room -= if fits { rate } else { 0.0 };
+                !fits && (stripe.tier == 0 || stripe.tier > *open)
+            });
+            channels.map(|(channel, _)| channel).collect()
+        });
+        shed.collect()
+    }
+
+    /// Whether shed channels must stop at once, when channels with members take `multicast_bps`.
+    pub fn is_swamped(&self, multicast_bps: u64) -> bool {
+        self.is_rationed() && multicast_bps as f64 > self.link_bps as f64 * SWAMPED
+    }
+
     /// One edge's part of what channels leave of the narrowest link, by its part of the demand.
     pub fn unicast_bps(&self, multicast_bps: u64, own_demand_bps: u64, others: &[u64]) -> u64 {
-        let link = self.provider.narrowest_link_bps as f64;
+        let link = self.link_bps as f64;
         let spare = (link * LINK_FILL - multicast_bps as f64).max(link * UNICAST_FLOOR);
         let demand = others.iter().fold(own_demand_bps as f64, |sum, bps| sum + *bps as f64);
         let by_demand = own_demand_bps as f64 / demand.max(1.0);
@@ -79,6 +125,22 @@ mod tests {
         let cautious = after(1, 0);
         assert!(after(100, 300_000_000) > cautious);
         assert_eq!(after(100, 800_000_000), cautious);
+    }
+
+    #[test]
+    fn what_is_not_shed_fits_a_crowded_link_however_slow() {
+        let stripes = plan::derive(64 << 20, &PROVIDER, None).stripes;
+        let (titles, mut rationing) = (vec![(&stripes[..], 500); 3], Rationing::new(PROVIDER));
+        for link_bps in [500_000_000, 100_000_000, 10_000_000] {
+            rationing.link_bps = link_bps;
+            let tiers = rationing.open_tiers(&titles, 0);
+            let kept = |shed: &Vec<ChannelIndex>| -> u64 {
+                let kept = (0..).zip(&stripes).filter(|(channel, _)| !shed.contains(channel));
+                kept.map(|(_, stripe)| stripe.rate_bps).sum()
+            };
+            let kept: u64 = rationing.shed(&titles, &tiers).iter().map(kept).sum();
+            assert!((link_bps / 2..link_bps).contains(&kept), "{kept} of {link_bps}");
+        }
     }
 
     #[test]

@@ -9,6 +9,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::capacity::Capacity;
 use super::carousel::Turn;
 use super::duty::SILENCE;
 use super::heartbeat::{self, Item};
@@ -39,6 +40,13 @@ pub struct Station {
     peers: BTreeMap<EdgeId, Peer>,
     programmes: BTreeMap<u32, Programme>,
     rationing: Rationing,
+    capacity: Capacity,
+    /// Whether shed channels are silent, though they still have members.
+    muted: bool,
+    /// Other edges' own estimates of the narrowest link.
+    estimates: BTreeMap<EdgeId, u64>,
+    /// The fleet's unicast since the last heartbeat, and this edge's count of bytes then.
+    unicast: (u64, u64),
     draining: bool,
     ready: bool,
     last_in_touch: Option<Time>,
@@ -63,6 +71,10 @@ impl Station {
             me,
             source,
             rationing: Rationing::new(hub.provider),
+            capacity: Capacity::default(),
+            muted: false,
+            estimates: BTreeMap::new(),
+            unicast: (0, 0),
             hub,
             peers: BTreeMap::new(),
             programmes: BTreeMap::new(),
@@ -101,10 +113,13 @@ impl Station {
         let mut due = self.last_review + REVIEW;
         let Some((_, epoch)) = moment.lease().filter(|_| self.ready) else { return due };
         for programme in self.programmes.values_mut().filter(|p| !p.is_quiet(now)) {
-            let Programme { lineup, duties, parity, .. } = programme;
+            let Programme { lineup, duties, parity, board, .. } = programme;
             let mut turn = Turn { now, lineup, epoch, parity: *parity, blocks, air };
             for (channel, duty) in (0..=ChannelIndex::MAX).zip(duties) {
                 let Some(carousel) = &mut duty.carousel else { continue };
+                if self.muted && board.shed.contains(&channel) {
+                    continue;
+                }
                 let (sealed, repair) = carousel.transmit(&mut turn, &mut self.buffer);
                 if sealed > 0 {
                     let group = lineup.group(channel, self.source);
@@ -124,6 +139,11 @@ impl Station {
                 let hears_me = hears.contains(&self.me);
                 let peer = Peer { heard: now, hears_me, ready, lacks, unicast_demand_bps };
                 self.peers.insert(from, peer);
+            }
+            Item::Links { poll, unicast_bits, capacity_bps } => {
+                self.capacity.hear(now, poll);
+                self.unicast.0 = self.unicast.0.saturating_add(unicast_bits);
+                self.estimates.insert(from, capacity_bps);
             }
             Item::Takers { title, .. }
             | Item::Members { title, .. }
@@ -176,6 +196,7 @@ impl Station {
         }
         self.review_duties(now, fleet_now);
         if beat {
+            items.push(self.review_links(now));
             self.publish_outlook(now, fleet_now, unicast_demand_bps);
         }
         heartbeat::encode(&items).into_iter().for_each(|heartbeat| air.broadcast(heartbeat));
@@ -229,22 +250,48 @@ impl Station {
         self.hub.stats.channels_sending.set(sending as u64);
     }
 
+    /// Brings the narrowest link's rate up to date, and returns this edge's word on it.
+    fn review_links(&mut self, now: Time) -> Item {
+        let poll = std::mem::take(&mut self.hub.tally().poll);
+        let sent = self.hub.stats.unicast_bytes.get();
+        let (others_bits, sent_before) = std::mem::replace(&mut self.unicast, (0, sent));
+        let unicast_bits = 8 * (sent - sent_before);
+        let unicast_bps = (others_bits as f64 + unicast_bits as f64) / BEAT.as_secs_f64();
+        let load_bps = self.multicast_bps(now, self.muted).saturating_add(unicast_bps as u64);
+        let configured_bps = self.hub.provider.narrowest_link_bps;
+        self.capacity.hear(now, poll);
+        let capacity_bps = self.capacity.review(now, load_bps, configured_bps);
+        // All go by the first edge's estimate, as a tier that is open at one edge loads the link.
+        self.estimates.retain(|edge, _| self.peers.contains_key(edge));
+        let first = self.estimates.range(..self.me).next();
+        self.rationing.link_bps = first.map_or(capacity_bps, |(_, bps)| configured_bps.min(*bps));
+        self.hub.stats.link_estimate_bps.set(self.rationing.link_bps);
+        Item::Links { poll, unicast_bits, capacity_bps }
+    }
+
+    fn multicast_bps(&self, now: Time, muted: bool) -> u64 {
+        self.programmes.values().filter(|p| !p.is_quiet(now)).map(|p| p.active_bps(muted)).sum()
+    }
+
     fn publish_outlook(&mut self, now: Time, fleet_now: FleetTime, own_demand_bps: u64) {
+        let multicast_bps = self.multicast_bps(now, self.muted);
         let mut busy: Vec<_> = self.programmes.values_mut().filter(|p| !p.is_quiet(now)).collect();
         let titles: Vec<_> =
             busy.iter().map(|p| (&p.lineup.title.stripes[..], p.takers())).collect();
-        let multicast_bps: u64 = busy.iter().map(|programme| programme.active_bps()).sum();
         let tiers = self.rationing.open_tiers(&titles, multicast_bps);
+        let shed = self.rationing.shed(&titles, &tiers);
         let others: Vec<_> = self.peers.values().map(|peer| peer.unicast_demand_bps).collect();
         let unicast_bps = self.rationing.unicast_bps(multicast_bps, own_demand_bps, &others);
-        for (programme, open_tier) in busy.iter_mut().zip(tiers) {
+        for ((programme, open_tier), shed) in busy.iter_mut().zip(tiers).zip(shed) {
             programme.take_stock(
                 (now, fleet_now),
                 self.me,
                 open_tier,
                 own_demand_bps < unicast_bps,
+                shed,
             );
         }
+        self.muted = self.rationing.is_swamped(self.multicast_bps(now, false));
         self.hub.publish(Outlook {
             in_touch: self.last_in_touch.is_some_and(|at| now - at < OUT_OF_TOUCH),
             draining: self.draining,

@@ -83,6 +83,8 @@ stats! {
     Gauge channels_sending,
     /// Bits a second that this edge may now send by unicast.
     Gauge unicast_budget_bps,
+    /// Bits a second that the narrowest link is taken to carry. It falls while the link is crowded.
+    Gauge link_estimate_bps,
     /// Milliseconds from the last epoch's first key handed out to its last scheduled confirmation.
     Gauge key_handout_ms,
     /// Join requests that were refused and sent to unicast.

@@ -45,6 +45,10 @@ impl Lines for Transcript {
         true
     }
 
+    fn take_loss(&mut self, _: Seat) -> u8 {
+        0
+    }
+
     fn supply(&mut self, seat: Seat, _: &ToConsole<'_>, _: Option<&Arc<ProvenBlock>>) {
         self.0.push((seat, Told::Symbols));
     }
