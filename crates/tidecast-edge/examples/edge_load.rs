@@ -160,7 +160,11 @@ fn members(edge: &Edge, count: usize) -> Outcome<()> {
     for console in 0..count {
         crowd.run_until(began, Duration::from_secs_f64(console as f64 / ARRIVALS_A_SECOND))?;
         let mut link = crowd.port.connect(Instant::now(), &config, server)?;
-        let hello = Request::Hello { token: edge.token(console)?, name: edge.title.clone() };
+        let hello = Request::Hello {
+            token: edge.token(console)?,
+            name: edge.title.clone(),
+            wants_probe: true,
+        };
         link.tell(&ToEdge::Own(hello));
         crowd.port.transmit(Instant::now(), &mut link, &mut crowd.socket);
         crowd.members.push(StandIn { link, channels: Vec::new() });

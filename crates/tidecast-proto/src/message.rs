@@ -72,6 +72,8 @@ pub enum Request {
         token: String,
         /// The title that it wants.
         name: Name,
+        /// Asks for padding to time. A console that knows its line's rate is answered sooner without.
+        wants_probe: bool,
     },
     /// Asks for a channel's announcement, keys and `MC_JOIN`.
     Join(ChannelIndex),

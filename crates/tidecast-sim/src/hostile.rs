@@ -78,7 +78,11 @@ impl Hostile {
             if let Arrival::Unicast(packet) = arrival
                 && let Some(News::Connected) = self.link.take(now, packet)
             {
-                let hello = Request::Hello { token: self.index.to_string(), name: title_name() };
+                let hello = Request::Hello {
+                    token: self.index.to_string(),
+                    name: title_name(),
+                    wants_probe: true,
+                };
                 self.link.tell(now, &Message::Own(hello));
                 self.session = None;
             }
@@ -235,7 +239,7 @@ impl Session {
                     max_joined_count: varint,
                 }));
             }
-            _ => Request::Hello { token: String::new(), name: title_name() },
+            _ => Request::Hello { token: String::new(), name: title_name(), wants_probe: true },
         })
     }
 }

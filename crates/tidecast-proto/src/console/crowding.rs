@@ -16,6 +16,7 @@ const FULL: f64 = 0.92;
 const OWN_LOSS_STEP: f64 = 0.02;
 /// Past this share lost, the path is bad for a while, whatever the cause.
 const HEAVY_LOSS: f64 = 0.2;
+const FEWEST_MISSED: u64 = 8;
 const BAD_FOR: Duration = Duration::from_secs(10);
 const WINDOW: Duration = Duration::from_millis(800);
 
@@ -28,6 +29,8 @@ pub(super) struct Crowding {
     /// When the window began, and the line's last arrival and its bits then.
     from: (Time, Time, u64),
     bad_until: Time,
+    /// Whether the latest round trip was short, and came after the path went bad.
+    cleared: bool,
     missed: u64,
     heard: u64,
     /// The share that the line loses with no queue.
@@ -41,6 +44,7 @@ impl Crowding {
         self.least = Some(self.least.map_or(least, |before| before.min(least)));
         if latest != self.latest[1] {
             self.latest = [self.latest[1], latest];
+            self.cleared = !self.is_long(latest);
         }
     }
 
@@ -52,6 +56,11 @@ impl Crowding {
 
     pub fn review(&mut self, now: Time, line: &Line, line_bps: f64) {
         let (began, arrival, bits) = self.from;
+        let loss = self.missed as f64 / (self.missed + self.heard).max(1) as f64;
+        if loss > HEAVY_LOSS && self.missed >= FEWEST_MISSED {
+            self.cleared &= now < self.bad_until;
+            self.bad_until = now + BAD_FOR;
+        }
         if now - began < WINDOW {
             return;
         }
@@ -59,16 +68,12 @@ impl Crowding {
         let span = (line.last_arrival - arrival).max(WINDOW / 2).as_secs_f64();
         let rate = line_bps.min(line.lately().into()) * (1.0 - self.own_loss);
         let full = (line.bits - bits) as f64 > FULL * span * rate;
-        let loss = self.missed as f64 / (self.missed + self.heard).max(1) as f64;
         if !self.is_long(self.latest[1]) {
             self.own_loss += ((loss - self.own_loss) / 3.0).min(OWN_LOSS_STEP);
         }
-        if loss > HEAVY_LOSS {
-            self.bad_until = now + BAD_FOR;
-        }
         if full {
             // Round trips so far may have met the line's own queue.
-            self.latest[0] = Duration::ZERO;
+            (self.latest[0], self.cleared) = (Duration::ZERO, true);
         }
         self.loss = (!full).then_some((100.0 * (loss - self.own_loss)) as u8);
         (self.from, self.missed, self.heard) = ((now, line.last_arrival, line.bits), 0, 0);
@@ -84,9 +89,10 @@ impl Crowding {
         now < self.bad_until || self.verdict().is_some()
     }
 
-    /// Whether a shared link loses so much that unicast would only add to it.
-    pub fn is_swamped(&self) -> bool {
-        self.verdict().is_some_and(|lost| f64::from(lost) > 100.0 * HEAVY_LOSS)
+    /// Whether channels lose heavily, and no short round trip has yet cleared the shared links.
+    /// A crowd that turned to unicast then would leave its edges with seconds of packets to resend.
+    pub fn may_be_swamped(&self, now: Time) -> bool {
+        now + BAD_FOR < self.bad_until + 2 * WINDOW && !self.cleared
     }
 
     fn is_long(&self, round_trip: Duration) -> bool {

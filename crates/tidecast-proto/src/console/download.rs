@@ -211,7 +211,11 @@ impl Download {
         self.disconnected();
         self.connection = Some((now, false));
         let Settings { token, name, .. } = &self.settings;
-        let hello = Request::Hello { token: token.clone(), name: name.clone() };
+        let hello = Request::Hello {
+            token: token.clone(),
+            name: name.clone(),
+            wants_probe: self.transfer.is_none(),
+        };
         self.outbox.push(Output::Send(Message::Own(hello)));
     }
 
@@ -347,6 +351,13 @@ impl Download {
         due = due.min(transfer.tuner.deadline().unwrap_or(due));
         if outbox.connected {
             self.talk(now, allowed);
+        } else if let Some((since, _)) = self.connection
+            && now - since.max(self.complained) >= INSIST
+        {
+            // The offer is late. This gets lost packets sent again, or shows that the edge is gone.
+            let waited = now - transfer.last_proven.max(self.awake_since);
+            outbox.push(Output::Send(Message::Own(Request::Stalled(waited))));
+            self.complained = now;
         }
         due
     }
@@ -397,7 +408,7 @@ impl Download {
         if complain {
             transfer.order_anything(now);
         }
-        transfer.send_orders(allowed, stalled, outbox);
+        transfer.send_orders(now, allowed, stalled, outbox);
         if complain {
             self.next_stall = now + STALL_REPEAT;
         }

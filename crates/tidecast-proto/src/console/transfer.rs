@@ -28,7 +28,7 @@ const STARVED: f64 = 0.5;
 /// Whole blocks are on order for this much of the line.
 const ORDER_AHEAD: Duration = Duration::from_millis(300);
 const FEWEST_ON_ORDER: usize = 3;
-/// The share of its line that it asks for by unicast while a shared link is swamped.
+/// The share of its line that it asks for by unicast while a shared link may be swamped.
 const TRICKLE: f64 = 0.02;
 /// Multicast has this long to come back before unicast takes over.
 const FALLBACK_WAIT: Duration = Duration::from_millis(250);
@@ -300,12 +300,13 @@ impl Transfer {
     }
 
     /// Sends the orders that have built up, and the pace at which to answer them.
-    pub fn send_orders(&mut self, allowed: Allowed, stalled: bool, outbox: &mut Outbox) {
+    pub fn send_orders(&mut self, now: Time, allowed: Allowed, stalled: bool, outbox: &mut Outbox) {
         let usable = self.usable_bps(allowed);
         let free = usable * 0.998 - self.tuner.planned_bps.max(self.tuner.flowing_bps()) as f64;
         let least = if stalled { 0.5 } else { 1.5 * self.reserve() };
         let allowance = free.max(usable * least);
-        let allowance = if self.crowding.is_swamped() { usable * TRICKLE } else { allowance };
+        let allowance =
+            if self.crowding.may_be_swamped(now) { usable * TRICKLE } else { allowance };
         let moved = self.allowed_bps.is_none_or(|told| (allowance - told).abs() > usable * 0.01);
         if moved && self.ledger.on_order() > 0 {
             self.allowed_bps = Some(allowance);

@@ -23,8 +23,8 @@ use crate::time::Time;
 /// Every console is looked at this often, a few of them at each tick.
 const SWEEP: Duration = Duration::from_millis(500);
 const TICK: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_millis(100);
-/// How long a console has to say hello, and to read a refusal.
-const PATIENCE: Duration = Duration::from_secs(4);
+/// How long a console has to shake hands and say hello, and to read a refusal.
+const PATIENCE: Duration = Duration::from_secs(8);
 /// Three packets that a new console times, to find its line's rate before it picks channels.
 const PROBE_BYTES: usize = 3600;
 /// Turns of unicast in one call, so that a busy desk still hears its consoles.
@@ -117,9 +117,10 @@ impl Desk {
     ) {
         let outcome = match (self.seats.get_mut(seat).and_then(Option::as_mut), message) {
             (None | Some(Occupant::Visitor { refused: true, .. }), _) => return,
-            (Some(Occupant::Visitor { .. }), Message::Own(Request::Hello { token, name })) => {
-                self.admit(moment, seat, (&token, name), blocks, lines)
-            }
+            (
+                Some(Occupant::Visitor { .. }),
+                Message::Own(Request::Hello { token, name, wants_probe }),
+            ) => self.admit(moment, seat, (&token, name, wants_probe), blocks, lines),
             (Some(Occupant::Visitor { .. }), _) => Err(Refusal::Misbehaved),
             (Some(Occupant::Member(member)), mut message) => {
                 // A console can't see what unicast loses, and may be on no channel.
@@ -191,7 +192,7 @@ impl Desk {
         &mut self,
         moment: Moment<'_>,
         seat: Seat,
-        (token, name): (&str, Name),
+        (token, name, wants_probe): (&str, Name, bool),
         blocks: &mut dyn Blocks,
         lines: &mut dyn Lines,
     ) -> Result<(), Refusal> {
@@ -209,7 +210,7 @@ impl Desk {
             return Err(Refusal::Overloaded);
         }
         let provider = &self.hub.provider;
-        if provider.slowest_line_bps < provider.fastest_line_bps && board.shed.is_empty() {
+        if wants_probe && provider.slowest_line_bps < provider.fastest_line_bps {
             lines.tell(seat, &ToConsole::Padding(PROBE_BYTES));
         }
         let offer = Offer {

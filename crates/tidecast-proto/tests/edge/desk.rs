@@ -94,7 +94,14 @@ impl Office {
 
     fn hello(&mut self, seat: Seat, token: &str) -> Told {
         self.desks[seat % 2].connect(self.edge.now, seat);
-        self.say(seat, Request::Hello { token: token.into(), name: "patch".parse().unwrap() })[0]
+        self.say(
+            seat,
+            Request::Hello {
+                token: token.into(),
+                name: "patch".parse().unwrap(),
+                wants_probe: true,
+            },
+        )[0]
     }
 
     /// Seats a console, puts it on the channel and has it confirm the first key.
