@@ -23,4 +23,4 @@ The audit then broke promise 3 from the other side: with 11 of 12 edges down, co
 The first row is arithmetic. The last is pinned by the dialer's tests, as is the slow case: when knocks are answered but
 handshakes don't finish, there are about 25 a minute. An edge answers a knock with no state, and with no more bytes than it got.
 
-A console that has just lost one edge also gives the next 4 s and not 2, since the network may be what is slow.
+As the network may be what is slow, a console keeps its old connection while it knocks: see [crowded links](congested-links.md).
