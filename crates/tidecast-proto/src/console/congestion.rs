@@ -15,6 +15,11 @@ const SEVERE: f64 = 0.25;
 /// After backing off, the console waits this long before it takes more, by this share a second.
 const HOLD: Duration = Duration::from_secs(4);
 const GROWTH: f64 = 0.05;
+/// A break in all channels of this long, and of this many packets, is an outage or a stall of the
+/// console itself. Congestion spreads its losses, or else brings such breaks close together.
+const BREAK: Duration = Duration::from_millis(15);
+const BREAK_BITS: f64 = 40.0 * 12_000.0;
+const BREAKS_APART: Duration = Duration::from_millis(300);
 /// Packets already queued for the old rate say nothing of the new one.
 const SETTLE: Duration = Duration::from_millis(300);
 
@@ -24,6 +29,8 @@ pub(super) struct Congestion {
     /// The most that channels have brought cleanly since the last back-off, if there was one. The
     /// ceiling rises with time alone, so it is no sign that they can bring more.
     pub carried_bps: Option<f64>,
+    last_packet: Time,
+    last_break: Time,
     window_from: Time,
     expected: u64,
     received: u64,
@@ -39,6 +46,8 @@ impl Congestion {
         Self {
             ceiling_bps: None,
             carried_bps: None,
+            last_packet: now,
+            last_break: Time::default(),
             window_from: now,
             expected: 0,
             received: 0,
@@ -46,6 +55,18 @@ impl Congestion {
             tolerated: TOLERATED,
             backed_off: None,
             grows_from: now,
+        }
+    }
+
+    /// Notes when a packet came, while channels may take `budget_bps`.
+    pub fn note_arrival(&mut self, now: Time, budget_bps: f64) {
+        let silence = now - std::mem::replace(&mut self.last_packet, now);
+        if silence > BREAK
+            && silence.as_secs_f64() * budget_bps > BREAK_BITS
+            && now - std::mem::replace(&mut self.last_break, now) > silence + BREAKS_APART
+        {
+            // Each channel shows its gap with its next packet.
+            self.window_from = self.window_from.max(now + silence.min(SETTLE));
         }
     }
 

@@ -128,6 +128,7 @@ impl Transfer {
 
         let first = reception.last_heard.is_none();
         let step = reception.note(arrived, opened.number, &self.layout);
+        self.congestion.note_arrival(arrived, self.budget_bps);
         self.congestion.note(arrived, step.expected, step.received);
         self.crowding.note_packet(step.missed);
         self.trust.note_packet(arrived);
