@@ -1,13 +1,14 @@
 //! Where each block stands.
 //!
 //! A block that is not proven is in one place: `needed`, for the planner to find a channel for;
-//! `short`, having gone by with symbols missing; or `fetching`, on order from the edge. The last
-//! two always lead back to `needed`, so nothing that a channel or an edge does can strand a block.
+//! `short`, having gone by with symbols missing; set aside in `gaps`; or `fetching`, on order from
+//! the edge. The last three always lead back to `needed`, so nothing that a channel or an edge does can strand a block.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::gaps::Gaps;
 use crate::assembler::{Added, Assembler, Origin};
 use crate::block_set::BlockSet;
 use crate::ids::{BlockIndex, ChannelIndex};
@@ -38,6 +39,7 @@ pub(super) struct Ledger {
     fetching: BTreeMap<BlockIndex, usize>,
     /// Orders not yet sent.
     orders: Vec<Fetch>,
+    gaps: Gaps,
     /// Symbols ordered as repair, ever.
     pub repair_symbols: u64,
 }
@@ -55,6 +57,7 @@ impl Ledger {
         Self {
             layout,
             needed: have.complement(),
+            gaps: Gaps::new(&have),
             have,
             assembler: Assembler::new(layout, PARTIAL_BYTES / layout.block_size()),
             short: BTreeMap::new(),
@@ -118,6 +121,8 @@ impl Ledger {
         if self.short.len() < MAX_FETCHES / 2 && self.needed.remove(block) {
             self.short
                 .insert(block, Short { source: Some((channel, slot)), highest: 0, reported: None });
+        } else if self.needed.contains(block) {
+            self.gaps.note_missed(1);
         }
     }
 
@@ -171,8 +176,27 @@ impl Ledger {
                 self.order_symbols(block, symbols);
             } else {
                 self.needed.insert(block);
+                self.gaps.note_missed(1);
                 // A forger can spoil a block on every lap, so channels get only two tries at it.
                 if self.assembler.shortfall(block).is_some() && !self.failed.insert(block) {
+                    self.order(block);
+                }
+            }
+        }
+    }
+
+    /// Sets small gaps aside for unicast. `coming` gives the runs that channels are about to bring.
+    pub fn take_gaps(&mut self, coming: impl FnOnce(&BlockSet) -> Vec<Range<BlockIndex>>) {
+        self.gaps.take(&mut self.needed, coming);
+    }
+
+    /// Orders blocks of those gaps, and leaves room for repairs.
+    pub fn order_gaps(&mut self) {
+        if self.fetching.len() < MAX_FETCHES / 8 {
+            let count = self.gaps.taken.len().min(MAX_FETCHES / 8);
+            for block in self.gaps.taken.drain(..count).collect::<Vec<_>>() {
+                if !self.have.contains(block) {
+                    self.needed.insert(block);
                     self.order(block);
                 }
             }

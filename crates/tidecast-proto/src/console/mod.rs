@@ -10,6 +10,7 @@ mod crowding;
 mod dialer;
 mod download;
 mod event;
+mod gaps;
 mod gateway;
 mod keyring;
 mod ledger;

@@ -3,9 +3,10 @@
 //! Any member can forge a packet, so one packet moves the position no further than the time since
 //! the last one allows, and a position that turns out wrong is simply taken anew.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
+use crate::block_set::BlockSet;
 use crate::catalogue::Stripe;
 use crate::frame::Ack;
 use crate::ids::BlockIndex;
@@ -111,6 +112,15 @@ impl Reception {
             };
             (position >= f64::from(place) + wanted).then_some(block)
         })
+    }
+
+    /// The needed blocks that the channel will bring without a break, in up to two runs as it wraps.
+    pub fn coming(&self, needed: &BlockSet) -> impl Iterator<Item = Range<BlockIndex>> + use<> {
+        let Range { start, end } = self.stripe.range();
+        let run = |from: BlockIndex, after| from..needed.next_absent_in(after..end).unwrap_or(end);
+        let first = self.current().map_or(start..end, |block| run(block, block + 1));
+        let wrapped = (first.end == end).then(|| run(start, start));
+        [Some(first), wrapped].into_iter().flatten()
     }
 
     /// The block now passing.

@@ -280,6 +280,7 @@ impl Transfer {
         if !outbox.connected {
             return;
         }
+        self.ledger.order_gaps();
         let left_bits = 8.0 * f64::from(self.ledger.needed.len()) * self.layout.block_size() as f64;
         let seconds_left = left_bits / self.line_bps;
         if seconds_left < LAST_STRETCH.as_secs_f64() {
@@ -304,7 +305,7 @@ impl Transfer {
     pub fn send_orders(&mut self, now: Time, allowed: Allowed, stalled: bool, outbox: &mut Outbox) {
         let usable = self.usable_bps(allowed);
         let free = usable * 0.998 - self.tuner.planned_bps.max(self.tuner.flowing_bps()) as f64;
-        let least = if stalled { 0.5 } else { 1.5 * self.reserve() };
+        let least = if stalled { 0.5 } else { self.reserve() };
         let allowance = free.max(usable * least);
         let allowance =
             if self.crowding.may_be_swamped(now) { usable * TRICKLE } else { allowance };

@@ -309,6 +309,7 @@ impl Tuner {
         let views: Vec<_> = (0..self.stripes.len() as ChannelIndex)
             .map(|index| self.view(now, index, outbox))
             .collect();
+        ledger.take_gaps(|needed| self.receptions().flat_map(|r| r.coming(needed)).collect());
         // Blocks that are on their way up from the line must not be planned for again.
         let mut unseen = self.unseen_blocks(now);
         unseen.retain(|block| ledger.needed.remove(*block));
