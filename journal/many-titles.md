@@ -77,3 +77,9 @@ to another edge needs it.
 With room for 2.2 fastest lines, the model's worst console takes 1.50. Of 32 shapes (8 to 16 cells, tapers of 3 to 14,
 steps of 2 and 3), the best gave 1.34 there, and was worse on another narrow network or after a pause. A ladder gave 1.41, but
 1.99 after a pause, against 1.66. The plan was left as it is.
+
+## A later correction
+
+The simulation's hostile seed 20 then failed: behind a gateway with 4 groups and a 2 s leave, a console took 42.6 s against
+25.3 s. Its joins failed at 4.8, 5.9 and 6.8 s, and all counted as one sign, so it learnt of the slow leave only at 13 s.
+Each failed join that is a second after the last now counts.

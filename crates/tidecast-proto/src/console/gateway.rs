@@ -92,7 +92,7 @@ impl Gateway {
         if groups <= self.proven_groups.max(FEWEST_GROUPS) {
             // It has had this many, so a group that was left still holds the place, or the
             // channel itself is at fault.
-            self.blame_slow_leave(joined);
+            self.note_sign(joined, SAME_SIGN);
             return false;
         }
         if groups <= self.max_groups {
@@ -111,11 +111,16 @@ impl Gateway {
     /// Takes trouble at `when` for a slow leave, if one could explain it. Trouble that goes on has
     /// another cause.
     pub fn blame_slow_leave(&mut self, when: Time) -> bool {
+        self.note_sign(when, SLOW_LEAVE + self.leave_delay(when))
+    }
+
+    /// Counts trouble after a leave as a new sign, if it comes `apart` from the last.
+    fn note_sign(&mut self, when: Time, apart: Duration) -> bool {
         if !self.left_shortly_before(when) {
             return false;
         }
         let since_sign = self.slow_leaves[1].map_or(Duration::MAX, |last| when - last);
-        let is_new = since_sign > SLOW_LEAVE + self.leave_delay(when);
+        let is_new = since_sign > apart;
         if is_new {
             self.slow_leaves = [self.slow_leaves[1], Some(when)];
         }
@@ -157,6 +162,14 @@ mod tests {
     fn one_sign_of_a_slow_leave_is_enough_only_with_the_fewest_groups() {
         assert_eq!(after_one_sign(4).leave_delay(at(5700)), SLOW_LEAVE);
         assert_eq!(after_one_sign(8).leave_delay(at(5700)), FAST_LEAVE);
+    }
+
+    #[test]
+    fn the_very_next_join_that_fails_after_a_leave_is_a_second_sign() {
+        let mut gateway = after_one_sign(8);
+        gateway.left(at(6050));
+        gateway.join_failed(at(6800), at(6100), 8);
+        assert_eq!(gateway.leave_delay(at(6800)), SLOW_LEAVE);
     }
 
     #[test]
