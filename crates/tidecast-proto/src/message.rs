@@ -34,6 +34,9 @@ pub const LOSS_BUCKETS: usize = 24;
 /// A console that has waited this long for a block is told to wait, rather than left in silence.
 pub const TOO_LONG: Duration = Duration::from_millis(5500);
 
+/// A queue that loses less than this percentage is not worth closing channels for.
+pub const CROWDED_PERCENT: u8 = 4;
+
 const KIND_PADDING: u64 = 0;
 const KIND_OWN: u64 = 1;
 const KIND_SYMBOLS: u64 = 2;

@@ -6,11 +6,10 @@
 
 use std::time::Duration;
 
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
-
 use super::line::Line;
 use super::outbox::{Outbox, Output};
+use super::reporter::Reporter;
+use super::stall::{Complaints, STALL};
 use super::transfer::{Allowed, Transfer};
 use super::{Event, Progress, TimeSpent};
 use crate::block_set::BlockSet;
@@ -18,43 +17,21 @@ use crate::catalogue::MAX_CHANNELS;
 use crate::frame::{self, Frame};
 use crate::ids::Name;
 use crate::keys::CHANNEL_SUITE;
-use crate::message::{Board, MAX_GRANTS, Message, Notice, Offer, Request, TOO_LONG, ToConsole};
-use crate::pacer::time_to_send;
+use crate::message::{Board, MAX_GRANTS, Message, Notice, Offer, Request, ToConsole};
 use crate::proof::ProvenBlock;
 use crate::refusal::Refusal;
 use crate::time::Time;
 
-/// The usual time between reports. Loss never brings one forward.
-const REPORT_INTERVAL: Duration = Duration::from_secs(2);
-/// A fast line reports after this many bytes, since blocks that await repair take memory.
-const REPORT_BYTES: f64 = 16e6;
-const BOARD_INTERVAL: Duration = Duration::from_secs(5);
-/// A slow line gets this many bytes between boards, which keeps them a small share of it.
-const BOARD_BYTES: u64 = 1_500_000;
 /// Channels, keys and the line are looked over this often.
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Waking costs more than the work, so the watch waits this long for a packet to wake the console.
 const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 /// A console that has not run for this long was paused, and blames no one for that time.
 const ASLEEP: Duration = Duration::from_millis(1000);
-/// With no block for this long the console says so, and again after each `STALL_REPEAT`.
-const STALL: Duration = Duration::from_millis(4500);
-const STALL_REPEAT: Duration = Duration::from_millis(1100);
-/// Once it is owed an answer it asks this often. Fresh packets get lost ones sent again, both ways,
-/// while QUIC's own timers back off.
-const INSIST: Duration = Duration::from_millis(300);
-/// The longest that it holds its peace once its edge has said that it is busy.
-const BUSY_WAIT: Duration = Duration::from_millis(2200);
-/// An edge that owes a block or a refusal is left for another after this long.
-const ANSWER_PATIENCE: Duration = Duration::from_millis(1500);
-/// It is kept until the console's silence is this long, as it may yet beat a handshake.
-const LAST_CHANCE: Duration = Duration::from_millis(7600);
 /// An edge that has sent no block for this long is left for another.
 const HOPELESS: Duration = Duration::from_secs(20);
 /// How long an edge has to answer a hello.
 const OFFER_PATIENCE: Duration = Duration::from_secs(3);
-/// With no next key this long before it is needed, the console checks that its edge is alive.
-const KEY_OVERDUE: Duration = Duration::from_millis(4800);
 const LONGEST_RETRY: Duration = Duration::from_secs(60);
 
 /// What a download is for.
@@ -87,34 +64,22 @@ pub struct Download {
     /// When the present connection was made, and whether its edge has made an offer.
     connection: Option<(Time, bool)>,
     announce: Option<frame::Announce>,
-    unconfirmed: Option<u64>,
     started: Time,
     last_run: Time,
     /// When the first channel packet since then came off the line.
     batch_began: Option<Time>,
     awake_since: Time,
     next_watch: Time,
-    last_report: Time,
-    next_report: Time,
-    next_board: Time,
-    next_stall: Time,
-    complained: Time,
-    next_crowded: Time,
-    /// Since when the edge has owed an answer to a complaint.
-    unanswered: Option<Time>,
-    /// When the last refusal's retry time ended, or else the start.
-    waiting_since: Time,
-    /// The end of the keys about which the edge was last checked on.
-    nudged_for: Time,
+    reporter: Reporter,
+    complaints: Complaints,
     dropped_packets: u64,
-    rng: SmallRng,
 }
 
 impl Download {
     /// A download with no connection yet.
     pub fn new(now: Time, settings: Settings) -> Self {
         Self {
-            rng: SmallRng::seed_from_u64(settings.seed),
+            reporter: Reporter::new(now, settings.seed),
             settings,
             cap_bps: None,
             paused: false,
@@ -124,21 +89,12 @@ impl Download {
             transfer: None,
             connection: None,
             announce: None,
-            unconfirmed: None,
             started: now,
             last_run: now,
             batch_began: None,
             awake_since: now,
             next_watch: now,
-            last_report: now,
-            next_report: now,
-            next_board: now,
-            next_stall: now,
-            complained: now,
-            next_crowded: now,
-            unanswered: None,
-            waiting_since: now,
-            nudged_for: now,
+            complaints: Complaints::new(now),
             dropped_packets: 0,
         }
     }
@@ -200,7 +156,7 @@ impl Download {
         let (now, offer) = self.offer.take().expect("resume answers Output::Opened");
         assert_eq!(have.capacity(), offer.layout.blocks(), "the blocks are another object's");
         let transfer = self.transfer.insert(Transfer::new(now, &offer, have));
-        transfer.last_proven = self.waiting_since.min(now);
+        transfer.last_proven = self.complaints.waiting_since.min(now);
         transfer.account.waiting = (now - self.started).as_secs_f64();
         self.outbox.event(Event::Progress(transfer.progress()));
         self.take_up(now, *offer);
@@ -221,8 +177,8 @@ impl Download {
 
     /// The connection has ended.
     pub fn disconnected(&mut self) {
-        (self.connection, self.announce, self.unconfirmed) = (None, None, None);
-        self.unanswered = None;
+        (self.connection, self.announce, self.reporter.unconfirmed) = (None, None, None);
+        self.complaints.disconnected();
         self.outbox.disconnect();
         if let Some(transfer) = &mut self.transfer {
             transfer.ledger.recall_orders();
@@ -278,7 +234,7 @@ impl Download {
             }
             (Message::Own(Notice::Epoch { sequence, start, end }), Some(transfer)) => {
                 transfer.tuner.keyring.note_epoch(sequence, start, end);
-                self.unconfirmed = Some(sequence);
+                self.reporter.unconfirmed = Some(sequence);
             }
             (Message::Own(Notice::JoinRefused { channel, retry_after }), Some(transfer)) => {
                 transfer.tuner.refused(now, channel, retry_after.min(LONGEST_RETRY));
@@ -352,12 +308,11 @@ impl Download {
         if outbox.connected {
             self.talk(now, allowed);
         } else if let Some((since, _)) = self.connection
-            && now - since.max(self.complained) >= INSIST
+            && self.complaints.insist(now, since)
         {
             // The offer is late. This gets lost packets sent again, or shows that the edge is gone.
             let waited = now - transfer.last_proven.max(self.awake_since);
             outbox.push(Output::Send(Message::Own(Request::Stalled(waited))));
-            self.complained = now;
         }
         due
     }
@@ -368,62 +323,20 @@ impl Download {
             return;
         };
         let outbox = &mut self.outbox;
-        if let Some(sequence) =
-            self.unconfirmed.take_if(|sequence| transfer.tuner.has_keys(*sequence))
-        {
-            outbox.send(Request::HasKeys(sequence));
-            // A report that is half due shares the packet.
-            if self.next_report - now < now - self.last_report {
-                self.next_report = now;
-            }
-        }
-        if let Some(end) = transfer.tuner.keys_end().filter(|end| now + KEY_OVERDUE > *end)
-            && std::mem::replace(&mut self.nudged_for, end) != end
-        {
-            let jitter = Duration::from_millis(self.rng.random_range(0..500));
-            self.next_report = self.next_report.min(now + jitter);
-        }
-        if now >= self.next_report {
-            let mut report = transfer.report(now, now - self.last_report, outbox);
-            report.wants_board = now >= self.next_board && transfer.tuner.stripes().len() > 1;
-            if report.wants_board {
-                self.next_board = now
-                    + BOARD_INTERVAL.max(time_to_send(8 * BOARD_BYTES, transfer.line_bps as u64));
-            }
-            outbox.send(Request::Report(report));
-            let interval =
-                REPORT_INTERVAL.as_secs_f64().min(8.0 * REPORT_BYTES / transfer.line_bps);
-            let interval = Duration::from_secs_f64(interval * self.rng.random_range(0.8..1.2));
-            (self.last_report, self.next_report) = (now, now + interval);
-        }
-
-        if let Some(loss) = transfer.crowding.verdict().filter(|_| now >= self.next_crowded) {
-            outbox.send(Request::Crowded(loss));
-            self.next_crowded = now + REPORT_INTERVAL;
-        }
+        self.reporter.run(now, transfer, outbox);
 
         let waited = now - transfer.last_proven.max(self.awake_since);
-        let stalled = waited >= STALL;
-        let complain = stalled && now >= self.next_stall;
-        if complain {
+        if self.complaints.is_due(now, waited) {
             transfer.order_anything(now);
         }
-        transfer.send_orders(now, allowed, stalled, outbox);
-        if complain {
-            self.next_stall = now + STALL_REPEAT;
-        }
-        if complain || (stalled && self.unanswered.is_some() && now - self.complained >= INSIST) {
+        transfer.send_orders(now, allowed, waited >= STALL, outbox);
+        if self.complaints.complain(now, waited) {
             outbox.send(Request::Stalled(waited));
-            self.complained = now;
         }
         if outbox.flush_at.is_some_and(|at| now >= at) {
             outbox.flush();
         }
-        self.unanswered =
-            self.unanswered.or(complain.then_some(now)).filter(|_| waited >= TOO_LONG);
-        let mute = self.unanswered.is_some_and(|since| now - since > ANSWER_PATIENCE)
-            && waited.min(now - self.waiting_since) > LAST_CHANCE
-            && !transfer.crowding.is_path_bad(now);
+        let mute = self.complaints.edge_is_mute(now, waited) && !transfer.crowding.is_path_bad(now);
         if mute || (waited.min(now - since) > HOPELESS && self.cap_bps.is_none()) {
             self.hang_up(Duration::ZERO);
         }
@@ -471,16 +384,16 @@ impl Download {
         transfer.tuner.keyring.anchor(now, offer.now);
         transfer.take_board(now, offer.board);
         transfer.tuner.reconnected(now, &mut self.outbox);
-        self.next_report = now + REPORT_INTERVAL.mul_f32(self.rng.random_range(0.1..1.0));
-        (self.next_board, self.next_stall) = (now + BOARD_INTERVAL, now);
+        self.reporter.start(now);
+        self.complaints.start(now);
     }
 
     fn refused(&mut self, now: Time, reason: Refusal, retry_after: Duration) {
         let named = (!reason.is_final()).then_some(retry_after);
         self.outbox.event(Event::Refused { reason: Some(reason), retry_after: named });
-        (self.unanswered, self.waiting_since) = (None, now + retry_after);
+        self.complaints.refused(now, retry_after);
         match reason {
-            Refusal::Busy => self.next_stall = now + retry_after.min(BUSY_WAIT),
+            Refusal::Busy => {}
             _ if reason.is_final() => {
                 self.disconnected();
                 self.outbox.push(Output::Refused(reason));

@@ -17,6 +17,8 @@ mod ledger;
 mod line;
 mod outbox;
 mod reception;
+mod reporter;
+mod stall;
 mod transfer;
 mod trust;
 mod tuner;

@@ -13,7 +13,8 @@ use crate::frame::{self, Frame};
 use crate::ids::{ChannelIndex, ConsoleId, Name};
 use crate::layout::SYMBOLS_PER_SLOT;
 use crate::message::{
-    LOSS_BUCKETS, MAX_SHORTFALLS, Message, Notice, Report, Request, TOO_LONG, ToConsole, ToEdge,
+    CROWDED_PERCENT, LOSS_BUCKETS, MAX_SHORTFALLS, Message, Notice, Report, Request, TOO_LONG,
+    ToConsole, ToEdge,
 };
 use crate::pacer::Pacer;
 use crate::refusal::Refusal;
@@ -35,8 +36,6 @@ const URGENT_INTERVAL: Duration = Duration::from_secs(2);
 const LEAST_ALLOWANCE_BPS: u64 = 16_000;
 /// A console counts in the poll on shared links once in this long, however often it speaks.
 const POLL_INTERVAL: Duration = Duration::from_millis(1500);
-/// A queue that loses less than this percentage is not worth closing channels for.
-const CROWDED_PERCENT: u8 = 4;
 
 pub(super) struct Member {
     pub console: ConsoleId,
