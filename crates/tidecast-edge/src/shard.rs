@@ -83,6 +83,7 @@ impl Shard {
             self.lines.ring_timers(Instant::now());
             self.attend(&mut socket);
             let moment = self.view.moment();
+            self.desk.charge_control(moment.now, std::mem::take(&mut self.lines.control_bytes));
             let (began, due) =
                 (moment.now, self.desk.run(moment, &mut self.shelf, &mut self.lines));
             self.attend(&mut socket);

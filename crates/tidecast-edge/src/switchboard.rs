@@ -21,6 +21,8 @@ pub(crate) struct Switchboard {
     timers: BinaryHeap<Reverse<(Instant, Seat)>>,
     verifier: TokenVerifier,
     fleet: Fleet,
+    /// Bytes of control messages that the desk has not yet been charged for.
+    pub control_bytes: usize,
 }
 
 pub(crate) struct Jack {
@@ -36,7 +38,14 @@ pub(crate) struct Jack {
 
 impl Switchboard {
     pub fn new(verifier: TokenVerifier, fleet: Fleet) -> Self {
-        Self { jacks: Vec::new(), touched: Vec::new(), timers: BinaryHeap::new(), verifier, fleet }
+        Self {
+            jacks: Vec::new(),
+            touched: Vec::new(),
+            timers: BinaryHeap::new(),
+            verifier,
+            fleet,
+            control_bytes: 0,
+        }
     }
 
     pub fn plug(&mut self, link: Link) -> Seat {
@@ -112,9 +121,7 @@ impl Switchboard {
 
 impl Lines for Switchboard {
     fn tell(&mut self, seat: Seat, message: &ToConsole<'_>) {
-        if let Some(jack) = self.touch(seat) {
-            jack.link.tell(message);
-        }
+        self.control_bytes += self.touch(seat).map_or(0, |jack| jack.link.tell(message));
     }
 
     fn has_room(&mut self, seat: Seat) -> bool {

@@ -21,6 +21,8 @@ use crate::congestion::round_trip;
 
 /// Control messages that may wait for a peer that is not reading. Past this, it is dropped.
 const CONTROL_BACKLOG: usize = 128 << 10;
+/// Headers of a packet that has only control messages.
+const PACKET_BYTES: usize = 64;
 /// Data that is buffered beyond two congestion windows.
 const DATA_BACKLOG: u64 = 64 << 10;
 
@@ -174,10 +176,12 @@ impl Link {
         Ok(())
     }
 
-    /// Queues a control message.
-    pub fn tell<Own: Serialize + DeserializeOwned>(&mut self, message: &Message<'_, Own>) {
+    /// Queues a control message, and returns about how many bytes that adds on the wire.
+    pub fn tell<Own: Serialize + DeserializeOwned>(&mut self, message: &Message<'_, Own>) -> usize {
         self.stirred = true;
+        let queued = self.control_out.len();
         message.encode(&mut self.control_out);
+        self.control_out.len() - queued + if queued == 0 { PACKET_BYTES } else { 0 }
     }
 
     /// Whether the data stream has taken all that it was given.

@@ -188,12 +188,24 @@ pub struct Board {
     pub parity: u8,
     /// Channels of higher tiers can't be joined.
     pub open_tier: u8,
-    /// Whether consoles may make up for closed tiers by unicast: they are few, and it has room.
-    pub unicast_is_cheap: bool,
+    /// How readily to fetch by unicast what a channel would bring later.
+    pub unicast_price: UnicastPrice,
     /// Channels that a crowded shared link has no room for. They can't be joined, and must be left.
     pub shed: Vec<ChannelIndex>,
     /// How far each channel is through its stripe, in 65,536ths.
     pub positions: Vec<u16>,
+}
+
+/// What it costs the fleet when a console fetches a block to finish sooner.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UnicastPrice {
+    /// No more than a channel would, as the title has few takers and closed tiers.
+    Cheap,
+    /// Its bytes.
+    #[default]
+    Usual,
+    /// Other consoles' repairs, as the unicast budget is spent. It would not come sooner either.
+    Dear,
 }
 
 impl<'a, Own: Serialize + DeserializeOwned> Message<'a, Own> {

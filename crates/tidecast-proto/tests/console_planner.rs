@@ -9,6 +9,7 @@ use tidecast_proto::block_set::BlockSet;
 use tidecast_proto::catalogue::{Provider, Stripe};
 use tidecast_proto::ids::ObjectId;
 use tidecast_proto::layout::Layout;
+use tidecast_proto::message::UnicastPrice;
 use tidecast_proto::plan;
 use tidecast_proto::planner::{ChannelView, Decision, Planner, Situation};
 use tidecast_proto::time::Time;
@@ -102,7 +103,7 @@ fn first_decision(title: &Title, budget_bps: u64, view: ChannelView) -> Decision
         budget_bps,
         max_groups: 8,
         parity: 2,
-        unicast_is_cheap: false,
+        unicast: UnicastPrice::Usual,
         grant_delay: delay,
         join_delay: delay,
         leave_delay: delay,

@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use tidecast_proto::block_set::BlockSet;
 use tidecast_proto::catalogue::Stripe;
 use tidecast_proto::layout::Layout;
+use tidecast_proto::message::UnicastPrice;
 use tidecast_proto::planner::{ChannelView, Decision, Planner, Situation};
 use tidecast_proto::time::Time;
 
@@ -311,7 +312,7 @@ impl<'a> World<'a> {
             budget_bps: self.budget() as u64,
             max_groups: self.home.groups,
             parity: self.title.parity,
-            unicast_is_cheap: false,
+            unicast: UnicastPrice::Usual,
             grant_delay: Duration::from_secs_f64(self.grant_delay),
             join_delay: Duration::from_secs_f64(self.join_delay),
             leave_delay: Duration::from_secs_f64(self.home.leave_delay),

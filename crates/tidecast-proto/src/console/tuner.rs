@@ -23,7 +23,8 @@ use crate::time::Time;
 /// A channel that was flowing has failed after this long.
 const FLOW_SILENCE: Duration = Duration::from_millis(1000);
 /// The gateway may have forgotten its groups when all are silent for this long.
-const FORGOTTEN: Duration = Duration::from_millis(200);
+/// It outlasts a brief cut of a shared link, after which a whole crowd would rejoin at once.
+const FORGOTTEN: Duration = Duration::from_millis(650);
 /// How long a failed channel is passed over.
 const AVOID: Duration = Duration::from_secs(2);
 /// While no multicast comes, one channel stays joined, and is changed this often.
@@ -326,7 +327,7 @@ impl Tuner {
             budget_bps,
             max_groups: self.gateway.max_groups,
             parity: self.board.parity,
-            unicast_is_cheap: self.board.unicast_is_cheap,
+            unicast: self.board.unicast_price,
             grant_delay: self.grant_delay,
             join_delay: self.gateway.join_delay,
             leave_delay: self.gateway.leave_delay(now),

@@ -27,6 +27,7 @@ const TICK: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::fro
 const PATIENCE: Duration = Duration::from_secs(8);
 /// Three packets that a new console times, to find its line's rate before it picks channels.
 const PROBE_BYTES: usize = 3600;
+
 /// Turns of unicast in one call, so that a busy desk still hears its consoles.
 const TURNS_AT_ONCE: usize = 128;
 /// How soon a console whose stream was full gets another turn.
@@ -87,6 +88,14 @@ impl Desk {
     /// Whether a new console would be refused for want of room.
     pub fn is_full(&self) -> bool {
         self.strained || self.hub.stats.connections.get() >= self.hub.limits.connections
+    }
+
+    /// Counts keys, boards and other control messages against the edge's unicast budget. They
+    /// never wait for it, and can put it only a little in debt.
+    pub fn charge_control(&mut self, now: Time, bytes: usize) {
+        if bytes > 0 {
+            self.hub.charge_control(now, 8 * bytes as u64, self.outlook.unicast_bps);
+        }
     }
 
     /// Seats a new connection.

@@ -17,6 +17,9 @@ const MAX_TALLIED_SHORTFALLS: usize = 4096;
 /// Unicast that an edge may send at once after a lull.
 const UNICAST_BURST: Duration = Duration::from_millis(10);
 
+/// How long control messages can hold up the next repair.
+const CONTROL_DEBT: Duration = Duration::from_millis(20);
+
 /// One edge's common ground.
 pub struct Hub {
     pub(super) stats: Arc<Stats>,
@@ -102,6 +105,13 @@ impl Hub {
         let mut budget = lock(&self.unicast);
         budget.spend(now, time_to_send(bits, budget_bps), UNICAST_BURST);
         budget.free_at()
+    }
+
+    /// Charges for what has been sent regardless, up to a small debt.
+    pub(super) fn charge_control(&self, now: Time, bits: u64, budget_bps: u64) {
+        let mut budget = lock(&self.unicast);
+        let room = now + CONTROL_DEBT - budget.free_at().max(now);
+        budget.spend(now, time_to_send(bits, budget_bps).min(room), UNICAST_BURST);
     }
 }
 

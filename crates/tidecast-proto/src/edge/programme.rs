@@ -10,6 +10,7 @@ use super::heartbeat::Item;
 use super::hub::TitleTally;
 use super::lineup::Lineup;
 use super::parity::{LossRecord, repair_threshold};
+use super::rationing::SpareUnicast;
 use crate::catalogue::Title;
 use crate::descriptor::reference_digest;
 use crate::ids::{ChannelIndex, EdgeId};
@@ -18,8 +19,6 @@ use crate::time::{FleetTime, Time};
 
 /// Shortfalls of one title in one round of heartbeats. The most widely shared go first.
 const MAX_SHORTFALLS_TOLD: usize = 256;
-/// So few takers are seldom on one short channel together.
-const FEW_TAKERS: u32 = 16;
 /// A title with no takers for this long costs no more work until one comes.
 const QUIET_AFTER: Duration = Duration::from_secs(12);
 
@@ -161,7 +160,7 @@ impl Programme {
         at: (Time, FleetTime),
         me: EdgeId,
         open_tier: u8,
-        unicast_has_room: bool,
+        spare_unicast: SpareUnicast,
         shed: Vec<ChannelIndex>,
     ) {
         let (now, fleet_now) = at;
@@ -174,12 +173,11 @@ impl Programme {
             (0..).zip(&self.duties).zip(&title.stripes).map(|((channel, duty), stripe)| {
                 (duty.position(channel, &review) / f64::from(stripe.blocks) * 65536.0) as u16
             });
-        let unicast_is_cheap = unicast_has_room
-            && self.takers() <= FEW_TAKERS
-            && title.stripes.iter().any(|stripe| stripe.tier > open_tier);
+        let closed = title.stripes.iter().any(|stripe| stripe.tier > open_tier);
+        let unicast_price = spare_unicast.price(self.takers(), closed);
         let positions = positions.collect();
         self.board =
-            Arc::new(Board { at: fleet_now, parity, open_tier, unicast_is_cheap, shed, positions });
+            Arc::new(Board { at: fleet_now, parity, open_tier, unicast_price, shed, positions });
         self.parity = parity;
     }
 }

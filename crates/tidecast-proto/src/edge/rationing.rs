@@ -2,6 +2,7 @@
 
 use crate::catalogue::{Provider, Stripe};
 use crate::ids::ChannelIndex;
+use crate::message::UnicastPrice;
 use crate::plan;
 
 /// The share of the narrowest link that channels and unicast may fill together.
@@ -17,6 +18,33 @@ const ROOMY: f64 = 0.85;
 const MOST_LEEWAY: f64 = 4.0;
 /// How leeway changes at each heartbeat: with room and tiers closed, over budget, and unneeded.
 const STEPS: (f64, f64, f64) = (1.02, 0.97, 0.995);
+
+/// So few takers are seldom on one short channel together.
+const FEW_TAKERS: u32 = 16;
+/// A last block or two is this share of a small object. Unless a title's whole crowd could have
+/// that much by unicast, none may, since they all reach their last blocks together.
+const LAST_BLOCKS_SHARE: f64 = 0.006;
+
+/// The unicast that channels leave room for.
+#[derive(Clone, Copy)]
+pub(super) struct SpareUnicast {
+    /// How many consoles could have [`LAST_BLOCKS_SHARE`] of a usual line, fleet-wide.
+    enough_for: f64,
+    /// Whether this edge's consoles now ask for less than its part.
+    has_room: bool,
+}
+
+impl SpareUnicast {
+    pub fn price(self, takers: u32, tiers_closed: bool) -> UnicastPrice {
+        if f64::from(takers) > self.enough_for {
+            UnicastPrice::Dear
+        } else if self.has_room && tiers_closed && takers <= FEW_TAKERS {
+            UnicastPrice::Cheap
+        } else {
+            UnicastPrice::Usual
+        }
+    }
+}
 
 pub(super) struct Rationing {
     provider: Provider,
@@ -93,6 +121,16 @@ impl Rationing {
         self.is_rationed() && multicast_bps as f64 > self.link_bps as f64 * SWAMPED
     }
 
+    /// What there is for last blocks once channels take all that they may.
+    pub fn spare_unicast(&self, titles: &[(&[Stripe], u32)], has_room: bool) -> SpareUnicast {
+        let rates = titles.iter().flat_map(|(stripes, _)| *stripes).map(|stripe| stripe.rate_bps);
+        let multicast_bps = rates.sum::<u64>().min(plan::multicast_budget_bps(&self.provider));
+        let Provider { slowest_line_bps, fastest_line_bps, .. } = self.provider;
+        let usual_line_bps = (slowest_line_bps as f64 * fastest_line_bps as f64).sqrt();
+        let spare_bps = self.unicast_bps(multicast_bps, 1, &[]) as f64;
+        SpareUnicast { enough_for: spare_bps / (usual_line_bps * LAST_BLOCKS_SHARE), has_room }
+    }
+
     /// One edge's part of what channels leave of the narrowest link, by its part of the demand.
     pub fn unicast_bps(&self, multicast_bps: u64, own_demand_bps: u64, others: &[u64]) -> u64 {
         let link = self.link_bps as f64;
@@ -141,6 +179,18 @@ mod tests {
             let kept: u64 = rationing.shed(&titles, &tiers).iter().map(kept).sum();
             assert!((link_bps / 2..link_bps).contains(&kept), "{kept} of {link_bps}");
         }
+    }
+
+    #[test]
+    fn last_blocks_are_dear_for_a_crowd_that_the_link_could_not_send_them_to() {
+        let stripes = plan::derive(64 << 20, &PROVIDER, None).stripes;
+        let spare = Rationing::new(PROVIDER).spare_unicast(&[(&stripes, 0)], true);
+        let prices = [(5, true), (5, false), (2000, true), (20_000, false)]
+            .map(|(takers, closed)| spare.price(takers, closed));
+        assert_eq!(
+            prices,
+            [UnicastPrice::Cheap, UnicastPrice::Usual, UnicastPrice::Usual, UnicastPrice::Dear]
+        );
     }
 
     #[test]

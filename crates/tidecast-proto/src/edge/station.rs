@@ -282,14 +282,9 @@ impl Station {
         let shed = self.rationing.shed(&titles, &tiers);
         let others: Vec<_> = self.peers.values().map(|peer| peer.unicast_demand_bps).collect();
         let unicast_bps = self.rationing.unicast_bps(multicast_bps, own_demand_bps, &others);
+        let spare_unicast = self.rationing.spare_unicast(&titles, own_demand_bps < unicast_bps);
         for ((programme, open_tier), shed) in busy.iter_mut().zip(tiers).zip(shed) {
-            programme.take_stock(
-                (now, fleet_now),
-                self.me,
-                open_tier,
-                own_demand_bps < unicast_bps,
-                shed,
-            );
+            programme.take_stock((now, fleet_now), self.me, open_tier, spare_unicast, shed);
         }
         self.muted = self.rationing.is_swamped(self.multicast_bps(now, false));
         self.hub.publish(Outlook {

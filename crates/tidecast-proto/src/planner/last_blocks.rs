@@ -9,6 +9,7 @@ use super::outlook::Outlook;
 use super::schedule::Step;
 use crate::ids::BlockIndex;
 use crate::layout::Layout;
+use crate::message::UnicastPrice;
 use crate::time::Time;
 
 /// The share of the object that a console may spend to finish sooner, rounded up to a block.
@@ -73,8 +74,11 @@ impl LastBlocks {
             return self.paced(outlook.stranded.iter().flat_map(needed_in), now, outlook);
         };
 
-        let exchange = if situation.unicast_is_cheap { EXCHANGE_ALONE } else { EXCHANGE };
-        let stragglers = Self::stragglers(steps, download, exchange, outlook);
+        let stragglers = match situation.unicast {
+            UnicastPrice::Cheap => Self::stragglers(steps, download, EXCHANGE_ALONE, outlook),
+            UnicastPrice::Usual => Self::stragglers(steps, download, EXCHANGE, outlook),
+            UnicastPrice::Dear => Vec::new(),
+        };
         if !stragglers.is_empty() {
             return stragglers.iter().flat_map(needed_in).collect();
         }
@@ -88,7 +92,8 @@ impl LastBlocks {
         let wait = last.start - outlook.horizon - outlook.notice;
         // Far from the end, a later search may yet find a way without the wait.
         let worthwhile = wait > (download * WORTHWHILE).max(outlook.horizon / 10.0);
-        if worthwhile && span.blocks() <= self.allowance {
+        if worthwhile && situation.unicast != UnicastPrice::Dear && span.blocks() <= self.allowance
+        {
             self.allowance -= span.blocks();
             return needed_in(span).collect();
         }

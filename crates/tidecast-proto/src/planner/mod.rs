@@ -24,12 +24,15 @@ use crate::block_set::BlockSet;
 use crate::catalogue::Stripe;
 use crate::ids::{BlockIndex, ChannelIndex};
 use crate::layout::Layout;
+use crate::message::UnicastPrice;
 use crate::time::Time;
 
 /// Bounds on [`Decision::review_in`], in seconds.
 const REVIEW: Range<f64> = 0.004..10.0;
 /// A schedule that slips by these seconds, plus this share of the time left, no longer holds.
 const LATE: (f64, f64) = (0.1, 0.01);
+/// Channels go on slipping while they repair, so slips are searched over no more often than this.
+const SLIPS_APART: Duration = Duration::from_secs(2);
 /// After an upset, this many more searches, at most these seconds apart. The first channels
 /// chosen run longest, and changing one is cheap only while it has brought next to nothing.
 const SECOND_THOUGHTS: (u8, f64) = (5, 0.03);
@@ -46,6 +49,7 @@ pub struct Planner {
     schedule: Schedule,
     /// When `schedule` was worked out.
     decided: Time,
+    next_slip: Time,
     /// The budget, groups and count of open channels that it was for.
     room: (u64, usize, usize),
     /// Searches still to make after the last upset.
@@ -75,8 +79,8 @@ pub struct Situation<'a> {
     pub max_groups: usize,
     /// Parity symbols sent with each block.
     pub parity: u8,
-    /// Whether a block by unicast costs the links about what it does by channel.
-    pub unicast_is_cheap: bool,
+    /// How readily to fetch by unicast what a channel would bring later.
+    pub unicast: UnicastPrice,
     /// From asking for a key to holding it.
     pub grant_delay: Duration,
     /// From a join to its first packet.
@@ -141,6 +145,7 @@ impl Planner {
             cells,
             schedule: Schedule::default(),
             decided: Time::default(),
+            next_slip: Time::default(),
             room: (0, 0, 0),
             second_thoughts: 0,
             leaving: Vec::new(),
@@ -204,7 +209,11 @@ impl Planner {
 
         let open = situation.channels.iter().filter(|view| view.open).count();
         let room = (situation.budget_bps, situation.max_groups, open);
-        let late = self.schedule.finish - expected_finish > LATE.0 + LATE.1 * outlook.horizon;
+        let late = self.schedule.finish - expected_finish > LATE.0 + LATE.1 * outlook.horizon
+            && situation.now >= self.next_slip;
+        if late {
+            self.next_slip = situation.now + SLIPS_APART;
+        }
         if std::mem::replace(&mut self.room, room) != room || (late && self.second_thoughts == 0) {
             self.second_thoughts = SECOND_THOUGHTS.0;
             self.search.improve(&mut self.schedule, Occasion::Upset, outlook);
