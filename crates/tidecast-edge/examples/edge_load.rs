@@ -268,7 +268,9 @@ impl StandIn {
                 _ => self.channels.clear(),
             }
         }
-        replies.into_iter().for_each(|reply| self.link.tell(&ToEdge::Own(reply)));
+        for reply in replies {
+            self.link.tell(&ToEdge::Own(reply));
+        }
         Ok(())
     }
 }
