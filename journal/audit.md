@@ -33,13 +33,35 @@ nowhere, and a majority of clocks 1,000 hours ahead, which expires tokens.
 The standard `failover` and `rotation` were audited clean. `implosion` and `overload` were played together, which swamped
 the machine, so both were stopped and void. Their packets and keys were clean; their timing was not audited.
 
+## The repeat on 365c1ff
+
+A second checker, who had not read the Rust either, ran `audit/run` once, with nothing changed. **It failed: `lossy` and
+`starved` broke promise 3.** The other 13 mixes, both drills and the audit's own tests were clean, and no run was void. No
+other check found a breach, and no console was left unfinished. The longest lockout was 18.3 s.
+
+| Mix | Result | Longest silence (limit 10 s) | Longest channel gap |
+|---|---|---|---|
+| `starved` | **11 of 80 consoles silent too long** | **17.0 s** | 1.7 s |
+| `lossy` | **1 of 40 silent too long** | **10.5 s** | 0.44 s |
+| `narrow` | Clean | 6.6 s | 1.8 s |
+| `last-edge` | Clean | 4.7 s | 7.7 s, with no majority for part of the run |
+| `many-down` | Clean | 3.2 s | 0.53 s |
+
+Both failures lose a third of some lines' packets while a sender dies, and `starved` also shrinks the backbone. It had
+[passed at 9.75 s](congested-links.md) on an earlier build; one run of each can't tell a regression from chance. The gaps
+are the report's, and of these mixes only `many-down` bounds that figure.
+
+Captures of the standard `smoke`, `failover`, `rotation`, `overload` and `implosion` were all clean, timing included: 2.5
+million packets, silences of at most 5.1 s, failovers within 0.49 s and lockouts within 13.6 s. They kept no files. In
+`implosion`, 4.3% of the proof and parity symbols were not recomputed.
+
 ## Choices
 
 - **Python was fast enough** with one AES call for the mask and one for the packet, and the last good key tried first:
   910,875 packets took 21 s, and 684,927 took 17 s. Nothing needed to be parallel.
 - **Parity is recomputed**, not only compared between laps, since an encoder that is wrong everywhere agrees with itself. The
   `blake3` package has no inner nodes, so `tree.py` has the compression function, over all chunks at once with numpy. Parity
-  in a slot that sent no STREAM frame can't be placed: under 2% of it.
+  in a slot that sent no STREAM frame can't be placed: usually 2% of it or less.
 - **Kept files are optional**, as they take the object's size for each console. Without them, the stream is rebuilt from the
   capture and must hash to its own stream ID. That is 30 bits: enough for accidents.
 - **Gaps.** The first rule was that any pause after which another edge went on from the same block is a failover. It flagged
