@@ -54,7 +54,9 @@ From before to step 6, the silence went from 24.0 to 9.75 in `starved`, 31.4 to 
 
 ## What still breaks
 
-- `lossy` with seed 2: one console of 40 was silent for 11.4 s, until a handshake got through. `starved` passes by 0.25 s.
+- `lossy` with seed 2: one console of 40 was silent for 11.4 s, until a handshake got through. `starved` passed once, by 0.25 s. On 365c1ff it broke promise 3 in both of two runs, at 17.0 and 11.3 s, and `lossy` at 10.5 s.
+  The logs of the second show why. The edge did answer: a dozen `Busy` refusals reached the console in one instant, 11 s after the link
+  shrank. So they had probably waited behind one lost packet of the ordered control stream. Sending `Busy` in a QUIC datagram is the next thing to try.
 - One estimate serves the whole fleet, so a slow link under a minority of consoles is not rationed. That was not run.
 - A link whose buffer is under 15 ms shows no queue.
 - While a link stays slow, the estimate overshoots about every 7 s, and loses about 10% for a second or two.
