@@ -14,6 +14,7 @@ pub use sink::{Sink, SinkError};
 pub use tidecast_proto::block_set::BlockSet;
 pub use tidecast_proto::console::{Event, Findings, Progress, TimeSpent};
 pub use tidecast_proto::ids::Name;
+pub use tidecast_proto::keys::ChannelKey;
 pub use tidecast_proto::layout::Layout;
 pub use tidecast_proto::proof::ProvenBlock;
 pub use tidecast_proto::refusal::Refusal;

@@ -18,8 +18,9 @@ use tidecast_net::{Attachment, Network, Socket, udp};
 use tidecast_proto::catalogue::{Catalogue, Epoch, Provider, Title};
 use tidecast_proto::descriptor::reference_digest;
 use tidecast_proto::edge::heartbeat::{self, Item};
-use tidecast_proto::edge::{Air, Hub, KeyInUse, Limits, Moment, Station};
+use tidecast_proto::edge::{Air, Hub, Limits, Moment, Station};
 use tidecast_proto::ids::EdgeId;
+use tidecast_proto::keys::ChannelKey;
 use tidecast_proto::layout::IP_UDP_OVERHEAD;
 use tidecast_proto::plan;
 use tidecast_proto::secret::Secret;
@@ -104,7 +105,7 @@ impl Air for CountingAir {
 
     fn broadcast(&mut self, _: Vec<u8>) {}
 
-    fn key_in_use(&mut self, _: KeyInUse) {}
+    fn key_in_use(&mut self, _: ChannelKey) {}
 }
 
 /// A fabric node's port, from which another thread reads frames and drops them.

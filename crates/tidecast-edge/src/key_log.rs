@@ -5,8 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use tidecast_proto::edge::KeyInUse;
-use tidecast_proto::keys::CHANNEL_SUITE;
+use tidecast_proto::keys::{CHANNEL_SUITE, ChannelKey};
 
 pub(crate) struct KeyLog(File);
 
@@ -15,7 +14,7 @@ impl KeyLog {
         OpenOptions::new().create(true).append(true).mode(0o600).open(path).map(Self)
     }
 
-    pub fn note(&mut self, key: &KeyInUse) {
+    pub fn note(&mut self, key: &ChannelKey) {
         let row = serde_json::json!({
             "channel_id": hex::encode(key.channel.0),
             "header_secret": hex::encode(key.header_secret.expose()),

@@ -7,8 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidecast_fleet::Fleet;
 use tidecast_net::{Socket, now};
-use tidecast_proto::edge::{Air, KeyInUse, Station};
+use tidecast_proto::edge::{Air, Station};
 use tidecast_proto::ids::EdgeId;
+use tidecast_proto::keys::ChannelKey;
 use tidecast_proto::time::Time;
 use tokio::sync::mpsc;
 
@@ -77,7 +78,7 @@ impl Air for Antenna {
         self.fleet.broadcast(heartbeat.into());
     }
 
-    fn key_in_use(&mut self, key: KeyInUse) {
+    fn key_in_use(&mut self, key: ChannelKey) {
         self.key_log.iter_mut().for_each(|log| log.note(&key));
     }
 }

@@ -6,7 +6,7 @@
 
 use crate::catalogue::{Epoch, Stripe, Title};
 use crate::ids::{ChannelId, ChannelIndex};
-use crate::keys::CHANNEL_SUITE;
+use crate::keys::{CHANNEL_SUITE, ChannelKey};
 use crate::layout::Layout;
 pub use crate::numbering::{Numbering, USABLE_SYMBOLS};
 pub use crate::packet::reference_digest;
@@ -92,6 +92,17 @@ impl Descriptor {
     pub fn secret(&self, epoch: &Epoch) -> Secret {
         let sequence = epoch.sequence.to_be_bytes();
         derive("tidecast 1 channel secret", &[self.hash.expose(), epoch.secret.expose(), &sequence])
+    }
+
+    /// Both secrets for one epoch, and the numbers that they apply to.
+    pub fn key(&self, epoch: &Epoch) -> ChannelKey {
+        ChannelKey {
+            channel: self.channel_id,
+            header_secret: self.header_secret(),
+            secret: self.secret(epoch),
+            sequence: epoch.sequence,
+            from_packet_number: self.numbering.first_number(epoch.sequence),
+        }
     }
 }
 

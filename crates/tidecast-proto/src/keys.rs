@@ -5,8 +5,10 @@
 
 use aws_lc_rs::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey, quic};
 use aws_lc_rs::hkdf;
+use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::ids::ChannelId;
 use crate::secret::Secret;
 
 /// Bytes of authentication tag at the end of a packet.
@@ -20,6 +22,21 @@ const MAX_NUMBER_LEN: usize = 4;
 const SAMPLE_LEN: usize = 16;
 /// The bits of a short header's first byte that header protection hides.
 const PROTECTED_BITS: u8 = 0x1f;
+
+/// All that it takes to open one channel's packets in one epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChannelKey {
+    /// The channel.
+    pub channel: ChannelId,
+    /// The secret behind its header protection.
+    pub header_secret: Secret,
+    /// The secret behind this epoch's packet protection.
+    pub secret: Secret,
+    /// The epoch.
+    pub sequence: u64,
+    /// The first packet number that the key applies to.
+    pub from_packet_number: u64,
+}
 
 /// A TLS 1.3 cipher suite whose hash is SHA-256.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

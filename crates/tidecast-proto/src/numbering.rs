@@ -3,7 +3,7 @@
 //! `number = (lap * blocks in the stripe + block in the stripe) * 256 + symbol`, and each key epoch
 //! owns a fixed run of laps.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use crate::catalogue::{EPOCH_LENGTH, Stripe};
 use crate::ids::BlockIndex;
@@ -45,17 +45,46 @@ impl Numbering {
         Self { first_block: stripe.first_block, blocks, laps_per_epoch: wanted.min(most).max(1) }
     }
 
+    /// The slot that a packet is in. A slot is the numbers of one block on one lap.
+    pub fn slot(number: u64) -> u64 {
+        number / SLOT
+    }
+
+    /// The symbol that a packet carries.
+    pub fn symbol(number: u64) -> u8 {
+        (number % SLOT) as u8
+    }
+
+    /// The number of a symbol in a slot.
+    pub fn in_slot(slot: u64, symbol: u8) -> u64 {
+        slot * SLOT + u64::from(symbol)
+    }
+
+    /// All the numbers of a slot.
+    pub fn slot_numbers(slot: u64) -> RangeInclusive<u64> {
+        Self::in_slot(slot, 0)..=Self::in_slot(slot, u8::MAX)
+    }
+
+    /// How many whole slots' worth of numbers a range has.
+    pub fn slots_in(numbers: &RangeInclusive<u64>) -> u64 {
+        (numbers.end() - numbers.start() + 1) / SLOT
+    }
+
+    /// The block that a slot carries.
+    pub fn block_in(&self, slot: u64) -> BlockIndex {
+        self.first_block.saturating_add((slot % u64::from(self.blocks)) as u32)
+    }
+
     /// The block and symbol that a packet carries.
     pub fn locate(&self, number: u64) -> (BlockIndex, u8) {
-        let in_stripe = (number / SLOT % u64::from(self.blocks)) as u32;
-        (self.first_block.saturating_add(in_stripe), (number % SLOT) as u8)
+        (self.block_in(Self::slot(number)), Self::symbol(number))
     }
 
     /// The number of a symbol in a lap. `block` counts from the object's start, and is in the stripe.
     pub fn number(&self, lap: u64, block: BlockIndex, symbol: u8) -> u64 {
         let in_stripe = block.wrapping_sub(self.first_block);
         assert!(in_stripe < self.blocks, "block {block} is not in the stripe");
-        let in_lap = u64::from(in_stripe) * SLOT + u64::from(symbol);
+        let in_lap = Self::in_slot(in_stripe.into(), symbol);
         lap.saturating_mul(self.numbers_per_lap()).saturating_add(in_lap)
     }
 

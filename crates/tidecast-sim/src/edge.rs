@@ -8,8 +8,9 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_fabric::edge_address;
 use tidecast_proto::edge::stats::Stats;
-use tidecast_proto::edge::{Air, Blocks, Desk, Hub, KeyInUse, Limits, Moment, Station};
+use tidecast_proto::edge::{Air, Blocks, Desk, Hub, Limits, Moment, Station};
 use tidecast_proto::ids::{BlockIndex, EdgeId};
+use tidecast_proto::keys::ChannelKey;
 use tidecast_proto::layout::Layout;
 use tidecast_proto::proof::ProvenBlock;
 use tidecast_proto::time::Time;
@@ -180,7 +181,7 @@ impl Air for Antenna<'_, '_> {
         self.around.network.broadcast(self.around.now, self.edge, &heartbeat);
     }
 
-    fn key_in_use(&mut self, key: KeyInUse) {
+    fn key_in_use(&mut self, key: ChannelKey) {
         self.around.checks.nonces.key_in_use(key);
     }
 }

@@ -3,17 +3,14 @@
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_proto::catalogue::Title;
-use tidecast_proto::descriptor::{Descriptor, USABLE_SYMBOLS};
+use tidecast_proto::descriptor::{Descriptor, Numbering, USABLE_SYMBOLS};
 use tidecast_proto::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
-use tidecast_proto::layout::SYMBOLS_PER_SLOT;
 use tidecast_proto::packet::{HEADER_LEN, NUMBER_AT, Sealer};
 
 use crate::Scenario;
 use crate::check::Sealed;
 use crate::log::Log;
 use crate::object::Object;
-
-const SLOT: u64 = SYMBOLS_PER_SLOT as u64;
 
 pub(crate) struct Forger {
     descriptors: Vec<Descriptor>,
@@ -38,11 +35,14 @@ impl Forger {
         if !self.rng.random_bool(self.share) {
             return (None, None);
         }
+        let (slot, symbol) = (Numbering::slot(sealed.number), Numbering::symbol(sealed.number));
         let number = match self.rng.random_range(0..6) {
             0 | 1 => sealed.number,
             2 => sealed.number + self.rng.random_range(1..8),
-            3 => sealed.number / SLOT * SLOT + self.rng.random_range(0..4 * SLOT),
-            4 => sealed.number + SLOT * self.rng.random_range(1..1 << 16),
+            3 => {
+                self.rng.random_range(Numbering::in_slot(slot, 0)..Numbering::in_slot(slot + 4, 0))
+            }
+            4 => Numbering::in_slot(slot + self.rng.random_range(1..1 << 16), symbol),
             _ => self.rng.random::<u32>().into(),
         };
         let forged = Some(self.forge(sealed, number, log, object));

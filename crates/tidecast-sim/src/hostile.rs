@@ -7,11 +7,11 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_proto::frame::{self, ChannelState, Frame, Reason};
 use tidecast_proto::ids::{ChannelId, ChannelIndex};
-use tidecast_proto::layout::SYMBOLS_PER_SLOT;
 use tidecast_proto::message::{
     Fetch, LOSS_BUCKETS, MAX_FETCHES, MAX_NOTICE_LEN, Message, Notice, Offer, Report, Request,
     ToEdge,
 };
+use tidecast_proto::numbering::Numbering;
 use tidecast_proto::time::Time;
 
 use crate::Scenario;
@@ -153,10 +153,11 @@ impl Session {
         latest: &BTreeMap<ChannelId, u64>,
     ) -> Vec<ToEdge<'static>> {
         let (channel, id) = self.any_channel(rng);
-        let slot = SYMBOLS_PER_SLOT as u64;
-        let last_block = |id| Some((latest.get(id)? / slot).checked_sub(1)? * slot);
-        let shortfalls =
-            self.channels.iter().filter_map(|(c, id)| Some((*c, last_block(id)? + 200)));
+        let last_slot = |id| Numbering::slot(*latest.get(id)?).checked_sub(1);
+        let shortfalls = self
+            .channels
+            .iter()
+            .filter_map(|(c, id)| Some((*c, Numbering::in_slot(last_slot(id)?, 200))));
         let mut losses = vec![0; LOSS_BUCKETS];
         losses[LOSS_BUCKETS - 2] = u32::MAX;
         let report =

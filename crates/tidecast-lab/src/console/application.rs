@@ -12,7 +12,7 @@ use tidecast_net::now;
 use tidecast_proto::time::Time;
 use tidecast_report::ObjectBytes;
 
-use super::diary::{self, Brief, Diary, Join, Key, Note, Truth};
+use super::diary::{self, Brief, Diary, Join, Note, Truth};
 use super::eavesdrop::eavesdrop;
 use crate::error::{At, Error, cannot};
 use crate::usage::Memory;
@@ -90,26 +90,7 @@ impl Diarist {
             Event::Left { channel, for_want_of_key } => {
                 Note::Left { channel: channel.0, for_want_of_key }
             }
-            Event::Key {
-                channel,
-                header_secret,
-                secret,
-                sequence,
-                from_packet_number,
-                starts,
-                ends,
-            } => {
-                let channel = channel.0;
-                Note::Key(Key {
-                    channel,
-                    header_secret,
-                    secret,
-                    sequence,
-                    from_packet_number,
-                    starts,
-                    ends,
-                })
-            }
+            Event::Key { key, starts, ends } => Note::Key { key, starts, ends },
             _ => return,
         });
     }

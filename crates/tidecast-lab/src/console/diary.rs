@@ -13,7 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidecast_console::TimeSpent;
 use tidecast_proto::ids::{BlockIndex, Name};
-use tidecast_proto::secret::Secret;
+use tidecast_proto::keys::ChannelKey;
 use tidecast_proto::time::Time;
 use tidecast_trust::ConsoleProfile;
 
@@ -40,7 +40,11 @@ pub(super) enum Note {
         channel: [u8; 8],
         for_want_of_key: bool,
     },
-    Key(Key),
+    Key {
+        key: ChannelKey,
+        starts: Time,
+        ends: Time,
+    },
     PrivateBytes(u64),
     /// The download returned, with its account of the time if it completed.
     Ended(Option<Box<TimeSpent>>),
@@ -79,17 +83,6 @@ pub(super) struct Join {
     pub channel: [u8; 8],
     pub group: SocketAddr,
     pub sources: Vec<IpAddr>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Key {
-    pub channel: [u8; 8],
-    pub header_secret: Secret,
-    pub secret: Secret,
-    pub sequence: u64,
-    pub from_packet_number: u64,
-    pub starts: Time,
-    pub ends: Time,
 }
 
 pub(super) struct Diary(File);

@@ -7,10 +7,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use tidecast_net::{Network, Socket, now};
-use tidecast_proto::ids::ChannelId;
 use tidecast_proto::packet::{Opener, channel_id_of};
 
-use super::diary::{self, Diary, Join, Key, Note};
+use super::diary::{self, Diary, Join, Note};
 
 /// Returns at once if the console was not revoked. Otherwise it listens until the lab kills it.
 pub(super) fn eavesdrop(path: &Path, network: &Network, edge: SocketAddr) -> io::Result<()> {
@@ -37,10 +36,10 @@ pub(super) fn eavesdrop(path: &Path, network: &Network, edge: SocketAddr) -> io:
     // An opener picks one key for a packet, so each key gets its own.
     let mut openers = BTreeMap::new();
     diary::read(path, 0, |_, note| {
-        if let Note::Key(key) = note
-            && joined.contains_key(&key.channel)
+        if let Note::Key { key, .. } = note
+            && joined.contains_key(&key.channel.0)
         {
-            openers.insert((ChannelId(key.channel), key.sequence), opener(&key));
+            openers.insert((key.channel, key.sequence), Opener::with_key(&key));
         }
     })?;
 
@@ -73,10 +72,4 @@ pub(super) fn eavesdrop(path: &Path, network: &Network, edge: SocketAddr) -> io:
             diary.write(&Note::LockedOut)?;
         }
     }
-}
-
-fn opener(key: &Key) -> Opener {
-    let mut opener = Opener::new(ChannelId(key.channel), &key.header_secret);
-    opener.add_key(key.sequence, key.from_packet_number, &key.secret);
-    opener
 }

@@ -84,9 +84,9 @@ impl Story {
                 witness.left(at, ChannelId(channel), evicted);
                 self.joined.remove(&channel);
             }
-            Note::Key(key) => {
-                witness.key(at, ChannelId(key.channel), key.ends - self.zero);
-                self.epochs.insert(key.sequence, key.starts - self.zero);
+            Note::Key { key, starts, ends } => {
+                witness.key(at, key.channel, ends - self.zero);
+                self.epochs.insert(key.sequence, starts - self.zero);
                 self.epochs.retain(|&sequence, _| sequence + 2 >= key.sequence);
             }
             Note::PrivateBytes(bytes) => {

@@ -9,7 +9,8 @@ use std::sync::{Arc, RwLock};
 
 use tidecast_proto::ids::{ChannelId, ObjectId};
 use tidecast_proto::keys::{CHANNEL_SUITE, HeaderKey, PacketKey};
-use tidecast_proto::layout::{Layout, SYMBOLS_PER_SLOT};
+use tidecast_proto::layout::Layout;
+use tidecast_proto::numbering::Numbering;
 use tidecast_proto::packet::{HEADER_LEN, NUMBER_AT, Opener, channel_id_of};
 use tidecast_proto::plan;
 use tidecast_proto::secret::Secret;
@@ -94,7 +95,8 @@ fn move_one_block_on(packet: &[u8], key: &KeyRow, block_size: u64) -> Option<Vec
     let mut opener = Opener::new(ChannelId(key.channel_id), &header_secret);
     opener.add_key(key.key_sequence, key.from_packet_number, &secret);
     let mut packet = packet.to_vec();
-    let number = opener.open(&mut packet).ok()?.number + SYMBOLS_PER_SLOT as u64;
+    let number = opener.open(&mut packet).ok()?.number;
+    let number = Numbering::in_slot(Numbering::slot(number) + 1, Numbering::symbol(number));
     packet[NUMBER_AT..HEADER_LEN].copy_from_slice(&(number as u32).to_be_bytes());
     if packet[HEADER_LEN] & !1 == STREAM_FRAME {
         let offset = packet.get_mut(OFFSET_AT..)?.first_chunk_mut()?;

@@ -7,6 +7,7 @@ use super::outbox::{Outbox, Output};
 use super::reception::Reception;
 use crate::frame::{self, ChannelState, Frame, Reason};
 use crate::ids::ChannelId;
+use crate::keys::ChannelKey;
 use crate::packet::Opener;
 use crate::secret::Secret;
 use crate::time::Time;
@@ -59,15 +60,8 @@ impl Channel {
             grant.opener.add_key(sequence, from_packet_number, &secret);
             grant.latest = grant.latest.max(sequence);
             let (header_secret, (starts, ends)) = (self.header_secret.clone(), span);
-            outbox.event(Event::Key {
-                channel,
-                header_secret,
-                secret,
-                sequence,
-                from_packet_number,
-                starts,
-                ends,
-            });
+            let key = ChannelKey { channel, header_secret, secret, sequence, from_packet_number };
+            outbox.event(Event::Key { key, starts, ends });
         }
     }
 

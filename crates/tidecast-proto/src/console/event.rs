@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::ChannelId;
+use crate::keys::ChannelKey;
 use crate::refusal::Refusal;
-use crate::secret::Secret;
 use crate::time::Time;
 
 /// Something that happened to a download.
@@ -43,16 +43,8 @@ pub enum Event {
     },
     /// The console was given a channel's key. This is for audits: never log it.
     Key {
-        /// The channel.
-        channel: ChannelId,
-        /// The secret behind the channel's header protection.
-        header_secret: Secret,
-        /// The secret behind this epoch's packet protection.
-        secret: Secret,
-        /// The epoch.
-        sequence: u64,
-        /// The first packet number that the key applies to.
-        from_packet_number: u64,
+        /// The key.
+        key: ChannelKey,
         /// When the epoch starts, by the console's clock.
         starts: Time,
         /// When it ends.

@@ -12,9 +12,9 @@ use super::gaps::Gaps;
 use crate::assembler::{Added, Assembler, Origin};
 use crate::block_set::BlockSet;
 use crate::ids::{BlockIndex, ChannelIndex};
-use crate::layout::{Layout, SYMBOLS_PER_SLOT};
+use crate::layout::Layout;
 use crate::message::{Fetch, MAX_FETCHES, MAX_SHORTFALLS};
-use crate::numbering::USABLE_SYMBOLS;
+use crate::numbering::{Numbering, USABLE_SYMBOLS};
 use crate::packet::Symbol;
 use crate::time::Time;
 
@@ -147,7 +147,7 @@ impl Ledger {
                 let sent = (sources + usize::from(parity)).max(usize::from(short.highest) + 1);
                 let last = sent + self.assembler.shortfall(block).unwrap_or(sources).max(1) - 1;
                 if last < USABLE_SYMBOLS && !self.assembler.is_spoiled(block) {
-                    shortfalls.push((channel, slot * SYMBOLS_PER_SLOT as u64 + last as u64));
+                    shortfalls.push((channel, Numbering::in_slot(slot, last as u8)));
                     short.reported = Some(now);
                 } else {
                     short.source = None;

@@ -10,11 +10,10 @@ use crate::block_set::BlockSet;
 use crate::catalogue::Stripe;
 use crate::frame::Ack;
 use crate::ids::BlockIndex;
-use crate::layout::{Layout, SYMBOLS_PER_SLOT};
+use crate::layout::Layout;
 use crate::numbering::Numbering;
 use crate::time::Time;
 
-const SLOT: u64 = SYMBOLS_PER_SLOT as u64;
 /// A sender may be this far ahead of its pace, and a packet this far behind its place.
 const SLACK: Duration = Duration::from_millis(40);
 const SLACK_PACKETS: u64 = 4;
@@ -133,7 +132,7 @@ impl Reception {
         let (head, (block, first_seen)) = (self.head?, self.entry?);
         let (now_in, symbol) = self.numbering.locate(head.number);
         let finished = self.left_entry && now_in == block && symbol >= first_seen;
-        self.entry.take_if(|_| finished).map(|_| (block, head.number / SLOT))
+        self.entry.take_if(|_| finished).map(|_| (block, Numbering::slot(head.number)))
     }
 
     pub fn note(&mut self, arrived: Time, number: u64, layout: &Layout) -> Step {
@@ -172,8 +171,10 @@ impl Reception {
             let count = (block + blocks - head_block - 1) % blocks + 1;
             // The block that the join cut into is not short: the rest of it comes a lap later.
             let cut = self.entry.is_some() && !std::mem::replace(&mut self.left_entry, true);
-            step.passed =
-                Some((head.number / SLOT + u64::from(cut), u64::from(count) - u64::from(cut)));
+            step.passed = Some((
+                Numbering::slot(head.number) + u64::from(cut),
+                u64::from(count) - u64::from(cut),
+            ));
             let sources = layout.source_symbols(head_block) as u64;
             step.lost_in_first = head.seen.map(|seen| sources.saturating_sub(seen));
         }
@@ -182,7 +183,7 @@ impl Reception {
 
     /// A proven block acknowledges its whole slot.
     pub fn acknowledge(&mut self, number: u64) {
-        let slot = number / SLOT * SLOT..=number / SLOT * SLOT + (SLOT - 1);
+        let slot = Numbering::slot_numbers(Numbering::slot(number));
         let room = self.proven.len() < Ack::MAX_RANGES / 8;
         match self.proven.last_mut() {
             Some(last) if last.end() + 1 == *slot.start() => *last = *last.start()..=*slot.end(),

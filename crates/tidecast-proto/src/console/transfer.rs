@@ -14,7 +14,7 @@ use super::{Event, Findings, Progress};
 use crate::assembler::Added;
 use crate::block_set::BlockSet;
 use crate::ids::BlockIndex;
-use crate::layout::{Layout, SYMBOLS_PER_SLOT};
+use crate::layout::Layout;
 use crate::message::{Board, LOSS_BUCKETS, MAX_FETCHES, Offer, Report, Request};
 use crate::packet::{channel_id_of, symbol_of};
 use crate::time::Time;
@@ -139,8 +139,7 @@ impl Transfer {
         let needed_before = self.ledger.needed.len();
         if let Some((first_slot, count)) = step.passed {
             for slot in first_slot..first_slot + count {
-                let (block, _) = reception.numbering.locate(slot * SYMBOLS_PER_SLOT as u64);
-                self.ledger.passed(block, channel, slot);
+                self.ledger.passed(reception.numbering.block_in(slot), channel, slot);
             }
         }
         if let Some((block, slot)) = reception.take_finished_entry() {

@@ -8,17 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::lineup::Lineup;
-use super::{Air, Blocks, KeyInUse};
+use super::{Air, Blocks};
 use crate::catalogue::Epoch;
 use crate::ids::{BlockIndex, ChannelIndex};
-use crate::layout::SYMBOLS_PER_SLOT;
 use crate::numbering::{Numbering, USABLE_SYMBOLS};
 use crate::pacer::{Pacer, time_to_send};
 use crate::packet::Sealer;
 use crate::proof::ProvenBlock;
 use crate::time::Time;
 
-const SLOT: u64 = SYMBOLS_PER_SLOT as u64;
 /// Time lost to a late thread is made up to this much, which is half of a usual line's buffer.
 const CATCH_UP: Duration = Duration::from_millis(25);
 /// Every so many packets, two go back to back, so that consoles can time their lines.
@@ -75,7 +73,7 @@ impl Carousel {
         pacer.spend(now, Duration::ZERO, Duration::ZERO);
         Self {
             channel,
-            numbering: lineup.numbering(channel),
+            numbering: lineup.descriptor(channel).numbering(),
             interval: time_to_send(lineup.title.layout.packet_bits(), rate_bps),
             pacer,
             next,
@@ -100,7 +98,7 @@ impl Carousel {
     /// Notes that `count` more members need parity up to `number`, and owes them as much of it
     /// as at least `threshold` members need.
     pub fn note_shortfall(&mut self, number: u64, count: u32, threshold: u32) {
-        let (slot, symbol) = (number / SLOT, (number % SLOT) as u8);
+        let (slot, symbol) = (Numbering::slot(number), Numbering::symbol(number));
         let Some(passed) = self.passed.iter_mut().rev().find(|passed| passed.slot == slot) else {
             return;
         };
@@ -161,13 +159,7 @@ impl Carousel {
             return;
         }
         let descriptor = turn.lineup.descriptor(self.channel);
-        turn.air.key_in_use(KeyInUse {
-            channel: descriptor.channel_id(),
-            header_secret: descriptor.header_secret(),
-            secret: descriptor.secret(turn.epoch),
-            sequence,
-            from_packet_number: self.numbering.first_number(sequence),
-        });
+        turn.air.key_in_use(descriptor.key(turn.epoch));
         self.sealer = Some((sequence, Sealer::new(descriptor, turn.epoch)));
         self.next = self.within_epoch(self.next, sequence);
     }
@@ -185,7 +177,7 @@ impl Carousel {
     fn next_repair(&mut self, turn: &mut Turn<'_>) -> Option<(u64, Arc<ProvenBlock>)> {
         let slot = self.owed.pop_front()?;
         let passed = self.passed.iter_mut().find(|passed| passed.slot == slot)?;
-        let number = slot * SLOT + u64::from(passed.sent);
+        let number = Numbering::in_slot(slot, passed.sent);
         passed.sent += 1;
         if passed.sent < passed.wanted {
             self.owed.push_front(slot);
@@ -209,8 +201,9 @@ impl Carousel {
         };
         let number = self.next;
         self.next += 1;
-        if (self.next % SLOT) as usize >= symbols {
-            self.pass(turn, (self.next % SLOT) as usize);
+        let sent = usize::from(Numbering::symbol(self.next));
+        if sent >= symbols {
+            self.pass(turn, sent);
         }
         Some((number, block))
     }
@@ -220,9 +213,9 @@ impl Carousel {
         while self.passed.front().is_some_and(|passed| turn.now - passed.at > REPAIR_WINDOW) {
             self.passed.pop_front();
         }
-        let (slot, sent) = (self.next / SLOT, sent as u8);
+        let (slot, sent) = (Numbering::slot(self.next), sent as u8);
         self.passed.push_back(Passed { slot, at: turn.now, sent, wanted: sent, needs: Vec::new() });
-        self.next = self.within_epoch((slot + 1) * SLOT, turn.epoch.sequence);
+        self.next = self.within_epoch(Numbering::in_slot(slot + 1, 0), turn.epoch.sequence);
         self.current = None;
         self.unreadable_since = None;
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::carousel::Carousel;
 use super::lineup::Lineup;
 use crate::ids::{ChannelIndex, EdgeId};
-use crate::layout::SYMBOLS_PER_SLOT;
+use crate::numbering::Numbering;
 use crate::position;
 use crate::time::{FleetTime, Time};
 
@@ -112,7 +112,7 @@ impl Duty {
         let resumed = self.claim.filter(|claim| was_wanted && now - claim.heard < RESUMABLE);
         let next = match resumed {
             Some(claim) => claim.next,
-            None => (self.position(channel, review) as u64) * SYMBOLS_PER_SLOT as u64,
+            None => Numbering::in_slot(self.position(channel, review) as u64, 0),
         };
         let term = self.claim.map_or(0, |claim| claim.term.wrapping_add(1));
         self.claim = Some(Claim { edge: me, term, next, heard: now });
@@ -127,7 +127,8 @@ impl Duty {
         let (from, elapsed) = match self.claim {
             None => (0.0, review.fleet_now.0),
             Some(claim) => {
-                let (block, symbol) = review.lineup.numbering(channel).locate(claim.next);
+                let numbering = review.lineup.descriptor(channel).numbering();
+                let (block, symbol) = numbering.locate(claim.next);
                 let slot = title.layout.source_symbols(block) + usize::from(review.parity);
                 let within = (f64::from(symbol) / slot as f64).min(1.0);
                 (f64::from(block - stripe.first_block) + within, review.now - claim.heard)

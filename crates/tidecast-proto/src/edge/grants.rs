@@ -13,8 +13,8 @@ use crate::catalogue::{EPOCH_LEAD, Epoch};
 use crate::frame::{self, ChannelState, Frame};
 use crate::ids::{ChannelId, ChannelIndex};
 use crate::keys::CHANNEL_SUITE;
-use crate::layout::SYMBOLS_PER_SLOT;
 use crate::message::{MAX_GRANTS, Notice, ToConsole};
+use crate::numbering::Numbering;
 use crate::time::{FleetTime, Time};
 
 /// The first members get the next key this long before the switch, and the last this much later.
@@ -74,7 +74,7 @@ impl Grants {
 
     /// Whether a shortfall is for a channel that the console is on, and later than its last.
     pub fn is_new_shortfall(&mut self, channel: ChannelIndex, number: u64) -> bool {
-        let slot = Some(number / SYMBOLS_PER_SLOT as u64);
+        let slot = Some(Numbering::slot(number));
         let grant = self.channels.iter_mut().find(|grant| grant.held && grant.channel == channel);
         grant.filter(|grant| slot > grant.last_short).map(|grant| grant.last_short = slot).is_some()
     }
@@ -231,7 +231,7 @@ impl Grants {
         tell(ToConsole::Draft(Frame::Key(frame::Key {
             channel: descriptor.channel_id(),
             sequence: epoch.sequence,
-            from_packet_number: lineup.numbering(channel).first_number(epoch.sequence),
+            from_packet_number: descriptor.numbering().first_number(epoch.sequence),
             secret: descriptor.secret(epoch),
         })));
     }

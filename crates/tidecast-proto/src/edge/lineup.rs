@@ -6,7 +6,6 @@ use std::sync::Arc;
 use crate::catalogue::{Catalogue, Title};
 use crate::descriptor::Descriptor;
 use crate::ids::{ChannelIndex, EdgeId};
-use crate::numbering::Numbering;
 
 /// The UDP port of every channel.
 pub const CHANNEL_PORT: u16 = 4434;
@@ -29,10 +28,6 @@ impl Lineup {
 
     pub fn descriptor(&self, channel: ChannelIndex) -> &Descriptor {
         &self.descriptors[usize::from(channel)]
-    }
-
-    pub fn numbering(&self, channel: ChannelIndex) -> Numbering {
-        Numbering::new(&self.title.layout, &self.title.stripes[usize::from(channel)])
     }
 
     /// The edges that may send a channel, first choice first. A dead edge's channels fall to

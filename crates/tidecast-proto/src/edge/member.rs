@@ -11,11 +11,11 @@ use super::hub::{Hub, Outlook};
 use super::lineup::Lineup;
 use crate::frame::{self, Frame};
 use crate::ids::{ChannelIndex, ConsoleId, Name};
-use crate::layout::SYMBOLS_PER_SLOT;
 use crate::message::{
     CROWDED_PERCENT, LOSS_BUCKETS, MAX_SHORTFALLS, Message, Notice, Report, Request, TOO_LONG,
     ToConsole, ToEdge,
 };
+use crate::numbering::Numbering;
 use crate::pacer::Pacer;
 use crate::refusal::Refusal;
 use crate::time::Time;
@@ -217,7 +217,7 @@ impl Member {
     /// Acknowledgements decide nothing, so a false one can only flatter this figure.
     fn count_delivered(&self, ack: &frame::Ack, hub: &Hub) {
         let layout = &self.lineup.title.layout;
-        let slots = ack.ranges.iter().map(|r| (r.end() - r.start() + 1) / SYMBOLS_PER_SLOT as u64);
+        let slots = ack.ranges.iter().map(Numbering::slots_in);
         let blocks = slots.fold(0, u64::saturating_add).min(layout.blocks().into());
         if self.grants.holds(ack.channel) {
             hub.stats

@@ -29,11 +29,11 @@ pub use lineup::CHANNEL_PORT;
 pub use station::Station;
 
 use crate::catalogue::Catalogue;
-use crate::ids::{BlockIndex, ChannelId, ConsoleId};
+use crate::ids::{BlockIndex, ConsoleId};
+use crate::keys::ChannelKey;
 use crate::layout::Layout;
 use crate::message::ToConsole;
 use crate::proof::ProvenBlock;
-use crate::secret::Secret;
 use crate::time::{FleetTime, Time};
 
 /// What an edge knows at one moment.
@@ -70,21 +70,7 @@ pub trait Air {
     /// Sends a heartbeat to every other edge.
     fn broadcast(&mut self, heartbeat: Vec<u8>);
     /// Called before the first packet is sealed with a key.
-    fn key_in_use(&mut self, key: KeyInUse);
-}
-
-/// A channel's key, for a key log.
-pub struct KeyInUse {
-    /// The channel.
-    pub channel: ChannelId,
-    /// The secret behind its header protection.
-    pub header_secret: Secret,
-    /// The secret behind this epoch's packet protection.
-    pub secret: Secret,
-    /// The epoch.
-    pub sequence: u64,
-    /// The first packet number that the key applies to.
-    pub from_packet_number: u64,
+    fn key_in_use(&mut self, key: ChannelKey);
 }
 
 /// What a [`Desk`] reaches its consoles through.

@@ -2,7 +2,7 @@
 
 use super::{HEADER_LEN, NUMBER_AT, SPIN_BIT, channel_id_of, first_byte};
 use crate::ids::ChannelId;
-use crate::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, Suite};
+use crate::keys::{CHANNEL_SUITE, ChannelKey, HeaderKey, PacketKey, Suite};
 use crate::secret::Secret;
 
 /// How far past its From Packet Number a key can apply.
@@ -62,6 +62,13 @@ impl Opener {
     /// Starts with no keys.
     pub fn new(channel: ChannelId, header_secret: &Secret) -> Self {
         Self::with_suite(CHANNEL_SUITE, channel, header_secret)
+    }
+
+    /// An opener with just this key.
+    pub fn with_key(key: &ChannelKey) -> Self {
+        let mut opener = Self::new(key.channel, &key.header_secret);
+        opener.add_key(key.sequence, key.from_packet_number, &key.secret);
+        opener
     }
 
     /// The same, for a channel with any suite.

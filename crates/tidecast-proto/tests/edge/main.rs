@@ -10,8 +10,9 @@ use std::time::Duration;
 use tidecast_proto::catalogue::{Catalogue, EPOCH_LENGTH, Epoch, Provider, Stripe, Title};
 use tidecast_proto::descriptor::reference_digest;
 use tidecast_proto::edge::stats::Stats;
-use tidecast_proto::edge::{Air, Blocks, Hub, KeyInUse, Limits, Moment, Station};
+use tidecast_proto::edge::{Air, Blocks, Hub, Limits, Moment, Station};
 use tidecast_proto::ids::{BlockIndex, EdgeId};
+use tidecast_proto::keys::ChannelKey;
 use tidecast_proto::layout::Layout;
 use tidecast_proto::packet::Opener;
 use tidecast_proto::proof::{ProvenBlock, lone_block_hash, prove_all};
@@ -116,8 +117,7 @@ impl Air for Recorder {
 
     fn broadcast(&mut self, _: Vec<u8>) {}
 
-    fn key_in_use(&mut self, key: KeyInUse) {
-        let opener = self.opener.insert(Opener::new(key.channel, &key.header_secret));
-        opener.add_key(key.sequence, key.from_packet_number, &key.secret);
+    fn key_in_use(&mut self, key: ChannelKey) {
+        self.opener = Some(Opener::with_key(&key));
     }
 }

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use tidecast_proto::edge::KeyInUse;
 use tidecast_proto::ids::ChannelId;
-use tidecast_proto::keys::TAG_LEN;
+use tidecast_proto::keys::{ChannelKey, TAG_LEN};
 use tidecast_proto::packet::{Opener, channel_id_of};
 
 use super::Breach;
@@ -27,9 +26,8 @@ pub(crate) struct Sealed {
 }
 
 impl Nonces {
-    pub fn key_in_use(&mut self, key: KeyInUse) {
-        let mut opener = Opener::new(key.channel, &key.header_secret);
-        opener.add_key(key.sequence, key.from_packet_number, &key.secret);
+    pub fn key_in_use(&mut self, key: ChannelKey) {
+        let opener = Opener::with_key(&key);
         self.keys.entry(key.channel).or_default().push((*key.secret.expose(), opener));
     }
 
