@@ -1,16 +1,13 @@
 //! One edge's view of the fleet, for the operator.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use openraft::Instant;
 use serde::{Deserialize, Serialize};
 use tidecast_proto::ids::EdgeId;
 
+use crate::log::LEADER_LEASE;
 use crate::node::Node;
-
-/// A leader that a majority has not answered for this long may have been replaced.
-const DEPOSED_AFTER: Duration = Duration::from_millis(900);
 
 /// One edge's view of the fleet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +44,7 @@ impl FleetStatus {
         let reachable = node.mesh.reachable();
         let answered = node
             .metrics(|metrics| metrics.last_quorum_acked)
-            .is_some_and(|at| at.elapsed() < DEPOSED_AFTER);
+            .is_some_and(|at| at.elapsed() < LEADER_LEASE);
         let in_reach = |edge: &EdgeId| {
             reachable.contains(edge) || (*edge == node.id.edge && (answered || voters.len() == 1))
         };

@@ -9,6 +9,7 @@ pub mod store;
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use openraft::SnapshotPolicy;
 use openraft::type_config::alias;
@@ -28,6 +29,9 @@ pub type Membership = openraft::Membership<NodeId, Addresses>;
 
 /// Entries between snapshots. An idle fleet adds one for each epoch.
 pub const SNAPSHOT_EVERY: u64 = 256;
+/// How long an edge that has heard the leader votes for no other. A leader is sure of its place only
+/// this long after it sent what a majority has answered: the edge that campaigns may have heard less.
+pub const LEADER_LEASE: Duration = Duration::from_millis(600);
 
 /// A random number that is drawn when a log file is created.
 #[derive(
@@ -75,7 +79,7 @@ pub fn raft_config() -> openraft::Config {
         heartbeat_interval: 150,
         // A follower waits out the leader's lease, which is the maximum, and then its timeout: 0.9 to 1.2 s.
         election_timeout_min: 300,
-        election_timeout_max: 600,
+        election_timeout_max: LEADER_LEASE.as_millis() as u64,
         enable_pre_vote: Some(true),
         // Recovery turns elections on. Until then this edge may have forgotten its votes.
         enable_elect: false,

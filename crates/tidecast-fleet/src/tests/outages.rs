@@ -60,6 +60,20 @@ async fn a_leader_that_is_cut_off_either_way_is_replaced() {
     cluster.settle().await;
 }
 
+/// The edge that was cut off first campaigns as soon as the other is free to vote.
+#[tokio::test]
+async fn a_leader_that_loses_its_followers_in_turn_stands_down_before_it_is_replaced() {
+    let cluster = Cluster::start(3).await;
+    let leader = cluster.settle().await;
+    let others = cluster.all_but(&[leader]);
+    let leads = |edge: u16| cluster.edge(edge).status().leader == Some(EdgeId(edge));
+    cluster.cut(&[leader], &others[..1]);
+    sleep(Duration::from_millis(400)).await;
+    cluster.cut(&[leader], &others);
+    until("another edge leads", || others.iter().copied().any(leads)).await;
+    assert!(!leads(leader), "two edges say that they lead");
+}
+
 #[tokio::test]
 async fn an_edge_that_only_the_leader_cant_reach_deposes_no_one() {
     let mut cluster = Cluster::start(3).await;
