@@ -106,6 +106,13 @@ impl Record {
     }
 }
 
+/// Closing is not enough: a child that any thread is starting shares the lock until it has `exec`ed.
+impl Drop for Record {
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 fn slot(layout: &Layout, block: BlockIndex) -> u64 {
     HEADER_LEN as u64 + u64::from(block) * layout.proof_len() as u64
 }
