@@ -38,6 +38,9 @@ pub enum Refusal {
     /// The console broke the protocol.
     #[error("the edge could not understand this console")]
     Misbehaved,
+    /// Its identity has opened more connections to the edge than it may, and this is the oldest.
+    #[error("this console has too many newer connections to the edge")]
+    Superseded,
 }
 
 impl Refusal {

@@ -43,14 +43,9 @@ pub struct Get {
     /// A file that holds a token from `tidecast token`
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// The identity to download as, when the token comes from --fleet
-    #[arg(
-        long,
-        value_name = "CONSOLE_ID",
-        default_value = "operator",
-        conflicts_with = "token_file"
-    )]
-    console: ConsoleId,
+    /// The identity to download as, when the token comes from --fleet. The default is a new one
+    #[arg(long, value_name = "CONSOLE_ID", conflicts_with = "token_file")]
+    console: Option<ConsoleId>,
     /// The most to take from the line, multicast included, such as 50Mbit
     #[arg(long, value_name = "RATE")]
     max_rate: Option<Rate>,
@@ -130,9 +125,15 @@ impl Get {
         }
         let token = match &self.token_file {
             Some(path) => read_text(path)?.trim().to_owned(),
-            None => fleet()?.token_issuer()?.issue(&self.console, OWN_TOKEN_LIFE),
+            None => fleet()?.token_issuer()?.issue(&self.identity()?, OWN_TOKEN_LIFE),
         };
         Ok(Options { profile, token, name: self.name.clone(), multicast: !self.unicast_only })
+    }
+
+    /// Commands that shared an identity would share its few connections to each edge.
+    fn identity(&self) -> anyhow::Result<ConsoleId> {
+        let own = || format!("operator-{:08x}", rand::random::<u32>()).parse();
+        Ok(self.console.clone().map_or_else(own, Ok)?)
     }
 
     /// Shows progress until the download ends, or returns the reason to give up on it.

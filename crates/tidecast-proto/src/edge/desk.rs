@@ -10,12 +10,13 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::admission::{in_service, standing};
+use super::grants::Tell;
 use super::hub::{Hub, Outlook};
 use super::lineup::Lineup;
 use super::member::{Member, Violation};
 use super::{Blocks, Lines, Moment};
-use crate::catalogue::Title;
-use crate::ids::{ConsoleId, Name};
+use crate::ids::Name;
 use crate::message::{Message, Notice, Offer, Request, ToConsole, ToEdge};
 use crate::refusal::Refusal;
 use crate::time::Time;
@@ -137,7 +138,7 @@ impl Desk {
                     let unicast = lines.take_loss(seat);
                     *percent = if *percent == 0 { unicast } else { *percent };
                 }
-                standing(moment, &self.outlook, &member.console, &member.name).and_then(|_| {
+                member.standing(moment, &self.outlook).and_then(|()| {
                     let context = (moment, &*self.hub, &*self.outlook);
                     let heard =
                         member.hear(message, context, &mut |reply| lines.tell(seat, &reply));
@@ -215,9 +216,12 @@ impl Desk {
         }
         let board = self.outlook.boards.get(&title.number).filter(|_| blocks.holds(&title.layout));
         let board = board.ok_or(Refusal::Filling)?.as_ref().clone();
-        if self.strained || !self.hub.stats.connections.take_one_of(self.hub.limits.connections) {
+        if self.strained {
             return Err(Refusal::Overloaded);
         }
+        let room = (&self.hub.stats.connections, self.hub.limits.connections);
+        let place =
+            self.hub.places.take(&console, title.number, room).ok_or(Refusal::Overloaded)?;
         let provider = &self.hub.provider;
         if wants_probe && provider.slowest_line_bps < provider.fastest_line_bps {
             lines.tell(seat, &ToConsole::Padding(PROBE_BYTES));
@@ -233,7 +237,7 @@ impl Desk {
         };
         lines.tell(seat, &ToConsole::Own(Notice::Offer(Box::new(offer))));
         let lineup = self.lineups.entry(title.number).or_insert_with(|| Lineup::new(title).into());
-        let member = Member::new(moment.now, console, name, lineup.clone(), &self.hub);
+        let member = Member::new(moment.now, (console, name), place, lineup.clone(), &self.hub);
         self.seats[seat] = Some(Occupant::Member(Box::new(member)));
         Ok(())
     }
@@ -250,12 +254,14 @@ impl Desk {
                     lines.close(seat);
                 }
                 Some(Occupant::Member(member)) => {
-                    match standing(moment, &self.outlook, &member.console, &member.name) {
-                        Ok(_) => {
+                    match member.standing(moment, &self.outlook) {
+                        Ok(()) => {
                             // Multiples of the golden ratio spread evenly, however many there are.
                             let turn = (seat as f64 * 0.618_033_988_749_895).fract() as f32;
                             let context = (moment, &*self.hub, &*member.lineup);
-                            member.grants.rotate(turn, context, &mut |key| lines.tell(seat, &key));
+                            let tell: Tell<'_> = &mut |message| lines.tell(seat, &message);
+                            member.grants.curb(context, tell);
+                            member.grants.rotate(turn, context, tell);
                         }
                         Err(reason) => self.refuse(moment, seat, reason, lines),
                     }
@@ -318,31 +324,6 @@ impl Desk {
         }
         Some(now)
     }
-}
-
-fn in_service(moment: Moment<'_>, outlook: &Outlook) -> Result<(), Refusal> {
-    if outlook.draining {
-        Err(Refusal::Draining)
-    } else if !outlook.in_touch || moment.lease().is_none() {
-        Err(Refusal::NoQuorum)
-    } else {
-        Ok(())
-    }
-}
-
-/// The title, if this console may be served it now. Nothing hands out a key without this.
-fn standing<'a>(
-    moment: Moment<'a>,
-    outlook: &Outlook,
-    console: &ConsoleId,
-    name: &Name,
-) -> Result<&'a Arc<Title>, Refusal> {
-    if moment.catalogue.revoked.contains(console) {
-        return Err(Refusal::Revoked);
-    }
-    in_service(moment, outlook)?;
-    let title = moment.catalogue.titles.get(name).ok_or(Refusal::UnknownTitle)?;
-    if title.withdrawn { Err(Refusal::Withdrawn) } else { Ok(title) }
 }
 
 fn edges(moment: Moment<'_>) -> Vec<SocketAddr> {

@@ -17,6 +17,10 @@ const QUANTUM: Duration = Duration::from_millis(10);
 const QUANTUM_SYMBOLS: std::ops::RangeInclusive<u64> = 2..=44;
 /// Time lost to a late thread is made up to this much.
 const CATCH_UP: Duration = Duration::from_millis(10);
+/// No console needs the object this many times over, even if a forger spoils every block once.
+const MOST_COPIES: u64 = 2;
+/// One that has had that much gets a block in this long, so it is never quite stalled.
+const SURFEITED_BLOCK_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Fetches {
@@ -24,7 +28,10 @@ pub(super) struct Fetches {
     queue: VecDeque<Fetch>,
     /// The first fetch's block, and how many of its symbols have gone.
     started: Option<(Arc<ProvenBlock>, usize)>,
-    pub allowance_bps: u64,
+    /// The rate that the console has asked for.
+    pub allowed_bps: u64,
+    /// Symbols sent on this connection.
+    sent: u64,
     pacer: Pacer,
 }
 
@@ -44,6 +51,16 @@ impl Fetches {
 
     pub fn due(&self) -> Time {
         self.pacer.free_at()
+    }
+
+    /// The rate at which it is served.
+    pub fn rate_bps(&self, layout: &Layout) -> u64 {
+        let per_block = layout.source_symbols(0) as u64;
+        if self.sent < MOST_COPIES * per_block * u64::from(layout.blocks() + 1) {
+            return self.allowed_bps;
+        }
+        let trickle = per_block * layout.packet_bits() / SURFEITED_BLOCK_TIME.as_secs();
+        self.allowed_bps.min(trickle)
     }
 
     /// Queues a fetch, unless it is malformed or one too many.
@@ -70,7 +87,8 @@ impl Fetches {
         blocks: &mut dyn Blocks,
         send: &mut dyn FnMut(ToConsole<'_>, Option<&Arc<ProvenBlock>>),
     ) -> Served {
-        let bits = (self.allowance_bps as f64 * QUANTUM.as_secs_f64()) as u64;
+        let rate_bps = self.rate_bps(layout);
+        let bits = (rate_bps as f64 * QUANTUM.as_secs_f64()) as u64;
         let quantum =
             (bits / layout.packet_bits()).clamp(*QUANTUM_SYMBOLS.start(), *QUANTUM_SYMBOLS.end());
         let mut served = Served::default();
@@ -108,7 +126,8 @@ impl Fetches {
                 served.finished = true;
             }
         }
-        let cost = time_to_send(served.symbols * layout.packet_bits(), self.allowance_bps);
+        let cost = time_to_send(served.symbols * layout.packet_bits(), rate_bps);
+        self.sent += served.symbols;
         self.pacer.spend(now, cost, CATCH_UP);
         if self.queue.is_empty() {
             self.queue.shrink_to_fit();

@@ -7,6 +7,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use super::Moment;
+use super::hoarding::Hoarding;
 use super::hub::Hub;
 use super::lineup::Lineup;
 use crate::catalogue::{EPOCH_LEAD, Epoch};
@@ -38,6 +39,7 @@ pub(super) struct Grants {
     /// The latest epoch whose keys it was given, and when.
     keyed: (u64, Time),
     confirmed: u64,
+    hoarding: Hoarding,
 }
 
 struct Grant {
@@ -89,7 +91,10 @@ impl Grants {
         let Some((fleet_now, current)) = moment.lease() else { return false };
         let sources = lineup.sources(channel, moment.catalogue);
         let most = self.limit.map_or(MAX_GRANTS, |(_, most)| most.min(MAX_GRANTS));
-        if sources.is_empty() || self.held().count() >= most {
+        if sources.is_empty()
+            || self.held().count() >= most
+            || moment.now < self.hoarding.barred_until
+        {
             return false;
         }
         let first = !self.is_member();
@@ -149,6 +154,15 @@ impl Grants {
         }
     }
 
+    /// Takes the console off its channels if it has held too many for too long.
+    pub fn curb(&mut self, (moment, hub, lineup): (Moment<'_>, &Hub, &Lineup), tell: Tell<'_>) {
+        let rates = self.held().map(|grant| lineup.descriptor(grant.channel).stripe().rate_bps);
+        let lines = rates.sum::<u64>() as f64 / hub.provider.fastest_line_bps as f64;
+        if self.hoarding.review(moment.now, lines) {
+            self.dismiss(hub, lineup, tell);
+        }
+    }
+
     /// Hands out the next key when this console's turn comes, `turn` of the way through the
     /// handout, and takes it off its channels if it does not confirm.
     pub fn rotate(
@@ -166,11 +180,7 @@ impl Grants {
             && moment.now - self.keyed.1 > CONFIRM_WAIT
         {
             hub.stats.evictions.add(1);
-            for grant in self.held() {
-                let (channel, state_sequence) = (grant.id, grant.state_sequence);
-                tell(ToConsole::Draft(Frame::Leave(frame::Leave { channel, state_sequence })));
-            }
-            return self.release_all(hub, lineup);
+            return self.dismiss(hub, lineup, tell);
         }
         let due = next.filter(|next| handout_time(next, turn) <= fleet_now);
         for epoch in [Some(current), due].into_iter().flatten() {
@@ -198,6 +208,14 @@ impl Grants {
     /// Gives up the channels of a console that is gone, and may still be listening to them.
     pub fn abandon(&mut self, hub: &Hub, lineup: &Lineup) {
         hub.tally().title(&lineup.title).abandoned.extend(self.held().map(|grant| grant.channel));
+        self.release_all(hub, lineup);
+    }
+
+    fn dismiss(&mut self, hub: &Hub, lineup: &Lineup, tell: Tell<'_>) {
+        for grant in self.held() {
+            let (channel, state_sequence) = (grant.id, grant.state_sequence);
+            tell(ToConsole::Draft(Frame::Leave(frame::Leave { channel, state_sequence })));
+        }
         self.release_all(hub, lineup);
     }
 

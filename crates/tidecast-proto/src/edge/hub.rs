@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use super::heartbeat::Poll;
+use super::places::Places;
 use super::stats::Stats;
 use crate::catalogue::{Provider, Title};
 use crate::ids::ChannelIndex;
@@ -25,6 +26,7 @@ pub struct Hub {
     pub(super) stats: Arc<Stats>,
     pub(super) limits: Limits,
     pub(super) provider: Provider,
+    pub(super) places: Places,
     tally: Mutex<Tally>,
     outlook: Mutex<Arc<Outlook>>,
     unicast: Mutex<Pacer>,
@@ -76,8 +78,8 @@ pub(super) struct Outlook {
 impl Hub {
     /// A hub with no consoles.
     pub fn new(stats: Arc<Stats>, limits: Limits, provider: Provider) -> Arc<Self> {
-        let (tally, outlook, unicast) = Default::default();
-        Arc::new(Self { stats, limits, provider, tally, outlook, unicast })
+        let (places, tally, outlook, unicast) = Default::default();
+        Arc::new(Self { stats, limits, provider, places, tally, outlook, unicast })
     }
 
     /// Whether the edge is in touch with its fleet and not draining.
@@ -134,6 +136,6 @@ impl TitleTally {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic stops the whole program")
 }

@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Moment;
+use super::admission::standing;
 use super::fetches::Fetches;
 use super::grants::{Grants, Tell};
 use super::heartbeat::Poll;
 use super::hub::{Hub, Outlook};
 use super::lineup::Lineup;
+use super::places::Place;
 use crate::frame::{self, Frame};
 use crate::ids::{ChannelIndex, ConsoleId, Name};
 use crate::message::{
@@ -38,8 +40,9 @@ const LEAST_ALLOWANCE_BPS: u64 = 16_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(1500);
 
 pub(super) struct Member {
-    pub console: ConsoleId,
-    pub name: Name,
+    console: ConsoleId,
+    name: Name,
+    place: Arc<Place>,
     pub lineup: Arc<Lineup>,
     pub grants: Grants,
     pub fetches: Fetches,
@@ -62,14 +65,24 @@ pub(super) struct Member {
 pub(super) struct Violation;
 
 impl Member {
-    pub fn new(now: Time, console: ConsoleId, name: Name, lineup: Arc<Lineup>, hub: &Hub) -> Self {
+    pub fn new(
+        now: Time,
+        (console, name): (ConsoleId, Name),
+        place: Arc<Place>,
+        lineup: Arc<Lineup>,
+        hub: &Hub,
+    ) -> Self {
         hub.tally().title(&lineup.title).takers += 1;
         let mut fetches = Fetches::default();
-        fetches.allowance_bps = hub.provider.slowest_line_bps;
-        let (grants, joins, messages, boards, urgencies, polls, votes) = Default::default();
+        fetches.allowed_bps = hub.provider.slowest_line_bps;
+        let (grants, joins, messages, boards, urgencies) = Default::default();
+        // Otherwise one console could vote as often as it can connect.
+        let mut polls = Pacer::default();
+        polls.spend(now, POLL_INTERVAL, Duration::ZERO);
         Self {
             console,
             name,
+            place,
             lineup,
             grants,
             fetches,
@@ -82,22 +95,32 @@ impl Member {
             boards,
             urgencies,
             polls,
-            votes,
+            votes: polls,
         }
     }
 
     /// Gives back all that the console counted for.
     pub fn depart(mut self, hub: &Hub) {
         self.grants.abandon(hub, &self.lineup);
+        hub.places.give_back(self.console, &self.place, &hub.stats.connections);
         let mut tally = hub.tally();
         tally.title(&self.lineup.title).takers -= 1;
         tally.unicast_demand_bps -= self.demand_bps;
-        hub.stats.connections.give_one_back();
+    }
+
+    /// Whether the console may still be served on this connection.
+    pub fn standing(&self, moment: Moment<'_>, outlook: &Outlook) -> Result<(), Refusal> {
+        standing(moment, outlook, &self.console, &self.name)?;
+        if self.place.is_lost() { Err(Refusal::Superseded) } else { Ok(()) }
     }
 
     /// Brings the edge's demand for unicast up to date with this console's fetches.
     pub fn count_demand(&mut self, hub: &Hub) {
-        let demand_bps = if self.fetches.is_empty() { 0 } else { self.fetches.allowance_bps };
+        let demand_bps = if self.fetches.is_empty() {
+            0
+        } else {
+            self.fetches.rate_bps(&self.lineup.title.layout)
+        };
         if demand_bps != self.demand_bps {
             let total = &mut hub.tally().unicast_demand_bps;
             *total = *total - self.demand_bps + demand_bps;
@@ -143,7 +166,7 @@ impl Member {
             }
             Message::Own(Request::Allow(bps)) => {
                 let most = hub.provider.fastest_line_bps;
-                self.fetches.allowance_bps = bps.min(most).max(LEAST_ALLOWANCE_BPS);
+                self.fetches.allowed_bps = bps.min(most).max(LEAST_ALLOWANCE_BPS);
             }
             Message::Own(Request::Stalled(waited)) => {
                 self.urgent |= !self.fetches.is_empty()
@@ -160,6 +183,7 @@ impl Member {
             }
             Message::Own(Request::Crowded(percent)) => {
                 if percent >= CROWDED_PERCENT
+                    && self.place.speaks()
                     && self.votes.try_spend(moment.now, POLL_INTERVAL, Duration::ZERO)
                 {
                     let lost_percent = percent.min(100).into();
@@ -231,6 +255,9 @@ impl Member {
             return Err(Violation);
         }
         hub.stats.reports.add(1);
+        if !self.place.speaks() {
+            return Ok(());
+        }
         if self.polls.try_spend(now, POLL_INTERVAL, Duration::ZERO) {
             hub.tally().poll.add(Poll { reports: 1, ..Poll::default() });
         }

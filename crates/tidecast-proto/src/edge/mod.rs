@@ -4,6 +4,7 @@
 //! edges, and any number of [`Desk`]s, each of which serves some of its consoles. They meet in
 //! a [`Hub`].
 
+mod admission;
 mod capacity;
 mod carousel;
 mod desk;
@@ -11,10 +12,12 @@ mod duty;
 mod fetches;
 mod grants;
 pub mod heartbeat;
+mod hoarding;
 mod hub;
 mod lineup;
 mod member;
 mod parity;
+mod places;
 mod programme;
 mod rationing;
 mod station;
@@ -26,6 +29,7 @@ use std::sync::Arc;
 pub use desk::{Desk, Seat};
 pub use hub::{Hub, Limits};
 pub use lineup::CHANNEL_PORT;
+pub use places::CONNECTIONS_PER_IDENTITY;
 pub use station::Station;
 
 use crate::catalogue::Catalogue;

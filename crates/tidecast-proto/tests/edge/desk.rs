@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_proto::catalogue::Title;
-use tidecast_proto::edge::{Desk, Limits, Lines, Seat};
+use tidecast_proto::edge::{CONNECTIONS_PER_IDENTITY, Desk, Limits, Lines, Seat};
 use tidecast_proto::frame::Frame;
 use tidecast_proto::ids::ConsoleId;
-use tidecast_proto::message::{Fetch, Message, Notice, Request, ToConsole};
+use tidecast_proto::message::{Fetch, Message, Notice, Report, Request, ToConsole};
+use tidecast_proto::numbering::Numbering;
 use tidecast_proto::proof::ProvenBlock;
 use tidecast_proto::refusal::Refusal;
 use tidecast_proto::time::Time;
@@ -209,4 +210,64 @@ fn desks_share_a_tight_unicast_budget_evenly() {
         "{second} of {}",
         told.len()
     );
+}
+
+#[test]
+fn an_identity_with_all_its_connections_loses_its_oldest_at_either_desk() {
+    let most = CONNECTIONS_PER_IDENTITY;
+    let mut office = Office::new(room_for(most as u64 + 1));
+    for seat in 0..most + 3 {
+        assert_eq!(office.hello(seat, "greedy"), Told::Offer);
+    }
+    // It gets nothing more on a connection that it has lost, and others still find room.
+    assert_eq!(office.say(0, Request::Join(0)), [Told::Refused(Refusal::Superseded)]);
+    assert_eq!(office.hello(20, "modest"), Told::Offer);
+    let mut told = office.run_until(1000);
+    told.sort_by_key(|(seat, _)| *seat);
+    assert_eq!(told, [1, 2].map(|seat| (seat, Told::Refused(Refusal::Superseded))));
+
+    // The edge is full, yet a console that restarts gets in past its own dead connections.
+    assert_eq!(office.hello(21, "late"), Told::Refused(Refusal::Overloaded));
+    assert_eq!(office.hello(22, "greedy"), Told::Offer);
+    office.desks[1].disconnect(3);
+    assert_eq!(office.hello(21, "late"), Told::Refused(Refusal::Overloaded));
+    office.desks[0].disconnect(4);
+    assert_eq!(office.hello(21, "late"), Told::Offer);
+}
+
+/// Whether the edge sends parity after three connections with these identities report heavy loss.
+fn sways_parity(identities: [&str; 3]) -> bool {
+    let mut office = Office::new(room_for(3));
+    for (seat, identity) in identities.into_iter().enumerate() {
+        office.hello(seat, identity);
+        office.say(seat, Request::Join(0));
+        office.say(seat, Request::HasKeys(1));
+    }
+    office.run_until(1000);
+    let slot = Numbering::slot(*office.edge.air.numbers.last().unwrap()) - 1;
+    let parity = Numbering::in_slot(slot, 20);
+    for seat in 0..3 {
+        let shortfalls = vec![(0, parity)];
+        office
+            .say(seat, Request::Report(Report { losses: vec![], shortfalls, wants_board: false }));
+    }
+    office.run_until(2000);
+    office.edge.air.numbers.contains(&parity)
+}
+
+#[test]
+fn an_identity_has_one_say_however_many_connections_it_has() {
+    assert!(sways_parity(["a", "b", "c"]));
+    assert!(!sways_parity(["a", "b", "a"]));
+}
+
+#[test]
+fn a_console_that_has_had_the_object_twice_gets_a_trickle() {
+    let mut office = Office::new(room_for(1));
+    office.hello(0, "endless");
+    office.say(0, Request::Fetch(vec![Fetch { block: 0, symbols: Vec::new() }; 500]));
+    let at_first = office.run_until(5000).len();
+    office.run_until(15_000);
+    let later = office.run_until(20_000).len();
+    assert!((1..at_first / 20).contains(&later), "{later} after {at_first}");
 }
