@@ -3,10 +3,12 @@
 use std::cell::RefCell;
 use std::fs::File;
 use std::io;
+use std::mem;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use nix::sys::resource::{UsageWho, getrusage};
 use tidecast_console::{BlockSet, Download, Event, Layout, Options, ProvenBlock, Sink, SinkError};
 use tidecast_net::now;
 use tidecast_proto::time::Time;
@@ -18,6 +20,9 @@ use crate::error::{At, Error, cannot};
 use crate::usage::Memory;
 
 const MEMORY_INTERVAL: Duration = Duration::from_secs(2);
+/// Steps of niceness that a console takes only at its first block. Starting needs as much CPU as
+/// dozens of wakes, so on a full host a fair share would make it take seconds.
+const HEAD_START: i32 = 12;
 const STALL_POLL: Duration = Duration::from_millis(20);
 
 pub(crate) fn main(path: &Path) -> Result<(), Error> {
@@ -30,7 +35,8 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
     .at(path)?;
     let Brief { profile, token, object, multicast, niceness, truth, copy, stall_file } =
         brief.ok_or(io::ErrorKind::InvalidData).at(path)?;
-    rustix::process::nice(niceness).to("lower a console's priority")?;
+    let head_start = niceness.min(HEAD_START);
+    rustix::process::nice(niceness - head_start).to("lower a console's priority")?;
     let truth = match truth {
         Truth::Seeded { seed, size } => ObjectBytes::seeded(seed, object.as_str(), size),
         Truth::File(file) => ObjectBytes::file(&file).at(&file)?,
@@ -38,8 +44,10 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
     let open = |copy: &Path| File::options().write(true).create(true).truncate(false).open(copy);
     let copy = copy.map(|copy| open(&copy).at(&copy)).transpose()?;
     let diary = Diary::open(path).at(path)?;
-    let diarist = RefCell::new(Diarist { diary, peak: 0, next_reading: now(), failure: None });
-    let mut sink = CheckingSink { path, diarist: &diarist, truth, copy, stall_file, held: None };
+    let diarist = Diarist { diary, peak: 0, faults: 0, next_reading: now(), failure: None };
+    let diarist = RefCell::new(diarist);
+    let mut sink =
+        CheckingSink { path, diarist: &diarist, truth, copy, stall_file, held: None, head_start };
 
     let (network, edge) = (profile.network.clone(), profile.edges[0]);
     let download = Download::new(Options { profile, token, name: object, multicast });
@@ -56,6 +64,8 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
 struct Diarist {
     diary: Diary,
     peak: u64,
+    /// Page faults before the last reading of memory.
+    faults: libc::c_long,
     next_reading: Time,
     /// An event handler can't fail, so its error waits here for the next block.
     failure: Option<io::Error>,
@@ -68,6 +78,13 @@ impl Diarist {
 
     fn read_memory(&mut self) {
         self.next_reading = now() + MEMORY_INTERVAL;
+        // Memory grows only by page faults, and counting them is far cheaper than a reading.
+        if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
+            let faults = usage.minor_page_faults() + usage.major_page_faults();
+            if mem::replace(&mut self.faults, faults) == faults {
+                return;
+            }
+        }
         match Memory::of(rustix::process::getpid()) {
             Ok(memory) if memory.peak_private() > self.peak => {
                 self.peak = memory.peak_private();
@@ -103,6 +120,8 @@ struct CheckingSink<'a> {
     copy: Option<File>,
     stall_file: Option<PathBuf>,
     held: Option<BlockSet>,
+    /// Steps of niceness still to take.
+    head_start: i32,
 }
 
 impl Sink for CheckingSink<'_> {
@@ -135,6 +154,9 @@ impl Sink for CheckingSink<'_> {
         }
         if self.held.as_mut().is_some_and(|held| held.insert(index)) {
             diarist.note(&Note::Block { index, bytes: bytes.len() as u32 });
+        }
+        if self.head_start > 0 {
+            rustix::process::nice(mem::take(&mut self.head_start)).map_err(io::Error::from)?;
         }
         while self.stall_file.as_ref().is_some_and(|file| file.exists()) {
             std::thread::sleep(STALL_POLL);

@@ -7,6 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use nix::sys::personality::{self, Persona};
 use tidecast_fabric::Fabric;
 use tidecast_report::scenario::Action;
 use tidecast_report::{Cast, Scenario};
@@ -55,13 +56,15 @@ pub(super) struct Launcher(Vec<(mpsc::Sender<u32>, JoinHandle<()>)>);
 impl Launcher {
     pub fn start(briefing: &Arc<Briefing>, results: &mpsc::Sender<Happening>) -> Self {
         let threads = cores().min(MAX_THREADS);
+        let niceness = niceness(briefing.own.len());
         let start_thread = |_| {
             let (briefing, results) = (briefing.clone(), results.clone());
             // It holds each console once at most.
             let (queue, consoles) = mpsc::channel();
             let thread = thread::spawn(move || {
+                share_addresses();
                 for console in consoles {
-                    let process = briefing.spawn(console);
+                    let process = briefing.spawn(console, niceness);
                     if results.send(Happening::Launched(Launched { console, process })).is_err() {
                         break;
                     }
@@ -97,12 +100,12 @@ impl Briefing {
         self.diaries.join(format!("{console}.stall"))
     }
 
-    fn spawn(&self, console: u32) -> io::Result<Process> {
+    fn spawn(&self, console: u32, niceness: i32) -> io::Result<Process> {
         let path = self.diary(console);
         let is_new = !path.exists();
         let diary = Diary::open(&path)?;
         if is_new {
-            diary.write(&Note::Brief(Box::new(self.brief(console)?)))?;
+            diary.write(&Note::Brief(Box::new(self.brief(console, niceness)?)))?;
         }
         diary.write(&Note::Started)?;
         let (log, level) = match &self.own_logs {
@@ -119,7 +122,7 @@ impl Briefing {
         Process::spawn(child::command(Part::Console, &path, log).env("TIDECAST_LOG", level))
     }
 
-    fn brief(&self, number: u32) -> io::Result<Brief> {
+    fn brief(&self, number: u32, niceness: i32) -> io::Result<Brief> {
         let console = &self.cast.consoles[number as usize];
         let (name, object) = (console.name(&self.scenario), &self.scenario.objects[console.object]);
         let mut profile = self.profile.clone();
@@ -130,7 +133,7 @@ impl Briefing {
             token: self.tokens.issue(&name, TOKEN_LIFE),
             object: object.name.clone(),
             multicast: self.multicast,
-            niceness: niceness(self.own.len()),
+            niceness,
             truth: match &object.file {
                 Some(file) => Truth::File(std::path::absolute(file)?),
                 None => Truth::Seeded { seed: self.scenario.seed, size: object.size },
@@ -139,6 +142,13 @@ impl Briefing {
             stall_file: stalls.then(|| self.stall_file(number)),
         })
     }
+}
+
+/// Has the kernel load this thread's children at the same addresses. A processor predicts branches
+/// by address, so each console then wakes to what the last one taught it.
+fn share_addresses() {
+    // Where this is not allowed, consoles only take more CPU.
+    let _ = personality::get().and_then(|now| personality::set(now | Persona::ADDR_NO_RANDOMIZE));
 }
 
 /// Real consoles take no processor time from edges or the network. Each step of niceness divides
