@@ -115,6 +115,7 @@ impl EdgeLink {
         socket: &mut Socket,
     ) -> Option<Time> {
         let instant = Instant::now();
+        self.dialer.press(download.is_pressed(now));
         for call in self.dialer.dial(now) {
             let edge = match call {
                 Call::Handshake(edge) => edge,

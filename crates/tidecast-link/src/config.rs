@@ -21,6 +21,8 @@ const INITIAL_RTT: Duration = Duration::from_millis(80);
 /// Enough for a gigabit line 100 ms away. A console reads at once, so it is never held.
 const CONSOLE_WINDOW: u32 = 16 << 20;
 const EDGE_WINDOW: u32 = 64 << 10;
+/// Room for a few urgent messages. The oldest make way.
+const DATAGRAM_BYTES: usize = 256;
 const SUITE: &str = "the TLS provider has QUIC's initial cipher suite";
 
 /// A console's settings.
@@ -64,7 +66,8 @@ fn transport(window: u32) -> TransportConfig {
         .initial_mtu(MAX_UDP_PAYLOAD as u16)
         .mtu_discovery_config(Some(discovery))
         .stream_receive_window(window.into())
-        .datagram_receive_buffer_size(None);
+        .datagram_receive_buffer_size(Some(DATAGRAM_BYTES))
+        .datagram_send_buffer_size(DATAGRAM_BYTES);
     transport
 }
 

@@ -3,6 +3,7 @@
 
 mod config;
 mod congestion;
+mod last_flight;
 mod link;
 mod port;
 

@@ -1,4 +1,4 @@
-//! One connection: a two-way control stream, and a data stream from the edge.
+//! One connection: a two-way control stream, a data stream from the edge, and urgent datagrams.
 //!
 //! Keys and refusals go on the control stream, which has priority, so they never wait behind blocks.
 
@@ -11,13 +11,12 @@ use quinn_proto::{
     Connection, ConnectionError, ConnectionHandle, Dir, Event, Side, StreamEvent, StreamId,
     TransportErrorCode,
 };
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use tidecast_proto::message::{MAX_NOTICE_LEN, MAX_REQUEST_LEN, Message};
+use tidecast_proto::message::{Addition, MAX_NOTICE_LEN, MAX_REQUEST_LEN, Message};
 use tidecast_proto::proof::ProvenBlock;
 use tidecast_proto::varint::WireError;
 
 use crate::congestion::round_trip;
+use crate::last_flight::LastFlight;
 
 /// Control messages that may wait for a peer that is not reading. Past this, it is dropped.
 const CONTROL_BACKLOG: usize = 128 << 10;
@@ -34,6 +33,7 @@ pub struct Link {
     pub(crate) stirred: bool,
     /// The connection's next timer, as of that transmit.
     pub(crate) deadline: Option<Instant>,
+    pub(crate) last_flight: LastFlight,
     control: Lane,
     data: Lane,
     control_out: Vec<u8>,
@@ -75,12 +75,13 @@ pub enum LinkEvent {
 
 impl Link {
     pub(crate) fn new(handle: ConnectionHandle, connection: Connection) -> Self {
-        let (control, data, control_out, data_out) = Default::default();
+        let (last_flight, control, data, control_out, data_out) = Default::default();
         Self {
             handle,
             connection,
             stirred: true,
             deadline: None,
+            last_flight,
             control,
             data,
             control_out,
@@ -122,13 +123,20 @@ impl Link {
     pub fn poll(&mut self) -> Option<LinkEvent> {
         loop {
             return Some(match self.connection.poll()? {
-                Event::Connected => LinkEvent::Connected,
+                Event::Connected => {
+                    if self.connection.side() == Side::Client {
+                        self.last_flight = LastFlight::Next;
+                    }
+                    LinkEvent::Connected
+                }
                 Event::Stream(StreamEvent::Opened { dir }) => {
                     let lane = if dir == Dir::Bi { &mut self.control } else { &mut self.data };
                     lane.id = lane.id.or(self.connection.streams().accept(dir));
                     LinkEvent::Readable
                 }
-                Event::Stream(StreamEvent::Readable { .. }) => LinkEvent::Readable,
+                Event::Stream(StreamEvent::Readable { .. }) | Event::DatagramReceived => {
+                    LinkEvent::Readable
+                }
                 Event::ConnectionLost { reason: ConnectionError::ConnectionClosed(close) }
                     if close.error_code == TransportErrorCode::CONNECTION_REFUSED =>
                 {
@@ -147,11 +155,12 @@ impl Link {
     }
 
     /// Hands over each whole message that has arrived.
-    pub fn receive<Own: Serialize + DeserializeOwned>(
+    pub fn receive<Own: Addition>(
         &mut self,
         each: &mut dyn FnMut(Message<'_, Own>),
     ) -> Result<(), WireError> {
         self.stirred = true;
+        self.last_flight = LastFlight::None;
         let at_console = self.connection.side() == Side::Client;
         let limit = if at_console { MAX_NOTICE_LEN } else { MAX_REQUEST_LEN };
         for lane in
@@ -173,12 +182,23 @@ impl Link {
             }
             outcome?;
         }
+        while let Some(datagram) = self.connection.datagrams().recv() {
+            each(Message::decode(&mut &datagram[..], limit)?.ok_or(WireError::Truncated)?);
+        }
         Ok(())
     }
 
     /// Queues a control message, and returns about how many bytes that adds on the wire.
-    pub fn tell<Own: Serialize + DeserializeOwned>(&mut self, message: &Message<'_, Own>) -> usize {
+    pub fn tell<Own: Addition>(&mut self, message: &Message<'_, Own>) -> usize {
         self.stirred = true;
+        if message.is_urgent() {
+            self.last_flight.want();
+            let mut datagram = Vec::new();
+            message.encode(&mut datagram);
+            let bytes = datagram.len() + PACKET_BYTES;
+            // A peer that takes no datagrams only goes without its answer.
+            return self.connection.datagrams().send(datagram.into(), true).map_or(0, |()| bytes);
+        }
         let queued = self.control_out.len();
         message.encode(&mut self.control_out);
         self.control_out.len() - queued + if queued == 0 { PACKET_BYTES } else { 0 }
@@ -192,7 +212,7 @@ impl Link {
 
     /// Queues a message on the data stream. Given the `block` that its symbols lie in, it holds
     /// that until they are acknowledged, and does not copy them.
-    pub fn supply<Own: Serialize + DeserializeOwned>(
+    pub fn supply<Own: Addition>(
         &mut self,
         message: &Message<'_, Own>,
         block: Option<&Arc<ProvenBlock>>,
@@ -251,7 +271,7 @@ impl Link {
 }
 
 impl Lane {
-    fn take_in<Own: Serialize + DeserializeOwned>(
+    fn take_in<Own: Addition>(
         &mut self,
         bytes: &[u8],
         limit: usize,

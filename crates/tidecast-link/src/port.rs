@@ -161,14 +161,17 @@ impl Port {
             }
         }
         let reading = link.write();
+        link.last_flight.repeat_if_wanted(now, socket);
         loop {
             self.buffer.clear();
             let Some(sent) = link.connection.poll_transmit(now, BATCH, &mut self.buffer) else {
                 (link.stirred, link.deadline) = (false, link.connection.poll_timeout());
                 return reading;
             };
-            let packets = &self.buffer[..sent.size];
-            socket.send(sent.destination, packets, sent.segment_size.unwrap_or(sent.size));
+            let (packets, each) =
+                (&self.buffer[..sent.size], sent.segment_size.unwrap_or(sent.size));
+            link.last_flight.note_sent(now, sent.destination, &packets[..each]);
+            socket.send(sent.destination, packets, each);
         }
     }
 

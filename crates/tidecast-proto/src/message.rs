@@ -1,4 +1,4 @@
-//! What a console and its edge say to each other inside their QUIC streams.
+//! What a console and its edge say to each other inside their QUIC connection.
 //!
 //! A message is a varint length, a varint kind and a body. The draft's `MC_*` frames keep their
 //! own types and layouts. Tidecast's additions are postcard-encoded.
@@ -208,7 +208,31 @@ pub enum UnicastPrice {
     Dear,
 }
 
-impl<'a, Own: Serialize + DeserializeOwned> Message<'a, Own> {
+/// Tidecast's additions in one direction.
+pub trait Addition: Serialize + DeserializeOwned {
+    /// See [`Message::is_urgent`].
+    fn is_urgent(&self) -> bool;
+}
+
+impl Addition for Request {
+    fn is_urgent(&self) -> bool {
+        matches!(self, Self::Stalled(_))
+    }
+}
+
+impl Addition for Notice {
+    fn is_urgent(&self) -> bool {
+        matches!(self, Self::Refused { reason: Refusal::Busy, .. })
+    }
+}
+
+impl<'a, Own: Addition> Message<'a, Own> {
+    /// Whether it goes in a QUIC datagram, where it can't wait behind a lost packet. These are a
+    /// complaint and its answer, and the console repeats the one until it has the other.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Self::Own(own) if own.is_urgent())
+    }
+
     /// Appends the message, with its length.
     pub fn encode(&self, out: &mut Vec<u8>) {
         let symbols = self.encode_head(out);

@@ -1,11 +1,9 @@
-//! Stands in for QUIC: two reliable streams over lossy packets, with a window and timeouts.
+//! Stands in for QUIC: two reliable streams and datagrams over lossy packets, with a window and timeouts.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use tidecast_proto::message::Message;
+use tidecast_proto::message::{Addition, Message};
 use tidecast_proto::time::Time;
 use tidecast_proto::varint::WireError;
 
@@ -25,9 +23,11 @@ const HEAVY_LOSS: f64 = 0.05 * LOSS_MEMORY;
 /// Segments in flight.
 const WINDOW: std::ops::RangeInclusive<f64> = 4.0..=1024.0;
 
-/// Control goes before data.
+/// In order of priority.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lane {
+    /// Handed over as it comes, and never sent again.
+    Datagrams,
     Control,
     Data,
 }
@@ -60,7 +60,7 @@ pub(crate) struct Segment {
 /// One end of a connection.
 pub(crate) struct Connection {
     pub id: u64,
-    streams: [Stream; 2],
+    streams: [Stream; 3],
     in_flight: BTreeMap<u64, Segment>,
     next_number: u64,
     received: VecDeque<u64>,
@@ -123,13 +123,22 @@ impl Connection {
         &mut self.streams[lane as usize].unsent
     }
 
+    /// Queues a message on `lane`, unless it is urgent.
+    pub fn send<Own: Addition>(&mut self, lane: Lane, message: &Message<'_, Own>) {
+        if message.is_urgent() {
+            self.stream(Lane::Datagrams).clear();
+        }
+        message.encode(self.stream(if message.is_urgent() { Lane::Datagrams } else { lane }));
+    }
+
     pub fn has_room(&self, lane: Lane) -> bool {
         self.streams[lane as usize].unsent.len() < DATA_BACKLOG
     }
 
     /// Whether the peer has been silent, or has not been reading, for too long.
     pub fn is_over(&self, now: Time) -> bool {
-        now - self.last_heard > IDLE || self.streams[0].unsent.len() > 2 * CONTROL_BACKLOG
+        now - self.last_heard > IDLE
+            || self.streams[Lane::Control as usize].unsent.len() > 2 * CONTROL_BACKLOG
     }
 
     /// The percentage of the segments sent since the last call that were lost.
@@ -146,7 +155,9 @@ impl Connection {
                 self.received.push_front(number);
                 self.ack_due = true;
                 let stream = &mut self.streams[lane as usize];
-                if place >= stream.received {
+                if lane == Lane::Datagrams {
+                    stream.unread.extend(bytes);
+                } else if place >= stream.received {
                     stream.early.insert(place, bytes);
                 }
                 while let Some(bytes) = stream.early.remove(&stream.received) {
@@ -168,7 +179,9 @@ impl Connection {
                 }
                 for (_, segment) in self.in_flight.extract_if(..number, |_, _| true) {
                     self.counted.1 += 1;
-                    self.streams[segment.lane as usize].lost.push_back(segment);
+                    if segment.lane != Lane::Datagrams {
+                        self.streams[segment.lane as usize].lost.push_back(segment);
+                    }
                     self.lost_lately += 1.0;
                     if self.lost_lately > HEAVY_LOSS {
                         self.window = (self.window * 0.8).max(*WINDOW.start());
@@ -180,12 +193,13 @@ impl Connection {
     }
 
     /// Hands over each whole message that has arrived.
-    pub fn read<Own: Serialize + DeserializeOwned>(
+    pub fn read<Own: Addition>(
         &mut self,
         limit: usize,
         each: &mut dyn FnMut(Message<'_, Own>),
     ) -> Result<(), WireError> {
-        for stream in self.streams.iter_mut().filter(|stream| !stream.unread.is_empty()) {
+        let [datagrams, control, data] = &mut self.streams;
+        for stream in [control, data, datagrams].into_iter().filter(|s| !s.unread.is_empty()) {
             let unread = std::mem::take(&mut stream.unread);
             let mut rest = &unread[..];
             while let Some(message) = Message::decode(&mut rest, limit)? {
@@ -206,7 +220,10 @@ impl Connection {
             self.timer_from = now;
         } else if now - self.timer_from > TIMEOUT * (1 << self.timeouts) {
             (self.timeouts, self.timer_from) = (self.timeouts + 1, now);
-            let oldest = self.in_flight.pop_first().expect("it is not empty").1;
+            let mut oldest = self.in_flight.pop_first().expect("it is not empty").1;
+            if oldest.lane == Lane::Datagrams {
+                oldest.bytes.clear();
+            }
             probes = vec![oldest.clone(), oldest];
         }
         while let Some(segment) = probes.pop().or_else(|| self.next_segment()) {
@@ -221,16 +238,19 @@ impl Connection {
         if self.in_flight.len() as f64 >= self.window {
             return None;
         }
-        [Lane::Control, Lane::Data].into_iter().zip(&mut self.streams).find_map(|(lane, stream)| {
-            stream.lost.pop_front().or_else(|| {
-                let len = Some(stream.unsent.len().min(SEGMENT_BYTES)).filter(|len| *len > 0)?;
-                stream.sent += 1;
-                Some(Segment {
-                    lane,
-                    place: stream.sent - 1,
-                    bytes: stream.unsent.drain(..len).collect(),
+        [Lane::Datagrams, Lane::Control, Lane::Data].into_iter().zip(&mut self.streams).find_map(
+            |(lane, stream)| {
+                stream.lost.pop_front().or_else(|| {
+                    let len =
+                        Some(stream.unsent.len().min(SEGMENT_BYTES)).filter(|len| *len > 0)?;
+                    stream.sent += 1;
+                    Some(Segment {
+                        lane,
+                        place: stream.sent - 1,
+                        bytes: stream.unsent.drain(..len).collect(),
+                    })
                 })
-            })
-        })
+            },
+        )
     }
 }

@@ -101,6 +101,7 @@ impl Console {
         if self.fate.is_some() {
             process.link.close();
         }
+        process.link.dialer.press(process.download.is_pressed(now));
         process.link.transmit(now, &mut around.network);
         self.process = Some(process);
     }

@@ -85,7 +85,7 @@ impl EdgeLink {
 
     pub fn tell(&mut self, now: Time, message: &ToEdge<'_>) {
         if let Some((_, connection)) = &mut self.current {
-            message.encode(connection.stream(Lane::Control));
+            connection.send(Lane::Control, message);
             self.dialer.sent(now);
         }
     }

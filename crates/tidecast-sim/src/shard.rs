@@ -122,7 +122,7 @@ impl Switchboard<'_, '_> {
     fn send(&mut self, seat: Seat, lane: Lane, message: &ToConsole<'_>) {
         if let Some(jack) = &mut self.jacks[seat] {
             self.around.checks.told(self.around.now, jack.party, message);
-            message.encode(jack.connection.stream(lane));
+            jack.connection.send(lane, message);
         }
     }
 }

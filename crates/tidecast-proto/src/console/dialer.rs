@@ -18,6 +18,8 @@ pub const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(6);
 /// How long an edge may leave the console's packets unanswered before it looks for another.
 /// It keeps the connection meanwhile, since on a bad path that does better than a handshake.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The same for a console whose silence is nearing its limit. It also goes through rounds twice as fast.
+const PRESSED_PATIENCE: Duration = Duration::from_millis(700);
 /// While it has no connection, a console knocks on this many edges, this often.
 const KNOCKS: usize = 6;
 const ROUND: Duration = Duration::from_millis(600);
@@ -50,8 +52,9 @@ pub struct Dialer {
     live: Option<SocketAddr>,
     /// Times turned away since the console was last served.
     rebuffs: u32,
-    /// When the edge will have been silent for too long.
-    gives_up: Option<Time>,
+    /// Since when the edge has owed an acknowledgement.
+    unanswered: Option<Time>,
+    pressed: bool,
     rng: SmallRng,
 }
 
@@ -65,7 +68,8 @@ impl Dialer {
             handshakes: (0, Time::default()),
             live: None,
             rebuffs: 0,
-            gives_up: None,
+            unanswered: None,
+            pressed: false,
             rng: SmallRng::seed_from_u64(seed),
         };
         dialer.learn(edges);
@@ -83,16 +87,22 @@ impl Dialer {
         self.edges[known..].shuffle(&mut self.rng);
     }
 
+    /// Passes on [`super::Download::is_pressed`].
+    pub fn press(&mut self, pressed: bool) {
+        self.pressed = pressed;
+    }
+
     /// The calls to make now.
     pub fn dial(&mut self, now: Time) -> Vec<Call> {
-        if self.gives_up.is_some_and(|at| now >= at) && !self.is_searching() {
+        if self.gives_up().is_some_and(|at| now >= at) && !self.is_searching() {
             self.lost(now);
             // Knocks come first, as the path may be at fault and not the edge.
             self.handshakes = (1, Time::default());
         }
         let Some(round) = self.next_round else { return Vec::new() };
         let (begun, last) = self.handshakes;
-        let may_shake = begun > 0 && now >= last + ROUND * begun.min(SLOWEST_HANDSHAKES);
+        let pace = if self.pressed { ROUND / 2 } else { ROUND };
+        let may_shake = begun > 0 && now >= last + pace * begun.min(SLOWEST_HANDSHAKES);
         if let Some(edge) = self.live.take_if(|_| may_shake) {
             self.handshakes = (begun + 1, now);
             return vec![Call::Handshake(edge)];
@@ -100,7 +110,7 @@ impl Dialer {
         if now < round {
             return Vec::new();
         }
-        (self.next_round, self.live) = (Some(now + ROUND), None);
+        (self.next_round, self.live) = (Some(now + pace), None);
         if begun == 0 {
             self.handshakes = (1, now);
             return self.next_edges(1).map(Call::Handshake).collect();
@@ -142,7 +152,7 @@ impl Dialer {
 
     /// The console sent something that its edge must acknowledge.
     pub fn sent(&mut self, now: Time) {
-        self.gives_up.get_or_insert(now + PATIENCE);
+        self.unanswered.get_or_insert(now);
     }
 
     /// A packet came from the edge.
@@ -157,11 +167,15 @@ impl Dialer {
 
     /// When [`Self::dial`] next has news.
     pub fn deadline(&self) -> Option<Time> {
-        self.next_round.or(self.gives_up)
+        self.next_round.or(self.gives_up())
+    }
+
+    fn gives_up(&self) -> Option<Time> {
+        Some(self.unanswered? + if self.pressed { PRESSED_PATIENCE } else { PATIENCE })
     }
 
     fn start_over(&mut self, at: Option<Time>) {
-        (self.next_round, self.handshakes.0, self.live, self.gives_up) = (at, 0, None, None);
+        (self.next_round, self.handshakes.0, self.live, self.unanswered) = (at, 0, None, None);
     }
 
     fn next_edges(&mut self, count: usize) -> impl Iterator<Item = SocketAddr> + '_ {

@@ -30,8 +30,6 @@ const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 const ASLEEP: Duration = Duration::from_millis(1000);
 /// An edge that has sent no block for this long is left for another.
 const HOPELESS: Duration = Duration::from_secs(20);
-/// How long an edge has to answer a hello.
-const OFFER_PATIENCE: Duration = Duration::from_secs(3);
 const LONGEST_RETRY: Duration = Duration::from_secs(60);
 
 /// What a download is for.
@@ -278,14 +276,25 @@ impl Download {
         if watch {
             self.next_watch = now + WATCH_INTERVAL;
         }
-        if let Some((since, false)) = self.connection
-            && now - since.max(self.awake_since) > OFFER_PATIENCE
-            && !self.transfer.as_ref().is_some_and(|t| t.crowding.is_path_bad(now))
-        {
-            self.hang_up(Duration::ZERO);
-        }
+        let due = self.run_transfer(now, watch).unwrap_or(now + LONGEST_SLEEP);
+        self.complain(now).map_or(due, |again| again.min(due))
+    }
+
+    /// Whether it has had no answer for so long that a silent edge should soon be replaced.
+    pub fn is_pressed(&self, now: Time) -> bool {
+        self.complaints.is_pressed(now, self.waited(now))
+    }
+
+    /// How long it has been awake with no new block.
+    fn waited(&self, now: Time) -> Duration {
+        let since = self.transfer.as_ref().map_or(self.complaints.waiting_since, |t| t.last_proven);
+        now - since.max(self.awake_since)
+    }
+
+    fn run_transfer(&mut self, now: Time, watch: bool) -> Option<Time> {
         let allowed = Allowed { multicast: self.settings.multicast, cap_bps: self.cap_bps };
-        let Some(transfer) = &mut self.transfer else { return now + LONGEST_SLEEP };
+        let waited = self.waited(now);
+        let transfer = self.transfer.as_mut()?;
         let outbox = &mut self.outbox;
         if let Some(began) = self.batch_began.take() {
             transfer.tuner.note_handover(now - began);
@@ -306,40 +315,31 @@ impl Download {
         }
         due = due.min(transfer.tuner.deadline().unwrap_or(due));
         if outbox.connected {
-            self.talk(now, allowed);
-        } else if let Some((since, _)) = self.connection
-            && self.complaints.insist(now, since)
-        {
-            // The offer is late. This gets lost packets sent again, or shows that the edge is gone.
-            let waited = now - transfer.last_proven.max(self.awake_since);
-            outbox.push(Output::Send(Message::Own(Request::Stalled(waited))));
+            self.reporter.run(now, transfer, outbox);
+            if self.complaints.is_due(now, waited) {
+                transfer.order_anything(now);
+            }
+            transfer.send_orders(now, allowed, waited >= STALL, outbox);
+            if outbox.flush_at.is_some_and(|at| now >= at) {
+                outbox.flush();
+            }
         }
-        due
+        Some(due)
     }
 
-    /// Says what is due to be said to the edge.
-    fn talk(&mut self, now: Time, allowed: Allowed) {
-        let (Some(transfer), Some((since, _))) = (&mut self.transfer, self.connection) else {
-            return;
-        };
-        let outbox = &mut self.outbox;
-        self.reporter.run(now, transfer, outbox);
-
-        let waited = now - transfer.last_proven.max(self.awake_since);
-        if self.complaints.is_due(now, waited) {
-            transfer.order_anything(now);
+    /// Chases the edge for a late block or offer, and returns when it may have to again.
+    fn complain(&mut self, now: Time) -> Option<Time> {
+        let ((since, offered), waited) = (self.connection?, self.waited(now));
+        let complaints = &mut self.complaints;
+        if complaints.complain(now, waited) || (!offered && complaints.insist(now, since, waited)) {
+            self.outbox.push(Output::Send(Message::Own(Request::Stalled(waited))));
         }
-        transfer.send_orders(now, allowed, waited >= STALL, outbox);
-        if self.complaints.complain(now, waited) {
-            outbox.send(Request::Stalled(waited));
-        }
-        if outbox.flush_at.is_some_and(|at| now >= at) {
-            outbox.flush();
-        }
-        let mute = self.complaints.edge_is_mute(now, waited) && !transfer.crowding.is_path_bad(now);
+        let path_is_bad = self.transfer.as_ref().is_some_and(|t| t.crowding.is_path_bad(now));
+        let mute = complaints.edge_is_mute(now, waited) && !path_is_bad;
         if mute || (waited.min(now - since) > HOPELESS && self.cap_bps.is_none()) {
             self.hang_up(Duration::ZERO);
         }
+        (!offered || self.is_pressed(now)).then(|| now + self.complaints.pace(now, waited))
     }
 
     fn offered(&mut self, now: Time, offer: Box<Offer>) -> Result<(), EdgeFault> {

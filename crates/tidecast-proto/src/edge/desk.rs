@@ -14,7 +14,7 @@ use super::admission::{in_service, standing};
 use super::grants::Tell;
 use super::hub::{Hub, Outlook};
 use super::lineup::Lineup;
-use super::member::{Member, Violation};
+use super::member::{Member, Violation, answer_complaint};
 use super::{Blocks, Lines, Moment};
 use crate::ids::Name;
 use crate::message::{Message, Notice, Offer, Request, ToConsole, ToEdge};
@@ -131,6 +131,10 @@ impl Desk {
                 Some(Occupant::Visitor { .. }),
                 Message::Own(Request::Hello { token, name, wants_probe }),
             ) => self.admit(moment, seat, (&token, name, wants_probe), blocks, lines),
+            // A complaint overtakes a hello that was lost.
+            (Some(Occupant::Visitor { .. }), Message::Own(Request::Stalled(waited))) => {
+                return answer_complaint(waited, &self.hub, &mut |busy| lines.tell(seat, &busy));
+            }
             (Some(Occupant::Visitor { .. }), _) => Err(Refusal::Misbehaved),
             (Some(Occupant::Member(member)), mut message) => {
                 // A console can't see what unicast loses, and may be on no channel.

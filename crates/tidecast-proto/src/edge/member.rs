@@ -64,6 +64,15 @@ pub(super) struct Member {
 /// The console broke the protocol or a limit.
 pub(super) struct Violation;
 
+/// Tells a console that has waited too long when to ask again.
+pub(super) fn answer_complaint(waited: Duration, hub: &Hub, tell: Tell<'_>) {
+    if waited >= TOO_LONG {
+        hub.stats.refusals.add(1);
+        let (reason, retry_after) = (Refusal::Busy, BUSY_RETRY);
+        tell(ToConsole::Own(Notice::Refused { reason, retry_after, edges: Vec::new() }));
+    }
+}
+
 impl Member {
     pub fn new(
         now: Time,
@@ -171,15 +180,7 @@ impl Member {
             Message::Own(Request::Stalled(waited)) => {
                 self.urgent |= !self.fetches.is_empty()
                     && self.urgencies.try_spend(moment.now, URGENT_INTERVAL, Duration::ZERO);
-                if waited >= TOO_LONG {
-                    hub.stats.refusals.add(1);
-                    let (reason, retry_after) = (Refusal::Busy, BUSY_RETRY);
-                    tell(ToConsole::Own(Notice::Refused {
-                        reason,
-                        retry_after,
-                        edges: Vec::new(),
-                    }));
-                }
+                answer_complaint(waited, hub, tell);
             }
             Message::Own(Request::Crowded(percent)) => {
                 if percent >= CROWDED_PERCENT
