@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use tidecast_net::Socket;
+use crate::Wire;
 
 /// It is 1,200 bytes long, which a slow uplink takes a sixth of a second to send.
 const SPACING: Duration = Duration::from_millis(250);
@@ -42,7 +42,7 @@ impl LastFlight {
         }
     }
 
-    pub fn repeat_if_wanted(&mut self, now: Instant, socket: &mut Socket) {
+    pub fn repeat_if_wanted(&mut self, now: Instant, socket: &mut impl Wire) {
         if let Self::Sent(sent) = self
             && sent.wanted
             && now >= sent.at + SPACING

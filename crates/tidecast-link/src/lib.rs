@@ -6,8 +6,10 @@ mod congestion;
 mod last_flight;
 mod link;
 mod port;
+mod wire;
 
 pub use config::{client_config, server_config, shard_of};
 pub use link::{Link, LinkEvent};
 pub use port::{Arrival, Port};
 pub use quinn_proto::{ClientConfig, ConnectionHandle, Incoming, ServerConfig};
+pub use wire::Wire;

@@ -9,10 +9,9 @@ use quinn_proto::{
     ClientConfig, ConnectError, ConnectionEvent, ConnectionHandle, DatagramEvent, Endpoint,
     EndpointConfig, EndpointEvent, Incoming, ServerConfig, Transmit,
 };
-use tidecast_net::Socket;
 
-use crate::Link;
 use crate::config::ShardIds;
+use crate::{Link, Wire};
 
 /// Datagrams in one batched send, which must stay under 64 KiB.
 const BATCH: usize = 44;
@@ -81,7 +80,7 @@ impl Port {
     }
 
     /// Asks an edge whether it is there.
-    pub fn knock(edge: SocketAddr, socket: &mut Socket) {
+    pub fn knock(edge: SocketAddr, socket: &mut impl Wire) {
         socket.send(edge, KNOCK, KNOCK.len());
     }
 
@@ -145,7 +144,7 @@ impl Port {
 
     /// Runs a link's timers and sends what it has to send. Returns false if its peer has stopped
     /// reading, and the link should be closed.
-    pub fn transmit(&mut self, now: Instant, link: &mut Link, socket: &mut Socket) -> bool {
+    pub fn transmit(&mut self, now: Instant, link: &mut Link, socket: &mut impl Wire) -> bool {
         if link.deadline().is_some_and(|deadline| deadline <= now) {
             link.connection.handle_timeout(now);
         } else if !link.stirred {
@@ -176,7 +175,7 @@ impl Port {
     }
 
     /// Tells the peer once that the link is over, and forgets it.
-    pub fn close(&mut self, now: Instant, mut link: Link, socket: &mut Socket) {
+    pub fn close(&mut self, now: Instant, mut link: Link, socket: &mut impl Wire) {
         link.connection.close(now, 0u8.into(), Bytes::new());
         link.stirred = true;
         self.transmit(now, &mut link, socket);
@@ -184,7 +183,7 @@ impl Port {
     }
 
     /// Sends the answers to datagrams that belonged to no link.
-    pub fn send_answers(&mut self, socket: &mut Socket) {
+    pub fn send_answers(&mut self, socket: &mut impl Wire) {
         for (to, answer) in self.answers.drain(..) {
             socket.send(to, &answer, answer.len());
         }

@@ -110,3 +110,24 @@ fn time_spent_finding_an_edge_counts_toward_a_stall() {
     let complained = first(&mut offered(4000), 4000, complains).unwrap();
     assert!(complained < 5000, "{complained}");
 }
+
+#[test]
+fn a_console_that_has_had_no_offer_asks_ever_faster_until_its_time_is_up() {
+    let name = "patch".parse().unwrap();
+    let mut download =
+        Download::new(at(0), Settings { token: "a".into(), name, multicast: true, seed: 1 });
+    let (mut now, mut each_second) = (at(0), [0; 12]);
+    while now < at(12_000) {
+        let next = download.run(now);
+        let outputs: Vec<_> = std::iter::from_fn(|| download.poll()).collect();
+        let second = (now - at(0)).as_secs() as usize;
+        each_second[second] += outputs.iter().filter(|output| complains(output)).count();
+        if now == at(0) || outputs.iter().any(hangs_up) {
+            download.connected(now);
+        }
+        assert_eq!(download.is_pressed(now), (at(4500)..at(10_000)).contains(&now));
+        now = next;
+    }
+    assert!(each_second[1] <= 4 && each_second[11] <= 4, "{each_second:?}");
+    assert!(each_second[6..10].iter().sum::<usize>() > 40, "{each_second:?}");
+}

@@ -104,7 +104,8 @@ impl Hostile {
             if let Some((_, connection)) =
                 self.link.current.as_mut().filter(|_| self.vice == Vice::Garbage)
             {
-                let bytes = connection.stream(Lane::Control);
+                let lane = if messages[0].is_urgent() { Lane::Datagrams } else { Lane::Control };
+                let bytes = connection.stream(lane);
                 let place = rng.random_range(0..bytes.len());
                 bytes[place] = rng.random();
             }

@@ -229,6 +229,18 @@ mod tests {
     }
 
     #[test]
+    fn a_pressed_console_looks_for_another_edge_sooner() {
+        for (pressed, knocks_at) in [(false, 2000..2500), (true, 700..1200)] {
+            let mut dialer = Dialer::new(&[([127, 0, 0, 1], 1).into()], 1);
+            dialer.connected();
+            dialer.sent(Time::default());
+            dialer.press(pressed);
+            let knocks = |ms: &u64| !dialer.dial(Time(Duration::from_millis(*ms))).is_empty();
+            assert!(knocks_at.contains(&(0..5000).find(knocks).unwrap()));
+        }
+    }
+
+    #[test]
     fn a_named_retry_time_is_kept() {
         let mut dialer = Dialer::new(&[([127, 0, 0, 1], 1).into()], 1);
         dialer.rebuffed(Time::default(), Some(Duration::from_secs(5)));

@@ -133,6 +133,15 @@ impl Office {
 }
 
 #[test]
+fn a_complaint_that_overtakes_its_hello_is_answered() {
+    let mut office = Office::new(room_for(1));
+    office.desks[0].connect(office.edge.now, 0);
+    assert_eq!(office.say(0, Request::Stalled(Duration::from_secs(1))), []);
+    let answer = office.say(0, Request::Stalled(Duration::from_secs(6)));
+    assert_eq!(answer, [Told::Refused(Refusal::Busy)]);
+}
+
+#[test]
 fn of_several_reasons_to_refuse_the_weightiest_is_given() {
     let mut office = Office::new(room_for(0));
     assert_eq!(office.hello(0, "a"), Told::Refused(Refusal::Overloaded));
