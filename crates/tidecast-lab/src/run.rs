@@ -29,11 +29,12 @@ const HOST_LOG_BYTES: usize = 100_000;
 /// Every run makes this file, so a folder that has it is the lab's to clear.
 const FABRIC_LOG: &str = "logs/fabric.log";
 const OUTPUT_FOLDERS: [&str; 4] = ["scratch", "objects", "files", "logs"];
-const OUTPUT_FILES: [&str; 6] = [
+const OUTPUT_FILES: [&str; 7] = [
     Record::FILE_NAME,
     "report.json",
     "report.html",
     "consoles.jsonl",
+    "events.jsonl",
     "channels.pcap",
     "keys.jsonl",
 ];

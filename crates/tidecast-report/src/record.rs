@@ -25,6 +25,8 @@ pub struct Record {
     pub run: Run,
     /// This host's place among the run's hosts.
     pub host: u32,
+    /// Time 0, in seconds from 1970. The same on every host.
+    pub time_zero: u64,
     /// When this host stopped playing the scenario.
     pub ended: Duration,
     /// The consoles that it started.
@@ -164,6 +166,17 @@ pub struct EventRecord {
     pub edges: Vec<u16>,
     /// The consoles that it hit, if it names a crowd.
     pub consoles: Vec<u32>,
+    /// If it revoked them, and the fleet confirmed that.
+    pub confirmation: Option<Confirmation>,
+}
+
+/// The fleet's answer to a revocation.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Confirmation {
+    /// When the operator got it.
+    pub at: Duration,
+    /// The first epoch that locks the consoles out.
+    pub locked_out_from: u64,
 }
 
 /// What crossed one copy of a link.
@@ -231,6 +244,7 @@ impl Record {
         Self {
             run,
             host,
+            time_zero: 0,
             ended: Duration::ZERO,
             consoles: Vec::new(),
             edges: Vec::new(),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidecast_report::cast;
-use tidecast_report::record::EventRecord;
+use tidecast_report::record::{Confirmation, EventRecord};
 use tidecast_report::scenario::{Action, EdgeChoice, Target, share_of};
 
 use super::{Cue, Play};
@@ -70,7 +70,7 @@ impl Play {
         let scenario = self.stage.scenario.clone();
         let Some(event) = scenario.events.get(index) else { return Ok(()) };
         let from = self.clock.elapsed();
-        let hit = EventRecord { event: index, from, until: None, edges, consoles };
+        let hit = EventRecord { event: index, from, edges, consoles, ..EventRecord::default() };
         self.stage.record.events.push(hit.clone());
         self.cues.extend(event.lasts.map(|lasts| (from.saturating_add(lasts), Cue::Undo(index))));
         if let Target::Edge(_) = event.target {
@@ -100,9 +100,11 @@ impl Play {
     }
 
     pub(super) fn removal_confirmed(&mut self, event: usize, locked_out_from: u64) {
-        let hits = self.stage.record.events.iter().filter(|hit| hit.event == event);
-        for &console in hits.flat_map(|hit| &hit.consoles) {
-            self.crowd.removal_confirmed(console, locked_out_from);
+        for hit in self.stage.record.events.iter_mut().filter(|hit| hit.event == event) {
+            hit.confirmation = Some(Confirmation { at: self.clock.elapsed(), locked_out_from });
+            for &console in &hit.consoles {
+                self.crowd.removal_confirmed(console, locked_out_from);
+            }
         }
     }
 }

@@ -97,6 +97,7 @@ impl Stage {
         let clock = self.await_time_zero().inspect_err(|error| {
             self.exchange.tell(Fact::Failed(format!("on host {}, {error}", self.record.host)));
         })?;
+        self.record.time_zero = clock.unix_second;
         std::thread::sleep(clock.zero - tidecast_net::now());
         self.edges.measure(None);
         if self.runs_edges {

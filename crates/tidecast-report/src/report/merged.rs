@@ -16,7 +16,7 @@ pub enum MergeError {
     /// None was given.
     #[error("there are no records to merge")]
     Empty,
-    /// They differ in scenario, seed or options.
+    /// They differ in scenario, seed, options or time 0.
     #[error("the records of hosts {0} and {1} are from different runs")]
     DifferentRuns(u32, u32),
     /// One host's record was given twice.
@@ -35,6 +35,7 @@ pub(super) struct Merged {
     pub unicast_only: bool,
     pub hosts: u32,
     pub hosts_heard: BTreeSet<u32>,
+    pub time_zero: u64,
     pub ended: Duration,
     pub consoles: BTreeMap<u32, ConsoleRecord>,
     pub edges: BTreeMap<u16, EdgeRecord>,
@@ -53,14 +54,14 @@ pub(super) struct Merged {
 impl Merged {
     pub fn new(records: Vec<Record>) -> Result<(Scenario, Self), MergeError> {
         let first = records.first().ok_or(MergeError::Empty)?;
-        if let Some(other) = records.iter().find(|record| record.run != first.run) {
+        let (run, time_zero) = (&first.run, first.time_zero);
+        if let Some(other) = records.iter().find(|it| (&it.run, it.time_zero) != (run, time_zero)) {
             return Err(MergeError::DifferentRuns(first.host, other.host));
         }
-        let run = &first.run;
         let scenario =
             Scenario { seed: run.seed, ..Scenario::parse(&run.scenario, &run.object_sizes)? };
         let mut merged =
-            Self { unicast_only: run.unicast_only, hosts: run.hosts, ..Self::default() };
+            Self { unicast_only: run.unicast_only, hosts: run.hosts, time_zero, ..Self::default() };
         merged.packets = Findings::merge(records.iter().map(|record| &record.packets));
         for record in records {
             merged.add(&scenario, record)?;
@@ -90,6 +91,9 @@ impl Merged {
         }
         for event in &record.events {
             belongs(event.event < scenario.events.len(), "an event")?;
+            let hits_real_ones = event.consoles.iter().all(|&number| number < cast)
+                && event.edges.iter().all(|&edge| edge < scenario.fleet.edges);
+            belongs(hits_real_ones, "an event's target")?;
             self.played.add(scenario, event);
         }
         for link in record.links {

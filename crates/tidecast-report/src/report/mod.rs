@@ -1,6 +1,7 @@
-//! Merges hosts' records into `consoles.jsonl`, `report.json`, `report.html` and an exit code.
+//! Merges hosts' records into `consoles.jsonl`, `events.jsonl`, `report.json`, `report.html` and an exit code.
 
 mod breakdown;
+mod event_row;
 mod figures;
 mod html;
 mod merged;
@@ -24,9 +25,10 @@ pub use verdict::{Check, Verdict};
 
 use crate::record::Record;
 use crate::scenario::Scenario;
+use event_row::EventRow;
 use merged::Merged;
 
-/// The version of `report.json` and `consoles.jsonl`.
+/// The version of `report.json`, `consoles.jsonl` and `events.jsonl`.
 const FORMAT: u32 = 1;
 
 /// What came of a run.
@@ -48,6 +50,7 @@ struct ReportFile<'a> {
     scenario: &'a str,
     seed: u64,
     unicast_only: bool,
+    time_zero_unix_s: u64,
     #[serde(flatten)]
     figures: &'a Figures,
     verdict: &'a Verdict,
@@ -70,18 +73,18 @@ impl Report {
 
     /// Writes the report's files into the folder `dir`.
     pub fn write(&self, dir: &Path) -> io::Result<()> {
-        write_file(&dir.join("consoles.jsonl"), |out| {
-            self.rows.iter().try_for_each(|row| {
-                serde_json::to_writer(&mut *out, row)?;
-                writeln!(out)
-            })
-        })?;
+        write_lines(&dir.join("consoles.jsonl"), self.rows.iter())?;
+        let events = self.scenario.events.iter().enumerate().map(|(index, event)| {
+            EventRow::new(index, event, self.merged.played.0.get(&index), &self.rows)
+        });
+        write_lines(&dir.join("events.jsonl"), events)?;
         write_file(&dir.join("report.json"), |out| {
             let file = ReportFile {
                 format: FORMAT,
                 scenario: &self.scenario.name,
                 seed: self.scenario.seed,
                 unicast_only: self.merged.unicast_only,
+                time_zero_unix_s: self.merged.time_zero,
                 figures: &self.figures,
                 verdict: &self.verdict,
             };
@@ -90,6 +93,15 @@ impl Report {
         })?;
         write_file(&dir.join("report.html"), |out| out.write_all(html::page(self).as_bytes()))
     }
+}
+
+fn write_lines(path: &Path, mut rows: impl Iterator<Item: Serialize>) -> io::Result<()> {
+    write_file(path, |out| {
+        rows.try_for_each(|row| {
+            serde_json::to_writer(&mut *out, &row)?;
+            writeln!(out)
+        })
+    })
 }
 
 fn write_file(

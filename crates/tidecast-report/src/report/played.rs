@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::cast::Console;
-use crate::record::EventRecord;
+use crate::record::{Confirmation, EventRecord};
 use crate::scenario::{Action, Scenario, Target};
 
 /// The events that found a target, by their place in the scenario.
@@ -12,11 +12,14 @@ use crate::scenario::{Action, Scenario, Target};
 pub(super) struct Played(pub BTreeMap<usize, Hit>);
 
 /// One event, over all hosts.
+#[derive(Default)]
 pub(super) struct Hit {
     /// In seconds. It has no end if the event was never undone.
     pub span: Range<f64>,
     pub edges: BTreeSet<u16>,
     pub consoles: BTreeSet<u32>,
+    /// Each host revokes its own consoles.
+    pub confirmations: Vec<(Confirmation, Vec<u32>)>,
 }
 
 impl Played {
@@ -27,11 +30,12 @@ impl Played {
         }
         let from = record.from.as_secs_f64();
         let until = record.until.map_or(f64::INFINITY, |until| until.as_secs_f64());
-        let first = Hit { span: from..until, edges: BTreeSet::new(), consoles: BTreeSet::new() };
+        let first = Hit { span: from..until, ..Hit::default() };
         let hit = self.0.entry(record.event).or_insert(first);
         hit.span = hit.span.start.min(from)..hit.span.end.max(until);
         hit.edges.extend(&record.edges);
         hit.consoles.extend(&record.consoles);
+        hit.confirmations.extend(record.confirmation.map(|it| (it, record.consoles.clone())));
     }
 
     /// When every edge was dead or paused.

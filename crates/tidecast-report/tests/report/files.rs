@@ -4,7 +4,9 @@ use std::fs;
 
 use proptest::prelude::*;
 use serde_json::{Value, json};
-use tidecast_report::record::{ChannelRecord, LinkRecord, Outcome, RecordError, Traffic};
+use tidecast_report::record::{
+    ChannelRecord, Confirmation, EventRecord, LinkRecord, Outcome, RecordError, Traffic,
+};
 use tidecast_report::report::MergeError;
 use tidecast_report::scenario::LinkCopy;
 use tidecast_report::{Record, Report, Scenario, Seeded};
@@ -100,6 +102,44 @@ fn consoles_jsonl_has_every_field_of_the_contract() {
 }
 
 #[test]
+fn events_jsonl_says_whom_each_event_hit_over_all_hosts() {
+    let events = [
+        "at = '1s'; do = 'revoke'; crowd = 'homes'; share = 0.03",
+        "at = '2s'; do = 'pause'; edge = 'leader'; for = '1s'",
+        "at = '3s'; do = 'kill'; edge = 'sender'",
+    ];
+    let scenario = scenario(&events.map(event).concat());
+    let host = |host, from, consoles, confirmed| {
+        let revoked = EventRecord {
+            until: None,
+            confirmation: Some(Confirmation { at: s(confirmed), locked_out_from: 3 }),
+            ..played(0, from, from, &[], consoles)
+        };
+        let events = vec![revoked, played(1, from + 1.0, from + 2.0, &[1], &[])];
+        Record { events, time_zero: 1_800_000_000, ..Record::new(&scenario, false, host, 2) }
+    };
+    let mut records = vec![host(0, 1.25, &[4], 9.0), host(1, 1.5, &[7, 3], 9.5)];
+    let report = Report::merge(records.clone()).unwrap();
+    let lines = written(&report, "events.jsonl");
+    let rows: Vec<Value> = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let expected = [
+        json!({ "event": 0, "do": "revoke", "at_s": 1.0, "from_s": 1.25, "until_s": null,
+            "edges": [], "consoles": ["homes-3", "homes-4", "homes-7"], "confirmations": [
+                { "at_s": 9.0, "locked_out_from": 3, "consoles": ["homes-4"] },
+                { "at_s": 9.5, "locked_out_from": 3, "consoles": ["homes-7", "homes-3"] }] }),
+        json!({ "event": 1, "do": "pause", "at_s": 2.0, "from_s": 2.25, "until_s": 3.5,
+            "edges": [1], "consoles": [], "confirmations": [] }),
+        json!({ "event": 2, "do": "kill", "at_s": 3.0, "from_s": null, "until_s": null,
+            "edges": [], "consoles": [], "confirmations": [] }),
+    ];
+    assert_eq!(rows, expected);
+    assert!(written(&report, "report.json").contains(r#""time_zero_unix_s": 1800000000"#));
+
+    records[1].events[0].consoles.push(100);
+    assert!(matches!(Report::merge(records).err(), Some(MergeError::Foreign(1, _))));
+}
+
+#[test]
 fn unicast_share_leaves_out_crowds_without_full_multicast() {
     let crowd = &BASE[BASE.find("[[crowd]]").unwrap()..].replace("homes", "others");
     for limit in ["multicast = false", "multicast_rate = '1Mbit'"] {
@@ -140,6 +180,7 @@ fn records_that_do_not_belong_together_are_refused() {
         Report::merge(records).err().unwrap()
     };
     assert!(matches!(error(|record| record.run.seed = 2), MergeError::DifferentRuns(0, 2)));
+    assert!(matches!(error(|record| record.time_zero = 2), MergeError::DifferentRuns(0, 2)));
     assert!(matches!(error(|record| record.host = 1), MergeError::Twice(1)));
     assert!(matches!(error(|record| record.consoles[0].console = 0), MergeError::Foreign(2, _)));
     assert!(matches!(error(|record| record.consoles[0].console = 100), MergeError::Foreign(2, _)));

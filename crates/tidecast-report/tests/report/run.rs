@@ -50,7 +50,7 @@ pub fn event(keys: &str) -> String {
 
 pub fn played(event: usize, from: f64, until: f64, edges: &[u16], consoles: &[u32]) -> EventRecord {
     let (edges, consoles) = (edges.to_vec(), consoles.to_vec());
-    EventRecord { event, from: s(from), until: Some(s(until)), edges, consoles }
+    EventRecord { event, from: s(from), until: Some(s(until)), edges, consoles, confirmation: None }
 }
 
 /// A console that starts at 0 and verifies a block at each of these times.

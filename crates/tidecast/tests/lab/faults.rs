@@ -1,5 +1,7 @@
 //! The promises, while things fail.
 
+use serde_json::json;
+
 use crate::harness::{Lab, events, small_scenario};
 
 #[test]
@@ -49,6 +51,11 @@ fn revoked_consoles_are_locked_out_though_the_leader_dies() {
     lab.expect(3, "run scenario.toml --out out");
     let revoked = lab.rows_with("revoked");
     assert_eq!(revoked.len(), 2);
+    let [revoke, kill] = &lab.lines("events.jsonl")[..] else { panic!("there are two events") };
+    assert_eq!(revoke["consoles"], json!([revoked[0]["console"], revoked[1]["console"]]));
+    assert!(revoke["confirmations"][0]["at_s"].as_f64() > revoke["from_s"].as_f64(), "{revoke}");
+    assert_eq!(kill["edges"].as_array().unwrap().len(), 1);
+    assert!(lab.figure("time_zero_unix_s") > 1e9);
     for row in revoked {
         let time = |field: &str| row[field].as_f64().unwrap_or(0.0);
         assert!(time("last_locked_out_s") > time("last_decrypt_s").max(time("revoked_s")), "{row}");

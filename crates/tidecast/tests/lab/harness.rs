@@ -104,9 +104,12 @@ impl Lab {
     }
 
     pub fn rows_with(&self, outcome: &str) -> Vec<Value> {
-        let text = fs::read_to_string(self.path("out/consoles.jsonl")).unwrap();
-        let rows = text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
-        rows.filter(|row| row["outcome"] == outcome).collect()
+        self.lines("consoles.jsonl").into_iter().filter(|row| row["outcome"] == outcome).collect()
+    }
+
+    pub fn lines(&self, file: &str) -> Vec<Value> {
+        let text = fs::read_to_string(self.path("out").join(file)).unwrap();
+        text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
     /// How many live processes were given a file below `folder`, as each of the lab's children is.
