@@ -12,6 +12,7 @@ mod heal;
 mod index;
 mod object;
 mod peers;
+mod scrub;
 mod source;
 mod store;
 mod transfer;

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::files::stored_bytes;
 use crate::folder::Folder;
-use crate::{Error, Holding, StoredObject, blocking, peers, transfer, upkeep};
+use crate::{Error, Holding, StoredObject, blocking, peers, scrub, transfer, upkeep};
 
 /// An edge's copies of the published objects.
 #[derive(Clone, Debug)]
@@ -35,6 +35,7 @@ pub(crate) struct Shared {
     /// One for each peer that may fill from this edge at once.
     pub fill_slots: Semaphore,
     pub healed_blocks: AtomicU64,
+    pub scrubs: scrub::Routine,
 }
 
 #[derive(Debug)]
@@ -74,6 +75,7 @@ impl Store {
             changed: Notify::new(),
             fill_slots: Semaphore::new(peers::FILL_SLOTS),
             healed_blocks: AtomicU64::new(0),
+            scrubs: scrub::Routine::new(config.scrub_every.map(|span| span.0)),
         }));
         for layout in store.0.folder.list()? {
             // One unusable copy must not keep the edge from serving the others.

@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::peers::Peers;
 use crate::store::Entry;
-use crate::{Holding, Store, StoredObject, blocking, fill, heal};
+use crate::{Holding, Store, StoredObject, blocking, fill, heal, scrub};
 
 const TICK: Duration = Duration::from_millis(500);
 /// How long a disk that would not take an object is left alone.
@@ -134,6 +134,7 @@ async fn tend(store: Store, object: Arc<StoredObject>, peers: Peers) {
     tokio::join!(
         fill::fill(&object, &peers),
         heal::heal(&object, &peers, &store.0.healed_blocks),
-        heal::scrub(&object),
+        scrub::follow_readers(&object),
+        store.0.scrubs.keep_checking(&object),
     );
 }

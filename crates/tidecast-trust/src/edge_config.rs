@@ -12,6 +12,7 @@ use tidecast_proto::ids::EdgeId;
 
 use crate::files::{folder_of, read_toml, write_toml};
 use crate::tls::{self, Identity};
+use crate::units::Span;
 use crate::{Authority, Error, Role, TokenVerifier, Version, provider};
 
 /// One edge's `edge.toml`. Paths in the file are relative to it, and here they are absolute.
@@ -35,6 +36,8 @@ pub struct EdgeConfig {
     pub max_connections: Option<u32>,
     /// Threads that serve consoles.
     pub threads: Option<usize>,
+    /// How often every stored object is checked for rot, read or not. A day, if not given.
+    pub scrub_every: Option<Span>,
     /// For rehearsals: a file to which every channel key is appended.
     pub key_log: Option<PathBuf>,
     /// For rehearsals: a file of signed seconds, which are added to the wall clock.
@@ -139,6 +142,9 @@ impl EdgeConfig {
         }
         if self.threads == Some(0) {
             return Err("`threads` must be 1 or more".into());
+        }
+        if self.scrub_every.is_some_and(|Span(every)| every < Duration::from_secs(1)) {
+            return Err("`scrub_every` must be 1s or more".into());
         }
         check_reachable(self.console_address)
     }

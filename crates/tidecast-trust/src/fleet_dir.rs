@@ -258,6 +258,7 @@ impl FleetDir {
             key_log: None,
             wall_clock_offset_file: None,
             shared_objects: None,
+            scrub_every: None,
             certificate: folder.join("edge.pem"),
             key: folder.join("edge.key"),
             token_public_key: self.manifest.token_public_key.clone(),

@@ -82,6 +82,19 @@ fn one_bad_read_gets_all_rot_mended_with_a_peer_down() {
 }
 
 #[test]
+fn rot_that_nobody_reads_is_mended_each_time() {
+    let every = Some("1s".parse().unwrap());
+    let fleet = TestFleet::start_with(2, |config| config.scrub_every = every);
+    let bytes = random(2_000_000, 16);
+    fleet.publish_to_all("patch", &bytes);
+    for (healed, offset) in [(1, 1_999_999), (2, 0)] {
+        fleet.flip_bit(0, "data", offset);
+        eventually("it is mended", || fleet.edge(0).store.status().healed_blocks == healed);
+        assert!(fleet.stored_bytes(0) == bytes);
+    }
+}
+
+#[test]
 fn a_block_that_no_peer_has_waits_without_holding_up_others() {
     let mut fleet = TestFleet::start(3);
     let layout = fleet.publish_to_all("patch", &random(2_000_000, 14));
