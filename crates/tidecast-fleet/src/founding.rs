@@ -15,14 +15,17 @@ use crate::node::Node;
 use crate::recovery::{SURVEY_EVERY, survey};
 use crate::requests::{Refusal, stopped};
 
-/// Time for the leader of a fleet that has outgrown this edge's config to find it.
-const LISTEN_FIRST: Duration = Duration::from_millis(500);
+/// Time for a fleet that has outgrown this edge's config to find it, even through an election. Where
+/// n edges would all have had to lose their disks, the wait is an nth of this.
+const LISTEN_FIRST: Duration = Duration::from_millis(2500);
+/// One round of dialling, and a heartbeat.
+const LISTEN_AT_LEAST: Duration = Duration::from_millis(500);
 
 pub async fn found(node: Arc<Node>) -> Result<(), Refusal> {
     if node.configured.keys().next() != Some(&node.id.edge) {
         return Ok(());
     }
-    sleep(LISTEN_FIRST).await;
+    sleep(LISTEN_AT_LEAST.max(LISTEN_FIRST / node.configured.len() as u32)).await;
     // A call from any fleet's leader records that fleet.
     let unclaimed = || node.store.contents().fleet.is_none_or(|fleet| fleet == node.id.disk);
     while node.store.last_log_id().is_none() && unclaimed() {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use openraft::rt::WatchReceiver;
 use openraft::{ChangeMembers, RaftMetrics};
 use tidecast_proto::ids::EdgeId;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::Rejection;
 use crate::leader::{Change, hand_over, submit, with_quorum};
@@ -23,6 +23,8 @@ use crate::requests::Refusal;
 
 /// How often the leader compares the membership with the disks that answer.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
+/// How long a removal waits for the edges that it needs, which may only have been slow to answer.
+const WAIT_FOR_NEEDED: Duration = Duration::from_millis(1500);
 
 type Edit = ChangeMembers<NodeId, Addresses>;
 
@@ -134,12 +136,10 @@ pub async fn add(node: &Node, edge: EdgeId, addresses: Addresses) -> Result<Outc
 pub async fn remove(node: &Node, edge: EdgeId) -> Result<Outcome, Refusal> {
     let _changing = node.changing_members.lock().await;
     let membership = node.membership();
-    let reachable = node.mesh.reachable();
     let staying: Vec<_> = membership.voter_ids().filter(|voter| voter.edge != edge).collect();
-    let up = staying.iter().filter(|voter| **voter == node.id || reachable.contains(&voter.edge));
-    if up.clone().count() <= staying.len() / 2 {
+    let Some(up) = majority_up(node, &staying).await else {
         return Ok(Err(Rejection::NeededForQuorum(edge)));
-    }
+    };
     // An edge with a new disk is reachable, but its lost disk is the voter until it has the log.
     let disks = node.disks.lock().unwrap().clone();
     let votes = |voter: &NodeId| {
@@ -147,7 +147,7 @@ pub async fn remove(node: &Node, edge: EdgeId) -> Result<Outcome, Refusal> {
             || (disks.get(&voter.edge) == Some(&voter.disk)
                 && node.metrics(|metrics| holds(metrics, voter, 0)))
     };
-    if up.filter(|voter| votes(voter)).count() <= staying.len() / 2 {
+    if up.iter().filter(|voter| votes(voter)).count() <= staying.len() / 2 {
         return Err(Refusal::Recovering);
     }
     if edge == node.id.edge {
@@ -156,6 +156,21 @@ pub async fn remove(node: &Node, edge: EdgeId) -> Result<Outcome, Refusal> {
         return Err(Refusal::NotLeading);
     }
     edit(node, removal(nodes_of(&membership, edge))).await
+}
+
+/// Those of `voters` that answer, if they are a majority or soon become one.
+async fn majority_up(node: &Node, voters: &[NodeId]) -> Option<Vec<NodeId>> {
+    let deadline = Instant::now() + WAIT_FOR_NEEDED;
+    while Instant::now() < deadline {
+        let reachable = node.mesh.reachable();
+        let answers = |voter: &NodeId| *voter == node.id || reachable.contains(&voter.edge);
+        let up: Vec<_> = voters.iter().copied().filter(answers).collect();
+        if up.len() > voters.len() / 2 {
+            return Some(up);
+        }
+        sleep(REVIEW_EVERY).await;
+    }
+    None
 }
 
 fn nodes_of(membership: &Membership, edge: EdgeId) -> BTreeSet<NodeId> {

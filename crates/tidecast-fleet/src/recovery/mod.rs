@@ -32,8 +32,10 @@ pub async fn recover(node: Arc<Node>) {
     // By then, any election in which this edge voted before it restarted is over, and shows in the survey.
     sleep(VOTE_TIMEOUT).await;
     let mut likely_since = None;
-    while !*node.applied.caught_up.borrow() {
-        let Ok(reports) = survey(&node).await else { return };
+    // A survey that ends after this edge has caught up is out of date.
+    while let Ok(reports) = survey(&node).await
+        && !*node.applied.caught_up.borrow()
+    {
         let absent = absent(&reports, node.configured.keys().copied());
         let floor = match judge(&reports, &absent) {
             Verdict::Certain(floor) => Some(floor),

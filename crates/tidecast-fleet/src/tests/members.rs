@@ -1,7 +1,10 @@
 //! Adding, moving and removing edges.
 
+use std::time::Duration;
+
 use tidecast_proto::ids::EdgeId;
 use tidecast_trust::EdgeConfig;
+use tokio::time::sleep;
 
 use super::cluster::{Cluster, edge_spec, until};
 use crate::{Error, Rejection, Service};
@@ -35,6 +38,36 @@ async fn a_fleet_grows_from_one_edge_and_outlives_its_founders_disk() {
     cluster.wipe(&[0]);
     cluster.run([0]).await;
     cluster.settle().await;
+}
+
+#[tokio::test]
+async fn a_founder_with_an_empty_disk_waits_for_a_fleet_that_is_slow_to_find_it() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.publish(0).await.unwrap();
+    add(&mut cluster, 1).await;
+    add(&mut cluster, 2).await;
+    cluster.stop([0]).await;
+    cluster.wipe(&[0]);
+    let pauses = [cluster.pause(1).await, cluster.pause(2).await];
+    cluster.run([0]).await;
+    sleep(Duration::from_millis(600)).await;
+    drop(pauses);
+    cluster.settle().await;
+}
+
+#[tokio::test]
+async fn a_removal_waits_for_an_edge_that_was_silent_for_a_moment() {
+    let cluster = Cluster::start(3).await;
+    let leader = cluster.settle().await;
+    let [slow, leaving] = cluster.all_but(&[leader])[..] else { panic!("there are three edges") };
+    let pause = cluster.pause(slow).await;
+    until("it is missed", || !cluster.edge(leader).status().reachable.contains(&EdgeId(slow)))
+        .await;
+    let wake = async {
+        sleep(Duration::from_millis(100)).await;
+        drop(pause);
+    };
+    tokio::join!(cluster.edge(leader).remove_edge(EdgeId(leaving)), wake).0.unwrap();
 }
 
 #[tokio::test]
