@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tempfile::TempDir;
-use tidecast_edge::admin::{self, Client, PublishOptions, Published};
+use tidecast_edge::admin::{self, Client, PublishOptions, Published, Status};
 use tidecast_edge::{Stats, metrics};
 use tidecast_fleet::Fleet;
 use tidecast_net::Network;
@@ -76,6 +76,17 @@ impl TestFleet {
                 .all(|e| e.report.as_ref().is_some_and(|r| r.health == admin::Health::Serving))
         });
         fleet
+    }
+
+    /// A status with a leader and a report from every running edge. Any one status may lack a slow edge's.
+    pub fn full_status(&self) -> Status {
+        let mut status = None;
+        eventually("a leader and every running edge answer", || {
+            let Status { leader, edges, .. } = status.insert(self.client.status());
+            let mut edges = edges.iter().zip(&self.edges);
+            leader.is_some() && edges.all(|(its, edge)| its.report.is_some() || edge.is_none())
+        });
+        status.unwrap()
     }
 
     pub fn edge(&self, edge: usize) -> &Edge {

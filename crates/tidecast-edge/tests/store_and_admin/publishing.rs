@@ -53,7 +53,7 @@ fn what_is_not_an_object_is_refused_with_its_cause() {
 #[test]
 fn a_publish_goes_through_the_leaders_death() {
     let mut fleet = TestFleet::start(3);
-    let leader = fleet.client.status().leader.unwrap();
+    let leader = fleet.full_status().leader.unwrap();
     fleet.stop(leader.0.into());
     let published = fleet.publish("patch", &random(3_000_000, 3)).unwrap();
     assert_eq!(published.title.held_by.len(), 2);

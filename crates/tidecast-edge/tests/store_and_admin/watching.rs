@@ -25,22 +25,18 @@ fn status_sums_the_edges_and_follows_their_deaths() {
         stats.unicast_bytes.add(1);
         stats.delivered_bytes.add(1000);
     }
-    let status = fleet.client.status();
+    let status = fleet.full_status();
     assert!(status.can_serve && status.key_epoch.is_some());
     assert_eq!((status.members, status.backbone_saved_bytes), (30, 2697));
 
     let first = status.leader.unwrap();
     fleet.stop(first.0.into());
-    let mut second = None;
-    eventually("another leads", || {
-        second = fleet.client.status().leader;
-        second.is_some()
-    });
-    let status = fleet.client.status();
-    assert!(status.can_serve && second != Some(first));
+    let status = fleet.full_status();
+    let second = status.leader.unwrap();
+    assert!(status.can_serve && second != first);
     assert!(status.edges[usize::from(first.0)].error.is_some());
 
-    fleet.stop(second.unwrap().0.into());
+    fleet.stop(second.0.into());
     assert!(!fleet.client.status().can_serve);
     (0..3).for_each(|edge| fleet.stop(edge));
     assert!(matches!(fleet.client.list(), Err(Error::Unreachable(_))));

@@ -1,8 +1,8 @@
-use std::net::{TcpListener, UdpSocket};
 use std::os::unix::net::UnixDatagram;
 
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
+use tidecast_net::FreePorts;
 
 use crate::harness::{Desk, PATIENCE, Running, choosing_ports, wait_for};
 
@@ -33,7 +33,7 @@ fn a_download_lives_through_a_restart_of_every_edge() {
         let mut notice = [0; 8];
         systemd.recv(&mut notice).unwrap();
         assert_eq!(&notice, b"READY=1\n");
-        assert_eq!(desk.status()["edges"][usize::from(edge)]["report"]["health"], "serving");
+        assert_eq!(desk.health(edge), "serving");
     }
     get.succeed();
     assert_eq!(desk.hash("copy"), object);
@@ -46,13 +46,13 @@ fn a_download_lives_through_a_restart_of_every_edge() {
 /// On the kernel's sockets, where `--unicast-only` keeps every channel silent.
 #[test]
 fn a_fleet_from_init_can_have_every_edge_swapped_for_another() {
-    let choosing = choosing_ports();
-    let ports = {
-        let [console, peer] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
-        let metrics = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-        let [console, peer] = [console, peer].map(|socket| socket.local_addr().unwrap().port());
-        format!("--console-port {console} --peer-port {peer} --metrics-listen {metrics}")
+    let free = {
+        let _choosing = choosing_ports();
+        FreePorts::claim(2).unwrap()
     };
+    let (console, peer) = (free.first, free.first + 1);
+    let ports =
+        format!("--console-port {console} --peer-port {peer} --metrics-listen 127.0.0.1:{peer}");
     let desk = Desk::new();
     let voters_are = |voters: serde_json::Value| {
         wait_for(&format!("the voters to be {voters}"), || {
@@ -67,7 +67,6 @@ fn a_fleet_from_init_can_have_every_edge_swapped_for_another() {
     ));
     let mut edges = vec![start_edge(&desk, 0), start_edge(&desk, 1)];
     desk.run("status --fleet fleet --wait 60s");
-    drop(choosing);
     let object = desk.publish("patch", 2_000_000);
 
     desk.run(&format!("add-edge --fleet fleet 127.0.0.4 {ports}"));

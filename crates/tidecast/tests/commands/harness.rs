@@ -30,12 +30,18 @@ impl Desk {
     /// A desk with a fleet of three in `fleet`.
     pub fn with_fleet() -> (Self, Running) {
         let desk = Self::new();
-        let up = desk.up();
+        let up = desk.up(choosing_ports());
         (desk, up)
     }
 
-    pub fn up(&self) -> Running {
-        let _ports = choosing_ports();
+    /// Stops the fleet with Ctrl-C, and starts it on the same ports.
+    pub fn restart(&self, mut up: Running) -> Running {
+        let ports = choosing_ports();
+        assert!(up.stop(Signal::INT).success());
+        self.up(ports)
+    }
+
+    fn up(&self, _ports: MutexGuard<'_, ()>) -> Running {
         let mut up = self.start("up --edges 3 --dir fleet");
         up.wait_to_print("The fleet is up");
         up
@@ -86,12 +92,20 @@ impl Desk {
     }
 
     pub fn wait_until_serving(&self, edge: u16) {
-        wait_for(&format!("edge {edge} to serve"), || {
+        wait_for(&format!("edge {edge} to serve"), || self.health(edge) == "serving");
+    }
+
+    /// The next thing that an edge says of itself. Any one status may lack a slow edge's report.
+    pub fn health(&self, edge: u16) -> Value {
+        let mut health = Value::Null;
+        wait_for(&format!("edge {edge} to answer"), || {
             let status = self.status();
             let found =
                 status["edges"].as_array().unwrap().iter().find(|found| found["id"] == edge);
-            found.unwrap()["report"]["health"] == "serving"
+            health = found.unwrap()["report"]["health"].clone();
+            !health.is_null()
         });
+        health
     }
 
     /// Writes a file whose bytes depend on its name, and returns its hash.

@@ -1,16 +1,13 @@
 use std::time::{Duration, Instant};
 
-use rustix::process::Signal;
-
 use crate::harness::Desk;
 
 #[test]
 fn a_name_keeps_its_bytes_through_a_restart_of_the_fleet() {
-    let (desk, mut up) = Desk::with_fleet();
+    let (desk, up) = Desk::with_fleet();
     let object = desk.publish("patch", 300_000);
-    assert!(up.stop(Signal::INT).success());
 
-    let _up = desk.up();
+    let _up = desk.restart(up);
     assert_eq!(desk.publish("patch", 300_000), object);
     desk.write("other", 300_000);
     desk.refuse("publish --fleet fleet other --name patch", "never changes its bytes");
