@@ -6,6 +6,8 @@ mod epochs;
 mod error;
 mod fleet;
 mod founding;
+#[cfg(any(fuzzing, test))]
+pub mod fuzzing;
 mod leader;
 mod log;
 mod membership;

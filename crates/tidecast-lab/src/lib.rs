@@ -23,5 +23,7 @@ mod usage;
 pub use bundle::prepare;
 pub use child::{Part, child_main};
 pub use error::Error;
+#[cfg(any(fuzzing, test))]
+pub use exchange::fuzzing::tally_facts;
 pub use hosts::HostList;
 pub use run::{Place, Progress, RunOptions, report, run};

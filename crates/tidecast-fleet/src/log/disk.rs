@@ -90,6 +90,8 @@ impl Fault {
                 matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
             }
             Self::Database(redb::Error::Corrupted(_)) | Self::Record(_) => true,
+            // No build has written redb's formats before 3.
+            Self::Database(redb::Error::UpgradeRequired(format)) => *format < 3,
             _ => false,
         }
     }

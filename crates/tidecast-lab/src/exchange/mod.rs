@@ -2,6 +2,8 @@
 //!
 //! No host tells another what to do. Each works that out from the scenario and these facts.
 
+#[cfg(any(fuzzing, test))]
+pub mod fuzzing;
 mod tally;
 
 use std::net::SocketAddr;

@@ -1,0 +1,147 @@
+//! What `fuzz/` checks of this crate's private formats.
+
+use std::fmt::Debug;
+use std::fs;
+use std::path::Path;
+use std::sync::mpsc;
+
+use openraft::EntryPayload;
+use openraft::raft::{SnapshotResponse, StreamAppendResult, VoteResponse};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidecast_proto::ids::EdgeId;
+use tidecast_proto::time::Time;
+
+use crate::clock::{Clock, Reading, TimedReading};
+use crate::leader::Change;
+use crate::log::disk::{self, Contents, FILE_NAME, Opened, Write};
+use crate::log::machine::snapshot_of;
+use crate::log::network::RaftCall;
+use crate::log::state::{Command, Outcome, State};
+use crate::log::{DiskId, Entry, LogId, Types, Vote};
+use crate::reads::QuorumRead;
+use crate::recovery::Report;
+use crate::requests::{Refusal, Request};
+
+/// Reads bytes as each message between edges, and as the log's records, and acts on what they hold.
+pub fn messages(bytes: &[u8]) {
+    match recode(bytes) {
+        Some(Request::Change(_, Change::Command(command))) => {
+            apply(State::default(), vec![entry(1, command)])
+        }
+        Some(Request::Raft { call: RaftCall::Append(append), .. }) => {
+            apply(State::default(), append.entries)
+        }
+        _ => {}
+    }
+    if let Some((state, entries)) = recode(bytes) {
+        apply(state, entries);
+    }
+    if let Some(Ok(reading)) = recode::<Result<Reading, Refusal>>(bytes) {
+        let (clock, now) = (Clock::default(), tidecast_net::now());
+        clock.enter(reading.era);
+        clock.adjust(&TimedReading { asked: Time::default(), reading, answered: now });
+        assert!(clock.at(now).is_some());
+    }
+    recode::<Result<Report, Refusal>>(bytes);
+    recode::<Result<QuorumRead, Refusal>>(bytes);
+    recode::<Result<Outcome, Refusal>>(bytes);
+    recode::<Result<(DiskId, StreamAppendResult<Types>), Refusal>>(bytes);
+    recode::<Result<(DiskId, VoteResponse<Types>), Refusal>>(bytes);
+    recode::<Result<(DiskId, SnapshotResponse<Types>), Refusal>>(bytes);
+}
+
+/// Whatever is read is written in a form that reads back the same.
+fn recode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let written = postcard::to_stdvec(&postcard::from_bytes::<T>(bytes).ok()?).unwrap();
+    let again = postcard::from_bytes(&written).unwrap();
+    assert_eq!(postcard::to_stdvec(&again).unwrap(), written);
+    Some(again)
+}
+
+/// Any state that entries lead to makes a snapshot that can be installed.
+fn apply(mut state: State, entries: Vec<Entry>) {
+    entries.into_iter().for_each(|entry| drop(state.apply(entry)));
+    let snapshot = postcard::to_stdvec(&state).unwrap();
+    assert!(recode::<State>(&snapshot).is_some());
+    assert_eq!(snapshot_of(snapshot.into()).unwrap().meta.last_log_id, state.applied);
+}
+
+fn entry(index: u64, command: Command) -> Entry {
+    let node = crate::log::NodeId { edge: EdgeId(0), disk: DiskId(1) };
+    let log_id = LogId::new(Vote::new(1, node).leader_id, index);
+    Entry { log_id, payload: EntryPayload::Normal(command) }
+}
+
+/// A log file, and what it holds.
+pub struct LogFile {
+    /// The file.
+    pub bytes: Vec<u8>,
+    holds: String,
+}
+
+impl LogFile {
+    /// Writes one with every kind of record in the empty folder `dir`.
+    pub fn sample(dir: &Path) -> Self {
+        let revoke = |index| entry(index, Command::Revoke(vec!["thief".parse().unwrap(); 20]));
+        let first = revoke(0).log_id;
+        let opened = disk::open(dir, EdgeId(0)).unwrap();
+        for write in [
+            Write::Fleet(DiskId(1)),
+            Write::Vote(Vote::new(1, opened.id)),
+            Write::Append((0..80).map(revoke).collect()),
+            Write::Committed(Some(first)),
+            Write::Snapshot(postcard::to_stdvec(&State::default()).unwrap().into()),
+            Write::Purge(first),
+        ] {
+            let (synced, wait) = mpsc::channel();
+            opened.writes.blocking_send((write, Box::new(move || _ = synced.send(())))).unwrap();
+            wait.recv().unwrap();
+        }
+        close(opened);
+        let holds = close(disk::open(dir, EdgeId(0)).unwrap());
+        Self { bytes: fs::read(dir.join(FILE_NAME)).unwrap(), holds }
+    }
+
+    /// An edge starts from any damaged copy of it, with all that it held or with an empty log.
+    pub fn open_damaged(&self, dir: &Path, damaged: &[u8]) {
+        fs::write(dir.join(FILE_NAME), damaged).unwrap();
+        let opened = disk::open(dir, EdgeId(0)).unwrap();
+        let (fresh, holds) = (opened.fresh, close(opened));
+        assert!(fresh || holds == self.holds, "a damaged log was believed");
+    }
+}
+
+/// Returns what the file held when it was opened.
+fn close(Opened { id, contents, writes, closed, .. }: Opened) -> String {
+    drop(writes);
+    closed.blocking_recv().unwrap();
+    let Contents { fleet, vote, committed, purged, entries, snapshot } = contents;
+    let entries = postcard::to_stdvec(&entries).unwrap();
+    let all: &dyn Debug = &(id, fleet, vote, committed, purged, entries, snapshot);
+    format!("{all:?}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_prefix_of_a_request_is_refused_or_applied() {
+        let withdraw = Change::Command(Command::Withdraw("patch".parse().unwrap()));
+        let bytes = postcard::to_stdvec(&Request::Change(DiskId(1), withdraw)).unwrap();
+        assert!(recode::<Request>(&bytes).is_some());
+        (0..=bytes.len()).for_each(|length| messages(&bytes[..length]));
+    }
+
+    #[test]
+    fn a_flipped_bit_in_the_files_header_never_stops_an_edge() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = LogFile::sample(dir.path());
+        for at in [0, 9, 12, 20, 64, 65, 192, 193] {
+            let mut damaged = file.bytes.clone();
+            damaged[at] ^= 1;
+            file.open_damaged(dir.path(), &damaged);
+        }
+    }
+}
