@@ -91,6 +91,8 @@ impl Console {
         if self.listen(&mut process, around) || now >= process.due {
             self.obey(&mut process, around);
             if process.download.is_complete() {
+                let spent = process.download.time_spent();
+                around.checks.trace(now, format_args!("console {index} ends: {spent:.2?}"));
                 around.checks.finished(index);
                 self.fate = Some(Fate::Complete(now - (START + customer.arrives)));
             } else if self.fate.is_none() {

@@ -43,3 +43,13 @@ fn two_liars_do_not_set_the_parity() {
     let cost = worst_stretch(&lied_to) / worst_stretch(&honest);
     assert!(cost < 1.1, "{cost}");
 }
+
+#[test]
+fn a_line_that_loses_packets_in_bursts_is_not_taken_for_congested() {
+    for seed in 0..3 {
+        let mut scenario = Scenario { seed, ..Scenario::steady(3, 1) };
+        (scenario.customers[0].line.loss, scenario.customers[0].line.burst) = (0.06, 4.0);
+        let stretch = worst_stretch(&scenario);
+        assert!(stretch < 1.4, "{stretch}");
+    }
+}

@@ -313,6 +313,7 @@ impl<'a> World<'a> {
             max_groups: self.home.groups,
             parity: self.title.parity,
             unicast: UnicastPrice::Usual,
+            fetching: self.unicast_done > self.now,
             grant_delay: Duration::from_secs_f64(self.grant_delay),
             join_delay: Duration::from_secs_f64(self.join_delay),
             leave_delay: Duration::from_secs_f64(self.home.leave_delay),

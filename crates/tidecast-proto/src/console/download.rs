@@ -129,7 +129,7 @@ impl Download {
     /// Where its time has gone.
     pub fn time_spent(&self) -> TimeSpent {
         let transfer = self.transfer.as_ref();
-        transfer.map(|t| t.account.time_spent(&t.layout, t.line_bps)).unwrap_or_default()
+        transfer.map(|t| t.account.time_spent(&t.layout, t.budget.line_bps)).unwrap_or_default()
     }
 
     /// Multicast packets that were malformed, or of a channel or key that it does not hold.
@@ -192,7 +192,7 @@ impl Download {
     /// Notes the connection's latest round trip, and its least.
     pub fn note_round_trip(&mut self, latest: Duration, least: Duration) {
         if let Some(transfer) = &mut self.transfer {
-            transfer.crowding.note_round_trip(latest, least);
+            transfer.budget.path.note_round_trip(latest, least);
         }
     }
 
@@ -227,11 +227,13 @@ impl Download {
             }
             (Message::Own(Notice::Board(board)), Some(transfer)) => {
                 check_board(&board, transfer.tuner.stripes().len())?;
-                transfer.tuner.keyring.refine(now, board.at);
+                transfer.tuner.roster.keyring.refine(now, board.at);
                 transfer.take_board(now, board);
             }
+            // A board may follow the offer before the application has answered that.
+            (Message::Own(Notice::Board(_)), None) if self.offer.is_some() => {}
             (Message::Own(Notice::Epoch { sequence, start, end }), Some(transfer)) => {
-                transfer.tuner.keyring.note_epoch(sequence, start, end);
+                transfer.tuner.roster.keyring.note_epoch(sequence, start, end);
                 self.reporter.unconfirmed = Some(sequence);
             }
             (Message::Own(Notice::JoinRefused { channel, retry_after }), Some(transfer)) => {
@@ -247,10 +249,10 @@ impl Download {
                 let announce = self.announce.take().filter(|announce| announce.channel == id);
                 let announce =
                     announce.ok_or(EdgeFault("named a channel that it had not announced"))?;
-                transfer.tuner.announced(channel, announce, &standbys);
+                transfer.tuner.roster.announced(channel, announce, &standbys);
             }
             (Message::Draft(Frame::Key(key)), Some(transfer)) => {
-                transfer.tuner.keyed(now, key, outbox)
+                transfer.tuner.roster.keyed(now, key, outbox)
             }
             (Message::Draft(Frame::Join(join)), Some(transfer)) => {
                 transfer.tuner.invited(now, &join, outbox)
@@ -297,7 +299,7 @@ impl Download {
         let transfer = self.transfer.as_mut()?;
         let outbox = &mut self.outbox;
         if let Some(began) = self.batch_began.take() {
-            transfer.tuner.note_handover(now - began);
+            transfer.tuner.handover.note_batch(now - began);
         }
         transfer.tuner.end_trails(now, &mut transfer.ledger);
         if watch {
@@ -319,7 +321,7 @@ impl Download {
             if self.complaints.is_due(now, waited) {
                 transfer.order_anything(now);
             }
-            transfer.send_orders(now, allowed, waited >= STALL, outbox);
+            transfer.send_orders(now, waited >= STALL, outbox);
             if outbox.flush_at.is_some_and(|at| now >= at) {
                 outbox.flush();
             }
@@ -334,7 +336,7 @@ impl Download {
         if complaints.complain(now, waited) || (!offered && complaints.insist(now, since, waited)) {
             self.outbox.push(Output::Send(Message::Own(Request::Stalled(waited))));
         }
-        let path_is_bad = self.transfer.as_ref().is_some_and(|t| t.crowding.is_path_bad(now));
+        let path_is_bad = self.transfer.as_ref().is_some_and(|t| t.budget.path.is_bad(now));
         let mute = complaints.edge_is_mute(now, waited) && !path_is_bad;
         if mute || (waited.min(now - since) > HOPELESS && self.cap_bps.is_none()) {
             self.hang_up(Duration::ZERO);
@@ -381,7 +383,7 @@ impl Download {
             max_channel_ids: MAX_CHANNELS as u64,
             max_joined_count: MAX_GRANTS as u64,
         }));
-        transfer.tuner.keyring.anchor(now, offer.now);
+        transfer.tuner.roster.keyring.anchor(now, offer.now);
         transfer.take_board(now, offer.board);
         transfer.tuner.reconnected(now, &mut self.outbox);
         self.reporter.start(now);

@@ -17,7 +17,9 @@ const RETRY_GROUPS: Duration = Duration::from_secs(20);
 const FAST_LEAVE: Duration = Duration::from_millis(20);
 /// Plain IGMP's leave, with a margin.
 const SLOW_LEAVE: Duration = Duration::from_millis(2100);
-/// Trouble this soon after a sign of a slow leave is part of that sign.
+/// A leave that overflows the line has shown by then.
+const OVERFLOW_SHOWS: Duration = Duration::from_millis(1200);
+/// Joins that fail this close together are one sign of a slow leave.
 const SAME_SIGN: Duration = Duration::from_secs(1);
 /// Two signs of a slow leave within this long are believed, and for as long again.
 const EVIDENCE_LASTS: Duration = Duration::from_secs(90);
@@ -32,8 +34,12 @@ pub(super) struct Gateway {
     retry_groups_at: Option<Time>,
     failures: u32,
     last_leave: Option<Time>,
-    /// The last two signs of a slow leave.
-    slow_leaves: [Option<Time>; 2],
+    /// The last two joins that failed just after a leave.
+    failed_joins: [Option<Time>; 2],
+    /// When the line overflowed just after a leave.
+    overflowed: Option<Time>,
+    /// When an overflow last had another cause.
+    acquitted: Option<Time>,
 }
 
 impl Gateway {
@@ -46,12 +52,15 @@ impl Gateway {
             retry_groups_at: None,
             failures: 0,
             last_leave: None,
-            slow_leaves: [None; 2],
+            failed_joins: [None; 2],
+            overflowed: None,
+            acquitted: None,
         }
     }
 
     pub fn leave_delay(&self, now: Time) -> Duration {
-        match self.slow_leaves {
+        match self.failed_joins {
+            _ if self.overflowed.is_some_and(|at| now - at < EVIDENCE_LASTS) => SLOW_LEAVE,
             [Some(first), Some(second)] if (second - first).max(now - second) < EVIDENCE_LASTS => {
                 SLOW_LEAVE
             }
@@ -92,7 +101,10 @@ impl Gateway {
         if groups <= self.proven_groups.max(FEWEST_GROUPS) {
             // It has had this many, so a group that was left still holds the place, or the
             // channel itself is at fault.
-            self.note_sign(joined, SAME_SIGN);
+            let is_new = self.failed_joins[1].is_none_or(|last| joined - last > SAME_SIGN);
+            if is_new && self.left_shortly_before(joined) {
+                self.failed_joins = [self.failed_joins[1], Some(joined)];
+            }
             return false;
         }
         if groups <= self.max_groups {
@@ -108,23 +120,22 @@ impl Gateway {
         self.max_groups < USUAL_GROUPS && self.left_shortly_before(when)
     }
 
-    /// Takes trouble at `when` for a slow leave, if one could explain it. Trouble that goes on has
-    /// another cause.
-    pub fn blame_slow_leave(&mut self, when: Time) -> bool {
-        self.note_sign(when, SLOW_LEAVE + self.leave_delay(when))
+    /// Takes an overflow of the line for a slow leave that was not allowed for, if it came right
+    /// after one, and returns when that is over.
+    pub fn blame_slow_leave(&mut self, now: Time) -> Option<Time> {
+        let left = self.last_leave.filter(|left| now - *left < OVERFLOW_SHOWS)?;
+        let acquitted = self.acquitted.is_some_and(|at| now - at < SLOW_LEAVE * 2);
+        if acquitted || self.overflowed.is_some_and(|at| now - at < EVIDENCE_LASTS) {
+            return None;
+        }
+        self.overflowed = Some(now);
+        Some(left + SLOW_LEAVE)
     }
 
-    /// Counts trouble after a leave as a new sign, if it comes `apart` from the last.
-    fn note_sign(&mut self, when: Time, apart: Duration) -> bool {
-        if !self.left_shortly_before(when) {
-            return false;
-        }
-        let since_sign = self.slow_leaves[1].map_or(Duration::MAX, |last| when - last);
-        let is_new = since_sign > apart;
-        if is_new {
-            self.slow_leaves = [self.slow_leaves[1], Some(when)];
-        }
-        is_new || since_sign < SAME_SIGN
+    /// Takes back the blame for an overflow that has turned out to have another cause.
+    pub fn acquit(&mut self, now: Time) {
+        self.overflowed.take_if(|at| now - *at < SLOW_LEAVE * 2);
+        self.acquitted = Some(now);
     }
 
     pub fn review(&mut self, now: Time) {
@@ -173,10 +184,14 @@ mod tests {
     }
 
     #[test]
-    fn trouble_that_goes_on_is_not_blamed_on_a_slow_leave() {
-        let mut gateway = after_one_sign(4);
-        assert!(gateway.blame_slow_leave(at(5900)));
-        gateway.left(at(7000));
-        assert!(!gateway.blame_slow_leave(at(7500)));
+    fn an_overflow_just_after_a_leave_is_blamed_on_it_unless_it_goes_on() {
+        let mut gateway = Gateway::new();
+        gateway.left(at(5000));
+        assert_eq!(gateway.blame_slow_leave(at(5500)), Some(at(7100)));
+        assert_eq!(gateway.leave_delay(at(5500)), SLOW_LEAVE);
+        gateway.left(at(7500));
+        assert_eq!(gateway.blame_slow_leave(at(7900)), None);
+        gateway.acquit(at(7900));
+        assert_eq!(gateway.leave_delay(at(7900)), FAST_LEAVE);
     }
 }

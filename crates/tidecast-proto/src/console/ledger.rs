@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::gaps::Gaps;
+use super::lag::Lag;
 use crate::assembler::{Added, Assembler, Origin};
 use crate::block_set::BlockSet;
 use crate::ids::{BlockIndex, ChannelIndex};
@@ -40,6 +41,7 @@ pub(super) struct Ledger {
     /// Orders not yet sent.
     orders: Vec<Fetch>,
     gaps: Gaps,
+    pub lag: Lag,
     /// Symbols ordered as repair, ever.
     pub repair_symbols: u64,
 }
@@ -64,6 +66,7 @@ impl Ledger {
             failed: BlockSet::empty(layout.blocks()),
             fetching: BTreeMap::new(),
             orders: Vec::new(),
+            lag: Lag::default(),
             repair_symbols: 0,
         }
     }
@@ -77,6 +80,13 @@ impl Ledger {
 
     pub fn on_order(&self) -> usize {
         self.fetching.len()
+    }
+
+    /// The blocks on order that lack too much to count as repairs.
+    pub fn whole_orders(&self) -> impl Iterator<Item = BlockIndex> {
+        let ordered = self.fetching.keys().copied();
+        ordered
+            .filter(|block| !self.have.contains(*block) && !self.lacks_at_most(*block, REPAIRABLE))
     }
 
     /// Adds a channel's symbol. One that is out of place can add to a block, but not begin one.

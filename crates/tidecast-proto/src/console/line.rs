@@ -16,6 +16,8 @@ const AGREEING: usize = 4;
 const AGREEMENT: f32 = 1.005;
 /// Where no gaps agree, this many of the closest are passed over.
 const OUTLIERS: usize = 3;
+/// The line is taken to have sped up once this many measurements running say so.
+const REMEMBERED: usize = 6;
 /// Measurements start no more often than this.
 const INTERVAL: Duration = Duration::from_millis(100);
 /// Smaller packets pass too quickly to time.
@@ -29,7 +31,7 @@ pub(super) struct Line {
     samples: Vec<f32>,
     fresh: bool,
     /// The last few measurements.
-    recent: [f32; 3],
+    recent: [f32; REMEMBERED],
 }
 
 impl Line {
@@ -41,7 +43,7 @@ impl Line {
             started,
             samples: Vec::with_capacity(SAMPLES),
             fresh: false,
-            recent: [f32::MAX; 3],
+            recent: [f32::MAX; REMEMBERED],
         }
     }
 
@@ -59,7 +61,7 @@ impl Line {
         if self.samples.len() == SAMPLES {
             self.fresh = true;
             self.recent.rotate_left(1);
-            self.recent[2] = self.glance().unwrap_or(f32::MAX);
+            self.recent[REMEMBERED - 1] = self.glance().unwrap_or(f32::MAX);
             self.samples.clear();
             self.started = (self.started + INTERVAL).max(arrived - INTERVAL);
         }
@@ -68,12 +70,11 @@ impl Line {
     /// If a measurement has ended since the last call, the least of the last few, in bits a
     /// second. Reordering can make one too high, but hardly several running.
     pub fn measurement(&mut self) -> Option<f32> {
-        std::mem::take(&mut self.fresh).then(|| self.lately())
+        std::mem::take(&mut self.fresh).then(|| self.recent.into_iter().fold(f32::MAX, f32::min))
     }
 
-    /// The least of the last few measurements.
-    pub fn lately(&self) -> f32 {
-        self.recent.into_iter().fold(f32::MAX, f32::min)
+    pub fn latest(&self) -> f32 {
+        self.recent[REMEMBERED - 1]
     }
 
     /// What the gaps so far suggest. With few of them, it may be far too low.

@@ -4,18 +4,19 @@
 //! A [`Dialer`] says which edge to connect to, and when to give up on it.
 
 mod account;
-mod channel;
-mod congestion;
-mod crowding;
+mod budget;
+mod ceiling;
 mod dialer;
 mod download;
 mod event;
 mod gaps;
 mod gateway;
 mod keyring;
+mod lag;
 mod ledger;
 mod line;
 mod outbox;
+mod path;
 mod reception;
 mod reporter;
 mod stall;

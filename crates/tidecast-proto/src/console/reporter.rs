@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 
 use super::outbox::Outbox;
 use super::transfer::Transfer;
-use crate::message::{CROWDED_PERCENT, Request};
+use crate::message::Request;
 use crate::pacer::time_to_send;
 use crate::time::Time;
 
@@ -53,14 +53,16 @@ impl Reporter {
 
     /// Sends what is due.
     pub fn run(&mut self, now: Time, transfer: &mut Transfer, outbox: &mut Outbox) {
-        if let Some(sequence) = self.unconfirmed.take_if(|epoch| transfer.tuner.has_keys(*epoch)) {
+        if let Some(sequence) =
+            self.unconfirmed.take_if(|epoch| transfer.tuner.roster.has_keys(*epoch))
+        {
             outbox.send(Request::HasKeys(sequence));
             // A report that is half due shares the packet.
             if self.next_report - now < now - self.last_report {
                 self.next_report = now;
             }
         }
-        if let Some(end) = transfer.tuner.keys_end().filter(|end| now + KEY_OVERDUE > *end)
+        if let Some(end) = transfer.tuner.roster.keys_end().filter(|end| now + KEY_OVERDUE > *end)
             && std::mem::replace(&mut self.nudged_for, end) != end
         {
             let jitter = Duration::from_millis(self.rng.random_range(0..500));
@@ -69,8 +71,7 @@ impl Reporter {
         if now >= self.next_report {
             self.report(now, transfer, outbox);
         }
-        let crowded = transfer.crowding.verdict().filter(|loss| *loss >= CROWDED_PERCENT);
-        if let Some(loss) = crowded.filter(|_| now >= self.next_crowded) {
+        if let Some(loss) = transfer.crowding(now).filter(|_| now >= self.next_crowded) {
             outbox.send(Request::Crowded(loss));
             self.next_crowded = now + INTERVAL;
         }
@@ -80,11 +81,11 @@ impl Reporter {
         let mut report = transfer.report(now, now - self.last_report, outbox);
         report.wants_board = now >= self.next_board && transfer.tuner.stripes().len() > 1;
         if report.wants_board {
-            let spacing = time_to_send(8 * BOARD_BYTES, transfer.line_bps as u64);
+            let spacing = time_to_send(8 * BOARD_BYTES, transfer.budget.line_bps as u64);
             self.next_board = now + BOARD_INTERVAL.max(spacing);
         }
         outbox.send(Request::Report(report));
-        let interval = INTERVAL.as_secs_f64().min(8.0 * REPORT_BYTES / transfer.line_bps);
+        let interval = INTERVAL.as_secs_f64().min(8.0 * REPORT_BYTES / transfer.budget.line_bps);
         let interval = Duration::from_secs_f64(interval * self.rng.random_range(0.8..1.2));
         (self.last_report, self.next_report) = (now, now + interval);
     }

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use super::account::Account;
-use super::congestion::Congestion;
-use super::crowding::Crowding;
+use super::budget::Budget;
 use super::ledger::Ledger;
 use super::line::Line;
 use super::outbox::{Outbox, Output};
@@ -15,21 +14,15 @@ use crate::assembler::Added;
 use crate::block_set::BlockSet;
 use crate::ids::BlockIndex;
 use crate::layout::Layout;
-use crate::message::{Board, LOSS_BUCKETS, MAX_FETCHES, Offer, Report, Request};
+use crate::message::{Board, CROWDED_PERCENT, LOSS_BUCKETS, MAX_FETCHES, Offer, Report, Request};
 use crate::packet::{channel_id_of, symbol_of};
 use crate::time::Time;
 
-/// The least and most of the line that is kept free of channels, for repair.
-const RESERVE: std::ops::RangeInclusive<f64> = 0.008..=0.25;
-/// The budget for channels is left alone until it is this far out, since a change costs a switch.
-const BUDGET_STEP: f64 = 0.012;
-/// Unicast fills the line while channels are held to less than this share of it.
+/// While joins are refused, unicast fills the line if channels are held to less than this share of it.
 const STARVED: f64 = 0.5;
 /// Whole blocks are on order for this much of the line.
 const ORDER_AHEAD: Duration = Duration::from_millis(300);
 const FEWEST_ON_ORDER: usize = 3;
-/// The share of its line that it asks for by unicast while a shared link may be swamped.
-const TRICKLE: f64 = 0.02;
 /// Multicast has this long to come back before unicast takes over.
 const FALLBACK_WAIT: Duration = Duration::from_millis(250);
 /// With this little of the download left, repair no longer waits for a report.
@@ -39,27 +32,17 @@ const LAST_MOMENT: Duration = Duration::from_millis(500);
 /// Each stall orders twice as many blocks as the last, up to this many, so that a console whose
 /// channels keep missing its last blocks does not crawl at one block a stall.
 const LARGEST_RESCUE: usize = 32;
-/// How long the other consoles take to hear that channels have closed, and to leave them.
-const SHEDDING: Duration = Duration::from_secs(2);
 
 pub(super) struct Transfer {
     pub layout: Layout,
     pub ledger: Ledger,
     pub tuner: Tuner,
     pub account: Account,
-    congestion: Congestion,
-    pub crowding: Crowding,
-    /// Whether it has backed off for a shared link, which the fleet may yet relieve.
-    yielded: bool,
-    /// The line's rate, as far as it is known.
-    pub line_bps: f64,
-    fastest_bps: f64,
-    measured: bool,
-    budget_bps: f64,
+    pub budget: Budget,
     /// What the present edge has been told it may send.
     pub allowed_bps: Option<f64>,
-    /// Repair lately, in bits a second, and the symbols ordered when that was worked out.
-    repair: (f64, u64),
+    /// Symbols that had been ordered as repair at the last report.
+    repair_reported: u64,
     losses: [u32; LOSS_BUCKETS],
     trust: Trust,
     /// Blocks to order at the next stall.
@@ -77,22 +60,14 @@ pub(super) struct Allowed {
 
 impl Transfer {
     pub fn new(now: Time, offer: &Offer, have: BlockSet) -> Self {
-        let mut tuner = Tuner::new(offer.layout, offer.stripes.clone());
-        tuner.board = offer.board.clone();
         Self {
             layout: offer.layout,
             ledger: Ledger::new(offer.layout, have),
-            tuner,
+            tuner: Tuner::new(offer.layout, offer.stripes.clone(), offer.board.clone()),
             account: Account::default(),
-            congestion: Congestion::new(now),
-            crowding: Crowding::default(),
-            yielded: false,
-            line_bps: offer.slowest_line_bps.max(1) as f64,
-            fastest_bps: offer.fastest_line_bps.max(1) as f64,
-            measured: false,
-            budget_bps: 0.0,
+            budget: Budget::new(offer),
             allowed_bps: None,
-            repair: (0.0, 0),
+            repair_reported: 0,
             losses: [0; LOSS_BUCKETS],
             trust: Trust::default(),
             rescue: 1,
@@ -108,7 +83,7 @@ impl Transfer {
             total_bytes: self.layout.length(),
             multicast_bytes: self.account.channel_packets * symbol,
             unicast_bytes: self.account.unicast_symbols * symbol,
-            channels: self.tuner.joined().count(),
+            channels: self.tuner.roster.joined().count(),
         }
     }
 
@@ -119,8 +94,8 @@ impl Transfer {
         packet: &mut [u8],
         outbox: &mut Outbox,
     ) -> Option<()> {
-        self.tuner.heard_until = arrived;
-        let (channel, grant) = self.tuner.grant_mut(channel_id_of(packet)?)?;
+        self.tuner.handover.latest = arrived;
+        let (channel, grant) = self.tuner.roster.reader(channel_id_of(packet)?, arrived)?;
         let reception = grant.reception.as_mut()?;
         let opened = grant.opener.open(packet).ok()?;
         let (block, number) = reception.numbering.locate(opened.number);
@@ -128,9 +103,7 @@ impl Transfer {
 
         let first = reception.last_heard.is_none();
         let step = reception.note(arrived, opened.number, &self.layout);
-        self.congestion.note_arrival(arrived, self.budget_bps);
-        self.congestion.note(arrived, step.expected, step.received);
-        self.crowding.note_packet(step.missed);
+        self.budget.path.note_packet(arrived, &step, self.budget.channels_bps);
         self.trust.note_packet(arrived);
         self.account.channel_packets += 1;
         self.account.lost += step.missed;
@@ -165,7 +138,7 @@ impl Transfer {
             self.tuner.first_packet(arrived, channel);
         }
         if proven || self.ledger.needed.len() < needed_before {
-            let stripe = self.tuner.stripes()[usize::from(channel)].range();
+            let stripe = self.tuner.stripe(channel).range();
             let needed = &self.ledger.needed;
             if needed.next_in(block..stripe.end).or_else(|| needed.next_in(stripe)).is_none() {
                 self.tuner.plan_at = Time::default();
@@ -200,54 +173,28 @@ impl Transfer {
         true
     }
 
-    /// Takes in a board. Once the fleet rations a shared link, backing off for it only wastes time.
     pub fn take_board(&mut self, now: Time, board: Board) {
         let old = std::mem::replace(&mut self.tuner.board, board);
         if old.shed != self.tuner.board.shed {
             self.tuner.plan_at = now;
-            if std::mem::take(&mut self.yielded) {
-                self.congestion = Congestion::new(now + SHEDDING);
-            }
+            self.tuner.gateway.acquit(now);
+            self.budget.note_rationing(now);
         }
     }
 
     /// Brings the line's rate and the budget for channels up to date.
     pub fn measure(&mut self, now: Time, line: &mut Line, allowed: Allowed) {
         let flowing = self.tuner.flowing_bps() as f64;
-        let full = line.measurement();
-        self.measured |= full.is_some();
-        if let Some(rate) = full.or_else(|| line.glance().filter(|_| !self.measured)) {
-            let rate = f64::from(rate).min(self.fastest_bps);
-            // A low reading may only mean that no pair came. Below what is flowing, it can't.
-            if rate > self.line_bps * 1.002 {
-                self.line_bps = rate;
-            } else if full.is_some() && rate < flowing.min(self.line_bps * 0.998) {
-                self.line_bps = rate.max(1e4);
-                self.congestion.excuse(now);
-            }
-        }
-        if let Some(loss) = self.congestion.verdict(now, flowing) {
-            if self.tuner.gateway.blame_slow_leave(now) {
-                self.congestion.excuse(now + Duration::from_secs(1));
-            } else {
-                self.congestion.back_off(now, loss, flowing);
-            }
-        }
-        self.crowding.review(now, line, self.line_bps);
-        self.yielded |= self.congestion.ceiling_bps.is_some() && self.crowding.verdict().is_some();
-        self.congestion.recover(now, self.line_bps);
-
-        let budget = self.usable_bps(allowed) * (1.0 - self.reserve());
-        let budget = budget.min(self.congestion.ceiling_bps.unwrap_or(f64::MAX));
-        if (budget / self.budget_bps - 1.0).abs() > BUDGET_STEP {
-            (self.budget_bps, self.tuner.plan_at) = (budget, now);
+        self.budget.cap_bps = allowed.cap_bps;
+        if self.budget.review(now, line, flowing, &mut self.tuner.gateway) {
+            self.tuner.plan_at = now;
         }
         let taken = if self.is_falling_back(now, allowed) && !self.ledger.needed.is_empty() {
-            self.line_bps
+            self.budget.line_bps
         } else {
             flowing
         };
-        self.account.review(now, line.bits, self.line_bps, taken);
+        self.account.review(now, line.bits, self.budget.line_bps, taken);
     }
 
     /// Joins and leaves channels, and orders what they won't bring.
@@ -255,8 +202,8 @@ impl Transfer {
         self.trust.review(now, self.last_proven);
         let falling_back = self.is_falling_back(now, allowed);
         let findings = Findings {
-            line_bps: self.line_bps as u64,
-            budget_bps: self.budget_bps as u64,
+            line_bps: self.budget.line_bps as u64,
+            budget_bps: self.budget.channels_bps as u64,
             max_groups: self.tuner.gateway.max_groups,
             leave_delay: self.tuner.gateway.leave_delay(now),
             falling_back,
@@ -268,7 +215,8 @@ impl Transfer {
             self.tuner.release_all(now, outbox);
             self.tuner.plan_at = now + Duration::from_secs(1);
         } else if now >= self.tuner.plan_at {
-            let unicast = self.tuner.plan(now, self.budget_bps as u64, &mut self.ledger, outbox);
+            let unicast =
+                self.tuner.plan(now, self.budget.channels_bps as u64, &mut self.ledger, outbox);
             if outbox.connected && !falling_back {
                 // Orders can't be taken back, and shed channels will return.
                 let room = FEWEST_ON_ORDER.saturating_sub(self.ledger.on_order());
@@ -281,12 +229,12 @@ impl Transfer {
         }
         self.ledger.order_gaps();
         let left_bits = 8.0 * f64::from(self.ledger.needed.len()) * self.layout.block_size() as f64;
-        let seconds_left = left_bits / self.line_bps;
+        let seconds_left = left_bits / self.budget.line_bps;
         if seconds_left < LAST_STRETCH.as_secs_f64() {
             self.ledger.resolve_shorts(now, seconds_left < LAST_MOMENT.as_secs_f64());
         }
         if falling_back {
-            self.order_ahead(allowed);
+            self.order_ahead();
         }
     }
 
@@ -301,13 +249,13 @@ impl Transfer {
     }
 
     /// Sends the orders that have built up, and the pace at which to answer them.
-    pub fn send_orders(&mut self, now: Time, allowed: Allowed, stalled: bool, outbox: &mut Outbox) {
-        let usable = self.usable_bps(allowed);
-        let free = usable * 0.998 - self.tuner.planned_bps.max(self.tuner.flowing_bps()) as f64;
-        let least = if stalled { 0.5 } else { self.reserve() };
-        let allowance = free.max(usable * least);
-        let allowance =
-            if self.crowding.may_be_swamped(now) { usable * TRICKLE } else { allowance };
+    pub fn send_orders(&mut self, now: Time, stalled: bool, outbox: &mut Outbox) {
+        let taken_bps = self.tuner.planned_bps.max(self.tuner.flowing_bps()) as f64;
+        let allowance = self.budget.unicast_bps(now, taken_bps, stalled);
+        let usable = self.budget.usable_bps();
+        let bits = self.account.unicast_symbols * self.layout.packet_bits();
+        let awaited = self.allowed_bps.filter(|_| self.ledger.on_order() > 0);
+        self.ledger.lag.review(now, bits, awaited);
         let moved = self.allowed_bps.is_none_or(|told| (allowance - told).abs() > usable * 0.01);
         if moved && self.ledger.on_order() > 0 {
             self.allowed_bps = Some(allowance);
@@ -322,22 +270,31 @@ impl Transfer {
     /// Makes the report of the last `elapsed`, and orders the repairs that are due with it.
     pub fn report(&mut self, now: Time, elapsed: Duration, outbox: &mut Outbox) -> Report {
         self.ledger.resolve_shorts(now, false);
-        let ordered = self.ledger.repair_symbols - self.repair.1;
-        let rate = (ordered * self.layout.packet_bits()) as f64 / elapsed.as_secs_f64().max(0.05);
-        let weight = (elapsed.as_secs_f64() / 10.0).min(0.5);
-        let rate = rate.min(self.repair.0 * 2.0 + self.line_bps * 0.03);
-        self.repair = (self.repair.0 + (rate - self.repair.0) * weight, self.ledger.repair_symbols);
+        let ordered = self.ledger.repair_symbols - self.repair_reported;
+        self.repair_reported = self.ledger.repair_symbols;
+        self.budget.note_repair(ordered * self.layout.packet_bits(), elapsed);
 
-        let in_use: Vec<_> =
-            self.tuner.receptions().flat_map(|r| [r.current(), r.entry.map(|e| e.0)]).collect();
+        let in_use: Vec<_> = self
+            .tuner
+            .roster
+            .receptions()
+            .flat_map(|r| [r.current(), r.entry.map(|e| e.0)])
+            .collect();
         self.ledger.tidy(|block| in_use.contains(&Some(block)));
-        self.tuner.acknowledge(now, outbox);
+        self.tuner.roster.acknowledge(now, outbox);
         let mut losses = std::mem::take(&mut self.losses).to_vec();
         while losses.last() == Some(&0) {
             losses.pop();
         }
         let shortfalls = self.ledger.take_shortfalls(now, self.tuner.board.parity);
         Report { losses, shortfalls, wants_board: false }
+    }
+
+    /// What to tell the edge of a crowded shared link: the percentage that channels lose, or 0 if
+    /// it is unicast that waits, as only the edge knows what that loses.
+    pub fn crowding(&self, now: Time) -> Option<u8> {
+        let loss = self.budget.crowding(now)?;
+        if loss >= CROWDED_PERCENT { Some(loss) } else { (self.ledger.on_order() > 0).then_some(0) }
     }
 
     fn deliver(&mut self, now: Time, added: Added, outbox: &mut Outbox) {
@@ -352,35 +309,26 @@ impl Transfer {
         }
     }
 
-    fn usable_bps(&self, allowed: Allowed) -> f64 {
-        self.line_bps.min(allowed.cap_bps.map_or(f64::MAX, |cap| cap.max(1) as f64))
-    }
-
-    fn reserve(&self) -> f64 {
-        (1.2 * self.repair.0 / self.line_bps).clamp(*RESERVE.start(), *RESERVE.end())
-    }
-
     /// Whether unicast should fill the line, because channels can't.
     fn is_falling_back(&self, now: Time, allowed: Allowed) -> bool {
-        let starved = self.usable_bps(allowed) * STARVED;
+        let starved = self.budget.usable_bps() * STARVED;
         let never_heard = self.account.channel_packets == 0;
         !allowed.multicast
             || self.trust.is_resting(now)
             || self.tuner.down_since.is_some_and(|since| never_heard || now - since > FALLBACK_WAIT)
-            || self.congestion.carried_bps.is_some_and(|carried| carried < starved)
+            || self.budget.is_multicast_capped(now)
             || (now < self.tuner.refused_until && (self.tuner.planned_bps as f64) < starved)
     }
 
     /// Keeps whole blocks on order, those that no joined channel is bringing first.
-    fn order_ahead(&mut self, allowed: Allowed) {
-        let bytes = self.usable_bps(allowed) / 8.0 * ORDER_AHEAD.as_secs_f64();
+    fn order_ahead(&mut self) {
+        let bytes = self.budget.usable_bps() / 8.0 * ORDER_AHEAD.as_secs_f64();
         let window =
             (bytes as usize / self.layout.block_size()).clamp(FEWEST_ON_ORDER, MAX_FETCHES / 2);
         if self.ledger.on_order() > window * 2 / 3 {
             return;
         }
-        let flowing = self.tuner.joined().filter(|(_, reception)| reception.last_heard.is_some());
-        let coming: Vec<_> = flowing.map(|(stripe, _)| stripe.range()).collect();
+        let coming: Vec<_> = self.tuner.flowing().map(|stripe| stripe.range()).collect();
         let needed = &self.ledger.needed;
         let is_coming = |block: &BlockIndex| coming.iter().any(|stripe| stripe.contains(block));
         let blocks = needed.iter().filter(|b| !is_coming(b)).chain(needed.iter().filter(is_coming));

@@ -14,6 +14,8 @@ const POLL: std::ops::RangeInclusive<Duration> =
 const ENOUGH_REPORTS: u32 = 24;
 /// Fewer consoles than this relieve a link by backing off themselves.
 const FEWEST_VOTES: u32 = 4;
+/// Past this share lost, half of the consoles are a quorum, as no trouble in homes looks like it.
+const SEVERE: f64 = 0.35;
 /// The fleet plans for this share of what got through, so that the queue drains.
 const MARGIN: f64 = 0.95;
 /// The first poll began before the trouble did, so its loss counts this many times, up to this.
@@ -55,8 +57,9 @@ impl Capacity {
         if now >= self.poll_from + *lasts {
             let Poll { reports, crowded, lost_percent } = std::mem::take(&mut self.poll);
             self.poll_from = now;
-            if crowded >= FEWEST_VOTES && crowded > reports / 3 * 2 {
-                let lost = f64::from(lost_percent) / f64::from(crowded) / 100.0;
+            let lost = f64::from(lost_percent) / f64::from(crowded.max(1)) / 100.0;
+            let quorum = if lost > SEVERE { reports / 2 } else { reports / 3 * 2 };
+            if crowded >= FEWEST_VOTES && crowded > quorum {
                 let surprise =
                     if estimate < configured { 0.0 } else { ONSET.1.min(lost * ONSET.0) };
                 let through = self.load_bps * (1.0 - lost.max(surprise));

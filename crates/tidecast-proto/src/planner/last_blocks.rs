@@ -65,15 +65,20 @@ impl LastBlocks {
         let needed_in = |span: &Span| {
             span.indices(cells[span.cell].start).filter(|&block| situation.needed.contains(block))
         };
+        let unscheduled = outlook.stranded.iter().chain(&outlook.scraps);
         let download = self.object_blocks * outlook.block_time;
         if download < outlook.notice {
             // It would all be here before a channel had begun.
-            return outlook.spans.iter().chain(&outlook.stranded).flat_map(needed_in).collect();
+            return outlook.spans.iter().chain(unscheduled).flat_map(needed_in).collect();
         }
         let Some(last) = steps.iter().max_by(|a, b| a.end.total_cmp(&b.end)) else {
-            return self.paced(outlook.stranded.iter().flat_map(needed_in), now, outlook);
+            return self.paced(unscheduled.flat_map(needed_in), now, outlook);
         };
 
+        // One at a time, so that little hangs on unicast if that turns out to be slow.
+        if let Some(span) = outlook.scraps.first().filter(|_| !situation.fetching) {
+            return needed_in(span).collect();
+        }
         let stragglers = match situation.unicast {
             UnicastPrice::Cheap => Self::stragglers(steps, download, EXCHANGE_ALONE, outlook),
             UnicastPrice::Usual => Self::stragglers(steps, download, EXCHANGE, outlook),

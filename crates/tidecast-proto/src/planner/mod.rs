@@ -35,7 +35,7 @@ const LATE: (f64, f64) = (0.1, 0.01);
 const SLIPS_APART: Duration = Duration::from_secs(2);
 /// After an upset, this many more searches, at most these seconds apart. The first channels
 /// chosen run longest, and changing one is cheap only while it has brought next to nothing.
-const SECOND_THOUGHTS: (u8, f64) = (5, 0.03);
+const SECOND_THOUGHTS: (u8, f64) = (5, 0.004);
 /// How long a leave is remembered, in case the gateway is then found to be slow.
 const LEAVES_REMEMBERED: Duration = Duration::from_secs(3);
 
@@ -50,8 +50,8 @@ pub struct Planner {
     /// When `schedule` was worked out.
     decided: Time,
     next_slip: Time,
-    /// The budget, groups and count of open channels that it was for.
-    room: (u64, usize, usize),
+    /// The budget, groups, count of open channels and leave delay that it was for.
+    room: (u64, usize, usize, Duration),
     /// Searches still to make after the last upset.
     second_thoughts: u8,
     /// Channels that were left, and when. Leaves may yet turn out to be slow.
@@ -81,6 +81,8 @@ pub struct Situation<'a> {
     pub parity: u8,
     /// How readily to fetch by unicast what a channel would bring later.
     pub unicast: UnicastPrice,
+    /// Whether whole blocks are on order by unicast.
+    pub fetching: bool,
     /// From asking for a key to holding it.
     pub grant_delay: Duration,
     /// From a join to its first packet.
@@ -114,6 +116,8 @@ pub struct Decision {
     pub soon: Vec<ChannelIndex>,
     /// Blocks worth fetching by unicast now. They are no longer `needed` while they are on order.
     pub unicast: Vec<BlockIndex>,
+    /// What channels that were left still take of the line.
+    pub lingering_bps: u64,
     /// When to decide again at the latest.
     pub review_in: Duration,
 }
@@ -146,7 +150,7 @@ impl Planner {
             schedule: Schedule::default(),
             decided: Time::default(),
             next_slip: Time::default(),
-            room: (0, 0, 0),
+            room: Default::default(),
             second_thoughts: 0,
             leaving: Vec::new(),
             overlap_since: None,
@@ -178,9 +182,17 @@ impl Planner {
         let left = outlook.joined.iter().filter(|channel| !switch.join.contains(channel));
         self.leaving.extend(left.map(|&channel| (channel, now)));
 
+        let lingering = self
+            .leaving
+            .iter()
+            .filter(|(_, left)| *left + situation.leave_delay > now + situation.join_delay);
+        let lingering_bps = lingering.map(|(channel, _)| self.tracks[*channel].rate as u64).sum();
+
         let unicast =
             self.last_blocks.order(situation, &self.cells, &self.schedule.steps, &outlook);
-        let idle = !unicast.is_empty() || LastBlocks::is_slack(&self.schedule.steps, &outlook);
+        let idle = !unicast.is_empty()
+            || !outlook.scraps.is_empty()
+            || LastBlocks::is_slack(&self.schedule.steps, &outlook);
         let review = switch.review.min(if idle { LastBlocks::ROUND } else { REVIEW.end });
         let review = if self.second_thoughts > 0 { review.min(SECOND_THOUGHTS.1) } else { review };
         let indices = |channels: Vec<usize>| {
@@ -190,6 +202,7 @@ impl Planner {
             join: indices(switch.join),
             soon: indices(switch.soon),
             unicast,
+            lingering_bps,
             review_in: Duration::from_secs_f64(review.max(REVIEW.start)),
         }
     }
@@ -208,7 +221,7 @@ impl Planner {
         self.search.complete(&mut self.schedule, outlook);
 
         let open = situation.channels.iter().filter(|view| view.open).count();
-        let room = (situation.budget_bps, situation.max_groups, open);
+        let room = (situation.budget_bps, situation.max_groups, open, situation.leave_delay);
         let late = self.schedule.finish - expected_finish > LATE.0 + LATE.1 * outlook.horizon
             && situation.now >= self.next_slip;
         if late {

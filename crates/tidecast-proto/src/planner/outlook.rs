@@ -6,6 +6,7 @@ use super::needs::{self, Span};
 use super::{Situation, Track};
 use crate::ids::BlockIndex;
 use crate::layout::Layout;
+use crate::message::UnicastPrice;
 
 /// How long before a needed block a channel should be flowing, since its position is an estimate.
 pub(super) const EARLY: f64 = 0.05;
@@ -13,6 +14,8 @@ pub(super) const EARLY: f64 = 0.05;
 pub(super) const SPARE: f64 = 0.03;
 /// Timers this close count as due.
 pub(super) const TICK: f64 = 0.002;
+/// Seconds from which a leave is worth avoiding.
+const SLOW_LEAVE: f64 = 0.5;
 /// Held blocks are sat through, not skipped, up to these seconds of the budget or this share of the needs.
 const BRIDGE: (f64, f64) = (0.05, 0.004);
 
@@ -51,6 +54,8 @@ pub(super) struct Outlook {
     pub spans: Vec<Span>,
     /// The needs that they can't.
     pub stranded: Vec<Span>,
+    /// Needs that take less of the line than leaving their channel would waste. They go by unicast.
+    pub scraps: Vec<Span>,
     pub joined: Vec<usize>,
     /// Channels that were left, and how long they still load the line.
     pub leaving: Vec<(usize, f64)>,
@@ -102,7 +107,18 @@ impl Outlook {
         };
         let (stranded, spans): (Vec<_>, Vec<_>) =
             (0..cells.len()).flat_map(of_cell).partition(|span| cells[span.cell].usable.is_empty());
+        let leave_delay = situation.leave_delay.as_secs_f64();
+        let is_scrap = |span: &Span| {
+            let cell = &cells[span.cell];
+            let wasted = cell.narrowest.max(1.0 / situation.max_groups as f64) * leave_delay;
+            situation.unicast != UnicastPrice::Dear
+                && leave_delay > SLOW_LEAVE
+                && span.blocks() * block_time < wasted
+                && !cell.usable.iter().any(|&channel| channels[channel].joined)
+        };
+        let (scraps, spans): (Vec<_>, Vec<_>) = spans.into_iter().partition(is_scrap);
         Self {
+            scraps,
             horizon: spans.iter().map(Span::blocks).sum::<f64>() * block_time,
             joined: (0..channels.len()).filter(|&index| channels[index].joined).collect(),
             leaving: Vec::new(),
@@ -112,7 +128,7 @@ impl Outlook {
             stranded,
             groups: situation.max_groups,
             join_delay,
-            leave_delay: situation.leave_delay.as_secs_f64(),
+            leave_delay,
             notice: grant_delay + join_delay + SPARE,
             block_time,
         }

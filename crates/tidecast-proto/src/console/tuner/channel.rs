@@ -2,9 +2,9 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use super::Event;
-use super::outbox::{Outbox, Output};
-use super::reception::Reception;
+use crate::console::Event;
+use crate::console::outbox::{Outbox, Output};
+use crate::console::reception::Reception;
 use crate::frame::{self, ChannelState, Frame, Reason};
 use crate::ids::ChannelId;
 use crate::keys::ChannelKey;
@@ -24,7 +24,7 @@ pub(super) struct Channel {
 }
 
 /// The keys to a channel, and the reception of it while it is joined.
-pub(super) struct Grant {
+pub(in crate::console) struct Grant {
     pub opener: Opener,
     /// The latest epoch whose key it holds.
     pub latest: u64,
