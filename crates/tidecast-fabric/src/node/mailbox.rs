@@ -18,8 +18,8 @@ use crate::model::{MILLISECOND, Nanos, SECOND};
 const USUAL_HOLD: Nanos = 20 * MILLISECOND;
 const LONGEST_HOLD: Nanos = 360 * MILLISECOND;
 const SMALL_BATCH: u64 = 32_000;
-/// A fast line's batch is cut off here, so that it is still in cache when the console reads it.
-const LARGE_BATCH: u64 = 512_000;
+/// A fast line's batch is cut off here, well within what its console's socket holds.
+const LARGE_BATCH: u64 = 1_500_000;
 
 /// One worker's handle on a batch. Counting its lines' references atomically would cost more than the model does.
 #[allow(clippy::redundant_allocation)]
