@@ -97,17 +97,19 @@ impl HeaderKey {
 
 /// Masks as many bytes as the unprotected first byte gives the number, and says where they end.
 fn mask_number(packet: &mut [u8], number_at: usize, mask: &[u8; 5]) -> usize {
-    let end = number_at + usize::from(packet[0] & 0x03) + 1;
-    for (byte, mask) in packet[number_at..end].iter_mut().zip(&mask[1..]) {
-        *byte ^= mask;
-    }
-    end
+    let len = usize::from(packet[0] & 0x03) + 1;
+    let [_, mask @ ..] = *mask;
+    let mask = u32::from_le_bytes(mask) & u32::MAX >> (8 * (MAX_NUMBER_LEN - len));
+    // One store, since a load of the number would wait for several.
+    let number = packet[number_at..].first_chunk_mut().expect("a sample lies beyond it");
+    *number = (u32::from_le_bytes(*number) ^ mask).to_le_bytes();
+    number_at + len
 }
 
 /// Encrypts and authenticates a packet's payload.
 pub struct PacketKey {
     key: LessSafeKey,
-    iv: Zeroizing<Vec<u8>>,
+    iv: Zeroizing<[u8; NONCE_LEN]>,
 }
 
 impl PacketKey {
@@ -116,7 +118,9 @@ impl PacketKey {
         let (algorithm, _) = suite.algorithms();
         let key = expand_label(secret, b"quic key", algorithm.key_len());
         let key = UnboundKey::new(algorithm, &key).expect("the key has the right length");
-        Self { key: LessSafeKey::new(key), iv: expand_label(secret, b"quic iv", NONCE_LEN) }
+        let mut iv = Zeroizing::new([0; NONCE_LEN]);
+        iv.copy_from_slice(&expand_label(secret, b"quic iv", NONCE_LEN));
+        Self { key: LessSafeKey::new(key), iv }
     }
 
     /// Seals in place a packet that holds its header, its payload and room for the tag.
@@ -140,11 +144,9 @@ impl PacketKey {
     }
 
     fn nonce(&self, number: u64) -> Nonce {
-        let mut nonce = [0; NONCE_LEN];
-        nonce[NONCE_LEN - 8..].copy_from_slice(&number.to_be_bytes());
-        for (byte, iv) in nonce.iter_mut().zip(self.iv.iter()) {
-            *byte ^= iv;
-        }
+        let mut nonce = *self.iv;
+        let tail = nonce.last_chunk_mut().expect("a nonce is longer than a number");
+        *tail = (u64::from_be_bytes(*tail) ^ number).to_be_bytes();
         Nonce::assume_unique_for_key(nonce)
     }
 }

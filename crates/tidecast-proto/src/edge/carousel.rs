@@ -4,7 +4,6 @@
 //! that has filled its line with channels is never sent more than it planned for.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use super::lineup::Lineup;
@@ -13,8 +12,7 @@ use crate::catalogue::Epoch;
 use crate::ids::{BlockIndex, ChannelIndex};
 use crate::numbering::{Numbering, USABLE_SYMBOLS};
 use crate::pacer::{Pacer, time_to_send};
-use crate::packet::Sealer;
-use crate::proof::ProvenBlock;
+use crate::packet::{ReadyBlock, Sealer};
 use crate::time::Time;
 
 /// Time lost to a late thread is made up to this much, which is half of a usual line's buffer.
@@ -37,7 +35,7 @@ pub(super) struct Carousel {
     /// Packets sent so far.
     count: u64,
     sealer: Option<(u64, Sealer)>,
-    current: Option<Arc<ProvenBlock>>,
+    current: Option<ReadyBlock>,
     unreadable_since: Option<Time>,
     passed: VecDeque<Passed>,
     /// Slots with parity owed, oldest first.
@@ -133,19 +131,11 @@ impl Carousel {
             }
             self.use_epoch(turn);
             self.pacer.spend(turn.now, self.interval, CATCH_UP);
-            let owed = self.count.is_multiple_of(REPAIR_EVERY).then(|| self.next_repair(turn));
-            let (number, block) = match owed.flatten() {
-                Some(owed) => {
-                    repair += packet_len;
-                    owed
-                }
-                None => match self.next_in_turn(turn) {
-                    Some(next) => next,
-                    None => break,
-                },
-            };
-            let (_, sealer) = self.sealer.as_ref().expect("use_epoch made one");
-            sealer.seal(number, &block, packet);
+            if self.count.is_multiple_of(REPAIR_EVERY) && self.seal_repair(turn, packet).is_some() {
+                repair += packet_len;
+            } else if self.seal_in_turn(turn, packet).is_none() {
+                break;
+            }
             self.count += 1;
             sealed += packet_len;
         }
@@ -174,7 +164,11 @@ impl Carousel {
         self.numbering.number(laps.start, block, symbol)
     }
 
-    fn next_repair(&mut self, turn: &mut Turn<'_>) -> Option<(u64, Arc<ProvenBlock>)> {
+    fn sealer(&self) -> &Sealer {
+        &self.sealer.as_ref().expect("use_epoch made one").1
+    }
+
+    fn seal_repair(&mut self, turn: &mut Turn<'_>, packet: &mut [u8]) -> Option<()> {
         let slot = self.owed.pop_front()?;
         let passed = self.passed.iter_mut().find(|passed| passed.slot == slot)?;
         let number = Numbering::in_slot(slot, passed.sent);
@@ -183,29 +177,31 @@ impl Carousel {
             self.owed.push_front(slot);
         }
         let block = turn.blocks.block(&turn.lineup.title.layout, self.block_of(number))?;
-        Some((self.within_epoch(number, turn.epoch.sequence), block))
+        self.sealer().seal(self.within_epoch(number, turn.epoch.sequence), &block, packet);
+        Some(())
     }
 
-    fn next_in_turn(&mut self, turn: &mut Turn<'_>) -> Option<(u64, Arc<ProvenBlock>)> {
+    fn seal_in_turn(&mut self, turn: &mut Turn<'_>, packet: &mut [u8]) -> Option<()> {
         let layout = &turn.lineup.title.layout;
         let index = self.block_of(self.next);
         let symbols = (layout.source_symbols(index) + usize::from(turn.parity)).min(USABLE_SYMBOLS);
         if self.current.is_none() {
-            self.current = turn.blocks.block(layout, index);
+            self.current =
+                turn.blocks.block(layout, index).map(|block| ReadyBlock::new(block, turn.parity));
         }
-        let Some(block) = self.current.clone() else {
+        let Some(block) = &self.current else {
             if turn.now - *self.unreadable_since.get_or_insert(turn.now) > HEAL_WAIT {
                 self.pass(turn, symbols);
             }
             return None;
         };
-        let number = self.next;
+        self.sealer().seal_ready(self.next, block, packet);
         self.next += 1;
         let sent = usize::from(Numbering::symbol(self.next));
         if sent >= symbols {
             self.pass(turn, sent);
         }
-        Some((number, block))
+        Some(())
     }
 
     /// Moves to the next block. `sent` is the first symbol of this one that repair may use.

@@ -17,9 +17,10 @@ pub fn encode(coded: &[u8], symbol: u8, out: &mut [u8]) {
         return out.copy_from_slice(sources.nth(symbol.into()).expect("it is a source symbol"));
     };
     out.fill(0);
-    for (column, source) in (0..=u8::MAX).zip(sources) {
-        mul_add(out, source, coefficient(row, column));
-    }
+    mul_add(
+        out,
+        sources.zip(0..=u8::MAX).map(|(source, column)| (source, coefficient(row, column))),
+    );
 }
 
 /// Rebuilds lost source symbols. It keeps its working memory from block to block.
@@ -52,14 +53,12 @@ impl Decoder {
         }
         assert_eq!(self.remainders.len(), lost.len() * symbol_size, "too little parity");
 
-        for (column, source) in (0..=u8::MAX).zip(coded.chunks_exact(symbol_size)) {
-            if !lost.contains(&column) {
-                for (&row, sum) in
-                    self.rows.iter().zip(self.remainders.chunks_exact_mut(symbol_size))
-                {
-                    mul_add(sum, source, coefficient(row, column));
-                }
-            }
+        let mut is_lost = [false; 256];
+        lost.iter().for_each(|&column| is_lost[usize::from(column)] = true);
+        for (&row, sum) in self.rows.iter().zip(self.remainders.chunks_exact_mut(symbol_size)) {
+            let sources = coded.chunks_exact(symbol_size).zip(0..=u8::MAX);
+            let held = sources.filter(|&(_, column)| !is_lost[usize::from(column)]);
+            mul_add(sum, held.map(|(source, column)| (source, coefficient(row, column))));
         }
 
         // A Cauchy matrix has an inverse in closed form, so there is no elimination to do.
@@ -72,11 +71,9 @@ impl Decoder {
             let column_weight = div(distance(column, &self.rows), scale);
             let out = &mut coded[usize::from(column) * symbol_size..][..symbol_size];
             out.fill(0);
-            let remainders = self.remainders.chunks_exact(symbol_size);
-            for ((&row, row_weight), remainder) in self.rows.iter().zip(row_weights).zip(remainders)
-            {
-                mul_add(out, remainder, div(mul(row_weight, column_weight), row ^ column));
-            }
+            let factor = |(&row, weight)| div(mul(weight, column_weight), row ^ column);
+            let factors = self.rows.iter().zip(row_weights).map(factor);
+            mul_add(out, self.remainders.chunks_exact(symbol_size).zip(factors));
         }
     }
 }

@@ -2,10 +2,12 @@
 
 mod opener;
 mod payload;
+mod ready;
 mod sealer;
 
 pub use opener::{OpenError, Opened, Opener};
 pub use payload::{Symbol, stream_id, symbol_of};
+pub use ready::ReadyBlock;
 pub use sealer::{Sealer, reference_digest};
 
 use crate::ids::ChannelId;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{HEADER_LEN, NUMBER_AT, first_byte, payload};
+use super::{HEADER_LEN, NUMBER_AT, ReadyBlock, first_byte, payload};
 use crate::catalogue::{Epoch, Stripe};
 use crate::descriptor::Descriptor;
 use crate::erasure;
@@ -57,23 +57,36 @@ impl Sealer {
     /// If `number` is not in this epoch, or is not one of `block`'s usable symbols. To carry on
     /// could reuse a nonce.
     pub fn seal(&self, number: u64, block: &ProvenBlock, out: &mut [u8]) {
+        self.seal_proven(number, (block, &[]), out);
+    }
+
+    /// Writes the same bytes as [`Self::seal`], and panics as it does.
+    pub fn seal_ready(&self, number: u64, block: &ReadyBlock, out: &mut [u8]) {
+        self.seal_proven(number, block.parts(), out);
+    }
+
+    fn seal_proven(&self, number: u64, (block, parity): (&ProvenBlock, &[u8]), out: &mut [u8]) {
         assert!(self.numbers().contains(&number), "packet {number} is of another epoch");
         let (index, symbol) = self.numbering.locate(number);
         let belongs = index == block.index() && self.layout == *block.layout();
         assert!(belongs, "packet {number} is not of {block:?}");
         assert!(usize::from(symbol) < USABLE_SYMBOLS, "packet {number} is reserved");
         assert_eq!(out.len(), self.layout.packet_len());
-        self.seal_unproven(number, block.coded(), out);
+        self.seal_unproven(number, block.coded(), parity, out);
     }
 
-    fn seal_unproven(&self, number: u64, coded: &[u8], out: &mut [u8]) {
+    fn seal_unproven(&self, number: u64, coded: &[u8], parity: &[u8], out: &mut [u8]) {
         out[0] = first_byte(self.sequence);
         out[1..NUMBER_AT].copy_from_slice(&self.channel.0);
         out[NUMBER_AT..HEADER_LEN].copy_from_slice(&(number as u32).to_be_bytes());
         let (block, symbol) = self.numbering.locate(number);
         let tag_at = out.len() - TAG_LEN;
         payload::write(&self.layout, block, symbol, &mut out[HEADER_LEN..tag_at], |place| {
-            erasure::encode(coded, symbol, place);
+            let past_sources = (usize::from(symbol) * place.len()).checked_sub(coded.len());
+            match past_sources.and_then(|at| parity.get(at..at + place.len())) {
+                Some(ready) => place.copy_from_slice(ready),
+                None => erasure::encode(coded, symbol, place),
+            }
         });
         prefetch_next_symbol(coded, self.layout.symbol_size(), symbol);
         self.packet_key.seal(number, out, HEADER_LEN);
@@ -102,7 +115,12 @@ pub fn reference_digest(layout: &Layout) -> [u8; 32] {
         let mut coded = vec![0; layout.coded_len(block)];
         filler.fill(&mut coded);
         for symbol in 0..USABLE_SYMBOLS as u8 {
-            sealer.seal_unproven(sealer.numbering.number(lap, block, symbol), &coded, &mut packet);
+            sealer.seal_unproven(
+                sealer.numbering.number(lap, block, symbol),
+                &coded,
+                &[],
+                &mut packet,
+            );
             digest.update(&packet);
         }
     }

@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 use std::fmt::Write;
+use std::sync::Arc;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -104,6 +105,20 @@ fn packet_bytes_are_as_recorded() {
         writeln!(record, "packet {}: {start} .. {tag}", channel.number(3, block, symbol)).unwrap();
     }
     assert!(record.lines().eq(include_str!("packets.snapshot").lines()), "now:\n{record}");
+}
+
+#[test]
+fn parity_made_ahead_gives_the_same_packets() {
+    let channel = Channel::new(40_000);
+    let sealer = Sealer::new(&channel.descriptor, &epoch(1));
+    let mut packet = vec![0; channel.descriptor.layout().packet_len()];
+    for (block, parity) in channel.blocks.iter().zip([0, 3, u8::MAX]) {
+        let ready = ReadyBlock::new(Arc::new(block.clone()), parity);
+        for symbol in 0..USABLE_SYMBOLS as u8 {
+            sealer.seal_ready(channel.number(1, block.index(), symbol), &ready, &mut packet);
+            assert_eq!(packet, channel.seal(1, block.index(), symbol));
+        }
+    }
 }
 
 #[test]
