@@ -5,6 +5,8 @@
 //!     unshare -rn sh -c 'ip link add out type veth peer name in && ip link set in up &&
 //!         ip link set out up && ip address add 10.0.0.1/24 dev out &&
 //!         target/release/examples/send_speed kernel out'
+//!
+//! `send_speed repair` times the reading of lone symbols for unicast repair instead.
 
 use std::error::Error;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -13,12 +15,12 @@ use std::time::Duration;
 use std::{env, thread};
 
 use rustix::time::{ClockId, clock_gettime};
-use tidecast_edge::{Shelf, Stats};
+use tidecast_edge::{Fingerprints, Shelf, Stats};
 use tidecast_net::{Attachment, Network, Socket, udp};
 use tidecast_proto::catalogue::{Catalogue, Epoch, Provider, Title};
 use tidecast_proto::descriptor::reference_digest;
 use tidecast_proto::edge::heartbeat::{self, Item};
-use tidecast_proto::edge::{Air, Hub, Limits, Moment, Station};
+use tidecast_proto::edge::{Air, Blocks, Hub, Limits, Moment, Station};
 use tidecast_proto::ids::EdgeId;
 use tidecast_proto::keys::ChannelKey;
 use tidecast_proto::layout::IP_UDP_OVERHEAD;
@@ -55,7 +57,8 @@ fn main() -> Outcome<()> {
         [kind, interface] if kind == "kernel" => {
             Network::Kernel { interface: Some(interface.clone()), ttl: 1 }
         }
-        _ => return Err("usage: send_speed fabric | send_speed kernel INTERFACE".into()),
+        [kind] if kind == "repair" => return repair(),
+        _ => return Err("usage: send_speed fabric | kernel INTERFACE | repair".into()),
     };
     let scratch = tempfile::tempdir()?;
     let (store, title) = stored_title(scratch.path())?;
@@ -63,7 +66,7 @@ fn main() -> Outcome<()> {
     let stats = Arc::new(Stats::default());
     let hub = Hub::new(stats.clone(), Limits { members: 0, connections: 0 }, PROVIDER);
     let mut station = Station::new(SENDER, SOURCE, hub);
-    let mut shelf = Shelf::new(store, SHELF_BYTES);
+    let mut shelf = Shelf::new(store, Fingerprints::default(), SHELF_BYTES);
     let mut air = CountingAir { socket: Socket::sender(&network, SOURCE)?, bits: 0 };
 
     let mut now = Time(Duration::from_secs(1));
@@ -89,6 +92,31 @@ fn main() -> Outcome<()> {
             air.socket.counters().send_failures,
         );
     }
+    Ok(())
+}
+
+/// Each symbol is of a random block, so the shelf hardly ever has it.
+fn repair() -> Outcome<()> {
+    let scratch = tempfile::tempdir()?;
+    let (store, Title { layout, .. }) = stored_title(scratch.path())?;
+    let mut shelf = Shelf::new(store, Fingerprints::default(), SHELF_BYTES);
+    let mut micros = |blocks: &[u32], singly: bool| -> Outcome<f64> {
+        let before = thread_cpu();
+        for &block in blocks {
+            let symbol = [rand::random_range(0..layout.source_symbols(block)) as u8];
+            let bytes = match singly {
+                true => shelf.symbols(&layout, block, &symbol),
+                false => shelf.block(&layout, block).map(|block| block.copy_of(&symbol)),
+            };
+            bytes.ok_or("a block is damaged")?;
+        }
+        Ok((thread_cpu() - before).as_secs_f64() * 1e6 / blocks.len() as f64)
+    };
+    let each: Vec<_> = (0..layout.blocks()).collect();
+    let random: Vec<_> = (0..200_000).map(|_| rand::random_range(0..layout.blocks())).collect();
+    println!("{:.1} us a symbol, proving its block", micros(&each, false)?);
+    println!("{:.1} us for a block's first repair", micros(&each, true)?);
+    println!("{:.1} us for a later one", micros(&random, true)?);
     Ok(())
 }
 

@@ -9,12 +9,13 @@ use tidecast_proto::edge::{Hub, Moment};
 use tidecast_store::Store;
 use tokio::sync::watch;
 
-use crate::Stats;
+use crate::{Fingerprints, Stats};
 
 #[derive(Clone)]
 pub(crate) struct Context {
     pub fleet: Fleet,
     pub store: Store,
+    pub fingerprints: Fingerprints,
     pub hub: Arc<Hub>,
     pub stats: Arc<Stats>,
     pub draining: watch::Receiver<bool>,

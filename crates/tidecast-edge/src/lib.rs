@@ -5,6 +5,7 @@
 
 pub mod admin;
 mod context;
+mod fingerprints;
 mod key_log;
 pub mod metrics;
 mod run;
@@ -13,6 +14,7 @@ mod shard;
 mod shelf;
 mod switchboard;
 
+pub use fingerprints::Fingerprints;
 pub use run::{Error, run};
 pub use shelf::Shelf;
 pub use tidecast_proto::edge::stats::{self, Stats, StatsSnapshot};

@@ -74,7 +74,8 @@ async fn serve(config: &EdgeConfig, ready: impl FnOnce() + Send + 'static) -> Re
     let limits = Limits { connections, members: config.max_members.map_or(connections, u64::from) };
     let hub = Hub::new(stats.clone(), limits, config.provider);
     let (drain, draining) = watch::channel(false);
-    let context = Context { fleet, store, hub, stats, draining, stop: Arc::default() };
+    let (fingerprints, stop) = Default::default();
+    let context = Context { fleet, store, fingerprints, hub, stats, draining, stop };
     let Context { fleet, store, stats, draining, hub, .. } = context.clone();
 
     let mut threads = start_shards(config, &context)?;

@@ -46,7 +46,7 @@ pub(crate) fn run(
     mut heartbeats: mpsc::Receiver<(EdgeId, Bytes)>,
 ) {
     let mut view = View::new(&context.fleet);
-    let mut shelf = Shelf::new(context.store.clone(), SHELF_BYTES);
+    let mut shelf = Shelf::new(context.store.clone(), context.fingerprints.clone(), SHELF_BYTES);
     while !context.is_stopping() {
         if *context.draining.borrow() {
             station.drain();

@@ -61,7 +61,7 @@ impl Shard {
     ) -> Self {
         Self {
             desk: Desk::new(context.hub.clone(), rand::random()),
-            shelf: Shelf::new(context.store.clone(), SHELF_BYTES),
+            shelf: Shelf::new(context.store.clone(), context.fingerprints.clone(), SHELF_BYTES),
             view: View::new(&context.fleet),
             context,
             index,

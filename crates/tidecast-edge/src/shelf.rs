@@ -9,9 +9,15 @@ use tidecast_proto::layout::Layout;
 use tidecast_proto::proof::ProvenBlock;
 use tidecast_store::Store;
 
+use crate::fingerprints::{Fingerprints, Prints};
+
+/// Past this many symbols, one read of their whole block is cheaper.
+const MOST_READ_SINGLY: usize = 32;
+
 /// The blocks that a thread has read and proven lately.
 pub struct Shelf {
     store: Store,
+    fingerprints: Fingerprints,
     blocks: LruCache<(Layout, BlockIndex), Arc<ProvenBlock>>,
     bytes: usize,
     limit: usize,
@@ -19,8 +25,25 @@ pub struct Shelf {
 
 impl Shelf {
     /// A shelf of about `limit` bytes.
-    pub fn new(store: Store, limit: usize) -> Self {
-        Self { store, blocks: LruCache::unbounded(), bytes: 0, limit }
+    pub fn new(store: Store, fingerprints: Fingerprints, limit: usize) -> Self {
+        Self { store, fingerprints, blocks: LruCache::unbounded(), bytes: 0, limit }
+    }
+
+    /// Reads symbols without the rest of their block, and checks each against its hash.
+    fn read_singly(
+        &self,
+        layout: &Layout,
+        index: BlockIndex,
+        symbols: &[u8],
+        prints: &Prints,
+    ) -> Option<Vec<u8>> {
+        let object = self.store.object(layout)?;
+        let mut bytes = vec![0; symbols.len() * layout.symbol_size()];
+        let mut places = symbols.iter().zip(bytes.chunks_exact_mut(layout.symbol_size()));
+        let sound = places.all(|(&symbol, place)| {
+            object.read_unchecked(index, symbol, place).is_ok() && prints.matches(symbol, place)
+        });
+        sound.then_some(bytes)
     }
 
     /// Makes room for another block, and returns a buffer for it if one came free.
@@ -50,5 +73,22 @@ impl Blocks for Shelf {
         self.bytes += block.coded().len();
         self.blocks.put((*layout, index), block.clone());
         Some(block)
+    }
+
+    fn symbols(&mut self, layout: &Layout, index: BlockIndex, symbols: &[u8]) -> Option<Vec<u8>> {
+        let prints = self.fingerprints.of(layout, index);
+        if let Some(prints) = &prints
+            && symbols.len() <= MOST_READ_SINGLY
+            && !self.blocks.contains(&(*layout, index))
+            && let Some(bytes) = self.read_singly(layout, index, symbols, prints)
+        {
+            return Some(bytes);
+        }
+        // After a mismatch, this is how the store learns of the damage.
+        let block = self.block(layout, index)?;
+        if prints.is_none() {
+            self.fingerprints.take_from(&block);
+        }
+        Some(block.copy_of(symbols))
     }
 }

@@ -87,6 +87,13 @@ impl ProvenBlock {
         &self.0.coded[symbol * size..][..size]
     }
 
+    /// Some source symbols, end to end.
+    pub fn copy_of(&self, symbols: &[u8]) -> Vec<u8> {
+        let parts: Vec<_> =
+            symbols.iter().map(|&symbol| self.source_symbol(symbol.into())).collect();
+        parts.concat()
+    }
+
     /// Gives the buffer up, for use with another block.
     pub fn into_buffer(self) -> Vec<u8> {
         self.0.coded

@@ -6,6 +6,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
+use rustix::buffer::spare_capacity;
 use rustix::fs::Advice;
 use tidecast_proto::ids::BlockIndex;
 use tidecast_proto::layout::Layout;
@@ -28,15 +29,30 @@ impl Files {
         if block >= layout.blocks() {
             return Err(ReadError::NoSuchBlock(block));
         }
-        buffer.resize(layout.coded_len(block), 0);
-        let (data, rest) = buffer.split_at_mut(layout.block_len(block));
-        let (proof, padding) = rest.split_at_mut(layout.proof_len());
-        padding.fill(0);
-        self.data
-            .read_exact_at(data, layout.block_range(block).start)
-            .and_then(|()| self.proofs.read_exact_at(proof, proof_offset(layout, block)))
+        let coded_len = layout.coded_len(block);
+        buffer.clear();
+        buffer.shrink_to(coded_len);
+        buffer.reserve_exact(coded_len);
+        // This spares zeroing the buffer. Whatever it fails to read is tried again below.
+        let start = layout.block_range(block).start;
+        let read = rustix::io::pread(&self.data, spare_capacity(&mut buffer), start);
+        let read = read.unwrap_or(0).min(layout.block_len(block));
+        buffer.resize(coded_len, 0);
+        self.read_part(block, read, &mut buffer[read..])
             .map_err(|cause| ReadError::Disk(block, cause))?;
         ProvenBlock::prove(layout, block, buffer).map_err(|_| ReadError::Damaged(block))
+    }
+
+    /// Reads a block's coded form from byte `at`, with no check.
+    pub fn read_part(&self, block: BlockIndex, at: usize, out: &mut [u8]) -> io::Result<()> {
+        let (layout, data_len) = (&self.layout, self.layout.block_len(block));
+        let (data, rest) = out.split_at_mut(data_len.saturating_sub(at).min(out.len()));
+        let in_proof = at.saturating_sub(data_len);
+        let (proof, padding) =
+            rest.split_at_mut(layout.proof_len().saturating_sub(in_proof).min(rest.len()));
+        padding.fill(0);
+        self.data.read_exact_at(data, layout.block_range(block).start + at as u64)?;
+        self.proofs.read_exact_at(proof, proof_offset(layout, block) + in_proof as u64)
     }
 
     /// Only proven bytes are ever written, so writers need no lock, even in different processes.

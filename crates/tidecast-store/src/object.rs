@@ -57,6 +57,16 @@ impl StoredObject {
         })
     }
 
+    /// Reads one source symbol of a block that exists. It may be wrong: the caller must check it.
+    pub fn read_unchecked(
+        &self,
+        block: BlockIndex,
+        symbol: u8,
+        out: &mut [u8],
+    ) -> std::io::Result<()> {
+        self.files.read_part(block, usize::from(symbol) * self.files.layout.symbol_size(), out)
+    }
+
     /// The object's identity and shape.
     pub fn layout(&self) -> Layout {
         self.files.layout

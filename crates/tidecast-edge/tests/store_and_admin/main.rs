@@ -3,4 +3,5 @@
 mod filling;
 mod harness;
 mod publishing;
+mod repairing;
 mod watching;

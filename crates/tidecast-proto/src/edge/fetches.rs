@@ -26,13 +26,19 @@ const SURFEITED_BLOCK_TIME: Duration = Duration::from_secs(2);
 pub(super) struct Fetches {
     /// Repairs, then whole blocks.
     queue: VecDeque<Fetch>,
-    /// The first fetch's block, and how many of its symbols have gone.
-    started: Option<(Arc<ProvenBlock>, usize)>,
+    /// The first fetch's symbols, and how many of them have gone.
+    started: Option<(Goods, usize)>,
     /// The rate that the console has asked for.
     pub allowed_bps: u64,
     /// Symbols sent on this connection.
     sent: u64,
     pacer: Pacer,
+}
+
+enum Goods {
+    Whole(Arc<ProvenBlock>),
+    /// Repair is copied, or a few bytes in flight could keep any number of blocks in memory.
+    Repair(Vec<u8>),
 }
 
 /// What one turn sent.
@@ -95,10 +101,12 @@ impl Fetches {
         while served.symbols < quantum
             && let Some(fetch) = self.queue.front()
         {
+            let mut read = || match &fetch.symbols[..] {
+                [] => blocks.block(layout, fetch.block).map(Goods::Whole),
+                list => blocks.symbols(layout, fetch.block, list).map(Goods::Repair),
+            };
             let started = self.started.take();
-            let Some((block, sent)) =
-                started.or_else(|| Some((blocks.block(layout, fetch.block)?, 0)))
-            else {
+            let Some((goods, sent)) = started.or_else(|| Some((read()?, 0))) else {
                 send(ToConsole::Own(Notice::Unavailable(fetch.block)), None);
                 self.queue.pop_front();
                 served.symbols += 1;
@@ -112,15 +120,16 @@ impl Fetches {
                 }
             };
             let count = run.min(total - sent).min((quantum - served.symbols) as usize);
-            let bytes =
-                &block.coded()[first * layout.symbol_size()..][..count * layout.symbol_size()];
-            // Repair is copied, or a few bytes in flight could keep any number of blocks in memory.
-            let whole = fetch.symbols.is_empty().then_some(&block);
+            let (all, whole) = match &goods {
+                Goods::Whole(block) => (block.coded(), Some(block)),
+                Goods::Repair(symbols) => (&symbols[..], None),
+            };
+            let bytes = &all[sent * layout.symbol_size()..][..count * layout.symbol_size()];
             send(ToConsole::Symbols { block: fetch.block, first: first as u8, bytes }, whole);
             served.symbols += count as u64;
             served.repair_symbols += if fetch.symbols.is_empty() { 0 } else { count as u64 };
             if sent + count < total {
-                self.started = Some((block, sent + count));
+                self.started = Some((goods, sent + count));
             } else {
                 self.queue.pop_front();
                 served.finished = true;

@@ -65,6 +65,10 @@ pub trait Blocks {
     fn holds(&mut self, layout: &Layout) -> bool;
     /// A block, proven in memory, or `None` while the stored copy is bad.
     fn block(&mut self, layout: &Layout, block: BlockIndex) -> Option<Arc<ProvenBlock>>;
+    /// These source symbols of a block, end to end. They are for unicast, so any check will do.
+    fn symbols(&mut self, layout: &Layout, block: BlockIndex, symbols: &[u8]) -> Option<Vec<u8>> {
+        Some(self.block(layout, block)?.copy_of(symbols))
+    }
 }
 
 /// What a [`Station`] sends through.
