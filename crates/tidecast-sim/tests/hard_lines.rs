@@ -53,3 +53,12 @@ fn a_line_that_loses_packets_in_bursts_is_not_taken_for_congested() {
         assert!(stretch < 1.4, "{stretch}");
     }
 }
+
+#[test]
+fn consoles_stay_on_channels_with_one_packet_in_ten_forged() {
+    let scenario = Scenario { forged_share: 0.1, ..Scenario::steady(3, 3) };
+    let stretch = worst_stretch(&scenario);
+    assert!(stretch < 1.7, "{stretch}");
+    let unicast: u64 = run(&scenario, false).unwrap().stats.iter().map(|s| s.unicast_bytes).sum();
+    assert!(unicast < 3 * scenario.length / 12, "{unicast}");
+}

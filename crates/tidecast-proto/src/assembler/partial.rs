@@ -116,10 +116,13 @@ impl Partial {
         if self.spoiled { self.missing().count() } else { self.sources.saturating_sub(self.held()) }
     }
 
-    /// The source symbols that are not held, and those in doubt.
+    /// The source symbols that are not held, and those in doubt. A failed proof is first blamed on
+    /// any parity that it used, since doing without that costs only a few symbols.
     pub fn missing(&self) -> impl Iterator<Item = u8> + '_ {
-        (0..self.sources as u8).filter(|&number| match self.slots[usize::from(number)] {
-            Slot::Held(origin) => self.spoiled && origin == Origin::Channel,
+        let doubted =
+            self.spoiled && (self.sources_held == self.sources || self.has_edge_symbols());
+        (0..self.sources as u8).filter(move |&number| match self.slots[usize::from(number)] {
+            Slot::Held(origin) => doubted && origin == Origin::Channel,
             Slot::Empty | Slot::Contested => true,
         })
     }

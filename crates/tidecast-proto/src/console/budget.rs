@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::ceiling::Ceiling;
+use super::flood::Flood;
 use super::gateway::Gateway;
 use super::line::Line;
 use super::path::{Path, Rates, Verdict};
@@ -31,6 +32,7 @@ pub(super) struct Budget {
     /// The application's limit on channels and unicast together.
     pub cap_bps: Option<u64>,
     pub path: Path,
+    pub flood: Flood,
     ceiling: Ceiling,
     /// Until when the ceiling is for other traffic's sake, so that unicast must keep to it too.
     yields_until: Time,
@@ -47,6 +49,7 @@ impl Budget {
             channels_bps: 0.0,
             cap_bps: None,
             path: Path::default(),
+            flood: Flood::default(),
             ceiling: Ceiling::default(),
             yields_until: Time::default(),
             fastest_bps: offer.fastest_line_bps.max(1) as f64,
@@ -76,7 +79,7 @@ impl Budget {
         }
         self.ceiling.raise(now, self.line_bps);
 
-        let bps = self.usable_bps() * (1.0 - self.reserve());
+        let bps = self.usable_bps() * (1.0 - self.reserve()) * (1.0 - self.flood.share());
         let bps = bps.min(self.ceiling.bps.unwrap_or(f64::MAX));
         let moved = (bps / self.channels_bps - 1.0).abs() > STEP;
         if moved {
@@ -124,7 +127,7 @@ impl Budget {
             return usable * TRICKLE;
         }
         let least = if stalled { 0.5 } else { self.reserve() };
-        (usable * 0.998 - taken_bps).max(usable * least)
+        (usable * 0.998 - taken_bps / (1.0 - self.flood.share())).max(usable * least)
     }
 
     /// Takes in the line's latest measurement, and returns whether the line has slowed.

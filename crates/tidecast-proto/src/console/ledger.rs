@@ -89,6 +89,17 @@ impl Ledger {
             .filter(|block| !self.have.contains(*block) && !self.lacks_at_most(*block, REPAIRABLE))
     }
 
+    /// The symbols held of blocks that repair is about to finish.
+    pub fn symbols_awaiting_repair(&self) -> usize {
+        let blocks = self.short.keys().chain(self.fetching.keys());
+        let held = |&block: &BlockIndex| {
+            let shortfall = self.assembler.shortfall(block)?;
+            self.lacks_at_most(block, NEARLY_WHOLE)
+                .then(|| self.layout.source_symbols(block) - shortfall)
+        };
+        blocks.filter_map(held).sum()
+    }
+
     /// Adds a channel's symbol. One that is out of place can add to a block, but not begin one.
     pub fn add_from_channel(
         &mut self,
@@ -120,7 +131,11 @@ impl Ledger {
             false => self.assembler.add(block, number, Symbol::whole(bytes), Origin::Edge),
         };
         let added = self.settle(block, added);
-        if last {
+        if last && self.assembler.is_spoiled(block) {
+            // The forgery is among the rest, so this counts as one of the channels' tries.
+            self.fetching.remove(&block);
+            self.short.insert(block, Short { source: None, highest: 0, reported: None });
+        } else if last {
             self.cancel(block);
         }
         added

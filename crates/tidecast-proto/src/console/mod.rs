@@ -9,6 +9,7 @@ mod ceiling;
 mod dialer;
 mod download;
 mod event;
+mod flood;
 mod gaps;
 mod gateway;
 mod keyring;

@@ -57,6 +57,8 @@ struct Head {
 pub(super) struct Step {
     /// Whether the packet is of the block now passing, or of one just before.
     pub in_place: bool,
+    /// Whether it is a source packet that fits nowhere, or whose number has just come.
+    pub surplus: bool,
     /// Source packets that should have come by now, and that did, as signs of congestion.
     pub expected: u64,
     pub received: u64,
@@ -155,7 +157,9 @@ impl Reception {
         if ahead > packets_in(gap + SLACK) + SLACK_PACKETS || (behind < ahead && gap < SLACK) {
             let late = behind <= packets_in(SLACK) + SLACK_PACKETS;
             self.strays = if late { 0 } else { self.strays + 1 };
-            return Step { in_place: late, received: late.into(), ..Step::default() };
+            let surplus = !late || behind == 0;
+            let received = (!surplus).into();
+            return Step { in_place: late, surplus, received, ..Step::default() };
         }
 
         let (head_block, head_symbol) = self.numbering.locate(head.number);

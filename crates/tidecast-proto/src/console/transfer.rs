@@ -108,6 +108,7 @@ impl Transfer {
         self.account.channel_packets += 1;
         self.account.lost += step.missed;
         let added = self.ledger.add_from_channel((block, number), symbol, step.in_place);
+        self.budget.flood.note(step.surplus || added == Added::Contested);
 
         let needed_before = self.ledger.needed.len();
         if let Some((first_slot, count)) = step.passed {
@@ -123,12 +124,8 @@ impl Transfer {
         }
         let proven = matches!(added, Added::Proven(_));
         match added {
-            Added::Proven(_) => {
-                reception.acknowledge(opened.number);
-                self.trust.note_proven();
-            }
-            Added::Contested => self.trust.note_forgery(),
-            Added::Spoiled => self.trust.note_spoiled(),
+            Added::Proven(_) => reception.acknowledge(opened.number),
+            Added::Contested | Added::Spoiled => self.trust.note_forgery(),
             Added::Duplicate if usize::from(number) >= self.layout.source_symbols(block) => {
                 self.account.spare_parity += 1;
             }
@@ -199,7 +196,7 @@ impl Transfer {
 
     /// Joins and leaves channels, and orders what they won't bring.
     pub fn steer(&mut self, now: Time, allowed: Allowed, outbox: &mut Outbox) {
-        self.trust.review(now, self.last_proven);
+        self.trust.review(now, self.last_proven, || self.ledger.symbols_awaiting_repair());
         let falling_back = self.is_falling_back(now, allowed);
         let findings = Findings {
             line_bps: self.budget.line_bps as u64,

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use crate::time::Time;
 
-/// Channels are left once this many more blocks have been spoiled than proven.
-const SPOILED_LEAD: u32 = 24;
-/// Or once they have flowed this long with no block proven. A stalled console has asked its edge
+/// Channels are left once they have flowed this long with no block proven. A stalled console has asked its edge
 /// by then, and the channels may be crowding the answer off the line.
 const FRUITLESS: Duration = Duration::from_millis(5500);
 /// Or once, with a forger about, fewer than one packet in `POOR` has gone into a block for this long.
@@ -23,7 +21,6 @@ const LONGEST_REST: Duration = Duration::from_secs(40);
 
 #[derive(Default)]
 pub(super) struct Trust {
-    spoiled_lead: u32,
     /// The first and the latest packet of the present flow.
     flow: (Time, Time),
     trial: Option<Trial>,
@@ -47,15 +44,6 @@ impl Trust {
         self.trial.iter_mut().for_each(|trial| trial.packets += 1);
     }
 
-    pub fn note_proven(&mut self) {
-        self.spoiled_lead = self.spoiled_lead.saturating_sub(1);
-    }
-
-    pub fn note_spoiled(&mut self) {
-        self.spoiled_lead += 1;
-        self.note_forgery();
-    }
-
     pub fn note_forgery(&mut self) {
         self.trial.get_or_insert(Trial { began: self.flow.1, packets: 0, gained: 0 });
     }
@@ -65,12 +53,15 @@ impl Trust {
     }
 
     /// Begins a rest if one is called for. A block was last proven, by any means, at `last_proven`.
-    pub fn review(&mut self, now: Time, last_proven: Time) {
+    /// Symbols that are `awaiting_repair` count as gained, as repair can take half a trial.
+    pub fn review(&mut self, now: Time, last_proven: Time, awaiting_repair: impl Fn() -> usize) {
         let fruitless = self.flow.1 - self.flow.0.max(last_proven) > FRUITLESS
             || self.trial.is_some() && now - last_proven > SUSPICIOUS;
         let trial = self.trial.take_if(|trial| now - trial.began > TRIAL);
-        let poor = trial.is_some_and(|trial| trial.gained.max(0) * POOR < trial.packets);
-        if (fruitless || poor || self.spoiled_lead >= SPOILED_LEAD) && !self.is_resting(now) {
+        let poor = trial.is_some_and(|trial| {
+            (trial.gained + awaiting_repair() as i64).max(0) * POOR < trial.packets
+        });
+        if (fruitless || poor) && !self.is_resting(now) {
             let (ended, length) = self.rest;
             let length = if now - ended < LONGEST_REST { length * 2 } else { Duration::ZERO };
             // A trial wastes more than a short rest would win back.
@@ -96,7 +87,7 @@ mod tests {
             if flows(*second) && !trust.is_resting(now) {
                 trust.note_packet(now);
             }
-            trust.review(now, Time::default());
+            trust.review(now, Time::default(), || 0);
             trust.is_resting(now)
         };
         (0..60).filter(rests).collect()
@@ -112,12 +103,12 @@ mod tests {
 
     #[test]
     fn a_forger_is_put_up_with_while_most_packets_go_into_blocks() {
-        for (gained, rests) in [(30, true), (60, false)] {
+        for (gained, awaiting, rests) in [(30, 0, true), (60, 0, false), (30, 30, false)] {
             let mut trust = Trust::default();
             trust.note_forgery();
             (0..100).for_each(|_| trust.note_packet(Time::default()));
             trust.note_gain(gained);
-            trust.review(Time(TRIAL * 2), Time(TRIAL * 2));
+            trust.review(Time(TRIAL * 2), Time(TRIAL * 2), || awaiting);
             assert_eq!(trust.is_resting(Time(TRIAL * 2)), rests);
         }
     }
