@@ -26,6 +26,7 @@ SIZES = (1, 1023, 16_384, 16_385, 300_000, 1_048_577)
 LONG_TITLE = 6_000_000
 HUNG_S = 120
 ASKING_S = 90
+DOWNLOADS_AT_ONCE = 12
 
 
 class Drill:
@@ -157,6 +158,11 @@ class Drill:
         with ThreadPoolExecutor(self.edges) as pool:
             list(pool.map(ask, range(self.edges)))
 
+    def crowd_one_identity(self) -> None:
+        """An edge keeps eight connections for an identity, and more than eight downloads must take turns."""
+        with ThreadPoolExecutor(DOWNLOADS_AT_ONCE) as pool:
+            list(pool.map(lambda _: self.get("long", "household", 0, "--max-rate", "8Mbit"), range(DOWNLOADS_AT_ONCE)))
+
     def check(self) -> Findings:
         (self.folder / "history.jsonl").write_text("".join(json.dumps(asdict(call)) + "\n" for call in self.calls))
         (self.folder / "faults.txt").write_text("\n".join(self.faults) + "\n")
@@ -187,6 +193,7 @@ def main() -> int:
         drill = Drill(fleet, folder, arguments.edges, arguments.seed)
         drill.play(arguments.seconds)
         drill.ask_every_edge()
+        drill.crowd_one_identity()
         findings = drill.check()
     print(findings)
     return 1 if findings.counts else 0

@@ -5,19 +5,26 @@ from pathlib import Path
 
 from .consoles import check_files, check_rows
 from .contents import Contents
-from .findings import Findings
+from .events import Events
+from .findings import Findings, Json
 from .keys import Keyring, check_keys, expand, load_keys
 from .leaks import check_leaks, check_private
+from .lockout import check_lockouts
 from .pcap import datagrams
 from .report import check_report
 from .scenario import Scenario
 from .timeline import Timeline
 
 
+def read_rows(path: Path) -> list[Json]:
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
 def audit_run(scenario: Scenario, folder: Path) -> Findings:
     findings = Findings()
     report = json.loads((folder / "report.json").read_text())
-    rows = [json.loads(line) for line in (folder / "consoles.jsonl").read_text().splitlines()]
+    rows = read_rows(folder / "consoles.jsonl")
+    events = Events(scenario, read_rows(folder / "events.jsonl"))
     for reason in report["verdict"]["void"]:
         findings.breach("void-run", reason)
     if report["scenario"] != scenario.name:
@@ -30,8 +37,14 @@ def audit_run(scenario: Scenario, folder: Path) -> Findings:
         if len(data) != scenario.sizes[name]:
             findings.breach("wrong-object", f"{name} has {len(data)} bytes, not {scenario.sizes[name]}")
 
-    first_start = min((row["start_s"] for row in rows if row["start_s"] is not None), default=0)
-    packets = audit_capture(scenario, folder, list(objects.values()), first_start, findings)
+    timeline = Timeline(findings)
+    packets = audit_capture(scenario, folder, list(objects.values()), report["time_zero_unix_s"], timeline, findings)
+    events.check(report["duration_s"], findings)
+    timeline.check_epochs(scenario.may_rewind_log())
+    timeline.check_channels(events.failovers(), report["channels"]["longest_gap_s"])
+    timeline.check_senders(events)
+    if not scenario.may_rewind_log():
+        check_lockouts(events, rows, timeline.epoch_ends(), findings)
     check_rows(scenario, rows, findings)
     check_report(scenario, report, rows, packets, findings)
     if kept:
@@ -40,28 +53,22 @@ def audit_run(scenario: Scenario, folder: Path) -> Findings:
 
 
 def audit_capture(
-    scenario: Scenario, folder: Path, objects: list[bytes], first_start: float, findings: Findings
+    scenario: Scenario, folder: Path, objects: list[bytes], time_zero: float, timeline: Timeline, findings: Findings
 ) -> int:
     """Checks the packets and keys, and returns how many packets there were."""
     keys = load_keys(folder / "keys.jsonl")
     check_keys(keys, scenario.may_rewind_log(), findings)
-    keyring, contents, timeline = Keyring(keys), Contents(findings), Timeline(findings)
-    packets, start = 0, 0.0
+    keyring, contents = Keyring(keys), Contents(findings)
+    packets = 0
     for packets, datagram in enumerate(datagrams(folder / "channels.pcap"), 1):
-        start = datagram.at - first_start if packets == 1 else start
-        at = datagram.at - start
+        at = datagram.at - time_zero
         if opened := keyring.open(datagram.payload):
             contents.add(opened, datagram.payload, at)
             timeline.add(opened, datagram, at)
         else:
             findings.breach("unopened", f"packet {packets}, of channel {datagram.payload[1:9].hex()}, at {at:.3f}")
-    findings.note(
-        f"{packets} packets under {len(keys)} keys, {contents.repeats} of them exact repeats;"
-        f" time 0 is about {start:.1f}"
-    )
+    findings.note(f"{packets} packets under {len(keys)} keys, {contents.repeats} of them exact repeats")
     contents.finish(objects, set(scenario.sizes.values()), len(objects) == len(scenario.sizes))
-    timeline.check_epochs(scenario.may_rewind_log())
-    timeline.check_channels(scenario.failovers())
 
     secrets = [
         (f"a secret of {key}", secret)
@@ -69,6 +76,8 @@ def audit_capture(
         for secret in (key.secret, key.header_secret, expand(key.secret, "quic key", 16))
     ]
     public = [path for path in (folder / "logs").rglob("*") if path.is_file()]
-    check_leaks([*public, *folder.glob("report.*"), folder / "consoles.jsonl"], secrets, findings)
+    check_leaks(
+        [*public, *folder.glob("report.*"), folder / "consoles.jsonl", folder / "events.jsonl"], secrets, findings
+    )
     check_private([folder / "keys.jsonl"], findings)
     return packets

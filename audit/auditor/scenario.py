@@ -12,8 +12,6 @@ UNITS = {
     **{"B": 1, "kB": 1e3, "MB": 1e6, "GB": 1e9, "KiB": 2**10, "MiB": 2**20, "GiB": 2**30},
     **{"kbit": 1e3, "Mbit": 1e6, "Gbit": 1e9, "ms": 1e-3, "s": 1, "m": 60, "h": 3600},
 }
-# An edge that comes back has to catch up before it counts.
-RECOVERY_S = 3.0
 
 
 def quantity(text: str) -> float:
@@ -55,15 +53,6 @@ class Scenario:
     def edges_hit(self, event: Json) -> int:
         edge = event.get("edge", [])
         return self.edges if edge == "all" else len(edge) if isinstance(edge, list) else 1
-
-    def failovers(self) -> list[float]:
-        """When an edge fails while a majority surely stays in touch, whoever the events hit."""
-        outages = [(*span(event), self.edges_hit(event)) for event in self.events("kill", "pause", "isolate")]
-
-        def out_around(now: float) -> int:
-            return sum(hit for start, end, hit in outages if start - RECOVERY_S < now < end + RECOVERY_S)
-
-        return [start for start, _, _ in outages if 2 * out_around(start) < self.edges]
 
     def may_rewind_log(self) -> bool:
         """Whether half the disks are lost at once, after which docs/fleet.md lets epochs be committed again."""

@@ -1,4 +1,4 @@
-"""When keys and channels were in use: promise 4's epochs, gaps at failover, and double rates."""
+"""When keys and channels were in use: promise 4's epochs, gaps at failover, double rates and lone senders."""
 
 from array import array
 from collections import defaultdict
@@ -7,6 +7,7 @@ from itertools import groupby, pairwise
 from statistics import median
 from typing import NamedTuple
 
+from .events import Events, Outage
 from .findings import Findings
 from .keys import Key, Opened
 from .pcap import Datagram
@@ -15,16 +16,27 @@ EPOCH_S = 10.0
 # Packets are stamped after they are sealed, and edges' clocks differ a little.
 SLACK_S = 1.0
 FAILOVER_S = 1.0
-# The first packet stands in for the first console's start, since a run does not record its time 0.
-ALIGNMENT_S = 2.0
+# An edge whose last packet was longer than this before its fault had already stopped that channel.
+SENDING_S = 0.3
+# A peer counts as down after 0.6 s, and a busy host signals and notices late.
+STOPPING_S = 2.0
 DOUBLED_S = 3
 DOUBLE = 1.75
+
+
+def edge_of(source: bytes) -> int:
+    """Edge N sends from 198.18.0.N+1."""
+    return source[3] - 1
 
 
 class Gap(NamedTuple):
     seconds: float
     start: float
     channel: str
+    old_sender: int
+
+    def follows(self, outage: Outage) -> bool:
+        return self.old_sender in outage.edges and -SENDING_S < self.start - outage.start < STOPPING_S
 
 
 @dataclass
@@ -33,25 +45,25 @@ class Track:
 
     times: "array[float]" = field(default_factory=lambda: array("d"))
     numbers: "array[int]" = field(default_factory=lambda: array("q"))
-    sources: list[bytes] = field(default_factory=list)
+    senders: list[int] = field(default_factory=list)
 
     def takeover_gaps(self, channel: str) -> list[Gap]:
         """Pauses after which another edge went on from the same block, as a standby does."""
-        packets = sorted(zip(self.times, self.numbers, self.sources, strict=True))
+        packets = sorted(zip(self.times, self.numbers, self.senders, strict=True))
         return [
-            Gap(end - start, start, channel)
+            Gap(end - start, start, channel, old)
             for (start, last, old), (end, first, new) in pairwise(packets)
             if old != new and abs(first // 256 - last // 256) <= 1
         ]
 
     def doubled_runs(self) -> list[tuple[int, int]]:
         """The start and length of each run of seconds in which two edges together sent near twice the usual rate."""
-        seconds: dict[int, list[bytes]] = defaultdict(list)
-        for at, source in zip(self.times, self.sources, strict=True):
-            seconds[int(at // 1)].append(source)
-        alone = [len(sources) for sources in seconds.values() if len(set(sources)) == 1]
+        seconds: dict[int, list[int]] = defaultdict(list)
+        for at, sender in zip(self.times, self.senders, strict=True):
+            seconds[int(at // 1)].append(sender)
+        alone = [len(senders) for senders in seconds.values() if len(set(senders)) == 1]
         limit = DOUBLE * median(alone or [0])
-        doubled = sorted(at for at, sources in seconds.items() if len(set(sources)) > 1 and len(sources) > limit)
+        doubled = sorted(at for at, senders in seconds.items() if len(set(senders)) > 1 and len(senders) > limit)
         runs = (list(run) for _, run in groupby(enumerate(doubled), lambda pair: pair[1] - pair[0]))
         return [(run[0][1], len(run)) for run in runs]
 
@@ -61,13 +73,12 @@ class Timeline:
         self._findings = findings
         self._tracks: dict[bytes, Track] = defaultdict(Track)
         self._used: dict[Key, tuple[float, float]] = {}
-        self._sources: dict[bytes, bytes] = {}
 
     def add(self, opened: Opened, datagram: Datagram, at: float) -> None:
         key, track = opened.key, self._tracks[opened.key.channel]
         track.times.append(at)
         track.numbers.append(opened.number)
-        track.sources.append(self._sources.setdefault(datagram.source, datagram.source))
+        track.senders.append(edge_of(datagram.source))
         first, last = self._used.get(key, (at, at))
         self._used[key] = (min(first, at), max(last, at))
         if not key.first_number <= opened.number < key.first_number // max(key.sequence, 1) * (key.sequence + 1):
@@ -81,7 +92,9 @@ class Timeline:
             if last - first > EPOCH_S + SLACK_S:
                 self._findings.breach("key-too-long", f"{key} was used from {first:.3f} to {last:.3f}")
         if log_may_rewind:
-            self._findings.note("not checked: the order of epochs, since the scenario loses half the disks at once")
+            self._findings.note(
+                "not checked: the order of epochs and lockout by epoch, since the scenario loses half the disks at once"
+            )
             return
         uses: dict[int, list[float]] = defaultdict(list)
         for key, used in self._used.items():
@@ -95,13 +108,33 @@ class Timeline:
         longest = max((last - first for _, first, last in epochs), default=0)
         self._findings.note(f"{len(epochs)} epochs, the longest in use for {longest:.2f} s")
 
-    def check_channels(self, failovers: list[float]) -> None:
-        """Only gaps that begin at a failover count: the capture doesn't say when a channel had members."""
+    def epoch_ends(self) -> dict[int, float]:
+        ends: dict[int, float] = {}
+        for key, (_, last) in self._used.items():
+            ends[key.sequence] = max(last, ends.get(key.sequence, last))
+        return ends
+
+    def check_senders(self, events: Events) -> None:
+        """An edge that is down, or in touch with no majority, sends nothing."""
+        edges = {edge for track in self._tracks.values() for edge in track.senders}
+        spells = {edge: list(events.silent_spells(edge)) for edge in edges}
+        for channel, track in self._tracks.items():
+            for at, edge in zip(track.times, track.senders, strict=True):
+                for start, end in spells[edge]:
+                    if start + STOPPING_S < at < end:
+                        evidence = f"edge {edge}, out since {start:.3f}, sent on channel {channel.hex()} at {at:.3f}"
+                        self._findings.breach("sent-without-majority", evidence)
+
+    def check_channels(self, failovers: list[Outage], longest_with_members: float) -> None:
+        """The capture doesn't show members, and a channel that had none may restart from the same block.
+
+        So a gap counts only if it begins as its sender fails, and for no longer than the fabric saw any member wait.
+        """
         gaps = [
-            gap
+            gap._replace(seconds=min(gap.seconds, longest_with_members))
             for channel, track in self._tracks.items()
             for gap in track.takeover_gaps(channel.hex())
-            if any(abs(gap.start - at) < ALIGNMENT_S for at in failovers)
+            if any(map(gap.follows, failovers))
         ]
         for gap in gaps:
             if gap.seconds > FAILOVER_S:
@@ -111,7 +144,7 @@ class Timeline:
         for length, at, channel in runs:
             if length >= DOUBLED_S:
                 self._findings.breach("double-rate", f"channel {channel.hex()} for {length} s from {at}")
-        worst = max(gaps, default=Gap(0, 0, ""))
+        worst = max(gaps, default=Gap(0, 0, "", 0))
         self._findings.note(
             f"{len(self._tracks)} channels; longest gap at a failover {worst.seconds:.2f} s"
             f" (at {worst.start:.1f}); longest double rate {max(runs, default=(0,))[0]} s"

@@ -19,7 +19,7 @@ name = "made-up"
 fleet = {{ edges = 3 }}
 object = [{{ name = "patch", size = "{SIZE}B" }}]
 crowd = [{{ name = "homes", consoles = 2, line = {{ min = "16kbit", max = "16kbit" }} }}]
-event = [{{ at = "5s", do = "kill", edge = 0, for = "1s" }}, {{ at = "3s", do = "revoke", crowd = "homes" }}]
+event = [{{ at = "5s", do = "kill", edge = "sender", for = "4s" }}, {{ at = "3s", do = "revoke", crowd = "homes" }}]
 expect = {{ "channels.epochs" = {{ min = 1 }} }}
 """
 DATA = random.Random(1).randbytes(SIZE)
@@ -89,18 +89,37 @@ def two_rows() -> list[Json]:
     ]
 
 
+def two_events() -> list[Json]:
+    common: Json = {"until_s": None, "edges": [], "consoles": [], "confirmations": []}
+    confirmation = {"at_s": 3.1, "locked_out_from": 2, "consoles": ["homes-1"]}
+    return [
+        common | {"event": 0, "do": "kill", "at_s": 5, "from_s": 5, "until_s": 9, "edges": [2]},
+        common
+        | {
+            "event": 1,
+            "do": "revoke",
+            "at_s": 3,
+            "from_s": 3,
+            "consoles": ["homes-1"],
+            "confirmations": [confirmation],
+        },
+    ]
+
+
 def report_of_two_rows() -> Json:
     stretch = {"p50": 1.1, "p99": 1.1, "max": 1.1}
     consoles = {"total": 2, "complete": 1, "revoked": 1, "refused": 0, "killed": 0, "unfinished": 0, "refusals": 0}
     zeros = ("wrong_bytes", "nonce_reuses", "opened_after_lockout", "members_without_key_at_switch")
     return {
         "scenario": "made-up",
+        "time_zero_unix_s": 1000,
+        "duration_s": 22,
         "consoles": consoles | {"longest_wait_s": 12, "peak_private_bytes": 0},
         "stretch": stretch,
         "crowds": {"homes": {"stretch": dict(stretch)}},
         "delivered_bytes": SIZE,
         "unicast_share": 0,
-        "channels": {"evictions": 0, "epochs": 1},
+        "channels": {"evictions": 0, "epochs": 1, "longest_gap_s": 1.5},
         "promises": dict.fromkeys(zeros, 0) | {"longest_silence_s": 1, "longest_lockout_s": 7},
         "verdict": {"exit_code": 0, "void": []},
     }
@@ -111,6 +130,7 @@ class Run:
     packets: list[Packet] = field(default_factory=two_epochs)
     keys: list[Key] = field(default_factory=lambda: [make_key(1), make_key(2)])
     rows: list[Json] = field(default_factory=two_rows)
+    events: list[Json] = field(default_factory=two_events)
     report: Json = field(default_factory=report_of_two_rows)
     files: dict[str, bytes] = field(
         default_factory=lambda: {"objects/patch": DATA, "files/homes-0": DATA, "files/homes-1": DATA[:BLOCK]}
@@ -130,6 +150,7 @@ class Run:
             "channels.pcap": pcap_header + b"".join(packet.record() for packet in self.packets),
             "keys.jsonl": "\n".join(map(json.dumps, keys)).encode(),
             "consoles.jsonl": "\n".join(map(json.dumps, self.rows)).encode(),
+            "events.jsonl": "\n".join(map(json.dumps, self.events)).encode(),
             "report.json": json.dumps(fabric | self.report).encode(),
             **self.files,
         }.items():

@@ -77,13 +77,13 @@ def test_a_number_of_another_epoch(run: Run, tmp_path: Path, index: int, sequenc
 
 def test_a_sender_that_wakes_with_its_old_key(run: Run, tmp_path: Path) -> None:
     run.packets.append(replace(run.packets[0], at=15))
-    assert run.breaches(tmp_path) == {"key-too-long", "key-outside-epoch"}
+    assert run.breaches(tmp_path) == {"key-too-long", "key-outside-epoch", "early-confirmation"}
 
 
 def test_a_channel_that_is_an_epoch_behind(run: Run, tmp_path: Path) -> None:
     run.keys.append(make_key(1, b"channel1"))
     run.packets.append(replace(run.packets[0], at=15, key=run.keys[-1]))
-    assert run.breaches(tmp_path) == {"key-outside-epoch"}
+    assert run.breaches(tmp_path) == {"key-outside-epoch", "early-confirmation"}
 
 
 @pytest.mark.parametrize(
@@ -100,10 +100,53 @@ def test_a_bad_secret(run: Run, tmp_path: Path, sequence: int, channel: bytes, s
     assert run.breaches(tmp_path) == {check}
 
 
-@pytest.mark.parametrize(("gap", "found"), [(0.5, set()), (1.5, {"channel-gap"})])
-def test_a_slow_takeover(run: Run, tmp_path: Path, gap: float, found: set[str]) -> None:
-    run.packets = [p if p.at < 5 else replace(p, at=p.at + gap, edge=1) for p in run.packets if p.at < 8]
+@pytest.mark.parametrize(
+    ("killed", "stop", "gap", "found"),
+    [(0, 5, 0.5, set()), (0, 5, 1.5, {"channel-gap"}), (2, 5, 1.5, set()), (0, 4, 1.5, set())],
+    ids=["quick", "slow", "another-edge-died", "idle-already"],
+)
+def test_a_takeover(run: Run, tmp_path: Path, killed: int, stop: float, gap: float, found: set[str]) -> None:
+    run.events[0]["edges"] = [killed]
+    run.packets = [p if p.at < stop else replace(p, at=p.at + gap, edge=1) for p in run.packets if p.at < 8]
     assert run.breaches(tmp_path) == found
+
+
+def test_a_channel_whose_last_member_left_as_its_sender_died(run: Run, tmp_path: Path) -> None:
+    run.events[0]["edges"] = [0]
+    run.packets = [p if p.at < 5 else replace(p, at=p.at + 1.5, edge=1) for p in run.packets if p.at < 8]
+    run.report["channels"]["longest_gap_s"] = 0.5
+    assert run.breaches(tmp_path) == set()
+
+
+def test_a_dead_edge_that_sends(run: Run, tmp_path: Path) -> None:
+    run.events[0]["edges"] = [0]
+    assert run.breaches(tmp_path) == {"sent-without-majority"}
+
+
+@pytest.mark.parametrize(("field", "value"), [("from_s", None), ("until_s", 6), ("edges", []), ("do", "skew")])
+def test_an_event_played_wrongly(run: Run, tmp_path: Path, field: str, value: object) -> None:
+    run.events[0][field] = value
+    assert run.breaches(tmp_path) == {"event-not-played"}
+
+
+@pytest.mark.parametrize(
+    ("field", "value", "check"),
+    [
+        ("locked_out_from", 3, "early-confirmation"),
+        ("locked_out_from", 1, "opened-after-lockout"),
+        ("consoles", [], "unconfirmed"),
+    ],
+)
+def test_a_false_confirmation(run: Run, tmp_path: Path, field: str, value: object, check: str) -> None:
+    run.events[1]["confirmations"][0][field] = value
+    assert run.breaches(tmp_path) == {check}
+
+
+def test_a_lockout_an_epoch_late_with_a_quorum(run: Run, tmp_path: Path) -> None:
+    run.keys.append(make_key(3))
+    run.packets.append(replace(run.packets[0], at=25, key=run.keys[-1], number=run.keys[-1].first_number))
+    run.events[1]["confirmations"][0] |= {"at_s": 20, "locked_out_from": 4}
+    assert run.breaches(tmp_path) == {"late-lockout"}
 
 
 def test_two_senders_at_once(run: Run, tmp_path: Path) -> None:

@@ -1,0 +1,96 @@
+"""events.jsonl: whom each event really hit and when, and so which edges had a majority."""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import pairwise
+
+from .findings import Findings, Json
+from .scenario import Scenario, span
+
+OUTAGES = ("kill", "pause", "isolate")
+# An edge that comes back has to catch up before it counts.
+RECOVERY_S = 3.0
+
+
+@dataclass(frozen=True)
+class Outage:
+    """It was undone between `due_end` and `end`."""
+
+    do: str
+    edges: frozenset[int]
+    start: float
+    due_end: float
+    end: float
+
+
+class Events:
+    def __init__(self, scenario: Scenario, rows: list[Json]) -> None:
+        self._scenario, self._rows = scenario, rows
+        self._outages = sorted(
+            (
+                Outage(row["do"], frozenset(row["edges"]), row["from_s"], span(event)[1], row["until_s"] or math.inf)
+                for event, row in zip(scenario.all_events, rows, strict=False)
+                if row["do"] in OUTAGES and row["edges"] and row["from_s"] is not None
+            ),
+            key=lambda outage: outage.start,
+        )
+
+    def check(self, duration_s: float, findings: Findings) -> None:
+        """The lab played the scenario that it was given."""
+        if [row["do"] for row in self._rows] != [event["do"] for event in self._scenario.all_events]:
+            findings.breach("event-not-played", "events.jsonl does not list the scenario's events")
+            return
+        for event, row in zip(self._scenario.all_events, self._rows, strict=True):
+            (start, end), name = span(event), f"event {row['event']} ({row['do']})"
+            if row["from_s"] is None:
+                if start + RECOVERY_S < duration_s:
+                    findings.breach("event-not-played", f"{name} was due at {start}")
+            elif row["from_s"] < start - 0.01 or (row["until_s"] or math.inf) < min(end, duration_s) - 0.01:
+                findings.breach("event-not-played", f"{name} ran from {row['from_s']} to {row['until_s']}")
+            elif not self._hit_its_edges(event, row["edges"]):
+                findings.breach("event-not-played", f"{name} hit edges {row['edges']}")
+
+    def _hit_its_edges(self, event: Json, hit: list[int]) -> bool:
+        named = event.get("edge", [])
+        if isinstance(named, str):
+            return len(set(hit)) == self._scenario.edges_hit(event)
+        return set(hit) == set(named if isinstance(named, list) else [named])
+
+    def revocations(self) -> list[Json]:
+        return [row for row in self._rows if row["do"] == "revoke"]
+
+    def awake_after(self, console: str, at: float) -> float:
+        """The first time from `at` on at which the scenario let this console read its packets."""
+        for row in sorted(self._rows, key=lambda row: row["at_s"]):
+            if row["do"] in ("pause", "stall-reader") and console in row["consoles"] and row["from_s"] <= at:
+                at = max(at, row["until_s"] or math.inf)
+        return at
+
+    def majority_around(self, at: float) -> bool:
+        """Whether a majority was surely up, caught up and in touch at about this time."""
+        near = (outage for outage in self._outages if outage.start - RECOVERY_S < at < outage.end + RECOVERY_S)
+        return 2 * len({edge for outage in near for edge in outage.edges}) < self._scenario.edges
+
+    def failovers(self) -> list[Outage]:
+        return [outage for outage in self._outages if self.majority_around(outage.start)]
+
+    def silent_spells(self, edge: int) -> Iterator[tuple[float, float]]:
+        """When this edge was surely down, or in touch with no majority."""
+        changes = sorted({math.inf, *(at for outage in self._outages for at in (outage.start, outage.due_end))})
+        since = None
+        for at, following in pairwise(changes):
+            if self._may_send(edge, at):
+                continue
+            since = at if since is None else since
+            if following == math.inf or self._may_send(edge, following):
+                yield since, following
+                since = None
+
+    def _may_send(self, edge: int, at: float) -> bool:
+        in_force = [outage for outage in self._outages if outage.start <= at < outage.due_end]
+        reached = set(range(self._scenario.edges))
+        if cuts := [outage.edges for outage in in_force if outage.do == "isolate"]:
+            reached = reached & cuts[-1] if edge in cuts[-1] else reached - cuts[-1]
+        reached -= {down for outage in in_force if outage.do != "isolate" for down in outage.edges}
+        return edge in reached and 2 * len(reached) > self._scenario.edges

@@ -1,0 +1,38 @@
+"""Promise 4, from the epoch that the fleet confirmed and the times at which the capture shows each epoch."""
+
+from .events import Events
+from .findings import Findings, Json
+from .timeline import EPOCH_S, SLACK_S
+
+WITH_QUORUM_S = 19.0
+# docs/promises.md allows "a moment more for the log to commit", which may take an election.
+COMMIT_S = 2.0
+# A console on a busy host reads its packets late. One key too many shows as a whole epoch.
+READ_LATE_S = EPOCH_S / 2
+
+
+def check_lockouts(events: Events, rows: list[Json], epoch_ends: dict[int, float], findings: Findings) -> None:
+    """`epoch_ends` has the time of each key sequence number's last packet."""
+    consoles = {row["console"]: row for row in rows}
+    confirmations = [confirmation for event in events.revocations() for confirmation in event["confirmations"]]
+    confirmed = {name for confirmation in confirmations for name in confirmation["consoles"]}
+    for name, row in consoles.items():
+        if row["outcome"] == "revoked" and name not in confirmed:
+            findings.breach("unconfirmed", f"the revocation of {name} was never confirmed")
+    longest = 0.0
+    for confirmation in confirmations:
+        locked_from = confirmation["locked_out_from"]
+        readable_until = max((end for sequence, end in epoch_ends.items() if sequence < locked_from), default=0)
+        sent = f"epochs before {locked_from} were sent until {readable_until:.3f}"
+        if readable_until > confirmation["at_s"] + EPOCH_S + SLACK_S:
+            findings.breach("early-confirmation", f"{sent}, though confirmed at {confirmation['at_s']}")
+        for name in filter(consoles.__contains__, confirmation["consoles"]):
+            asked, opened = consoles[name]["revoked_s"], consoles[name]["last_decrypt_s"] or 0
+            if opened > events.awake_after(name, readable_until) + READ_LATE_S:
+                findings.breach("opened-after-lockout", f"{sent}, but {name} opened a packet at {opened}")
+            if asked is not None and events.majority_around(asked):
+                longest = max(longest, readable_until - asked)
+                if readable_until > asked + WITH_QUORUM_S + COMMIT_S:
+                    findings.breach("late-lockout", f"{sent}, though {name} was revoked at {asked} with a quorum")
+    if confirmations:
+        findings.note(f"{len(confirmations)} confirmations; longest lockout on the wire with a quorum {longest:.2f} s")
