@@ -62,7 +62,7 @@ impl Duty {
     }
 
     pub fn note_abandoned(&mut self, now: Time) {
-        self.wanted_until = now + ABANDONED_LINGER;
+        self.wanted_until = self.wanted_until.max(now + ABANDONED_LINGER);
     }
 
     /// The channel's members, fleet-wide.
@@ -90,6 +90,10 @@ impl Duty {
     pub fn review(&mut self, channel: ChannelIndex, review: &Review<'_>) -> bool {
         let Review { now, me, lineup, able, .. } = *review;
         self.members.retain(|_, (_, heard)| now - *heard < ORPHAN_GRACE);
+        // Its members may all be on edges that fell with the sender, before this one heard of them.
+        if self.claim.is_some_and(|claim| !able(claim.edge) && now - claim.heard < 2 * SILENCE) {
+            self.wanted_until = now + ORPHAN_GRACE;
+        }
         let was_wanted = now < self.wanted_until;
         if !self.members.is_empty() {
             self.wanted_until = self.wanted_until.max(now + LINGER);

@@ -46,6 +46,30 @@ fn a_standby_resumes_at_the_number_last_claimed() {
 }
 
 #[test]
+fn a_standby_that_knows_of_no_members_carries_a_dead_senders_channel_for_a_while() {
+    for sender_dies in [true, false] {
+        let mut edge = Edge::new(3, room_for(1));
+        let hears = vec![EdgeId(0)];
+        let alive = Item::Edge { ready: true, hears, lacks: Vec::new(), unicast_demand_bps: 0 };
+        let claim = Item::Sending { title: 0, channel: 0, term: 1, next: 0 };
+        let mut sent_each_second = Vec::new();
+        for tick in 0..1200 {
+            if tick < 100 {
+                hear(&mut edge, 2, &[alive.clone(), claim.clone()]);
+            } else if !sender_dies {
+                hear(&mut edge, 2, std::slice::from_ref(&alive));
+            }
+            run_beside_peer(&mut edge, 1, 0, &[0]);
+            if tick % 100 == 99 {
+                sent_each_second.push(!std::mem::take(&mut edge.air.numbers).is_empty());
+            }
+        }
+        let expected: Vec<_> = (0..12).map(|s| sender_dies && (1..10).contains(&s)).collect();
+        assert_eq!(sent_each_second, expected);
+    }
+}
+
+#[test]
 fn an_edge_that_the_majority_cannot_hear_stops_sending() {
     let mut edge = Edge::new(3, room_for(1));
     run_beside_peer(&mut edge, 50, 1, &[0]);
