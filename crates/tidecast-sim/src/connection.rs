@@ -11,10 +11,11 @@ const SEGMENT_BYTES: usize = 1415;
 const HEADER_BYTES: usize = 37;
 const HANDSHAKE_BYTES: usize = 1200;
 const ACK_NUMBERS: usize = 96;
-/// These three are the product's own settings.
+/// These four are the product's own settings.
 const IDLE: Duration = Duration::from_secs(12);
 const CONTROL_BACKLOG: usize = 128 << 10;
 const DATA_BACKLOG: usize = 64 << 10;
+const CREEP: Duration = Duration::from_millis(400);
 /// The first timeout, which doubles while nothing is acknowledged.
 pub(crate) const TIMEOUT: Duration = Duration::from_millis(240);
 /// As in the product, losses shrink the window only when more than 5% of 280 packets are lost.
@@ -69,6 +70,8 @@ pub(crate) struct Connection {
     lost_lately: f64,
     timeouts: u32,
     timer_from: Time,
+    /// Since when nothing has been acknowledged.
+    unanswered: Time,
     last_heard: Time,
     /// When the newest segment was sent.
     last_sent: Time,
@@ -111,6 +114,7 @@ impl Connection {
             lost_lately: 0.0,
             timeouts: 0,
             timer_from: now,
+            unanswered: now,
             last_heard: now,
             last_sent: now,
             round_trip: None,
@@ -166,7 +170,7 @@ impl Connection {
                 }
             }
             Body::Ack(numbers) => {
-                (self.timeouts, self.timer_from) = (0, now);
+                (self.timeouts, self.timer_from, self.unanswered) = (0, now, now);
                 let acked =
                     numbers.iter().filter_map(|number| self.in_flight.remove(number)).count();
                 self.window = (self.window + 0.25 * acked as f64).min(*WINDOW.end());
@@ -218,7 +222,7 @@ impl Connection {
         }
         let mut probes = Vec::new();
         if self.in_flight.is_empty() {
-            self.timer_from = now;
+            (self.timer_from, self.unanswered) = (now, now);
         } else if now - self.timer_from > TIMEOUT * (1 << self.timeouts) {
             (self.timeouts, self.timer_from) = (self.timeouts + 1, now);
             let mut oldest = self.in_flight.pop_first().expect("it is not empty").1;
@@ -227,7 +231,7 @@ impl Connection {
             }
             probes = vec![oldest.clone(), oldest];
         }
-        while let Some(segment) = probes.pop().or_else(|| self.next_segment()) {
+        while let Some(segment) = probes.pop().or_else(|| self.next_segment(now)) {
             self.in_flight.insert(self.next_number, segment.clone());
             send(Packet { id, body: Body::Segment(self.next_number, segment) });
             self.next_number += 1;
@@ -235,8 +239,9 @@ impl Connection {
         }
     }
 
-    fn next_segment(&mut self) -> Option<Segment> {
-        if self.in_flight.len() as f64 >= self.window {
+    fn next_segment(&mut self, now: Time) -> Option<Segment> {
+        let crept = (now - self.unanswered).div_duration_f64(CREEP).floor();
+        if self.in_flight.len() as f64 >= self.window + crept {
             return None;
         }
         [Lane::Datagrams, Lane::Control, Lane::Data].into_iter().zip(&mut self.streams).find_map(
