@@ -23,6 +23,7 @@ def check_rows(scenario: Scenario, rows: list[Json], findings: Findings) -> None
     for row in rows:
         check_promises(row, findings)
         check_outcome(scenario, row, findings)
+    findings.note(f"longest silence {max((row['longest_silence_s'] or 0 for row in rows), default=0):.2f} s")
     if revoked := [row for row in rows if row["revoked_s"] is not None]:
         shown = sum(row["last_locked_out_s"] is not None for row in revoked)
         findings.note(f"{len(revoked)} consoles revoked, {shown} of them seen to fail on later packets")
