@@ -55,6 +55,20 @@ Captures of the standard `smoke`, `failover`, `rotation`, `overload` and `implos
 million packets, silences of at most 5.1 s, failovers within 0.49 s and lockouts within 13.6 s. They kept no files. In
 `implosion`, 4.3% of the proof and parity symbols were not recomputed.
 
+## The run on 16d3b74
+
+A third checker added the checks that `events.jsonl` allows, three mixes (`far-and-lossy`, `crash-loop`, `one-street`) and
+the drill's 12 downloads by one identity, and ran everything once, at a load average of up to 1,040 on 32 cores. **`many-down`
+failed.** The other 17 mixes, `lossy` and `starved` among them, and both drills were clean. With a quorum, the longest
+lockout on the wire was 18.99 s, against a documented 19.
+
+In `many-down`, seven edges froze and one channel was silent for 3.29 s, of which a member waited 1.58 s. The 11 others resumed
+within 0.58 s, so load is a poor explanation. The first guess was that all its members were on frozen edges. Four consoles
+on five edges, with two edges frozen six times, did not bear that out: no takeover took over 0.52 s.
+
+Two runs of `short` on 52c0912, on cores that were deliberately swamped, failed in earnest. In one, an evicted console was
+joined without a key at a switch. In the other, every channel stalled for about 2 s, and a revocation took 17.7 s to confirm.
+
 ## Choices
 
 - **Python was fast enough** with one AES call for the mask and one for the packet, and the last good key tried first:
@@ -68,10 +82,15 @@ million packets, silences of at most 5.1 s, failovers within 0.49 s and lockouts
   1.59 s in `homes`, a minute after the last fault, when the fabric's longest gap with members was 0.41 s: the channel had
   been idle. Only pauses that begin at a fault count now. That rule also misses a channel that no standby resumes, which is
   what `many-down` did, so that mix bounds the report's own figure too.
+- **Gaps again.** "Within 2 s of a fault" failed 7 of 48 runs of `short` on loaded cores, nearly always for a channel that had
+  just gone idle. An idle channel often restarts from the same block, even 7 s later, so that is no sign of a standby. A gap
+  now has to start as its own sender is hit. A last member can still leave at that moment, so the gap is also capped at the
+  fabric's longest gap with members, which makes the check lean on the lab. Those records' false gaps are gone, and 16 of 16
+  new runs were clean. The price: a stall of edges that no event hit is no longer counted.
 - **The drill is not checked for linearizability.** Titles and revocations only accumulate, so "confirmed before this command
   began" decides every case, and needs no search.
 
 ## What would make it stronger
 
-A run's folder doesn't say when time 0 was, whom each event hit or when a revocation was confirmed, and the consoles' diaries
-are not in it. So silence and lockout are taken from the lab's rows, and only the wire is checked from raw evidence.
+The consoles' diaries are not in a run's folder, and the capture doesn't show members. So silences, and the time of a revoked
+console's last opened packet, are taken from the lab's rows. Only the wire is checked from raw evidence.
