@@ -31,7 +31,8 @@ the revocation is still reconnecting. The console would get a key up to 20 s aft
 `with_no_quorum_leases_end_and_a_revocation_precedes_the_next_epoch` fails that way without the fix.
 
 An edge keeps a revocation queued after its caller has timed out, and a leader whose epoch is over 2 s late waits
-0.4 s, two rounds of dialling. An ordinary election costs nothing. A revocation that no running edge has heard by
+0.4 s, two rounds of dialling. That alone [failed on a loaded machine](flaky-tests.md), so it then asks every voter
+whether it has revocations queued, for up to 1 s more. An ordinary election costs nothing. A revocation that no running edge has heard by
 then still lands after that first epoch, which is why the operator's client sends it to every edge and keeps dialling.
 
 Calls that overlap share an entry: the test revokes 22,000 consoles in 2,001 calls with under 100 entries.

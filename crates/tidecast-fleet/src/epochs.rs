@@ -11,18 +11,21 @@ use rand::{Rng, TryRngCore};
 use tidecast_proto::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Epoch};
 use tidecast_proto::secret::Secret;
 use tidecast_proto::time::FleetTime;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::clock::{Era, TimedReading};
 use crate::leader::{RETRY, commit, confirm_leadership};
 use crate::log::state::Command;
 use crate::node::Node;
 use crate::requests::{Refusal, Request, poll};
+use crate::revocations;
 
 /// An epoch that is this late follows an outage, not just an election.
 const OUTAGE: Duration = Duration::from_secs(2);
 /// After an outage, revocations that were asked for during it get this long to go first.
 const REVOCATIONS_FIRST: Duration = Duration::from_millis(400);
+/// And up to this much longer, while an edge still has some or has not said.
+const REVOCATIONS_AT_MOST: Duration = Duration::from_secs(1);
 /// The longest sleep. tokio's timers stop while the machine is suspended, and fleet time does not.
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// How often the others are asked for the time. The quickest answer counts.
@@ -59,6 +62,7 @@ async fn commit_next(node: &Node) -> Result<(), Refusal> {
         }
         if fleet_time(node).is_none_or(|now| now > end - EPOCH_LEAD + OUTAGE) {
             sleep(REVOCATIONS_FIRST).await;
+            timeout(REVOCATIONS_AT_MOST, revocations::none_queued(node)).await.ok();
         }
     }
     let state = node.applied.state.borrow().clone();

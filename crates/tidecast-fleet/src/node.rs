@@ -3,6 +3,7 @@
 //! The log has a thread of its own, so that heartbeats never queue behind the application's work.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
@@ -41,6 +42,7 @@ pub struct Node {
     pub disks: Arc<Mutex<BTreeMap<EdgeId, DiskId>>>,
     pub applied: Applied,
     pub revocations: mpsc::Sender<revocations::Pending>,
+    pub submitting_revocations: AtomicBool,
     /// Held by the leader while it changes the membership.
     pub changing_members: tokio::sync::Mutex<()>,
     pub waiting_for: Mutex<Option<String>>,
@@ -158,6 +160,7 @@ async fn start(
         disks,
         applied,
         revocations,
+        submitting_revocations: AtomicBool::default(),
         changing_members: tokio::sync::Mutex::default(),
         waiting_for: Mutex::default(),
         #[cfg(test)]

@@ -20,7 +20,7 @@ use crate::log::network::RaftCall;
 use crate::log::{DiskId, FleetId, Types};
 use crate::node::Node;
 use crate::transport::{Call, Mesh};
-use crate::{Error, reads, recovery, rpc};
+use crate::{Error, reads, recovery, revocations, rpc};
 
 /// The largest request: a snapshot of a full catalogue.
 const MAX_REQUEST: usize = 512 << 20;
@@ -40,6 +40,8 @@ pub enum Request {
     Change(FleetId, Change),
     /// The disk that answers, and openraft's own reply.
     Raft { fleet: FleetId, to: DiskId, call: RaftCall },
+    /// Whether it has revocations queued: `bool`.
+    Revoking,
 }
 
 /// Why there is no answer, for now.
@@ -109,6 +111,7 @@ async fn answer(node: &Node, Call { from, mut send, mut receive }: Call) -> Resu
     match request {
         Request::Report => reply(send, recovery::report(node).await).await,
         Request::Clock => reply(send, node.clock.reading(now, now).ok_or(Refusal::NoTime)).await,
+        Request::Revoking => reply(send, Ok(revocations::any_queued(node))).await,
         Request::Read(fleet) | Request::Change(fleet, _) if !is_member(node, fleet, from) => {
             reply::<()>(send, Err(Refusal::Stranger)).await
         }

@@ -4,6 +4,7 @@
 //! before that leader's first epoch.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidecast_proto::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
@@ -16,6 +17,7 @@ use crate::fleet::in_time;
 use crate::leader::{Change, RETRY, submit};
 use crate::log::state::{Command, Outcome, Place};
 use crate::node::Node;
+use crate::requests::{Request, poll};
 
 /// Calls that may wait for the log. Later callers wait for room.
 pub const QUEUE: usize = 1024;
@@ -72,9 +74,29 @@ pub async fn keep_submitting(node: Arc<Node>, mut queue: mpsc::Receiver<Pending>
             consoles.extend(more.consoles);
             callers.push(more.committed);
         }
+        node.submitting_revocations.store(true, Relaxed);
         let outcome = submit(&node, Change::Command(Command::Revoke(consoles))).await;
+        node.submitting_revocations.store(false, Relaxed);
         for caller in callers {
             caller.send(outcome.clone()).ok();
         }
+    }
+}
+
+/// Whether this edge has revocations that are not committed yet.
+pub fn any_queued(node: &Node) -> bool {
+    node.submitting_revocations.load(Relaxed) || node.revocations.capacity() < QUEUE
+}
+
+/// Resolves once every voter has said that it has none queued, so never while one is down.
+pub async fn none_queued(node: &Node) {
+    loop {
+        let answers = poll::<bool>(&node.mesh, &Request::Revoking).await;
+        let has_none = |edge| answers.iter().any(|&(from, queued, _)| from == edge && !queued);
+        let is_clear = |edge| if edge == node.id.edge { !any_queued(node) } else { has_none(edge) };
+        if node.membership().voter_ids().all(|voter| is_clear(voter.edge)) {
+            return;
+        }
+        sleep(RETRY).await;
     }
 }

@@ -7,7 +7,7 @@ use tidecast_proto::ids::EdgeId;
 use tokio::time::sleep;
 
 use super::cluster::{Cluster, name, until};
-use crate::Error;
+use crate::{Error, revocations};
 
 /// Checks that the edges' clocks agree, and returns how far they are ahead of the boot clock.
 fn clock_offset(cluster: &Cluster, edges: &[u16]) -> f64 {
@@ -117,6 +117,19 @@ async fn with_no_quorum_leases_end_and_a_revocation_precedes_the_next_epoch() {
         catalogue.wait_for(|now| now.epochs.last().unwrap().sequence > last).await.unwrap().clone();
     assert!(first_with_new_key.revoked.contains(&name("thief")));
     cluster.settle().await;
+}
+
+#[tokio::test]
+async fn a_leader_can_wait_for_the_revocations_of_an_edge_that_is_late_back() {
+    let cluster = Cluster::start(3).await;
+    let leader = cluster.settle().await;
+    let late = cluster.all_but(&[leader])[0];
+    cluster.isolate(&[late]);
+    assert!(matches!(cluster.edge(late).revoke(vec![name("thief")]).await, Err(Error::NoQuorum)));
+    let leader = cluster.settle_among(&cluster.all_but(&[late])).await;
+    cluster.heal();
+    revocations::none_queued(&cluster.edge(leader).node).await;
+    assert!(cluster.catalogue(leader).revoked.contains(&name("thief")));
 }
 
 #[tokio::test]
