@@ -199,7 +199,7 @@ pub struct Board {
 /// What it costs the fleet when a console fetches a block to finish sooner.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum UnicastPrice {
-    /// No more than a channel would, as the title has few takers and closed tiers.
+    /// Little, as the edge's consoles ask for less unicast than it may send.
     Cheap,
     /// Its bytes.
     #[default]

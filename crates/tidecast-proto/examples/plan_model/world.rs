@@ -312,7 +312,7 @@ impl<'a> World<'a> {
             budget_bps: self.budget() as u64,
             max_groups: self.home.groups,
             parity: self.title.parity,
-            unicast: UnicastPrice::Usual,
+            unicast: UnicastPrice::Cheap,
             fetching: self.unicast_done > self.now,
             grant_delay: Duration::from_secs_f64(self.grant_delay),
             join_delay: Duration::from_secs_f64(self.join_delay),

@@ -3,11 +3,11 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use super::ceiling::Ceiling;
+use super::ceiling::{Cause, Ceiling};
 use super::flood::Flood;
 use super::gateway::Gateway;
 use super::line::Line;
-use super::path::{Path, Rates, Verdict};
+use super::path::{Load, Path, Rates, Verdict};
 use crate::message::{CROWDED_PERCENT, Offer};
 use crate::time::Time;
 
@@ -98,9 +98,9 @@ impl Budget {
     /// Once the fleet rations a shared link, backing off for it only wastes time.
     pub fn note_rationing(&mut self, now: Time) {
         self.path.note_rationing();
+        self.path.excuse(now + SHEDDING);
         if now < self.yields_until {
             self.ceiling = Ceiling::default();
-            self.path.excuse(now + SHEDDING);
         }
     }
 
@@ -153,22 +153,29 @@ impl Budget {
 
     fn heed(&mut self, now: Time, verdict: &Verdict, flowing_bps: f64, gateway: &mut Gateway) {
         let crowded = self.path.crowding().is_some_and(|loss| loss >= CROWDED_PERCENT);
-        if crowded && (verdict.overloaded || now < self.yields_until) {
+        if crowded && (verdict.load == Load::Queued || now < self.yields_until) {
             self.yields_until = now + YIELD;
         }
         if let Some(loss) = self.ceiling.lift_if_useless(verdict.tally) {
-            self.path.accept_loss(loss);
-        } else if verdict.overloaded
-            && !verdict.capped
+            return self.path.accept_loss(loss);
+        }
+        if matches!(verdict.load, Load::Queued | Load::Sudden { .. })
             && self.ceiling.bps.is_none()
             && let Some(over) = gateway.blame_slow_leave(now)
         {
-            self.path.excuse(over);
-        } else if verdict.overloaded {
-            gateway.acquit(now);
-            self.ceiling.lower(now, verdict.tally.loss(), flowing_bps, now >= self.yields_until);
-            self.path.excuse(now);
+            return self.path.excuse(over);
         }
+        let yields = now < self.yields_until;
+        let cause = match verdict.load {
+            Load::Clear if !yields => return self.ceiling.lift_if_passing(now),
+            Load::Clear | Load::Doubtful | Load::Sudden { lasting: false } => return,
+            _ if yields => Cause::Traffic,
+            Load::Sudden { lasting: true } => Cause::Passing,
+            Load::Queued | Load::Capped => Cause::Cap,
+        };
+        gateway.acquit(now);
+        self.ceiling.lower(now, verdict.tally.loss(), flowing_bps, cause);
+        self.path.excuse(now);
     }
 
     fn reserve(&self) -> f64 {

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | a long round trip, though the line has room | a queue of other traffic: a household, a crowded shared link or a slow leave |
 //! | no queue, and repair can mend it | the line's own, which taking less would not cure |
-//! | no queue, and it is heavier | probably a cap on multicast, as on Wi-Fi |
+//! | no queue, and it is heavier | a cap on multicast, as on Wi-Fi, or a passing fault |
 
 use std::mem;
 use std::time::Duration;
@@ -25,6 +25,8 @@ const MENDABLE: f64 = 0.12;
 /// Packets lost beyond that share before chance is ruled out, and how many more for each 1% that
 /// the line loses anyway.
 const SIGNIFICANT: (f64, f64) = (20.0, 4.0);
+/// Sudden loss has lasted once the excess is this share of a window's packets.
+const LASTING: f64 = 0.75;
 /// The line's own loss is a mean over about this many packets.
 const OWN_LOSS_PACKETS: f64 = 1500.0;
 /// Past this share lost, the path is bad for a while, whatever the cause.
@@ -70,10 +72,22 @@ impl Tally {
 pub(super) struct Verdict {
     /// Without outages, and without loss that has been excused.
     pub tally: Tally,
-    /// Whether channels bring more than gets through.
-    pub overloaded: bool,
-    /// Whether that may be for a cap on multicast: there is no queue, and never did so much get through.
-    pub capped: bool,
+    pub load: Load,
+}
+
+/// Whether channels bring more than gets through, and why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Load {
+    /// Nothing is amiss, and nothing is suspected of the shared links.
+    Clear,
+    /// The loss may be chance.
+    Doubtful,
+    /// They queue with other traffic.
+    Queued,
+    /// There is no queue, and never did so much get through.
+    Capped,
+    /// As much got through before, and no queue has shown yet. Such loss often passes by itself.
+    Sudden { lasting: bool },
 }
 
 #[derive(Clone, Copy)]
@@ -203,12 +217,21 @@ impl Path {
                 (judged.loss().min(MENDABLE.max(self.own_loss)) - self.own_loss) * weight;
         }
         let overloaded = self.excess > SIGNIFICANT.0 + SIGNIFICANT.1 * 100.0 * self.own_loss;
-        if judged.expected > SIGNIFICANT.0 && judged.loss() < near_own {
+        let clean = judged.expected > SIGNIFICANT.0 && judged.loss() < near_own;
+        if clean {
             let brought = (line.bits - bits) as f64 / span;
             self.carried_bps = self.carried_bps.max(brought.min(rates.flowing_bps));
         }
-        let capped = !queued && self.carried_bps < rates.flowing_bps * (1.0 - judged.loss() / 2.0);
-        Some(Verdict { tally: judged, overloaded, capped })
+        let load = if !overloaded {
+            if clean && self.suspicion.is_none() && !queued { Load::Clear } else { Load::Doubtful }
+        } else if queued {
+            Load::Queued
+        } else if self.carried_bps < rates.flowing_bps * (1.0 - judged.loss() / 2.0) {
+            Load::Capped
+        } else {
+            Load::Sudden { lasting: self.excess > judged.expected * LASTING }
+        };
+        Some(Verdict { tally: judged, load })
     }
 
     /// The percentage that channels lose, if a shared link seems to be queueing.
@@ -289,16 +312,16 @@ mod tests {
     #[test]
     fn loss_that_repair_can_mend_is_an_overload_only_with_a_queue() {
         let bursts = |n| if n % 100 == 0 { 10 } else { 0 };
-        assert!(!after(800, 22, bursts).1.overloaded);
+        assert_eq!(after(800, 22, bursts).1.load, Load::Clear);
         let (_, verdict) = after(800, 70, bursts);
-        assert!(verdict.overloaded && !verdict.capped);
+        assert_eq!(verdict.load, Load::Queued);
     }
 
     #[test]
     fn heavy_loss_with_no_queue_is_a_cap_unless_as_much_once_got_through() {
         let (_, verdict) = after(500, 22, |_| 1);
-        assert!(verdict.overloaded && verdict.capped);
+        assert_eq!(verdict.load, Load::Capped);
         let (_, verdict) = after(990, 22, |n| (n > 2000).into());
-        assert!(verdict.overloaded && !verdict.capped);
+        assert_eq!(verdict.load, Load::Sudden { lasting: true });
     }
 }

@@ -58,10 +58,14 @@ impl Capacity {
             let Poll { reports, crowded, lost_percent } = std::mem::take(&mut self.poll);
             self.poll_from = now;
             let lost = f64::from(lost_percent) / f64::from(crowded.max(1)) / 100.0;
-            let quorum = if lost > SEVERE { reports / 2 } else { reports / 3 * 2 };
+            let expected = self.cut.is_some_and(|(at, _)| now - at < REGROWTH * 2);
+            let quorum = match expected {
+                true => reports / 3,
+                false if lost > SEVERE => reports / 2,
+                false => reports / 3 * 2,
+            };
             if crowded >= FEWEST_VOTES && crowded > quorum {
-                let surprise =
-                    if estimate < configured { 0.0 } else { ONSET.1.min(lost * ONSET.0) };
+                let surprise = if expected { 0.0 } else { ONSET.1.min(lost * ONSET.0) };
                 let through = self.load_bps * (1.0 - lost.max(surprise));
                 estimate = (through.min(estimate) * MARGIN).max(configured * LEAST);
                 (self.cut, self.poll_from) = (Some((now, estimate)), now + SETTLE);

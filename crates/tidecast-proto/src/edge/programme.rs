@@ -173,8 +173,7 @@ impl Programme {
             (0..).zip(&self.duties).zip(&title.stripes).map(|((channel, duty), stripe)| {
                 (duty.position(channel, &review) / f64::from(stripe.blocks) * 65536.0) as u16
             });
-        let closed = title.stripes.iter().any(|stripe| stripe.tier > open_tier);
-        let unicast_price = spare_unicast.price(self.takers(), closed);
+        let unicast_price = spare_unicast.price(self.takers());
         let positions = positions.collect();
         self.board =
             Arc::new(Board { at: fleet_now, parity, open_tier, unicast_price, shed, positions });

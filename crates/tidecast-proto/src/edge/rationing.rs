@@ -9,8 +9,8 @@ use crate::plan;
 const LINK_FILL: f64 = 0.94;
 /// The share of it that unicast always has, so that repair never stops.
 const UNICAST_FLOOR: f64 = 0.05;
-/// The share of a crowded link that the lowest tiers may take.
-const LOWEST_TIERS: f64 = 0.85;
+/// The share of a crowded link that channels may take.
+const CROWDED_SHARE: f64 = 0.85;
 /// Channels that ask this many times what a crowded link carries drown out the word to leave them.
 const SWAMPED: f64 = 1.25;
 /// More tiers open while channels take less than this share of their budget.
@@ -19,8 +19,6 @@ const MOST_LEEWAY: f64 = 4.0;
 /// How leeway changes at each heartbeat: with room and tiers closed, over budget, and unneeded.
 const STEPS: (f64, f64, f64) = (1.02, 0.97, 0.995);
 
-/// So few takers are seldom on one short channel together.
-const FEW_TAKERS: u32 = 16;
 /// A last block or two is this share of a small object. Unless a title's whole crowd could have
 /// that much by unicast, none may, since they all reach their last blocks together.
 const LAST_BLOCKS_SHARE: f64 = 0.006;
@@ -35,10 +33,10 @@ pub(super) struct SpareUnicast {
 }
 
 impl SpareUnicast {
-    pub fn price(self, takers: u32, tiers_closed: bool) -> UnicastPrice {
+    pub fn price(self, takers: u32) -> UnicastPrice {
         if f64::from(takers) > self.enough_for {
             UnicastPrice::Dear
-        } else if self.has_room && tiers_closed && takers <= FEW_TAKERS {
+        } else if self.has_room {
             UnicastPrice::Cheap
         } else {
             UnicastPrice::Usual
@@ -90,26 +88,25 @@ impl Rationing {
         tiers
     }
 
-    /// Each title's channels that a crowded link has no room for: those above its open tier, and
-    /// if the lowest tiers don't fit either, a like share of each.
-    pub fn shed(&self, titles: &[(&[Stripe], u32)], tiers: &[u8]) -> Vec<Vec<ChannelIndex>> {
+    /// Each title's channels that a crowded link has no room for. Titles share the link as their
+    /// open `tiers` do, and each fills its part channel by channel, so no tier is closed as a whole.
+    pub fn shed(&self, titles: &[(&[Stripe], u32)], tiers: &mut [u8]) -> Vec<Vec<ChannelIndex>> {
         if !self.is_rationed() {
             return vec![Vec::new(); titles.len()];
         }
-        let lowest = |stripes: &[Stripe]| -> f64 {
-            stripes.iter().filter(|s| s.tier == 0).map(|s| s.rate_bps as f64).sum()
+        let open_bps = |stripes: &[Stripe], open: u8| -> f64 {
+            stripes.iter().filter(|s| s.tier <= open).map(|s| s.rate_bps as f64).sum()
         };
-        let wanted = titles.iter().map(|(stripes, takers)| {
-            lowest(stripes).min(f64::from(*takers) * self.provider.fastest_line_bps as f64)
+        let wanted = titles.iter().zip(&*tiers).map(|((stripes, takers), open)| {
+            open_bps(stripes, *open).min(f64::from(*takers) * self.provider.fastest_line_bps as f64)
         });
-        let share = self.link_bps as f64 * LOWEST_TIERS / wanted.sum::<f64>().max(1.0);
+        let share = self.link_bps as f64 * CROWDED_SHARE / wanted.sum::<f64>().max(1.0);
         let shed = titles.iter().zip(tiers).map(|((stripes, _), open)| {
-            let mut room = lowest(stripes) * share;
+            let mut room = open_bps(stripes, std::mem::replace(open, u8::MAX)) * share;
             let channels = (0..).zip(*stripes).filter(|(_, stripe)| {
-                let rate = stripe.rate_bps as f64;
-                let fits = stripe.tier == 0 && rate <= room;
-                room -= if fits { rate } else { 0.0 };
-                !fits && (stripe.tier == 0 || stripe.tier > *open)
+                let fits = stripe.rate_bps as f64 <= room;
+                room -= if fits { stripe.rate_bps as f64 } else { 0.0 };
+                !fits
             });
             channels.map(|(channel, _)| channel).collect()
         });
@@ -171,12 +168,12 @@ mod tests {
         let (titles, mut rationing) = (vec![(&stripes[..], 500); 3], Rationing::new(PROVIDER));
         for link_bps in [500_000_000, 100_000_000, 10_000_000] {
             rationing.link_bps = link_bps;
-            let tiers = rationing.open_tiers(&titles, 0);
+            let mut tiers = rationing.open_tiers(&titles, 0);
             let kept = |shed: &Vec<ChannelIndex>| -> u64 {
                 let kept = (0..).zip(&stripes).filter(|(channel, _)| !shed.contains(channel));
                 kept.map(|(_, stripe)| stripe.rate_bps).sum()
             };
-            let kept: u64 = rationing.shed(&titles, &tiers).iter().map(kept).sum();
+            let kept: u64 = rationing.shed(&titles, &mut tiers).iter().map(kept).sum();
             assert!((link_bps / 2..link_bps).contains(&kept), "{kept} of {link_bps}");
         }
     }
@@ -184,13 +181,10 @@ mod tests {
     #[test]
     fn last_blocks_are_dear_for_a_crowd_that_the_link_could_not_send_them_to() {
         let stripes = plan::derive(64 << 20, &PROVIDER, None).stripes;
-        let spare = Rationing::new(PROVIDER).spare_unicast(&[(&stripes, 0)], true);
-        let prices = [(5, true), (5, false), (2000, true), (20_000, false)]
-            .map(|(takers, closed)| spare.price(takers, closed));
-        assert_eq!(
-            prices,
-            [UnicastPrice::Cheap, UnicastPrice::Usual, UnicastPrice::Usual, UnicastPrice::Dear]
-        );
+        let spare = |room| Rationing::new(PROVIDER).spare_unicast(&[(&stripes, 0)], room);
+        let prices = [(2000, true), (2000, false), (20_000, true)]
+            .map(|(takers, room)| spare(room).price(takers));
+        assert_eq!(prices, [UnicastPrice::Cheap, UnicastPrice::Usual, UnicastPrice::Dear]);
     }
 
     #[test]

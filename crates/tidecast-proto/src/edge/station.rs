@@ -278,8 +278,8 @@ impl Station {
         let mut busy: Vec<_> = self.programmes.values_mut().filter(|p| !p.is_quiet(now)).collect();
         let titles: Vec<_> =
             busy.iter().map(|p| (&p.lineup.title.stripes[..], p.takers())).collect();
-        let tiers = self.rationing.open_tiers(&titles, multicast_bps);
-        let shed = self.rationing.shed(&titles, &tiers);
+        let mut tiers = self.rationing.open_tiers(&titles, multicast_bps);
+        let shed = self.rationing.shed(&titles, &mut tiers);
         let others: Vec<_> = self.peers.values().map(|peer| peer.unicast_demand_bps).collect();
         let unicast_bps = self.rationing.unicast_bps(multicast_bps, own_demand_bps, &others);
         let spare_unicast = self.rationing.spare_unicast(&titles, own_demand_bps < unicast_bps);

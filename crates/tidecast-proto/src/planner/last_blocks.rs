@@ -14,12 +14,15 @@ use crate::time::Time;
 
 /// The share of the object that a console may spend to finish sooner, rounded up to a block.
 const ALLOWANCE: f64 = 0.001;
-/// Beyond that, 1% of the object is spent to save this many percent of the time, as with parity.
-const EXCHANGE: f64 = 16.0;
-/// The same, where a channel would have no other member, so that unicast costs the links no more.
-const EXCHANGE_ALONE: f64 = 1.0;
-/// It is spent only once the rest would take this many times as long as it does at the full budget.
+/// Beyond that, 1% of the object is spent to save this many percent of the time, as with parity, if
+/// this share of the download is saved on top.
+const EXCHANGE: (f64, f64) = (16.0, WORTHWHILE);
+/// The same, while the links have room. Only a console that would end far behind gains enough.
+const CHEAP_EXCHANGE: (f64, f64) = (1.5, 0.08);
+/// It is spent only once the rest would take this many times as long as it does at the full budget,
+/// and while channels take no more than this share of that.
 const DRAWN_OUT: f64 = 1.5;
+const ROOM_TO_FETCH: f64 = 0.8;
 /// The least share of a download's time that is worth spending the allowance on.
 const WORTHWHILE: f64 = 0.005;
 /// The longest wait for channels to bring a block.
@@ -79,11 +82,15 @@ impl LastBlocks {
         if let Some(span) = outlook.scraps.first().filter(|_| !situation.fetching) {
             return needed_in(span).collect();
         }
-        let stragglers = match situation.unicast {
-            UnicastPrice::Cheap => Self::stragglers(steps, download, EXCHANGE_ALONE, outlook),
-            UnicastPrice::Usual => Self::stragglers(steps, download, EXCHANGE, outlook),
-            UnicastPrice::Dear => Vec::new(),
+        let price = |seconds: f64| {
+            let at = |(exchange, least): (f64, f64)| exchange * seconds + least * download;
+            match situation.unicast {
+                UnicastPrice::Cheap => at(EXCHANGE).min(at(CHEAP_EXCHANGE)),
+                UnicastPrice::Usual => at(EXCHANGE),
+                UnicastPrice::Dear => f64::INFINITY,
+            }
         };
+        let stragglers = Self::stragglers(steps, price, outlook);
         if !stragglers.is_empty() {
             return stragglers.iter().flat_map(needed_in).collect();
         }
@@ -108,40 +115,24 @@ impl LastBlocks {
         Vec::new()
     }
 
-    /// What the last steps are to bring, as far as unicast would save far more time than it takes.
-    fn stragglers(steps: &[Step], download: f64, exchange: f64, outlook: &Outlook) -> Vec<Span> {
+    /// What the last steps are to bring, as far as unicast would save more seconds than the `price`
+    /// of those that it takes.
+    fn stragglers(steps: &[Step], price: impl Fn(f64) -> f64, outlook: &Outlook) -> Vec<Span> {
         let finish = steps.iter().map(|step| step.end).fold(0.0, f64::max);
         let soonest = outlook.horizon + outlook.notice;
-        if finish < soonest * DRAWN_OUT {
+        let running = steps.iter().filter(|step| step.is_near(outlook));
+        let taken: f64 = running.map(|step| outlook.channels[step.turn.channel].rate).sum();
+        if finish < soonest * DRAWN_OUT || taken > ROOM_TO_FETCH {
             return Vec::new();
         }
-        let mut latest_first: Vec<_> = steps.iter().collect();
-        latest_first.sort_by(|a, b| b.end.total_cmp(&a.end));
-        let (mut spans, mut cost, mut best) = (Vec::new(), 0.0, (download * WORTHWHILE, 0));
-        for (count, step) in (1..).zip(&latest_first) {
-            let channel = &outlook.channels[step.turn.channel];
-            let lap = outlook.cells[channel.cell].blocks;
-            let (from, to) = (channel.position_at(step.start), channel.position_at(step.end));
-            cost += (to - from) * outlook.block_time;
-            // A step's ends fall on block boundaries, give or take rounding.
-            let (start, end) = ((from + 0.01).floor(), (to - 0.01).ceil());
-            let length = (end - start).min(lap);
-            spans.push(Span {
-                cell: channel.cell,
-                lap,
-                start: start % lap,
-                length,
-                last_held: 0.0,
-                nearly_whole: false,
-            });
-            let without = latest_first.get(count).map_or(0.0, |next| next.end).max(soonest);
-            let gain = finish - without - exchange * cost;
-            if gain > best.0 {
-                best = (gain, count);
-            }
-        }
-        spans.truncate(best.1);
-        spans
+        let after = |time: f64| steps.iter().filter_map(move |step| step.span_after(time, outlook));
+        let gain = |time: f64| {
+            let cost = after(time).map(|span| span.length).sum::<f64>() * outlook.block_time;
+            finish - time - price(cost)
+        };
+        let cuts = steps.iter().map(|step| step.end.max(soonest)).chain([soonest]);
+        let best = cuts.map(|time| (gain(time), time)).max_by(|a, b| a.0.total_cmp(&b.0));
+        best.filter(|(gain, _)| *gain > 0.0).into_iter().flat_map(|(_, time)| after(time)).collect()
     }
 
     /// Whether the channels may bring no block in time, so that progress needs watching.

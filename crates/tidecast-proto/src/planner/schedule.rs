@@ -50,6 +50,24 @@ impl Step {
         self.stays && self.start <= outlook.patience(self.turn.channel)
     }
 
+    /// The blocks that it brings, wholly or in part, after this time.
+    pub fn span_after(&self, time: f64, outlook: &Outlook) -> Option<Span> {
+        let channel = &outlook.channels[self.turn.channel];
+        let lap = outlook.cells[channel.cell].blocks;
+        // A step's ends fall on block boundaries, give or take rounding.
+        let start = (channel.position_at(self.start.max(time)) + 0.01).floor();
+        let length = ((channel.position_at(self.end) - 0.01).ceil() - start).min(lap);
+        let (cell, start) = (channel.cell, start % lap);
+        (self.end > time).then_some(Span {
+            cell,
+            lap,
+            start,
+            length,
+            last_held: 0.0,
+            nearly_whole: false,
+        })
+    }
+
     /// Whether it has been cut short, and the moment has come.
     pub fn is_over(&self) -> bool {
         self.cut && self.end <= 2.0 * TICK

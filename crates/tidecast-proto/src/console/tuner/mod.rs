@@ -19,6 +19,7 @@ use crate::ids::{ChannelId, ChannelIndex};
 use crate::layout::Layout;
 use crate::message::Board;
 use crate::planner::Planner;
+use crate::position;
 use crate::time::Time;
 
 /// How long a failed channel is passed over.
@@ -33,8 +34,8 @@ pub(super) struct Tuner {
     pub roster: Roster,
     pub handover: Handover,
     avoided: BTreeMap<ChannelIndex, Time>,
-    /// The last packet before the groups were last joined afresh.
-    renewed_after: Time,
+    /// When the groups were last joined afresh.
+    renewed: Time,
     /// Until when the edge refuses joins.
     pub refused_until: Time,
     /// Since when no channel has delivered.
@@ -56,7 +57,7 @@ impl Tuner {
             roster: Roster::new(),
             handover: Handover::new(),
             avoided: BTreeMap::new(),
-            renewed_after: Time::default(),
+            renewed: Time::default(),
             refused_until: Time::default(),
             down_since: None,
             planned_bps: 0,
@@ -119,7 +120,20 @@ impl Tuner {
         self.planned_bps = 0;
     }
 
+    /// Puts where a channel really is on the board, so that a missed block is not chased again.
+    fn correct_board(&mut self, index: ChannelIndex) {
+        let reception = self.roster.grant(index).and_then(|grant| grant.reception.as_ref());
+        let Some((seen, at)) = reception.and_then(|reception| reception.position()) else { return };
+        let stripe = self.stripe(index);
+        let since_board =
+            self.roster.keyring.fleet_time(at).0.as_secs_f64() - self.board.at.0.as_secs_f64();
+        let speed = position::blocks_per_second(&self.layout, stripe, self.board.parity);
+        let laps = (seen - speed * since_board) / f64::from(stripe.blocks);
+        self.board.positions[usize::from(index)] = (laps.rem_euclid(1.0) * 65536.0) as u16;
+    }
+
     fn release(&mut self, now: Time, index: ChannelIndex, reason: Reason, outbox: &mut Outbox) {
+        self.correct_board(index);
         // A silent channel takes nothing of the line, however slowly it is left.
         if self.roster.release(now, index, reason, outbox) && reason != Reason::HighLoss {
             self.gateway.left(now);

@@ -16,6 +16,8 @@ const FLOW_SILENCE: Duration = Duration::from_millis(1000);
 /// The gateway may have forgotten its groups when all are silent for this long.
 /// It outlasts a brief cut of a shared link, after which a whole crowd would rejoin at once.
 const FORGOTTEN: Duration = Duration::from_millis(650);
+/// Groups that were joined afresh have this long to deliver.
+const RENEWAL: Duration = Duration::from_millis(300);
 /// While no multicast comes, one channel stays joined, and is changed this often.
 const PROBE_SILENCE: Duration = Duration::from_secs(5);
 /// A channel whose key has no successor is left this long before the key ends.
@@ -44,7 +46,10 @@ impl Tuner {
         let heard_until = self.handover.heard_until(now);
         let heard = self.roster.joined().filter_map(|(_, reception)| reception.last_heard);
         let delivering = heard.filter(|at| heard_until - *at < JOIN_SILENCE).count();
-        self.renew_if_forgotten(heard_until, awake_since, outbox);
+        self.renew_if_forgotten(now, heard_until, awake_since, outbox);
+        // A channel that was joined all along may have come back.
+        let heard = self.roster.joined().filter_map(|(_, reception)| reception.last_heard).max();
+        self.down_since.take_if(|since| heard > Some(*since));
         self.watch_keys(now, outbox);
         for index in self.roster.granted() {
             let grant = self.roster.grant(index);
@@ -53,6 +58,9 @@ impl Tuner {
             };
             let Reception { joined, last_heard, groups, .. } = *reception;
             let silent = heard_until - last_heard.unwrap_or(joined).max(awake_since);
+            if now - self.renewed < self.gateway.join_delay + RENEWAL {
+                continue;
+            }
             let past_limit = last_heard.is_none() && groups > self.gateway.max_groups;
             if !past_limit && silent <= self.patience(reception) {
                 continue;
@@ -111,11 +119,17 @@ impl Tuner {
 
     /// Joins every group afresh, once, when several channels fall silent together. They come from
     /// different edges, so the likeliest cause is a gateway that has forgotten them.
-    fn renew_if_forgotten(&mut self, heard_until: Time, awake_since: Time, outbox: &mut Outbox) {
+    fn renew_if_forgotten(
+        &mut self,
+        now: Time,
+        heard_until: Time,
+        awake_since: Time,
+        outbox: &mut Outbox,
+    ) {
         let heard = || self.roster.joined().filter_map(|(_, reception)| reception.last_heard);
         let Some(last) = heard().max().filter(|_| heard().count() > 1) else { return };
-        if heard_until - last.max(awake_since) > FORGOTTEN && self.renewed_after < last {
-            self.renewed_after = last;
+        if heard_until - last.max(awake_since) > FORGOTTEN && self.renewed < last {
+            self.renewed = now;
             self.roster.renew(outbox);
         }
     }
