@@ -8,10 +8,15 @@ use tidecast_proto::catalogue::Provider;
 use tidecast_proto::ids::EdgeId;
 use tidecast_proto::message::{Addition, Message, Notice, Request};
 use tidecast_proto::refusal::Refusal;
+use tidecast_proto::varint::WireError;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FLEET_SERVER_NAME, FleetDir, FleetSpec};
 
 const ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 4433);
 const COMPLAINT: Request = Request::Stalled(Duration::from_secs(6));
+
+fn busy() -> Notice {
+    Notice::Refused { reason: Refusal::Busy, retry_after: Duration::ZERO, edges: Vec::new() }
+}
 
 struct Flight(Vec<Vec<u8>>);
 
@@ -37,7 +42,7 @@ impl End {
         flight
     }
 
-    fn take<Own: Addition>(&mut self, now: Instant, flight: Flight) -> Vec<Own> {
+    fn take<Own: Addition>(&mut self, now: Instant, flight: Flight) -> Result<Vec<Own>, WireError> {
         for datagram in flight.0 {
             match self.port.sort(now, ADDRESS, &datagram) {
                 Arrival::Caller(caller) => self.link = self.port.accept(now, *caller),
@@ -53,10 +58,10 @@ impl End {
                         heard.push(own);
                     }
                 };
-                link.receive(&mut keep).unwrap();
+                link.receive(&mut keep)?;
             }
         }
-        heard
+        Ok(heard)
     }
 }
 
@@ -83,8 +88,8 @@ fn half_connected(round_trip: Duration) -> (End, End, Instant) {
     let config = client_config(fleet.console_profile().tls());
     let link = port.connect(now, &config, (ADDRESS, FLEET_SERVER_NAME)).ok();
     let mut console = End { port, link };
-    edge.take::<Request>(now + round_trip, console.send(now));
-    console.take::<Notice>(now + round_trip, edge.send(now + round_trip));
+    edge.take::<Request>(now + round_trip, console.send(now)).unwrap();
+    console.take::<Notice>(now + round_trip, edge.send(now + round_trip)).unwrap();
     (console, edge, now + round_trip)
 }
 
@@ -92,22 +97,20 @@ fn half_connected(round_trip: Duration) -> (End, End, Instant) {
 fn a_complaint_and_its_answer_overtake_lost_packets() {
     let (mut console, mut edge, now) = half_connected(Duration::from_millis(20));
     console.tell(Request::Join(0));
-    assert_eq!(edge.take::<Request>(now, console.send(now)), [Request::Join(0)]);
-    console.take::<Notice>(now, edge.send(now));
+    assert_eq!(edge.take::<Request>(now, console.send(now)).unwrap(), [Request::Join(0)]);
+    console.take::<Notice>(now, edge.send(now)).unwrap();
 
     console.tell(Request::Join(1));
     assert!(!console.send(now).0.is_empty());
     console.tell(Request::Join(2));
     console.tell(COMPLAINT);
-    assert_eq!(edge.take::<Request>(now, console.send(now)), [COMPLAINT]);
+    assert_eq!(edge.take::<Request>(now, console.send(now)).unwrap(), [COMPLAINT]);
 
     edge.tell(Notice::Unavailable(1));
     assert!(!edge.send(now).0.is_empty());
-    let busy =
-        Notice::Refused { reason: Refusal::Busy, retry_after: Duration::ZERO, edges: Vec::new() };
     edge.tell(Notice::Unavailable(2));
-    edge.tell(busy.clone());
-    assert_eq!(console.take::<Notice>(now, edge.send(now)), [busy]);
+    edge.tell(busy());
+    assert_eq!(console.take::<Notice>(now, edge.send(now)).unwrap(), [busy()]);
 }
 
 #[test]
@@ -117,5 +120,12 @@ fn a_complaint_brings_the_lost_end_of_the_handshake_with_it() {
     assert!(!console.send(now).0.is_empty());
     let now = now + Duration::from_millis(300);
     console.tell(COMPLAINT);
-    assert_eq!(edge.take::<Request>(now, console.send(now)), [COMPLAINT]);
+    assert_eq!(edge.take::<Request>(now, console.send(now)).unwrap(), [COMPLAINT]);
+}
+
+#[test]
+fn a_datagram_that_is_no_request_is_an_error() {
+    let (mut console, mut edge, now) = half_connected(Duration::from_millis(20));
+    console.tell(busy());
+    assert!(edge.take::<Request>(now, console.send(now)).is_err());
 }

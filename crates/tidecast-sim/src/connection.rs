@@ -23,6 +23,7 @@ const LOSS_MEMORY: f64 = 280.0;
 const HEAVY_LOSS: f64 = 0.05 * LOSS_MEMORY;
 /// Segments in flight.
 const WINDOW: std::ops::RangeInclusive<f64> = 4.0..=1024.0;
+const FIRST_WINDOW: f64 = 32.0;
 
 /// In order of priority.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -110,7 +111,7 @@ impl Connection {
             next_number: 0,
             received: VecDeque::new(),
             ack_due: false,
-            window: 32.0,
+            window: FIRST_WINDOW,
             lost_lately: 0.0,
             timeouts: 0,
             timer_from: now,
@@ -241,6 +242,7 @@ impl Connection {
 
     fn next_segment(&mut self, now: Time) -> Option<Segment> {
         let crept = (now - self.unanswered).div_duration_f64(CREEP).floor();
+        let crept = if self.window > 2.0 * FIRST_WINDOW { 0.0 } else { crept.min(FIRST_WINDOW) };
         if self.in_flight.len() as f64 >= self.window + crept {
             return None;
         }
