@@ -13,7 +13,7 @@ Consoles whose longest silence passed each mark. `starved` is four seeds of 80 c
 | Step | `lossy`: consoles | over 8, 9, 10 s | worst | `starved`: over 8, 9, 10 s | worst |
 |---|---|---|---|---|---|
 | Before | 1,200 | 36, 17, 11 | 13.7 | 37, 15, 6 | 12.9 |
-| 1. `Stalled` and `Busy` in QUIC datagrams | 1,800 | 40, 18, 7 | 14.3 | 22, 9, 4 | 10.9 |
+| 1. `Stalled` and `Busy` in QUIC datagrams | 1,800 | 40, 18, 7 | 14.3 | 24, 9, 4 | 10.9 |
 | 2. Ask faster as time runs out; give up a silent edge after 0.7 s, not 2 | 3,600 | 9, 2, 1 | 12.1 | 3, 0, 0 | 8.8 |
 | 3. Repeat the datagram that ends the handshake | 4,800 | 5, 0, 0 | 8.6 | not run | |
 
@@ -40,4 +40,4 @@ proves little by itself.
 | Let `Busy` ignore the congestion window | quinn fills the same packet with 1,400 bytes of data, 20 times a second, on a link that is already swamped. A shut window already opens by a packet every 0.4 s. |
 | More handshakes at once | Each is 1,200 bytes on an uplink of 150 kbit/s, and [a crowd of them keeps a fleet down](dialing.md). |
 
-Random loss gives no certainty: a run of 70 lost packets would still break the promise.
+Random loss gives no certainty: a run of some 60 lost packets would still break the promise.
