@@ -1,0 +1,50 @@
+# Tests that failed by chance
+
+## The problem
+
+CI failed once on `a_leader_that_is_cut_off_either_way_is_replaced`, which had always passed. So every test binary that uses
+real time, sockets or processes was run again and again, as `scripts/repeat-tests` does, on a 32-core virtual machine with other
+work on it. Its load average went from 20 to over 1,000. That was luck: most of the faults below showed only under load,
+and each is a race that a quiet machine can lose too.
+
+## Faults in the product
+
+| Test | Failed | Cause | Now |
+|---|---|---|---|
+| A cut-off leader is replaced | 3 of 300 | A leader claimed the lead for 900 ms after a majority's last answer, the earliest that a follower campaigns. But the follower that campaigns need not be the one that answered, which may vote after 600 ms. | It claims it for 600 ms. 0 of 400. A new test that cuts the followers off in turn went from 37 of 40 to 0 of 400. |
+| Four of the file sink's | 6 of 60 | One test starts a process. Between `fork` and `exec` it shares every open file, and so the lock of a sink that another thread has just dropped. | The sink unlocks before it closes. 0 of 100. |
+| Consoles' own troubles, in the lab | Once | An address changed just as the old path's probe timer ran out, and a debug assertion in quinn killed the edge. The state is harmless. | That crate is built without debug assertions, as in a release. |
+| A fleet outlives its founder's disk | 1 of 40 | The founder listened for 0.5 s and then founded a second fleet. Redialling and a heartbeat take about 0.35 s. | It listens for 2.5 s if it is alone in its config. |
+| A revocation precedes the next epoch | Once | It had a fixed 0.4 s to reach the leader, of which redialling takes 0.2. | The leader also asks every voter, for up to 1 s more. |
+| A removed leader is shut out | 1 of 40 | A removal was refused for good if a needed edge had been silent for 0.6 s. | It waits 1.5 s for it. |
+| A restarted leader takes the time from others | 1 of 40 | From reading: a survey that ended after the edge had caught up turned elections back on. | It is dropped. |
+
+Waiting in the first test until the old leader had noticed would have made it pass, and left two edges saying that they led.
+
+The founder's fix only widens a window. An empty disk with an old config can't know that the fleet has grown. A mark left by `init`
+would tell a new fleet from a lost disk, but not where `data_dir` is elsewhere, so it was not built. [The fleet](../docs/fleet.md)
+states the limit.
+
+## Faults in the checks
+
+| Check | Failed | Cause |
+|---|---|---|
+| The audit's `short` | 7 of 48 | A channel with no members stopped near a fault, and started on another edge a lap later, at the same block. That looked like a slow failover. The lab now writes `events.jsonl`, and the audit counts only the gaps of the edge that was hit. |
+| Status sums the edges | 1 of 20 | It wanted every edge in one status, which leaves out an edge 0.4 s late. It now takes the next full one. Waiting longer in the product would slow every status just after an edge dies. |
+| Two of the commands' | Never | From reading: they let go of ports that another test could then take. |
+
+## What still fails on a starved machine
+
+These have limits that a machine with no CPU to spare can't meet. They were left as they are.
+
+| Test | Limit | With CPU to spare | Load average when it failed |
+|---|---|---|---|
+| The lab's smoke run | Stretch of 2 | 1.15 to 1.20 | Over 350 |
+| Real multicast | 1.5 copies sent | 1.08 to 1.12 | Over 450, where it was noted |
+| The fleet's changes and handshakes | 4 s and 2 s | | Over 170 |
+| The lab's and the audit's fault runs | 1 s for a failover, 60 s in all | 0.38 to 0.49 s | Over 400, where it was noted |
+
+Freezing a test's processes for 0.3 s every 1 to 3 s, as a busy host does to a virtual machine, failed nothing in 8 runs each of
+the fleet's and the edge's tests, 4 of the lab's and 30 each of the fabric's and the sockets'. Real multicast sent 1.5 to 3.1
+copies in 3 of its 10 tests under that treatment, and 3.9 in one of 20 with a single freeze. Why the consoles then take
+so much by unicast is not known. One test of the commands can't be treated so, since a stop interrupts its `recv`.
