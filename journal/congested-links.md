@@ -60,3 +60,27 @@ From before to step 6, the silence went from 24.0 to 9.75 in `starved`, 31.4 to 
 - One estimate serves the whole fleet, so a slow link under a minority of consoles is not rationed. That was not run.
 - A link whose buffer is under 15 ms shows no queue.
 - While a link stays slow, the estimate overshoots about every 7 s, and loses about 10% for a second or two.
+
+## Second round
+
+`starved` kept its link saturated because most consoles had left their channels for unicast by then. They lost nothing on channels,
+and `Crowded` went out only with loss, so they never voted. They now do, as does a console that hears no short round trip at all.
+
+A trace of `halved-link` showed two more faults. The estimate was cut to 17 Mbit/s, tier 1 missed the budget by a little, and
+tier 0 alone used 7 Mbit/s of a link of 20. And after each regrowth, 15 votes of 24 were no quorum, so the estimate went all the way
+back before a deep cut. The link is now filled channel by channel, and a repeated cut takes a third of the votes.
+
+One lab run each, on a shared machine:
+
+| | Before (24b1e68) | 301813b |
+|---|---|---|
+| `starved`: longest silence; dropped at the link | 11.3 s; 10,543 | 7.1 s; 5,183 |
+| `halved-link`: p50, p99 | 1.64, 2.85 | 1.50, 2.03 |
+| `shallow-link`: p50, p99; dropped | 2.40, 3.32; 55,458 | 1.53, 2.06; 23,510 |
+| `one-metro`, at a twentieth for 22 s: worst; longest silence | Not run | 2.10; 7.8 s |
+
+Complaints and `Busy` moved into datagrams between those builds, so the shorter silence is not rationing's alone. A link that is as
+slow from the start gives about 1.6 at worst, which is the best that `halved-link` could do on these plans.
+
+A link under a minority is still not rationed. Consoles could agree without the fleet, by all keeping to the first channels in rank.
+That was not built: a console that is on no channel learns nothing, so each would probe alone, and 80 of them would refill the link.

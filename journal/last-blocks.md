@@ -42,3 +42,25 @@ Four changes went in together, and were not measured apart:
 
 The last two aim at the peak of packets just after the cut. That peak did not appear with 400 consoles, so we think it was the
 machine falling behind and QUIC resending, but did not prove it. The first run also wrote a capture, and shared the machine in its last 50 s.
+
+## A cheaper price for those far behind
+
+The p99 is set by a few consoles that idle for a long lap, so unicast spent on them alone buys the most. The rule for rare titles
+(1 to 1, for 16 takers or fewer) became one for any console that saves over 8% of its download, while its edge has unicast to spare.
+It buys the tails of the last steps, not whole steps, and only once the line has room. In the model, p99 of 100 consoles:
+
+| Exchange, least saving | 64 MiB on a link of 2.2 lines | Unicast, disturbed consoles included | 64 MiB, most tiers closed | Unicast |
+|---|---|---|---|---|
+| 16 to 1 only | 1.49 | 0.2% | 1.45 | 0% |
+| 3, 3% | 1.49 | 1.1% | 1.35 | 0.8% |
+| 2, 4% | 1.29 | 2.5% | 1.23 | 1.5% |
+| 1.5, 3% | 1.19 | 4.2% | 1.22 | 2.2% |
+| 1.5, 6% | 1.21 | 3.0% | 1.23 | 1.5% |
+| 1, 16% | 1.28 | 2.4% | 1.29 | 1.0% |
+
+Undisturbed downloads on a full plan bought nothing at any price. In the simulation, 6% and 12% gave a narrow link's worst console
+1.30 for 1.5% of unicast and 1.40 for 1.1%, and 8% was chosen between them. Orders still can't be taken back, so when unicast falls
+2 s behind, the planner sends channels after the same blocks.
+
+It does nothing for `extra/narrow-links`, whose 300 consoles share 11 Mbit/s of spare unicast. For that, 54 more shapes were tried,
+with fewer slow channels. Some gave 1.19 to 1.30 there, and every one was worse on another narrow network or with 4 groups.

@@ -83,3 +83,22 @@ steps of 2 and 3), the best gave 1.34 there, and was worse on another narrow net
 The simulation's hostile seed 20 then failed: behind a gateway with 4 groups and a 2 s leave, a console took 42.6 s against
 25.3 s. Its joins failed at 4.8, 5.9 and 6.8 s, and all counted as one sign, so it learnt of the slow leave only at 13 s.
 Each failed join that is a second after the last now counts.
+
+## Old gateways again
+
+With 4 groups, each of 21 cells idles a quarter of the line for 2 s, which no schedule avoids. A cell that takes less line than that
+now goes by unicast, one at a time. In the simulation, 48 MiB at 6-18 Mbit/s, 24 to 64 consoles:
+
+| | Median | Worst | Unicast |
+|---|---|---|---|
+| Before | 1.49 | 1.80 | 2.2% |
+| Small cells by unicast, if that saves twice their time | 1.40 | 1.70 | 2.9% |
+| If it saves their time | 1.33 | 1.59 | 6.6% |
+| **The same, and the [cheaper last blocks](last-blocks.md#a-cheaper-price-for-those-far-behind)** | 1.33 | 1.45 | 10% |
+| If it saves 0.6 of their time, without those | 1.30 | 1.54 | 12% |
+
+Three ideas gave nothing: planning for slow leaves as soon as the limit of 4 shows, a toll on dropping channels, and eight times
+the search. Two faults turned up: unicast took the room of channels that were still leaving, and overflowed the line; and a console
+whose slowest channel came back after its gateway forgot it stayed on unicast to the end.
+
+With 16 groups and a 2 s leave, the first overflow is now believed at once: 1.39 / 1.70 became 1.25 / 1.39.

@@ -29,7 +29,13 @@ fn title_on_faster_lines(factor: u64, length: u64, channel_limit: Option<u32>) -
     };
     let plan = plan::derive(length, &provider, channel_limit);
     let layout = Layout::new(ObjectId([0; 32]), length, plan.block_log2).unwrap();
-    Title { layout, stripes: plan.stripes, parity: 2, slowest_line: factor as f64 * 9e6 }
+    Title {
+        layout,
+        stripes: plan.stripes,
+        parity: 2,
+        unicast: UnicastPrice::Usual,
+        slowest_line: factor as f64 * 9e6,
+    }
 }
 
 /// Downloads across the range of lines, each checked for what must always hold.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidecast_sim::{Scenario, Vice, run};
+use tidecast_sim::{Fault, Scenario, Trouble, Vice, run};
 
 /// The slowest console's time, over what its line needs for the bare bytes.
 fn worst_stretch(scenario: &Scenario) -> f64 {
@@ -61,4 +61,25 @@ fn consoles_stay_on_channels_with_one_packet_in_ten_forged() {
     assert!(stretch < 1.7, "{stretch}");
     let unicast: u64 = run(&scenario, false).unwrap().stats.iter().map(|s| s.unicast_bytes).sum();
     assert!(unicast < 3 * scenario.length / 12, "{unicast}");
+}
+
+#[test]
+fn a_console_returns_to_its_channels_after_the_gateway_forgets_them() {
+    for second in 4..12 {
+        let (at, lasts) = (Duration::from_secs(second), Duration::from_millis(100));
+        let faults = vec![Fault { at, lasts, trouble: Trouble::ExpireGroups(0) }];
+        let scenario = Scenario { seed: second, faults, ..Scenario::steady(3, 1) };
+        let stats = run(&scenario, false).unwrap().stats;
+        let unicast: u64 = stats.iter().map(|stats| stats.unicast_bytes).sum();
+        assert!(unicast < scenario.length / 10, "{unicast} after a fault at {at:?}");
+    }
+}
+
+#[test]
+fn an_old_gateway_is_spared_the_leaves_that_cost_most() {
+    let mut scenario = Scenario::steady(3, 1);
+    let line = &mut scenario.customers[0].line;
+    (line.max_groups, line.leave_delay) = (4, Duration::from_secs(2));
+    let stretch = worst_stretch(&scenario);
+    assert!(stretch < 1.45, "{stretch}");
 }

@@ -12,6 +12,7 @@ use rand::{Rng, SeedableRng};
 use tidecast_proto::catalogue::{Provider, Stripe};
 use tidecast_proto::ids::ObjectId;
 use tidecast_proto::layout::Layout;
+use tidecast_proto::message::UnicastPrice;
 use tidecast_proto::plan::{self, Limits, Plan, Shape};
 use world::{Home, Outcome, Title, Trouble};
 
@@ -68,6 +69,9 @@ struct Options {
     /// Measure against the bare bytes, so that headers, proofs and parity count too.
     #[arg(long)]
     bare: bool,
+    /// Leave no spare unicast for last blocks, as in a crowd that is large for its links.
+    #[arg(long)]
+    dear: bool,
     /// Name the line of the worst console.
     #[arg(long)]
     worst: bool,
@@ -154,6 +158,7 @@ impl Options {
             layout,
             stripes: plan.stripes,
             parity: parity(&layout, self.loss),
+            unicast: if self.dear { UnicastPrice::Dear } else { UnicastPrice::Cheap },
             slowest_line: slowest * 1e6,
         };
 

@@ -25,6 +25,7 @@ pub struct Title {
     pub layout: Layout,
     pub stripes: Vec<Stripe>,
     pub parity: u8,
+    pub unicast: UnicastPrice,
     pub slowest_line: f64,
 }
 
@@ -312,7 +313,7 @@ impl<'a> World<'a> {
             budget_bps: self.budget() as u64,
             max_groups: self.home.groups,
             parity: self.title.parity,
-            unicast: UnicastPrice::Cheap,
+            unicast: self.title.unicast,
             fetching: self.unicast_done > self.now,
             grant_delay: Duration::from_secs_f64(self.grant_delay),
             join_delay: Duration::from_secs_f64(self.join_delay),

@@ -8,7 +8,7 @@ use super::flood::Flood;
 use super::gateway::Gateway;
 use super::line::Line;
 use super::path::{Load, Path, Rates, Verdict};
-use crate::message::{CROWDED_PERCENT, Offer};
+use crate::message::CROWDED_PERCENT;
 use crate::time::Time;
 
 /// The least and most of the line that is kept free of channels, for repair.
@@ -43,16 +43,16 @@ pub(super) struct Budget {
 }
 
 impl Budget {
-    pub fn new(offer: &Offer) -> Self {
+    pub fn new(slowest_line_bps: u64, fastest_line_bps: u64) -> Self {
         Self {
-            line_bps: offer.slowest_line_bps.max(1) as f64,
+            line_bps: slowest_line_bps.max(1) as f64,
             channels_bps: 0.0,
             cap_bps: None,
             path: Path::default(),
             flood: Flood::default(),
             ceiling: Ceiling::default(),
             yields_until: Time::default(),
-            fastest_bps: offer.fastest_line_bps.max(1) as f64,
+            fastest_bps: fastest_line_bps.max(1) as f64,
             measured: false,
             repair_bps: 0.0,
         }
@@ -180,5 +180,39 @@ impl Budget {
 
     fn reserve(&self) -> f64 {
         (1.2 * self.repair_bps / self.line_bps).clamp(*RESERVE.start(), *RESERVE.end())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::console::reception::Step;
+
+    /// Runs a 10 Mbit/s line for a minute, and returns the mean rate taken in its second half.
+    fn mean_rate(loss_at: impl Fn(f64) -> f64) -> f64 {
+        let (mut budget, mut gateway) = (Budget::new(10_000_000, 10_000_000), Gateway::new());
+        let mut line = Line::new();
+        let rates = (0..600).map(|tenth| {
+            let (now, rate) = (Time(Duration::from_millis(100 * tenth)), budget.channels_bps);
+            let expected = (rate / 12e4) as u64;
+            let received = (expected as f64 * (1.0 - loss_at(rate))).round() as u64;
+            let step = Step { expected, received, missed: expected - received, ..Step::default() };
+            budget.path.note_packet(now, &step, 0.0);
+            budget.review(now, &mut line, rate, &mut gateway);
+            rate
+        });
+        rates.collect::<Vec<_>>()[300..].iter().sum::<f64>() / 300.0
+    }
+
+    #[test]
+    fn it_leaves_the_household_its_share() {
+        let taken = mean_rate(|rate| (1.0 - 6e6 / rate).max(0.0));
+        assert!((5.2e6..6.6e6).contains(&taken), "{taken}");
+    }
+
+    #[test]
+    fn loss_that_is_not_congestion_does_not_starve_it() {
+        assert!(mean_rate(|_| 0.08) > 9e6);
+        assert!(mean_rate(|_| 0.18) > 9e6);
     }
 }

@@ -116,7 +116,7 @@ mod tests {
     }
 
     #[test]
-    fn it_leaves_the_household_its_share() {
+    fn it_stays_close_to_what_other_traffic_leaves() {
         let (taken, _) = under_a_limit(Cause::Traffic);
         assert!((5.2e6..6.3e6).contains(&taken), "{taken}");
     }

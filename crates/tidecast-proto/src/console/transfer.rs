@@ -65,7 +65,7 @@ impl Transfer {
             ledger: Ledger::new(offer.layout, have),
             tuner: Tuner::new(offer.layout, offer.stripes.clone(), offer.board.clone()),
             account: Account::default(),
-            budget: Budget::new(offer),
+            budget: Budget::new(offer.slowest_line_bps, offer.fastest_line_bps),
             allowed_bps: None,
             repair_reported: 0,
             losses: [0; LOSS_BUCKETS],
