@@ -63,4 +63,4 @@ Undisturbed downloads on a full plan bought nothing at any price. In the simulat
 2 s behind, the planner sends channels after the same blocks.
 
 It does nothing for `extra/narrow-links`, whose 300 consoles share 11 Mbit/s of spare unicast. For that, 54 more shapes were tried,
-with fewer slow channels. Some gave 1.19 to 1.30 there, and every one was worse on another narrow network or with 4 groups.
+most with fewer slow channels. Some gave 1.19 to 1.30 there, and every one was worse on another narrow network or with 4 groups.
