@@ -140,8 +140,10 @@ impl Running<'_> {
             let timer = self.edge.transmit(now(), &mut self.download, socket);
             let mut stored = Ok(());
             let deadline = timer.map_or(due, |timer| timer.min(due));
-            if let Some(until) = intake.gather_until(now(), self.download.progress().unicast_bytes)
-            {
+            let Progress { unicast_bytes, multicast_bytes, .. } = self.download.progress();
+            let streamed =
+                unicast_bytes + if socket.batches_multicast() { 0 } else { multicast_bytes };
+            if let Some(until) = intake.gather_until(now(), streamed) {
                 socket.gather(until.min(deadline));
             }
             socket.receive(deadline, &mut |datagram| {

@@ -1,4 +1,4 @@
-//! Decides how long a stream of unicast is left to gather in the socket.
+//! Decides how long a stream of packets is left to gather in the socket.
 //!
 //! Each wake costs the console more than a dozen packets do, and costs its edge an acknowledgement.
 
@@ -17,7 +17,7 @@ const BYTES: f64 = 64_000.0;
 pub(crate) struct Intake {
     since: Time,
     bytes: usize,
-    /// The download's count of unicast bytes at that time.
+    /// The download's count of bytes that come packet by packet, at that time.
     fetched: u64,
 }
 
@@ -26,7 +26,7 @@ impl Intake {
         self.bytes += bytes;
     }
 
-    /// When to read next, if the download has `fetched` more by unicast since the last call.
+    /// When to read next, if the download has `fetched` more of those since the last call.
     pub fn gather_until(&mut self, now: Time, fetched: u64) -> Option<Time> {
         let last = mem::replace(self, Self { since: now, bytes: 0, fetched });
         let to_fill = (now - last.since).as_secs_f64() * BYTES / last.bytes.max(1) as f64;

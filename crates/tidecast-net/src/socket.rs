@@ -176,6 +176,12 @@ impl Socket {
         }
     }
 
+    /// Whether multicast already comes in batches, so that [`gather`](Self::gather) would only
+    /// add a wake.
+    pub fn batches_multicast(&self) -> bool {
+        matches!(self.backend, Backend::Fabric(_))
+    }
+
     /// A handle with which another thread ends the current or next [`receive`](Self::receive).
     pub fn waker(&self) -> Waker {
         self.waker.clone()
