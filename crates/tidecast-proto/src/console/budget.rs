@@ -168,6 +168,8 @@ impl Budget {
         let yields = now < self.yields_until;
         let cause = match verdict.load {
             Load::Clear if !yields => return self.ceiling.lift_if_passing(now),
+            // The channels that lost packets have since been left.
+            _ if flowing_bps == 0.0 => return self.path.excuse(now),
             Load::Clear | Load::Doubtful | Load::Sudden { lasting: false } => return,
             _ if yields => Cause::Traffic,
             Load::Sudden { lasting: true } => Cause::Passing,

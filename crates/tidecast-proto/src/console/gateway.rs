@@ -17,8 +17,8 @@ const RETRY_GROUPS: Duration = Duration::from_secs(20);
 const FAST_LEAVE: Duration = Duration::from_millis(20);
 /// Plain IGMP's leave, with a margin.
 const SLOW_LEAVE: Duration = Duration::from_millis(2100);
-/// A leave that overflows the line has shown by then.
-const OVERFLOW_SHOWS: Duration = Duration::from_millis(1200);
+/// A leave that overflows the line has shown by then, even on a slow line.
+const OVERFLOW_SHOWS: Duration = Duration::from_millis(1700);
 /// Joins that fail this close together are one sign of a slow leave.
 const SAME_SIGN: Duration = Duration::from_secs(1);
 /// Two signs of a slow leave within this long are believed, and for as long again.

@@ -14,6 +14,8 @@ const POLL: std::ops::RangeInclusive<Duration> =
 const ENOUGH_REPORTS: u32 = 24;
 /// Fewer consoles than this relieve a link by backing off themselves.
 const FEWEST_VOTES: u32 = 4;
+/// Fewer votes than this may be trouble in a few homes at once, so the next poll has to agree.
+const CONVINCING_VOTES: u32 = 8;
 /// Past this share lost, half of the consoles are a quorum, as no trouble in homes looks like it.
 const SEVERE: f64 = 0.35;
 /// The fleet plans for this share of what got through, so that the queue drains.
@@ -36,6 +38,8 @@ pub(super) struct Capacity {
     load_bps: f64,
     poll: Poll,
     poll_from: Time,
+    /// Whether the last poll was carried.
+    carried: bool,
 }
 
 impl Capacity {
@@ -64,7 +68,9 @@ impl Capacity {
                 false if lost > SEVERE => reports / 2,
                 false => reports / 3 * 2,
             };
-            if crowded >= FEWEST_VOTES && crowded > quorum {
+            let carried = crowded >= FEWEST_VOTES && crowded > quorum;
+            let again = std::mem::replace(&mut self.carried, carried);
+            if carried && (again || crowded >= CONVINCING_VOTES) {
                 let surprise = if expected { 0.0 } else { ONSET.1.min(lost * ONSET.0) };
                 let through = self.load_bps * (1.0 - lost.max(surprise));
                 estimate = (through.min(estimate) * MARGIN).max(configured * LEAST);
@@ -99,6 +105,19 @@ mod tests {
         let estimates = estimates(8, |beat| if (100..400).contains(&beat) { 20 } else { 100 });
         assert!(estimates[130..400].iter().all(|estimate| (15..27).contains(estimate)));
         assert_eq!(estimates[530], 100);
+    }
+
+    #[test]
+    fn a_handful_of_votes_counts_only_when_it_is_repeated() {
+        let mut capacity = Capacity::default();
+        let mut second = 0;
+        let cuts = [4, 0, 4, 4].map(|crowded| {
+            second += 3;
+            let now = Time(Duration::from_secs(second));
+            capacity.hear(now, Poll { reports: 5, crowded, lost_percent: 20 * crowded });
+            capacity.review(now, 1000, 1000) < 1000
+        });
+        assert_eq!(cuts, [false, false, false, true]);
     }
 
     #[test]
