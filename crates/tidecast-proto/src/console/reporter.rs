@@ -79,7 +79,7 @@ impl Reporter {
 
     fn report(&mut self, now: Time, transfer: &mut Transfer, outbox: &mut Outbox) {
         let mut report = transfer.report(now, now - self.last_report, outbox);
-        report.wants_board = now >= self.next_board && transfer.tuner.stripes().len() > 1;
+        report.wants_board = now >= self.next_board;
         if report.wants_board {
             let spacing = time_to_send(8 * BOARD_BYTES, transfer.budget.line_bps as u64);
             self.next_board = now + BOARD_INTERVAL.max(spacing);
