@@ -11,6 +11,9 @@ use crate::{Breach, Outcome, Scenario, run};
 const CROWD_COST: (f64, Duration) = (1.15, Duration::from_secs(1));
 /// The same, for the one that they slow most.
 const WORST_COST: (f64, Duration) = (1.5, Duration::from_secs(3));
+/// Arriving a tick later redraws a console's luck, and that alone can halve or double its time. So
+/// each side of the comparison is run with all arrivals put off by each of these.
+const DELAYS: [Duration; 3] = [Duration::ZERO, Duration::from_millis(5), Duration::from_millis(10)];
 
 /// What a seed is run under.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -31,12 +34,29 @@ impl Trial {
             Self::Large => run(&Scenario::large(seed).with_faults(), trace),
             Self::Hostile => {
                 let calm = Scenario::calm(seed);
-                let without = run(&calm, false)?;
-                let with = run(&calm.with_hostile_members(), trace)?;
+                let without = median_run(&calm, false)?;
+                let with = median_run(&calm.with_hostile_members(), trace)?;
                 with.costs_little_more_than(&without).map(|()| with)
             }
         }
     }
+}
+
+/// The scenario's outcome, with each console's median time over the [`DELAYS`].
+fn median_run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
+    let delayed = |delay: Duration| {
+        let mut scenario = scenario.clone();
+        scenario.customers.iter_mut().for_each(|customer| customer.arrives += delay);
+        run(&scenario, trace)
+    };
+    let mut runs = DELAYS.into_iter().map(delayed).collect::<Result<Vec<_>, _>>()?;
+    let median = |console: usize| {
+        let mut times: Vec<_> = runs.iter().map(|run| run.took[console]).collect();
+        times.sort_unstable();
+        times[times.len() / 2]
+    };
+    let took = (0..scenario.customers.len()).map(median).collect();
+    Ok(Outcome { took, ..runs.swap_remove(0) })
 }
 
 impl Outcome {

@@ -285,7 +285,8 @@ impl Station {
         // Each console has its turn, so a few that ask for much can't take the room from the rest.
         let takers: u64 = titles.iter().map(|(_, takers)| u64::from(*takers)).sum();
         let turn_bps = self.rationing.unicast_bps(multicast_bps, 1, &[]) / takers.max(1);
-        let has_room = own_demand_bps < unicast_bps || turn_bps >= self.hub.provider.slowest_line_bps;
+        let has_room =
+            own_demand_bps < unicast_bps || turn_bps >= self.hub.provider.slowest_line_bps;
         let spare_unicast = self.rationing.spare_unicast(&titles, has_room);
         for ((programme, open_tier), shed) in busy.iter_mut().zip(tiers).zip(shed) {
             programme.take_stock((now, fleet_now), self.me, open_tier, spare_unicast, shed);
