@@ -17,8 +17,10 @@ const QUANTUM: Duration = Duration::from_millis(10);
 const QUANTUM_SYMBOLS: std::ops::RangeInclusive<u64> = 2..=44;
 /// Time lost to a late thread is made up to this much.
 const CATCH_UP: Duration = Duration::from_millis(10);
-/// No console needs the object this many times over, even if a forger spoils every block once.
-const MOST_COPIES: u64 = 2;
+/// A console that has had the object this many times over gets this share of what it asks for.
+const SATED: (f64, f64) = (1.1, 0.25);
+/// None needs it this many times over, even if a forger spoils every block once.
+const MOST_COPIES: f64 = 2.0;
 /// One that has had that much gets a block in this long, so it is never quite stalled.
 const SURFEITED_BLOCK_TIME: Duration = Duration::from_secs(2);
 
@@ -62,11 +64,15 @@ impl Fetches {
     /// The rate at which it is served.
     pub fn rate_bps(&self, layout: &Layout) -> u64 {
         let per_block = layout.source_symbols(0) as u64;
-        if self.sent < MOST_COPIES * per_block * u64::from(layout.blocks() + 1) {
-            return self.allowed_bps;
-        }
+        let copies = self.sent as f64 / (per_block * u64::from(layout.blocks() + 1)) as f64;
+        let share = if copies < SATED.0 { 1.0 } else { SATED.1 };
         let trickle = per_block * layout.packet_bits() / SURFEITED_BLOCK_TIME.as_secs();
-        self.allowed_bps.min(trickle)
+        let least = self.allowed_bps.min(trickle);
+        if copies < MOST_COPIES {
+            least.max((self.allowed_bps as f64 * share) as u64)
+        } else {
+            least
+        }
     }
 
     /// Queues a fetch, unless it is malformed or one too many.

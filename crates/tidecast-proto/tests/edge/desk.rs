@@ -271,12 +271,15 @@ fn an_identity_has_one_say_however_many_connections_it_has() {
 }
 
 #[test]
-fn a_console_that_has_had_the_object_twice_gets_a_trickle() {
+fn a_console_that_has_had_the_object_is_slowed_and_after_a_second_copy_gets_a_trickle() {
     let mut office = Office::new(room_for(1));
     office.hello(0, "endless");
     office.say(0, Request::Fetch(vec![Fetch { block: 0, symbols: Vec::new() }; 500]));
     let at_first = office.run_until(5000).len();
     office.run_until(15_000);
-    let later = office.run_until(20_000).len();
+    let slowed = office.run_until(20_000).len();
+    assert!((at_first / 5..at_first / 3).contains(&slowed), "{slowed} after {at_first}");
+    office.run_until(24_000);
+    let later = office.run_until(29_000).len();
     assert!((1..at_first / 20).contains(&later), "{later} after {at_first}");
 }
