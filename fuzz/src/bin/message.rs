@@ -4,11 +4,9 @@
 
 use std::fmt::Debug;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use tidecast_proto::message::{MAX_NOTICE_LEN, Message, Notice, Request};
+use tidecast_proto::message::{Addition, MAX_NOTICE_LEN, Message, Notice, Request};
 
-fn read_all<Own: Serialize + DeserializeOwned + PartialEq + Debug>(mut stream: &[u8]) {
+fn read_all<Own: Addition + PartialEq + Debug>(mut stream: &[u8]) {
     while let Ok(Some(message)) = Message::<Own>::decode(&mut stream, MAX_NOTICE_LEN) {
         let mut bytes = Vec::new();
         message.encode(&mut bytes);

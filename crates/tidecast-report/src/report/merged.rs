@@ -10,6 +10,11 @@ use crate::checker::Findings;
 use crate::record::{ConsoleRecord, EdgeRecord, Record, Traffic};
 use crate::scenario::{LinkCopy, Scenario, ScenarioError};
 
+/// The most that all of one host's counts come to. Eight times that of 8,000 hosts fits 64 bits.
+const MAX_COUNTED: u64 = 1 << 48;
+/// The most members of one channel on one host.
+const MAX_MEMBERS: u32 = 1 << 19;
+
 /// Why records don't make a report.
 #[derive(Debug, thiserror::Error)]
 pub enum MergeError {
@@ -25,6 +30,9 @@ pub enum MergeError {
     /// A record names a console, edge, event or link that is not its to name.
     #[error("the record of host {0} has {1} that is not in the scenario, or is another host's")]
     Foreign(u32, &'static str),
+    /// A record's counts are beyond what any run could reach, and would overflow when added.
+    #[error("the record of host {0} has counts that are too large to be true")]
+    TooLarge(u32),
     /// The scenario in the records is not one that this version accepts.
     #[error("the recorded scenario is wrong: {0}")]
     Scenario(#[from] ScenarioError),
@@ -57,6 +65,9 @@ impl Merged {
         let (run, time_zero) = (&first.run, first.time_zero);
         if let Some(other) = records.iter().find(|it| (&it.run, it.time_zero) != (run, time_zero)) {
             return Err(MergeError::DifferentRuns(first.host, other.host));
+        }
+        if let Some(record) = records.iter().find(|record| !is_in_range(record)) {
+            return Err(MergeError::TooLarge(record.host));
         }
         let scenario =
             Scenario { seed: run.seed, ..Scenario::parse(&run.scenario, &run.object_sizes)? };
@@ -120,6 +131,30 @@ impl Merged {
         let copies = LinkCopy { link, copy: 0 }..LinkCopy { link: link + 1, copy: 0 };
         self.links.range(copies).map(|(_, traffic)| traffic.as_slice())
     }
+}
+
+fn is_in_range(record: &Record) -> bool {
+    let traffic = record.links.iter().flat_map(|link| &link.traffic).flat_map(|it| {
+        [
+            it.multicast_bytes,
+            it.unicast_bytes,
+            it.upstream_bytes,
+            it.upstream_packets,
+            it.queue_drops,
+        ]
+    });
+    let consoles = record.consoles.iter().flat_map(|it| {
+        let opened = it.revocation.iter().flat_map(|it| it.opened.values().copied());
+        opened.chain([it.delivered_bytes, it.wrong_bytes, it.multicast_bytes, it.unicast_bytes])
+    });
+    let edges = (record.edges.iter())
+        .flat_map(|it| [it.joins_refused, it.channel_repair_bytes, it.unicast_repair_bytes]);
+    let Findings { checked, unchecked, nonce_reuses, offset_conflicts, .. } = &record.packets;
+    let findings = unchecked.values().chain([checked, nonce_reuses, offset_conflicts]).copied();
+    let fabric = [record.fabric_packets, record.unplanned_drops, record.late_packets];
+    let counts = traffic.chain(consoles).chain(edges).chain(findings).chain(fabric);
+    let mut members = record.channels.iter().flat_map(|channel| &channel.members);
+    counts.fold(0, u64::saturating_add) <= MAX_COUNTED && members.all(|&count| count <= MAX_MEMBERS)
 }
 
 pub(super) fn add_by_second<T: AddAssign + Copy + Default>(sums: &mut Vec<T>, more: &[T]) {

@@ -181,6 +181,8 @@ fn records_that_do_not_belong_together_are_refused() {
     };
     assert!(matches!(error(|record| record.run.seed = 2), MergeError::DifferentRuns(0, 2)));
     assert!(matches!(error(|record| record.time_zero = 2), MergeError::DifferentRuns(0, 2)));
+    let huge = |record: &mut Record| record.links[0].traffic[0].unicast_bytes = u64::MAX;
+    assert!(matches!(error(huge), MergeError::TooLarge(2)));
     assert!(matches!(error(|record| record.host = 1), MergeError::Twice(1)));
     assert!(matches!(error(|record| record.consoles[0].console = 0), MergeError::Foreign(2, _)));
     assert!(matches!(error(|record| record.consoles[0].console = 100), MergeError::Foreign(2, _)));
