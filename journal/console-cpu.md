@@ -30,14 +30,30 @@ checked.
 What is left: the kernel 22% (8% is its copy), AES-GCM and its set-up for each packet about 19%, BLAKE3 17%, the lab's
 own check of every byte 7%, and many small parts.
 
+### A second attempt
+
+| Tried | Result | Kept |
+|---|---|---|
+| The fabric hands over every 1.5 MB, not 512 kB, with a faster parity kernel and header unmasking | Side by side: 1.29, 1.31 before; 1.15, 1.15 after | Yes |
+| `ring` or `graviola` for AES-GCM | To seal 1,408 bytes: 235 and 305 ns, against 195 to 242 for `aws-lc-rs` | No |
+| Payloads in whole AES blocks | The first reading was 195 ns against 314. Repeated, the order reversed | No |
+| Fat LTO and one codegen unit | 1.46 to 1.60, against 1.49 to 1.59, and a slower build | No |
+
+The first gain did not repeat everywhere. On a second virtual machine that ran nothing else, with six consoles and builds
+in turn, it was 1.45, 1.48 and 1.64 before (779f9a0), and 1.49, 1.49 and 1.59 after (a1a32ae). On the first, at a load
+over 1,000, three pairs went from 2.18, 2.57 and 1.64 to 2.48, 2.01 and 1.37. The host matters more than these changes.
+
 ## Unicast
 
 A console woke, and acknowledged, for every few packets: 13.5 s a GB on lines of 20 to 60 Mbit/s. While it is fetching,
 it now lets up to 10 ms or 64 kB gather in the socket, which gave 6.4. It gives QUIC each packet's time of arrival, so
 the edge does not take the wait for a queue. This first made lossy lines slower: see [edge-cpu.md](edge-cpu.md).
 
-Multicast does not gather in this way. The fabric already hands it over in batches, so in the lab a pause would only add
-a wake. On a kernel socket it would probably help, and was not measured.
+Multicast on a kernel socket gathers in the same way. Four `tidecast get` consoles in network namespaces, on lines shaped to
+22 Mbit/s, took 19 to 43 s a GB without it and 9.8 to 11.7 with it, in three runs side by side. That includes starting and
+writing the file. At 110 Mbit/s on that loaded machine, both builds left the channel for unicast, and the cause was not traced.
+
+The fabric already hands multicast over in batches, so in the lab a pause would only add a wake.
 
 ## Slow lines
 

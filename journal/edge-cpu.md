@@ -18,6 +18,39 @@ the time a symbol is sealed it has left the cache, and copying it took 15%.
 The last six runs gave 6.9 to 9.8 Gbit/s on the fabric's socket, and 7.7 to 10.5 on a kernel socket with GSO. What is
 left is mostly the read from the page cache, BLAKE3, AES-GCM and parity.
 
+### The sender waits on memory
+
+Parity took a tenth of the profile. We took that for the kernel's loads and stores of its sum, and were wrong.
+
+| Tried | Result | Kept |
+|---|---|---|
+| Add four sources in each pass | Parity went from 9% to 11%: the block had left the cache | Yes, with the next |
+| Make parity straight after the block's proof | Parity fell to 3%, but zeroing the next buffer rose from 1% to 5% | Yes |
+| Read into a buffer without zeroing it | The zeroing went, and the kernel's copy grew by as much | Yes |
+| Prefetch two symbols ahead | Faster in three pairs of four, by 4% on average | No: within the noise |
+| Fat LTO and one codegen unit | 5.7 to 7.6 Gbit/s, against 5.8 to 7.7 | No |
+
+Side by side on the loaded machine, six pairs of three runs gave 5.5 to 6.8 Gbit/s before and 6.2 to 8.0 after, about 12%
+more. In two further pairs the old build won once, with 9.5 to 10.3. On a second machine, in turn, it was 6.0 to 6.8 before
+(779f9a0) and 5.8 to 7.7 after (a1a32ae). The target is still missed.
+
+Each byte still crosses to memory three times, since 76 channels hold 19 MB of blocks. Proving 16 KiB at a time, just before
+sealing, would make that once. It needs a finer tree on disk, and was not built.
+
+## Repair
+
+At full size, repair asks for lone symbols from several GB of blocks, and a miss read and proved a whole block.
+
+| Option | |
+|---|---|
+| A cache of the last few seconds of channels | 6 GB on each edge, which the page cache already holds. Not built |
+| Send the symbol unchecked, as the console proves its block | Rot would spoil blocks at consoles before the edge noticed. Not built |
+| **Keep an XXH3 hash of each symbol of a block once it is proven, and read a symbol alone** | 1.5 kB a block, 50 MB at most, shared by the threads |
+
+`send_speed repair`, three runs with the object in the page cache: proving the block took 79 to 93 us. A block's first
+repair now takes 106 to 114 us, and each later one 3.0 to 3.3. So an edge with few members pays a quarter more, and
+one with many far less. XXH3 guards against rot, not against whoever can write the edge's disk; channels never rely on it.
+
 ## Unicast
 
 Encryption was 3% of the profile. The cost was waking, and finding each connection cold when it had a few packets to
@@ -27,6 +60,8 @@ send or one acknowledgement to read.
 |---|---|---|
 | A shard wakes at most every 2 ms, and consoles acknowledge less often | Lab, 100 consoles, 32 shards: 20.6 s of CPU to 16.0 | Yes |
 | Turns of 10 ms in place of 4, whole blocks given to QUIC by reference, and no polling of unstirred links | `edge_load unicast 100`, side by side: 3.1 to 3.8 Gbit/s. The lab run: 13.3 s | Yes |
+| Turns of 16 ms | One pair: 3.3 Gbit/s before, 3.2 after | No |
+| Fat LTO and one codegen unit | 3.4, 3.5, 4.0, against 3.4, 4.0, 4.2 | No |
 | Prefetch a turn's symbols | The copy lost 2 points and the prefetch cost as much | No |
 
 Repair is still copied. By reference, a console that asked for one symbol of each block could pin a block for each.

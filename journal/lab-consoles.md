@@ -32,6 +32,35 @@ fell 64 s behind. It dropped nothing, so the report blamed the product for 75 s 
 The next run passed, with the fabric at most 0.07 s behind. It is no clean comparison: the consoles' wake-ups and the
 fabric's priority changed too, and the other load was 60.
 
+## A full host starved the consoles that were starting
+
+In the [large runs](scale.md), consoles on the busiest hosts waited seconds for their first offer. To reproduce that, one
+host's share of `fleet-200k.toml` ran for 80 s with no events: 2,000 consoles and their fabric node under `taskset`, and
+six edges on other cores. On two cores of this machine it broke the promise only under other load, so it was given one.
+
+We expected a costly start: linking, certificates or TLS set-up. A start takes about 4.5 ms, with no part that stands out,
+and a wake about 0.1 ms. The fault was the sharing. At equal weights, a console gets its 4.5 ms only once each of a
+thousand others could have had as much. A running console that is kept waiting just takes a larger batch.
+
+| On one core, side by side | Longest silence, s | Consoles' CPU, s | Private memory, worst |
+|---|---|---|---|
+| As it was | 10.4, 15.1, 17.1, 18.9, 21.9 | 50.5 to 54.4 | 1.7 MB |
+| No address randomisation | 16.9, 18.0, 19.7 | 47.6 to 51.7 | 2.2 MB |
+| **That, and 12 steps of niceness put off until the first block** | 4.1, 4.7, 4.8, 4.9, 5.0 | 43.0 to 50.0 | 1.2 MB |
+
+The first row is the commit before 779f9a0. Four of the last row's five runs are of a build an hour later, with other changes
+to the console. Runs that stalled took more memory, and one passed 2 MiB.
+
+A wake's cost is spread over every function that it enters, so it is cold caches and branch predictors and not work.
+These ran on two cores for 50 s, with arrivals over 20 s:
+
+| Tried | Consoles' CPU, s | Kept |
+|---|---|---|
+| As it was | 42.3 to 43.6, in four runs | |
+| No address randomisation, so that all consoles have their code at one address | 36.6 | Yes, for lab consoles only |
+| `SCHED_BATCH` | 42.8 | No |
+| The kept changes, with memory read only after a page fault, and a fabric tick of 10 ms | 35.4, 35.9 | Not the tick: the rest of the host took 13 s either way |
+
 ## Starting
 
 Consoles started in the first 3 s, when 10,000 were due. Two runs each:
