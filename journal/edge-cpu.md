@@ -30,7 +30,7 @@ Parity took a tenth of the profile. We took that for the kernel's loads and stor
 | Prefetch two symbols ahead | Faster in three pairs of four, by 4% on average | No: within the noise |
 | Fat LTO and one codegen unit | 5.7 to 7.6 Gbit/s, against 5.8 to 7.7 | No |
 
-Side by side on the loaded machine, six pairs of three runs gave 5.5 to 6.8 Gbit/s before and 6.2 to 8.0 after, about 12%
+Side by side on the loaded machine, six pairs of three runs gave 5.5 to 6.8 Gbit/s before and 6.2 to 8.0 after, about 11%
 more. In two further pairs the old build won once, with 9.5 to 10.3. On a second machine, in turn, it was 6.0 to 6.8 before
 (779f9a0) and 5.8 to 7.7 after (a1a32ae). The target is still missed.
 
