@@ -51,7 +51,8 @@ the edge does not take the wait for a queue. This first made lossy lines slower:
 
 Multicast on a kernel socket gathers in the same way. Four `tidecast get` consoles in network namespaces, on lines shaped to
 22 Mbit/s, took 19 to 43 s a GB without it and 9.8 to 11.7 with it, in three runs side by side. That includes starting and
-writing the file. At 110 Mbit/s on that loaded machine, both builds left the channel for unicast, and the cause was not traced.
+writing the file. At 110 Mbit/s on that loaded machine, both builds left the channel for unicast. With less load they stay on it:
+see [shaped lines](finding-the-line.md#lines-shaped-by-a-token-bucket).
 
 The fabric already hands multicast over in batches, so in the lab a pause would only add a wake.
 

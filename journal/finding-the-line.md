@@ -33,3 +33,19 @@ of the line (26,300,474 bit/s for a line of 26,300,524).
 The fabric's lines are exact, and real ones are not. A token-bucket shaper lets pairs through at the wire's speed, and
 Wi-Fi aggregates them. The estimate is then too high, up to the fastest line on sale, and loss has to correct it. That path
 is tested only with the fabric's multicast cap and in unit tests.
+
+## Lines shaped by a token bucket
+
+The fabric's lines are wires, and a real provider often shapes a faster wire instead. Four `tidecast get` consoles fetched 25 s of
+their line on kernel multicast, in network namespaces, behind `tc tbf`. One run each, on a busy machine, with fast leave:
+
+| Line, bucket | Fastest line on sale | Stretch |
+|---|---|---|
+| 110 Mbit/s, 3 kB | 110 | 1.16 to 1.30 |
+| 60 Mbit/s, 3 kB | 200 | 1.17 to 1.44 |
+| 60 Mbit/s, 64 kB | 200 | 1.28 to 1.38 |
+
+A bucket lets a pair through at the wire's speed, so the console takes its line for the fastest on sale and overfills it. With a small
+bucket it then reads the true rate, and forgets it once the queue drains. With a large one it takes its own queue for other traffic,
+and saws between 90 and 130% of the line. With the bridge's usual 2 s leaves, 15 s downloads reached 1.5 to 2.3. Nothing was changed.
+The likely fix is to distrust pairs once two rises have been taken back, and to give the fabric a bucket to test it on.
