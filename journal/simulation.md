@@ -39,12 +39,7 @@ Its first QUIC acknowledged packets one by one, resent data ahead of control, an
 the edge's congestion control do none of these, and some silences and crawls were the model's. It was corrected alongside
 the fixes above, so we don't know how many of those seeds either change alone would have mended.
 
-## Still open
+## Later
 
-- A member that holds keys to many channels makes the edges count them all as flowing, which shrinks the unicast budget.
-  On a backbone of three fastest lines, consoles without multicast then take twice as long. A cap on one console's total
-  rate would have to be near what an honest console asks for ahead, so none was added.
-- A console can idle for most of a lap, waiting for a few scattered blocks. Which blocks those are is luck, so the hostile
-  trial fails on some seeds where the hostile members did nothing but change the luck. Its bounds were left as they were.
-- The planner learns a slow gateway's join delay too slowly, so just-in-time joins can miss their block.
-- One token can hold many connections, and each counts as a member toward the repair threshold.
+[What one member can cost the others](hostile-members.md) has the hostile trial's failures, and the next step on forgery.
+The planner may still learn a slow gateway's join delay too slowly, so that a just-in-time join misses its block.
