@@ -33,6 +33,12 @@ states the limit.
 | Status sums the edges | 1 of 20 | It wanted every edge in one status, which leaves out an edge 0.4 s late. It now takes the next full one. Waiting longer in the product would slow every status just after an edge dies. |
 | Two of the commands' | Never | From reading: they let go of ports that another test could then take. |
 
+## After the fixes
+
+On 8 cores of the same machine, at three commits, nothing failed in 15 runs of the fleet's tests, 12 each of the edge's, the
+commands' and the lab's, 95 of the audit's `short`, and 12 of each smaller binary. The load was mostly lighter than before, so these
+show less than the runs above that repeat one test. 15 clean runs can't rule out a test that fails one time in six.
+
 ## What still fails on a starved machine
 
 These have limits that a machine with no CPU to spare can't meet. They were left as they are.
@@ -42,6 +48,7 @@ These have limits that a machine with no CPU to spare can't meet. They were left
 | The lab's smoke run | Stretch of 2 | 1.15 to 1.20 | Over 350 |
 | Real multicast | 1.5 copies sent | 1.08 to 1.12 | Over 450, where it was noted |
 | The fleet's changes and handshakes | 4 s and 2 s | | Over 170 |
+| The founder's wait; a stale broadcast | 2.5 s; 0.15 s to spare | | Once each, at about 350 |
 | The lab's and the audit's fault runs | 1 s for a failover, 60 s in all | 0.38 to 0.49 s | Over 400, where it was noted |
 
 Freezing a test's processes for 0.3 s every 1 to 3 s, as a busy host does to a virtual machine, failed nothing in 8 runs each of
