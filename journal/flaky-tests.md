@@ -4,7 +4,7 @@
 
 CI failed once on `a_leader_that_is_cut_off_either_way_is_replaced`, which had always passed. So every test binary that uses
 real time, sockets or processes was run again and again, as `scripts/repeat-tests` does, on a 32-core virtual machine with other
-work on it. Its load average went from 20 to over 1,000. That was luck: most of the faults below showed only under load,
+work on it. Its load average went from 20 to over 3,000. That was luck: most of the faults below showed only under load,
 and each is a race that a quiet machine can lose too.
 
 ## Faults in the product
@@ -35,9 +35,10 @@ states the limit.
 
 ## After the fixes
 
-On 8 cores of the same machine, at three commits, nothing failed in 15 runs of the fleet's tests, 12 each of the edge's, the
-commands' and the lab's, 95 of the audit's `short`, and 12 of each smaller binary. The load was mostly lighter than before, so these
-show less than the runs above that repeat one test. 15 clean runs can't rule out a test that fails one time in six.
+On 8 cores of the same machine, at three commits, there were 15 runs of the fleet's tests, 12 each of the edge's, the commands'
+and the lab's, 95 of the audit's `short`, and 12 of each smaller binary. One failed: at a load average near 2,000, a lab console
+had no answer for its first 3.2 s, and so was never refused before the release. One run of each of the four on 2 cores passed too.
+The load was mostly lighter than before, and 15 clean runs can't rule out a test that fails one time in six.
 
 ## What still fails on a starved machine
 
