@@ -64,3 +64,18 @@ Undisturbed downloads on a full plan bought nothing at any price. In the simulat
 
 It does nothing for `extra/narrow-links`, whose 300 consoles share 11 Mbit/s of spare unicast. For that, 54 more shapes were tried,
 most with fewer slow channels. Some gave 1.19 to 1.30 there, and every one was worse on another narrow network or with 4 groups.
+
+### Only for few takers after all
+
+The model and the simulation have small crowds, and made that price look better than it is. In the lab, 100 consoles fetched 20 MiB
+on lines of 3 to 9 Mbit/s. One run each, as p99 and unicast:
+
+| Case | Before either change (24b1e68) | Cheap for any crowd (145248a) | **Cheap for 16 takers or fewer** |
+|---|---|---|---|
+| One channel, lines of 3 to 6 Mbit/s | 2.19, 0.06% | 1.82, 18% | 2.19, 2.2% |
+| A backbone of 35 Mbit/s | 1.48, 0.07% | 1.50, 0.67% | 1.48, 0.08% |
+| Every gateway takes 2 s to leave | 1.87, 3.2% | 1.48, 4.7% | 1.74, 2.4% |
+| The same, with 4 groups | 1.97, 4.3% | 1.48, 17% | 1.59, 9.0% |
+
+The middle column has the better stretch in three rows, and pays up to 18% of the bytes for it. A real crowd never has that to
+spare, since each 1% is 59 Gbit/s at every edge, so a rehearsal would promise what a release can't give. The limit on takers is back.

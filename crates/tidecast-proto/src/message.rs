@@ -199,7 +199,7 @@ pub struct Board {
 /// What it costs the fleet when a console fetches a block to finish sooner.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum UnicastPrice {
-    /// Little, as the edge's consoles ask for less unicast than it may send.
+    /// Little, as the title has few takers and the edge has unicast to spare.
     Cheap,
     /// Its bytes.
     #[default]

@@ -19,6 +19,8 @@ const MOST_LEEWAY: f64 = 4.0;
 /// How leeway changes at each heartbeat: with room and tiers closed, over budget, and unneeded.
 const STEPS: (f64, f64, f64) = (1.02, 0.97, 0.995);
 
+/// So few takers are seldom on one channel together, so unicast costs the links little more.
+const FEW_TAKERS: u32 = 16;
 /// A last block or two is this share of a small object. Unless a title's whole crowd could have
 /// that much by unicast, none may, since they all reach their last blocks together.
 const LAST_BLOCKS_SHARE: f64 = 0.006;
@@ -36,7 +38,7 @@ impl SpareUnicast {
     pub fn price(self, takers: u32) -> UnicastPrice {
         if f64::from(takers) > self.enough_for {
             UnicastPrice::Dear
-        } else if self.has_room {
+        } else if self.has_room && takers <= FEW_TAKERS {
             UnicastPrice::Cheap
         } else {
             UnicastPrice::Usual
@@ -182,9 +184,12 @@ mod tests {
     fn last_blocks_are_dear_for_a_crowd_that_the_link_could_not_send_them_to() {
         let stripes = plan::derive(64 << 20, &PROVIDER, None).stripes;
         let spare = |room| Rationing::new(PROVIDER).spare_unicast(&[(&stripes, 0)], room);
-        let prices = [(2000, true), (2000, false), (20_000, true)]
+        let prices = [(5, true), (5, false), (2000, true), (20_000, true)]
             .map(|(takers, room)| spare(room).price(takers));
-        assert_eq!(prices, [UnicastPrice::Cheap, UnicastPrice::Usual, UnicastPrice::Dear]);
+        assert_eq!(
+            prices,
+            [UnicastPrice::Cheap, UnicastPrice::Usual, UnicastPrice::Usual, UnicastPrice::Dear]
+        );
     }
 
     #[test]

@@ -17,7 +17,7 @@ const ALLOWANCE: f64 = 0.001;
 /// Beyond that, 1% of the object is spent to save this many percent of the time, as with parity, if
 /// this share of the download is saved on top.
 const EXCHANGE: (f64, f64) = (16.0, WORTHWHILE);
-/// The same, while the links have room. Only a console that would end far behind gains enough.
+/// The same, while unicast is cheap. Only a console that would end far behind gains enough.
 const CHEAP_EXCHANGE: (f64, f64) = (1.5, 0.08);
 /// It is spent only once the rest would take this many times as long as it does at the full budget,
 /// and while channels take no more than this share of that.
