@@ -69,6 +69,42 @@ on five edges, with two edges frozen six times, did not bear that out: no takeov
 Two runs of `short` on 52c0912, on cores that were deliberately swamped, failed in earnest. In one, an evicted console was
 joined without a key at a switch. In the other, every channel stalled for about 2 s, and a revocation took 17.7 s to confirm.
 
+## The run on 145248a
+
+Everything was run once more, with no mix changed, at a load average of 25 to 40 on 32 cores. **All 18 mixes, both drills and
+the audit's own tests were clean**, and so were captures of the standard `failover` and `rotation`: 2.4 million packets in
+all, and no void run.
+
+| Worst case | In the mixes | `failover` | `rotation` | Limit |
+|---|---|---|---|---|
+| Silence | 6.88 s in `lossy`; 6.63 in `one-street`, 6.58 in `starved` | 2.36 s | 4.36 s | 10 s |
+| Gap at a failover | 0.52 s; 0.51 in `many-down` | 0.42 s | 0.43 s | 1 s |
+| Lockout on the wire, with a quorum | 18.95 s in `starved` | | 13.73 s | 19 s |
+
+A standby now carries a dead sender's channel even with no known members (fee721d). One clean `many-down` does not prove that
+this was the cause of its failure: the mix had passed before, and this machine was far less loaded.
+
+Several mixes took more by unicast than on 16d3b74: 13.6% for 5.3% in `long-night`, and 10.5% for 3.3% in `one-street`. No mix
+failed for it. d5a402d, which came after the build, keeps cheap unicast for titles with few takers, and was not in this run.
+
+## Is the median of three as strict?
+
+The simulation's hostile trial [went from one run a side to each console's median of three](hostile-members.md#the-check-was-partly-wrong).
+To check that, all six runs' times were printed for seeds 0 to 1,999, and each rule applied to them with the same bounds.
+7e9ff28 has a real cost that b0dbead mends.
+
+| Rule | Seeds failed on 145248a | On 7e9ff28 |
+|---|---|---|
+| One honest run against another, 5 ms later | 37, 1841, 1848 | The same |
+| Old: one run a side | 1664 | 511, 1664 |
+| New: each console's median | None | 511 |
+| Every hostile run against the slowest of the three honest ones | None | 511 |
+
+So the old rule was wrong: it fails with no hostile member, and one console's luck tips 1664. The new one catches the real
+cost, but is less strict. Besides a cost in one run of three, it misses one that is in every run and hits a different console each
+time, since the mean is taken after the medians. The last row's rule has neither hole, and needs no more runs. Also, the
+planted slowdown in `tests/planted.rs` does not pass through the medians.
+
 ## Choices
 
 - **Python was fast enough** with one AES call for the mask and one for the packet, and the last good key tried first:
