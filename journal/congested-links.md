@@ -52,11 +52,11 @@ From before to step 6, the silence went from 24.0 to 9.75 in `starved`, 31.4 to 
   wrongly cut. The quorum became two thirds. At step 3, the worst polls of other crowds were 7 of 27 with 10% loss, 2 of 26 on
   capped Wi-Fi, and 10 of 24 when every line halved at once. A 500 ms cut and blocked multicast drew 3 of 26 at most.
 
-## What still breaks
+## What still broke then
 
 - `lossy` with seed 2: one console of 40 was silent for 11.4 s, until a handshake got through. `starved` passed once, by 0.25 s. On 365c1ff it broke promise 3 in both of two runs, at 17.0 and 11.3 s, and `lossy` at 10.5 s.
   The logs of the second show why. The edge did answer: a dozen `Busy` refusals reached the console in one instant, 11 s after the link
-  shrank. So they had probably waited behind one lost packet of the ordered control stream. Sending `Busy` in a QUIC datagram is the next thing to try.
+  shrank. So they had probably waited behind one lost packet of the ordered control stream. That was [only part of it](answers-on-a-bad-line.md).
 - One estimate serves the whole fleet, so a slow link under a minority of consoles is not rationed. That was not run.
 - A link whose buffer is under 15 ms shows no queue.
 - While a link stays slow, the estimate overshoots about every 7 s, and loses about 10% for a second or two.

@@ -35,8 +35,8 @@ edges would put something for each member in the heartbeats, so one token has ei
 
 After the first fixes 7 of 3,000 seeds failed. So did 5 of 3,000 with no hostile member at all, when one run's consoles
 arrived 5 ms later. A console on a capped line or behind a slow gateway has two or three quite different ways to finish. The
-trial now compares each console's median of three runs a side, under the same bounds (7defc5e). It can miss a cost that shows
-in only one run of three.
+trial now compares each console's median of three runs a side, under the same bounds (7defc5e). The [audit](audit.md) found that
+less strict, so every hostile run must also keep to the bounds against the slowest honest one.
 
 | Seeds failed | One run a side | Median of three | Honest against honest, one run |
 |---|---|---|---|

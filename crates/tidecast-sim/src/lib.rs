@@ -23,5 +23,5 @@ pub use check::Breach;
 pub use fault::{Disk, Fault, Sabotage, Trouble};
 pub use hostile::Vice;
 pub use scenario::{Customer, Scenario};
-pub use sweep::{Trial, sweep};
+pub use sweep::{Trial, compare, sweep};
 pub use world::{Outcome, run};

@@ -34,34 +34,44 @@ impl Trial {
             Self::Large => run(&Scenario::large(seed).with_faults(), trace),
             Self::Hostile => {
                 let calm = Scenario::calm(seed);
-                let without = median_run(&calm, false)?;
-                let with = median_run(&calm.with_hostile_members(), trace)?;
-                with.costs_little_more_than(&without).map(|()| with)
+                compare(&calm, &calm.clone().with_hostile_members(), trace)
             }
         }
     }
 }
 
-/// The scenario's outcome, with each console's median time over the [`DELAYS`].
-fn median_run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
+/// Runs both scenarios, and checks that the honest consoles take hardly longer in the `troubled` one:
+/// their median runs against each other, and every troubled run against their slowest calm ones.
+pub fn compare(calm: &Scenario, troubled: &Scenario, trace: bool) -> Result<Outcome, Breach> {
+    let (without, with) = (delayed_runs(calm, false)?, delayed_runs(troubled, trace)?);
+    let (median, slowest) = (ranked(&with, DELAYS.len() / 2), ranked(&without, DELAYS.len() - 1));
+    median.costs_little_more_than(&ranked(&without, DELAYS.len() / 2))?;
+    with.iter().try_for_each(|run| run.costs_little_more_than(&slowest))?;
+    Ok(median)
+}
+
+fn delayed_runs(scenario: &Scenario, trace: bool) -> Result<Vec<Outcome>, Breach> {
     let delayed = |delay: Duration| {
         let mut scenario = scenario.clone();
         scenario.customers.iter_mut().for_each(|customer| customer.arrives += delay);
         run(&scenario, trace)
     };
-    let mut runs = DELAYS.into_iter().map(delayed).collect::<Result<Vec<_>, _>>()?;
-    let median = |console: usize| {
+    DELAYS.into_iter().map(delayed).collect()
+}
+
+/// The first run, with each console's time replaced by its `rank`th shortest of all the runs.
+fn ranked(runs: &[Outcome], rank: usize) -> Outcome {
+    let time = |console: usize| {
         let mut times: Vec<_> = runs.iter().map(|run| run.took[console]).collect();
         times.sort_unstable();
-        times[times.len() / 2]
+        times[rank]
     };
-    let took = (0..scenario.customers.len()).map(median).collect();
-    Ok(Outcome { took, ..runs.swap_remove(0) })
+    Outcome { took: (0..runs[0].took.len()).map(time).collect(), ..runs[0].clone() }
 }
 
 impl Outcome {
     /// Checks that the honest consoles took hardly longer in this run than in `without`.
-    pub fn costs_little_more_than(&self, without: &Self) -> Result<(), Breach> {
+    fn costs_little_more_than(&self, without: &Self) -> Result<(), Breach> {
         let within = |who: String, (factor, slack): (f64, Duration), with, without: Duration| {
             let little = with <= without.mul_f64(factor) + slack;
             little.then_some(()).ok_or(Breach::HostileCost { who, with, without })

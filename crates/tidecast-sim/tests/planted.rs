@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidecast_sim::{Breach, Fault, Sabotage, Scenario, Trouble, run};
+use tidecast_sim::{Breach, Fault, Sabotage, Scenario, Trouble, compare, run};
 
 /// Six like consoles that take half a minute, one of them revoked, on a lone edge
 /// with room for five, and for four on channels.
@@ -73,6 +73,5 @@ fn a_connection_that_is_never_forgotten() {
 fn a_crowd_that_is_slowed() {
     let calm = Scenario::steady(1, 2);
     let flooded = Scenario { forged_share: 1.0, ..calm.clone() };
-    let cost = run(&flooded, false).unwrap().costs_little_more_than(&run(&calm, false).unwrap());
-    assert!(matches!(cost, Err(Breach::HostileCost { .. })));
+    assert!(matches!(compare(&calm, &flooded, false), Err(Breach::HostileCost { .. })));
 }
