@@ -87,6 +87,23 @@ this was the cause of its failure: the mix had passed before, and this machine w
 Several mixes took more by unicast than on 16d3b74: 13.6% for 5.3% in `long-night`, and 10.5% for 3.3% in `one-street`. No mix
 failed for it. d5a402d, which came after the build, keeps cheap unicast for titles with few takers, and was not in this run.
 
+## The run on d5a402d
+
+`audit/run` was run once on that fix, with no mix changed, at a load average of up to 21 on 32 cores that a 5,000-console
+scenario shared. **All 18 mixes, both drills and the audit's own tests were clean**: 1.4 million packets, and no void run.
+The standard scenarios were not captured again. From there to e008b84, only docs and `tidecast-sim` change, and no other crate
+depends on that one.
+
+| Worst case | On d5a402d | On 145248a | Limit |
+|---|---|---|---|
+| Silence | 7.32 s in `one-street`; 7.18 in `lossy`, 6.81 in `starved` | 6.88 s | 10 s |
+| Gap at a failover | 0.53 s in `bounce`; 0.50 in `many-down` | 0.52 s | 1 s |
+| Lockout on the wire, with a quorum | 18.78 s in `one-street` | 18.95 s | 19 s |
+
+Unicast's share fell in 15 mixes: from 13.6% to 6.0% in `long-night`, and from 10.5% to 3.1% in `one-street`. The other three
+stayed at 0.2%. The highest is still `far-and-lossy`, at 30%. This is the second clean `many-down` since fee721d, both
+at far less load than its failure.
+
 ## Is the median of three as strict?
 
 The simulation's hostile trial [went from one run a side to each console's median of three](hostile-members.md#the-check-was-partly-wrong).
@@ -102,8 +119,17 @@ To check that, all six runs' times were printed for seeds 0 to 1,999, and each r
 
 So the old rule was wrong: it fails with no hostile member, and one console's luck tips 1664. The new one catches the real
 cost, but is less strict. Besides a cost in one run of three, it misses one that is in every run and hits a different console each
-time, since the mean is taken after the medians. The last row's rule has neither hole, and needs no more runs. Also, the
-planted slowdown in `tests/planted.rs` does not pass through the medians.
+time, since the mean is taken after the medians. The last row's rule has neither hole, and needs no more runs.
+
+Since e008b84 the trial applies both of the last two rules, with the bounds and seeds unchanged, so both holes are closed. The
+planted slowdown in `tests/planted.rs` now goes through the trial's own `compare`, and is caught. Two small differences remain:
+
+- **The bound on the mean is a little looser than the last row's.** That row starts from the largest of the three honest runs'
+  means. `compare` starts from the mean of each console's slowest time, which is never less. On the recorded times of the 2,000
+  seeds, that raises the limit by 0.03% at the median, 2.0% at p99 and 5.3% at most, and changes no verdict on either build.
+  The bound on each console is the same.
+- **No test needs the new rule by itself.** The planted slowdown is in all three runs, and the test accepts a breach from either
+  rule. A cost planted in just one run would show that the new one works.
 
 ## Choices
 
