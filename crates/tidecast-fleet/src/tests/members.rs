@@ -25,13 +25,19 @@ async fn add(cluster: &mut Cluster, edge: u16) {
     assert_eq!(cluster.catalogue(0).edges[&id], spec.console_address);
 }
 
-#[tokio::test]
-async fn a_fleet_grows_from_one_edge_and_outlives_its_founders_disk() {
+/// A fleet that edge 0 founded alone and that grew to three, with edge 0 stopped.
+async fn grown_without_its_founder() -> Cluster {
     let mut cluster = Cluster::start(1).await;
     cluster.publish(0).await.unwrap();
     add(&mut cluster, 1).await;
     add(&mut cluster, 2).await;
     cluster.stop([0]).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_fleet_grows_from_one_edge_and_outlives_its_founders_disk() {
+    let mut cluster = grown_without_its_founder().await;
     cluster.publish(2).await.unwrap();
 
     // Its config still lists only itself.
@@ -42,11 +48,7 @@ async fn a_fleet_grows_from_one_edge_and_outlives_its_founders_disk() {
 
 #[tokio::test]
 async fn a_founder_with_an_empty_disk_waits_for_a_fleet_that_is_slow_to_find_it() {
-    let mut cluster = Cluster::start(1).await;
-    cluster.publish(0).await.unwrap();
-    add(&mut cluster, 1).await;
-    add(&mut cluster, 2).await;
-    cluster.stop([0]).await;
+    let mut cluster = grown_without_its_founder().await;
     cluster.wipe(&[0]);
     let pauses = [cluster.pause(1).await, cluster.pause(2).await];
     cluster.run([0]).await;
