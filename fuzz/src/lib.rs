@@ -6,9 +6,9 @@ use std::sync::LazyLock;
 
 use arbitrary::Arbitrary;
 use tidecast_net::Network;
-use tidecast_proto::catalogue::Provider;
-use tidecast_proto::layout::Layout;
-use tidecast_proto::proof::{ProvenBlock, lone_block_hash, prove_all};
+use tidecast_wire::catalogue::Provider;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::proof::{ProvenBlock, lone_block_hash, prove_all};
 use tidecast_trust::{EdgeSpec, FleetDir, FleetSpec};
 
 /// A change to valid bytes.

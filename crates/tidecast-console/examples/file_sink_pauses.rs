@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use tidecast_console::{FileSink, Layout, ProvenBlock, Sink};
-use tidecast_proto::proof::{lone_block_hash, prove_all};
+use tidecast_wire::proof::{lone_block_hash, prove_all};
 
 const LENGTH: usize = 1 << 30;
 const STRIPES: usize = 8;

@@ -3,7 +3,7 @@
 use std::io;
 
 use tidecast_net::{Socket, now};
-use tidecast_proto::console::{self, Output, Settings};
+use tidecast_receiver::{self as console, Output, Settings};
 
 use crate::edge_link::EdgeLink;
 use crate::intake::Intake;

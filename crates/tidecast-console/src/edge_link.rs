@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use tidecast_link::{Arrival, ClientConfig, Link, LinkEvent, Port, client_config};
 use tidecast_net::{Datagram, Socket, now};
-use tidecast_proto::console::{Call, Dialer, Download, HANDSHAKE_PATIENCE};
-use tidecast_proto::message::{Notice, ToEdge};
-use tidecast_proto::time::Time;
+use tidecast_quic::{Arrival, ClientConfig, Link, LinkEvent, Port, client_config};
+use tidecast_receiver::{Call, Dialer, Download, HANDSHAKE_PATIENCE};
 use tidecast_trust::{ConsoleProfile, FLEET_SERVER_NAME};
+use tidecast_wire::message::{Notice, ToEdge};
+use tidecast_wire::time::Time;
 
 use crate::Event;
 

@@ -5,7 +5,7 @@
 use std::mem;
 use std::time::Duration;
 
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 /// Well inside the 25 ms by which QUIC lets an acknowledgement be late.
 const LONGEST: Duration = Duration::from_millis(10);

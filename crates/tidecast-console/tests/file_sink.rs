@@ -11,7 +11,7 @@ use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use tempfile::TempDir;
 use tidecast_console::{FileSink, Layout, ProvenBlock, Sink, SinkError};
-use tidecast_proto::proof::{lone_block_hash, prove_all};
+use tidecast_wire::proof::{lone_block_hash, prove_all};
 
 const BLOCK: usize = 1 << 14;
 

@@ -16,13 +16,13 @@ use std::{env, fs, thread};
 
 use tidecast_console::{BlockSet, Download, Layout, Options, ProvenBlock, Sink, SinkError};
 use tidecast_edge::admin::{Client, PublishOptions};
-use tidecast_link::{Arrival, Link, LinkEvent, Port, client_config};
 use tidecast_net::{Network, Socket, now};
-use tidecast_proto::catalogue::{EPOCH_LENGTH, Provider};
-use tidecast_proto::frame::{self, Frame};
-use tidecast_proto::ids::{ChannelId, EdgeId, Name};
-use tidecast_proto::message::{Message, Notice, Report, Request, ToEdge};
+use tidecast_quic::{Arrival, Link, LinkEvent, Port, client_config};
 use tidecast_trust::{EdgeConfig, EdgeSpec, FLEET_SERVER_NAME, FleetDir, FleetSpec};
+use tidecast_wire::catalogue::{EPOCH_LENGTH, Provider};
+use tidecast_wire::frame::{self, Frame};
+use tidecast_wire::ids::{ChannelId, EdgeId, Name};
+use tidecast_wire::message::{Message, Notice, Report, Request, ToEdge};
 
 type Outcome<T> = Result<T, Box<dyn Error>>;
 

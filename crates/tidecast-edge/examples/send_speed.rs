@@ -17,18 +17,18 @@ use std::{env, thread};
 use rustix::time::{ClockId, clock_gettime};
 use tidecast_edge::{Fingerprints, Shelf, Stats};
 use tidecast_net::{Attachment, Network, Socket, udp};
-use tidecast_proto::catalogue::{Catalogue, Epoch, Provider, Title};
-use tidecast_proto::descriptor::reference_digest;
-use tidecast_proto::edge::heartbeat::{self, Item};
-use tidecast_proto::edge::{Air, Blocks, Hub, Limits, Moment, Station};
-use tidecast_proto::ids::EdgeId;
-use tidecast_proto::keys::ChannelKey;
-use tidecast_proto::layout::IP_UDP_OVERHEAD;
-use tidecast_proto::plan;
-use tidecast_proto::secret::Secret;
-use tidecast_proto::time::{FleetTime, Time};
+use tidecast_sender::heartbeat::{self, Item};
+use tidecast_sender::plan;
+use tidecast_sender::{Air, Blocks, Hub, Limits, Moment, Station};
 use tidecast_store::Store;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
+use tidecast_wire::catalogue::{Catalogue, Epoch, Provider, Title};
+use tidecast_wire::descriptor::reference_digest;
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::keys::ChannelKey;
+use tidecast_wire::layout::IP_UDP_OVERHEAD;
+use tidecast_wire::secret::Secret;
+use tidecast_wire::time::{FleetTime, Time};
 
 type Outcome<T> = Result<T, Box<dyn Error>>;
 

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tidecast_fleet::Fleet;
-use tidecast_proto::catalogue::Catalogue;
-use tidecast_proto::edge::{Hub, Moment};
+use tidecast_sender::{Hub, Moment};
 use tidecast_store::Store;
+use tidecast_wire::catalogue::Catalogue;
 use tokio::sync::watch;
 
 use crate::{Fingerprints, Stats};

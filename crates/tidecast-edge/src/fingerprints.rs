@@ -7,9 +7,9 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use lru::LruCache;
-use tidecast_proto::ids::BlockIndex;
-use tidecast_proto::layout::Layout;
-use tidecast_proto::proof::ProvenBlock;
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::proof::ProvenBlock;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// At most 50 MB, for what 12 Gbit/s of channels pass in over 5 s.

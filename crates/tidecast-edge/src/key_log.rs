@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use tidecast_proto::keys::{CHANNEL_SUITE, ChannelKey};
+use tidecast_wire::keys::{CHANNEL_SUITE, ChannelKey};
 
 pub(crate) struct KeyLog(File);
 

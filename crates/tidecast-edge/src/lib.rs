@@ -17,4 +17,4 @@ mod switchboard;
 pub use fingerprints::Fingerprints;
 pub use run::{Error, run};
 pub use shelf::Shelf;
-pub use tidecast_proto::edge::stats::{self, Stats, StatsSnapshot};
+pub use tidecast_sender::stats::{self, Stats, StatsSnapshot};

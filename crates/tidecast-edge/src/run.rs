@@ -8,9 +8,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use tidecast_fleet::Fleet;
-use tidecast_link::{Port, server_config};
 use tidecast_net::Socket;
-use tidecast_proto::edge::{Hub, Limits, Station};
+use tidecast_quic::{Port, server_config};
+use tidecast_sender::{Hub, Limits, Station};
 use tidecast_store::Store;
 use tidecast_trust::EdgeConfig;
 use tokio::net::TcpListener;
@@ -146,7 +146,7 @@ fn start_shards(config: &EdgeConfig, context: &Context) -> Result<Vec<Thread>, E
 fn start_sender(
     config: &EdgeConfig,
     context: &Context,
-    heartbeats: tokio::sync::mpsc::Receiver<(tidecast_proto::ids::EdgeId, bytes::Bytes)>,
+    heartbeats: tokio::sync::mpsc::Receiver<(tidecast_wire::ids::EdgeId, bytes::Bytes)>,
 ) -> Result<Thread, Error> {
     let source = config.console_address.ip();
     let socket = Socket::sender(&config.network, source)

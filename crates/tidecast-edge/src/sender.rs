@@ -7,10 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidecast_fleet::Fleet;
 use tidecast_net::{Socket, now};
-use tidecast_proto::edge::{Air, Station};
-use tidecast_proto::ids::EdgeId;
-use tidecast_proto::keys::ChannelKey;
-use tidecast_proto::time::Time;
+use tidecast_sender::{Air, Station};
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::keys::ChannelKey;
+use tidecast_wire::time::Time;
 use tokio::sync::mpsc;
 
 use crate::context::{Context, View};

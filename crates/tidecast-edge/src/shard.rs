@@ -6,13 +6,13 @@ use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
-use tidecast_link::{Arrival, Incoming, LinkEvent, Port, shard_of};
 use tidecast_net::{Socket, Waker, now};
-use tidecast_proto::edge::{Desk, Seat};
-use tidecast_proto::message::{Message, Request};
-use tidecast_proto::pacer::Pacer;
-use tidecast_proto::refusal::Refusal;
-use tidecast_proto::time::Time;
+use tidecast_quic::{Arrival, Incoming, LinkEvent, Port, shard_of};
+use tidecast_sender::{Desk, Seat};
+use tidecast_wire::message::{Message, Request};
+use tidecast_wire::pacer::Pacer;
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
 
 use crate::context::{Context, View};
 use crate::shelf::Shelf;

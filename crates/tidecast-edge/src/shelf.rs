@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use lru::LruCache;
-use tidecast_proto::edge::Blocks;
-use tidecast_proto::ids::BlockIndex;
-use tidecast_proto::layout::Layout;
-use tidecast_proto::proof::ProvenBlock;
+use tidecast_sender::Blocks;
 use tidecast_store::Store;
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::proof::ProvenBlock;
 
 use crate::fingerprints::{Fingerprints, Prints};
 

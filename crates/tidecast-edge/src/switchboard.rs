@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use tidecast_fleet::Fleet;
-use tidecast_link::Link;
-use tidecast_proto::edge::{Lines, Seat};
-use tidecast_proto::ids::ConsoleId;
-use tidecast_proto::message::ToConsole;
-use tidecast_proto::proof::ProvenBlock;
+use tidecast_quic::Link;
+use tidecast_sender::{Lines, Seat};
 use tidecast_trust::TokenVerifier;
+use tidecast_wire::ids::ConsoleId;
+use tidecast_wire::message::ToConsole;
+use tidecast_wire::proof::ProvenBlock;
 
 pub(crate) struct Switchboard {
     jacks: Vec<Option<Box<Jack>>>,

@@ -11,7 +11,7 @@ use tidecast_fabric::{
     Counters, Fabric, Line, LineKind, Link, Node, Options, Topology, edge_address,
 };
 use tidecast_net::{Socket, now};
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 const PAYLOAD: usize = 1420;
 const PACKET_BITS: f64 = (PAYLOAD + 28) as f64 * 8.0;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 use crate::address::edge_of;
 use crate::node::batch::{Batch, Origin, Packet};

@@ -16,10 +16,10 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::{AdminConnection, Fleet, FleetStatus, Service, admin_connect, rpc};
 use tidecast_net::{Network, now};
-use tidecast_proto::catalogue::Provider;
-use tidecast_proto::ids::EdgeId;
-use tidecast_proto::time::Time;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
+use tidecast_wire::catalogue::Provider;
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
 use tokio::time::sleep;
 
 const BULK_CHUNKS: usize = 2048;

@@ -7,7 +7,7 @@ use std::sync::RwLock;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidecast_proto::time::{FleetTime, Time};
+use tidecast_wire::time::{FleetTime, Time};
 
 /// Two machines' clocks drift apart by less than one part in this many.
 const DRIFT: u32 = 5000;

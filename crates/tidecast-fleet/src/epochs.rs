@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use rand::rngs::OsRng;
 use rand::{Rng, TryRngCore};
-use tidecast_proto::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Epoch};
-use tidecast_proto::secret::Secret;
-use tidecast_proto::time::FleetTime;
+use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Epoch};
+use tidecast_wire::secret::Secret;
+use tidecast_wire::time::FleetTime;
 use tokio::time::{sleep, timeout};
 
 use crate::clock::{Era, TimedReading};

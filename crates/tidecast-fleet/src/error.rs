@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use tidecast_proto::catalogue::MAX_CHANNELS;
-use tidecast_proto::ids::{EdgeId, Name, ObjectId};
+use tidecast_wire::catalogue::MAX_CHANNELS;
+use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 
 use crate::log::state::{MAX_REVOKED, MAX_TITLES};
 

@@ -5,10 +5,10 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use quinn::{RecvStream, SendStream};
-use tidecast_proto::catalogue::{Catalogue, Title};
-use tidecast_proto::ids::{ConsoleId, EdgeId, Name};
-use tidecast_proto::time::{FleetTime, Time};
 use tidecast_trust::{EdgeConfig, Peer};
+use tidecast_wire::catalogue::{Catalogue, Title};
+use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
+use tidecast_wire::time::{FleetTime, Time};
 use tokio::sync::watch;
 use tokio::time::timeout;
 

@@ -9,8 +9,8 @@ use openraft::EntryPayload;
 use openraft::raft::{SnapshotResponse, StreamAppendResult, VoteResponse};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidecast_proto::ids::EdgeId;
-use tidecast_proto::time::Time;
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
 
 use crate::clock::{Clock, Reading, TimedReading};
 use crate::leader::Change;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use openraft::ReadPolicy;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidecast_proto::ids::EdgeId;
+use tidecast_wire::ids::EdgeId;
 use tokio::time::{sleep, timeout};
 
 use crate::log::state::{Command, Outcome};

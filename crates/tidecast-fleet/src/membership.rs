@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use openraft::rt::WatchReceiver;
 use openraft::{ChangeMembers, RaftMetrics};
-use tidecast_proto::ids::EdgeId;
+use tidecast_wire::ids::EdgeId;
 use tokio::time::{Instant, sleep};
 
 use crate::Rejection;

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use openraft::rt::WatchReceiver;
 use openraft::{RaftMetrics, ServerState};
-use tidecast_proto::ids::EdgeId;
 use tidecast_trust::EdgeConfig;
+use tidecast_wire::ids::EdgeId;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;

@@ -8,8 +8,8 @@ use openraft::raft::{SnapshotResponse, StreamAppendError, StreamAppendResult};
 use quinn::SendStream;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidecast_proto::ids::EdgeId;
-use tidecast_proto::time::Time;
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tidecast_proto::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
-use tidecast_proto::ids::ConsoleId;
+use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
+use tidecast_wire::ids::ConsoleId;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 

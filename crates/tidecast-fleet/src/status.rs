@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use openraft::Instant;
 use serde::{Deserialize, Serialize};
-use tidecast_proto::ids::EdgeId;
+use tidecast_wire::ids::EdgeId;
 
 use crate::log::LEADER_LEASE;
 use crate::node::Node;

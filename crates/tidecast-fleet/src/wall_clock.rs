@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use tidecast_proto::ids::EdgeId;
-use tidecast_proto::time::Time;
 use tidecast_trust::EdgeConfig;
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
 
 /// How long a reading of this edge's own wall clock is carried forward by the boot clock.
 const OWN_READING_LASTS: Duration = Duration::from_millis(200);

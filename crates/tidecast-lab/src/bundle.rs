@@ -10,9 +10,9 @@ use std::path::Path;
 
 use tidecast_fabric::edge_address;
 use tidecast_net::Network;
-use tidecast_proto::ids::EdgeId;
 use tidecast_report::Scenario;
 use tidecast_trust::{EdgeSpec, FleetDir, FleetSpec};
+use tidecast_wire::ids::EdgeId;
 
 use crate::error::{At, Error};
 

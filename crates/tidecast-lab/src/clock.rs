@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use tidecast_net::now;
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 use crate::error::Error;
 

@@ -5,10 +5,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tidecast_proto::layout::Layout;
-use tidecast_proto::plan;
 use tidecast_report::scenario::{Action, Disk};
 use tidecast_report::{ObjectBytes, Scenario};
+use tidecast_sender::plan;
+use tidecast_wire::layout::Layout;
 
 use crate::error::{At, Error, cannot};
 

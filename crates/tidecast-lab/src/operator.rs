@@ -5,9 +5,9 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use tidecast_edge::admin::{self, Client, Health, PublishOptions, Status};
-use tidecast_proto::ids::ConsoleId;
 use tidecast_report::scenario::Object;
 use tidecast_trust::FleetDir;
+use tidecast_wire::ids::ConsoleId;
 
 use crate::error::{Error, cannot};
 use crate::objects::Source;

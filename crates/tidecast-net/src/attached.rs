@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, recv, sendmsg_addr};
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 use crate::frame::{
     ANY_LINE, Entry, Gaps, Header, Join, Kind, MAX_GROUPS, MAX_PAYLOAD, MAX_SOURCES, Malformed,

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 pub use ports::FreePorts;
 pub use socket::{Datagram, Socket, SocketCounters};

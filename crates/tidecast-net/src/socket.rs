@@ -3,7 +3,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 use crate::attached::AttachedSocket;
 use crate::kernel::KernelSocket;

@@ -7,11 +7,11 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::{Duration, Instant};
 
-use tidecast_proto::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
-use tidecast_proto::packet::{HEADER_LEN, NUMBER_AT};
-use tidecast_proto::secret::Secret;
-use tidecast_proto::time::Time;
 use tidecast_report::{Cast, Checker, ObjectBytes, Scenario};
+use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
+use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT};
+use tidecast_wire::secret::Secret;
+use tidecast_wire::time::Time;
 
 const SYMBOL: u64 = 1400;
 const SYMBOLS_PER_BLOCK: u64 = 188;

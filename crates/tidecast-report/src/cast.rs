@@ -4,7 +4,7 @@ use std::iter;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidecast_proto::ids::ConsoleId;
+use tidecast_wire::ids::ConsoleId;
 
 use crate::scenario::{Crowd, LinkCopy, Scenario, Shape, share_of};
 use crate::seeded::Seeded;

@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidecast_proto::catalogue::EPOCH_LENGTH;
-use tidecast_proto::ids::ChannelId;
+use tidecast_wire::catalogue::EPOCH_LENGTH;
+use tidecast_wire::ids::ChannelId;
 
 /// Gaps that are kept however short they are.
 const ALWAYS_KEPT: usize = 4;

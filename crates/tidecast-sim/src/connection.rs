@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidecast_proto::message::{Addition, Message};
-use tidecast_proto::time::Time;
-use tidecast_proto::varint::WireError;
+use tidecast_wire::message::{Addition, Message};
+use tidecast_wire::time::Time;
+use tidecast_wire::varint::WireError;
 
 const SEGMENT_BYTES: usize = 1415;
 const HEADER_BYTES: usize = 37;

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use tidecast_proto::block_set::BlockSet;
-use tidecast_proto::console::{Download, Event, Output, Settings};
-use tidecast_proto::message::{MAX_NOTICE_LEN, Message, Notice};
-use tidecast_proto::refusal::Refusal;
-use tidecast_proto::time::Time;
+use tidecast_receiver::{Download, Event, Output, Settings};
+use tidecast_wire::block_set::BlockSet;
+use tidecast_wire::message::{MAX_NOTICE_LEN, Message, Notice};
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
 
 use crate::edge_link::{EdgeLink, News};
 use crate::network::{Arrival, v4};

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use tidecast_fabric::edge_address;
-use tidecast_proto::console::{Call, Dialer, HANDSHAKE_PATIENCE};
-use tidecast_proto::message::ToEdge;
-use tidecast_proto::time::Time;
+use tidecast_receiver::{Call, Dialer, HANDSHAKE_PATIENCE};
+use tidecast_wire::message::ToEdge;
+use tidecast_wire::time::Time;
 
 use crate::connection::{Body, Connection, Lane, Packet, TIMEOUT};
 use crate::network::Network;

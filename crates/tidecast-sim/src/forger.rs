@@ -2,10 +2,10 @@
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use tidecast_proto::catalogue::Title;
-use tidecast_proto::descriptor::{Descriptor, Numbering, USABLE_SYMBOLS};
-use tidecast_proto::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
-use tidecast_proto::packet::{HEADER_LEN, NUMBER_AT, Sealer};
+use tidecast_wire::catalogue::Title;
+use tidecast_wire::descriptor::{Descriptor, Numbering, USABLE_SYMBOLS};
+use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
+use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT, Sealer};
 
 use crate::Scenario;
 use crate::check::Sealed;

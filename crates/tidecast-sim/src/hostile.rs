@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use tidecast_proto::frame::{self, ChannelState, Frame, Reason};
-use tidecast_proto::ids::{ChannelId, ChannelIndex};
-use tidecast_proto::message::{
+use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
+use tidecast_wire::ids::{ChannelId, ChannelIndex};
+use tidecast_wire::message::{
     Fetch, LOSS_BUCKETS, MAX_FETCHES, MAX_NOTICE_LEN, Message, Notice, Offer, Report, Request,
     ToEdge,
 };
-use tidecast_proto::numbering::Numbering;
-use tidecast_proto::time::Time;
+use tidecast_wire::numbering::Numbering;
+use tidecast_wire::time::Time;
 
 use crate::Scenario;
 use crate::connection::Lane;
@@ -124,7 +124,7 @@ impl Hostile {
                     *session = Some(Session { offer, channels, sequence, states, fetches });
                 }
                 (Message::Own(Notice::Refused { reason, .. }), _) => {
-                    refused |= reason != tidecast_proto::refusal::Refusal::Busy;
+                    refused |= reason != tidecast_wire::refusal::Refusal::Busy;
                 }
                 (Message::Own(Notice::Announced { id, channel, .. }), Some(session)) => {
                     session.channels.insert(channel, id);

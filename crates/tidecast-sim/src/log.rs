@@ -9,10 +9,10 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_fabric::edge_address;
-use tidecast_proto::catalogue::{Catalogue, EPOCH_LEAD, EPOCH_LENGTH, Epoch, Title};
-use tidecast_proto::ids::EdgeId;
-use tidecast_proto::secret::Secret;
-use tidecast_proto::time::{FleetTime, Time};
+use tidecast_wire::catalogue::{Catalogue, EPOCH_LEAD, EPOCH_LENGTH, Epoch, Title};
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::secret::Secret;
+use tidecast_wire::time::{FleetTime, Time};
 
 use crate::object::title_name;
 use crate::world::Surroundings;

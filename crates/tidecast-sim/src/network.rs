@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_fabric::{Household, LineKind, edge_address};
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 use crate::Scenario;
 use crate::connection::Packet;

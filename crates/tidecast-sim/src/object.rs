@@ -5,13 +5,13 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
-use tidecast_proto::catalogue::Title;
-use tidecast_proto::descriptor::reference_digest;
-use tidecast_proto::ids::{EdgeId, Name};
-use tidecast_proto::layout::Layout;
-use tidecast_proto::plan;
-use tidecast_proto::proof::{ProvenBlock, lone_block_hash, prove_all};
-use tidecast_proto::secret::Secret;
+use tidecast_sender::plan;
+use tidecast_wire::catalogue::Title;
+use tidecast_wire::descriptor::reference_digest;
+use tidecast_wire::ids::{EdgeId, Name};
+use tidecast_wire::layout::Layout;
+use tidecast_wire::proof::{ProvenBlock, lone_block_hash, prove_all};
+use tidecast_wire::secret::Secret;
 
 use crate::Scenario;
 

@@ -6,8 +6,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tidecast_fabric::LineKind;
-use tidecast_proto::catalogue::Provider;
-use tidecast_proto::edge::Limits;
+use tidecast_sender::Limits;
+use tidecast_wire::catalogue::Provider;
 
 use crate::{Fault, Sabotage, Vice};
 

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use tidecast_proto::edge::{Blocks, Desk, Lines, Moment, Seat};
-use tidecast_proto::frame::Frame;
-use tidecast_proto::ids::ConsoleId;
-use tidecast_proto::message::{MAX_REQUEST_LEN, Message, Request, ToConsole};
-use tidecast_proto::proof::ProvenBlock;
-use tidecast_proto::refusal::Refusal;
+use tidecast_sender::{Blocks, Desk, Lines, Moment, Seat};
+use tidecast_wire::frame::Frame;
+use tidecast_wire::ids::ConsoleId;
+use tidecast_wire::message::{MAX_REQUEST_LEN, Message, Request, ToConsole};
+use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::refusal::Refusal;
 
 use crate::Sabotage;
 use crate::check::Party;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidecast_fabric::Change;
-use tidecast_proto::edge::stats::StatsSnapshot;
-use tidecast_proto::time::Time;
+use tidecast_sender::stats::StatsSnapshot;
+use tidecast_wire::time::Time;
 
 use crate::check::Checks;
 use crate::console::{Console, Fate};

@@ -7,9 +7,9 @@
 use std::error::Error;
 use std::time::Instant;
 
-use tidecast_proto::layout::BLOCK_LOG2;
 use tidecast_store::{Store, import};
 use tidecast_trust::EdgeConfig;
+use tidecast_wire::layout::BLOCK_LOG2;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);

@@ -2,8 +2,8 @@
 
 use std::sync::{Mutex, MutexGuard};
 
-use tidecast_proto::block_set::BlockSet;
-use tidecast_proto::ids::BlockIndex;
+use tidecast_wire::block_set::BlockSet;
+use tidecast_wire::ids::BlockIndex;
 use tokio::sync::Notify;
 
 #[derive(Debug)]

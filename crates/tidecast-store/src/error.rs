@@ -3,8 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use tidecast_proto::ids::BlockIndex;
-use tidecast_proto::layout::LayoutError;
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::LayoutError;
 
 /// Why an object could not be stored or passed on.
 #[derive(Debug, thiserror::Error)]

@@ -8,9 +8,9 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 
 use rustix::buffer::spare_capacity;
 use rustix::fs::Advice;
-use tidecast_proto::ids::BlockIndex;
-use tidecast_proto::layout::Layout;
-use tidecast_proto::proof::ProvenBlock;
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::proof::ProvenBlock;
 
 use crate::ReadError;
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidecast_proto::ids::BlockIndex;
+use tidecast_wire::ids::BlockIndex;
 use tokio::time::sleep;
 
 use crate::peers::{Backoff, Peers};

@@ -8,8 +8,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::FallocateFlags;
-use tidecast_proto::ids::ObjectId;
-use tidecast_proto::layout::Layout;
+use tidecast_wire::ids::ObjectId;
+use tidecast_wire::layout::Layout;
 
 use crate::files::{Files, proof_offset, start_writeback, stored_bytes};
 use crate::{Error, index};

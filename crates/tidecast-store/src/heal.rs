@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures_util::future::join_all;
-use tidecast_proto::ids::BlockIndex;
+use tidecast_wire::ids::BlockIndex;
 use tokio::time::sleep;
 
 use crate::peers::{Backoff, Peers};

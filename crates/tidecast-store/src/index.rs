@@ -10,9 +10,9 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::thread;
 
-use tidecast_proto::ids::{BlockIndex, ObjectId};
-use tidecast_proto::layout::Layout;
-use tidecast_proto::proof::{Node, block_hash, level_above, lone_block_hash, root_hash};
+use tidecast_wire::ids::{BlockIndex, ObjectId};
+use tidecast_wire::layout::Layout;
+use tidecast_wire::proof::{Node, block_hash, level_above, lone_block_hash, root_hash};
 
 use crate::files::proof_offset;
 

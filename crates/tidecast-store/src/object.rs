@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidecast_proto::ids::BlockIndex;
-use tidecast_proto::layout::Layout;
-use tidecast_proto::proof::ProvenBlock;
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::proof::ProvenBlock;
 use tokio::sync::watch;
 
 use crate::damage::Damage;

@@ -14,8 +14,8 @@ use quinn::{RecvStream, SendStream};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::{Fleet, Service, rpc};
-use tidecast_proto::ids::{BlockIndex, EdgeId};
-use tidecast_proto::layout::Layout;
+use tidecast_wire::ids::{BlockIndex, EdgeId};
+use tidecast_wire::layout::Layout;
 use tokio::time::timeout;
 
 use crate::{Error, Store, StoredObject, blocking, transfer};

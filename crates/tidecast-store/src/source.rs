@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use quinn::SendStream;
-use tidecast_proto::ids::BlockIndex;
-use tidecast_proto::layout::Layout;
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
 
 use crate::files::Files;
 use crate::{Error, ReadError, index, transfer};

@@ -7,9 +7,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use quinn::{RecvStream, SendStream};
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::Fleet;
-use tidecast_proto::ids::{BlockIndex, EdgeId};
-use tidecast_proto::layout::Layout;
 use tidecast_trust::EdgeConfig;
+use tidecast_wire::ids::{BlockIndex, EdgeId};
+use tidecast_wire::layout::Layout;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
 

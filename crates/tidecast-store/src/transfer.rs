@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quinn::{RecvStream, SendStream};
-use tidecast_proto::ids::BlockIndex;
-use tidecast_proto::layout::Layout;
-use tidecast_proto::proof::ProvenBlock;
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::proof::ProvenBlock;
 use tokio::time::timeout;
 
 use crate::{Error, ReadError, StoredObject, blocking};

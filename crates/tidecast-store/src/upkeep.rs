@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_fleet::Fleet;
-use tidecast_proto::catalogue::{Catalogue, EPOCH_LEAD, EPOCH_LENGTH};
-use tidecast_proto::layout::Layout;
+use tidecast_wire::catalogue::{Catalogue, EPOCH_LEAD, EPOCH_LENGTH};
+use tidecast_wire::layout::Layout;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 

@@ -9,11 +9,11 @@ use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tempfile::TempDir;
 use tidecast_net::Network;
-use tidecast_proto::catalogue::Provider;
-use tidecast_proto::ids::EdgeId;
-use tidecast_proto::layout::{Layout, LayoutError, MAX_OBJECT_BYTES};
 use tidecast_store::{Error, ReadError, SourceFile, Store, import};
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
+use tidecast_wire::catalogue::Provider;
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::layout::{Layout, LayoutError, MAX_OBJECT_BYTES};
 
 const BLOCK_LOG2: u8 = 14;
 const BLOCK: usize = 1 << BLOCK_LOG2;

@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime};
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tidecast_net::Network;
-use tidecast_proto::catalogue::Provider;
-use tidecast_proto::ids::EdgeId;
+use tidecast_wire::catalogue::Provider;
+use tidecast_wire::ids::EdgeId;
 
 use crate::files::{folder_of, read_toml, write_toml};
 use crate::tls::{self, Identity};

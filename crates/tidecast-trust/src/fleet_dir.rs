@@ -15,8 +15,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidecast_net::Network;
-use tidecast_proto::catalogue::Provider;
-use tidecast_proto::ids::EdgeId;
+use tidecast_wire::catalogue::Provider;
+use tidecast_wire::ids::EdgeId;
 
 use crate::authority::{Signer, create_key};
 use crate::edge_config::check_peers;

@@ -1,7 +1,7 @@
 //! The `[provider]` table of a config: a [`Provider`] with its rates spelt in units.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tidecast_proto::catalogue::Provider;
+use tidecast_wire::catalogue::Provider;
 
 use crate::units::Rate;
 

@@ -1,7 +1,7 @@
 //! Who a certificate belongs to. The role is one of its DNS names.
 
 use rustls::pki_types::{CertificateDer, ServerName};
-use tidecast_proto::ids::EdgeId;
+use tidecast_wire::ids::EdgeId;
 
 /// The name in every edge's certificate, which consoles verify. Short, as each handshake has it.
 pub const FLEET_SERVER_NAME: &str = "tidecast";

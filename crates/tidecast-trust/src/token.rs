@@ -11,7 +11,7 @@ use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
-use tidecast_proto::ids::{ConsoleId, Name};
+use tidecast_wire::ids::{ConsoleId, Name};
 
 use crate::Error;
 use crate::authority::load_key;

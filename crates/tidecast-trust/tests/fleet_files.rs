@@ -9,8 +9,8 @@ use std::time::{Duration, SystemTime};
 
 use fixture::{edge, fleet, spec};
 use tidecast_net::Network;
-use tidecast_proto::ids::EdgeId;
 use tidecast_trust::{ConsoleProfile, EdgeConfig, FleetDir};
+use tidecast_wire::ids::EdgeId;
 
 fn private_keys_in(folder: &Path) -> Vec<String> {
     let mut names = Vec::new();

@@ -9,8 +9,8 @@ use fixture::fleet;
 use rustls::pki_types::{ServerName, UnixTime};
 use rustls::quic::{ClientConnection, Connection, ServerConnection, Space, Version};
 use rustls::{ClientConfig, ServerConfig};
-use tidecast_proto::ids::EdgeId;
 use tidecast_trust::{EdgeConfig, FLEET_SERVER_NAME, FleetDir, Role, edge_server_name, role_of};
+use tidecast_wire::ids::EdgeId;
 
 #[derive(Debug)]
 struct Handshake {

@@ -12,9 +12,9 @@ use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use tidecast_proto::ids::{ConsoleId, EdgeId};
 use tidecast_trust::units::{Rate, Shift, Size, Span, UnitError};
 use tidecast_trust::{EdgeConfig, MAX_TOKEN_LEN, TokenError, TokenIssuer, parse_toml, role_of};
+use tidecast_wire::ids::{ConsoleId, EdgeId};
 
 const HOUR: Duration = Duration::from_secs(3600);
 static ISSUER: LazyLock<TokenIssuer> = LazyLock::new(|| fleet().1.token_issuer().unwrap());

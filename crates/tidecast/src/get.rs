@@ -12,9 +12,9 @@ use tidecast_console::{
     Control, Download, Error, Event, FileSink, Name, Options, Progress, Refusal, SinkError,
 };
 use tidecast_net::Network;
-use tidecast_proto::ids::ConsoleId;
 use tidecast_trust::units::{Rate, Span};
 use tidecast_trust::{ConsoleProfile, FleetDir, read_text};
+use tidecast_wire::ids::ConsoleId;
 
 use crate::interrupt::Interrupt;
 use crate::logging::LogOptions;

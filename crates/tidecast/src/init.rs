@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use tidecast_net::Network;
-use tidecast_proto::catalogue::Provider;
 use tidecast_trust::units::Rate;
 use tidecast_trust::{EdgeSpec, FleetDir, FleetSpec};
+use tidecast_wire::catalogue::Provider;
 
 use crate::say;
 

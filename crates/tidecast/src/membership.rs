@@ -4,8 +4,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tidecast_edge::admin::Client;
 use tidecast_net::Network;
-use tidecast_proto::ids::EdgeId;
 use tidecast_trust::{EdgeSpec, FleetDir};
+use tidecast_wire::ids::EdgeId;
 
 use crate::init::Ports;
 use crate::{FleetOption, say};

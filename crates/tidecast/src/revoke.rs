@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::Args;
-use tidecast_proto::ids::ConsoleId;
+use tidecast_wire::ids::ConsoleId;
 
 use crate::{FleetOption, say};
 

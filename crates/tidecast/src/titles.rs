@@ -7,8 +7,8 @@ use clap::Args;
 use indicatif::DecimalBytes;
 use jiff::Timestamp;
 use tidecast_edge::admin::{PublishOptions, Stage, TitleStatus};
-use tidecast_proto::ids::Name;
 use tidecast_trust::units::Span;
+use tidecast_wire::ids::Name;
 
 use crate::meter::Meter;
 use crate::{FleetOption, print_json, print_table, say};

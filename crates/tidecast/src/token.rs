@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use clap::Args;
-use tidecast_proto::ids::ConsoleId;
 use tidecast_trust::units::Span;
+use tidecast_wire::ids::ConsoleId;
 
 use crate::{FleetOption, say};
 

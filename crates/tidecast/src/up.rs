@@ -13,8 +13,8 @@ use clap::Args;
 use tidecast_edge::admin::{Client, Health};
 use tidecast_fabric::{Fabric, Node, Options, Topology, edge_address};
 use tidecast_net::{FreePorts, Network};
-use tidecast_proto::catalogue::Provider;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec, Peer};
+use tidecast_wire::catalogue::Provider;
 
 use crate::children::{Children, this_program};
 use crate::interrupt::Interrupt;

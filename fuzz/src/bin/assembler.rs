@@ -3,10 +3,10 @@
 #![no_main]
 
 use tidecast_fuzz::BLOCKS;
-use tidecast_proto::assembler::{Added, Assembler, Origin};
-use tidecast_proto::erasure::encode;
-use tidecast_proto::packet::Symbol;
-use tidecast_proto::proof::ProvenBlock;
+use tidecast_wire::assembler::{Added, Assembler, Origin};
+use tidecast_wire::erasure::encode;
+use tidecast_wire::packet::Symbol;
+use tidecast_wire::proof::ProvenBlock;
 
 /// A `twist` other than zero makes a forgery. Says whether the block was finished.
 fn add(

@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use tidecast_proto::block_set::BlockSet;
+use tidecast_wire::block_set::BlockSet;
 
 libfuzzer_sys::fuzz_target!(|input: (u16, &[u8])| {
     let (capacity, bytes) = input;

@@ -5,10 +5,10 @@
 use std::sync::LazyLock;
 
 use tidecast_fuzz::BLOCKS;
-use tidecast_proto::ids::ChannelId;
-use tidecast_proto::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
-use tidecast_proto::packet::{HEADER_LEN, NUMBER_AT, Opener, symbol_of};
-use tidecast_proto::secret::Secret;
+use tidecast_wire::ids::ChannelId;
+use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
+use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT, Opener, symbol_of};
+use tidecast_wire::secret::Secret;
 
 const CHANNEL: ChannelId = ChannelId([0; 8]);
 static SECRET: LazyLock<Secret> = LazyLock::new(|| Secret::new([1; 32]));

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use tempfile::TempDir;
 use tidecast_fuzz::{Edit, edited, fleet_in};
-use tidecast_proto::ids::EdgeId;
+use tidecast_wire::ids::EdgeId;
 use tidecast_trust::{ConsoleProfile, EdgeConfig, FleetDir};
 
 static FLEET: LazyLock<(FleetDir, TempDir)> = LazyLock::new(|| {

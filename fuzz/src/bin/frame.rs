@@ -2,8 +2,8 @@
 
 #![no_main]
 
-use tidecast_proto::frame::Frame;
-use tidecast_proto::varint::Reader;
+use tidecast_wire::frame::Frame;
+use tidecast_wire::varint::Reader;
 
 libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
     let (kind, body) = input;

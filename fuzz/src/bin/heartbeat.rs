@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use tidecast_proto::edge::heartbeat::{decode, encode};
+use tidecast_sender::heartbeat::{decode, encode};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(items) = decode(bytes) {

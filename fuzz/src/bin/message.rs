@@ -4,7 +4,7 @@
 
 use std::fmt::Debug;
 
-use tidecast_proto::message::{Addition, MAX_NOTICE_LEN, Message, Notice, Request};
+use tidecast_wire::message::{Addition, MAX_NOTICE_LEN, Message, Notice, Request};
 
 fn read_all<Own: Addition + PartialEq + Debug>(mut stream: &[u8]) {
     while let Ok(Some(message)) = Message::<Own>::decode(&mut stream, MAX_NOTICE_LEN) {

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use datagram::{Datagram, Freshness};
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 // The module is private to its crate.
 #[allow(dead_code)]

@@ -5,7 +5,7 @@
 use std::fmt::{Debug, Display};
 use std::str::FromStr;
 
-use tidecast_proto::ids::Name;
+use tidecast_wire::ids::Name;
 use tidecast_trust::units::{Rate, Shift, Size, Span};
 
 fn round_trip<T: FromStr + Display + PartialEq + Debug>(text: &str) {

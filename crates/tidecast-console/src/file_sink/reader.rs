@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use tidecast_proto::ids::BlockIndex;
+use tidecast_wire::ids::BlockIndex;
 
 use crate::{BlockSet, Layout};
 

@@ -10,7 +10,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
-use tidecast_proto::ids::{BlockIndex, ObjectId};
+use tidecast_wire::ids::{BlockIndex, ObjectId};
 
 use crate::{BlockSet, Layout, ProvenBlock};
 

@@ -4,9 +4,9 @@ use std::path::Path;
 
 use futures_util::future::try_join_all;
 use serde::de::DeserializeOwned;
-use tidecast_proto::ids::{ConsoleId, EdgeId, Name};
-use tidecast_proto::layout::Layout;
 use tidecast_trust::{FleetDir, Peer};
+use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
+use tidecast_wire::layout::Layout;
 use tokio::runtime::{Builder, Runtime};
 
 use super::link::{ask_all, ask_edge, ask_fleet};

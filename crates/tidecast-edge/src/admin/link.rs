@@ -9,8 +9,8 @@ use futures_util::stream::FuturesUnordered;
 use quinn::{RecvStream, SendStream};
 use serde::de::DeserializeOwned;
 use tidecast_fleet::{AdminConnection, Service, admin_connect, rpc};
-use tidecast_proto::ids::EdgeId;
 use tidecast_trust::FleetDir;
+use tidecast_wire::ids::EdgeId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Error;

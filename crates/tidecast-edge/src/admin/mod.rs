@@ -17,7 +17,7 @@ pub use publish::{Progress, Published, Stage};
 pub use report::{EdgeReport, Health, TitleStatus};
 pub use server::serve;
 pub use status::{EdgeStatus, Status};
-use tidecast_proto::ids::{EdgeId, Name, ObjectId};
+use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 
 /// Why a command failed.
 #[derive(Debug, thiserror::Error)]

@@ -1,9 +1,9 @@
 //! What admin commands and edges say to each other: one request and its answer on each stream.
 
 use serde::{Deserialize, Serialize};
-use tidecast_proto::ids::{BlockIndex, ConsoleId, EdgeId, Name};
-use tidecast_proto::layout::Layout;
 use tidecast_trust::Peer;
+use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name};
+use tidecast_wire::layout::Layout;
 
 /// Every request is safe to repeat. Each comment names the `T` of its [`Answer`].
 #[derive(Debug, Serialize, Deserialize)]

@@ -10,10 +10,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde::Serialize;
-use tidecast_proto::ids::Name;
-use tidecast_proto::layout::Layout;
 use tidecast_store::SourceFile;
 use tidecast_trust::FleetDir;
+use tidecast_wire::ids::Name;
+use tidecast_wire::layout::Layout;
 use tokio::time::timeout;
 
 use super::link::ask_fleet;

@@ -4,9 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::{Fleet, FleetStatus};
-use tidecast_proto::catalogue::Title;
-use tidecast_proto::ids::{EdgeId, Name};
 use tidecast_store::{Store, StoreStatus};
+use tidecast_wire::catalogue::Title;
+use tidecast_wire::ids::{EdgeId, Name};
 
 use crate::{Stats, StatsSnapshot};
 

@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidecast_proto::ids::{BlockIndex, EdgeId, Name};
-use tidecast_proto::layout::Layout;
 use tidecast_store::{Holding, SourceFile};
 use tidecast_trust::FleetDir;
+use tidecast_wire::ids::{BlockIndex, EdgeId, Name};
+use tidecast_wire::layout::Layout;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};

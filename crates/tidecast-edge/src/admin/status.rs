@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
-use tidecast_proto::ids::{EdgeId, Name};
 use tidecast_trust::FleetDir;
+use tidecast_wire::ids::{EdgeId, Name};
 use tokio::time::{Instant, timeout_at};
 
 use super::link::{EDGE_WAIT, ask_edge};

@@ -4,9 +4,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::thread;
 
 use tidecast_edge::admin::{Client, Error, Progress, PublishOptions, Stage};
-use tidecast_proto::ids::ObjectId;
-use tidecast_proto::layout::{Layout, MAX_OBJECT_BYTES};
-use tidecast_proto::plan;
+use tidecast_sender::plan;
+use tidecast_wire::ids::ObjectId;
+use tidecast_wire::layout::{Layout, MAX_OBJECT_BYTES};
 
 use crate::harness::{TestFleet, eventually, id, name, random};
 

@@ -1,5 +1,5 @@
 use tidecast_edge::{Fingerprints, Shelf};
-use tidecast_proto::edge::Blocks;
+use tidecast_sender::Blocks;
 
 use crate::harness::{TestFleet, random};
 

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use tidecast_net::frame::Join;
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 use super::gateway::{Carried, Gateway};
 use super::line::{Downlink, Uplink, normal_conditions};

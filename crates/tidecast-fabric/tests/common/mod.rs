@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidecast_fabric::{Fabric, Line, LineKind, Link, Node, Options, Topology, edge_address};
 use tidecast_net::{Socket, now};
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 pub const GROUP_V4: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(232, 0, 0, 1), 5000);
 pub const GROUP: SocketAddr = SocketAddr::V4(GROUP_V4);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidecast_proto::catalogue::Catalogue;
+use tidecast_wire::catalogue::Catalogue;
 use tokio::sync::watch;
 
 use super::state::State;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use redb::{Database, ReadableTable, TableDefinition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidecast_proto::ids::EdgeId;
+use tidecast_wire::ids::EdgeId;
 use tokio::sync::{mpsc, oneshot};
 
 use super::{DiskId, Entry, FleetId, LogId, NodeId, Vote};

@@ -14,8 +14,8 @@ use std::time::Duration;
 use openraft::SnapshotPolicy;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
-use tidecast_proto::ids::EdgeId;
 use tidecast_trust::Peer;
+use tidecast_wire::ids::EdgeId;
 
 use self::state::{Command, Outcome};
 

@@ -14,7 +14,7 @@ use openraft::raft::{
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidecast_proto::ids::EdgeId;
+use tidecast_wire::ids::EdgeId;
 
 use super::machine::Snapshot;
 use super::store::LogStore;

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use openraft::EntryPayload;
 use openraft::type_config::alias::StoredMembershipOf;
 use serde::{Deserialize, Serialize};
-use tidecast_proto::catalogue::{Catalogue, Epoch, MAX_CHANNELS, Title};
-use tidecast_proto::ids::{ConsoleId, EdgeId, Name};
-use tidecast_proto::time::FleetTime;
+use tidecast_wire::catalogue::{Catalogue, Epoch, MAX_CHANNELS, Title};
+use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
+use tidecast_wire::time::FleetTime;
 
 use super::{Entry, LogId, Membership, Types};
 use crate::Rejection;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidecast_proto::ids::EdgeId;
+use tidecast_wire::ids::EdgeId;
 
 use crate::log::{DiskId, FleetId, LogId, Membership, NodeId, Vote};
 

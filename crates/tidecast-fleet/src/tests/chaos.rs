@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tidecast_proto::catalogue::{EPOCH_LEAD, Epoch};
+use tidecast_wire::catalogue::{EPOCH_LEAD, Epoch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::cluster::Cluster;

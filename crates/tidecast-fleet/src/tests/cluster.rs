@@ -11,11 +11,11 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use tempfile::TempDir;
 use tidecast_net::Network;
-use tidecast_proto::catalogue::{Catalogue, Provider, Title};
-use tidecast_proto::ids::{EdgeId, Name, ObjectId};
-use tidecast_proto::layout::Layout;
-use tidecast_proto::secret::Secret;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
+use tidecast_wire::catalogue::{Catalogue, Provider, Title};
+use tidecast_wire::ids::{EdgeId, Name, ObjectId};
+use tidecast_wire::layout::Layout;
+use tidecast_wire::secret::Secret;
 use tokio::time::sleep;
 
 use super::relay::{Cuts, relay};

@@ -4,8 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use openraft::raft::{VoteRequest, VoteResponse};
-use tidecast_proto::ids::EdgeId;
 use tidecast_trust::Role;
+use tidecast_wire::ids::EdgeId;
 use tokio::time::sleep;
 
 use super::cluster::{Cluster, until};

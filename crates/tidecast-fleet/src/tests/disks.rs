@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use tidecast_proto::ids::EdgeId;
+use tidecast_wire::ids::EdgeId;
 
 use super::cluster::{Cluster, until};
 use crate::log::SNAPSHOT_EVERY;

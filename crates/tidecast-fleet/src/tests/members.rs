@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidecast_proto::ids::EdgeId;
 use tidecast_trust::EdgeConfig;
+use tidecast_wire::ids::EdgeId;
 use tokio::time::sleep;
 
 use super::cluster::{Cluster, edge_spec, until};

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidecast_proto::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
-use tidecast_proto::ids::EdgeId;
+use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
+use tidecast_wire::ids::EdgeId;
 use tokio::time::sleep;
 
 use super::cluster::{Cluster, name, until};

@@ -4,8 +4,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tidecast_proto::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
-use tidecast_proto::ids::{EdgeId, ObjectId};
+use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
+use tidecast_wire::ids::{EdgeId, ObjectId};
 
 use super::cluster::{Cluster, name, title_of, until};
 use crate::{Error, Rejection};

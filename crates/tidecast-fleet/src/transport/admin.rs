@@ -3,8 +3,8 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use quinn::{Connection, RecvStream, SendStream};
-use tidecast_proto::ids::EdgeId;
 use tidecast_trust::FleetDir;
+use tidecast_wire::ids::EdgeId;
 
 use super::quic::{Dialler, Kind, bind};
 use super::{Service, open_stream};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 /// The largest payload of a broadcast.
 pub const MAX_DATAGRAM: usize = 1100;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quinn::{Connection, ConnectionError};
-use tidecast_proto::ids::EdgeId;
+use tidecast_wire::ids::EdgeId;
 use tokio::sync::{Mutex, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};

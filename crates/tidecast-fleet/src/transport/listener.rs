@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quinn::{Connecting, Connection, Incoming, RecvStream, SendStream};
 use rustls::pki_types::CertificateDer;
-use tidecast_proto::ids::EdgeId;
 use tidecast_trust::{Role, role_of};
+use tidecast_wire::ids::EdgeId;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 

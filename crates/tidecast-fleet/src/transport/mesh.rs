@@ -9,8 +9,8 @@ use bytes::Bytes;
 use quinn::{ClientConfig, Endpoint, RecvStream, SendStream, ServerConfig};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidecast_proto::ids::EdgeId;
 use tidecast_trust::EdgeConfig;
+use tidecast_wire::ids::EdgeId;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 

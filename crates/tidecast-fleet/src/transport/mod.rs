@@ -13,8 +13,8 @@ mod quic;
 use bytes::Bytes;
 use quinn::{Connection, RecvStream, SendStream};
 use serde::{Deserialize, Serialize};
-use tidecast_proto::ids::EdgeId;
 use tidecast_trust::Role;
+use tidecast_wire::ids::EdgeId;
 use tokio::sync::mpsc;
 
 pub use self::admin::{AdminConnection, admin_connect};

@@ -11,8 +11,8 @@ use quinn::{
     ServerConfig, TokioRuntime, TransportConfig,
 };
 use rustix::net::sockopt;
-use tidecast_proto::ids::EdgeId;
 use tidecast_trust::edge_server_name;
+use tidecast_wire::ids::EdgeId;
 use tokio::time::{sleep, timeout};
 
 use crate::Error;

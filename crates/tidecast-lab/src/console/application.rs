@@ -11,8 +11,8 @@ use std::time::Duration;
 use nix::sys::resource::{UsageWho, getrusage};
 use tidecast_console::{BlockSet, Download, Event, Layout, Options, ProvenBlock, Sink, SinkError};
 use tidecast_net::now;
-use tidecast_proto::time::Time;
 use tidecast_report::ObjectBytes;
+use tidecast_wire::time::Time;
 
 use super::diary::{self, Brief, Diary, Join, Note, Truth};
 use super::eavesdrop::eavesdrop;

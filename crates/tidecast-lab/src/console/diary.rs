@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidecast_console::TimeSpent;
-use tidecast_proto::ids::{BlockIndex, Name};
-use tidecast_proto::keys::ChannelKey;
-use tidecast_proto::time::Time;
 use tidecast_trust::ConsoleProfile;
+use tidecast_wire::ids::{BlockIndex, Name};
+use tidecast_wire::keys::ChannelKey;
+use tidecast_wire::time::Time;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Note {

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use tidecast_net::{Network, Socket, now};
-use tidecast_proto::packet::{Opener, channel_id_of};
+use tidecast_wire::packet::{Opener, channel_id_of};
 
 use super::diary::{self, Diary, Join, Note};
 

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidecast_console::TimeSpent;
-use tidecast_proto::ids::ChannelId;
-use tidecast_proto::time::Time;
 use tidecast_report::Witness;
 use tidecast_report::record::{ConsoleRecord, Outcome, Revocation};
+use tidecast_wire::ids::ChannelId;
+use tidecast_wire::time::Time;
 
 use super::diary::Note;
 

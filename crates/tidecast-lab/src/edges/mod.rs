@@ -12,11 +12,11 @@ use rustix::process::Signal;
 use tidecast_edge::StatsSnapshot;
 use tidecast_edge::admin::Status;
 use tidecast_fabric::Fabric;
-use tidecast_proto::ids::EdgeId;
 use tidecast_report::record::EdgeRecord;
 use tidecast_report::scenario::{Action, Disk};
 use tidecast_report::{Scenario, Seeded};
 use tidecast_trust::{EdgeConfig, FleetDir};
+use tidecast_wire::ids::EdgeId;
 use tokio::runtime::Handle;
 
 use crate::child::{self, Part, Process};

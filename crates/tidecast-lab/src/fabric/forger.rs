@@ -7,15 +7,15 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, RwLock};
 
-use tidecast_proto::ids::{ChannelId, ObjectId};
-use tidecast_proto::keys::{CHANNEL_SUITE, HeaderKey, PacketKey};
-use tidecast_proto::layout::Layout;
-use tidecast_proto::numbering::Numbering;
-use tidecast_proto::packet::{HEADER_LEN, NUMBER_AT, Opener, channel_id_of};
-use tidecast_proto::plan;
-use tidecast_proto::secret::Secret;
 use tidecast_report::Scenario;
 use tidecast_report::checker::{KeyLogs, KeyRow};
+use tidecast_sender::plan;
+use tidecast_wire::ids::{ChannelId, ObjectId};
+use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey};
+use tidecast_wire::layout::Layout;
+use tidecast_wire::numbering::Numbering;
+use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT, Opener, channel_id_of};
+use tidecast_wire::secret::Secret;
 
 /// STREAM frames with an offset and a length, less the FIN bit.
 const STREAM_FRAME: u8 = 0x0e;
@@ -112,10 +112,10 @@ fn move_one_block_on(packet: &[u8], key: &KeyRow, block_size: u64) -> Option<Vec
 
 #[cfg(test)]
 mod tests {
-    use tidecast_proto::catalogue::{Epoch, Stripe, Title};
-    use tidecast_proto::descriptor::Descriptor;
-    use tidecast_proto::packet::{Sealer, symbol_of};
-    use tidecast_proto::proof::prove_all;
+    use tidecast_wire::catalogue::{Epoch, Stripe, Title};
+    use tidecast_wire::descriptor::Descriptor;
+    use tidecast_wire::packet::{Sealer, symbol_of};
+    use tidecast_wire::proof::prove_all;
 
     use super::*;
 

@@ -14,9 +14,9 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidecast_fabric::Fabric;
-use tidecast_proto::time::Time;
 use tidecast_report::checker::Slots;
 use tidecast_report::record::Run;
+use tidecast_wire::time::Time;
 
 use crate::child::{self, Part, Process};
 use crate::clock::Clock;

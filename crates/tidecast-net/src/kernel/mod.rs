@@ -10,7 +10,7 @@ use std::os::fd::{AsFd, AsRawFd};
 
 use nix::errno::Errno;
 use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 use self::groups::Groups;
 use self::reader::Reader;

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use nix::errno::Errno;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg};
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 use crate::{now, udp};
 

@@ -7,8 +7,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use tidecast_proto::layout::IP_UDP_OVERHEAD;
-use tidecast_proto::time::Time;
+use tidecast_wire::layout::IP_UDP_OVERHEAD;
+use tidecast_wire::time::Time;
 
 use super::key_log::KeyRow;
 

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 use super::findings::{Findings, KeyUse, SLOT, Symbols};
 use super::slots::Slots;

@@ -18,7 +18,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 pub use findings::{Findings, Unchecked};
 pub use slots::Slots;

@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use tidecast_proto::varint::{Reader, WireError};
+use tidecast_wire::varint::{Reader, WireError};
 
 use super::findings::Unchecked;
 use super::ledger::MAX_FAULTS_KEPT;

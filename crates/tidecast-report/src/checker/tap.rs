@@ -6,11 +6,11 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_proto::ids::ChannelId;
-use tidecast_proto::keys::{CHANNEL_SUITE, HeaderKey, PacketKey};
-use tidecast_proto::packet::{HEADER_LEN, NUMBER_AT, channel_id_of};
-use tidecast_proto::secret::Secret;
-use tidecast_proto::time::Time;
+use tidecast_wire::ids::ChannelId;
+use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey};
+use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT, channel_id_of};
+use tidecast_wire::secret::Secret;
+use tidecast_wire::time::Time;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::findings::Unchecked;

@@ -1,7 +1,7 @@
 //! One event's line in `events.jsonl`.
 
 use serde::Serialize;
-use tidecast_proto::ids::ConsoleId;
+use tidecast_wire::ids::ConsoleId;
 
 use super::played::Hit;
 use super::row::{Row, seconds, to_micros};

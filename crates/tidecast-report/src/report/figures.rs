@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use serde_json::Value;
-use tidecast_proto::ids::Name;
+use tidecast_wire::ids::Name;
 
 use super::breakdown::Breakdown;
 use super::merged::Merged;

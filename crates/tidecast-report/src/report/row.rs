@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use serde::Serialize;
-use tidecast_proto::ids::{ConsoleId, Name};
+use tidecast_wire::ids::{ConsoleId, Name};
 
 use super::merged::Merged;
 use super::played::Fate;

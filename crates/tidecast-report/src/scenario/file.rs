@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use serde::Deserialize;
-use tidecast_proto::ids::Name;
 use tidecast_trust::units::{Rate, Shift, Size, Span};
+use tidecast_wire::ids::Name;
 
 use super::{Bounds, Disk, Fleet, Shape};
 

@@ -11,8 +11,8 @@ use std::time::Duration;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use tidecast_proto::catalogue::Provider;
-use tidecast_proto::ids::Name;
+use tidecast_wire::catalogue::Provider;
+use tidecast_wire::ids::Name;
 
 pub use event::{Action, Disk, EdgeChoice, Event, Target};
 

@@ -5,9 +5,9 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tidecast_proto::ids::Name;
-use tidecast_proto::layout::MAX_OBJECT_BYTES;
 use tidecast_trust::units::Span;
+use tidecast_wire::ids::Name;
+use tidecast_wire::layout::MAX_OBJECT_BYTES;
 
 use super::file::{CrowdTable, File, LinkTable, ObjectTable};
 use super::{Bounds, Copies, Crowd, Fleet, Link, Object, Scenario, ScenarioError, event, share_of};

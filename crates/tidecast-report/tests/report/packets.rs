@@ -7,17 +7,17 @@ use std::os::unix::fs::PermissionsExt;
 
 use serde_json::json;
 use tempfile::TempDir;
-use tidecast_proto::catalogue::{Epoch, Stripe, Title};
-use tidecast_proto::descriptor::Descriptor;
-use tidecast_proto::ids::ObjectId;
-use tidecast_proto::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
-use tidecast_proto::layout::Layout;
-use tidecast_proto::packet::{HEADER_LEN, NUMBER_AT, Sealer};
-use tidecast_proto::proof::{ProvenBlock, prove_all};
-use tidecast_proto::secret::Secret;
-use tidecast_proto::time::{FleetTime, Time};
 use tidecast_report::checker::{Findings, Slots, Tap, Unchecked};
 use tidecast_report::{Checker, ObjectBytes, Record, Report};
+use tidecast_wire::catalogue::{Epoch, Stripe, Title};
+use tidecast_wire::descriptor::Descriptor;
+use tidecast_wire::ids::ObjectId;
+use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
+use tidecast_wire::layout::Layout;
+use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT, Sealer};
+use tidecast_wire::proof::{ProvenBlock, prove_all};
+use tidecast_wire::secret::Secret;
+use tidecast_wire::time::{FleetTime, Time};
 
 use crate::run::*;
 

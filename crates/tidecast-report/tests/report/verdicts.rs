@@ -1,8 +1,8 @@
 //! Planted faults, and the exit code that each must give.
 
-use tidecast_proto::ids::ChannelId;
 use tidecast_report::record::{Outcome, Revocation};
 use tidecast_report::{ObjectBytes, Record, Witness};
+use tidecast_wire::ids::ChannelId;
 
 use crate::run::*;
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidecast_proto::edge::heartbeat::{self, Item};
-use tidecast_proto::time::Time;
+use tidecast_sender::heartbeat::{self, Item};
+use tidecast_wire::time::Time;
 
 use super::Breach;
 use crate::edge::Edge;

@@ -5,8 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidecast_proto::frame::Key;
-use tidecast_proto::time::Time;
+use tidecast_wire::frame::Key;
+use tidecast_wire::time::Time;
 
 use super::{Breach, Sealed};
 
@@ -51,8 +51,8 @@ impl Lockout {
 
 #[cfg(test)]
 mod tests {
-    use tidecast_proto::ids::ChannelId;
-    use tidecast_proto::secret::Secret;
+    use tidecast_wire::ids::ChannelId;
+    use tidecast_wire::secret::Secret;
 
     use super::*;
 

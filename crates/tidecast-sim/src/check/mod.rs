@@ -13,12 +13,12 @@ use std::time::Duration;
 
 pub(crate) use nonces::Sealed;
 pub(crate) use overload::Party;
-use tidecast_proto::catalogue::Title;
-use tidecast_proto::frame::Frame;
-use tidecast_proto::keys::TAG_LEN;
-use tidecast_proto::message::{Message, Notice, ToConsole};
-use tidecast_proto::refusal::Refusal;
-use tidecast_proto::time::Time;
+use tidecast_wire::catalogue::Title;
+use tidecast_wire::frame::Frame;
+use tidecast_wire::keys::TAG_LEN;
+use tidecast_wire::message::{Message, Notice, ToConsole};
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
 
 use crate::Scenario;
 use crate::object::Object;

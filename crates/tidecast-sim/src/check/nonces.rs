@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tidecast_proto::ids::ChannelId;
-use tidecast_proto::keys::{ChannelKey, TAG_LEN};
-use tidecast_proto::packet::{Opener, channel_id_of};
+use tidecast_wire::ids::ChannelId;
+use tidecast_wire::keys::{ChannelKey, TAG_LEN};
+use tidecast_wire::packet::{Opener, channel_id_of};
 
 use super::Breach;
 

@@ -4,13 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidecast_proto::catalogue::Title;
-use tidecast_proto::descriptor::Descriptor;
-use tidecast_proto::edge::Limits;
-use tidecast_proto::frame::{ChannelState, Frame};
-use tidecast_proto::ids::ChannelId;
-use tidecast_proto::message::{Message, Notice, Request, ToConsole, ToEdge};
-use tidecast_proto::refusal::Refusal;
+use tidecast_sender::Limits;
+use tidecast_wire::catalogue::Title;
+use tidecast_wire::descriptor::Descriptor;
+use tidecast_wire::frame::{ChannelState, Frame};
+use tidecast_wire::ids::ChannelId;
+use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge};
+use tidecast_wire::refusal::Refusal;
 
 use super::Breach;
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidecast_proto::time::Time;
+use tidecast_wire::time::Time;
 
 use super::Breach;
 use crate::world::START;

@@ -1,0 +1,106 @@
+//! Congestion control for unicast.
+//!
+//! Cubic takes every loss for congestion, which holds a Wi-Fi line that loses 1% to a few Mbit/s.
+//! A console already paces its edge to its line, so this is Cubic told only of losses that come
+//! with a queue, or that are too many to be the line's own.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn_proto::RttEstimator;
+use quinn_proto::congestion::{Controller, ControllerFactory, CubicConfig};
+use tidecast_wire::layout::MAX_UDP_PAYLOAD;
+
+/// A round trip this far above the least shows a queue. It is half of a usual line's buffer.
+const QUEUE: Duration = Duration::from_millis(25);
+/// A share lost above this is congestion, queue or no queue.
+const HEAVY_LOSS: f64 = 0.05;
+/// The share lost is taken over about this many bytes. Over fewer, bursts on a line that loses 1%
+/// often pass for heavy loss.
+const MEMORY_BYTES: f64 = 1_600_000.0;
+/// A console's first fetch should not wait for slow start when its line is known to be faster.
+const INITIAL_WINDOW: u64 = 32 * 1452;
+/// While nothing is acknowledged, a small window opens by a packet this often. quinn's probes back
+/// off for seconds on a lossy line, and a full window would hold up keys and refusals meanwhile.
+const CREEP: Duration = Duration::from_millis(400);
+
+pub(crate) struct QueueAware;
+
+impl ControllerFactory for QueueAware {
+    fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
+        let mut cubic = CubicConfig::default();
+        cubic.initial_window(INITIAL_WINDOW);
+        Box::new(Filtered {
+            cubic: Arc::new(cubic).build(now, mtu),
+            queued: false,
+            lost: 0.0,
+            round_trip: None,
+            unanswered: (now, false),
+        })
+    }
+}
+
+struct Filtered {
+    cubic: Box<dyn Controller>,
+    queued: bool,
+    /// Bytes lost lately.
+    lost: f64,
+    round_trip: Option<(Duration, Duration)>,
+    /// The last acknowledgement, or the first packet sent after it, and whether one has been.
+    unanswered: (Instant, bool),
+}
+
+/// The latest round trip that a controller saw, and the least, which quinn tells no one else.
+pub(crate) fn round_trip(controller: &dyn Controller) -> Option<(Duration, Duration)> {
+    controller.clone_box().into_any().downcast::<Filtered>().ok()?.round_trip
+}
+
+impl Controller for Filtered {
+    fn on_sent(&mut self, now: Instant, _: u64, _: u64) {
+        if !self.unanswered.1 {
+            self.unanswered = (now, true);
+        }
+    }
+
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, idle: bool, rtt: &RttEstimator) {
+        self.round_trip = Some((now - sent, rtt.min()));
+        self.unanswered = (now, false);
+        self.queued = rtt.get() > rtt.min() + QUEUE;
+        self.lost *= 1.0 - (bytes as f64 / MEMORY_BYTES).min(1.0);
+        self.cubic.on_ack(now, sent, bytes, idle, rtt);
+    }
+
+    fn on_congestion_event(&mut self, now: Instant, sent: Instant, persistent: bool, lost: u64) {
+        self.lost += lost as f64;
+        let marked = lost == 0;
+        if self.queued || persistent || marked || self.lost > HEAVY_LOSS * MEMORY_BYTES {
+            self.cubic.on_congestion_event(now, sent, persistent, lost);
+        }
+    }
+
+    fn on_mtu_update(&mut self, mtu: u16) {
+        self.cubic.on_mtu_update(mtu);
+    }
+
+    fn window(&self) -> u64 {
+        let window = self.cubic.window();
+        if window > 2 * INITIAL_WINDOW {
+            return window;
+        }
+        let packets = self.unanswered.0.elapsed().div_duration_f32(CREEP) as u64;
+        window + (packets * MAX_UDP_PAYLOAD as u64).min(INITIAL_WINDOW)
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(Self { cubic: self.cubic.clone_box(), ..*self })
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.cubic.initial_window()
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

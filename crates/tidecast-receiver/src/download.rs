@@ -1,0 +1,416 @@
+//! One console's download of one title.
+//!
+//! Feed it what arrives, call [`Download::run`] after each batch and at the time that it returns,
+//! and act on every [`Output`]. It outlives its connections: with none, it stays on its channels
+//! for as long as its keys last.
+
+use std::time::Duration;
+
+use super::line::Line;
+use super::outbox::{Outbox, Output};
+use super::reporter::Reporter;
+use super::stall::{Complaints, STALL};
+use super::transfer::{Allowed, Transfer};
+use super::{Event, Progress, TimeSpent};
+use tidecast_wire::block_set::BlockSet;
+use tidecast_wire::catalogue::MAX_CHANNELS;
+use tidecast_wire::frame::{self, Frame};
+use tidecast_wire::ids::Name;
+use tidecast_wire::keys::CHANNEL_SUITE;
+use tidecast_wire::message::{Board, MAX_GRANTS, Message, Notice, Offer, Request, ToConsole};
+use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
+
+/// Channels, keys and the line are looked over this often.
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// Waking costs more than the work, so the watch waits this long for a packet to wake the console.
+const LONGEST_SLEEP: Duration = Duration::from_millis(500);
+/// A console that has not run for this long was paused, and blames no one for that time.
+const ASLEEP: Duration = Duration::from_millis(1000);
+/// An edge that has sent no block for this long is left for another.
+const HOPELESS: Duration = Duration::from_secs(20);
+const LONGEST_RETRY: Duration = Duration::from_secs(60);
+
+/// What a download is for.
+pub struct Settings {
+    /// The console's signed identity.
+    pub token: String,
+    /// The title.
+    pub name: Name,
+    /// Whether it may join channels.
+    pub multicast: bool,
+    /// Spreads reports. It need not be secret.
+    pub seed: u64,
+}
+
+/// An edge sent something that no correct edge would. Hang up and try another.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the edge {0}")]
+pub struct EdgeFault(&'static str);
+
+/// The console's state machine.
+pub struct Download {
+    settings: Settings,
+    cap_bps: Option<u64>,
+    paused: bool,
+    outbox: Outbox,
+    line: Line,
+    /// The first offer, until the application has said what it holds.
+    offer: Option<(Time, Box<Offer>)>,
+    transfer: Option<Transfer>,
+    /// When the present connection was made, and whether its edge has made an offer.
+    connection: Option<(Time, bool)>,
+    announce: Option<frame::Announce>,
+    started: Time,
+    last_run: Time,
+    /// When the first channel packet since then came off the line.
+    batch_began: Option<Time>,
+    awake_since: Time,
+    next_watch: Time,
+    reporter: Reporter,
+    complaints: Complaints,
+    dropped_packets: u64,
+}
+
+impl Download {
+    /// A download with no connection yet.
+    pub fn new(now: Time, settings: Settings) -> Self {
+        Self {
+            reporter: Reporter::new(now, settings.seed),
+            settings,
+            cap_bps: None,
+            paused: false,
+            outbox: Outbox::default(),
+            line: Line::new(),
+            offer: None,
+            transfer: None,
+            connection: None,
+            announce: None,
+            started: now,
+            last_run: now,
+            batch_began: None,
+            awake_since: now,
+            next_watch: now,
+            complaints: Complaints::new(now),
+            dropped_packets: 0,
+        }
+    }
+
+    /// The next thing for the caller to do.
+    pub fn poll(&mut self) -> Option<Output> {
+        self.outbox.pop()
+    }
+
+    /// The block that the last packet completed, ahead of its turn in [`Self::poll`].
+    pub fn take_block(&mut self) -> Option<ProvenBlock> {
+        self.outbox.take_newest_block()
+    }
+
+    /// Whether every block is proven.
+    pub fn is_complete(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| transfer.ledger.have.is_full())
+    }
+
+    /// Leaves every channel and tells the edge at once, so that it stops sending them. An edge
+    /// keeps up the channels of a console that only disconnects, in case it is moving.
+    pub fn leave_channels(&mut self, now: Time) {
+        if let Some(transfer) = &mut self.transfer {
+            transfer.tuner.release_all(now, &mut self.outbox);
+            self.outbox.flush();
+        }
+    }
+
+    /// How far it has come.
+    pub fn progress(&self) -> Progress {
+        self.transfer.as_ref().map(Transfer::progress).unwrap_or_default()
+    }
+
+    /// Where its time has gone.
+    pub fn time_spent(&self) -> TimeSpent {
+        let transfer = self.transfer.as_ref();
+        transfer.map(|t| t.account.time_spent(&t.layout, t.budget.line_bps)).unwrap_or_default()
+    }
+
+    /// Multicast packets that were malformed, or of a channel or key that it does not hold.
+    pub fn dropped_packets(&self) -> u64 {
+        self.dropped_packets
+    }
+
+    /// Limits channels and unicast together, and stops or restarts both.
+    pub fn restrain(&mut self, cap_bps: Option<u64>, paused: bool) {
+        (self.cap_bps, self.paused) = (cap_bps, paused);
+    }
+
+    /// Takes back a block's buffer.
+    pub fn recycle(&mut self, block: ProvenBlock) {
+        if let Some(transfer) = &mut self.transfer {
+            transfer.ledger.assembler.recycle(block);
+        }
+    }
+
+    /// Answers [`Output::Opened`] with the blocks that the application already holds.
+    pub fn resume(&mut self, have: BlockSet) {
+        let (now, offer) = self.offer.take().expect("resume answers Output::Opened");
+        assert_eq!(have.capacity(), offer.layout.blocks(), "the blocks are another object's");
+        let transfer = self.transfer.insert(Transfer::new(now, &offer, have));
+        transfer.last_proven = self.complaints.waiting_since.min(now);
+        transfer.account.waiting = (now - self.started).as_secs_f64();
+        self.outbox.event(Event::Progress(transfer.progress()));
+        self.take_up(now, *offer);
+    }
+
+    /// A connection to an edge is ready.
+    pub fn connected(&mut self, now: Time) {
+        self.disconnected();
+        self.connection = Some((now, false));
+        let Settings { token, name, .. } = &self.settings;
+        let hello = Request::Hello {
+            token: token.clone(),
+            name: name.clone(),
+            wants_probe: self.transfer.is_none(),
+        };
+        self.outbox.push(Output::Send(Message::Own(hello)));
+    }
+
+    /// The connection has ended.
+    pub fn disconnected(&mut self) {
+        (self.connection, self.announce, self.reporter.unconfirmed) = (None, None, None);
+        self.complaints.disconnected();
+        self.outbox.disconnect();
+        if let Some(transfer) = &mut self.transfer {
+            transfer.ledger.recall_orders();
+            transfer.allowed_bps = None;
+        }
+    }
+
+    /// Notes that a unicast datagram of `len` bytes came off the line.
+    pub fn note_unicast(&mut self, arrived: Time, len: usize) {
+        self.line.note(arrived, len);
+    }
+
+    /// Notes the connection's latest round trip, and its least.
+    pub fn note_round_trip(&mut self, latest: Duration, least: Duration) {
+        if let Some(transfer) = &mut self.transfer {
+            transfer.budget.path.note_round_trip(latest, least);
+        }
+    }
+
+    /// Takes in a multicast datagram, which it overwrites.
+    pub fn hear_channel(&mut self, arrived: Time, packet: &mut [u8]) {
+        self.line.note(arrived, packet.len());
+        self.batch_began.get_or_insert(arrived);
+        let transfer = self.transfer.as_mut();
+        if transfer.and_then(|t| t.hear_channel(arrived, packet, &mut self.outbox)).is_none() {
+            self.dropped_packets += 1;
+        }
+    }
+
+    /// Takes in a message from the edge.
+    pub fn hear_edge(&mut self, now: Time, message: ToConsole<'_>) -> Result<(), EdgeFault> {
+        let Some((_, offered)) = self.connection else { return Ok(()) };
+        let outbox = &mut self.outbox;
+        match (message, self.transfer.as_mut().filter(|_| offered)) {
+            (Message::Padding(_), _) => {}
+            (Message::Own(Notice::Refused { reason, retry_after, edges }), _) => {
+                outbox.push(Output::Edges(edges));
+                self.refused(now, reason, retry_after.min(LONGEST_RETRY));
+            }
+            (Message::Own(Notice::Offer(offer)), None) => return self.offered(now, offer),
+            (Message::Symbols { block, first, bytes }, Some(transfer)) => {
+                if !transfer.hear_edge(now, (block, first), bytes, outbox) {
+                    return Err(EdgeFault("sent symbols that the object does not have"));
+                }
+            }
+            (Message::Own(Notice::Unavailable(block)), Some(transfer)) => {
+                transfer.ledger.cancel(block)
+            }
+            (Message::Own(Notice::Board(board)), Some(transfer)) => {
+                check_board(&board, transfer.tuner.stripes().len())?;
+                transfer.tuner.roster.keyring.refine(now, board.at);
+                transfer.take_board(now, board);
+            }
+            // A board may follow the offer before the application has answered that.
+            (Message::Own(Notice::Board(_)), None) if self.offer.is_some() => {}
+            (Message::Own(Notice::Epoch { sequence, start, end }), Some(transfer)) => {
+                transfer.tuner.roster.keyring.note_epoch(sequence, start, end);
+                self.reporter.unconfirmed = Some(sequence);
+            }
+            (Message::Own(Notice::JoinRefused { channel, retry_after }), Some(transfer)) => {
+                transfer.tuner.refused(now, channel, retry_after.min(LONGEST_RETRY));
+            }
+            (Message::Draft(Frame::Announce(announce)), Some(_)) => {
+                if announce.cipher_suite != CHANNEL_SUITE.tls_number() {
+                    return Err(EdgeFault("announced an unknown cipher suite"));
+                }
+                self.announce = Some(announce);
+            }
+            (Message::Own(Notice::Announced { id, channel, standbys }), Some(transfer)) => {
+                let announce = self.announce.take().filter(|announce| announce.channel == id);
+                let announce =
+                    announce.ok_or(EdgeFault("named a channel that it had not announced"))?;
+                transfer.tuner.roster.announced(channel, announce, &standbys);
+            }
+            (Message::Draft(Frame::Key(key)), Some(transfer)) => {
+                transfer.tuner.roster.keyed(now, key, outbox)
+            }
+            (Message::Draft(Frame::Join(join)), Some(transfer)) => {
+                transfer.tuner.invited(now, &join, outbox)
+            }
+            (Message::Draft(Frame::Leave(leave)), Some(transfer)) => {
+                transfer.tuner.dismissed(now, leave.channel, outbox);
+            }
+            (Message::Draft(Frame::Retire(retire)), Some(transfer)) => {
+                transfer.tuner.retired(now, retire.channel, outbox);
+            }
+            _ => return Err(EdgeFault("sent a message out of turn")),
+        }
+        Ok(())
+    }
+
+    /// Does what is due, and returns when it next has something to do.
+    pub fn run(&mut self, now: Time) -> Time {
+        if now - std::mem::replace(&mut self.last_run, now) > ASLEEP || self.paused {
+            self.awake_since = now;
+        }
+        let deadline = self.transfer.as_ref().and_then(|transfer| transfer.tuner.deadline());
+        let watch = now >= self.next_watch || deadline.is_some_and(|deadline| now >= deadline);
+        if watch {
+            self.next_watch = now + WATCH_INTERVAL;
+        }
+        let due = self.run_transfer(now, watch).unwrap_or(now + LONGEST_SLEEP);
+        self.complain(now).map_or(due, |again| again.min(due))
+    }
+
+    /// Whether it has had no answer for so long that a silent edge should soon be replaced.
+    pub fn is_pressed(&self, now: Time) -> bool {
+        self.complaints.is_pressed(now, self.waited(now))
+    }
+
+    /// How long it has been awake with no new block.
+    fn waited(&self, now: Time) -> Duration {
+        let since = self.transfer.as_ref().map_or(self.complaints.waiting_since, |t| t.last_proven);
+        now - since.max(self.awake_since)
+    }
+
+    fn run_transfer(&mut self, now: Time, watch: bool) -> Option<Time> {
+        let allowed = Allowed { multicast: self.settings.multicast, cap_bps: self.cap_bps };
+        let waited = self.waited(now);
+        let transfer = self.transfer.as_mut()?;
+        let outbox = &mut self.outbox;
+        if let Some(began) = self.batch_began.take() {
+            transfer.tuner.handover.note_batch(now - began);
+        }
+        transfer.tuner.end_trails(now, &mut transfer.ledger);
+        if watch {
+            transfer.tuner.watch(now, self.awake_since, outbox);
+        }
+        if watch || transfer.account.channel_packets == 0 {
+            transfer.measure(now, &mut self.line, allowed);
+        }
+        let mut due = now + LONGEST_SLEEP;
+        if self.paused {
+            transfer.tuner.release_all(now, outbox);
+        } else {
+            transfer.steer(now, allowed, outbox);
+            due = due.min(transfer.tuner.plan_at);
+        }
+        due = due.min(transfer.tuner.deadline().unwrap_or(due));
+        if outbox.connected {
+            self.reporter.run(now, transfer, outbox);
+            if self.complaints.is_due(now, waited) {
+                transfer.order_anything(now);
+            }
+            transfer.send_orders(now, waited >= STALL, outbox);
+            if outbox.flush_at.is_some_and(|at| now >= at) {
+                outbox.flush();
+            }
+        }
+        Some(due)
+    }
+
+    /// Chases the edge for a late block or offer, and returns when it may have to again.
+    fn complain(&mut self, now: Time) -> Option<Time> {
+        let ((since, offered), waited) = (self.connection?, self.waited(now));
+        let complaints = &mut self.complaints;
+        if complaints.complain(now, waited) || (!offered && complaints.insist(now, since, waited)) {
+            self.outbox.push(Output::Send(Message::Own(Request::Stalled(waited))));
+        }
+        let path_is_bad = self.transfer.as_ref().is_some_and(|t| t.budget.path.is_bad(now));
+        let mute = complaints.edge_is_mute(now, waited) && !path_is_bad;
+        if mute || (waited.min(now - since) > HOPELESS && self.cap_bps.is_none()) {
+            self.hang_up(Duration::ZERO);
+        }
+        (!offered || self.is_pressed(now)).then(|| now + self.complaints.pace(now, waited))
+    }
+
+    fn offered(&mut self, now: Time, offer: Box<Offer>) -> Result<(), EdgeFault> {
+        let fits = |stripe: &tidecast_wire::catalogue::Stripe| {
+            let end = stripe.first_block.checked_add(stripe.blocks);
+            stripe.blocks > 0
+                && end.is_some_and(|end| end <= offer.layout.blocks())
+                && (1..1 << 40).contains(&stripe.rate_bps)
+        };
+        if offer.stripes.len() > MAX_CHANNELS || !offer.stripes.iter().all(fits) {
+            return Err(EdgeFault("offered channels that don't fit the object"));
+        }
+        check_board(&offer.board, offer.stripes.len())?;
+        match &self.transfer {
+            None if self.offer.is_none() => {
+                self.outbox.push(Output::Opened(offer.layout));
+                self.offer = Some((now, offer));
+            }
+            Some(t) if t.layout == offer.layout && t.tuner.stripes() == offer.stripes => {
+                self.take_up(now, *offer);
+            }
+            _ => return Err(EdgeFault("offered another object under the same name")),
+        }
+        Ok(())
+    }
+
+    fn take_up(&mut self, now: Time, offer: Offer) {
+        let (Some(transfer), Some((_, offered))) = (&mut self.transfer, &mut self.connection)
+        else {
+            return;
+        };
+        (*offered, self.outbox.connected) = (true, true);
+        self.outbox.push(Output::Edges(offer.edges));
+        self.outbox.send_with_next(Frame::Limits(frame::Limits {
+            sequence: 1,
+            ipv4_allowed: self.settings.multicast,
+            ipv6_allowed: self.settings.multicast,
+            max_aggregate_rate_kibps: (offer.fastest_line_bps / 1024).saturating_mul(4),
+            max_channel_ids: MAX_CHANNELS as u64,
+            max_joined_count: MAX_GRANTS as u64,
+        }));
+        transfer.tuner.roster.keyring.anchor(now, offer.now);
+        transfer.take_board(now, offer.board);
+        transfer.tuner.reconnected(now, &mut self.outbox);
+        self.reporter.start(now);
+        self.complaints.start(now);
+    }
+
+    fn refused(&mut self, now: Time, reason: Refusal, retry_after: Duration) {
+        let named = (!reason.is_final()).then_some(retry_after);
+        self.outbox.event(Event::Refused { reason: Some(reason), retry_after: named });
+        self.complaints.refused(now, retry_after);
+        match reason {
+            Refusal::Busy => {}
+            _ if reason.is_final() => {
+                self.disconnected();
+                self.outbox.push(Output::Refused(reason));
+            }
+            _ => self.hang_up(retry_after),
+        }
+    }
+
+    fn hang_up(&mut self, retry_after: Duration) {
+        self.disconnected();
+        self.outbox.push(Output::HangUp(retry_after));
+    }
+}
+
+fn check_board(board: &Board, channels: usize) -> Result<(), EdgeFault> {
+    let fits = board.positions.len() == channels;
+    if fits { Ok(()) } else { Err(EdgeFault("sent a board for other channels")) }
+}

@@ -1,0 +1,100 @@
+//! Improving a schedule: undo or change part of it, finish it afresh, and keep it if it costs less.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::builder;
+use super::outlook::Outlook;
+use super::schedule::{Schedule, Step, Turn};
+use tidecast_wire::layout::Layout;
+
+/// Trials before a switch, for an object of [`USUAL_BYTES`] with [`USUAL_SPANS`] to go.
+const USUAL_TRIALS: f64 = 16.0;
+const USUAL_BYTES: f64 = (256 << 20) as f64;
+const USUAL_SPANS: f64 = 16.0;
+
+/// Why a search is made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Occasion {
+    /// A switch is about to be made.
+    Switch,
+    /// The schedule no longer holds, so that the joined channels are in question too.
+    Upset,
+}
+
+#[derive(Debug)]
+pub(super) struct Search {
+    rng: SmallRng,
+    /// A larger object pays for more search.
+    effort: f64,
+    trial: Schedule,
+    order: Vec<Turn>,
+}
+
+impl Search {
+    /// The seed is fixed, so that a download can be replayed.
+    pub fn new(layout: &Layout) -> Self {
+        let effort = (layout.length() as f64 / USUAL_BYTES).sqrt().clamp(0.5, 3.0);
+        Self {
+            rng: SmallRng::seed_from_u64(0),
+            effort,
+            trial: Schedule::default(),
+            order: Vec::new(),
+        }
+    }
+
+    /// Adds steps until nothing is left to bring.
+    pub fn complete(&mut self, schedule: &mut Schedule, outlook: &Outlook) {
+        builder::complete(schedule, f64::INFINITY, &mut self.rng, outlook);
+    }
+
+    /// Tries a bounded number of variations on `best`.
+    pub fn improve(&mut self, best: &mut Schedule, occasion: Occasion, outlook: &Outlook) {
+        if outlook.spans.is_empty() {
+            return;
+        }
+        let (boost, restart_chance) =
+            if occasion == Occasion::Upset { (4.0, 0.6) } else { (1.0, 0.1) };
+        // Trials get cheaper toward the end, where they also matter most.
+        let trials = USUAL_TRIALS * self.effort * boost * (USUAL_SPANS + 4.0)
+            / (outlook.spans.len() as f64 + 4.0);
+        for _ in 0..trials as u32 {
+            self.vary(&best.steps, restart_chance, outlook);
+            self.trial.replay(&self.order, outlook);
+            let bound = if best.spans.is_empty() { best.cost(outlook) } else { f64::INFINITY };
+            if builder::complete(&mut self.trial, bound, &mut self.rng, outlook)
+                && self.trial.cost(outlook) < bound
+            {
+                std::mem::swap(best, &mut self.trial);
+            }
+        }
+    }
+
+    /// Sets `order` to that of `steps`, with one random change.
+    fn vary(&mut self, steps: &[Step], restart_chance: f64, outlook: &Outlook) {
+        let (rng, order) = (&mut self.rng, &mut self.order);
+        order.clear();
+        order.extend(steps.iter().map(|step| step.turn));
+        let ahead = steps.iter().take_while(|step| step.stays).count()..steps.len();
+
+        if ahead.is_empty() || rng.random_bool(restart_chance) {
+            // Keep only some of the joined channels.
+            let kept = rng.random::<f64>().sqrt();
+            order.truncate(ahead.start);
+            order.retain(|_| rng.random_bool(kept));
+        } else if rng.random_bool(0.6) {
+            // Cut off the end, mostly near the front: that is what is about to be settled.
+            order.truncate(
+                ahead.start + (rng.random::<f64>().powi(4) * ahead.len() as f64) as usize,
+            );
+        } else {
+            let (from, to) = (rng.random_range(ahead.clone()), rng.random_range(ahead));
+            let mut channel = order.remove(from).channel;
+            if rng.random() {
+                let rates = &outlook.cells[outlook.channels[channel].cell].usable;
+                channel = rates[rng.random_range(0..rates.len())];
+            }
+            order.insert(to, Turn { channel, not_before: 0.0, interrupts: false });
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What a console does when no block comes: complain, insist, and in the end try another edge.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use tidecast_wire::message::TOO_LONG;
+use tidecast_wire::time::Time;
+
+/// With no block for this long the console says so, and again after each `REPEAT`.
+pub(super) const STALL: Duration = Duration::from_millis(4500);
+const REPEAT: Duration = Duration::from_millis(1100);
+/// The longest silence that promise 3 allows.
+const LONGEST_SILENCE: Duration = Duration::from_secs(10);
+/// Once it is owed an answer it asks this often, and faster as its time runs out: a bad line can
+/// lose twenty packets in a row. They also get lost ones sent again, while QUIC's timers back off.
+const INSIST: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_millis(300);
+/// It asks at a pace that would fit this many more into the time that is left.
+const TRIES_IN_HAND: u32 = 24;
+/// The longest that it holds its peace once its edge has said that it is busy.
+const BUSY_WAIT: Duration = Duration::from_millis(2200);
+/// An edge that owes a block or a refusal is left for another after this long.
+const ANSWER_PATIENCE: Duration = Duration::from_millis(1500);
+/// It is kept until the console's silence is this long, as it may yet beat a handshake.
+const LAST_CHANCE: Duration = Duration::from_millis(7600);
+
+pub(super) struct Complaints {
+    next: Time,
+    last: Time,
+    /// Since when the edge has owed an answer.
+    unanswered: Option<Time>,
+    /// When the last refusal's retry time ended, or else the start.
+    pub waiting_since: Time,
+}
+
+impl Complaints {
+    pub fn new(now: Time) -> Self {
+        Self { next: now, last: now, unanswered: None, waiting_since: now }
+    }
+
+    /// A new edge may be complained to at once.
+    pub fn start(&mut self, now: Time) {
+        self.next = now;
+    }
+
+    pub fn disconnected(&mut self) {
+        self.unanswered = None;
+    }
+
+    pub fn refused(&mut self, now: Time, retry_after: Duration) {
+        (self.unanswered, self.waiting_since) = (None, now + retry_after);
+        self.next = now + retry_after.min(BUSY_WAIT);
+    }
+
+    /// Whether a fresh complaint is due, when the last block came `waited` ago.
+    pub fn is_due(&self, now: Time, waited: Duration) -> bool {
+        waited >= STALL && now >= self.next
+    }
+
+    /// Whether to send a complaint now, fresh or repeated.
+    pub fn complain(&mut self, now: Time, waited: Duration) -> bool {
+        let fresh = self.is_due(now, waited);
+        let repeated =
+            waited >= STALL && self.unanswered.is_some() && self.insist(now, self.last, waited);
+        if fresh {
+            (self.next, self.last) = (now + REPEAT, now);
+        }
+        self.unanswered = self.unanswered.or(fresh.then_some(now)).filter(|_| waited >= TOO_LONG);
+        fresh || repeated
+    }
+
+    /// Whether to ask again for an answer that has been owed `since`.
+    pub fn insist(&mut self, now: Time, since: Time, waited: Duration) -> bool {
+        let due = now - since.max(self.last) >= self.pace(now, waited);
+        if due {
+            self.last = now;
+        }
+        due
+    }
+
+    /// The time between two such requests.
+    pub fn pace(&self, now: Time, waited: Duration) -> Duration {
+        let left = LONGEST_SILENCE.checked_sub(self.silence(now, waited));
+        left.map_or(*INSIST.end(), |left| {
+            (left / TRIES_IN_HAND).clamp(*INSIST.start(), *INSIST.end())
+        })
+    }
+
+    /// Whether haste could still keep the silence within its limit.
+    pub fn is_pressed(&self, now: Time, waited: Duration) -> bool {
+        (STALL..LONGEST_SILENCE).contains(&self.silence(now, waited))
+    }
+
+    /// Whether the edge has had its chance to answer.
+    pub fn edge_is_mute(&self, now: Time, waited: Duration) -> bool {
+        self.unanswered.is_some_and(|since| now - since > ANSWER_PATIENCE)
+            && self.silence(now, waited) > LAST_CHANCE
+    }
+
+    fn silence(&self, now: Time, waited: Duration) -> Duration {
+        waited.min(now - self.waiting_since)
+    }
+}

@@ -1,0 +1,338 @@
+//! A download once its object is known: shares the line between channels and unicast.
+
+use std::time::Duration;
+
+use super::account::Account;
+use super::budget::Budget;
+use super::ledger::Ledger;
+use super::line::Line;
+use super::outbox::{Outbox, Output};
+use super::trust::Trust;
+use super::tuner::Tuner;
+use super::{Event, Findings, Progress};
+use tidecast_wire::assembler::Added;
+use tidecast_wire::block_set::BlockSet;
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::message::{
+    Board, CROWDED_PERCENT, LOSS_BUCKETS, MAX_FETCHES, Offer, Report, Request,
+};
+use tidecast_wire::packet::{channel_id_of, symbol_of};
+use tidecast_wire::time::Time;
+
+/// While joins are refused, unicast fills the line if channels are held to less than this share of it.
+const STARVED: f64 = 0.5;
+/// Whole blocks are on order for this much of the line.
+const ORDER_AHEAD: Duration = Duration::from_millis(300);
+const FEWEST_ON_ORDER: usize = 3;
+/// Multicast has this long to come back before unicast takes over.
+const FALLBACK_WAIT: Duration = Duration::from_millis(250);
+/// With this little of the download left, repair no longer waits for a report.
+const LAST_STRETCH: Duration = Duration::from_secs(3);
+/// With this little, it no longer waits for parity on a channel either.
+const LAST_MOMENT: Duration = Duration::from_millis(500);
+/// Each stall orders twice as many blocks as the last, up to this many, so that a console whose
+/// channels keep missing its last blocks does not crawl at one block a stall.
+const LARGEST_RESCUE: usize = 32;
+
+pub(super) struct Transfer {
+    pub layout: Layout,
+    pub ledger: Ledger,
+    pub tuner: Tuner,
+    pub account: Account,
+    pub budget: Budget,
+    /// What the present edge has been told it may send.
+    pub allowed_bps: Option<f64>,
+    /// Symbols that had been ordered as repair at the last report.
+    repair_reported: u64,
+    losses: [u32; LOSS_BUCKETS],
+    trust: Trust,
+    /// Blocks to order at the next stall.
+    rescue: usize,
+    findings: Findings,
+    pub last_proven: Time,
+}
+
+/// What the application allows.
+#[derive(Clone, Copy)]
+pub(super) struct Allowed {
+    pub multicast: bool,
+    pub cap_bps: Option<u64>,
+}
+
+impl Transfer {
+    pub fn new(now: Time, offer: &Offer, have: BlockSet) -> Self {
+        Self {
+            layout: offer.layout,
+            ledger: Ledger::new(offer.layout, have),
+            tuner: Tuner::new(offer.layout, offer.stripes.clone(), offer.board.clone()),
+            account: Account::default(),
+            budget: Budget::new(offer.slowest_line_bps, offer.fastest_line_bps),
+            allowed_bps: None,
+            repair_reported: 0,
+            losses: [0; LOSS_BUCKETS],
+            trust: Trust::default(),
+            rescue: 1,
+            findings: Findings::default(),
+            last_proven: now,
+        }
+    }
+
+    pub fn progress(&self) -> Progress {
+        let symbol = self.layout.symbol_size() as u64;
+        Progress {
+            proven_bytes: self.ledger.proven_bytes(),
+            total_bytes: self.layout.length(),
+            multicast_bytes: self.account.channel_packets * symbol,
+            unicast_bytes: self.account.unicast_symbols * symbol,
+            channels: self.tuner.roster.joined().count(),
+        }
+    }
+
+    /// Takes in a channel packet, and returns whether it could be read.
+    pub fn hear_channel(
+        &mut self,
+        arrived: Time,
+        packet: &mut [u8],
+        outbox: &mut Outbox,
+    ) -> Option<()> {
+        self.tuner.handover.latest = arrived;
+        let (channel, grant) = self.tuner.roster.reader(channel_id_of(packet)?, arrived)?;
+        let reception = grant.reception.as_mut()?;
+        let opened = grant.opener.open(packet).ok()?;
+        let (block, number) = reception.numbering.locate(opened.number);
+        let symbol = symbol_of(&self.layout, block, number, opened.payload).ok()?;
+
+        let first = reception.last_heard.is_none();
+        let step = reception.note(arrived, opened.number, &self.layout);
+        self.budget.path.note_packet(arrived, &step, self.budget.channels_bps);
+        self.trust.note_packet(arrived);
+        self.account.channel_packets += 1;
+        self.account.lost += step.missed;
+        let added = self.ledger.add_from_channel((block, number), symbol, step.in_place);
+        self.budget.flood.note(step.surplus || added == Added::Contested);
+
+        let needed_before = self.ledger.needed.len();
+        if let Some((first_slot, count)) = step.passed {
+            for slot in first_slot..first_slot + count {
+                self.ledger.passed(reception.numbering.block_in(slot), channel, slot);
+            }
+        }
+        if let Some((block, slot)) = reception.take_finished_entry() {
+            self.ledger.passed(block, channel, slot);
+        }
+        if let Some(lost) = step.lost_in_first {
+            self.losses[(lost as usize).min(LOSS_BUCKETS - 1)] += 1;
+        }
+        let proven = matches!(added, Added::Proven(_));
+        match added {
+            Added::Proven(_) => reception.acknowledge(opened.number),
+            Added::Contested | Added::Spoiled => self.trust.note_forgery(),
+            Added::Duplicate if usize::from(number) >= self.layout.source_symbols(block) => {
+                self.account.spare_parity += 1;
+            }
+            _ => {}
+        }
+        if first {
+            self.tuner.first_packet(arrived, channel);
+        }
+        if proven || self.ledger.needed.len() < needed_before {
+            let stripe = self.tuner.stripe(channel).range();
+            let needed = &self.ledger.needed;
+            if needed.next_in(block..stripe.end).or_else(|| needed.next_in(stripe)).is_none() {
+                self.tuner.plan_at = Time::default();
+            }
+        }
+        self.deliver(arrived, added, outbox);
+        Some(())
+    }
+
+    /// Takes in symbols from the edge, and returns whether they were well formed.
+    pub fn hear_edge(
+        &mut self,
+        now: Time,
+        at: (BlockIndex, u8),
+        bytes: &[u8],
+        outbox: &mut Outbox,
+    ) -> bool {
+        let (block, first) = at;
+        let symbols = bytes.chunks_exact(self.layout.symbol_size());
+        if block >= self.layout.blocks()
+            || !symbols.remainder().is_empty()
+            || usize::from(first) + symbols.len() > self.layout.source_symbols(block)
+        {
+            return false;
+        }
+        for (number, symbol) in (first..).zip(symbols) {
+            self.account.unicast_symbols += 1;
+            self.trust.note_gain(-1);
+            let added = self.ledger.add_from_edge(block, number, symbol);
+            self.deliver(now, added, outbox);
+        }
+        true
+    }
+
+    pub fn take_board(&mut self, now: Time, board: Board) {
+        let old = std::mem::replace(&mut self.tuner.board, board);
+        if old.shed != self.tuner.board.shed {
+            self.tuner.plan_at = now;
+            self.tuner.gateway.acquit(now);
+            self.budget.note_rationing(now);
+        }
+    }
+
+    /// Brings the line's rate and the budget for channels up to date.
+    pub fn measure(&mut self, now: Time, line: &mut Line, allowed: Allowed) {
+        let flowing = self.tuner.flowing_bps() as f64;
+        self.budget.cap_bps = allowed.cap_bps;
+        if self.budget.review(now, line, flowing, &mut self.tuner.gateway) {
+            self.tuner.plan_at = now;
+        }
+        let taken = if self.is_falling_back(now, allowed) && !self.ledger.needed.is_empty() {
+            self.budget.line_bps
+        } else {
+            flowing
+        };
+        self.account.review(now, line.bits, self.budget.line_bps, taken);
+    }
+
+    /// Joins and leaves channels, and orders what they won't bring.
+    pub fn steer(&mut self, now: Time, allowed: Allowed, outbox: &mut Outbox) {
+        self.trust.review(now, self.last_proven, || self.ledger.symbols_awaiting_repair());
+        let falling_back = self.is_falling_back(now, allowed);
+        let findings = Findings {
+            line_bps: self.budget.line_bps as u64,
+            budget_bps: self.budget.channels_bps as u64,
+            max_groups: self.tuner.gateway.max_groups,
+            leave_delay: self.tuner.gateway.leave_delay(now),
+            falling_back,
+        };
+        if std::mem::replace(&mut self.findings, findings) != findings {
+            outbox.event(Event::Adapted(findings));
+        }
+        if !allowed.multicast || self.trust.is_resting(now) {
+            self.tuner.release_all(now, outbox);
+            self.tuner.plan_at = now + Duration::from_secs(1);
+        } else if now >= self.tuner.plan_at {
+            let unicast =
+                self.tuner.plan(now, self.budget.channels_bps as u64, &mut self.ledger, outbox);
+            if outbox.connected && !falling_back {
+                // Orders can't be taken back, and shed channels will return.
+                let room = FEWEST_ON_ORDER.saturating_sub(self.ledger.on_order());
+                let most = if self.tuner.board.shed.is_empty() { usize::MAX } else { room };
+                unicast.into_iter().take(most).for_each(|block| self.ledger.order(block));
+            }
+        }
+        if !outbox.connected {
+            return;
+        }
+        self.ledger.order_gaps();
+        let left_bits = 8.0 * f64::from(self.ledger.needed.len()) * self.layout.block_size() as f64;
+        let seconds_left = left_bits / self.budget.line_bps;
+        if seconds_left < LAST_STRETCH.as_secs_f64() {
+            self.ledger.resolve_shorts(now, seconds_left < LAST_MOMENT.as_secs_f64());
+        }
+        if falling_back {
+            self.order_ahead();
+        }
+    }
+
+    /// Orders whatever would prove a block soonest.
+    pub fn order_anything(&mut self, now: Time) {
+        self.ledger.resolve_shorts(now, true);
+        if self.ledger.on_order() == 0 {
+            let blocks: Vec<_> = self.ledger.needed.iter().take(self.rescue).collect();
+            blocks.into_iter().for_each(|block| self.ledger.order_afresh(block));
+            self.rescue = (self.rescue * 2).min(LARGEST_RESCUE);
+        }
+    }
+
+    /// Sends the orders that have built up, and the pace at which to answer them.
+    pub fn send_orders(&mut self, now: Time, stalled: bool, outbox: &mut Outbox) {
+        let taken_bps = self.tuner.planned_bps.max(self.tuner.flowing_bps()) as f64;
+        let allowance = self.budget.unicast_bps(now, taken_bps, stalled);
+        let usable = self.budget.usable_bps();
+        let bits = self.account.unicast_symbols * self.layout.packet_bits();
+        let awaited = self.allowed_bps.filter(|_| self.ledger.on_order() > 0);
+        self.ledger.lag.review(now, bits, awaited);
+        let moved = self.allowed_bps.is_none_or(|told| (allowance - told).abs() > usable * 0.01);
+        if moved && self.ledger.on_order() > 0 {
+            self.allowed_bps = Some(allowance);
+            outbox.send(Request::Allow(allowance as u64));
+        }
+        // Each message stays well inside the edge's limit on length.
+        for orders in self.ledger.take_orders().chunks(48) {
+            outbox.send(Request::Fetch(orders.to_vec()));
+        }
+    }
+
+    /// Makes the report of the last `elapsed`, and orders the repairs that are due with it.
+    pub fn report(&mut self, now: Time, elapsed: Duration, outbox: &mut Outbox) -> Report {
+        self.ledger.resolve_shorts(now, false);
+        let ordered = self.ledger.repair_symbols - self.repair_reported;
+        self.repair_reported = self.ledger.repair_symbols;
+        self.budget.note_repair(ordered * self.layout.packet_bits(), elapsed);
+
+        let in_use: Vec<_> = self
+            .tuner
+            .roster
+            .receptions()
+            .flat_map(|r| [r.current(), r.entry.map(|e| e.0)])
+            .collect();
+        self.ledger.tidy(|block| in_use.contains(&Some(block)));
+        self.tuner.roster.acknowledge(now, outbox);
+        let mut losses = std::mem::take(&mut self.losses).to_vec();
+        while losses.last() == Some(&0) {
+            losses.pop();
+        }
+        let shortfalls = self.ledger.take_shortfalls(now, self.tuner.board.parity);
+        Report { losses, shortfalls, wants_board: false }
+    }
+
+    /// What to tell the edge of a crowded shared link: the percentage that channels lose, or 0 if
+    /// it is unicast that waits, as only the edge knows what that loses.
+    pub fn crowding(&self, now: Time) -> Option<u8> {
+        let loss = self.budget.crowding(now)?;
+        if loss >= CROWDED_PERCENT { Some(loss) } else { (self.ledger.on_order() > 0).then_some(0) }
+    }
+
+    fn deliver(&mut self, now: Time, added: Added, outbox: &mut Outbox) {
+        if let Added::Proven(block) = added {
+            self.last_proven = self.last_proven.max(now);
+            self.account.bare_bytes += block.data().len() as u64;
+            let symbols = self.layout.source_symbols(block.index());
+            self.account.source_symbols += symbols as u64;
+            self.trust.note_gain(symbols as i64);
+            outbox.push(Output::Block(block));
+            outbox.event(Event::Progress(self.progress()));
+        }
+    }
+
+    /// Whether unicast should fill the line, because channels can't.
+    fn is_falling_back(&self, now: Time, allowed: Allowed) -> bool {
+        let starved = self.budget.usable_bps() * STARVED;
+        let never_heard = self.account.channel_packets == 0;
+        !allowed.multicast
+            || self.trust.is_resting(now)
+            || self.tuner.down_since.is_some_and(|since| never_heard || now - since > FALLBACK_WAIT)
+            || self.budget.is_multicast_capped(now)
+            || (now < self.tuner.refused_until && (self.tuner.planned_bps as f64) < starved)
+    }
+
+    /// Keeps whole blocks on order, those that no joined channel is bringing first.
+    fn order_ahead(&mut self) {
+        let bytes = self.budget.usable_bps() / 8.0 * ORDER_AHEAD.as_secs_f64();
+        let window =
+            (bytes as usize / self.layout.block_size()).clamp(FEWEST_ON_ORDER, MAX_FETCHES / 2);
+        if self.ledger.on_order() > window * 2 / 3 {
+            return;
+        }
+        let coming: Vec<_> = self.tuner.flowing().map(|stripe| stripe.range()).collect();
+        let needed = &self.ledger.needed;
+        let is_coming = |block: &BlockIndex| coming.iter().any(|stripe| stripe.contains(block));
+        let blocks = needed.iter().filter(|b| !is_coming(b)).chain(needed.iter().filter(is_coming));
+        for block in blocks.take(window - self.ledger.on_order()).collect::<Vec<_>>() {
+            self.ledger.order(block);
+        }
+    }
+}

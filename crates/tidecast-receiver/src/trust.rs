@@ -1,0 +1,120 @@
+//! Notices channels that deliver packets and no blocks, as a forger can make them, and keeps the
+//! console off them for a while.
+
+use std::time::Duration;
+
+use tidecast_wire::time::Time;
+
+/// Channels are left once they have flowed this long with no block proven. A stalled console has asked its edge
+/// by then, and the channels may be crowding the answer off the line.
+const FRUITLESS: Duration = Duration::from_millis(5500);
+/// Or once, with a forger about, fewer than one packet in `POOR` has gone into a block for this long.
+const TRIAL: Duration = Duration::from_secs(8);
+const POOR: i64 = 2;
+/// A console that has seen a forgery does not wait that long for a block.
+const SUSPICIOUS: Duration = Duration::from_secs(4);
+/// Packets further apart than this are not one flow.
+const GAP: Duration = Duration::from_secs(1);
+/// The rest doubles each time that the trouble is back within the longest.
+const SHORTEST_REST: Duration = Duration::from_secs(5);
+const LONGEST_REST: Duration = Duration::from_secs(40);
+
+#[derive(Default)]
+pub(super) struct Trust {
+    /// The first and the latest packet of the present flow.
+    flow: (Time, Time),
+    trial: Option<Trial>,
+    /// The last rest's end and length.
+    rest: (Time, Duration),
+}
+
+/// What began when a forged packet came to light.
+#[derive(Clone, Copy)]
+struct Trial {
+    began: Time,
+    packets: i64,
+    /// Source symbols of the blocks proven, less those that came by unicast.
+    gained: i64,
+}
+
+impl Trust {
+    pub fn note_packet(&mut self, arrived: Time) {
+        let first = if arrived - self.flow.1 > GAP { arrived } else { self.flow.0 };
+        self.flow = (first, arrived);
+        self.trial.iter_mut().for_each(|trial| trial.packets += 1);
+    }
+
+    pub fn note_forgery(&mut self) {
+        self.trial.get_or_insert(Trial { began: self.flow.1, packets: 0, gained: 0 });
+    }
+
+    pub fn note_gain(&mut self, symbols: i64) {
+        self.trial.iter_mut().for_each(|trial| trial.gained += symbols);
+    }
+
+    /// Begins a rest if one is called for. A block was last proven, by any means, at `last_proven`.
+    /// Symbols that are `awaiting_repair` count as gained, as repair can take half a trial.
+    pub fn review(&mut self, now: Time, last_proven: Time, awaiting_repair: impl Fn() -> usize) {
+        let fruitless = self.flow.1 - self.flow.0.max(last_proven) > FRUITLESS
+            || self.trial.is_some() && now - last_proven > SUSPICIOUS;
+        let trial = self.trial.take_if(|trial| now - trial.began > TRIAL);
+        let poor = trial.is_some_and(|trial| {
+            (trial.gained + awaiting_repair() as i64).max(0) * POOR < trial.packets
+        });
+        if (fruitless || poor) && !self.is_resting(now) {
+            let (ended, length) = self.rest;
+            let length = if now - ended < LONGEST_REST { length * 2 } else { Duration::ZERO };
+            // A trial wastes more than a short rest would win back.
+            let length = length.clamp(if poor { TRIAL * 2 } else { SHORTEST_REST }, LONGEST_REST);
+            *self = Self { rest: (now + length, length), ..Self::default() };
+        }
+    }
+
+    pub fn is_resting(&self, now: Time) -> bool {
+        now < self.rest.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds of a minute in which it rests, if packets come in those that `flows` picks.
+    fn resting(flows: impl Fn(u64) -> bool) -> Vec<u64> {
+        let mut trust = Trust::default();
+        let rests = |second: &u64| {
+            let now = Time(Duration::from_secs(100 + second));
+            if flows(*second) && !trust.is_resting(now) {
+                trust.note_packet(now);
+            }
+            trust.review(now, Time::default(), || 0);
+            trust.is_resting(now)
+        };
+        (0..60).filter(rests).collect()
+    }
+
+    #[test]
+    fn channels_that_prove_nothing_are_left_for_longer_each_time() {
+        assert_eq!(
+            resting(|_| true),
+            (6..11).chain(17..27).chain(33..53).chain([59]).collect::<Vec<_>>()
+        );
+    }
+
+    #[test]
+    fn a_forger_is_put_up_with_while_most_packets_go_into_blocks() {
+        for (gained, awaiting, rests) in [(30, 0, true), (60, 0, false), (30, 30, false)] {
+            let mut trust = Trust::default();
+            trust.note_forgery();
+            (0..100).for_each(|_| trust.note_packet(Time::default()));
+            trust.note_gain(gained);
+            trust.review(Time(TRIAL * 2), Time(TRIAL * 2), || awaiting);
+            assert_eq!(trust.is_resting(Time(TRIAL * 2)), rests);
+        }
+    }
+
+    #[test]
+    fn an_outage_is_not_held_against_the_channels() {
+        assert_eq!(resting(|second| second % 20 < 4), []);
+    }
+}

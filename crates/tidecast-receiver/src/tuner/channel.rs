@@ -1,0 +1,144 @@
+//! One channel as a console sees it: the draft's states, unjoined, joined and retired, and its keys.
+
+use std::net::{IpAddr, SocketAddr};
+
+use crate::Event;
+use crate::outbox::{Outbox, Output};
+use crate::reception::Reception;
+use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
+use tidecast_wire::ids::ChannelId;
+use tidecast_wire::keys::ChannelKey;
+use tidecast_wire::packet::Opener;
+use tidecast_wire::secret::Secret;
+use tidecast_wire::time::Time;
+
+/// A channel that an edge has announced.
+pub(super) struct Channel {
+    pub id: ChannelId,
+    pub group: SocketAddr,
+    pub sources: Vec<IpAddr>,
+    header_secret: Secret,
+    /// The last `MC_STATE` sent on this connection.
+    pub state_sequence: u64,
+    pub grant: Option<Box<Grant>>,
+}
+
+/// The keys to a channel, and the reception of it while it is joined.
+pub(crate) struct Grant {
+    pub opener: Opener,
+    /// The latest epoch whose key it holds.
+    pub latest: u64,
+    /// Whether the present edge has sent `MC_JOIN`, and so will send further keys.
+    pub invited: bool,
+    pub last_wanted: Time,
+    pub reception: Option<Reception>,
+}
+
+impl Channel {
+    pub fn new(announce: frame::Announce, standbys: &[IpAddr]) -> Self {
+        Self {
+            id: announce.channel,
+            group: announce.group,
+            sources: [&[announce.source], standbys].concat(),
+            header_secret: announce.header_secret,
+            state_sequence: 0,
+            grant: None,
+        }
+    }
+
+    pub fn reception(&self) -> Option<&Reception> {
+        self.grant.as_ref()?.reception.as_ref()
+    }
+
+    pub fn add_key(&mut self, now: Time, key: frame::Key, span: (Time, Time), outbox: &mut Outbox) {
+        let grant = self.grant.get_or_insert_with(|| {
+            let opener = Opener::new(self.id, &self.header_secret);
+            Box::new(Grant { opener, latest: 0, invited: false, last_wanted: now, reception: None })
+        });
+        let frame::Key { channel, sequence, from_packet_number, secret } = key;
+        if !grant.opener.has_key(sequence) {
+            grant.opener.add_key(sequence, from_packet_number, &secret);
+            grant.latest = grant.latest.max(sequence);
+            let (header_secret, (starts, ends)) = (self.header_secret.clone(), span);
+            let key = ChannelKey { channel, header_secret, secret, sequence, from_packet_number };
+            outbox.event(Event::Key { key, starts, ends });
+        }
+    }
+
+    /// Answers `MC_JOIN`, and returns whether the channel can now be joined.
+    pub fn invite(&mut self, now: Time, key_sequence: u64, outbox: &mut Outbox) -> bool {
+        match self.grant.as_mut().filter(|grant| grant.opener.has_key(key_sequence)) {
+            Some(grant) => {
+                (grant.invited, grant.last_wanted) = (true, now);
+                if grant.reception.is_some() {
+                    outbox.send_with_next(self.state(ChannelState::Joined));
+                }
+                true
+            }
+            None => {
+                self.release(now, Reason::UnsynchronizedProperties, outbox);
+                false
+            }
+        }
+    }
+
+    pub fn join(&mut self, reception: Reception, outbox: &mut Outbox) {
+        let Some(grant) = &mut self.grant else { return };
+        grant.reception = Some(reception);
+        outbox.push(Output::Join(self.group, self.sources.clone()));
+        outbox.event(Event::Joined {
+            channel: self.id,
+            group: self.group,
+            sources: self.sources.clone(),
+        });
+        outbox.send_with_next(self.state(ChannelState::Joined));
+    }
+
+    /// Tells the gateway of a joined group again.
+    pub fn renew(&self, outbox: &mut Outbox) {
+        if self.reception().is_some() {
+            outbox.push(Output::Leave(self.group));
+            outbox.push(Output::Join(self.group, self.sources.clone()));
+        }
+    }
+
+    /// Sends the acknowledgements that have built up, with the next message.
+    pub fn acknowledge(&mut self, now: Time, outbox: &mut Outbox) {
+        let Some(reception) = self.grant.as_mut().and_then(|grant| grant.reception.as_mut()) else {
+            return;
+        };
+        let (ranges, delay) =
+            (reception.take_acknowledgements(), now - reception.last_heard.unwrap_or(now));
+        if !ranges.is_empty() {
+            outbox.send_with_next(Frame::Ack(frame::Ack { channel: self.id, delay, ranges }));
+        }
+    }
+
+    /// Leaves the group and tells the edge. Returns the grant, if the group was joined.
+    pub fn release(
+        &mut self,
+        now: Time,
+        reason: Reason,
+        outbox: &mut Outbox,
+    ) -> Option<Box<Grant>> {
+        self.acknowledge(now, outbox);
+        let joined = self.grant.take().filter(|grant| grant.reception.is_some());
+        let state = if joined.is_some() {
+            // An edge only tells a console to leave when it has not confirmed a key.
+            let for_want_of_key =
+                matches!(reason, Reason::UnsynchronizedProperties | Reason::RequestedByServer);
+            outbox.push(Output::Leave(self.group));
+            outbox.event(Event::Left { channel: self.id, for_want_of_key });
+            ChannelState::Left(reason)
+        } else {
+            ChannelState::DeclinedJoin(reason)
+        };
+        outbox.send_soon(now, self.state(state));
+        joined
+    }
+
+    pub fn state(&mut self, state: ChannelState) -> Frame {
+        self.state_sequence += 1;
+        Frame::State(frame::State { channel: self.id, sequence: self.state_sequence, state })
+    }
+}

@@ -1,0 +1,143 @@
+//! Keeps a console on the channels that its planner picks, and off those that have failed it.
+
+mod channel;
+mod handover;
+mod roster;
+mod steering;
+mod watch;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use self::handover::Handover;
+use self::roster::Roster;
+use super::gateway::Gateway;
+use super::outbox::Outbox;
+use crate::planner::Planner;
+use tidecast_wire::catalogue::Stripe;
+use tidecast_wire::frame::{self, Reason};
+use tidecast_wire::ids::{ChannelId, ChannelIndex};
+use tidecast_wire::layout::Layout;
+use tidecast_wire::message::Board;
+use tidecast_wire::position;
+use tidecast_wire::time::Time;
+
+/// How long a failed channel is passed over.
+const AVOID: Duration = Duration::from_secs(2);
+
+pub(super) struct Tuner {
+    layout: Layout,
+    stripes: Vec<Stripe>,
+    planner: Planner,
+    pub board: Board,
+    pub gateway: Gateway,
+    pub roster: Roster,
+    pub handover: Handover,
+    avoided: BTreeMap<ChannelIndex, Time>,
+    /// When the groups were last joined afresh.
+    renewed: Time,
+    /// Until when the edge refuses joins.
+    pub refused_until: Time,
+    /// Since when no channel has delivered.
+    pub down_since: Option<Time>,
+    /// What the channels that it means to be on, and those still leaving, take of the line.
+    pub planned_bps: u64,
+    /// When to plan again.
+    pub plan_at: Time,
+}
+
+impl Tuner {
+    pub fn new(layout: Layout, stripes: Vec<Stripe>, board: Board) -> Self {
+        Self {
+            planner: Planner::new(&layout, &stripes),
+            layout,
+            stripes,
+            board,
+            gateway: Gateway::new(),
+            roster: Roster::new(),
+            handover: Handover::new(),
+            avoided: BTreeMap::new(),
+            renewed: Time::default(),
+            refused_until: Time::default(),
+            down_since: None,
+            planned_bps: 0,
+            plan_at: Time::default(),
+        }
+    }
+
+    pub fn stripes(&self) -> &[Stripe] {
+        &self.stripes
+    }
+
+    pub fn stripe(&self, index: ChannelIndex) -> &Stripe {
+        &self.stripes[usize::from(index)]
+    }
+
+    /// The joined channels that have delivered.
+    pub fn flowing(&self) -> impl Iterator<Item = &Stripe> {
+        let heard = self.roster.joined().filter(|(_, reception)| reception.last_heard.is_some());
+        heard.map(|(index, _)| self.stripe(index))
+    }
+
+    pub fn flowing_bps(&self) -> u64 {
+        self.flowing().map(|stripe| stripe.rate_bps).sum()
+    }
+
+    pub fn reconnected(&mut self, now: Time, outbox: &mut Outbox) {
+        self.roster.ask_again(now, outbox);
+        (self.refused_until, self.plan_at) = (now, now);
+    }
+
+    pub fn invited(&mut self, now: Time, join: &frame::Join, outbox: &mut Outbox) {
+        self.roster.invited(now, join, outbox);
+        self.plan_at = now;
+    }
+
+    pub fn refused(&mut self, now: Time, index: ChannelIndex, retry_after: Duration) {
+        self.roster.refused(index);
+        self.avoided.insert(index, now + AVOID);
+        (self.refused_until, self.plan_at) = (self.refused_until.max(now + retry_after), now);
+    }
+
+    /// Obeys `MC_LEAVE`, unless the console has asked for the channel again since.
+    pub fn dismissed(&mut self, now: Time, id: ChannelId, outbox: &mut Outbox) {
+        if let Some(index) = self.roster.index_of(id).filter(|i| !self.roster.is_asked(*i)) {
+            self.release(now, index, Reason::RequestedByServer, outbox);
+        }
+    }
+
+    pub fn retired(&mut self, now: Time, id: ChannelId, outbox: &mut Outbox) {
+        if let Some(index) = self.roster.index_of(id) {
+            self.release(now, index, Reason::Unspecified, outbox);
+            self.roster.retire(now, index, outbox);
+        }
+    }
+
+    pub fn release_all(&mut self, now: Time, outbox: &mut Outbox) {
+        for index in self.roster.granted() {
+            self.release(now, index, Reason::Unspecified, outbox);
+        }
+        self.planned_bps = 0;
+    }
+
+    /// Puts where a channel really is on the board, so that a missed block is not chased again.
+    fn correct_board(&mut self, index: ChannelIndex) {
+        let reception = self.roster.grant(index).and_then(|grant| grant.reception.as_ref());
+        let Some((seen, at)) = reception.and_then(|reception| reception.position()) else { return };
+        let stripe = self.stripe(index);
+        let since_board =
+            self.roster.keyring.fleet_time(at).0.as_secs_f64() - self.board.at.0.as_secs_f64();
+        let speed = position::blocks_per_second(&self.layout, stripe, self.board.parity);
+        let laps = (seen - speed * since_board) / f64::from(stripe.blocks);
+        self.board.positions[usize::from(index)] = (laps.rem_euclid(1.0) * 65536.0) as u16;
+    }
+
+    fn release(&mut self, now: Time, index: ChannelIndex, reason: Reason, outbox: &mut Outbox) {
+        self.correct_board(index);
+        // A silent channel takes nothing of the line, however slowly it is left.
+        if self.roster.release(now, index, reason, outbox) && reason != Reason::HighLoss {
+            self.gateway.left(now);
+        }
+        self.plan_at = now;
+    }
+}

@@ -1,0 +1,204 @@
+//! The channels that a console has asked for, holds keys to, is on, or has just left.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use super::channel::{Channel, Grant};
+use crate::keyring::Keyring;
+use crate::outbox::Outbox;
+use crate::reception::Reception;
+use tidecast_wire::frame::{self, ChannelState, Reason};
+use tidecast_wire::ids::{ChannelId, ChannelIndex};
+use tidecast_wire::message::{MAX_GRANTS, Request};
+use tidecast_wire::time::Time;
+
+pub(crate) struct Roster {
+    pub keyring: Keyring,
+    channels: BTreeMap<ChannelIndex, Channel>,
+    /// The channels whose keys it holds. Every packet is looked up here.
+    granted: Vec<(ChannelId, ChannelIndex)>,
+    asked: BTreeMap<ChannelIndex, Time>,
+    pub(super) trails: Vec<Trail>,
+    /// From asking for a key to holding it.
+    pub(super) grant_delay: Duration,
+}
+
+/// A channel just left, whose last packets may not have been handed over yet.
+pub(super) struct Trail {
+    id: ChannelId,
+    pub index: ChannelIndex,
+    pub grant: Box<Grant>,
+    pub left: Time,
+}
+
+impl Roster {
+    pub fn new() -> Self {
+        Self {
+            keyring: Keyring::default(),
+            channels: BTreeMap::new(),
+            granted: Vec::new(),
+            asked: BTreeMap::new(),
+            trails: Vec::new(),
+            grant_delay: Duration::from_millis(40),
+        }
+    }
+
+    pub fn joined(&self) -> impl Iterator<Item = (ChannelIndex, &Reception)> {
+        self.granted.iter().filter_map(|(_, i)| Some((*i, self.channels[i].reception()?)))
+    }
+
+    /// The receptions of the joined channels, and of those just left.
+    pub fn receptions(&self) -> impl Iterator<Item = &Reception> {
+        let left = self.trails.iter().filter_map(|trail| trail.grant.reception.as_ref());
+        self.joined().map(|(_, reception)| reception).chain(left)
+    }
+
+    /// The grant under which to read a packet of channel `id` that came off the line at `arrived`.
+    pub fn reader(&mut self, id: ChannelId, arrived: Time) -> Option<(ChannelIndex, &mut Grant)> {
+        if let Some(trail) = self.trails.iter_mut().find(|t| t.id == id && arrived <= t.left) {
+            return Some((trail.index, &mut trail.grant));
+        }
+        let &(_, index) = self.granted.iter().find(|(granted, _)| *granted == id)?;
+        Some((index, self.channels.get_mut(&index)?.grant.as_mut()?))
+    }
+
+    /// When the first of its keys to run out does so.
+    pub fn keys_end(&self) -> Option<Time> {
+        self.granted.iter().map(|(_, index)| self.key_end(*index)).min()
+    }
+
+    /// Whether it holds an epoch's key for every channel that the edge has put it on.
+    pub fn has_keys(&self, sequence: u64) -> bool {
+        let mut grants = self.granted.iter().filter_map(|(_, index)| self.grant(*index));
+        grants.all(|grant| !grant.invited || grant.latest >= sequence)
+    }
+
+    pub fn announced(
+        &mut self,
+        index: ChannelIndex,
+        announce: frame::Announce,
+        standbys: &[IpAddr],
+    ) {
+        if self.is_asked(index) && !self.granted.iter().any(|(_, i)| *i == index) {
+            self.channels.insert(index, Channel::new(announce, standbys));
+        }
+    }
+
+    pub fn keyed(&mut self, now: Time, key: frame::Key, outbox: &mut Outbox) {
+        let (Some(index), Some(span)) =
+            (self.index_of(key.channel), self.keyring.span(key.sequence))
+        else {
+            return;
+        };
+        if !self.granted.contains(&(key.channel, index)) {
+            if !self.is_asked(index) {
+                return;
+            }
+            self.granted.push((key.channel, index));
+        }
+        self.channel(index).add_key(now, key, span, outbox);
+    }
+
+    pub fn acknowledge(&mut self, now: Time, outbox: &mut Outbox) {
+        self.channels.values_mut().for_each(|channel| channel.acknowledge(now, outbox));
+    }
+
+    pub(super) fn granted(&self) -> Vec<ChannelIndex> {
+        self.granted.iter().map(|(_, index)| *index).collect()
+    }
+
+    pub(super) fn grant(&self, index: ChannelIndex) -> Option<&Grant> {
+        self.channels.get(&index)?.grant.as_deref()
+    }
+
+    pub(super) fn grant_mut(&mut self, index: ChannelIndex) -> Option<&mut Grant> {
+        self.channels.get_mut(&index)?.grant.as_deref_mut()
+    }
+
+    pub(super) fn key_end(&self, index: ChannelIndex) -> Time {
+        let span = self.grant(index).and_then(|grant| self.keyring.span(grant.latest));
+        span.map_or(Time::default(), |(_, end)| end)
+    }
+
+    pub(super) fn index_of(&self, id: ChannelId) -> Option<ChannelIndex> {
+        self.channels.iter().find(|(_, channel)| channel.id == id).map(|(index, _)| *index)
+    }
+
+    pub(super) fn is_asked(&self, index: ChannelIndex) -> bool {
+        self.asked.contains_key(&index)
+    }
+
+    /// Asks for a channel's key, unless it has already, or holds all that it may.
+    pub(super) fn ask(&mut self, now: Time, index: ChannelIndex, outbox: &mut Outbox) {
+        if self.granted.len() + self.asked.len() < MAX_GRANTS && !self.is_asked(index) {
+            self.asked.insert(index, now);
+            outbox.send(Request::Join(index));
+        }
+    }
+
+    /// Asks a new edge to take over the channels that the console is on.
+    pub(super) fn ask_again(&mut self, now: Time, outbox: &mut Outbox) {
+        self.asked.clear();
+        for (index, channel) in &mut self.channels {
+            channel.state_sequence = 0;
+            channel.grant.take_if(|grant| grant.reception.is_none());
+            if let Some(grant) = &mut channel.grant {
+                grant.invited = false;
+                self.asked.insert(*index, now);
+                outbox.send(Request::Join(*index));
+            }
+        }
+        self.granted.retain(|(_, index)| self.channels[index].grant.is_some());
+    }
+
+    pub(super) fn invited(&mut self, now: Time, join: &frame::Join, outbox: &mut Outbox) {
+        let Some(index) = self.index_of(join.channel) else { return };
+        if let Some(asked) = self.asked.remove(&index) {
+            let took = (now - asked).min(self.grant_delay * 3);
+            self.grant_delay = (self.grant_delay * 3 + took) / 4;
+        }
+        if !self.channel(index).invite(now, join.key_sequence, outbox) {
+            self.granted.retain(|(_, granted)| *granted != index);
+        }
+    }
+
+    pub(super) fn refused(&mut self, index: ChannelIndex) {
+        self.asked.remove(&index);
+    }
+
+    pub(super) fn join(&mut self, index: ChannelIndex, reception: Reception, outbox: &mut Outbox) {
+        self.channel(index).join(reception, outbox);
+    }
+
+    /// Tells the gateway of every joined group again.
+    pub(super) fn renew(&self, outbox: &mut Outbox) {
+        self.channels.values().for_each(|channel| channel.renew(outbox));
+    }
+
+    /// Gives a channel's key back, and returns whether it had to leave the channel too.
+    pub(super) fn release(
+        &mut self,
+        now: Time,
+        index: ChannelIndex,
+        reason: Reason,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let Some(place) = self.granted.iter().position(|(_, i)| *i == index) else { return false };
+        let (id, _) = self.granted.remove(place);
+        let Some(grant) = self.channel(index).release(now, reason, outbox) else { return false };
+        self.trails.push(Trail { id, index, grant, left: now });
+        true
+    }
+
+    /// Forgets a channel that has been released.
+    pub(super) fn retire(&mut self, now: Time, index: ChannelIndex, outbox: &mut Outbox) {
+        if let Some(mut channel) = self.channels.remove(&index) {
+            outbox.send_soon(now, channel.state(ChannelState::Retired));
+        }
+    }
+
+    fn channel(&mut self, index: ChannelIndex) -> &mut Channel {
+        self.channels.get_mut(&index).expect("only announced channels are granted")
+    }
+}

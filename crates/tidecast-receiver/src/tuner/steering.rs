@@ -1,0 +1,161 @@
+//! Tells the planner how things stand, and does what it decides.
+
+use std::time::Duration;
+
+use super::Tuner;
+use crate::ledger::Ledger;
+use crate::outbox::Outbox;
+use crate::planner::{ChannelView, Decision, Situation};
+use crate::reception::Reception;
+use tidecast_wire::frame::Reason;
+use tidecast_wire::ids::{BlockIndex, ChannelIndex};
+use tidecast_wire::message::UnicastPrice;
+use tidecast_wire::position;
+use tidecast_wire::time::Time;
+
+/// Keys that were asked for ahead, and then not used, are given back after this long.
+/// Their channels are sent meanwhile.
+const UNUSED_GRANT: Duration = Duration::from_millis(300);
+
+impl Tuner {
+    /// Joins and leaves channels for `budget_bps`, and returns the blocks to fetch by unicast.
+    pub fn plan(
+        &mut self,
+        now: Time,
+        budget_bps: u64,
+        ledger: &mut Ledger,
+        outbox: &mut Outbox,
+    ) -> Vec<BlockIndex> {
+        let views: Vec<_> = (0..self.stripes.len() as ChannelIndex)
+            .map(|index| self.view(now, index, outbox.connected))
+            .collect();
+        let mut decision = self.decide(now, budget_bps, &views, ledger);
+        let rates = decision.join.iter().map(|index| self.stripe(*index).rate_bps);
+        self.planned_bps = rates.sum::<u64>() + decision.lingering_bps;
+        if self.down_since.is_some() {
+            self.planned_bps = 0;
+            decision.soon.clear();
+            decision.join = self.probe(&views, budget_bps).into_iter().collect();
+        }
+        self.release_unwanted(now, &mut decision, outbox);
+        for &index in decision.join.iter().chain(&decision.soon) {
+            let view = views[usize::from(index)];
+            if !view.granted {
+                self.roster.ask(now, index, outbox);
+            } else if !view.joined && decision.join.contains(&index) {
+                let groups = self.roster.joined().count() + 1;
+                let reception = Reception::new(now, &self.layout, self.stripe(index), groups);
+                self.roster.join(index, reception, outbox);
+            }
+        }
+        self.plan_at = now + decision.review_in;
+        decision.unicast
+    }
+
+    fn decide(
+        &mut self,
+        now: Time,
+        budget_bps: u64,
+        channels: &[ChannelView],
+        ledger: &mut Ledger,
+    ) -> Decision {
+        ledger
+            .take_gaps(|needed| self.roster.receptions().flat_map(|r| r.coming(needed)).collect());
+        // Orders can't be taken back, but channels can race those that are late.
+        let late = ledger.lag.is_late();
+        let mut raced: Vec<_> = ledger.whole_orders().filter(|_| late).collect();
+        raced.retain(|block| ledger.needed.insert(*block));
+        // Blocks that are on their way up from the line must not be planned for again.
+        let mut unseen = self.unseen_blocks(now);
+        unseen.retain(|block| ledger.needed.remove(*block));
+        let held = self.roster.joined().filter_map(|(_, reception)| {
+            let (block, first_seen) =
+                reception.entry.filter(|(b, _)| ledger.needed.contains(*b))?;
+            Some((block, 1.0 - f32::from(first_seen) / self.layout.source_symbols(block) as f32))
+        });
+        let decision = self.planner.decide(&Situation {
+            now,
+            needed: &ledger.needed,
+            held: &held.collect::<Vec<_>>(),
+            channels,
+            budget_bps,
+            max_groups: self.gateway.max_groups,
+            parity: self.board.parity,
+            unicast: if late { UnicastPrice::Dear } else { self.board.unicast_price },
+            fetching: ledger.whole_orders().next().is_some(),
+            grant_delay: self.roster.grant_delay,
+            join_delay: self.gateway.join_delay,
+            leave_delay: self.gateway.leave_delay(now),
+        });
+        for block in unseen {
+            ledger.needed.insert(block);
+        }
+        for block in raced {
+            ledger.needed.remove(block);
+        }
+        decision
+    }
+
+    fn release_unwanted(&mut self, now: Time, decision: &mut Decision, outbox: &mut Outbox) {
+        for index in self.roster.granted() {
+            let Some(grant) = self.roster.grant_mut(index) else { continue };
+            let joined = grant.reception.is_some();
+            if decision.join.contains(&index) || (!joined && decision.soon.contains(&index)) {
+                grant.last_wanted = now;
+            } else if joined || now - grant.last_wanted >= UNUSED_GRANT {
+                self.release(now, index, Reason::Unspecified, outbox);
+            } else {
+                decision.review_in = decision.review_in.min(UNUSED_GRANT);
+            }
+        }
+    }
+
+    /// The channel to listen on for multicast's return: the slowest, as unicast has the line.
+    fn probe(&self, views: &[ChannelView], budget_bps: u64) -> Option<ChannelIndex> {
+        let channels = (0..self.stripes.len() as ChannelIndex).zip(views.iter().zip(&self.stripes));
+        let fitting =
+            channels.filter(|(_, (view, stripe))| view.open && stripe.rate_bps <= budget_bps);
+        let best = fitting.min_by_key(|(index, (view, stripe))| {
+            (!view.joined, !view.granted, !self.roster.is_asked(*index), stripe.rate_bps)
+        });
+        best.map(|(index, _)| index)
+    }
+
+    /// The blocks that should have gone by on the line, though their last packets are not in yet.
+    fn unseen_blocks(&self, now: Time) -> Vec<BlockIndex> {
+        let joined = self.roster.joined().map(|(index, reception)| (index, reception, now, 0.0));
+        // What was left with a few symbols to go is finished by unicast.
+        let left = self.roster.trails.iter().filter_map(|trail| {
+            Some((trail.index, trail.grant.reception.as_ref()?, trail.left, 0.1))
+        });
+        let unseen = joined.chain(left).filter_map(|(index, reception, until, grace)| {
+            let (from, elapsed) = self.handover.last_seen(reception, until)?;
+            let speed =
+                position::blocks_per_second(&self.layout, self.stripe(index), self.board.parity);
+            Some(reception.finished_by(from + speed * elapsed.as_secs_f64() + grace))
+        });
+        unseen.flatten().collect()
+    }
+
+    fn view(&self, now: Time, index: ChannelIndex, connected: bool) -> ChannelView {
+        let (stripe, grant) = (self.stripe(index), self.roster.grant(index));
+        let reception = grant.and_then(|grant| grant.reception.as_ref());
+        let seen = reception.and_then(|reception| self.handover.last_seen(reception, now));
+        let (from, elapsed) = seen.unwrap_or_else(|| {
+            let share = f64::from(self.board.positions[usize::from(index)]) / 65536.0;
+            (share * f64::from(stripe.blocks), self.roster.keyring.fleet_time(now) - self.board.at)
+        });
+        let joined = reception.is_some();
+        let granted = joined || grant.is_some_and(|grant| grant.invited);
+        let obtainable = connected
+            && now >= self.refused_until
+            && stripe.tier <= self.board.open_tier
+            && !self.avoided.contains_key(&index);
+        ChannelView {
+            position: position::advance(&self.layout, stripe, self.board.parity, from, elapsed),
+            open: (granted || obtainable) && !self.board.shed.contains(&index),
+            joined,
+            granted,
+        }
+    }
+}

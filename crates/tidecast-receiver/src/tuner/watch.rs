@@ -1,0 +1,136 @@
+//! Takes a console off channels that have failed it, and learns from how they failed.
+
+use std::time::Duration;
+
+use super::{AVOID, Tuner};
+use crate::gateway::JOIN_SILENCE;
+use crate::ledger::Ledger;
+use crate::outbox::Outbox;
+use crate::reception::Reception;
+use tidecast_wire::frame::Reason;
+use tidecast_wire::ids::ChannelIndex;
+use tidecast_wire::time::Time;
+
+/// A channel that was flowing has failed after this long.
+const FLOW_SILENCE: Duration = Duration::from_millis(1000);
+/// The gateway may have forgotten its groups when all are silent for this long.
+/// It outlasts a brief cut of a shared link, after which a whole crowd would rejoin at once.
+const FORGOTTEN: Duration = Duration::from_millis(650);
+/// Groups that were joined afresh have this long to deliver.
+const RENEWAL: Duration = Duration::from_millis(300);
+/// While no multicast comes, one channel stays joined, and is changed this often.
+const PROBE_SILENCE: Duration = Duration::from_secs(5);
+/// A channel whose key has no successor is left this long before the key ends.
+const KEY_MARGIN: Duration = Duration::from_millis(400);
+/// An old key is kept this long for late packets.
+const KEY_GRACE: Duration = Duration::from_secs(1);
+
+impl Tuner {
+    /// Notes a channel's first packet since it was joined.
+    pub fn first_packet(&mut self, arrived: Time, index: ChannelIndex) {
+        let delivering = self.flowing().count();
+        let Some((_, reception)) = self.roster.joined().find(|(i, _)| *i == index) else { return };
+        let delay = (arrived - reception.joined).saturating_sub(reception.packet_interval() / 2);
+        self.gateway.last_join = delay;
+        if self.down_since.take().is_none() {
+            self.gateway.join_worked(delay, delivering);
+        }
+        self.plan_at = self.plan_at.min(arrived + Duration::from_millis(20));
+    }
+
+    /// Leaves channels that are silent or about to be unreadable. The console was not listening
+    /// before `awake_since`.
+    pub fn watch(&mut self, now: Time, awake_since: Time, outbox: &mut Outbox) {
+        self.gateway.review(now);
+        self.avoided.retain(|_, until| now < *until);
+        let heard_until = self.handover.heard_until(now);
+        let heard = self.roster.joined().filter_map(|(_, reception)| reception.last_heard);
+        let delivering = heard.filter(|at| heard_until - *at < JOIN_SILENCE).count();
+        self.renew_if_forgotten(now, heard_until, awake_since, outbox);
+        // A channel that was joined all along may have come back.
+        let heard = self.roster.joined().filter_map(|(_, reception)| reception.last_heard).max();
+        self.down_since.take_if(|since| heard > Some(*since));
+        self.watch_keys(now, outbox);
+        for index in self.roster.granted() {
+            let grant = self.roster.grant(index);
+            let Some(reception) = grant.and_then(|grant| grant.reception.as_ref()) else {
+                continue;
+            };
+            let Reception { joined, last_heard, groups, .. } = *reception;
+            let silent = heard_until - last_heard.unwrap_or(joined).max(awake_since);
+            if now - self.renewed < self.gateway.join_delay + RENEWAL {
+                continue;
+            }
+            let past_limit = last_heard.is_none() && groups > self.gateway.max_groups;
+            if !past_limit && silent <= self.patience(reception) {
+                continue;
+            }
+            self.release(now, index, Reason::HighLoss, outbox);
+            // Groups that it has just left may hold all the gateway's places.
+            let may_be_full = self.down_since.is_none() && self.gateway.may_be_full(joined);
+            let at_gateway = last_heard.is_none() && (delivering > 0 || may_be_full);
+            if delivering == 0 && !at_gateway {
+                self.down_since.get_or_insert(now);
+            }
+            let excused = last_heard.is_some()
+                || (at_gateway && self.gateway.join_failed(now, joined, groups));
+            if !excused && self.stripes.len() > 1 {
+                self.avoided.insert(index, now + AVOID);
+            }
+        }
+    }
+
+    /// Closes the books on channels that were left, once their last packets are in.
+    pub fn end_trails(&mut self, now: Time, ledger: &mut Ledger) {
+        let heard_until = self.handover.heard_until(now);
+        for trail in self.roster.trails.extract_if(.., |trail| trail.left < heard_until) {
+            ledger.left(trail.index, self.stripes[usize::from(trail.index)].range());
+        }
+    }
+
+    /// When [`Self::watch`] or [`Self::end_trails`] must not be late.
+    pub fn deadline(&self) -> Option<Time> {
+        let wait = self.handover.delay + Duration::from_millis(1);
+        let trails = self.roster.trails.iter().map(|trail| trail.left + wait);
+        trails.chain(self.roster.keys_end().map(|end| end - KEY_MARGIN)).min()
+    }
+
+    fn watch_keys(&mut self, now: Time, outbox: &mut Outbox) {
+        let oldest = self.roster.keyring.oldest_in_use(now - KEY_GRACE).unwrap_or_default();
+        for index in self.roster.granted() {
+            if now + KEY_MARGIN >= self.roster.key_end(index) {
+                self.release(now, index, Reason::UnsynchronizedProperties, outbox);
+                self.avoided.insert(index, now + KEY_MARGIN);
+            } else if let Some(grant) = self.roster.grant_mut(index) {
+                grant.opener.drop_keys_before(oldest);
+            }
+        }
+    }
+
+    /// How long a channel may be silent.
+    fn patience(&self, reception: &Reception) -> Duration {
+        let patience = match reception.last_heard {
+            None if self.down_since.is_some() => PROBE_SILENCE,
+            None => self.gateway.patience(reception.groups),
+            Some(_) => FLOW_SILENCE,
+        };
+        patience + reception.packet_interval() * 4
+    }
+
+    /// Joins every group afresh, once, when several channels fall silent together. They come from
+    /// different edges, so the likeliest cause is a gateway that has forgotten them.
+    fn renew_if_forgotten(
+        &mut self,
+        now: Time,
+        heard_until: Time,
+        awake_since: Time,
+        outbox: &mut Outbox,
+    ) {
+        let heard = || self.roster.joined().filter_map(|(_, reception)| reception.last_heard);
+        let Some(last) = heard().max().filter(|_| heard().count() > 1) else { return };
+        if heard_until - last.max(awake_since) > FORGOTTEN && self.renewed < last {
+            self.renewed = now;
+            self.roster.renew(outbox);
+        }
+    }
+}

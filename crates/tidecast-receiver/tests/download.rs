@@ -1,0 +1,133 @@
+//! The console's state machine, driven by hand.
+
+use std::time::Duration;
+
+use tidecast_receiver::{Download, Output, Settings};
+use tidecast_wire::block_set::BlockSet;
+use tidecast_wire::catalogue::Stripe;
+use tidecast_wire::ids::ObjectId;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::message::{Board, Message, Notice, Offer, Request};
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
+
+fn at(millis: u64) -> Time {
+    Time(Duration::from_millis(100_000 + millis))
+}
+
+/// A download that began at time 0 and has just been made an offer.
+fn offered(millis: u64) -> Download {
+    let name = "patch".parse().unwrap();
+    let mut download =
+        Download::new(at(0), Settings { token: "a".into(), name, multicast: true, seed: 1 });
+    (0..=millis).step_by(100).for_each(|millis| _ = download.run(at(millis)));
+    download.connected(at(millis));
+    let offer = Offer {
+        layout: Layout::new(ObjectId([0; 32]), 256 << 14, 14).unwrap(),
+        stripes: vec![Stripe { first_block: 0, blocks: 256, rate_bps: 900_000, tier: 0 }],
+        slowest_line_bps: 1_000_000,
+        fastest_line_bps: 1_000_000,
+        edges: Vec::new(),
+        now: Default::default(),
+        board: Board { positions: vec![0], ..Board::default() },
+    };
+    download.hear_edge(at(millis), Message::Own(Notice::Offer(offer.into()))).unwrap();
+    download
+}
+
+fn refuse(download: &mut Download, millis: u64, reason: Refusal) {
+    let refusal =
+        Notice::Refused { reason, retry_after: Duration::from_secs(2), edges: Vec::new() };
+    download.hear_edge(at(millis), Message::Own(refusal)).unwrap();
+}
+
+/// Runs from `from` until it puts out what `awaited` picks, and returns when that was.
+fn first(download: &mut Download, from: u64, awaited: fn(&Output) -> bool) -> Option<u64> {
+    (from..from + 15_000).step_by(100).find(|millis| {
+        let mut found = false;
+        while let Some(output) = download.poll() {
+            found |= awaited(&output);
+            if let Output::Opened(layout) = output {
+                download.resume(BlockSet::empty(layout.blocks()));
+            }
+        }
+        download.run(at(*millis));
+        found
+    })
+}
+
+fn hangs_up(output: &Output) -> bool {
+    matches!(output, Output::HangUp(_))
+}
+
+fn complains(output: &Output) -> bool {
+    matches!(output, Output::Send(Message::Own(Request::Stalled(_))))
+}
+
+#[test]
+fn a_refusal_may_come_in_the_same_packet_as_the_first_offer() {
+    let mut download = offered(0);
+    refuse(&mut download, 0, Refusal::NoQuorum);
+    assert_eq!(first(&mut download, 0, hangs_up), Some(0));
+}
+
+#[test]
+fn an_edge_that_answers_no_complaint_is_left_in_time_to_ask_another() {
+    let left = first(&mut offered(0), 0, hangs_up).unwrap();
+    assert!((6000..8000).contains(&left), "{left}");
+}
+
+#[test]
+fn a_busy_edge_is_not_left() {
+    let (mut download, mut now) = (offered(0), 0);
+    while now < 15_000 {
+        now = first(&mut download, now, |output| complains(output) || hangs_up(output)).unwrap();
+        refuse(&mut download, now, Refusal::Busy);
+    }
+    assert!(first(&mut download, now, complains).is_some(), "it had hung up");
+}
+
+#[test]
+fn each_stall_orders_twice_as_many_blocks() {
+    let (mut download, mut orders) = (offered(0), Vec::new());
+    first(&mut download, 0, |output| matches!(output, Output::Edges(_)));
+    for millis in (200..7000).step_by(100) {
+        download.run(at(millis));
+        while let Some(output) = download.poll() {
+            let Output::Send(Message::Own(Request::Fetch(fetches))) = output else { continue };
+            orders.push(fetches.len());
+            for fetch in fetches {
+                let unavailable = Message::Own(Notice::Unavailable(fetch.block));
+                download.hear_edge(at(millis), unavailable).unwrap();
+            }
+        }
+    }
+    assert_eq!(orders, [1, 2, 4]);
+}
+
+#[test]
+fn time_spent_finding_an_edge_counts_toward_a_stall() {
+    let complained = first(&mut offered(4000), 4000, complains).unwrap();
+    assert!(complained < 5000, "{complained}");
+}
+
+#[test]
+fn a_console_that_has_had_no_offer_asks_ever_faster_until_its_time_is_up() {
+    let name = "patch".parse().unwrap();
+    let mut download =
+        Download::new(at(0), Settings { token: "a".into(), name, multicast: true, seed: 1 });
+    let (mut now, mut each_second) = (at(0), [0; 12]);
+    while now < at(12_000) {
+        let next = download.run(now);
+        let outputs: Vec<_> = std::iter::from_fn(|| download.poll()).collect();
+        let second = (now - at(0)).as_secs() as usize;
+        each_second[second] += outputs.iter().filter(|output| complains(output)).count();
+        if now == at(0) || outputs.iter().any(hangs_up) {
+            download.connected(now);
+        }
+        assert_eq!(download.is_pressed(now), (at(4500)..at(10_000)).contains(&now));
+        now = next;
+    }
+    assert!(each_second[1] <= 4 && each_second[11] <= 4, "{each_second:?}");
+    assert!(each_second[6..10].iter().sum::<usize>() > 40, "{each_second:?}");
+}

@@ -1,0 +1,279 @@
+//! The channels that one console holds keys for, and the rotation of those keys.
+//!
+//! Every key that leaves an edge leaves through [`Grants::send_key`], and only for a channel
+//! that the console is on. The caller has checked the same catalogue for a revocation.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use super::Moment;
+use super::hoarding::Hoarding;
+use super::hub::Hub;
+use super::lineup::Lineup;
+use tidecast_wire::catalogue::{EPOCH_LEAD, Epoch};
+use tidecast_wire::frame::{self, ChannelState, Frame};
+use tidecast_wire::ids::{ChannelId, ChannelIndex};
+use tidecast_wire::keys::CHANNEL_SUITE;
+use tidecast_wire::message::{MAX_GRANTS, Notice, ToConsole};
+use tidecast_wire::numbering::Numbering;
+use tidecast_wire::time::{FleetTime, Time};
+
+/// The first members get the next key this long before the switch, and the last this much later.
+const HANDOUT_LEAD: Duration = EPOCH_LEAD.saturating_sub(Duration::from_millis(500));
+const HANDOUT_SPREAD: Duration = Duration::from_millis(2500);
+/// A member that has not confirmed the next key this long before the switch is taken off.
+const CONFIRM_LEAD: Duration = Duration::from_millis(1200);
+/// A member always has this long to confirm, however late it was given the key.
+const CONFIRM_WAIT: Duration = Duration::from_secs(2);
+/// Reports are at most this far apart, and acknowledgements ride with them.
+const MAX_ACK_DELAY: Duration = Duration::from_millis(2500);
+
+pub(super) type Tell<'a> = &'a mut dyn FnMut(ToConsole<'_>);
+
+#[derive(Default)]
+pub(super) struct Grants {
+    /// Every channel announced on this connection.
+    channels: Vec<Grant>,
+    /// The console's own limit, from `MC_LIMITS`, and that frame's sequence number.
+    limit: Option<(u64, usize)>,
+    /// The latest epoch whose keys it was given, and when.
+    keyed: (u64, Time),
+    confirmed: u64,
+    hoarding: Hoarding,
+}
+
+struct Grant {
+    channel: ChannelIndex,
+    id: ChannelId,
+    held: bool,
+    state_sequence: u64,
+    /// The slot of its last shortfall, so that each counts once.
+    last_short: Option<u64>,
+}
+
+impl Grants {
+    fn held(&self) -> impl Iterator<Item = &Grant> {
+        self.channels.iter().filter(|grant| grant.held)
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.held().next().is_some()
+    }
+
+    pub fn holds(&self, id: ChannelId) -> bool {
+        self.held().any(|grant| grant.id == id)
+    }
+
+    pub fn note_limits(&mut self, limits: &frame::Limits) {
+        if self.limit.is_none_or(|(sequence, _)| limits.sequence > sequence) {
+            self.limit = Some((limits.sequence, limits.max_joined_count as usize));
+        }
+    }
+
+    pub fn note_confirmed(&mut self, sequence: u64) {
+        self.confirmed = self.confirmed.max(sequence.min(self.keyed.0));
+    }
+
+    /// Whether a shortfall is for a channel that the console is on, and later than its last.
+    pub fn is_new_shortfall(&mut self, channel: ChannelIndex, number: u64) -> bool {
+        let slot = Some(Numbering::slot(number));
+        let grant = self.channels.iter_mut().find(|grant| grant.held && grant.channel == channel);
+        grant.filter(|grant| slot > grant.last_short).map(|grant| grant.last_short = slot).is_some()
+    }
+
+    /// Puts the console on a channel, unless it or the edge is at a limit.
+    pub fn grant(
+        &mut self,
+        channel: ChannelIndex,
+        (moment, hub, lineup): (Moment<'_>, &Hub, &Lineup),
+        tell: Tell<'_>,
+    ) -> bool {
+        let Some((fleet_now, current)) = moment.lease() else { return false };
+        let sources = lineup.sources(channel, moment.catalogue);
+        let most = self.limit.map_or(MAX_GRANTS, |(_, most)| most.min(MAX_GRANTS));
+        if sources.is_empty()
+            || self.held().count() >= most
+            || moment.now < self.hoarding.barred_until
+        {
+            return false;
+        }
+        let first = !self.is_member();
+        if first && !hub.stats.members.take_one_of(hub.limits.members) {
+            return false;
+        }
+        let id = lineup.descriptor(channel).channel_id();
+        let known = self.channels.iter().position(|grant| grant.channel == channel);
+        let place = known.unwrap_or_else(|| {
+            tell(announcement(lineup, channel, sources[0]));
+            tell(ToConsole::Own(Notice::Announced { id, channel, standbys: sources[1..].into() }));
+            self.channels.push(Grant {
+                channel,
+                id,
+                held: false,
+                state_sequence: 0,
+                last_short: None,
+            });
+            self.channels.len() - 1
+        });
+        if !std::mem::replace(&mut self.channels[place].held, true) {
+            let mut tally = hub.tally();
+            let members = &mut tally.title(&lineup.title).members[usize::from(channel)];
+            *members += 1;
+            tally.news |= *members == 1;
+        }
+
+        // Once the handout is over, or has reached this console, a new channel needs both keys.
+        let next = moment.catalogue.epoch_after(fleet_now).filter(|next| {
+            self.keyed.0 == next.sequence || (first && handout_time(next, 1.0) <= fleet_now)
+        });
+        if first {
+            self.keyed = (0, moment.now);
+        }
+        for epoch in [Some(current), next].into_iter().flatten() {
+            self.open_epoch(moment.now, epoch, tell);
+            Self::send_key(lineup, channel, epoch, tell);
+        }
+        tell(ToConsole::Draft(Frame::Join(frame::Join {
+            channel: id,
+            limits_sequence: self.limit.map_or(0, |(sequence, _)| sequence),
+            state_sequence: self.channels[place].state_sequence,
+            key_sequence: current.sequence,
+        })));
+        true
+    }
+
+    pub fn note_state(&mut self, state: &frame::State, hub: &Hub, lineup: &Lineup) {
+        let Some(place) = self.channels.iter().position(|grant| grant.id == state.channel) else {
+            return;
+        };
+        if state.sequence > self.channels[place].state_sequence {
+            self.channels[place].state_sequence = state.sequence;
+            if state.state != ChannelState::Joined {
+                self.release(place, hub, lineup);
+            }
+        }
+    }
+
+    /// Takes the console off its channels if it has held too many for too long.
+    pub fn curb(&mut self, (moment, hub, lineup): (Moment<'_>, &Hub, &Lineup), tell: Tell<'_>) {
+        let rates = self.held().map(|grant| lineup.descriptor(grant.channel).stripe().rate_bps);
+        let lines = rates.sum::<u64>() as f64 / hub.provider.fastest_line_bps as f64;
+        if self.hoarding.review(moment.now, lines) {
+            self.dismiss(hub, lineup, tell);
+        }
+    }
+
+    /// Hands out the next key when this console's turn comes, `turn` of the way through the
+    /// handout, and takes it off its channels if it does not confirm.
+    pub fn rotate(
+        &mut self,
+        turn: f32,
+        (moment, hub, lineup): (Moment<'_>, &Hub, &Lineup),
+        tell: Tell<'_>,
+    ) {
+        let Some((fleet_now, current)) = moment.lease().filter(|_| self.is_member()) else {
+            return;
+        };
+        let next = moment.catalogue.epoch_after(fleet_now);
+        let needed = next.filter(|next| next.start - CONFIRM_LEAD <= fleet_now).unwrap_or(current);
+        if self.confirmed < self.keyed.0.min(needed.sequence)
+            && moment.now - self.keyed.1 > CONFIRM_WAIT
+        {
+            hub.stats.evictions.add(1);
+            return self.dismiss(hub, lineup, tell);
+        }
+        let due = next.filter(|next| handout_time(next, turn) <= fleet_now);
+        for epoch in [Some(current), due].into_iter().flatten() {
+            if self.open_epoch(moment.now, epoch, tell) {
+                self.held().for_each(|grant| Self::send_key(lineup, grant.channel, epoch, tell));
+            }
+        }
+    }
+
+    /// How long after the handout began the console has confirmed, if it was given the key in it.
+    pub fn handout_took(&self, sequence: u64, moment: Moment<'_>) -> Option<Duration> {
+        let fleet_now = moment.fleet_now?;
+        let next = moment.catalogue.epoch_after(fleet_now).filter(|e| e.sequence == sequence)?;
+        let given = fleet_now - (moment.now - self.keyed.1);
+        let scheduled = given <= handout_time(next, 1.0) + Duration::from_millis(500);
+        scheduled.then(|| fleet_now - handout_time(next, 0.0))
+    }
+
+    pub fn retire_all(&self, tell: Tell<'_>) {
+        for grant in &self.channels {
+            tell(ToConsole::Draft(Frame::Retire(frame::Retire { channel: grant.id })));
+        }
+    }
+
+    /// Gives up the channels of a console that is gone, and may still be listening to them.
+    pub fn abandon(&mut self, hub: &Hub, lineup: &Lineup) {
+        hub.tally().title(&lineup.title).abandoned.extend(self.held().map(|grant| grant.channel));
+        self.release_all(hub, lineup);
+    }
+
+    fn dismiss(&mut self, hub: &Hub, lineup: &Lineup, tell: Tell<'_>) {
+        for grant in self.held() {
+            let (channel, state_sequence) = (grant.id, grant.state_sequence);
+            tell(ToConsole::Draft(Frame::Leave(frame::Leave { channel, state_sequence })));
+        }
+        self.release_all(hub, lineup);
+    }
+
+    fn release_all(&mut self, hub: &Hub, lineup: &Lineup) {
+        (0..self.channels.len()).for_each(|place| self.release(place, hub, lineup));
+    }
+
+    fn release(&mut self, place: usize, hub: &Hub, lineup: &Lineup) {
+        let grant = &mut self.channels[place];
+        if std::mem::take(&mut grant.held) {
+            hub.tally().title(&lineup.title).members[usize::from(grant.channel)] -= 1;
+            if !self.is_member() {
+                hub.stats.members.give_one_back();
+            }
+        }
+    }
+
+    /// Tells the console of an epoch, and returns whether it was news.
+    fn open_epoch(&mut self, now: Time, epoch: &Epoch, tell: Tell<'_>) -> bool {
+        let &Epoch { sequence, start, end, .. } = epoch;
+        let news = sequence > self.keyed.0;
+        if news {
+            self.keyed = (sequence, now);
+            tell(ToConsole::Own(Notice::Epoch { sequence, start, end }));
+        }
+        news
+    }
+
+    fn send_key(lineup: &Lineup, channel: ChannelIndex, epoch: &Epoch, tell: Tell<'_>) {
+        let descriptor = lineup.descriptor(channel);
+        tell(ToConsole::Draft(Frame::Key(frame::Key {
+            channel: descriptor.channel_id(),
+            sequence: epoch.sequence,
+            from_packet_number: descriptor.numbering().first_number(epoch.sequence),
+            secret: descriptor.secret(epoch),
+        })));
+    }
+}
+
+fn handout_time(epoch: &Epoch, turn: f32) -> FleetTime {
+    epoch.start - (HANDOUT_LEAD - HANDOUT_SPREAD.mul_f32(turn))
+}
+
+fn announcement(lineup: &Lineup, channel: ChannelIndex, source: IpAddr) -> ToConsole<'static> {
+    let descriptor = lineup.descriptor(channel);
+    let rate_bps = lineup.title.stripes[usize::from(channel)].rate_bps;
+    ToConsole::Draft(Frame::Announce(frame::Announce {
+        channel: descriptor.channel_id(),
+        source,
+        group: lineup.group(channel, source),
+        cipher_suite: CHANNEL_SUITE.tls_number(),
+        header_secret: descriptor.header_secret(),
+        integrity_hash: frame::Integrity::SHA_256,
+        max_rate_kibps: rate_bps.div_ceil(1024),
+        // Blocks are proven whole, and only time brings an acknowledgement forward.
+        max_authentication_delay: Duration::ZERO,
+        max_ack_delay: MAX_ACK_DELAY,
+        ack_eliciting_threshold: u32::MAX.into(),
+        reordering_threshold: 0,
+    }))
+}

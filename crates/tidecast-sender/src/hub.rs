@@ -1,0 +1,141 @@
+//! What an edge's desks and its station share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use super::heartbeat::Poll;
+use super::places::Places;
+use super::stats::Stats;
+use tidecast_wire::catalogue::{Provider, Title};
+use tidecast_wire::ids::ChannelIndex;
+use tidecast_wire::message::{Board, LOSS_BUCKETS};
+use tidecast_wire::pacer::{Pacer, time_to_send};
+use tidecast_wire::time::Time;
+
+/// Distinct shortfalls of one title that wait for the next heartbeat.
+const MAX_TALLIED_SHORTFALLS: usize = 4096;
+/// Unicast that an edge may send at once after a lull.
+const UNICAST_BURST: Duration = Duration::from_millis(10);
+
+/// How long control messages can hold up the next repair.
+const CONTROL_DEBT: Duration = Duration::from_millis(20);
+
+/// One edge's common ground.
+pub struct Hub {
+    pub(super) stats: Arc<Stats>,
+    pub(super) limits: Limits,
+    pub(super) provider: Provider,
+    pub(super) places: Places,
+    tally: Mutex<Tally>,
+    outlook: Mutex<Arc<Outlook>>,
+    unicast: Mutex<Pacer>,
+}
+
+/// How many consoles an edge takes.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Past this many members, joins are refused and sent to unicast.
+    pub members: u64,
+    /// Past this many connections, consoles are refused.
+    pub connections: u64,
+}
+
+/// What this edge's consoles want, by title number. Desks write it and the station reads it.
+#[derive(Default)]
+pub(super) struct Tally {
+    pub titles: BTreeMap<u32, TitleTally>,
+    /// The sum of the rates of consoles with fetches waiting.
+    pub unicast_demand_bps: u64,
+    /// Set when a channel gains its first member here, so that its sender hears at once.
+    pub news: bool,
+    /// What consoles have said of the shared links since the last heartbeat.
+    pub poll: Poll,
+}
+
+#[derive(Default)]
+pub(super) struct TitleTally {
+    pub takers: u32,
+    pub members: Vec<u32>,
+    /// Channels that a member was on when its connection ended, since the last heartbeat.
+    pub abandoned: BTreeSet<ChannelIndex>,
+    /// Member-seconds since the last heartbeat, by source symbols lost in a block.
+    pub losses: [f32; LOSS_BUCKETS],
+    /// Members short since the last heartbeat, by channel and the packet number that they need.
+    pub shortfalls: BTreeMap<(ChannelIndex, u64), u32>,
+}
+
+/// What the station has made of the fleet's heartbeats. Desks read it.
+#[derive(Default)]
+pub(super) struct Outlook {
+    /// Whether a majority of the fleet has been in touch lately.
+    pub in_touch: bool,
+    pub draining: bool,
+    pub unicast_bps: u64,
+    pub boards: BTreeMap<u32, Arc<Board>>,
+}
+
+impl Hub {
+    /// A hub with no consoles.
+    pub fn new(stats: Arc<Stats>, limits: Limits, provider: Provider) -> Arc<Self> {
+        let (places, tally, outlook, unicast) = Default::default();
+        Arc::new(Self { stats, limits, provider, places, tally, outlook, unicast })
+    }
+
+    /// Whether the edge is in touch with its fleet and not draining.
+    pub fn is_in_service(&self) -> bool {
+        let outlook = self.outlook();
+        outlook.in_touch && !outlook.draining
+    }
+
+    pub(super) fn tally(&self) -> MutexGuard<'_, Tally> {
+        lock(&self.tally)
+    }
+
+    pub(super) fn outlook(&self) -> Arc<Outlook> {
+        lock(&self.outlook).clone()
+    }
+
+    pub(super) fn publish(&self, outlook: Outlook) {
+        self.stats.unicast_budget_bps.set(outlook.unicast_bps);
+        *lock(&self.outlook) = Arc::new(outlook);
+    }
+
+    /// Charges the edge's unicast budget, and returns when the caller may send again. Each desk
+    /// waits out its own place in the queue, so one that wakes first can't take it all.
+    pub(super) fn spend_unicast(&self, now: Time, bits: u64, budget_bps: u64) -> Time {
+        let mut budget = lock(&self.unicast);
+        budget.spend(now, time_to_send(bits, budget_bps), UNICAST_BURST);
+        budget.free_at()
+    }
+
+    /// Charges for what has been sent regardless, up to a small debt.
+    pub(super) fn charge_control(&self, now: Time, bits: u64, budget_bps: u64) {
+        let mut budget = lock(&self.unicast);
+        let room = now + CONTROL_DEBT - budget.free_at().max(now);
+        budget.spend(now, time_to_send(bits, budget_bps).min(room), UNICAST_BURST);
+    }
+}
+
+impl Tally {
+    pub fn title(&mut self, title: &Title) -> &mut TitleTally {
+        self.titles.entry(title.number).or_insert_with(|| TitleTally {
+            members: vec![0; title.stripes.len()],
+            ..TitleTally::default()
+        })
+    }
+}
+
+impl TitleTally {
+    pub fn count_shortfall(&mut self, channel: ChannelIndex, number: u64) {
+        if let Some(count) = self.shortfalls.get_mut(&(channel, number)) {
+            *count += 1;
+        } else if self.shortfalls.len() < MAX_TALLIED_SHORTFALLS {
+            self.shortfalls.insert((channel, number), 1);
+        }
+    }
+}
+
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic stops the whole program")
+}

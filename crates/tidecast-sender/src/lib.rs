@@ -1,0 +1,102 @@
+//! The edge's side of the protocol.
+//!
+//! An edge runs one [`Station`], which sends its share of the channels and talks to the other
+//! edges, and any number of [`Desk`]s, each of which serves some of its consoles. They meet in
+//! a [`Hub`].
+
+mod admission;
+mod capacity;
+mod carousel;
+mod desk;
+mod duty;
+mod fetches;
+mod grants;
+pub mod heartbeat;
+mod hoarding;
+mod hub;
+mod lineup;
+mod member;
+mod parity;
+mod places;
+pub mod plan;
+mod programme;
+mod rationing;
+mod station;
+pub mod stats;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+pub use desk::{Desk, Seat};
+pub use hub::{Hub, Limits};
+pub use lineup::CHANNEL_PORT;
+pub use places::CONNECTIONS_PER_IDENTITY;
+pub use station::Station;
+
+use tidecast_wire::catalogue::Catalogue;
+use tidecast_wire::ids::{BlockIndex, ConsoleId};
+use tidecast_wire::keys::ChannelKey;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::message::ToConsole;
+use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::time::{FleetTime, Time};
+
+/// What an edge knows at one moment.
+#[derive(Clone, Copy)]
+pub struct Moment<'a> {
+    /// Its own clock.
+    pub now: Time,
+    /// The fleet's, if it is anchored.
+    pub fleet_now: Option<FleetTime>,
+    /// Its copy of the log. Keys and revocations must come from the same copy.
+    pub catalogue: &'a Catalogue,
+}
+
+impl Moment<'_> {
+    /// The fleet's time and the epoch in use, unless the edge's lease has run out.
+    fn lease(&self) -> Option<(FleetTime, &tidecast_wire::catalogue::Epoch)> {
+        let now = self.fleet_now?;
+        Some((now, self.catalogue.epoch_at(now)?))
+    }
+}
+
+/// An edge's stored objects.
+pub trait Blocks {
+    /// Whether it has the whole object.
+    fn holds(&mut self, layout: &Layout) -> bool;
+    /// A block, proven in memory, or `None` while the stored copy is bad.
+    fn block(&mut self, layout: &Layout, block: BlockIndex) -> Option<Arc<ProvenBlock>>;
+    /// These source symbols of a block, end to end. They are for unicast, so any check will do.
+    fn symbols(&mut self, layout: &Layout, block: BlockIndex, symbols: &[u8]) -> Option<Vec<u8>> {
+        Some(self.block(layout, block)?.copy_of(symbols))
+    }
+}
+
+/// What a [`Station`] sends through.
+pub trait Air {
+    /// Sends channel packets of `packet_len` bytes each to a group.
+    fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize);
+    /// Sends a heartbeat to every other edge.
+    fn broadcast(&mut self, heartbeat: Vec<u8>);
+    /// Called before the first packet is sealed with a key.
+    fn key_in_use(&mut self, key: ChannelKey);
+}
+
+/// What a [`Desk`] reaches its consoles through.
+pub trait Lines {
+    /// Sends a message on the control stream.
+    fn tell(&mut self, seat: Seat, message: &ToConsole<'_>);
+    /// Whether the data stream has taken all that it was given.
+    fn has_room(&mut self, seat: Seat) -> bool;
+    /// Sends a message on the data stream. If its symbols are part of a `whole` block that is on
+    /// its way, they may be held by reference.
+    fn supply(&mut self, seat: Seat, message: &ToConsole<'_>, whole: Option<&Arc<ProvenBlock>>);
+    /// The percentage of the packets sent since the last call that were lost.
+    fn take_loss(&mut self, seat: Seat) -> u8;
+    /// Closes the connection. The desk has already forgotten it.
+    fn close(&mut self, seat: Seat);
+    /// The identity in a token that the fleet signed and that has not expired.
+    fn identify(&self, token: &str) -> Option<ConsoleId>;
+    /// Seconds since 1970, which only release times depend on.
+    fn wall_clock(&self) -> u64;
+}

@@ -1,0 +1,110 @@
+//! Channel plans stay within their limits, and tiers within the links'.
+
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use tidecast_sender::plan::{derive, multicast_budget_bps, open_tiers};
+use tidecast_wire::catalogue::{MAX_CHANNELS, Provider, Stripe};
+use tidecast_wire::ids::ObjectId;
+use tidecast_wire::layout::{Layout, MAX_OBJECT_BYTES};
+
+const MBIT: u64 = 1_000_000;
+
+fn provider(slowest: u64, fastest: u64, link: u64) -> Provider {
+    Provider {
+        slowest_line_bps: slowest,
+        fastest_line_bps: fastest,
+        backbone_bps: link,
+        narrowest_link_bps: link,
+    }
+}
+
+fn open_rate(stripes: &[Stripe], tier: u8) -> u64 {
+    stripes.iter().filter(|stripe| stripe.tier <= tier).map(|stripe| stripe.rate_bps).sum()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn every_plan_is_within_its_limits_and_serves_the_slowest_line(
+        length_log2 in 0.0..38.0_f64,
+        slowest_log10 in 4.0..9.0_f64,
+        spread in 1.0..100.0_f64,
+        link_in_lines in 0.1..30.0_f64,
+        limit in proptest::option::of(1..300_u32),
+    ) {
+        let length = length_log2.exp2() as u64;
+        let slowest = 10_f64.powf(slowest_log10);
+        let provider = provider(slowest as u64, (slowest * spread) as u64, (slowest * spread * link_in_lines) as u64);
+        let plan = derive(length, &provider, limit);
+        let layout = Layout::new(ObjectId([0; 32]), length, plan.block_log2).unwrap();
+
+        prop_assert!(plan.stripes.len() <= MAX_CHANNELS.min(limit.unwrap_or(u32::MAX) as usize));
+        let total = open_rate(&plan.stripes, u8::MAX);
+        prop_assert!(total <= multicast_budget_bps(&provider));
+        prop_assert!(total as f64 <= 11.7 * provider.fastest_line_bps as f64);
+        prop_assert!(plan.stripes.iter().all(|stripe| stripe.blocks > 0 && stripe.rate_bps > 0));
+
+        let mut base: Vec<_> = plan.stripes.iter().filter(|stripe| stripe.tier == 0).collect();
+        base.sort_by_key(|stripe| stripe.first_block);
+        let mut covered = 0;
+        for stripe in base {
+            prop_assert_eq!(stripe.first_block, covered);
+            prop_assert!(stripe.rate_bps < provider.slowest_line_bps);
+            covered += stripe.blocks;
+        }
+        prop_assert_eq!(covered, layout.blocks());
+    }
+}
+
+#[test]
+fn one_channel_nearly_fills_the_slowest_line() {
+    let plan = derive(16 << 20, &provider(600_000, 900_000, 500 * MBIT), Some(1));
+    assert_eq!(plan.stripes, [Stripe { first_block: 0, blocks: 256, rate_bps: 579_000, tier: 0 }]);
+}
+
+#[test]
+fn absurd_networks_still_give_a_plan() {
+    for provider in [provider(0, 0, 0), provider(9, 1, 5), provider(1, u64::MAX, u64::MAX)] {
+        for length in [0, 1, MAX_OBJECT_BYTES, u64::MAX] {
+            assert!(!derive(length, &provider, Some(0)).stripes.is_empty());
+            assert!(!derive(length, &provider, None).stripes.is_empty());
+        }
+    }
+}
+
+#[test]
+fn a_dozen_titles_share_the_link_and_the_busy_ones_get_more() {
+    let provider = provider(9 * MBIT, 60 * MBIT, 1200 * MBIT);
+    let stripes = derive(256 << 20, &provider, None).stripes;
+    let takers = [3000, 1500, 200, 40, 40, 30, 20, 10, 5, 2, 1, 0];
+    let tiers_of =
+        |takers: [u32; 12]| open_tiers(&takers.map(|takers| (&stripes[..], takers)), &provider);
+    let tiers = tiers_of(takers);
+
+    let cost =
+        |title: usize| open_rate(&stripes, tiers[title]).min(u64::from(takers[title]) * 60 * MBIT);
+    assert!((0..12).map(cost).sum::<u64>() <= multicast_budget_bps(&provider));
+    assert!(tiers[0] > tiers[2] && tiers[2] >= tiers[3], "{tiers:?}");
+    assert_eq!(tiers_of(takers.map(|takers| takers + takers / 10)), tiers);
+}
+
+#[test]
+fn a_lone_title_is_wholly_open() {
+    let provider = provider(10 * MBIT, 16 * MBIT, 200 * MBIT);
+    let stripes = derive(24 << 20, &provider, None).stripes;
+    let tiers = open_tiers(&[(&stripes, 1_000_000)], &provider);
+    assert_eq!(open_rate(&stripes, tiers[0]), open_rate(&stripes, u8::MAX));
+}
+
+#[test]
+fn with_tier_1_no_cell_outlasts_the_fastest_download() {
+    let stripes = derive(64 << 20, &provider(8 * MBIT, 24 * MBIT, 900 * MBIT), None).stripes;
+    let lap = |stripe: &Stripe| f64::from(stripe.blocks) / stripe.rate_bps as f64;
+    let download = 256.0 / (0.965 * 24e6);
+    let is_brisk = |cell: &Stripe, tier| {
+        stripes.iter().any(|s| s.range() == cell.range() && s.tier <= tier && lap(s) <= download)
+    };
+    assert!(!stripes.iter().all(|cell| is_brisk(cell, 0)));
+    assert!(stripes.iter().all(|cell| is_brisk(cell, 1)));
+}

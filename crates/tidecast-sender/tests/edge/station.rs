@@ -1,0 +1,112 @@
+//! Who sends a channel, from which number, and with how much repair.
+
+use tidecast_sender::heartbeat::{self, Item};
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::numbering::Numbering;
+
+use crate::{Edge, room_for};
+
+fn hear(edge: &mut Edge, from: u16, items: &[Item]) {
+    edge.station.hear(edge.now, EdgeId(from), &heartbeat::encode(items)[0]);
+}
+
+/// Runs for `ticks`, while edge 1 keeps saying that it has `members` and hears these edges.
+fn run_beside_peer(edge: &mut Edge, ticks: u32, members: u32, hears: &[u16]) {
+    let hears = hears.iter().copied().map(EdgeId).collect();
+    let items = [
+        Item::Edge { ready: true, hears, lacks: Vec::new(), unicast_demand_bps: 0 },
+        Item::Takers { title: 0, count: members, losses: Vec::new() },
+        Item::Members { title: 0, channel: 0, count: members },
+    ];
+    for _ in 0..ticks {
+        hear(edge, 1, &items);
+        edge.tick();
+    }
+}
+
+#[test]
+fn a_standby_resumes_at_the_number_last_claimed() {
+    let mut edge = Edge::new(3, room_for(1));
+    let title = edge.catalogue.titles.values().next().unwrap();
+    let numbering = Numbering::new(&title.layout, &title.stripes[0]);
+    let next = numbering.number(numbering.first_lap(1) + 1, 40, 5);
+    let alive = Item::Edge {
+        ready: true,
+        hears: vec![EdgeId(0)],
+        lacks: Vec::new(),
+        unicast_demand_bps: 0,
+    };
+    for _ in 0..100 {
+        hear(&mut edge, 2, &[alive.clone(), Item::Sending { title: 0, channel: 0, term: 1, next }]);
+        run_beside_peer(&mut edge, 1, 1, &[0]);
+    }
+    assert_eq!(edge.air.numbers, [], "it sent while the sender was alive");
+    run_beside_peer(&mut edge, 60, 1, &[0]);
+    assert_eq!(edge.air.numbers[..3], [next, next + 1, next + 2]);
+}
+
+#[test]
+fn a_standby_that_knows_of_no_members_carries_a_dead_senders_channel_for_a_while() {
+    for sender_dies in [true, false] {
+        let mut edge = Edge::new(3, room_for(1));
+        let hears = vec![EdgeId(0)];
+        let alive = Item::Edge { ready: true, hears, lacks: Vec::new(), unicast_demand_bps: 0 };
+        let claim = Item::Sending { title: 0, channel: 0, term: 1, next: 0 };
+        let mut sent_each_second = Vec::new();
+        for tick in 0..1200 {
+            if tick < 100 {
+                hear(&mut edge, 2, &[alive.clone(), claim.clone()]);
+            } else if !sender_dies {
+                hear(&mut edge, 2, std::slice::from_ref(&alive));
+            }
+            run_beside_peer(&mut edge, 1, 0, &[0]);
+            if tick % 100 == 99 {
+                sent_each_second.push(!std::mem::take(&mut edge.air.numbers).is_empty());
+            }
+        }
+        let expected: Vec<_> = (0..12).map(|s| sender_dies && (1..10).contains(&s)).collect();
+        assert_eq!(sent_each_second, expected);
+    }
+}
+
+#[test]
+fn an_edge_that_the_majority_cannot_hear_stops_sending() {
+    let mut edge = Edge::new(3, room_for(1));
+    run_beside_peer(&mut edge, 50, 1, &[0]);
+    assert!(!std::mem::take(&mut edge.air.numbers).is_empty());
+    run_beside_peer(&mut edge, 50, 1, &[2]);
+    assert_eq!(edge.air.numbers, []);
+}
+
+#[test]
+fn an_edge_past_its_lease_stops_sending() {
+    let mut edge = Edge::new(3, room_for(1));
+    edge.catalogue.epochs.truncate(1);
+    run_beside_peer(&mut edge, 999, 1, &[0]);
+    assert!(!std::mem::take(&mut edge.air.numbers).is_empty());
+    run_beside_peer(&mut edge, 50, 1, &[0]);
+    assert_eq!(edge.air.numbers, []);
+}
+
+#[test]
+fn parity_goes_on_the_channel_only_as_far_as_enough_members_need_it() {
+    // Members, then how many are short by two symbols and by nine, and the parity that they get.
+    for (members, by_two, by_nine, parity) in
+        [(8, 1, 1, 0), (8, 2, 1, 2), (8, 0, 3, 9), (160, 5, 4, 0), (160, 6, 4, 2)]
+    {
+        let mut edge = Edge::new(3, room_for(1));
+        run_beside_peer(&mut edge, 100, members, &[0]);
+        let sources = edge.store.0[0].layout().source_symbols(0) as u64;
+        let first_parity = edge.air.numbers[0] + sources;
+        let short = |by: u64, count| Item::Short {
+            title: 0,
+            channel: 0,
+            number: first_parity + by - 1,
+            count,
+        };
+        hear(&mut edge, 1, &[short(9, by_nine), short(2, by_two)]);
+        run_beside_peer(&mut edge, 100, members, &[0]);
+        edge.air.numbers.retain(|number| number % 256 >= sources);
+        assert_eq!(edge.air.numbers, (first_parity..first_parity + parity).collect::<Vec<_>>());
+    }
+}

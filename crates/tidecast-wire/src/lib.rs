@@ -1,0 +1,23 @@
+//! What both ends of the Tidecast protocol share: blocks, proofs, keys, packets and messages.
+//! It has no I/O, clock or global randomness.
+
+pub mod assembler;
+pub mod block_set;
+pub mod catalogue;
+pub mod descriptor;
+pub mod erasure;
+pub mod frame;
+pub mod ids;
+pub mod keys;
+pub mod layout;
+pub mod message;
+pub mod numbering;
+pub mod pacer;
+pub mod packet;
+pub mod position;
+mod prefetch;
+pub mod proof;
+pub mod refusal;
+pub mod secret;
+pub mod time;
+pub mod varint;

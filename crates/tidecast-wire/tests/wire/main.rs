@@ -1,0 +1,41 @@
+//! The wire formats, from varints to proven blocks.
+
+mod assembler;
+mod block_set;
+mod erasure;
+mod frames;
+mod numbering;
+mod packets;
+mod proofs;
+mod vectors;
+
+use proptest::test_runner::{Config, RngSeed};
+use tidecast_wire::layout::Layout;
+use tidecast_wire::proof::{ProvenBlock, lone_block_hash, prove_all};
+
+fn seeded() -> Config {
+    Config { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() }
+}
+
+/// The same bytes on every machine and with every version of every library.
+fn noise(length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+    bytes
+}
+
+fn object(length: usize, block_log2: u8) -> (Layout, Vec<ProvenBlock>) {
+    let bytes = noise(length);
+    let layout = Layout::new(lone_block_hash(&bytes), length as u64, block_log2).unwrap();
+    (layout, prove_all(&layout, &bytes).unwrap())
+}
+
+fn symbol(block: &ProvenBlock, number: u8) -> Vec<u8> {
+    let mut bytes = vec![0; block.layout().symbol_size()];
+    tidecast_wire::erasure::encode(block.coded(), number, &mut bytes);
+    bytes
+}
+
+fn unhex(text: &str) -> Vec<u8> {
+    hex::decode(text.replace(' ', "")).unwrap()
+}
