@@ -1,5 +1,5 @@
 //! How fast one core sends channels: reading blocks from the store, proving, coding, sealing and
-//! handing packets to a socket. The station's clock jumps ahead, so it never waits.
+//! handing packets to a socket. The channel sender's clock jumps ahead, so it never waits.
 //!
 //!     cargo run --release -p tidecast-edge --example send_speed -- fabric
 //!     unshare -rn sh -c 'ip link add out type veth peer name in && ip link set in up &&
@@ -15,11 +15,11 @@ use std::time::Duration;
 use std::{env, thread};
 
 use rustix::time::{ClockId, clock_gettime};
-use tidecast_edge::{Fingerprints, Shelf, Stats};
+use tidecast_edge::{BlockCache, Fingerprints, Stats};
 use tidecast_net::{Attachment, Network, Socket, udp};
 use tidecast_sender::heartbeat::{self, Item};
 use tidecast_sender::plan;
-use tidecast_sender::{Air, Blocks, Hub, Limits, Moment, Station};
+use tidecast_sender::{Air, Blocks, ChannelSender, Limits, Moment, SharedState};
 use tidecast_store::Store;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::{Catalogue, Epoch, Provider, Title};
@@ -64,21 +64,21 @@ fn main() -> Outcome<()> {
     let (store, title) = stored_title(scratch.path())?;
     let (heartbeats, catalogue) = (members_on_every_channel(&title), catalogue_of(title)?);
     let stats = Arc::new(Stats::default());
-    let hub = Hub::new(stats.clone(), Limits { members: 0, connections: 0 }, PROVIDER);
-    let mut station = Station::new(SENDER, SOURCE, hub);
-    let mut shelf = Shelf::new(store, Fingerprints::default(), SHELF_BYTES);
+    let shared = SharedState::new(stats.clone(), Limits { members: 0, connections: 0 }, PROVIDER);
+    let mut channel_sender = ChannelSender::new(SENDER, SOURCE, shared);
+    let mut block_cache = BlockCache::new(store, Fingerprints::default(), SHELF_BYTES);
     let mut air = CountingAir { socket: Socket::sender(&network, SOURCE)?, bits: 0 };
 
     let mut now = Time(Duration::from_secs(1));
     for _ in 0..RUNS {
         let (cpu_before, began) = (thread_cpu(), now);
         for _ in 0..BEATS_IN_A_RUN {
-            heartbeats.iter().for_each(|heartbeat| station.hear(now, PEER, heartbeat));
+            heartbeats.iter().for_each(|heartbeat| channel_sender.hear(now, PEER, heartbeat));
             let next_beat = now + BEAT;
             while now < next_beat {
                 let moment =
                     Moment { now, fleet_now: Some(FleetTime(now.0)), catalogue: &catalogue };
-                let due = station.run(moment, &mut shelf, &mut air);
+                let due = channel_sender.run(moment, &mut block_cache, &mut air);
                 air.socket.flush();
                 now = if due > now { due.max(now + TICK) } else { now };
             }
@@ -95,18 +95,18 @@ fn main() -> Outcome<()> {
     Ok(())
 }
 
-/// Each symbol is of a random block, so the shelf hardly ever has it.
+/// Each symbol is of a random block, so the block cache hardly ever has it.
 fn repair() -> Outcome<()> {
     let scratch = tempfile::tempdir()?;
     let (store, Title { layout, .. }) = stored_title(scratch.path())?;
-    let mut shelf = Shelf::new(store, Fingerprints::default(), SHELF_BYTES);
+    let mut block_cache = BlockCache::new(store, Fingerprints::default(), SHELF_BYTES);
     let mut micros = |blocks: &[u32], singly: bool| -> Outcome<f64> {
         let before = thread_cpu();
         for &block in blocks {
             let symbol = [rand::random_range(0..layout.source_symbols(block)) as u8];
             let bytes = match singly {
-                true => shelf.symbols(&layout, block, &symbol),
-                false => shelf.block(&layout, block).map(|block| block.copy_of(&symbol)),
+                true => block_cache.symbols(&layout, block, &symbol),
+                false => block_cache.block(&layout, block).map(|block| block.copy_of(&symbol)),
             };
             bytes.ok_or("a block is damaged")?;
         }
@@ -195,7 +195,7 @@ fn members_on_every_channel(title: &Title) -> Vec<Vec<u8>> {
     let channels = (0..).take(title.stripes.len());
     let mut items: Vec<_> =
         channels.map(|channel| Item::Members { title: 0, channel, count: 1000 }).collect();
-    items.push(Item::Takers { title: 0, count: 1000, losses: vec![25.0; 4] });
+    items.push(Item::Receivers { title: 0, count: 1000, losses: vec![25.0; 4] });
     let (hears, lacks) = (vec![SENDER], Vec::new());
     items.push(Item::Edge { ready: true, hears, lacks, unicast_demand_bps: 0 });
     heartbeat::encode(&items)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tidecast_fleet::Fleet;
-use tidecast_sender::{Hub, Moment};
+use tidecast_sender::{Moment, SharedState};
 use tidecast_store::Store;
 use tidecast_wire::catalogue::Catalogue;
 use tokio::sync::watch;
@@ -16,7 +16,7 @@ pub(crate) struct Context {
     pub fleet: Fleet,
     pub store: Store,
     pub fingerprints: Fingerprints,
-    pub hub: Arc<Hub>,
+    pub shared: Arc<SharedState>,
     pub stats: Arc<Stats>,
     pub draining: watch::Receiver<bool>,
     pub stop: Arc<AtomicBool>,

@@ -4,6 +4,8 @@
 //! fleet's log, the store's filling and healing, admin commands and metrics.
 
 pub mod admin;
+mod block_cache;
+mod connection_table;
 mod context;
 mod fingerprints;
 mod key_log;
@@ -11,10 +13,8 @@ pub mod metrics;
 mod run;
 mod sender;
 mod shard;
-mod shelf;
-mod switchboard;
 
+pub use block_cache::BlockCache;
 pub use fingerprints::Fingerprints;
 pub use run::{Error, run};
-pub use shelf::Shelf;
 pub use tidecast_sender::stats::{self, Stats, StatsSnapshot};

@@ -10,18 +10,18 @@ use std::time::Duration;
 use tidecast_fleet::Fleet;
 use tidecast_net::Socket;
 use tidecast_quic::{Port, server_config};
-use tidecast_sender::{Hub, Limits, Station};
+use tidecast_sender::{ChannelSender, Limits, SharedState};
 use tidecast_store::Store;
 use tidecast_trust::EdgeConfig;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
+use crate::connection_table::ConnectionTable;
 use crate::context::Context;
 use crate::key_log::KeyLog;
 use crate::sender::{self, Antenna};
 use crate::shard::Shard;
-use crate::switchboard::Switchboard;
 use crate::{Stats, admin, metrics};
 
 /// Connections where the config sets no limit. They take about 6 GB.
@@ -72,11 +72,11 @@ async fn serve(config: &EdgeConfig, ready: impl FnOnce() + Send + 'static) -> Re
     let stats = Arc::new(Stats::default());
     let connections = config.max_connections.unwrap_or(MAX_CONNECTIONS).into();
     let limits = Limits { connections, members: config.max_members.map_or(connections, u64::from) };
-    let hub = Hub::new(stats.clone(), limits, config.provider);
+    let shared = SharedState::new(stats.clone(), limits, config.provider);
     let (drain, draining) = watch::channel(false);
     let (fingerprints, stop) = Default::default();
-    let context = Context { fleet, store, fingerprints, hub, stats, draining, stop };
-    let Context { fleet, store, stats, draining, hub, .. } = context.clone();
+    let context = Context { fleet, store, fingerprints, shared, stats, draining, stop };
+    let Context { fleet, store, stats, draining, shared, .. } = context.clone();
 
     let mut threads = start_shards(config, &context)?;
     threads.push(start_sender(config, &context, inbox.datagrams)?);
@@ -103,7 +103,7 @@ async fn serve(config: &EdgeConfig, ready: impl FnOnce() + Send + 'static) -> Re
     ));
     let (edge, address) = (config.id, config.console_address);
     tokio::spawn(async move {
-        until(|| hub.is_in_service()).await;
+        until(|| shared.is_in_service()).await;
         tracing::info!(%edge, %address, "serving consoles");
         ready();
     });
@@ -136,7 +136,7 @@ fn start_shards(config: &EdgeConfig, context: &Context) -> Result<Vec<Thread>, E
     let siblings: Vec<_> = queues.into_iter().zip(sockets.iter().map(Socket::waker)).collect();
     let start = |(index, (socket, strays))| {
         let port = Port::edge(quic.clone(), index, count);
-        let lines = Switchboard::new(config.token_verifier(), context.fleet.clone());
+        let lines = ConnectionTable::new(config.token_verifier(), context.fleet.clone());
         let shard = Shard::new(context.clone(), index, siblings.clone(), port, lines);
         spawn(format!("shard-{index}"), move || shard.run(socket, &strays))
     };
@@ -157,10 +157,10 @@ fn start_sender(
     let key_log = config.key_log.as_deref().map(open).transpose()?;
     let antenna =
         Antenna { socket, fleet: context.fleet.clone(), key_log, checked: tidecast_net::now() };
-    let (station, context) =
-        (Station::new(config.id, source, context.hub.clone()), context.clone());
+    let (channel_sender, context) =
+        (ChannelSender::new(config.id, source, context.shared.clone()), context.clone());
     spawn("sender".to_owned(), move || {
-        sender::run(&context, station, antenna, heartbeats);
+        sender::run(&context, channel_sender, antenna, heartbeats);
         Ok(())
     })
 }

@@ -7,15 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidecast_fleet::Fleet;
 use tidecast_net::{Socket, now};
-use tidecast_sender::{Air, Station};
+use tidecast_sender::{Air, ChannelSender};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::time::Time;
 use tokio::sync::mpsc;
 
+use crate::block_cache::BlockCache;
 use crate::context::{Context, View};
 use crate::key_log::KeyLog;
-use crate::shelf::Shelf;
 
 /// Packets are sent in bursts at least this far apart, which a line's buffer does not notice.
 const TICK: Duration = Duration::from_millis(2);
@@ -41,22 +41,23 @@ impl Antenna {
 
 pub(crate) fn run(
     context: &Context,
-    mut station: Station,
+    mut channel_sender: ChannelSender,
     mut antenna: Antenna,
     mut heartbeats: mpsc::Receiver<(EdgeId, Bytes)>,
 ) {
     let mut view = View::new(&context.fleet);
-    let mut shelf = Shelf::new(context.store.clone(), context.fingerprints.clone(), SHELF_BYTES);
+    let mut block_cache =
+        BlockCache::new(context.store.clone(), context.fingerprints.clone(), SHELF_BYTES);
     while !context.is_stopping() {
         if *context.draining.borrow() {
-            station.drain();
+            channel_sender.drain();
         }
         let moment = view.moment();
         while let Ok((from, heartbeat)) = heartbeats.try_recv() {
-            station.hear(moment.now, from, &heartbeat);
+            channel_sender.hear(moment.now, from, &heartbeat);
         }
         antenna.checked = moment.now;
-        let due = station.run(moment, &mut shelf, &mut antenna);
+        let due = channel_sender.run(moment, &mut block_cache, &mut antenna);
         if antenna.is_stale() {
             antenna.socket.discard();
         }

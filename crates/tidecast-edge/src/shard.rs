@@ -8,15 +8,15 @@ use std::time::{Duration, Instant};
 use rustix::time::{ClockId, clock_gettime};
 use tidecast_net::{Socket, Waker, now};
 use tidecast_quic::{Arrival, Incoming, LinkEvent, Port, shard_of};
-use tidecast_sender::{Desk, Seat};
+use tidecast_sender::{SessionId, SessionTable};
 use tidecast_wire::message::{Message, Request};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
+use crate::block_cache::BlockCache;
+use crate::connection_table::ConnectionTable;
 use crate::context::{Context, View};
-use crate::shelf::Shelf;
-use crate::switchboard::Switchboard;
 
 /// Blocks kept for unicast. Consoles that lose the same packets ask for the same blocks.
 const SHELF_BYTES: usize = 16 << 20;
@@ -41,9 +41,9 @@ pub(crate) struct Shard {
     /// Every shard's queue of strays, and the waker of its socket.
     siblings: Vec<(SyncSender<Stray>, Waker)>,
     port: Port,
-    desk: Desk,
-    lines: Switchboard,
-    shelf: Shelf,
+    session_table: SessionTable,
+    lines: ConnectionTable,
+    block_cache: BlockCache,
     view: View,
     handshakes: usize,
     refusals: Pacer,
@@ -57,11 +57,15 @@ impl Shard {
         index: usize,
         siblings: Vec<(SyncSender<Stray>, Waker)>,
         port: Port,
-        lines: Switchboard,
+        lines: ConnectionTable,
     ) -> Self {
         Self {
-            desk: Desk::new(context.hub.clone(), rand::random()),
-            shelf: Shelf::new(context.store.clone(), context.fingerprints.clone(), SHELF_BYTES),
+            session_table: SessionTable::new(context.shared.clone(), rand::random()),
+            block_cache: BlockCache::new(
+                context.store.clone(),
+                context.fingerprints.clone(),
+                SHELF_BYTES,
+            ),
             view: View::new(&context.fleet),
             context,
             index,
@@ -83,9 +87,12 @@ impl Shard {
             self.lines.ring_timers(Instant::now());
             self.attend(&mut socket);
             let moment = self.view.moment();
-            self.desk.charge_control(moment.now, std::mem::take(&mut self.lines.control_bytes));
-            let (began, due) =
-                (moment.now, self.desk.run(moment, &mut self.shelf, &mut self.lines));
+            self.session_table
+                .charge_control(moment.now, std::mem::take(&mut self.lines.control_bytes));
+            let (began, due) = (
+                moment.now,
+                self.session_table.run(moment, &mut self.block_cache, &mut self.lines),
+            );
             self.attend(&mut socket);
             self.port.send_answers(&mut socket);
 
@@ -133,8 +140,8 @@ impl Shard {
     /// packet was no good.
     fn answer(&mut self, instant: Instant, caller: Incoming) -> bool {
         let now = now();
-        let too_costly =
-            self.desk.is_full() && !self.refusals.try_spend(now, REASONED_REFUSAL, LOAD_WINDOW);
+        let too_costly = self.session_table.is_full()
+            && !self.refusals.try_spend(now, REASONED_REFUSAL, LOAD_WINDOW);
         if too_costly || self.handshakes >= MAX_HANDSHAKES {
             self.context.stats.bare_refusals.add(1);
             self.port.refuse(caller);
@@ -142,7 +149,7 @@ impl Shard {
             self.port.challenge(caller);
         } else {
             let Some(link) = self.port.accept(instant, caller) else { return false };
-            self.desk.connect(now, self.lines.plug(link));
+            self.session_table.connect(now, self.lines.plug(link));
             self.handshakes += 1;
         }
         true
@@ -150,25 +157,25 @@ impl Shard {
 
     /// Reads from and sends on every link that has been touched.
     fn attend(&mut self, socket: &mut Socket) {
-        while let Some(seat) = self.lines.next_touched() {
-            let mut open = self.read(seat);
-            if let Some(jack) = self.lines.get(seat).filter(|_| open) {
+        while let Some(session_id) = self.lines.next_touched() {
+            let mut open = self.read(session_id);
+            if let Some(jack) = self.lines.get(session_id).filter(|_| open) {
                 open = !jack.closing && self.port.transmit(Instant::now(), &mut jack.link, socket);
             }
             // Its timers have now run, and may have ended it.
-            if open && self.read(seat) {
-                self.lines.settle(seat);
-            } else if let Some(jack) = self.lines.unplug(seat) {
+            if open && self.read(session_id) {
+                self.lines.settle(session_id);
+            } else if let Some(jack) = self.lines.unplug(session_id) {
                 self.handshakes -= usize::from(jack.handshaking);
-                self.desk.disconnect(seat);
+                self.session_table.disconnect(session_id);
                 self.port.close(Instant::now(), jack.link, socket);
             }
         }
     }
 
-    /// Passes a link's messages to the desk. Returns false if the link is over.
-    fn read(&mut self, seat: Seat) -> bool {
-        while let Some(jack) = self.lines.get(seat) {
+    /// Passes a link's messages to the session table. Returns false if the link is over.
+    fn read(&mut self, session_id: SessionId) -> bool {
+        while let Some(jack) = self.lines.get(session_id) {
             match jack.link.poll() {
                 None => return true,
                 Some(LinkEvent::Connected) => {
@@ -183,10 +190,21 @@ impl Shard {
                     });
                     let moment = self.view.moment();
                     for message in messages {
-                        self.desk.hear(moment, seat, message, &mut self.shelf, &mut self.lines);
+                        self.session_table.hear(
+                            moment,
+                            session_id,
+                            message,
+                            &mut self.block_cache,
+                            &mut self.lines,
+                        );
                     }
                     if read.is_err() || !proper {
-                        self.desk.refuse(moment, seat, Refusal::Misbehaved, &mut self.lines);
+                        self.session_table.refuse(
+                            moment,
+                            session_id,
+                            Refusal::Misbehaved,
+                            &mut self.lines,
+                        );
                     }
                 }
                 Some(LinkEvent::Refused | LinkEvent::Untrusted(_) | LinkEvent::Lost(_)) => break,
@@ -199,7 +217,7 @@ impl Shard {
         let (then, cpu_then) = self.load_from;
         if now - then >= LOAD_WINDOW {
             let cpu = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-            self.desk
+            self.session_table
                 .set_strained(cpu.saturating_sub(cpu_then).div_duration_f64(now - then) > STRAINED);
             self.load_from = (now, cpu);
         }

@@ -17,7 +17,9 @@ use tidecast_wire::catalogue::MAX_CHANNELS;
 use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::Name;
 use tidecast_wire::keys::CHANNEL_SUITE;
-use tidecast_wire::message::{Board, MAX_GRANTS, Message, Notice, Offer, Request, ToConsole};
+use tidecast_wire::message::{
+    ChannelStatus, MAX_GRANTS, Message, Notice, Offer, Request, ToConsole,
+};
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -225,13 +227,13 @@ impl Download {
             (Message::Own(Notice::Unavailable(block)), Some(transfer)) => {
                 transfer.ledger.cancel(block)
             }
-            (Message::Own(Notice::Board(board)), Some(transfer)) => {
-                check_board(&board, transfer.tuner.stripes().len())?;
-                transfer.tuner.roster.keyring.refine(now, board.at);
-                transfer.take_board(now, board);
+            (Message::Own(Notice::ChannelStatus(channel_status)), Some(transfer)) => {
+                check_channel_status(&channel_status, transfer.tuner.stripes().len())?;
+                transfer.tuner.roster.keyring.refine(now, channel_status.at);
+                transfer.take_channel_status(now, channel_status);
             }
-            // A board may follow the offer before the application has answered that.
-            (Message::Own(Notice::Board(_)), None) if self.offer.is_some() => {}
+            // A channel status may follow the offer before the application has answered that.
+            (Message::Own(Notice::ChannelStatus(_)), None) if self.offer.is_some() => {}
             (Message::Own(Notice::Epoch { sequence, start, end }), Some(transfer)) => {
                 transfer.tuner.roster.keyring.note_epoch(sequence, start, end);
                 self.reporter.unconfirmed = Some(sequence);
@@ -354,7 +356,7 @@ impl Download {
         if offer.stripes.len() > MAX_CHANNELS || !offer.stripes.iter().all(fits) {
             return Err(EdgeFault("offered channels that don't fit the object"));
         }
-        check_board(&offer.board, offer.stripes.len())?;
+        check_channel_status(&offer.channel_status, offer.stripes.len())?;
         match &self.transfer {
             None if self.offer.is_none() => {
                 self.outbox.push(Output::Opened(offer.layout));
@@ -384,7 +386,7 @@ impl Download {
             max_joined_count: MAX_GRANTS as u64,
         }));
         transfer.tuner.roster.keyring.anchor(now, offer.now);
-        transfer.take_board(now, offer.board);
+        transfer.take_channel_status(now, offer.channel_status);
         transfer.tuner.reconnected(now, &mut self.outbox);
         self.reporter.start(now);
         self.complaints.start(now);
@@ -410,7 +412,7 @@ impl Download {
     }
 }
 
-fn check_board(board: &Board, channels: usize) -> Result<(), EdgeFault> {
-    let fits = board.positions.len() == channels;
-    if fits { Ok(()) } else { Err(EdgeFault("sent a board for other channels")) }
+fn check_channel_status(channel_status: &ChannelStatus, channels: usize) -> Result<(), EdgeFault> {
+    let fits = channel_status.positions.len() == channels;
+    if fits { Ok(()) } else { Err(EdgeFault("sent a channel status for other channels")) }
 }

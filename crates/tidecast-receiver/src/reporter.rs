@@ -15,7 +15,7 @@ const INTERVAL: Duration = Duration::from_secs(2);
 /// A fast line reports after this many bytes, since blocks that await repair take memory.
 const REPORT_BYTES: f64 = 16e6;
 const BOARD_INTERVAL: Duration = Duration::from_secs(5);
-/// A slow line gets this many bytes between boards, which keeps them a small share of it.
+/// A slow line gets this many bytes between channel statuses, which keeps them a small share of it.
 const BOARD_BYTES: u64 = 1_500_000;
 /// With no next key this long before it is needed, the console checks that its edge is alive.
 const KEY_OVERDUE: Duration = Duration::from_millis(4800);
@@ -25,7 +25,7 @@ pub(super) struct Reporter {
     pub unconfirmed: Option<u64>,
     last_report: Time,
     next_report: Time,
-    next_board: Time,
+    next_channel_status: Time,
     next_crowded: Time,
     /// The end of the keys about which the edge was last checked on.
     nudged_for: Time,
@@ -38,7 +38,7 @@ impl Reporter {
             unconfirmed: None,
             last_report: now,
             next_report: now,
-            next_board: now,
+            next_channel_status: now,
             next_crowded: now,
             nudged_for: now,
             rng: SmallRng::seed_from_u64(seed),
@@ -48,7 +48,7 @@ impl Reporter {
     /// Starts reporting to a new edge.
     pub fn start(&mut self, now: Time) {
         self.next_report = now + INTERVAL.mul_f32(self.rng.random_range(0.1..1.0));
-        self.next_board = now + BOARD_INTERVAL;
+        self.next_channel_status = now + BOARD_INTERVAL;
     }
 
     /// Sends what is due.
@@ -79,10 +79,10 @@ impl Reporter {
 
     fn report(&mut self, now: Time, transfer: &mut Transfer, outbox: &mut Outbox) {
         let mut report = transfer.report(now, now - self.last_report, outbox);
-        report.wants_board = now >= self.next_board;
-        if report.wants_board {
+        report.wants_channel_status = now >= self.next_channel_status;
+        if report.wants_channel_status {
             let spacing = time_to_send(8 * BOARD_BYTES, transfer.budget.line_bps as u64);
-            self.next_board = now + BOARD_INTERVAL.max(spacing);
+            self.next_channel_status = now + BOARD_INTERVAL.max(spacing);
         }
         outbox.send(Request::Report(report));
         let interval = INTERVAL.as_secs_f64().min(8.0 * REPORT_BYTES / transfer.budget.line_bps);

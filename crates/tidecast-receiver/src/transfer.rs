@@ -15,7 +15,7 @@ use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{
-    Board, CROWDED_PERCENT, LOSS_BUCKETS, MAX_FETCHES, Offer, Report, Request,
+    CROWDED_PERCENT, ChannelStatus, LOSS_BUCKETS, MAX_FETCHES, Offer, Report, Request,
 };
 use tidecast_wire::packet::{channel_id_of, symbol_of};
 use tidecast_wire::time::Time;
@@ -65,7 +65,7 @@ impl Transfer {
         Self {
             layout: offer.layout,
             ledger: Ledger::new(offer.layout, have),
-            tuner: Tuner::new(offer.layout, offer.stripes.clone(), offer.board.clone()),
+            tuner: Tuner::new(offer.layout, offer.stripes.clone(), offer.channel_status.clone()),
             account: Account::default(),
             budget: Budget::new(offer.slowest_line_bps, offer.fastest_line_bps),
             allowed_bps: None,
@@ -172,9 +172,9 @@ impl Transfer {
         true
     }
 
-    pub fn take_board(&mut self, now: Time, board: Board) {
-        let old = std::mem::replace(&mut self.tuner.board, board);
-        if old.shed != self.tuner.board.shed {
+    pub fn take_channel_status(&mut self, now: Time, channel_status: ChannelStatus) {
+        let old = std::mem::replace(&mut self.tuner.channel_status, channel_status);
+        if old.shed != self.tuner.channel_status.shed {
             self.tuner.plan_at = now;
             self.tuner.gateway.acquit(now);
             self.budget.note_rationing(now);
@@ -219,7 +219,8 @@ impl Transfer {
             if outbox.connected && !falling_back {
                 // Orders can't be taken back, and shed channels will return.
                 let room = FEWEST_ON_ORDER.saturating_sub(self.ledger.on_order());
-                let most = if self.tuner.board.shed.is_empty() { usize::MAX } else { room };
+                let most =
+                    if self.tuner.channel_status.shed.is_empty() { usize::MAX } else { room };
                 unicast.into_iter().take(most).for_each(|block| self.ledger.order(block));
             }
         }
@@ -285,8 +286,8 @@ impl Transfer {
         while losses.last() == Some(&0) {
             losses.pop();
         }
-        let shortfalls = self.ledger.take_shortfalls(now, self.tuner.board.parity);
-        Report { losses, shortfalls, wants_board: false }
+        let shortfalls = self.ledger.take_shortfalls(now, self.tuner.channel_status.parity);
+        Report { losses, shortfalls, wants_channel_status: false }
     }
 
     /// What to tell the edge of a crowded shared link: the percentage that channels lose, or 0 if

@@ -7,7 +7,7 @@ use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::catalogue::Stripe;
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::message::{Board, Message, Notice, Offer, Request};
+use tidecast_wire::message::{ChannelStatus, Message, Notice, Offer, Request};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
@@ -29,7 +29,7 @@ fn offered(millis: u64) -> Download {
         fastest_line_bps: 1_000_000,
         edges: Vec::new(),
         now: Default::default(),
-        board: Board { positions: vec![0], ..Board::default() },
+        channel_status: ChannelStatus { positions: vec![0], ..ChannelStatus::default() },
     };
     download.hear_edge(at(millis), Message::Own(Notice::Offer(offer.into()))).unwrap();
     download

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::lineup::Lineup;
+use super::channel_map::ChannelMap;
 use super::{Air, Blocks};
 use tidecast_wire::catalogue::Epoch;
 use tidecast_wire::ids::{BlockIndex, ChannelIndex};
@@ -57,7 +57,7 @@ struct Passed {
 /// What one call to [`Carousel::transmit`] works with.
 pub(super) struct Turn<'a> {
     pub now: Time,
-    pub lineup: &'a Lineup,
+    pub channel_map: &'a ChannelMap,
     pub epoch: &'a Epoch,
     pub parity: u8,
     pub blocks: &'a mut dyn Blocks,
@@ -65,14 +65,14 @@ pub(super) struct Turn<'a> {
 }
 
 impl Carousel {
-    pub fn new(now: Time, lineup: &Lineup, channel: ChannelIndex, next: u64) -> Self {
-        let rate_bps = lineup.title.stripes[usize::from(channel)].rate_bps;
+    pub fn new(now: Time, channel_map: &ChannelMap, channel: ChannelIndex, next: u64) -> Self {
+        let rate_bps = channel_map.title.stripes[usize::from(channel)].rate_bps;
         let mut pacer = Pacer::default();
         pacer.spend(now, Duration::ZERO, Duration::ZERO);
         Self {
             channel,
-            numbering: lineup.descriptor(channel).numbering(),
-            interval: time_to_send(lineup.title.layout.packet_bits(), rate_bps),
+            numbering: channel_map.descriptor(channel).numbering(),
+            interval: time_to_send(channel_map.title.layout.packet_bits(), rate_bps),
             pacer,
             next,
             count: 0,
@@ -122,7 +122,7 @@ impl Carousel {
 
     /// Seals the packets that are due into `buffer`, and returns the bytes of all and of repair.
     pub fn transmit(&mut self, turn: &mut Turn<'_>, buffer: &mut [u8]) -> (usize, usize) {
-        let packet_len = turn.lineup.title.layout.packet_len();
+        let packet_len = turn.channel_map.title.layout.packet_len();
         let (mut sealed, mut repair) = (0, 0);
         for packet in buffer.chunks_exact_mut(packet_len) {
             let paired = sealed > 0 && self.count % PAIR_EVERY == 1;
@@ -148,7 +148,7 @@ impl Carousel {
         if self.sealer.as_ref().is_some_and(|(in_use, _)| *in_use == sequence) {
             return;
         }
-        let descriptor = turn.lineup.descriptor(self.channel);
+        let descriptor = turn.channel_map.descriptor(self.channel);
         turn.air.key_in_use(descriptor.key(turn.epoch));
         self.sealer = Some((sequence, Sealer::new(descriptor, turn.epoch)));
         self.next = self.within_epoch(self.next, sequence);
@@ -176,13 +176,13 @@ impl Carousel {
         if passed.sent < passed.wanted {
             self.owed.push_front(slot);
         }
-        let block = turn.blocks.block(&turn.lineup.title.layout, self.block_of(number))?;
+        let block = turn.blocks.block(&turn.channel_map.title.layout, self.block_of(number))?;
         self.sealer().seal(self.within_epoch(number, turn.epoch.sequence), &block, packet);
         Some(())
     }
 
     fn seal_in_turn(&mut self, turn: &mut Turn<'_>, packet: &mut [u8]) -> Option<()> {
-        let layout = &turn.lineup.title.layout;
+        let layout = &turn.channel_map.title.layout;
         let index = self.block_of(self.next);
         let symbols = (layout.source_symbols(index) + usize::from(turn.parity)).min(USABLE_SYMBOLS);
         if self.current.is_none() {

@@ -7,9 +7,9 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use super::Moment;
-use super::hoarding::Hoarding;
-use super::hub::Hub;
-use super::lineup::Lineup;
+use super::channel_map::ChannelMap;
+use super::join_policer::JoinPolicer;
+use super::shared::SharedState;
 use tidecast_wire::catalogue::{EPOCH_LEAD, Epoch};
 use tidecast_wire::frame::{self, ChannelState, Frame};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
@@ -39,7 +39,7 @@ pub(super) struct Grants {
     /// The latest epoch whose keys it was given, and when.
     keyed: (u64, Time),
     confirmed: u64,
-    hoarding: Hoarding,
+    join_policer: JoinPolicer,
 }
 
 struct Grant {
@@ -85,26 +85,26 @@ impl Grants {
     pub fn grant(
         &mut self,
         channel: ChannelIndex,
-        (moment, hub, lineup): (Moment<'_>, &Hub, &Lineup),
+        (moment, shared, channel_map): (Moment<'_>, &SharedState, &ChannelMap),
         tell: Tell<'_>,
     ) -> bool {
         let Some((fleet_now, current)) = moment.lease() else { return false };
-        let sources = lineup.sources(channel, moment.catalogue);
+        let sources = channel_map.sources(channel, moment.catalogue);
         let most = self.limit.map_or(MAX_GRANTS, |(_, most)| most.min(MAX_GRANTS));
         if sources.is_empty()
             || self.held().count() >= most
-            || moment.now < self.hoarding.barred_until
+            || moment.now < self.join_policer.barred_until
         {
             return false;
         }
         let first = !self.is_member();
-        if first && !hub.stats.members.take_one_of(hub.limits.members) {
+        if first && !shared.stats.members.take_one_of(shared.limits.members) {
             return false;
         }
-        let id = lineup.descriptor(channel).channel_id();
+        let id = channel_map.descriptor(channel).channel_id();
         let known = self.channels.iter().position(|grant| grant.channel == channel);
         let place = known.unwrap_or_else(|| {
-            tell(announcement(lineup, channel, sources[0]));
+            tell(announcement(channel_map, channel, sources[0]));
             tell(ToConsole::Own(Notice::Announced { id, channel, standbys: sources[1..].into() }));
             self.channels.push(Grant {
                 channel,
@@ -116,10 +116,10 @@ impl Grants {
             self.channels.len() - 1
         });
         if !std::mem::replace(&mut self.channels[place].held, true) {
-            let mut tally = hub.tally();
-            let members = &mut tally.title(&lineup.title).members[usize::from(channel)];
+            let mut demand = shared.demand();
+            let members = &mut demand.title(&channel_map.title).members[usize::from(channel)];
             *members += 1;
-            tally.news |= *members == 1;
+            demand.news |= *members == 1;
         }
 
         // Once the handout is over, or has reached this console, a new channel needs both keys.
@@ -131,7 +131,7 @@ impl Grants {
         }
         for epoch in [Some(current), next].into_iter().flatten() {
             self.open_epoch(moment.now, epoch, tell);
-            Self::send_key(lineup, channel, epoch, tell);
+            Self::send_key(channel_map, channel, epoch, tell);
         }
         tell(ToConsole::Draft(Frame::Join(frame::Join {
             channel: id,
@@ -142,24 +142,34 @@ impl Grants {
         true
     }
 
-    pub fn note_state(&mut self, state: &frame::State, hub: &Hub, lineup: &Lineup) {
+    pub fn note_state(
+        &mut self,
+        state: &frame::State,
+        shared: &SharedState,
+        channel_map: &ChannelMap,
+    ) {
         let Some(place) = self.channels.iter().position(|grant| grant.id == state.channel) else {
             return;
         };
         if state.sequence > self.channels[place].state_sequence {
             self.channels[place].state_sequence = state.sequence;
             if state.state != ChannelState::Joined {
-                self.release(place, hub, lineup);
+                self.release(place, shared, channel_map);
             }
         }
     }
 
     /// Takes the console off its channels if it has held too many for too long.
-    pub fn curb(&mut self, (moment, hub, lineup): (Moment<'_>, &Hub, &Lineup), tell: Tell<'_>) {
-        let rates = self.held().map(|grant| lineup.descriptor(grant.channel).stripe().rate_bps);
-        let lines = rates.sum::<u64>() as f64 / hub.provider.fastest_line_bps as f64;
-        if self.hoarding.review(moment.now, lines) {
-            self.dismiss(hub, lineup, tell);
+    pub fn curb(
+        &mut self,
+        (moment, shared, channel_map): (Moment<'_>, &SharedState, &ChannelMap),
+        tell: Tell<'_>,
+    ) {
+        let rates =
+            self.held().map(|grant| channel_map.descriptor(grant.channel).stripe().rate_bps);
+        let lines = rates.sum::<u64>() as f64 / shared.provider.fastest_line_bps as f64;
+        if self.join_policer.review(moment.now, lines) {
+            self.dismiss(shared, channel_map, tell);
         }
     }
 
@@ -168,7 +178,7 @@ impl Grants {
     pub fn rotate(
         &mut self,
         turn: f32,
-        (moment, hub, lineup): (Moment<'_>, &Hub, &Lineup),
+        (moment, shared, channel_map): (Moment<'_>, &SharedState, &ChannelMap),
         tell: Tell<'_>,
     ) {
         let Some((fleet_now, current)) = moment.lease().filter(|_| self.is_member()) else {
@@ -179,13 +189,14 @@ impl Grants {
         if self.confirmed < self.keyed.0.min(needed.sequence)
             && moment.now - self.keyed.1 > CONFIRM_WAIT
         {
-            hub.stats.evictions.add(1);
-            return self.dismiss(hub, lineup, tell);
+            shared.stats.evictions.add(1);
+            return self.dismiss(shared, channel_map, tell);
         }
         let due = next.filter(|next| handout_time(next, turn) <= fleet_now);
         for epoch in [Some(current), due].into_iter().flatten() {
             if self.open_epoch(moment.now, epoch, tell) {
-                self.held().for_each(|grant| Self::send_key(lineup, grant.channel, epoch, tell));
+                self.held()
+                    .for_each(|grant| Self::send_key(channel_map, grant.channel, epoch, tell));
             }
         }
     }
@@ -206,29 +217,33 @@ impl Grants {
     }
 
     /// Gives up the channels of a console that is gone, and may still be listening to them.
-    pub fn abandon(&mut self, hub: &Hub, lineup: &Lineup) {
-        hub.tally().title(&lineup.title).abandoned.extend(self.held().map(|grant| grant.channel));
-        self.release_all(hub, lineup);
+    pub fn abandon(&mut self, shared: &SharedState, channel_map: &ChannelMap) {
+        shared
+            .demand()
+            .title(&channel_map.title)
+            .abandoned
+            .extend(self.held().map(|grant| grant.channel));
+        self.release_all(shared, channel_map);
     }
 
-    fn dismiss(&mut self, hub: &Hub, lineup: &Lineup, tell: Tell<'_>) {
+    fn dismiss(&mut self, shared: &SharedState, channel_map: &ChannelMap, tell: Tell<'_>) {
         for grant in self.held() {
             let (channel, state_sequence) = (grant.id, grant.state_sequence);
             tell(ToConsole::Draft(Frame::Leave(frame::Leave { channel, state_sequence })));
         }
-        self.release_all(hub, lineup);
+        self.release_all(shared, channel_map);
     }
 
-    fn release_all(&mut self, hub: &Hub, lineup: &Lineup) {
-        (0..self.channels.len()).for_each(|place| self.release(place, hub, lineup));
+    fn release_all(&mut self, shared: &SharedState, channel_map: &ChannelMap) {
+        (0..self.channels.len()).for_each(|place| self.release(place, shared, channel_map));
     }
 
-    fn release(&mut self, place: usize, hub: &Hub, lineup: &Lineup) {
+    fn release(&mut self, place: usize, shared: &SharedState, channel_map: &ChannelMap) {
         let grant = &mut self.channels[place];
         if std::mem::take(&mut grant.held) {
-            hub.tally().title(&lineup.title).members[usize::from(grant.channel)] -= 1;
+            shared.demand().title(&channel_map.title).members[usize::from(grant.channel)] -= 1;
             if !self.is_member() {
-                hub.stats.members.give_one_back();
+                shared.stats.members.give_one_back();
             }
         }
     }
@@ -244,8 +259,8 @@ impl Grants {
         news
     }
 
-    fn send_key(lineup: &Lineup, channel: ChannelIndex, epoch: &Epoch, tell: Tell<'_>) {
-        let descriptor = lineup.descriptor(channel);
+    fn send_key(channel_map: &ChannelMap, channel: ChannelIndex, epoch: &Epoch, tell: Tell<'_>) {
+        let descriptor = channel_map.descriptor(channel);
         tell(ToConsole::Draft(Frame::Key(frame::Key {
             channel: descriptor.channel_id(),
             sequence: epoch.sequence,
@@ -259,13 +274,17 @@ fn handout_time(epoch: &Epoch, turn: f32) -> FleetTime {
     epoch.start - (HANDOUT_LEAD - HANDOUT_SPREAD.mul_f32(turn))
 }
 
-fn announcement(lineup: &Lineup, channel: ChannelIndex, source: IpAddr) -> ToConsole<'static> {
-    let descriptor = lineup.descriptor(channel);
-    let rate_bps = lineup.title.stripes[usize::from(channel)].rate_bps;
+fn announcement(
+    channel_map: &ChannelMap,
+    channel: ChannelIndex,
+    source: IpAddr,
+) -> ToConsole<'static> {
+    let descriptor = channel_map.descriptor(channel);
+    let rate_bps = channel_map.title.stripes[usize::from(channel)].rate_bps;
     ToConsole::Draft(Frame::Announce(frame::Announce {
         channel: descriptor.channel_id(),
         source,
-        group: lineup.group(channel, source),
+        group: channel_map.group(channel, source),
         cipher_suite: CHANNEL_SUITE.tls_number(),
         header_secret: descriptor.header_secret(),
         integrity_hash: frame::Integrity::SHA_256,

@@ -36,7 +36,7 @@ pub enum Item {
         capacity_bps: u64,
     },
     /// Its consoles of a title.
-    Takers {
+    Receivers {
         /// The title.
         title: u32,
         /// How many.

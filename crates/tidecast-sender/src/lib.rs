@@ -1,37 +1,37 @@
 //! The edge's side of the protocol.
 //!
-//! An edge runs one [`Station`], which sends its share of the channels and talks to the other
-//! edges, and any number of [`Desk`]s, each of which serves some of its consoles. They meet in
-//! a [`Hub`].
+//! An edge runs one [`ChannelSender`], which sends its share of the channels and talks to the other
+//! edges, and any number of [`SessionTable`]s, each of which serves some of its consoles. They meet in
+//! a [`SharedState`].
 
 mod admission;
 mod capacity;
 mod carousel;
-mod desk;
-mod duty;
+mod channel_map;
+mod channel_sender;
+mod election;
 mod fetches;
 mod grants;
 pub mod heartbeat;
-mod hoarding;
-mod hub;
-mod lineup;
-mod member;
+mod join_policer;
+mod link_allocator;
 mod parity;
 mod places;
 pub mod plan;
-mod programme;
-mod rationing;
-mod station;
+mod session;
+mod session_table;
+mod shared;
 pub mod stats;
+mod title_state;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-pub use desk::{Desk, Seat};
-pub use hub::{Hub, Limits};
-pub use lineup::CHANNEL_PORT;
+pub use channel_map::CHANNEL_PORT;
+pub use channel_sender::ChannelSender;
 pub use places::CONNECTIONS_PER_IDENTITY;
-pub use station::Station;
+pub use session_table::{SessionId, SessionTable};
+pub use shared::{Limits, SharedState};
 
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::{BlockIndex, ConsoleId};
@@ -72,7 +72,7 @@ pub trait Blocks {
     }
 }
 
-/// What a [`Station`] sends through.
+/// What a [`ChannelSender`] sends through.
 pub trait Air {
     /// Sends channel packets of `packet_len` bytes each to a group.
     fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize);
@@ -82,19 +82,24 @@ pub trait Air {
     fn key_in_use(&mut self, key: ChannelKey);
 }
 
-/// What a [`Desk`] reaches its consoles through.
+/// What a [`SessionTable`] reaches its consoles through.
 pub trait Lines {
     /// Sends a message on the control stream.
-    fn tell(&mut self, seat: Seat, message: &ToConsole<'_>);
+    fn tell(&mut self, session_id: SessionId, message: &ToConsole<'_>);
     /// Whether the data stream has taken all that it was given.
-    fn has_room(&mut self, seat: Seat) -> bool;
+    fn has_room(&mut self, session_id: SessionId) -> bool;
     /// Sends a message on the data stream. If its symbols are part of a `whole` block that is on
     /// its way, they may be held by reference.
-    fn supply(&mut self, seat: Seat, message: &ToConsole<'_>, whole: Option<&Arc<ProvenBlock>>);
+    fn supply(
+        &mut self,
+        session_id: SessionId,
+        message: &ToConsole<'_>,
+        whole: Option<&Arc<ProvenBlock>>,
+    );
     /// The percentage of the packets sent since the last call that were lost.
-    fn take_loss(&mut self, seat: Seat) -> u8;
-    /// Closes the connection. The desk has already forgotten it.
-    fn close(&mut self, seat: Seat);
+    fn take_loss(&mut self, session_id: SessionId) -> u8;
+    /// Closes the connection. The session table has already forgotten it.
+    fn close(&mut self, session_id: SessionId);
     /// The identity in a token that the fleet signed and that has not expired.
     fn identify(&self, token: &str) -> Option<ConsoleId>;
     /// Seconds since 1970, which only release times depend on.

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
-use super::hub::lock;
+use super::shared::lock;
 use super::stats::Count;
 use tidecast_wire::ids::ConsoleId;
 
@@ -20,7 +20,7 @@ pub const CONNECTIONS_PER_IDENTITY: usize = 8;
 #[derive(Default)]
 pub(super) struct Places(Mutex<BTreeMap<ConsoleId, Vec<Arc<Place>>>>);
 
-/// One connection's place. Any desk may change it, so its own desk looks before it serves.
+/// One connection's place. Any session table may change it, so its own session table looks before it serves.
 pub(super) struct Place {
     title: u32,
     lost: AtomicBool,

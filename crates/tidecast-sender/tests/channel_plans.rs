@@ -77,16 +77,18 @@ fn absurd_networks_still_give_a_plan() {
 fn a_dozen_titles_share_the_link_and_the_busy_ones_get_more() {
     let provider = provider(9 * MBIT, 60 * MBIT, 1200 * MBIT);
     let stripes = derive(256 << 20, &provider, None).stripes;
-    let takers = [3000, 1500, 200, 40, 40, 30, 20, 10, 5, 2, 1, 0];
-    let tiers_of =
-        |takers: [u32; 12]| open_tiers(&takers.map(|takers| (&stripes[..], takers)), &provider);
-    let tiers = tiers_of(takers);
+    let receivers = [3000, 1500, 200, 40, 40, 30, 20, 10, 5, 2, 1, 0];
+    let tiers_of = |receivers: [u32; 12]| {
+        open_tiers(&receivers.map(|receivers| (&stripes[..], receivers)), &provider)
+    };
+    let tiers = tiers_of(receivers);
 
-    let cost =
-        |title: usize| open_rate(&stripes, tiers[title]).min(u64::from(takers[title]) * 60 * MBIT);
+    let cost = |title: usize| {
+        open_rate(&stripes, tiers[title]).min(u64::from(receivers[title]) * 60 * MBIT)
+    };
     assert!((0..12).map(cost).sum::<u64>() <= multicast_budget_bps(&provider));
     assert!(tiers[0] > tiers[2] && tiers[2] >= tiers[3], "{tiers:?}");
-    assert_eq!(tiers_of(takers.map(|takers| takers + takers / 10)), tiers);
+    assert_eq!(tiers_of(receivers.map(|receivers| receivers + receivers / 10)), tiers);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! An edge: the real station and desks, driven as the edge's threads drive them.
+//! An edge: the real channel sender and session tables, driven as the edge's threads drive them.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_fabric::edge_address;
 use tidecast_sender::stats::Stats;
-use tidecast_sender::{Air, Blocks, Desk, Hub, Limits, Moment, Station};
+use tidecast_sender::{Air, Blocks, ChannelSender, Limits, Moment, SessionTable, SharedState};
 use tidecast_wire::ids::{BlockIndex, EdgeId};
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::layout::Layout;
@@ -51,8 +51,8 @@ pub(crate) struct Ailments {
 
 pub(crate) struct Process {
     pub replica: Replica,
-    station: Station,
-    station_due: Time,
+    channel_sender: ChannelSender,
+    channel_sender_due: Time,
     shards: Vec<Shard>,
     filled_at: Time,
     drained: bool,
@@ -84,8 +84,14 @@ impl Edge {
         if self.process.is_none() {
             self.process = Some(self.start(log, around));
         }
-        let Some(Process { replica, station, station_due, shards, filled_at, drained }) =
-            &mut self.process
+        let Some(Process {
+            replica,
+            channel_sender,
+            channel_sender_due,
+            shards,
+            filled_at,
+            drained,
+        }) = &mut self.process
         else {
             return;
         };
@@ -96,20 +102,20 @@ impl Edge {
 
         if self.ailments.draining {
             *drained = true;
-            station.drain();
+            channel_sender.drain();
         }
-        if now >= *station_due {
+        if now >= *channel_sender_due {
             while let Some((_, (from, heartbeat))) = around.network.heartbeats[index].take(now) {
-                station.hear(now, EdgeId(from as u16), &heartbeat);
+                channel_sender.hear(now, EdgeId(from as u16), &heartbeat);
             }
             let mut antenna = Antenna { edge: index, log, forger, around };
-            *station_due = station.run(moment, &mut store, &mut antenna);
+            *channel_sender_due = channel_sender.run(moment, &mut store, &mut antenna);
         }
         while let Some((_, (console, packet))) = around.network.at_edges[index].take(now) {
             shards[console % SHARDS].take(console, packet, around);
         }
         for shard in shards {
-            shard.desk.set_strained(self.ailments.strained);
+            shard.session_table.set_strained(self.ailments.strained);
             shard.step(moment, &mut store, around);
         }
     }
@@ -122,14 +128,18 @@ impl Edge {
         };
         let stats = Arc::<Stats>::default();
         self.stats.push(stats.clone());
-        let hub = Hub::new(stats, limits, scenario.provider);
+        let shared = SharedState::new(stats, limits, scenario.provider);
         let disk = std::mem::replace(&mut self.disk, Disk::Kept);
-        let mut shard = || Shard::new(index, Desk::new(hub.clone(), self.rng.random()));
+        let mut shard = || Shard::new(index, SessionTable::new(shared.clone(), self.rng.random()));
         Process {
             replica: log.replica(disk == Disk::Old),
             shards: (0..SHARDS).map(|_| shard()).collect(),
-            station: Station::new(EdgeId(index as u16), edge_address(index).ip(), hub),
-            station_due: around.now,
+            channel_sender: ChannelSender::new(
+                EdgeId(index as u16),
+                edge_address(index).ip(),
+                shared,
+            ),
+            channel_sender_due: around.now,
             filled_at: around.now + if disk == Disk::Empty { FILLING } else { Duration::ZERO },
             drained: false,
         }

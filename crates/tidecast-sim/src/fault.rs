@@ -92,7 +92,7 @@ pub enum Sabotage {
     IgnoreLimits,
     /// Edges never get the object, so they refuse for ever.
     NeverFill,
-    /// Edges never tell their desks that a connection has ended.
+    /// Edges never tell their session tables that a connection has ended.
     ForgetDisconnects,
 }
 

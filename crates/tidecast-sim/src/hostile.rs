@@ -161,8 +161,11 @@ impl Session {
             .filter_map(|(c, id)| Some((*c, Numbering::in_slot(last_slot(id)?, 200))));
         let mut losses = vec![0; LOSS_BUCKETS];
         losses[LOSS_BUCKETS - 2] = u32::MAX;
-        let report =
-            Report { losses, shortfalls: shortfalls.take(64).collect(), wants_board: true };
+        let report = Report {
+            losses,
+            shortfalls: shortfalls.take(64).collect(),
+            wants_channel_status: true,
+        };
         let ack = frame::Ack { channel: id, delay: Duration::ZERO, ranges: vec![0..=MAX_VARINT] };
         vec![
             Message::Own(Request::Join(channel)),
@@ -211,7 +214,7 @@ impl Session {
             10..13 => Request::Report(Report {
                 losses: vec![number as u32; rng.random_range(0..=LOSS_BUCKETS)],
                 shortfalls: vec![(channel, number), (number as u16, number)],
-                wants_board: true,
+                wants_channel_status: true,
             }),
             13 | 14 => Request::Fetch(vec![Fetch { block: last_block, symbols: vec![0] }; 40]),
             15 => {

@@ -1,8 +1,8 @@
-//! One desk and its connections.
+//! One session table and its connections.
 
 use std::sync::Arc;
 
-use tidecast_sender::{Blocks, Desk, Lines, Moment, Seat};
+use tidecast_sender::{Blocks, Lines, Moment, SessionId, SessionTable};
 use tidecast_wire::frame::Frame;
 use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::message::{MAX_REQUEST_LEN, Message, Request, ToConsole};
@@ -16,7 +16,7 @@ use crate::world::Surroundings;
 
 pub(crate) struct Shard {
     edge: usize,
-    pub desk: Desk,
+    pub session_table: SessionTable,
     jacks: Vec<Option<Jack>>,
 }
 
@@ -27,8 +27,8 @@ struct Jack {
 }
 
 impl Shard {
-    pub fn new(edge: usize, desk: Desk) -> Self {
-        Self { edge, desk, jacks: Vec::new() }
+    pub fn new(edge: usize, session_table: SessionTable) -> Self {
+        Self { edge, session_table, jacks: Vec::new() }
     }
 
     pub fn take(
@@ -47,13 +47,16 @@ impl Shard {
                 return jack.connection.take(now, body);
             }
             // A full edge gives a reason only when it can afford the handshake.
-            (None, Body::Call) if self.desk.is_full() && id.is_multiple_of(3) => Body::Close,
+            (None, Body::Call) if self.session_table.is_full() && id.is_multiple_of(3) => {
+                Body::Close
+            }
             (None, Body::Call) => {
-                let seat = self.jacks.iter().position(Option::is_none).unwrap_or(self.jacks.len());
-                self.jacks.resize_with(self.jacks.len().max(seat + 1), || None);
-                self.jacks[seat] =
+                let session_id =
+                    self.jacks.iter().position(Option::is_none).unwrap_or(self.jacks.len());
+                self.jacks.resize_with(self.jacks.len().max(session_id + 1), || None);
+                self.jacks[session_id] =
                     Some(Jack { party, connection: Connection::new(now, id), closing: false });
-                self.desk.connect(now, seat);
+                self.session_table.connect(now, session_id);
                 Body::Answer
             }
             (None, _) => return,
@@ -67,12 +70,12 @@ impl Shard {
         blocks: &mut dyn Blocks,
         around: &mut Surroundings<'_>,
     ) {
-        let mut lines = Switchboard { jacks: &mut self.jacks, around };
-        for seat in 0..lines.jacks.len() {
-            lines.read(&mut self.desk, moment, seat, blocks);
+        let mut lines = ConnectionTable { jacks: &mut self.jacks, around };
+        for session_id in 0..lines.jacks.len() {
+            lines.read(&mut self.session_table, moment, session_id, blocks);
         }
-        self.desk.run(moment, blocks, &mut lines);
-        for (seat, place) in self.jacks.iter_mut().enumerate() {
+        self.session_table.run(moment, blocks, &mut lines);
+        for (session_id, place) in self.jacks.iter_mut().enumerate() {
             let Some(Jack { party, connection, closing }) = place else { continue };
             let mut send =
                 |packet| around.network.send_down(moment.now, party.edge, party.console, packet);
@@ -85,21 +88,27 @@ impl Shard {
             }
             around.checks.overload.closed(*party);
             if around.scenario.sabotage != Some(Sabotage::ForgetDisconnects) {
-                self.desk.disconnect(seat);
+                self.session_table.disconnect(session_id);
             }
             *place = None;
         }
     }
 }
 
-struct Switchboard<'a, 'b> {
+struct ConnectionTable<'a, 'b> {
     jacks: &'a mut Vec<Option<Jack>>,
     around: &'a mut Surroundings<'b>,
 }
 
-impl Switchboard<'_, '_> {
-    fn read(&mut self, desk: &mut Desk, moment: Moment<'_>, seat: Seat, blocks: &mut dyn Blocks) {
-        let Some(Jack { party, connection, .. }) = &mut self.jacks[seat] else { return };
+impl ConnectionTable<'_, '_> {
+    fn read(
+        &mut self,
+        session_table: &mut SessionTable,
+        moment: Moment<'_>,
+        session_id: SessionId,
+        blocks: &mut dyn Blocks,
+    ) {
+        let Some(Jack { party, connection, .. }) = &mut self.jacks[session_id] else { return };
         let (party, mut messages, mut proper) = (*party, Vec::new(), true);
         let read = connection.read::<Request>(MAX_REQUEST_LEN, &mut |message| match message {
             Message::Draft(frame) => messages.push(Message::Draft(frame)),
@@ -111,41 +120,46 @@ impl Switchboard<'_, '_> {
             match (self.around.scenario.sabotage, &message) {
                 (Some(Sabotage::IgnoreConsoles), _) => {}
                 (Some(Sabotage::ForgetLeaves), Message::Draft(Frame::State(_))) => {}
-                _ => desk.hear(moment, seat, message, blocks, self),
+                _ => session_table.hear(moment, session_id, message, blocks, self),
             }
         }
         if read.is_err() || !proper {
-            desk.refuse(moment, seat, Refusal::Misbehaved, self);
+            session_table.refuse(moment, session_id, Refusal::Misbehaved, self);
         }
     }
 
-    fn send(&mut self, seat: Seat, lane: Lane, message: &ToConsole<'_>) {
-        if let Some(jack) = &mut self.jacks[seat] {
+    fn send(&mut self, session_id: SessionId, lane: Lane, message: &ToConsole<'_>) {
+        if let Some(jack) = &mut self.jacks[session_id] {
             self.around.checks.told(self.around.now, jack.party, message);
             jack.connection.send(lane, message);
         }
     }
 }
 
-impl Lines for Switchboard<'_, '_> {
-    fn tell(&mut self, seat: Seat, message: &ToConsole<'_>) {
-        self.send(seat, Lane::Control, message);
+impl Lines for ConnectionTable<'_, '_> {
+    fn tell(&mut self, session_id: SessionId, message: &ToConsole<'_>) {
+        self.send(session_id, Lane::Control, message);
     }
 
-    fn has_room(&mut self, seat: Seat) -> bool {
-        self.jacks[seat].as_ref().is_some_and(|jack| jack.connection.has_room(Lane::Data))
+    fn has_room(&mut self, session_id: SessionId) -> bool {
+        self.jacks[session_id].as_ref().is_some_and(|jack| jack.connection.has_room(Lane::Data))
     }
 
-    fn take_loss(&mut self, seat: Seat) -> u8 {
-        self.jacks[seat].as_mut().map_or(0, |jack| jack.connection.take_loss())
+    fn take_loss(&mut self, session_id: SessionId) -> u8 {
+        self.jacks[session_id].as_mut().map_or(0, |jack| jack.connection.take_loss())
     }
 
-    fn supply(&mut self, seat: Seat, message: &ToConsole<'_>, _: Option<&Arc<ProvenBlock>>) {
-        self.send(seat, Lane::Data, message);
+    fn supply(
+        &mut self,
+        session_id: SessionId,
+        message: &ToConsole<'_>,
+        _: Option<&Arc<ProvenBlock>>,
+    ) {
+        self.send(session_id, Lane::Data, message);
     }
 
-    fn close(&mut self, seat: Seat) {
-        self.jacks[seat].iter_mut().for_each(|jack| jack.closing = true);
+    fn close(&mut self, session_id: SessionId) {
+        self.jacks[session_id].iter_mut().for_each(|jack| jack.closing = true);
     }
 
     fn identify(&self, token: &str) -> Option<ConsoleId> {

@@ -102,8 +102,8 @@ pub struct Report {
     /// For each block that came up short: its channel, and the packet number up to which parity
     /// would complete it. Numbers rise within a channel.
     pub shortfalls: Vec<(ChannelIndex, u64)>,
-    /// Asks for a fresh [`Board`].
-    pub wants_board: bool,
+    /// Asks for a fresh [`ChannelStatus`].
+    pub wants_channel_status: bool,
 }
 
 /// Source symbols of one block.
@@ -121,7 +121,7 @@ pub enum Notice {
     /// The answer to a hello.
     Offer(Box<Offer>),
     /// Where the channels are.
-    Board(Board),
+    ChannelStatus(ChannelStatus),
     /// Follows an `MC_ANNOUNCE`.
     Announced {
         /// The ID in the announcement.
@@ -176,12 +176,12 @@ pub struct Offer {
     /// The fleet's clock when this was sent.
     pub now: FleetTime,
     /// Where the channels are.
-    pub board: Board,
+    pub channel_status: ChannelStatus,
 }
 
 /// Where a title's channels were at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Board {
+pub struct ChannelStatus {
     /// That moment.
     pub at: FleetTime,
     /// Parity symbols now sent with every block.
@@ -199,7 +199,7 @@ pub struct Board {
 /// What it costs the fleet when a console fetches a block to finish sooner.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum UnicastPrice {
-    /// Little, as the title has few takers and the edge has unicast to spare.
+    /// Little, as the title has few receivers and the edge has unicast to spare.
     Cheap,
     /// Its bytes.
     #[default]
@@ -310,9 +310,9 @@ mod tests {
 
         #[test]
         fn a_message_arrives_whole_or_not_at_all(
-            losses: Vec<u32>, shortfalls: Vec<(u16, u64)>, wants_board: bool,
+            losses: Vec<u32>, shortfalls: Vec<(u16, u64)>, wants_channel_status: bool,
         ) {
-            let sent = ToEdge::Own(Request::Report(Report { losses, shortfalls, wants_board }));
+            let sent = ToEdge::Own(Request::Report(Report { losses, shortfalls, wants_channel_status }));
             let mut wire = Vec::new();
             sent.encode(&mut wire);
             for cut in 0..wire.len() {

@@ -12,8 +12,8 @@ pub(super) enum Request {
     Ready,
     /// `(EdgeReport, Vec<TitleStatus>)`.
     Report,
-    /// [`Outlook`].
-    Outlook { name: Name, length: u64, channels: Option<u32> },
+    /// [`FleetView`].
+    FleetView { name: Name, length: u64, channels: Option<u32> },
     /// `Holding`, again at each change. The edge fills the object, and keeps it until the stream
     /// ends or the log lists the name.
     Hold { name: Name, layout: Layout },
@@ -50,7 +50,7 @@ pub(super) enum Failure {
 
 /// What a publish needs to know before it reads the file.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Outlook {
+pub(super) struct FleetView {
     pub block_log2: u8,
     /// The edges, a majority of which must store the object.
     pub edges: Vec<EdgeId>,

@@ -17,7 +17,7 @@ use tidecast_wire::layout::Layout;
 use tokio::time::timeout;
 
 use super::link::ask_fleet;
-use super::protocol::{Outlook, PublishOptions, Request};
+use super::protocol::{FleetView, PublishOptions, Request};
 use super::spread::Spread;
 use super::{Error, TitleStatus};
 
@@ -61,7 +61,7 @@ pub(super) async fn file(
 ) -> Result<Published, Error> {
     let length = SourceFile::length(path)?;
     let publish = Publish::prepare(fleet, name, length, options).await?;
-    let source = hash(path, length, publish.outlook.block_log2, progress).await?;
+    let source = hash(path, length, publish.fleet_view.block_log2, progress).await?;
     publish.finish(source.layout(), Some(&source), progress).await
 }
 
@@ -101,7 +101,7 @@ struct Publish<'a> {
     fleet: &'a FleetDir,
     name: Name,
     options: PublishOptions,
-    outlook: Outlook,
+    fleet_view: FleetView,
 }
 
 impl<'a> Publish<'a> {
@@ -111,15 +111,15 @@ impl<'a> Publish<'a> {
         length: u64,
         options: PublishOptions,
     ) -> Result<Self, Error> {
-        let request = Request::Outlook { name: name.clone(), length, channels: options.channels };
-        let publish = Self { fleet, name, options, outlook: ask_fleet(fleet, &request).await? };
+        let request = Request::FleetView { name: name.clone(), length, channels: options.channels };
+        let publish = Self { fleet, name, options, fleet_view: ask_fleet(fleet, &request).await? };
         publish.check_name(|published| published.length() == length)?;
         Ok(publish)
     }
 
     /// Saves moving a file that the log would turn down.
     fn check_name(&self, same: impl Fn(&Layout) -> bool) -> Result<(), Error> {
-        match self.outlook.published.filter(|published| !same(published)) {
+        match self.fleet_view.published.filter(|published| !same(published)) {
             Some(other) => {
                 Err(Error::NameTaken { name: self.name.clone(), object: other.object() })
             }
@@ -135,11 +135,11 @@ impl<'a> Publish<'a> {
     ) -> Result<Published, Error> {
         self.check_name(|published| *published == layout)?;
         // The edges keep the object while `spread` lives, which is until the log has answered.
-        let spread = Spread::start(self.fleet, &self.name, layout, &self.outlook.edges);
+        let spread = Spread::start(self.fleet, &self.name, layout, &self.fleet_view.edges);
         let held_by = spread.to_majority(source, progress).await?;
         source.map_or(Ok(()), SourceFile::check_unchanged)?;
         let request = Request::Publish { name: self.name, layout, options: self.options };
         let title = TitleStatus { held_by, ..ask_fleet(self.fleet, &request).await? };
-        Ok(Published { title, repeated: self.outlook.live })
+        Ok(Published { title, repeated: self.fleet_view.live })
     }
 }

@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::protocol::{Answer, Failure, Outlook, PublishOptions, Request};
+use super::protocol::{Answer, Failure, FleetView, PublishOptions, Request};
 use super::{EdgeReport, TitleStatus};
 use crate::Stats;
 
@@ -91,8 +91,8 @@ impl Server {
                 let report = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
                 reply(send, Ok((report, TitleStatus::gather(fleet, &self.store)))).await;
             }
-            Request::Outlook { name, length, channels } => {
-                reply(send, self.outlook(&name, length, channels).await).await;
+            Request::FleetView { name, length, channels } => {
+                reply(send, self.fleet_view(&name, length, channels).await).await;
             }
             Request::Hold { name, layout } => {
                 tokio::select! {
@@ -135,7 +135,12 @@ impl Server {
         Err(Failure::NotNow(format!("it is waiting for {waiting_for}")))
     }
 
-    async fn outlook(&self, name: &Name, length: u64, channels: Option<u32>) -> Answer<Outlook> {
+    async fn fleet_view(
+        &self,
+        name: &Name,
+        length: u64,
+        channels: Option<u32>,
+    ) -> Answer<FleetView> {
         let title = self.title(name);
         let published = title.as_ref().map(|title| title.layout);
         let live = title.is_some_and(|title| !title.withdrawn);
@@ -144,7 +149,7 @@ impl Server {
             _ => self.plan(length, channels).await?.block_log2,
         };
         let edges = self.fleet.catalogue().borrow().edges.keys().copied().collect();
-        Ok(Outlook { block_log2, edges, published, live })
+        Ok(FleetView { block_log2, edges, published, live })
     }
 
     async fn hold(&self, name: &Name, layout: Layout, send: &mut SendStream) {

@@ -18,7 +18,7 @@ use tidecast_wire::catalogue::Stripe;
 use tidecast_wire::frame::{self, Reason};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::layout::Layout;
-use tidecast_wire::message::Board;
+use tidecast_wire::message::ChannelStatus;
 use tidecast_wire::position;
 use tidecast_wire::time::Time;
 
@@ -29,7 +29,7 @@ pub(super) struct Tuner {
     layout: Layout,
     stripes: Vec<Stripe>,
     planner: Planner,
-    pub board: Board,
+    pub channel_status: ChannelStatus,
     pub gateway: Gateway,
     pub roster: Roster,
     pub handover: Handover,
@@ -47,12 +47,12 @@ pub(super) struct Tuner {
 }
 
 impl Tuner {
-    pub fn new(layout: Layout, stripes: Vec<Stripe>, board: Board) -> Self {
+    pub fn new(layout: Layout, stripes: Vec<Stripe>, channel_status: ChannelStatus) -> Self {
         Self {
             planner: Planner::new(&layout, &stripes),
             layout,
             stripes,
-            board,
+            channel_status,
             gateway: Gateway::new(),
             roster: Roster::new(),
             handover: Handover::new(),
@@ -120,20 +120,20 @@ impl Tuner {
         self.planned_bps = 0;
     }
 
-    /// Puts where a channel really is on the board, so that a missed block is not chased again.
-    fn correct_board(&mut self, index: ChannelIndex) {
+    /// Puts where a channel really is on the channel status, so that a missed block is not chased again.
+    fn correct_channel_status(&mut self, index: ChannelIndex) {
         let reception = self.roster.grant(index).and_then(|grant| grant.reception.as_ref());
         let Some((seen, at)) = reception.and_then(|reception| reception.position()) else { return };
         let stripe = self.stripe(index);
-        let since_board =
-            self.roster.keyring.fleet_time(at).0.as_secs_f64() - self.board.at.0.as_secs_f64();
-        let speed = position::blocks_per_second(&self.layout, stripe, self.board.parity);
-        let laps = (seen - speed * since_board) / f64::from(stripe.blocks);
-        self.board.positions[usize::from(index)] = (laps.rem_euclid(1.0) * 65536.0) as u16;
+        let since_channel_status = self.roster.keyring.fleet_time(at).0.as_secs_f64()
+            - self.channel_status.at.0.as_secs_f64();
+        let speed = position::blocks_per_second(&self.layout, stripe, self.channel_status.parity);
+        let laps = (seen - speed * since_channel_status) / f64::from(stripe.blocks);
+        self.channel_status.positions[usize::from(index)] = (laps.rem_euclid(1.0) * 65536.0) as u16;
     }
 
     fn release(&mut self, now: Time, index: ChannelIndex, reason: Reason, outbox: &mut Outbox) {
-        self.correct_board(index);
+        self.correct_channel_status(index);
         // A silent channel takes nothing of the line, however slowly it is left.
         if self.roster.release(now, index, reason, outbox) && reason != Reason::HighLoss {
             self.gateway.left(now);

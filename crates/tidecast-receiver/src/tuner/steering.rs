@@ -80,8 +80,8 @@ impl Tuner {
             channels,
             budget_bps,
             max_groups: self.gateway.max_groups,
-            parity: self.board.parity,
-            unicast: if late { UnicastPrice::Dear } else { self.board.unicast_price },
+            parity: self.channel_status.parity,
+            unicast: if late { UnicastPrice::Dear } else { self.channel_status.unicast_price },
             fetching: ledger.whole_orders().next().is_some(),
             grant_delay: self.roster.grant_delay,
             join_delay: self.gateway.join_delay,
@@ -130,8 +130,11 @@ impl Tuner {
         });
         let unseen = joined.chain(left).filter_map(|(index, reception, until, grace)| {
             let (from, elapsed) = self.handover.last_seen(reception, until)?;
-            let speed =
-                position::blocks_per_second(&self.layout, self.stripe(index), self.board.parity);
+            let speed = position::blocks_per_second(
+                &self.layout,
+                self.stripe(index),
+                self.channel_status.parity,
+            );
             Some(reception.finished_by(from + speed * elapsed.as_secs_f64() + grace))
         });
         unseen.flatten().collect()
@@ -142,18 +145,27 @@ impl Tuner {
         let reception = grant.and_then(|grant| grant.reception.as_ref());
         let seen = reception.and_then(|reception| self.handover.last_seen(reception, now));
         let (from, elapsed) = seen.unwrap_or_else(|| {
-            let share = f64::from(self.board.positions[usize::from(index)]) / 65536.0;
-            (share * f64::from(stripe.blocks), self.roster.keyring.fleet_time(now) - self.board.at)
+            let share = f64::from(self.channel_status.positions[usize::from(index)]) / 65536.0;
+            (
+                share * f64::from(stripe.blocks),
+                self.roster.keyring.fleet_time(now) - self.channel_status.at,
+            )
         });
         let joined = reception.is_some();
         let granted = joined || grant.is_some_and(|grant| grant.invited);
         let obtainable = connected
             && now >= self.refused_until
-            && stripe.tier <= self.board.open_tier
+            && stripe.tier <= self.channel_status.open_tier
             && !self.avoided.contains_key(&index);
         ChannelView {
-            position: position::advance(&self.layout, stripe, self.board.parity, from, elapsed),
-            open: (granted || obtainable) && !self.board.shed.contains(&index),
+            position: position::advance(
+                &self.layout,
+                stripe,
+                self.channel_status.parity,
+                from,
+                elapsed,
+            ),
+            open: (granted || obtainable) && !self.channel_status.shed.contains(&index),
             joined,
             granted,
         }

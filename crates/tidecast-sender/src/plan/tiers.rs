@@ -50,22 +50,22 @@ fn brisk_rate(rates: &[f64], share: f64, limits: &Limits) -> f64 {
     fitting[brisk.min(fitting.len() - 1)]
 }
 
-/// The highest open tier of each title, given its channels and its takers across the fleet.
+/// The highest open tier of each title, given its channels and its receivers across the fleet.
 ///
-/// A title costs the rate of its open channels, or its takers' lines if that is less. The costs
+/// A title costs the rate of its open channels, or its receivers' lines if that is less. The costs
 /// stay within [`multicast_budget_bps`], unless the tiers 0, which never close, exceed it alone.
 pub fn open_tiers(titles: &[(&[Stripe], u32)], provider: &Provider) -> Vec<u8> {
     let cost = |title: usize, tier: u8| {
-        let (stripes, takers) = titles[title];
+        let (stripes, receivers) = titles[title];
         let open = stripes.iter().filter(|stripe| stripe.tier <= tier);
         let rate = open.fold(0_u64, |sum, stripe| sum.saturating_add(stripe.rate_bps));
-        rate.min(rounded_up(takers).saturating_mul(provider.fastest_line_bps))
+        rate.min(rounded_up(receivers).saturating_mul(provider.fastest_line_bps))
     };
     // Returns fall off quickly, so a title's fair rate goes with the square root of its crowd.
     let mut steps = Vec::new();
-    for (title, &(stripes, takers)) in titles.iter().enumerate() {
+    for (title, &(stripes, receivers)) in titles.iter().enumerate() {
         let top = stripes.iter().map(|stripe| stripe.tier).max().unwrap_or(0);
-        let crowd = (rounded_up(takers).max(1) as f64).sqrt();
+        let crowd = (rounded_up(receivers).max(1) as f64).sqrt();
         let claim = |tier| if tier == 1 { crowd * TIER_1_CLAIM } else { crowd };
         steps.extend((1..=top).map(|tier| (cost(title, tier) as f64 / claim(tier), title, tier)));
     }
@@ -82,7 +82,7 @@ pub fn open_tiers(titles: &[(&[Stripe], u32)], provider: &Provider) -> Vec<u8> {
     tiers
 }
 
-/// Crowds count in powers of two, so that tiers hold still while takers come and go.
-fn rounded_up(takers: u32) -> u64 {
-    if takers == 0 { 0 } else { u64::from(takers).next_power_of_two() }
+/// Crowds count in powers of two, so that tiers hold still while receivers come and go.
+fn rounded_up(receivers: u32) -> u64 {
+    if receivers == 0 { 0 } else { u64::from(receivers).next_power_of_two() }
 }

@@ -1,14 +1,14 @@
 //! The edge's state machines, driven by hand.
 
-mod desk;
-mod station;
+mod channel_sender;
+mod session_table;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_sender::stats::Stats;
-use tidecast_sender::{Air, Blocks, Hub, Limits, Moment, Station};
+use tidecast_sender::{Air, Blocks, ChannelSender, Limits, Moment, SharedState};
 use tidecast_wire::catalogue::{Catalogue, EPOCH_LENGTH, Epoch, Provider, Stripe, Title};
 use tidecast_wire::descriptor::reference_digest;
 use tidecast_wire::ids::{BlockIndex, EdgeId};
@@ -26,8 +26,8 @@ const LINE_BPS: u64 = 2_000_000;
 struct Edge {
     now: Time,
     catalogue: Catalogue,
-    hub: Arc<Hub>,
-    station: Station,
+    shared: Arc<SharedState>,
+    channel_sender: ChannelSender,
     store: Store,
     air: Recorder,
 }
@@ -58,7 +58,7 @@ impl Edge {
             backbone_bps: LINE_BPS,
             narrowest_link_bps: LINE_BPS,
         };
-        let hub = Hub::new(Arc::<Stats>::default(), limits, provider);
+        let shared = SharedState::new(Arc::<Stats>::default(), limits, provider);
         Self {
             now: Time::default(),
             catalogue: Catalogue {
@@ -67,8 +67,8 @@ impl Edge {
                 epochs: (0..3).map(epoch).collect(),
                 revoked: Arc::default(),
             },
-            station: Station::new(EdgeId(0), address(0).ip(), hub.clone()),
-            hub,
+            channel_sender: ChannelSender::new(EdgeId(0), address(0).ip(), shared.clone()),
+            shared,
             store: Store(prove_all(&layout, &object).unwrap().into_iter().map(Arc::new).collect()),
             air: Recorder::default(),
         }
@@ -76,7 +76,7 @@ impl Edge {
 
     fn tick(&mut self) {
         self.now += TICK;
-        self.station.run(moment(self.now, &self.catalogue), &mut self.store, &mut self.air);
+        self.channel_sender.run(moment(self.now, &self.catalogue), &mut self.store, &mut self.air);
     }
 }
 

@@ -22,7 +22,7 @@ impl Leftovers {
                 Item::Edge { unicast_demand_bps: 1.., .. } => {
                     self.0 = Some(("demand for unicast", now))
                 }
-                Item::Takers { count: 1.., .. } => self.0 = Some(("takers", now)),
+                Item::Receivers { count: 1.., .. } => self.0 = Some(("receivers", now)),
                 Item::Members { count: 1.., .. } => self.0 = Some(("a channel's members", now)),
                 _ => {}
             }

@@ -7,7 +7,7 @@
 //! - A channel's symbol pushes out no block but one that was barely begun and has gone quiet.
 
 mod partial;
-mod shelf;
+mod symbol_buffer;
 
 use partial::Partial;
 

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use super::shelf::Shelf;
+use super::symbol_buffer::SymbolBuffer;
 use super::{Added, Origin};
 use crate::erasure::Decoder;
 use crate::ids::BlockIndex;
@@ -46,9 +46,9 @@ pub struct Partial {
     sources_held: usize,
     slots: [Slot; USABLE_SYMBOLS],
     coded: Vec<u8>,
-    parity: Shelf,
+    parity: SymbolBuffer,
     /// The second version of each contested source symbol. The first stays in `coded`.
-    rivals: Shelf,
+    rivals: SymbolBuffer,
     /// A proof failed, and no forgery has come to light since.
     spoiled: bool,
     failed_proofs: u8,
@@ -67,8 +67,8 @@ impl Partial {
             sources_held: 0,
             slots: [Slot::Empty; USABLE_SYMBOLS],
             coded: buffer,
-            parity: Shelf::default(),
-            rivals: Shelf::default(),
+            parity: SymbolBuffer::default(),
+            rivals: SymbolBuffer::default(),
             spoiled: false,
             failed_proofs: 0,
             guesses: 0,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_sender::{CONNECTIONS_PER_IDENTITY, Desk, Limits, Lines, Seat};
+use tidecast_sender::{CONNECTIONS_PER_IDENTITY, Limits, Lines, SessionId, SessionTable};
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::frame::Frame;
 use tidecast_wire::ids::ConsoleId;
@@ -27,10 +27,10 @@ enum Told {
 }
 
 #[derive(Default)]
-struct Transcript(Vec<(Seat, Told)>);
+struct Transcript(Vec<(SessionId, Told)>);
 
 impl Lines for Transcript {
-    fn tell(&mut self, seat: Seat, message: &ToConsole<'_>) {
+    fn tell(&mut self, session_id: SessionId, message: &ToConsole<'_>) {
         let told = match message {
             Message::Own(Notice::Offer(_)) => Told::Offer,
             Message::Own(Notice::Refused { reason, .. }) => Told::Refused(*reason),
@@ -39,22 +39,22 @@ impl Lines for Transcript {
             Message::Draft(Frame::Leave(_)) => Told::Leave,
             _ => return,
         };
-        self.0.push((seat, told));
+        self.0.push((session_id, told));
     }
 
-    fn has_room(&mut self, _: Seat) -> bool {
+    fn has_room(&mut self, _: SessionId) -> bool {
         true
     }
 
-    fn take_loss(&mut self, _: Seat) -> u8 {
+    fn take_loss(&mut self, _: SessionId) -> u8 {
         0
     }
 
-    fn supply(&mut self, seat: Seat, _: &ToConsole<'_>, _: Option<&Arc<ProvenBlock>>) {
-        self.0.push((seat, Told::Symbols));
+    fn supply(&mut self, session_id: SessionId, _: &ToConsole<'_>, _: Option<&Arc<ProvenBlock>>) {
+        self.0.push((session_id, Told::Symbols));
     }
 
-    fn close(&mut self, _: Seat) {}
+    fn close(&mut self, _: SessionId) {}
 
     fn identify(&self, token: &str) -> Option<ConsoleId> {
         token.parse().ok()
@@ -65,10 +65,10 @@ impl Lines for Transcript {
     }
 }
 
-/// A lone edge with two desks, of which the first has the even seats and always runs first.
+/// A lone edge with two session tables, of which the first has the even session IDs and always runs first.
 struct Office {
     edge: Edge,
-    desks: [Desk; 2],
+    session_tables: [SessionTable; 2],
     transcript: Transcript,
 }
 
@@ -76,16 +76,16 @@ impl Office {
     fn new(limits: Limits) -> Self {
         let mut edge = Edge::new(1, limits);
         edge.tick();
-        let desks = [0, 1].map(|seed| Desk::new(edge.hub.clone(), seed));
-        Self { edge, desks, transcript: Transcript::default() }
+        let session_tables = [0, 1].map(|seed| SessionTable::new(edge.shared.clone(), seed));
+        Self { edge, session_tables, transcript: Transcript::default() }
     }
 
-    fn say(&mut self, seat: Seat, request: Request) -> Vec<Told> {
+    fn say(&mut self, session_id: SessionId, request: Request) -> Vec<Told> {
         let Edge { now, catalogue, store, .. } = &mut self.edge;
         let message = Message::Own(request);
-        self.desks[seat % 2].hear(
+        self.session_tables[session_id % 2].hear(
             moment(*now, catalogue),
-            seat,
+            session_id,
             message,
             store,
             &mut self.transcript,
@@ -93,10 +93,10 @@ impl Office {
         self.transcript.0.drain(..).map(|(_, told)| told).collect()
     }
 
-    fn hello(&mut self, seat: Seat, token: &str) -> Told {
-        self.desks[seat % 2].connect(self.edge.now, seat);
+    fn hello(&mut self, session_id: SessionId, token: &str) -> Told {
+        self.session_tables[session_id % 2].connect(self.edge.now, session_id);
         self.say(
-            seat,
+            session_id,
             Request::Hello {
                 token: token.into(),
                 name: "patch".parse().unwrap(),
@@ -105,19 +105,19 @@ impl Office {
         )[0]
     }
 
-    /// Seats a console, puts it on the channel and has it confirm the first key.
-    fn enrol(&mut self, seat: Seat) {
-        assert_eq!(self.hello(seat, &seat.to_string()), Told::Offer);
-        assert_eq!(self.say(seat, Request::Join(0)), [Told::Key(1)]);
-        self.say(seat, Request::HasKeys(1));
+    /// Session ids a console, puts it on the channel and has it confirm the first key.
+    fn enrol(&mut self, session_id: SessionId) {
+        assert_eq!(self.hello(session_id, &session_id.to_string()), Told::Offer);
+        assert_eq!(self.say(session_id, Request::Join(0)), [Told::Key(1)]);
+        self.say(session_id, Request::HasKeys(1));
     }
 
-    fn run_until(&mut self, millis: u64) -> Vec<(Seat, Told)> {
+    fn run_until(&mut self, millis: u64) -> Vec<(SessionId, Told)> {
         while self.edge.now < Time(Duration::from_millis(millis)) {
             self.edge.tick();
             let Edge { now, catalogue, store, .. } = &mut self.edge;
-            for desk in &mut self.desks {
-                desk.run(moment(*now, catalogue), store, &mut self.transcript);
+            for session_table in &mut self.session_tables {
+                session_table.run(moment(*now, catalogue), store, &mut self.transcript);
             }
         }
         std::mem::take(&mut self.transcript.0)
@@ -135,7 +135,7 @@ impl Office {
 #[test]
 fn a_complaint_that_overtakes_its_hello_is_answered() {
     let mut office = Office::new(room_for(1));
-    office.desks[0].connect(office.edge.now, 0);
+    office.session_tables[0].connect(office.edge.now, 0);
     assert_eq!(office.say(0, Request::Stalled(Duration::from_secs(1))), []);
     let answer = office.say(0, Request::Stalled(Duration::from_secs(6)));
     assert_eq!(answer, [Told::Refused(Refusal::Busy)]);
@@ -166,7 +166,7 @@ fn joins_are_refused_before_consoles_are() {
     assert_eq!(office.hello(1, "1"), Told::Offer);
     assert_eq!(office.say(1, Request::Join(0)), [Told::JoinRefused]);
     assert_eq!(office.hello(2, "2"), Told::Refused(Refusal::Overloaded));
-    office.desks[0].disconnect(0);
+    office.session_tables[0].disconnect(0);
     office.run_until(100);
     assert_eq!(office.say(1, Request::Join(0)), [Told::Key(1)]);
 }
@@ -174,19 +174,19 @@ fn joins_are_refused_before_consoles_are() {
 #[test]
 fn the_next_key_goes_once_to_each_member_spread_over_seconds() {
     let mut office = Office::new(room_for(20));
-    (0..20).for_each(|seat| office.enrol(seat));
+    (0..20).for_each(|session_id| office.enrol(session_id));
     assert_eq!(office.run_until(1400), []);
     let mut told = office.run_until(3000);
     assert!((5..15).contains(&told.len()), "{told:?}");
     told.extend(office.run_until(5000));
-    told.sort_by_key(|(seat, _)| *seat);
-    assert_eq!(told, (0..20).map(|seat| (seat, Told::Key(2))).collect::<Vec<_>>());
+    told.sort_by_key(|(session_id, _)| *session_id);
+    assert_eq!(told, (0..20).map(|session_id| (session_id, Told::Key(2))).collect::<Vec<_>>());
 }
 
 #[test]
 fn only_the_member_that_does_not_confirm_is_taken_off_before_the_switch() {
     let mut office = Office::new(room_for(2));
-    (0..2).for_each(|seat| office.enrol(seat));
+    (0..2).for_each(|session_id| office.enrol(session_id));
     // Confirming a key before it has come counts for nothing.
     office.say(1, Request::HasKeys(2));
     office.run_until(8000);
@@ -206,14 +206,14 @@ fn a_revoked_member_is_refused_and_gets_no_further_key() {
 }
 
 #[test]
-fn desks_share_a_tight_unicast_budget_evenly() {
+fn session_tables_share_a_tight_unicast_budget_evenly() {
     let mut office = Office::new(room_for(2));
-    for seat in 0..2 {
-        office.hello(seat, "any");
-        office.say(seat, Request::Fetch(vec![Fetch { block: 0, symbols: Vec::new() }; 100]));
+    for session_id in 0..2 {
+        office.hello(session_id, "any");
+        office.say(session_id, Request::Fetch(vec![Fetch { block: 0, symbols: Vec::new() }; 100]));
     }
     let told = office.run_until(3000);
-    let second = told.iter().filter(|(seat, _)| *seat == 1).count();
+    let second = told.iter().filter(|(session_id, _)| *session_id == 1).count();
     assert!(
         (0.45..0.55).contains(&(second as f64 / told.len() as f64)),
         "{second} of {}",
@@ -222,43 +222,45 @@ fn desks_share_a_tight_unicast_budget_evenly() {
 }
 
 #[test]
-fn an_identity_with_all_its_connections_loses_its_oldest_at_either_desk() {
+fn an_identity_with_all_its_connections_loses_its_oldest_at_either_session_table() {
     let most = CONNECTIONS_PER_IDENTITY;
     let mut office = Office::new(room_for(most as u64 + 1));
-    for seat in 0..most + 3 {
-        assert_eq!(office.hello(seat, "greedy"), Told::Offer);
+    for session_id in 0..most + 3 {
+        assert_eq!(office.hello(session_id, "greedy"), Told::Offer);
     }
     // It gets nothing more on a connection that it has lost, and others still find room.
     assert_eq!(office.say(0, Request::Join(0)), [Told::Refused(Refusal::Superseded)]);
     assert_eq!(office.hello(20, "modest"), Told::Offer);
     let mut told = office.run_until(1000);
-    told.sort_by_key(|(seat, _)| *seat);
-    assert_eq!(told, [1, 2].map(|seat| (seat, Told::Refused(Refusal::Superseded))));
+    told.sort_by_key(|(session_id, _)| *session_id);
+    assert_eq!(told, [1, 2].map(|session_id| (session_id, Told::Refused(Refusal::Superseded))));
 
     // The edge is full, yet a console that restarts gets in past its own dead connections.
     assert_eq!(office.hello(21, "late"), Told::Refused(Refusal::Overloaded));
     assert_eq!(office.hello(22, "greedy"), Told::Offer);
-    office.desks[1].disconnect(3);
+    office.session_tables[1].disconnect(3);
     assert_eq!(office.hello(21, "late"), Told::Refused(Refusal::Overloaded));
-    office.desks[0].disconnect(4);
+    office.session_tables[0].disconnect(4);
     assert_eq!(office.hello(21, "late"), Told::Offer);
 }
 
 /// Whether the edge sends parity after three connections with these identities report heavy loss.
 fn sways_parity(identities: [&str; 3]) -> bool {
     let mut office = Office::new(room_for(3));
-    for (seat, identity) in identities.into_iter().enumerate() {
-        office.hello(seat, identity);
-        office.say(seat, Request::Join(0));
-        office.say(seat, Request::HasKeys(1));
+    for (session_id, identity) in identities.into_iter().enumerate() {
+        office.hello(session_id, identity);
+        office.say(session_id, Request::Join(0));
+        office.say(session_id, Request::HasKeys(1));
     }
     office.run_until(1000);
     let slot = Numbering::slot(*office.edge.air.numbers.last().unwrap()) - 1;
     let parity = Numbering::in_slot(slot, 20);
-    for seat in 0..3 {
+    for session_id in 0..3 {
         let shortfalls = vec![(0, parity)];
-        office
-            .say(seat, Request::Report(Report { losses: vec![], shortfalls, wants_board: false }));
+        office.say(
+            session_id,
+            Request::Report(Report { losses: vec![], shortfalls, wants_channel_status: false }),
+        );
     }
     office.run_until(2000);
     office.edge.air.numbers.contains(&parity)

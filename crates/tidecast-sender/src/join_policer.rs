@@ -19,7 +19,7 @@ const BARS: [Duration; 3] =
 const REMEMBERED: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub(super) struct Hoarding {
+pub(super) struct JoinPolicer {
     /// Seconds of the fastest line that it has held beyond what it may sustain.
     excess: f64,
     reviewed: Option<Time>,
@@ -27,7 +27,7 @@ pub(super) struct Hoarding {
     pub barred_until: Time,
 }
 
-impl Hoarding {
+impl JoinPolicer {
     /// Notes that it has held `lines` of the fastest line since the last call, and returns whether
     /// it must now be taken off its channels.
     pub fn review(&mut self, now: Time, lines: f64) -> bool {
@@ -53,11 +53,11 @@ mod tests {
 
     /// The half seconds of a minute in which it is taken off, if it holds `lines` while it may.
     fn dismissals(lines: impl Fn(u32) -> f64) -> Vec<u32> {
-        let mut hoarding = Hoarding::default();
+        let mut join_policer = JoinPolicer::default();
         let dismissed = |half: &u32| {
             let now = Time(Duration::from_millis(500) * *half);
-            let lines = if now > hoarding.barred_until { lines(*half) } else { 0.0 };
-            hoarding.review(now, lines)
+            let lines = if now > join_policer.barred_until { lines(*half) } else { 0.0 };
+            join_policer.review(now, lines)
         };
         (0..120).filter(dismissed).collect()
     }

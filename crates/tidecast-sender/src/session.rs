@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use super::Moment;
 use super::admission::standing;
+use super::channel_map::ChannelMap;
 use super::fetches::Fetches;
 use super::grants::{Grants, Tell};
 use super::heartbeat::Poll;
-use super::hub::{Hub, Outlook};
-use super::lineup::Lineup;
 use super::places::Place;
+use super::shared::{FleetView, SharedState};
 use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::{ChannelIndex, ConsoleId, Name};
 use tidecast_wire::message::{
@@ -39,11 +39,11 @@ const LEAST_ALLOWANCE_BPS: u64 = 16_000;
 /// A console counts in the poll on shared links once in this long, however often it speaks.
 const POLL_INTERVAL: Duration = Duration::from_millis(1500);
 
-pub(super) struct Member {
+pub(super) struct Session {
     console: ConsoleId,
     name: Name,
     place: Arc<Place>,
-    pub lineup: Arc<Lineup>,
+    pub channel_map: Arc<ChannelMap>,
     pub grants: Grants,
     pub fetches: Fetches,
     /// Whether its first fetch goes ahead of every other console's.
@@ -51,11 +51,11 @@ pub(super) struct Member {
     /// What it now adds to the edge's demand for unicast.
     demand_bps: u64,
     last_report: Time,
-    /// How many channels were shed in its last board.
+    /// How many channels were shed in its last channel status.
     told_shed: usize,
     joins: Pacer,
     messages: Pacer,
-    boards: Pacer,
+    channel_statuses: Pacer,
     urgencies: Pacer,
     polls: Pacer,
     votes: Pacer,
@@ -65,26 +65,26 @@ pub(super) struct Member {
 pub(super) struct Violation;
 
 /// Tells a console that has waited too long when to ask again.
-pub(super) fn answer_complaint(waited: Duration, hub: &Hub, tell: Tell<'_>) {
+pub(super) fn answer_complaint(waited: Duration, shared: &SharedState, tell: Tell<'_>) {
     if waited >= TOO_LONG {
-        hub.stats.refusals.add(1);
+        shared.stats.refusals.add(1);
         let (reason, retry_after) = (Refusal::Busy, BUSY_RETRY);
         tell(ToConsole::Own(Notice::Refused { reason, retry_after, edges: Vec::new() }));
     }
 }
 
-impl Member {
+impl Session {
     pub fn new(
         now: Time,
         (console, name): (ConsoleId, Name),
         place: Arc<Place>,
-        lineup: Arc<Lineup>,
-        hub: &Hub,
+        channel_map: Arc<ChannelMap>,
+        shared: &SharedState,
     ) -> Self {
-        hub.tally().title(&lineup.title).takers += 1;
+        shared.demand().title(&channel_map.title).receivers += 1;
         let mut fetches = Fetches::default();
-        fetches.allowed_bps = hub.provider.slowest_line_bps;
-        let (grants, joins, messages, boards, urgencies) = Default::default();
+        fetches.allowed_bps = shared.provider.slowest_line_bps;
+        let (grants, joins, messages, channel_statuses, urgencies) = Default::default();
         // Otherwise one console could vote as often as it can connect.
         let mut polls = Pacer::default();
         polls.spend(now, POLL_INTERVAL, Duration::ZERO);
@@ -92,7 +92,7 @@ impl Member {
             console,
             name,
             place,
-            lineup,
+            channel_map,
             grants,
             fetches,
             urgent: false,
@@ -101,7 +101,7 @@ impl Member {
             told_shed: 0,
             joins,
             messages,
-            boards,
+            channel_statuses,
             urgencies,
             polls,
             votes: polls,
@@ -109,29 +109,29 @@ impl Member {
     }
 
     /// Gives back all that the console counted for.
-    pub fn depart(mut self, hub: &Hub) {
-        self.grants.abandon(hub, &self.lineup);
-        hub.places.give_back(self.console, &self.place, &hub.stats.connections);
-        let mut tally = hub.tally();
-        tally.title(&self.lineup.title).takers -= 1;
-        tally.unicast_demand_bps -= self.demand_bps;
+    pub fn depart(mut self, shared: &SharedState) {
+        self.grants.abandon(shared, &self.channel_map);
+        shared.places.give_back(self.console, &self.place, &shared.stats.connections);
+        let mut demand = shared.demand();
+        demand.title(&self.channel_map.title).receivers -= 1;
+        demand.unicast_demand_bps -= self.demand_bps;
     }
 
     /// Whether the console may still be served on this connection.
-    pub fn standing(&self, moment: Moment<'_>, outlook: &Outlook) -> Result<(), Refusal> {
-        standing(moment, outlook, &self.console, &self.name)?;
+    pub fn standing(&self, moment: Moment<'_>, fleet_view: &FleetView) -> Result<(), Refusal> {
+        standing(moment, fleet_view, &self.console, &self.name)?;
         if self.place.is_lost() { Err(Refusal::Superseded) } else { Ok(()) }
     }
 
     /// Brings the edge's demand for unicast up to date with this console's fetches.
-    pub fn count_demand(&mut self, hub: &Hub) {
+    pub fn count_demand(&mut self, shared: &SharedState) {
         let demand_bps = if self.fetches.is_empty() {
             0
         } else {
-            self.fetches.rate_bps(&self.lineup.title.layout)
+            self.fetches.rate_bps(&self.channel_map.title.layout)
         };
         if demand_bps != self.demand_bps {
-            let total = &mut hub.tally().unicast_demand_bps;
+            let total = &mut shared.demand().unicast_demand_bps;
             *total = *total - self.demand_bps + demand_bps;
             self.demand_bps = demand_bps;
         }
@@ -140,7 +140,7 @@ impl Member {
     pub fn hear(
         &mut self,
         message: ToEdge<'_>,
-        (moment, hub, outlook): (Moment<'_>, &Hub, &Outlook),
+        (moment, shared, fleet_view): (Moment<'_>, &SharedState, &FleetView),
         tell: Tell<'_>,
     ) -> Result<(), Violation> {
         if !self.messages.try_spend(moment.now, MESSAGE_COST, BURST) {
@@ -148,39 +148,39 @@ impl Member {
         }
         match message {
             Message::Draft(Frame::State(state)) => {
-                self.grants.note_state(&state, hub, &self.lineup)
+                self.grants.note_state(&state, shared, &self.channel_map)
             }
             Message::Draft(Frame::Limits(limits)) => self.grants.note_limits(&limits),
-            Message::Draft(Frame::Ack(ack)) => self.count_delivered(&ack, hub),
+            Message::Draft(Frame::Ack(ack)) => self.count_delivered(&ack, shared),
             Message::Own(Request::Join(channel)) => {
-                self.join(channel, (moment, hub, outlook), tell)?;
+                self.join(channel, (moment, shared, fleet_view), tell)?;
             }
             Message::Own(Request::HasKeys(sequence)) => {
                 self.grants.note_confirmed(sequence);
                 if let Some(took) = self.grants.handout_took(sequence, moment) {
-                    hub.stats.key_handout_ms.set(took.as_millis() as u64);
+                    shared.stats.key_handout_ms.set(took.as_millis() as u64);
                 }
             }
             Message::Own(Request::Report(report)) => {
-                self.tally(moment.now, &report, hub)?;
-                if report.wants_board {
-                    self.send_board(moment.now, outlook, tell);
+                self.demand(moment.now, &report, shared)?;
+                if report.wants_channel_status {
+                    self.send_channel_status(moment.now, fleet_view, tell);
                 }
             }
             Message::Own(Request::Fetch(fetches)) => {
-                let layout = &self.lineup.title.layout;
+                let layout = &self.channel_map.title.layout;
                 if !fetches.into_iter().all(|fetch| self.fetches.push(fetch, layout)) {
                     return Err(Violation);
                 }
             }
             Message::Own(Request::Allow(bps)) => {
-                let most = hub.provider.fastest_line_bps;
+                let most = shared.provider.fastest_line_bps;
                 self.fetches.allowed_bps = bps.min(most).max(LEAST_ALLOWANCE_BPS);
             }
             Message::Own(Request::Stalled(waited)) => {
                 self.urgent |= !self.fetches.is_empty()
                     && self.urgencies.try_spend(moment.now, URGENT_INTERVAL, Duration::ZERO);
-                answer_complaint(waited, hub, tell);
+                answer_complaint(waited, shared, tell);
             }
             Message::Own(Request::Crowded(percent)) => {
                 if percent >= CROWDED_PERCENT
@@ -188,35 +188,36 @@ impl Member {
                     && self.votes.try_spend(moment.now, POLL_INTERVAL, Duration::ZERO)
                 {
                     let lost_percent = percent.min(100).into();
-                    hub.tally().poll.add(Poll { reports: 0, crowded: 1, lost_percent });
+                    shared.demand().poll.add(Poll { reports: 0, crowded: 1, lost_percent });
                 }
             }
             _ => return Err(Violation),
         }
-        if self.missed_rationing(outlook) {
-            self.send_board(moment.now, outlook, tell);
+        if self.missed_link_allocator(fleet_view) {
+            self.send_channel_status(moment.now, fleet_view, tell);
         }
-        self.count_demand(hub);
+        self.count_demand(shared);
         Ok(())
     }
 
     fn join(
         &mut self,
         channel: ChannelIndex,
-        (moment, hub, outlook): (Moment<'_>, &Hub, &Outlook),
+        (moment, shared, fleet_view): (Moment<'_>, &SharedState, &FleetView),
         tell: Tell<'_>,
     ) -> Result<(), Violation> {
-        let title = &self.lineup.title;
+        let title = &self.channel_map.title;
         let stripe = title.stripes.get(usize::from(channel)).ok_or(Violation)?;
-        let board = outlook.boards.get(&title.number);
-        let open = board.is_some_and(|b| stripe.tier <= b.open_tier && !b.shed.contains(&channel));
+        let channel_status = fleet_view.channel_statuses.get(&title.number);
+        let open = channel_status
+            .is_some_and(|b| stripe.tier <= b.open_tier && !b.shed.contains(&channel));
         let granted = open
             && self.joins.try_spend(moment.now, JOIN_COST, BURST)
-            && self.grants.grant(channel, (moment, hub, &self.lineup), tell);
+            && self.grants.grant(channel, (moment, shared, &self.channel_map), tell);
         if !granted {
-            hub.stats.joins_refused.add(1);
+            shared.stats.joins_refused.add(1);
             if !open {
-                self.send_board(moment.now, outlook, tell);
+                self.send_channel_status(moment.now, fleet_view, tell);
             }
             let retry_after = if open { JOIN_RETRY } else { Duration::ZERO };
             tell(ToConsole::Own(Notice::JoinRefused { channel, retry_after }));
@@ -224,57 +225,64 @@ impl Member {
         Ok(())
     }
 
-    /// Whether channels have been shed or restored since its last board.
-    fn missed_rationing(&self, outlook: &Outlook) -> bool {
-        let board = outlook.boards.get(&self.lineup.title.number);
-        board.is_some_and(|board| board.shed.len() != self.told_shed)
+    /// Whether channels have been shed or restored since its last channel status.
+    fn missed_link_allocator(&self, fleet_view: &FleetView) -> bool {
+        let channel_status = fleet_view.channel_statuses.get(&self.channel_map.title.number);
+        channel_status.is_some_and(|channel_status| channel_status.shed.len() != self.told_shed)
     }
 
-    fn send_board(&mut self, now: Time, outlook: &Outlook, tell: Tell<'_>) {
-        if let Some(board) = outlook.boards.get(&self.lineup.title.number)
-            && self.boards.try_spend(now, BOARD_INTERVAL, BURST)
+    fn send_channel_status(&mut self, now: Time, fleet_view: &FleetView, tell: Tell<'_>) {
+        if let Some(channel_status) =
+            fleet_view.channel_statuses.get(&self.channel_map.title.number)
+            && self.channel_statuses.try_spend(now, BOARD_INTERVAL, BURST)
         {
-            self.told_shed = board.shed.len();
-            tell(ToConsole::Own(Notice::Board(board.as_ref().clone())));
+            self.told_shed = channel_status.shed.len();
+            tell(ToConsole::Own(Notice::ChannelStatus(channel_status.as_ref().clone())));
         }
     }
 
     /// Acknowledgements decide nothing, so a false one can only flatter this figure.
-    fn count_delivered(&self, ack: &frame::Ack, hub: &Hub) {
-        let layout = &self.lineup.title.layout;
+    fn count_delivered(&self, ack: &frame::Ack, shared: &SharedState) {
+        let layout = &self.channel_map.title.layout;
         let slots = ack.ranges.iter().map(Numbering::slots_in);
         let blocks = slots.fold(0, u64::saturating_add).min(layout.blocks().into());
         if self.grants.holds(ack.channel) {
-            hub.stats
+            shared
+                .stats
                 .delivered_bytes
                 .add((blocks * layout.block_size() as u64).min(layout.length()));
         }
     }
 
-    fn tally(&mut self, now: Time, report: &Report, hub: &Hub) -> Result<(), Violation> {
+    fn demand(
+        &mut self,
+        now: Time,
+        report: &Report,
+        shared: &SharedState,
+    ) -> Result<(), Violation> {
         if report.losses.len() > LOSS_BUCKETS || report.shortfalls.len() > MAX_SHORTFALLS {
             return Err(Violation);
         }
-        hub.stats.reports.add(1);
+        shared.stats.reports.add(1);
         if !self.place.speaks() {
             return Ok(());
         }
         if self.polls.try_spend(now, POLL_INTERVAL, Duration::ZERO) {
-            hub.tally().poll.add(Poll { reports: 1, ..Poll::default() });
+            shared.demand().poll.add(Poll { reports: 1, ..Poll::default() });
         }
         let elapsed = (now - std::mem::replace(&mut self.last_report, now)).min(LONGEST_REPORT);
         let blocks: f32 = report.losses.iter().map(|count| *count as f32).sum();
         if !self.grants.is_member() {
             return Ok(());
         }
-        let mut tally = hub.tally();
-        let tally = tally.title(&self.lineup.title);
-        for (sum, count) in tally.losses.iter_mut().zip(&report.losses) {
+        let mut demand = shared.demand();
+        let demand = demand.title(&self.channel_map.title);
+        for (sum, count) in demand.losses.iter_mut().zip(&report.losses) {
             *sum += elapsed.as_secs_f32() * *count as f32 / blocks.max(1.0);
         }
         for &(channel, number) in &report.shortfalls {
             if self.grants.is_new_shortfall(channel, number) {
-                tally.count_shortfall(channel, number);
+                demand.count_shortfall(channel, number);
             }
         }
         Ok(())

@@ -14,12 +14,12 @@ pub const CHANNEL_PORT: u16 = 4434;
 const CANDIDATES: usize = 8;
 
 /// What every edge derives from a title.
-pub(super) struct Lineup {
+pub(super) struct ChannelMap {
     pub title: Arc<Title>,
     descriptors: Vec<Descriptor>,
 }
 
-impl Lineup {
+impl ChannelMap {
     pub fn new(title: &Arc<Title>) -> Self {
         let channels = 0..title.stripes.len() as ChannelIndex;
         let descriptors = channels.map(|channel| Descriptor::new(title, channel)).collect();

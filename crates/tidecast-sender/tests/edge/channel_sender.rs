@@ -7,7 +7,7 @@ use tidecast_wire::numbering::Numbering;
 use crate::{Edge, room_for};
 
 fn hear(edge: &mut Edge, from: u16, items: &[Item]) {
-    edge.station.hear(edge.now, EdgeId(from), &heartbeat::encode(items)[0]);
+    edge.channel_sender.hear(edge.now, EdgeId(from), &heartbeat::encode(items)[0]);
 }
 
 /// Runs for `ticks`, while edge 1 keeps saying that it has `members` and hears these edges.
@@ -15,7 +15,7 @@ fn run_beside_peer(edge: &mut Edge, ticks: u32, members: u32, hears: &[u16]) {
     let hears = hears.iter().copied().map(EdgeId).collect();
     let items = [
         Item::Edge { ready: true, hears, lacks: Vec::new(), unicast_demand_bps: 0 },
-        Item::Takers { title: 0, count: members, losses: Vec::new() },
+        Item::Receivers { title: 0, count: members, losses: Vec::new() },
         Item::Members { title: 0, channel: 0, count: members },
     ];
     for _ in 0..ticks {

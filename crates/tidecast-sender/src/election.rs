@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::carousel::Carousel;
-use super::lineup::Lineup;
+use super::channel_map::ChannelMap;
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
 use tidecast_wire::numbering::Numbering;
 use tidecast_wire::position;
@@ -26,7 +26,7 @@ const ABANDONED_LINGER: Duration = Duration::from_millis(2500);
 const RESUMABLE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(super) struct Duty {
+pub(super) struct Election {
     members: BTreeMap<EdgeId, (u32, Time)>,
     wanted_until: Time,
     claim: Option<Claim>,
@@ -42,18 +42,18 @@ pub(super) struct Claim {
     pub heard: Time,
 }
 
-/// What a duty is reviewed against.
+/// What a election is reviewed against.
 pub(super) struct Review<'a> {
     pub now: Time,
     pub fleet_now: FleetTime,
     pub me: EdgeId,
-    pub lineup: &'a Lineup,
+    pub channel_map: &'a ChannelMap,
     pub parity: u8,
     /// Whether an edge, this one included, could send the title now.
     pub able: &'a dyn Fn(EdgeId) -> bool,
 }
 
-impl Duty {
+impl Election {
     pub fn note_members(&mut self, now: Time, edge: EdgeId, count: u32) {
         match count {
             0 => self.members.remove(&edge),
@@ -88,7 +88,7 @@ impl Duty {
 
     /// Starts or stops sending. Returns whether the channel was taken over from another edge.
     pub fn review(&mut self, channel: ChannelIndex, review: &Review<'_>) -> bool {
-        let Review { now, me, lineup, able, .. } = *review;
+        let Review { now, me, channel_map, able, .. } = *review;
         self.members.retain(|_, (_, heard)| now - *heard < ORPHAN_GRACE);
         // Its members may all be on edges that fell with the sender, before this one heard of them.
         if self.claim.is_some_and(|claim| !able(claim.edge) && now - claim.heard < 2 * SILENCE) {
@@ -108,7 +108,7 @@ impl Duty {
         }
         let sender = match self.claim {
             Some(claim) if now - claim.heard < SILENCE && able(claim.edge) => Some(claim.edge),
-            _ => lineup.candidates(channel).find(|edge| able(*edge)),
+            _ => channel_map.candidates(channel).find(|edge| able(*edge)),
         };
         if sender != Some(me) {
             return false;
@@ -120,18 +120,18 @@ impl Duty {
         };
         let term = self.claim.map_or(0, |claim| claim.term.wrapping_add(1));
         self.claim = Some(Claim { edge: me, term, next, heard: now });
-        self.carousel = Some(Carousel::new(now, lineup, channel, next));
+        self.carousel = Some(Carousel::new(now, channel_map, channel, next));
         resumed.is_some_and(|claim| claim.edge != me)
     }
 
     /// Blocks into the stripe, now.
     pub fn position(&self, channel: ChannelIndex, review: &Review<'_>) -> f64 {
-        let title = &review.lineup.title;
+        let title = &review.channel_map.title;
         let stripe = &title.stripes[usize::from(channel)];
         let (from, elapsed) = match self.claim {
             None => (0.0, review.fleet_now.0),
             Some(claim) => {
-                let numbering = review.lineup.descriptor(channel).numbering();
+                let numbering = review.channel_map.descriptor(channel).numbering();
                 let (block, symbol) = numbering.locate(claim.next);
                 let slot = title.layout.source_symbols(block) + usize::from(review.parity);
                 let within = (f64::from(symbol) / slot as f64).min(1.0);

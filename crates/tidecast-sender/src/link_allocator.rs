@@ -16,10 +16,10 @@ const SWAMPED: f64 = 1.25;
 /// More tiers open while channels take less than this share of their budget.
 const ROOMY: f64 = 0.85;
 const MOST_LEEWAY: f64 = 4.0;
-/// How leeway changes at each heartbeat: with room and tiers closed, over budget, and unneeded.
+/// How overcommit changes at each heartbeat: with room and tiers closed, over budget, and unneeded.
 const STEPS: (f64, f64, f64) = (1.02, 0.97, 0.995);
 
-/// So few takers are seldom on one channel together, so unicast costs the links little more.
+/// So few receivers are seldom on one channel together, so unicast costs the links little more.
 const FEW_TAKERS: u32 = 16;
 /// A last block or two is this share of a small object. Unless a title's whole crowd could have
 /// that much by unicast, none may, since they all reach their last blocks together.
@@ -35,10 +35,10 @@ pub(super) struct SpareUnicast {
 }
 
 impl SpareUnicast {
-    pub fn price(self, takers: u32) -> UnicastPrice {
-        if f64::from(takers) > self.enough_for {
+    pub fn price(self, receivers: u32) -> UnicastPrice {
+        if f64::from(receivers) > self.enough_for {
             UnicastPrice::Dear
-        } else if self.has_room && takers <= FEW_TAKERS {
+        } else if self.has_room && receivers <= FEW_TAKERS {
             UnicastPrice::Cheap
         } else {
             UnicastPrice::Usual
@@ -46,18 +46,18 @@ impl SpareUnicast {
     }
 }
 
-pub(super) struct Rationing {
+pub(super) struct LinkAllocator {
     provider: Provider,
-    /// [`plan::open_tiers`] costs every taker as the fastest line, which leaves much of the budget
+    /// [`plan::open_tiers`] costs every receiver as the fastest line, which leaves much of the budget
     /// unused. It is given this many times the budget, for as long as what really flows fits.
-    leeway: f64,
+    overcommit: f64,
     /// What the narrowest link is taken to carry now.
     pub link_bps: u64,
 }
 
-impl Rationing {
+impl LinkAllocator {
     pub fn new(provider: Provider) -> Self {
-        Self { provider, leeway: 1.0, link_bps: provider.narrowest_link_bps }
+        Self { provider, overcommit: 1.0, link_bps: provider.narrowest_link_bps }
     }
 
     /// Whether the narrowest link carries less than the operator said.
@@ -68,9 +68,9 @@ impl Rationing {
     /// Each title's highest open tier, while channels with members take `multicast_bps` in all.
     pub fn open_tiers(&mut self, titles: &[(&[Stripe], u32)], multicast_bps: u64) -> Vec<u8> {
         if self.is_rationed() {
-            self.leeway = 1.0;
+            self.overcommit = 1.0;
         }
-        let widened = |bps: u64| (bps as f64 * self.leeway) as u64;
+        let widened = |bps: u64| (bps as f64 * self.overcommit) as u64;
         let (backbone_bps, narrowest_link_bps) =
             (widened(self.provider.backbone_bps), widened(self.link_bps));
         let tiers = plan::open_tiers(
@@ -86,7 +86,7 @@ impl Rationing {
             true => 1.0,
             false => STEPS.2,
         };
-        self.leeway = (self.leeway * step).clamp(1.0, MOST_LEEWAY);
+        self.overcommit = (self.overcommit * step).clamp(1.0, MOST_LEEWAY);
         tiers
     }
 
@@ -99,8 +99,9 @@ impl Rationing {
         let open_bps = |stripes: &[Stripe], open: u8| -> f64 {
             stripes.iter().filter(|s| s.tier <= open).map(|s| s.rate_bps as f64).sum()
         };
-        let wanted = titles.iter().zip(&*tiers).map(|((stripes, takers), open)| {
-            open_bps(stripes, *open).min(f64::from(*takers) * self.provider.fastest_line_bps as f64)
+        let wanted = titles.iter().zip(&*tiers).map(|((stripes, receivers), open)| {
+            open_bps(stripes, *open)
+                .min(f64::from(*receivers) * self.provider.fastest_line_bps as f64)
         });
         let share = self.link_bps as f64 * CROWDED_SHARE / wanted.sum::<f64>().max(1.0);
         let shed = titles.iter().zip(tiers).map(|((stripes, _), open)| {
@@ -156,9 +157,9 @@ mod tests {
     fn tiers_open_while_there_is_room_and_close_again_when_there_is_none() {
         let stripes = plan::derive(64 << 20, &PROVIDER, None).stripes;
         let titles = vec![(&stripes[..], 20); 6];
-        let mut rationing = Rationing::new(PROVIDER);
+        let mut link_allocator = LinkAllocator::new(PROVIDER);
         let mut after =
-            |beats, load| (0..beats).map(|_| rationing.open_tiers(&titles, load)).last();
+            |beats, load| (0..beats).map(|_| link_allocator.open_tiers(&titles, load)).last();
         let cautious = after(1, 0);
         assert!(after(100, 300_000_000) > cautious);
         assert_eq!(after(100, 800_000_000), cautious);
@@ -167,15 +168,16 @@ mod tests {
     #[test]
     fn what_is_not_shed_fits_a_crowded_link_however_slow() {
         let stripes = plan::derive(64 << 20, &PROVIDER, None).stripes;
-        let (titles, mut rationing) = (vec![(&stripes[..], 500); 3], Rationing::new(PROVIDER));
+        let (titles, mut link_allocator) =
+            (vec![(&stripes[..], 500); 3], LinkAllocator::new(PROVIDER));
         for link_bps in [500_000_000, 100_000_000, 10_000_000] {
-            rationing.link_bps = link_bps;
-            let mut tiers = rationing.open_tiers(&titles, 0);
+            link_allocator.link_bps = link_bps;
+            let mut tiers = link_allocator.open_tiers(&titles, 0);
             let kept = |shed: &Vec<ChannelIndex>| -> u64 {
                 let kept = (0..).zip(&stripes).filter(|(channel, _)| !shed.contains(channel));
                 kept.map(|(_, stripe)| stripe.rate_bps).sum()
             };
-            let kept: u64 = rationing.shed(&titles, &mut tiers).iter().map(kept).sum();
+            let kept: u64 = link_allocator.shed(&titles, &mut tiers).iter().map(kept).sum();
             assert!((link_bps / 2..link_bps).contains(&kept), "{kept} of {link_bps}");
         }
     }
@@ -183,9 +185,9 @@ mod tests {
     #[test]
     fn last_blocks_are_dear_for_a_crowd_that_the_link_could_not_send_them_to() {
         let stripes = plan::derive(64 << 20, &PROVIDER, None).stripes;
-        let spare = |room| Rationing::new(PROVIDER).spare_unicast(&[(&stripes, 0)], room);
+        let spare = |room| LinkAllocator::new(PROVIDER).spare_unicast(&[(&stripes, 0)], room);
         let prices = [(5, true), (5, false), (2000, true), (20_000, true)]
-            .map(|(takers, room)| spare(room).price(takers));
+            .map(|(receivers, room)| spare(room).price(receivers));
         assert_eq!(
             prices,
             [UnicastPrice::Cheap, UnicastPrice::Usual, UnicastPrice::Usual, UnicastPrice::Dear]
@@ -194,9 +196,9 @@ mod tests {
 
     #[test]
     fn edges_with_demand_together_take_what_channels_leave() {
-        let rationing = Rationing::new(PROVIDER);
+        let link_allocator = LinkAllocator::new(PROVIDER);
         let shares = [(300, [100]), (100, [300])]
-            .map(|(own, others)| rationing.unicast_bps(540_000_000, own, &others));
+            .map(|(own, others)| link_allocator.unicast_bps(540_000_000, own, &others));
         assert_eq!(shares, [300_000_000, 100_000_000]);
     }
 }

@@ -15,7 +15,7 @@ use crate::fingerprints::{Fingerprints, Prints};
 const MOST_READ_SINGLY: usize = 32;
 
 /// The blocks that a thread has read and proven lately.
-pub struct Shelf {
+pub struct BlockCache {
     store: Store,
     fingerprints: Fingerprints,
     blocks: LruCache<(Layout, BlockIndex), Arc<ProvenBlock>>,
@@ -23,8 +23,8 @@ pub struct Shelf {
     limit: usize,
 }
 
-impl Shelf {
-    /// A shelf of about `limit` bytes.
+impl BlockCache {
+    /// A block cache of about `limit` bytes.
     pub fn new(store: Store, fingerprints: Fingerprints, limit: usize) -> Self {
         Self { store, fingerprints, blocks: LruCache::unbounded(), bytes: 0, limit }
     }
@@ -59,7 +59,7 @@ impl Shelf {
     }
 }
 
-impl Blocks for Shelf {
+impl Blocks for BlockCache {
     fn holds(&mut self, layout: &Layout) -> bool {
         self.store.object(layout).is_some()
     }

@@ -2,17 +2,17 @@
 
 /// A few symbols of one size, by number. It takes no memory until the first arrives.
 #[derive(Default)]
-pub struct Shelf {
+pub struct SymbolBuffer {
     numbers: Vec<u8>,
     bytes: Vec<u8>,
 }
 
-impl Shelf {
+impl SymbolBuffer {
     pub fn len(&self) -> usize {
         self.numbers.len()
     }
 
-    /// Makes room for a symbol that is not on the shelf.
+    /// Makes room for a symbol that is not on the symbol buffer.
     pub fn push(&mut self, number: u8, size: usize) -> &mut [u8] {
         let start = self.bytes.len();
         self.numbers.push(number);

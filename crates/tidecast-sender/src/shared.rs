@@ -1,4 +1,4 @@
-//! What an edge's desks and its station share.
+//! What an edge's session tables and its channel sender share.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -9,7 +9,7 @@ use super::places::Places;
 use super::stats::Stats;
 use tidecast_wire::catalogue::{Provider, Title};
 use tidecast_wire::ids::ChannelIndex;
-use tidecast_wire::message::{Board, LOSS_BUCKETS};
+use tidecast_wire::message::{ChannelStatus, LOSS_BUCKETS};
 use tidecast_wire::pacer::{Pacer, time_to_send};
 use tidecast_wire::time::Time;
 
@@ -22,13 +22,13 @@ const UNICAST_BURST: Duration = Duration::from_millis(10);
 const CONTROL_DEBT: Duration = Duration::from_millis(20);
 
 /// One edge's common ground.
-pub struct Hub {
+pub struct SharedState {
     pub(super) stats: Arc<Stats>,
     pub(super) limits: Limits,
     pub(super) provider: Provider,
     pub(super) places: Places,
-    tally: Mutex<Tally>,
-    outlook: Mutex<Arc<Outlook>>,
+    demand: Mutex<Demand>,
+    fleet_view: Mutex<Arc<FleetView>>,
     unicast: Mutex<Pacer>,
 }
 
@@ -41,10 +41,10 @@ pub struct Limits {
     pub connections: u64,
 }
 
-/// What this edge's consoles want, by title number. Desks write it and the station reads it.
+/// What this edge's consoles want, by title number. Session tables write it and the channel sender reads it.
 #[derive(Default)]
-pub(super) struct Tally {
-    pub titles: BTreeMap<u32, TitleTally>,
+pub(super) struct Demand {
+    pub titles: BTreeMap<u32, TitleDemand>,
     /// The sum of the rates of consoles with fetches waiting.
     pub unicast_demand_bps: u64,
     /// Set when a channel gains its first member here, so that its sender hears at once.
@@ -54,8 +54,8 @@ pub(super) struct Tally {
 }
 
 #[derive(Default)]
-pub(super) struct TitleTally {
-    pub takers: u32,
+pub(super) struct TitleDemand {
+    pub receivers: u32,
     pub members: Vec<u32>,
     /// Channels that a member was on when its connection ended, since the last heartbeat.
     pub abandoned: BTreeSet<ChannelIndex>,
@@ -65,43 +65,43 @@ pub(super) struct TitleTally {
     pub shortfalls: BTreeMap<(ChannelIndex, u64), u32>,
 }
 
-/// What the station has made of the fleet's heartbeats. Desks read it.
+/// What the channel sender has made of the fleet's heartbeats. Session tables read it.
 #[derive(Default)]
-pub(super) struct Outlook {
+pub(super) struct FleetView {
     /// Whether a majority of the fleet has been in touch lately.
     pub in_touch: bool,
     pub draining: bool,
     pub unicast_bps: u64,
-    pub boards: BTreeMap<u32, Arc<Board>>,
+    pub channel_statuses: BTreeMap<u32, Arc<ChannelStatus>>,
 }
 
-impl Hub {
-    /// A hub with no consoles.
+impl SharedState {
+    /// A shared state with no consoles.
     pub fn new(stats: Arc<Stats>, limits: Limits, provider: Provider) -> Arc<Self> {
-        let (places, tally, outlook, unicast) = Default::default();
-        Arc::new(Self { stats, limits, provider, places, tally, outlook, unicast })
+        let (places, demand, fleet_view, unicast) = Default::default();
+        Arc::new(Self { stats, limits, provider, places, demand, fleet_view, unicast })
     }
 
     /// Whether the edge is in touch with its fleet and not draining.
     pub fn is_in_service(&self) -> bool {
-        let outlook = self.outlook();
-        outlook.in_touch && !outlook.draining
+        let fleet_view = self.fleet_view();
+        fleet_view.in_touch && !fleet_view.draining
     }
 
-    pub(super) fn tally(&self) -> MutexGuard<'_, Tally> {
-        lock(&self.tally)
+    pub(super) fn demand(&self) -> MutexGuard<'_, Demand> {
+        lock(&self.demand)
     }
 
-    pub(super) fn outlook(&self) -> Arc<Outlook> {
-        lock(&self.outlook).clone()
+    pub(super) fn fleet_view(&self) -> Arc<FleetView> {
+        lock(&self.fleet_view).clone()
     }
 
-    pub(super) fn publish(&self, outlook: Outlook) {
-        self.stats.unicast_budget_bps.set(outlook.unicast_bps);
-        *lock(&self.outlook) = Arc::new(outlook);
+    pub(super) fn publish(&self, fleet_view: FleetView) {
+        self.stats.unicast_budget_bps.set(fleet_view.unicast_bps);
+        *lock(&self.fleet_view) = Arc::new(fleet_view);
     }
 
-    /// Charges the edge's unicast budget, and returns when the caller may send again. Each desk
+    /// Charges the edge's unicast budget, and returns when the caller may send again. Each session table
     /// waits out its own place in the queue, so one that wakes first can't take it all.
     pub(super) fn spend_unicast(&self, now: Time, bits: u64, budget_bps: u64) -> Time {
         let mut budget = lock(&self.unicast);
@@ -117,16 +117,16 @@ impl Hub {
     }
 }
 
-impl Tally {
-    pub fn title(&mut self, title: &Title) -> &mut TitleTally {
-        self.titles.entry(title.number).or_insert_with(|| TitleTally {
+impl Demand {
+    pub fn title(&mut self, title: &Title) -> &mut TitleDemand {
+        self.titles.entry(title.number).or_insert_with(|| TitleDemand {
             members: vec![0; title.stripes.len()],
-            ..TitleTally::default()
+            ..TitleDemand::default()
         })
     }
 }
 
-impl TitleTally {
+impl TitleDemand {
     pub fn count_shortfall(&mut self, channel: ChannelIndex, number: u64) {
         if let Some(count) = self.shortfalls.get_mut(&(channel, number)) {
             *count += 1;

@@ -1,0 +1,350 @@
+//! Serves a share of an edge's consoles: admits or refuses them, and takes them in turn.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::admission::{in_service, standing};
+use super::channel_map::ChannelMap;
+use super::grants::Tell;
+use super::session::{Session, Violation, answer_complaint};
+use super::shared::{FleetView, SharedState};
+use super::{Blocks, Lines, Moment};
+use tidecast_wire::ids::Name;
+use tidecast_wire::message::{Message, Notice, Offer, Request, ToConsole, ToEdge};
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
+
+/// Every console is looked at this often, a few of them at each tick.
+const SWEEP: Duration = Duration::from_millis(500);
+const TICK: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_millis(100);
+/// How long a console has to shake hands and say hello, and to read a refusal.
+const PATIENCE: Duration = Duration::from_secs(8);
+/// Three packets that a new console times, to find its line's rate before it picks channels.
+const PROBE_BYTES: usize = 3600;
+
+/// Turns of unicast in one call, so that a busy session table still hears its consoles.
+const TURNS_AT_ONCE: usize = 128;
+/// How soon a console whose stream was full gets another turn.
+const FULL_STREAM_WAIT: Duration = Duration::from_millis(2);
+
+/// A connection's place at a session table. Keep them small: they index a vector.
+pub type SessionId = usize;
+
+/// The consoles of one thread.
+pub struct SessionTable {
+    shared: Arc<SharedState>,
+    fleet_view: Arc<FleetView>,
+    session_ids: Vec<Option<Entry>>,
+    channel_maps: BTreeMap<u32, Arc<ChannelMap>>,
+    /// Consoles with fetches, by when their turn is. Entries that `turns` disowns are stale.
+    waiting: BinaryHeap<Reverse<(Time, SessionId)>>,
+    turns: BTreeMap<SessionId, Time>,
+    /// When the edge's budget has covered all that this session table has sent.
+    paid_at: Time,
+    sweep_from: SessionId,
+    last_sweep: Time,
+    strained: bool,
+    rng: SmallRng,
+}
+
+enum Entry {
+    /// Not admitted, or no longer, and closed at this time.
+    Visitor {
+        until: Time,
+        refused: bool,
+    },
+    Member(Box<Session>),
+}
+
+impl SessionTable {
+    /// An empty session table. The seed only spreads retry times.
+    pub fn new(shared: Arc<SharedState>, seed: u64) -> Self {
+        Self {
+            fleet_view: shared.fleet_view(),
+            shared,
+            session_ids: Vec::new(),
+            channel_maps: BTreeMap::new(),
+            waiting: BinaryHeap::new(),
+            turns: BTreeMap::new(),
+            paid_at: Time::default(),
+            sweep_from: 0,
+            last_sweep: Time::default(),
+            strained: false,
+            rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    /// Says whether this session table's thread is out of CPU. While it is, new consoles are refused.
+    pub fn set_strained(&mut self, strained: bool) {
+        self.strained = strained;
+    }
+
+    /// Whether a new console would be refused for want of room.
+    pub fn is_full(&self) -> bool {
+        self.strained || self.shared.stats.connections.get() >= self.shared.limits.connections
+    }
+
+    /// Counts keys, channel statuses and other control messages against the edge's unicast budget. They
+    /// never wait for it, and can put it only a little in debt.
+    pub fn charge_control(&mut self, now: Time, bytes: usize) {
+        if bytes > 0 {
+            self.shared.charge_control(now, 8 * bytes as u64, self.fleet_view.unicast_bps);
+        }
+    }
+
+    /// Session ids a new connection.
+    pub fn connect(&mut self, now: Time, session_id: SessionId) {
+        self.disconnect(session_id);
+        if self.session_ids.len() <= session_id {
+            self.session_ids.resize_with(session_id + 1, || None);
+        }
+        self.session_ids[session_id] =
+            Some(Entry::Visitor { until: now + PATIENCE, refused: false });
+    }
+
+    /// Forgets a connection.
+    pub fn disconnect(&mut self, session_id: SessionId) {
+        self.turns.remove(&session_id);
+        if let Some(Entry::Member(member)) =
+            self.session_ids.get_mut(session_id).and_then(Option::take)
+        {
+            member.depart(&self.shared);
+        }
+    }
+
+    /// Takes in a console's message.
+    pub fn hear(
+        &mut self,
+        moment: Moment<'_>,
+        session_id: SessionId,
+        message: ToEdge<'_>,
+        blocks: &mut dyn Blocks,
+        lines: &mut dyn Lines,
+    ) {
+        let outcome = match (self.session_ids.get_mut(session_id).and_then(Option::as_mut), message)
+        {
+            (None | Some(Entry::Visitor { refused: true, .. }), _) => return,
+            (
+                Some(Entry::Visitor { .. }),
+                Message::Own(Request::Hello { token, name, wants_probe }),
+            ) => self.admit(moment, session_id, (&token, name, wants_probe), blocks, lines),
+            // A complaint overtakes a hello that was lost.
+            (Some(Entry::Visitor { .. }), Message::Own(Request::Stalled(waited))) => {
+                return answer_complaint(waited, &self.shared, &mut |busy| {
+                    lines.tell(session_id, &busy)
+                });
+            }
+            (Some(Entry::Visitor { .. }), _) => Err(Refusal::Misbehaved),
+            (Some(Entry::Member(member)), mut message) => {
+                // A console can't see what unicast loses, and may be on no channel.
+                if let Message::Own(Request::Crowded(percent)) = &mut message {
+                    let unicast = lines.take_loss(session_id);
+                    *percent = if *percent == 0 { unicast } else { *percent };
+                }
+                member.standing(moment, &self.fleet_view).and_then(|()| {
+                    let context = (moment, &*self.shared, &*self.fleet_view);
+                    let heard =
+                        member.hear(message, context, &mut |reply| lines.tell(session_id, &reply));
+                    heard.map_err(|Violation| Refusal::Misbehaved)
+                })
+            }
+        };
+        match outcome {
+            Ok(()) => self.queue(moment.now, session_id),
+            Err(reason) => self.refuse(moment, session_id, reason, lines),
+        }
+    }
+
+    /// Turns a console away, and closes its connection once it has had time to read why.
+    pub fn refuse(
+        &mut self,
+        moment: Moment<'_>,
+        session_id: SessionId,
+        reason: Refusal,
+        lines: &mut dyn Lines,
+    ) {
+        match self.session_ids.get(session_id) {
+            None | Some(None | Some(Entry::Visitor { refused: true, .. })) => return,
+            Some(Some(Entry::Member(member))) if reason == Refusal::Withdrawn => {
+                member.grants.retire_all(&mut |retire| lines.tell(session_id, &retire));
+            }
+            _ => {}
+        }
+        self.disconnect(session_id);
+        self.session_ids[session_id] =
+            Some(Entry::Visitor { until: moment.now + PATIENCE, refused: true });
+        self.shared.stats.refusals.add(1);
+        self.shared.stats.dropped_messages.add((reason == Refusal::Misbehaved).into());
+        let millis = match reason {
+            // Another edge can probably serve at once.
+            Refusal::Draining | Refusal::Filling | Refusal::NoQuorum => 20..300,
+            Refusal::UnknownTitle | Refusal::NotReleased => 500..2500,
+            _ => 2000..6000,
+        };
+        let retry_after = Duration::from_millis(self.rng.random_range(millis));
+        let edges = if reason.is_final() { Vec::new() } else { edges(moment) };
+        lines.tell(session_id, &ToConsole::Own(Notice::Refused { reason, retry_after, edges }));
+    }
+
+    /// Does what is due, and returns when it next has something to do.
+    pub fn run(
+        &mut self,
+        moment: Moment<'_>,
+        blocks: &mut dyn Blocks,
+        lines: &mut dyn Lines,
+    ) -> Time {
+        let tick = (SWEEP / self.session_ids.len().max(1) as u32).clamp(*TICK.start(), *TICK.end());
+        if moment.now >= self.last_sweep + tick {
+            self.fleet_view = self.shared.fleet_view();
+            self.sweep(moment, lines);
+        }
+        let next_turn = self.serve_fetches(moment.now, blocks, lines);
+        next_turn.into_iter().fold(self.last_sweep + tick, Time::min)
+    }
+
+    fn admit(
+        &mut self,
+        moment: Moment<'_>,
+        session_id: SessionId,
+        (token, name, wants_probe): (&str, Name, bool),
+        blocks: &mut dyn Blocks,
+        lines: &mut dyn Lines,
+    ) -> Result<(), Refusal> {
+        self.fleet_view = self.shared.fleet_view();
+        // An edge that is alone has only its own wall clock, so it passes no final judgement.
+        in_service(moment, &self.fleet_view)?;
+        let console = lines.identify(token).ok_or(Refusal::BadToken)?;
+        let title = standing(moment, &self.fleet_view, &console, &name)?;
+        if title.release_at.is_some_and(|at| lines.wall_clock() < at) {
+            return Err(Refusal::NotReleased);
+        }
+        let channel_status = self
+            .fleet_view
+            .channel_statuses
+            .get(&title.number)
+            .filter(|_| blocks.holds(&title.layout));
+        let channel_status = channel_status.ok_or(Refusal::Filling)?.as_ref().clone();
+        if self.strained {
+            return Err(Refusal::Overloaded);
+        }
+        let room = (&self.shared.stats.connections, self.shared.limits.connections);
+        let place =
+            self.shared.places.take(&console, title.number, room).ok_or(Refusal::Overloaded)?;
+        let provider = &self.shared.provider;
+        if wants_probe && provider.slowest_line_bps < provider.fastest_line_bps {
+            lines.tell(session_id, &ToConsole::Padding(PROBE_BYTES));
+        }
+        let offer = Offer {
+            layout: title.layout,
+            stripes: title.stripes.clone(),
+            slowest_line_bps: provider.slowest_line_bps,
+            fastest_line_bps: provider.fastest_line_bps,
+            edges: edges(moment),
+            now: moment.fleet_now.unwrap_or_default(),
+            channel_status,
+        };
+        lines.tell(session_id, &ToConsole::Own(Notice::Offer(Box::new(offer))));
+        let channel_map =
+            self.channel_maps.entry(title.number).or_insert_with(|| ChannelMap::new(title).into());
+        let member =
+            Session::new(moment.now, (console, name), place, channel_map.clone(), &self.shared);
+        self.session_ids[session_id] = Some(Entry::Member(Box::new(member)));
+        Ok(())
+    }
+
+    fn sweep(&mut self, moment: Moment<'_>, lines: &mut dyn Lines) {
+        let elapsed = moment.now - std::mem::replace(&mut self.last_sweep, moment.now);
+        let share = elapsed.div_duration_f64(SWEEP).min(1.0);
+        for _ in 0..(self.session_ids.len() as f64 * share).ceil() as usize {
+            let session_id = self.sweep_from % self.session_ids.len();
+            self.sweep_from = session_id + 1;
+            match &mut self.session_ids[session_id] {
+                Some(Entry::Visitor { until, .. }) if *until <= moment.now => {
+                    self.disconnect(session_id);
+                    lines.close(session_id);
+                }
+                Some(Entry::Member(member)) => {
+                    match member.standing(moment, &self.fleet_view) {
+                        Ok(()) => {
+                            // Multiples of the golden ratio spread evenly, however many there are.
+                            let turn = (session_id as f64 * 0.618_033_988_749_895).fract() as f32;
+                            let context = (moment, &*self.shared, &*member.channel_map);
+                            let tell: Tell<'_> = &mut |message| lines.tell(session_id, &message);
+                            member.grants.curb(context, tell);
+                            member.grants.rotate(turn, context, tell);
+                        }
+                        Err(reason) => self.refuse(moment, session_id, reason, lines),
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Gives a console a turn, if it has fetches and no earlier one.
+    fn queue(&mut self, earliest: Time, session_id: SessionId) {
+        let Some(Entry::Member(member)) = &self.session_ids[session_id] else { return };
+        let due = member.fetches.due();
+        let turn =
+            if member.urgent && due <= earliest { Time::default() } else { due.max(earliest) };
+        if !member.fetches.is_empty()
+            && self.turns.get(&session_id).is_none_or(|queued| turn < *queued)
+        {
+            self.turns.insert(session_id, turn);
+            self.waiting.push(Reverse((turn, session_id)));
+        }
+    }
+
+    /// Serves consoles in turn while the edge's budget lasts. A console that wants little is
+    /// never kept waiting for more than a round by those that want much.
+    fn serve_fetches(
+        &mut self,
+        now: Time,
+        blocks: &mut dyn Blocks,
+        lines: &mut dyn Lines,
+    ) -> Option<Time> {
+        for _ in 0..TURNS_AT_ONCE {
+            let &Reverse((turn, session_id)) = self.waiting.peek()?;
+            let due = turn.max(self.paid_at);
+            if due > now {
+                return Some(due);
+            }
+            self.waiting.pop();
+            if self.turns.get(&session_id) != Some(&turn) {
+                continue;
+            }
+            self.turns.remove(&session_id);
+            let Some(Entry::Member(member)) = &mut self.session_ids[session_id] else { continue };
+            if !lines.has_room(session_id) {
+                member.urgent = false;
+                self.queue(now + FULL_STREAM_WAIT, session_id);
+                continue;
+            }
+            let layout = member.channel_map.title.layout;
+            let served = member.fetches.serve(now, &layout, blocks, &mut |data, whole| {
+                lines.supply(session_id, &data, whole)
+            });
+            member.urgent &= !served.finished;
+            member.count_demand(&self.shared);
+            let (stats, symbol) = (&self.shared.stats, layout.symbol_size() as u64);
+            stats.unicast_bytes.add(served.symbols * symbol);
+            stats.unicast_repair_bytes.add(served.repair_symbols * symbol);
+            stats.delivered_bytes.add(served.symbols * symbol);
+            let bits = served.symbols * layout.packet_bits();
+            self.paid_at = self.shared.spend_unicast(now, bits, self.fleet_view.unicast_bps);
+            self.queue(now, session_id);
+        }
+        Some(now)
+    }
+}
+
+fn edges(moment: Moment<'_>) -> Vec<SocketAddr> {
+    moment.catalogue.edges.values().copied().collect()
+}
