@@ -11,6 +11,7 @@ use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use prometheus::{IntCounter, IntGauge, IntGaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
 use tidecast_fleet::Fleet;
+use tidecast_sender::faults::Fault;
 use tidecast_store::Store;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -79,8 +80,8 @@ impl Edge {
         let draining = *self.draining.borrow();
         let report = EdgeReport::gather(&self.fleet, &self.store, &self.stats, draining);
         match (path, report.health) {
-            ("/health", health @ Health::Serving) => (StatusCode::OK, format!("{health}\n")),
-            ("/health", health) => (StatusCode::SERVICE_UNAVAILABLE, format!("{health}\n")),
+            ("/health", Health::Serving) => (StatusCode::OK, report.condition() + "\n"),
+            ("/health", _) => (StatusCode::SERVICE_UNAVAILABLE, report.condition() + "\n"),
             ("/metrics", _) => {
                 match render(&report, &TitleStatus::gather(&self.fleet, &self.store)) {
                     Ok(text) => (StatusCode::OK, text),
@@ -108,25 +109,34 @@ fn render(report: &EdgeReport, titles: &[TitleStatus]) -> prometheus::Result<Str
             }
         }
     }
-    let held = Opts::new("title_held", "1 if this edge has a whole copy of the title's object.");
-    let held = IntGaugeVec::new(held, &["title"])?;
+    let labelled = |name: &str, help: &str, label: &str| {
+        let gauges = IntGaugeVec::new(Opts::new(name, help), &[label])?;
+        registry.register(Box::new(gauges.clone())).map(|()| gauges)
+    };
+    let held = labelled("title_held", "1 if this edge has a whole copy of the title.", "title")?;
     for title in titles.iter().filter(|title| !title.withdrawn) {
         held.with_label_values(&[title.name.as_str()]).set(title.held_by.len() as i64);
     }
-    registry.register(Box::new(held))?;
+    let faults = labelled("fault", "1 while this edge has the fault.", "fault")?;
+    for name in Fault::ALL.iter().map(|fault| fault.name()) {
+        faults.with_label_values(&[name]).set(report.faults.contains_key(name).into());
+    }
+    let build = labelled("build_info", "Always 1. The label is this edge's version.", "version")?;
+    build.with_label_values(&[&report.version]).set(1);
     TextEncoder::new().encode_to_string(&registry.gather())
 }
 
 fn figures(report: &EdgeReport) -> Vec<(&'static str, &'static str, Kind, u64)> {
-    let EdgeReport { health, fleet, store, stats } = report;
-    let (serving, leading) = (*health == Health::Serving, fleet.leader == Some(fleet.edge));
+    let EdgeReport { health, fleet, store, stats, .. } = report;
+    let (serving, leading) = (health.takes_consoles(), fleet.leader == Some(fleet.edge));
+    let reachable = fleet.reachable.len() as u64 + 1;
     let mut figures = stats.figures();
     figures.extend([
         ("serving", "1 if this edge serves consoles.", Gauge, serving.into()),
         ("leader", "1 if this edge coordinates the fleet.", Gauge, leading.into()),
         ("key_epoch", "The key epoch in use, or 0.", Gauge, fleet.epoch.unwrap_or(0)),
         ("edges", "Edges that vote.", Gauge, fleet.voters.len() as u64),
-        ("edges_reachable", "Edges that this one hears.", Gauge, fleet.reachable.len() as u64),
+        ("edges_reachable", "This edge and those that it hears.", Gauge, reachable),
         ("whole_objects", "Objects that this edge has in full.", Gauge, store.whole_objects),
         ("partial_objects", "Objects still being filled.", Gauge, store.partial_objects),
         ("stored_bytes", "Disk that objects take.", Gauge, store.stored_bytes),

@@ -10,6 +10,7 @@ mod carousel;
 mod channel_map;
 mod channel_sender;
 mod election;
+pub mod faults;
 mod fetches;
 mod grants;
 pub mod heartbeat;

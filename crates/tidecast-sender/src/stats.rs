@@ -4,6 +4,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 
+use crate::faults::Faults;
+
 /// A number that any thread can change.
 #[derive(Debug, Default)]
 pub struct Count(AtomicU64);
@@ -50,10 +52,13 @@ macro_rules! stats {
         #[derive(Debug, Default)]
         pub struct Stats {
             $(#[doc = $help] pub $name: Count,)*
+            /// What keeps it from doing all of its work.
+            pub faults: Faults,
         }
 
         /// [`Stats`] at one moment.
         #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        #[serde(default)]
         pub struct StatsSnapshot {
             $(#[doc = $help] pub $name: u64,)*
         }

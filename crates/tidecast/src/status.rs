@@ -62,10 +62,13 @@ fn print_status(status: &admin::Status) -> Result<()> {
             figure(|report| report.stats.members),
             figure(|report| report.stats.channels_sending),
             figure(|report| report.store.whole_objects),
+            edge.report.as_ref().map_or("-".into(), |report| report.version.clone()),
             state(edge, status.leader == Some(edge.id)),
         ]
     });
-    print_table(["EDGE", "ADDRESS", "CONSOLES", "MEMBERS", "CHANNELS", "OBJECTS", "STATE"], rows)?;
+    let headings =
+        ["EDGE", "ADDRESS", "CONSOLES", "MEMBERS", "CHANNELS", "OBJECTS", "VERSION", "STATE"];
+    print_table(headings, rows)?;
     if status.edges.iter().any(|edge| edge.report.is_some()) {
         say!("")?;
         print_titles(&status.titles)?;
@@ -79,9 +82,8 @@ fn state(edge: &EdgeStatus, leads: bool) -> String {
     };
     let damaged = report.store.damaged_blocks;
     let remarks = [
-        Some(report.health.to_string()),
+        Some(report.condition()),
         leads.then(|| "leader".into()),
-        report.fleet.waiting_for.as_ref().map(|what| format!("waiting for {what}")),
         (damaged > 0).then(|| format!("healing {damaged} blocks")),
     ];
     remarks.into_iter().flatten().collect::<Vec<_>>().join(", ")

@@ -19,6 +19,8 @@ pub use server::serve;
 pub use status::{EdgeStatus, Status};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+
 /// Why a command failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

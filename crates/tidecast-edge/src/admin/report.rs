@@ -1,5 +1,6 @@
 //! What one edge says of itself, to `status` and to monitoring alike.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,7 @@ use tidecast_store::{Store, StoreStatus};
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::ids::{EdgeId, Name};
 
+use super::VERSION;
 use crate::{Stats, StatsSnapshot};
 
 /// One edge's state.
@@ -15,6 +17,10 @@ use crate::{Stats, StatsSnapshot};
 pub struct EdgeReport {
     /// Whether it serves consoles.
     pub health: Health,
+    /// What keeps it from doing all of its work: each fault's name, and its cause in words.
+    pub faults: BTreeMap<String, String>,
+    /// The version of Tidecast that it runs.
+    pub version: String,
     /// Its view of the replicated log.
     pub fleet: FleetStatus,
     /// Its copies of objects.
@@ -29,12 +35,17 @@ pub struct EdgeReport {
 pub enum Health {
     /// It does.
     Serving,
+    /// It does, but it has a fault, and leaves to other edges what it can't do.
+    Degraded,
     /// It has not caught up with the fleet since it started.
     CatchingUp,
     /// It has been out of touch with a majority for longer than its keys last.
     NoQuorum,
     /// It is sending its consoles to other edges.
     Draining,
+    /// It runs a later version, and is in a state that this one doesn't know.
+    #[serde(other)]
+    Unknown,
 }
 
 /// A published title.
@@ -58,14 +69,33 @@ pub struct TitleStatus {
 
 impl EdgeReport {
     pub(crate) fn gather(fleet: &Fleet, store: &Store, stats: &Stats, draining: bool) -> Self {
-        let status = fleet.status();
+        let (status, faults) = (fleet.status(), stats.faults.causes());
         let health = match () {
             () if draining => Health::Draining,
             () if !status.caught_up => Health::CatchingUp,
             () if status.epoch.is_none() => Health::NoQuorum,
+            () if !faults.is_empty() => Health::Degraded,
             () => Health::Serving,
         };
-        Self { health, fleet: status, store: store.status(), stats: stats.snapshot() }
+        let (store, stats) = (store.status(), stats.snapshot());
+        Self { health, faults, version: VERSION.into(), fleet: status, store, stats }
+    }
+
+    /// Its health and every reason for it, in one line.
+    pub fn condition(&self) -> String {
+        let waiting = self.fleet.waiting_for.iter().map(|what| format!("waiting for {what}"));
+        let reasons: Vec<_> = self.faults.values().cloned().chain(waiting).collect();
+        match reasons.is_empty() {
+            true => self.health.to_string(),
+            false => format!("{}: {}", self.health, reasons.join("; ")),
+        }
+    }
+}
+
+impl Health {
+    /// Whether the edge takes consoles.
+    pub fn takes_consoles(self) -> bool {
+        matches!(self, Self::Serving | Self::Degraded)
     }
 }
 
@@ -97,6 +127,8 @@ impl fmt::Display for Health {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
             Self::Serving => "serving",
+            Self::Degraded => "degraded",
+            Self::Unknown => "unknown",
             Self::CatchingUp => "catching up",
             Self::NoQuorum => "no quorum",
             Self::Draining => "draining",

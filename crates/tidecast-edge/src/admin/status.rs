@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::link::{EDGE_WAIT, ask_edge};
 use super::protocol::{Answer, Request};
-use super::{EdgeReport, Health, TitleStatus, majority};
+use super::{EdgeReport, TitleStatus, majority};
 use crate::StatsSnapshot;
 
 /// How much longer than the first edge to answer the others may take.
@@ -106,7 +106,7 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
     // A leader that has been cut off goes on saying that it leads, but in an older term.
     let newest = views().max_by_key(|view| (view.term, view.leader == Some(view.edge)));
     let voters = views().max_by_key(|view| view.applied).map_or(0, |view| view.voters.len());
-    let serving = reports().filter(|report| report.health == Health::Serving).count();
+    let serving = reports().filter(|report| report.health.takes_consoles()).count();
     let sent_bytes = sum(|stats| stats.multicast_bytes + stats.unicast_bytes);
     let delivered_bytes = sum(|stats| stats.delivered_bytes);
     Status {

@@ -5,6 +5,7 @@ use std::thread;
 use quinn::{RecvStream, SendStream};
 use tidecast_edge::admin::{Client, Error, Health};
 use tidecast_fleet::{Service, admin_connect, rpc};
+use tidecast_sender::faults::Fault;
 
 use crate::harness::{TestFleet, eventually, id, name, random};
 
@@ -79,6 +80,23 @@ fn metrics_keep_a_name_as_text_and_health_follows_a_drain() {
     fleet.client.drain(id(0)).unwrap();
     eventually("it is unhealthy", || http_get(edge.metrics, "/health").starts_with("HTTP/1.0 503"));
     assert_eq!(fleet.client.status().edges[0].report.as_ref().unwrap().health, Health::Draining);
+}
+
+#[test]
+fn a_fault_shows_in_health_status_and_metrics_until_it_is_cleared() {
+    let fleet = TestFleet::start(1);
+    let edge = fleet.edge(0);
+    edge.stats.faults.set(Fault::SendsFailing, Some("no route".into()));
+    let health = http_get(edge.metrics, "/health");
+    assert!(health.starts_with("HTTP/1.0 503") && health.ends_with("degraded: no route\n"));
+    assert!(http_get(edge.metrics, "/metrics").contains("fault{fault=\"sends_failing\"} 1"));
+    let status = fleet.full_status();
+    assert!(status.can_serve);
+    assert_eq!(status.edges[0].report.as_ref().unwrap().faults["sends_failing"], "no route");
+
+    edge.stats.faults.set(Fault::SendsFailing, None);
+    assert!(http_get(edge.metrics, "/health").starts_with("HTTP/1.0 200"));
+    assert!(http_get(edge.metrics, "/metrics").contains("fault{fault=\"sends_failing\"} 0"));
 }
 
 #[test]
