@@ -1,97 +1,134 @@
 //! What edges tell each other ten times a second.
 //!
-//! A heartbeat is a version byte and postcard-encoded items. Each item stands alone, so any
+//! A heartbeat is a version byte and [`tagged`] items. Each item stands alone, so any
 //! datagram may be lost. Nothing here affects a packet's bytes, only which are sent, and by whom.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
-use tidecast_wire::varint::WireError;
+use tidecast_wire::tagged;
+use tidecast_wire::varint::{Reader, WireError};
 
-const VERSION: u8 = 1;
+/// The major version, which rises only with a change that an older edge can't skip.
+const VERSION: u8 = 2;
 /// The longest heartbeat.
 pub const MAX_LEN: usize = 1100;
 
 /// One fact. Titles go by their numbers.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(map)]
 pub enum Item {
     /// The edge is alive.
+    #[n(0)]
     Edge {
         /// Whether it has a lease, hears a majority and is not draining.
+        #[n(0)]
         ready: bool,
         /// The edges that it hears.
+        #[n(1)]
         hears: Vec<EdgeId>,
         /// Titles that it can't send, as it lacks the object.
+        #[n(2)]
         lacks: Vec<u32>,
         /// The sum of the rates of its consoles with fetches waiting.
+        #[n(3)]
         unicast_demand_bps: u64,
     },
     /// What it makes of the shared links.
+    #[n(1)]
     Links {
         /// What its consoles have said since the last heartbeat.
+        #[n(0)]
         poll: Poll,
         /// The unicast that it has sent since then, in bits.
+        #[n(1)]
         unicast_bits: u64,
         /// What it takes the narrowest link to carry.
+        #[n(2)]
         capacity_bps: u64,
     },
     /// Its consoles of a title.
+    #[n(2)]
     Receivers {
         /// The title.
+        #[n(0)]
         title: u32,
         /// How many.
+        #[n(1)]
         count: u32,
         /// Member-seconds since the last heartbeat, by source symbols lost in a block.
+        #[n(2)]
         losses: Vec<f32>,
     },
     /// Its members of a channel.
+    #[n(3)]
     Members {
         /// The title.
+        #[n(0)]
         title: u32,
         /// The channel.
+        #[n(1)]
         channel: ChannelIndex,
         /// How many.
+        #[n(2)]
         count: u32,
     },
     /// It is sending a channel.
+    #[n(4)]
     Sending {
         /// The title.
+        #[n(0)]
         title: u32,
         /// The channel.
+        #[n(1)]
         channel: ChannelIndex,
         /// Rises each time that an edge starts sending the channel. The highest keeps it.
+        #[n(2)]
         term: u32,
         /// The next packet number.
+        #[n(3)]
         next: u64,
     },
     /// More of its members turned out to be short of a block.
+    #[n(5)]
     Short {
         /// The title.
+        #[n(0)]
         title: u32,
         /// The channel.
+        #[n(1)]
         channel: ChannelIndex,
         /// The packet number up to which they need parity.
+        #[n(2)]
         number: u64,
         /// How many.
+        #[n(3)]
         count: u32,
     },
     /// A member's connection ended while it was on a channel.
+    #[n(6)]
     Abandoned {
         /// The title.
+        #[n(0)]
         title: u32,
         /// The channel.
+        #[n(1)]
         channel: ChannelIndex,
     },
 }
 
 /// Consoles' word on whether a shared link is crowded.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
+#[cbor(map)]
 pub struct Poll {
     /// How many reported.
+    #[n(0)]
     pub reports: u32,
     /// How many lose packets to a queue beyond their own lines.
+    #[n(1)]
     pub crowded: u32,
     /// The sum of the percentages that those lose.
+    #[n(2)]
     pub lost_percent: u32,
 }
 
@@ -109,7 +146,7 @@ pub fn encode(items: &[Item]) -> Vec<Vec<u8>> {
     let mut encoded = Vec::new();
     for item in items {
         encoded.clear();
-        encoded = postcard::to_extend(item, encoded).expect("a vector takes any item");
+        tagged::put(&mut encoded, item);
         match heartbeats.last_mut() {
             Some(last) if last.len() + encoded.len() <= MAX_LEN => last.extend(&encoded),
             _ => heartbeats.push([&[VERSION], &encoded[..]].concat()),
@@ -118,17 +155,16 @@ pub fn encode(items: &[Item]) -> Vec<Vec<u8>> {
     heartbeats
 }
 
-/// The items in a heartbeat.
+/// The items in a heartbeat, but for those of kinds that this build doesn't know.
 pub fn decode(heartbeat: &[u8]) -> Result<Vec<Item>, WireError> {
-    let Some((&VERSION, mut rest)) = heartbeat.split_first() else {
-        return Err(WireError::Invalid("unknown heartbeat version"));
-    };
+    let mut reader = Reader::new(heartbeat);
+    let theirs = reader.u8()?;
+    if theirs != VERSION {
+        return Err(WireError::Version { theirs, ours: VERSION });
+    }
     let mut items = Vec::new();
-    while !rest.is_empty() {
-        let (item, tail) = postcard::take_from_bytes(rest)
-            .map_err(|_| WireError::Invalid("the heartbeat is malformed"))?;
-        items.push(item);
-        rest = tail;
+    while !reader.is_empty() {
+        items.extend(tagged::take(&mut reader)?);
     }
     Ok(items)
 }
@@ -156,8 +192,9 @@ mod tests {
         }
 
         #[test]
-        fn another_version_is_an_error(version in 2..=255u8, rest: Vec<u8>) {
-            prop_assert!(decode(&[&[version], &rest[..]].concat()).is_err());
+        fn another_version_is_an_error(theirs in prop_oneof![0..VERSION, VERSION + 1..], rest: Vec<u8>) {
+            let error = WireError::Version { theirs, ours: VERSION };
+            prop_assert_eq!(decode(&[&[theirs], &rest[..]].concat()), Err(error));
             let _ = decode(&[&[VERSION], &rest[..]].concat());
         }
     }

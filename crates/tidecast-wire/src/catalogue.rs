@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{BlockIndex, ConsoleId, EdgeId, Name};
@@ -67,15 +68,20 @@ pub struct Title {
 }
 
 /// The run of blocks that one channel loops over, and how fast.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub struct Stripe {
     /// The first block.
+    #[n(0)]
     pub first_block: BlockIndex,
     /// How many blocks, one at least.
+    #[n(1)]
     pub blocks: u32,
     /// The channel's constant rate in whole IPv4 packets, parity and repair included.
+    #[n(2)]
     pub rate_bps: u64,
     /// Tier 0 covers the whole object. Higher tiers close first when the backbone is short.
+    #[n(3)]
     pub tier: u8,
 }
 

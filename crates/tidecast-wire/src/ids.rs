@@ -3,11 +3,15 @@
 use std::fmt;
 use std::str::FromStr;
 
+use minicbor::{Decode, Decoder, Encode, decode};
 use serde::{Deserialize, Serialize};
 
 /// An object's identity: the BLAKE3 hash of its bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ObjectId(pub [u8; 32]);
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(transparent)]
+pub struct ObjectId(#[cbor(with = "minicbor::bytes")] pub [u8; 32]);
 
 impl fmt::Display for ObjectId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -16,7 +20,10 @@ impl fmt::Display for ObjectId {
 }
 
 /// An edge's place in the fleet. A machine that replaces it takes the same one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(transparent)]
 pub struct EdgeId(pub u16);
 
 impl fmt::Display for EdgeId {
@@ -26,8 +33,11 @@ impl fmt::Display for EdgeId {
 }
 
 /// What a channel packet carries in place of a connection ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ChannelId(pub [u8; 8]);
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(transparent)]
+pub struct ChannelId(#[cbor(with = "minicbor::bytes")] pub [u8; 8]);
 
 /// A channel's place in its title's list of stripes.
 pub type ChannelIndex = u16;
@@ -36,7 +46,8 @@ pub type ChannelIndex = u16;
 pub type BlockIndex = u32;
 
 /// The name of a title or a console: 1 to 128 bytes of UTF-8 with no control characters.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize, Encode)]
+#[cbor(transparent)]
 #[serde(try_from = "String")]
 pub struct Name(String);
 
@@ -75,6 +86,12 @@ impl TryFrom<String> for Name {
             Some(control) => Err(NameError::Control(control)),
             None => Ok(Self(text)),
         }
+    }
+}
+
+impl<C> Decode<'_, C> for Name {
+    fn decode(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
+        decoder.str()?.parse().map_err(decode::Error::custom)
     }
 }
 

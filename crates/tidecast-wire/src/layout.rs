@@ -5,6 +5,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use minicbor::{Decode, Decoder, Encode, decode};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{BlockIndex, ObjectId};
@@ -25,12 +26,17 @@ pub const IP_UDP_OVERHEAD: usize = 28;
 pub const MAX_UDP_PAYLOAD: usize = 1452;
 
 /// An object's identity, length and block size.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode)]
+#[cbor(map)]
 #[serde(try_from = "(ObjectId, u64, u8)", into = "(ObjectId, u64, u8)")]
 pub struct Layout {
+    #[n(0)]
     object: ObjectId,
+    #[n(1)]
     length: u64,
+    #[n(2)]
     block_log2: u8,
+    #[cbor(skip)]
     symbol_size: u16,
 }
 
@@ -147,5 +153,16 @@ impl TryFrom<(ObjectId, u64, u8)> for Layout {
 impl From<Layout> for (ObjectId, u64, u8) {
     fn from(layout: Layout) -> Self {
         (layout.object, layout.length, layout.block_log2)
+    }
+}
+
+impl<C> Decode<'_, C> for Layout {
+    fn decode(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
+        #[derive(Decode)]
+        #[cbor(map)]
+        struct Unchecked(#[n(0)] ObjectId, #[n(1)] u64, #[n(2)] u8);
+
+        let Unchecked(object, length, block_log2) = decoder.decode()?;
+        Self::new(object, length, block_log2).map_err(decode::Error::custom)
     }
 }

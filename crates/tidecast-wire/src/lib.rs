@@ -19,5 +19,6 @@ mod prefetch;
 pub mod proof;
 pub mod refusal;
 pub mod secret;
+pub mod tagged;
 pub mod time;
 pub mod varint;

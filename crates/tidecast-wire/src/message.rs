@@ -1,24 +1,25 @@
 //! What a console and its edge say to each other inside their QUIC connection.
 //!
 //! A message is a varint length, a varint kind and a body. The draft's `MC_*` frames keep their
-//! own types and layouts. Tidecast's additions are postcard-encoded.
+//! own types and layouts. Tidecast's additions are [`tagged`], so they can grow.
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::catalogue::Stripe;
 use crate::frame::Frame;
 use crate::ids::{BlockIndex, ChannelId, ChannelIndex, Name};
 use crate::layout::Layout;
 use crate::refusal::Refusal;
+use crate::tagged;
 use crate::time::FleetTime;
 use crate::varint::{self, Reader, WireError};
 
-/// The application protocol, with the version of everything in this file.
-pub const ALPN: &[u8] = b"tidecast/1";
+/// The application protocol, with the major version. That rises only with a change that an older
+/// peer can't skip.
+pub const ALPN: &[u8] = b"tidecast/2";
 /// The longest message from a console.
 pub const MAX_REQUEST_LEN: usize = 16 << 10;
 /// The longest message from an edge.
@@ -67,149 +68,206 @@ pub type ToEdge<'a> = Message<'a, Request>;
 pub type ToConsole<'a> = Message<'a, Notice>;
 
 /// What a console says beyond the draft.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(map)]
 pub enum Request {
     /// The first message.
+    #[n(0)]
     Hello {
         /// The console's signed identity.
+        #[n(0)]
         token: String,
         /// The title that it wants.
+        #[n(1)]
         name: Name,
         /// Asks for padding to time. A console that knows its line's rate is answered sooner without.
+        #[n(2)]
         wants_probe: bool,
     },
     /// Asks for a channel's announcement, keys and `MC_JOIN`.
-    Join(ChannelIndex),
+    #[n(1)]
+    Join(#[n(0)] ChannelIndex),
     /// Confirms that the console holds this epoch's key for each of its channels.
-    HasKeys(u64),
+    #[n(2)]
+    HasKeys(#[n(0)] u64),
     /// The periodic report, which is also the console's heartbeat.
-    Report(Report),
+    #[n(3)]
+    Report(#[n(0)] Report),
     /// Asks for symbols by unicast.
-    Fetch(Vec<Fetch>),
+    #[n(4)]
+    Fetch(#[n(0)] Vec<Fetch>),
     /// Sets how fast the edge may answer fetches, in bits a second.
-    Allow(u64),
+    #[n(5)]
+    Allow(#[n(0)] u64),
     /// Says that no block has been proven for this long.
-    Stalled(Duration),
+    #[n(6)]
+    Stalled(#[n(0)] Duration),
     /// Says that a link beyond its own line is queueing, and what percentage channels lose.
-    Crowded(u8),
+    #[n(7)]
+    Crowded(#[n(0)] u8),
 }
 
 /// What a console has seen since its last report.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+#[cbor(map)]
 pub struct Report {
     /// Element `n` counts blocks that lost `n` source symbols on a channel.
+    #[n(0)]
     pub losses: Vec<u32>,
     /// For each block that came up short: its channel, and the packet number up to which parity
     /// would complete it. Numbers rise within a channel.
+    #[n(1)]
     pub shortfalls: Vec<(ChannelIndex, u64)>,
     /// Asks for a fresh [`ChannelStatus`].
+    #[n(2)]
     pub wants_channel_status: bool,
 }
 
 /// Source symbols of one block.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(map)]
 pub struct Fetch {
     /// The block.
+    #[n(0)]
     pub block: BlockIndex,
     /// The symbols' numbers, rising. An empty list means all of them.
+    #[cbor(n(1), with = "minicbor::bytes")]
     pub symbols: Vec<u8>,
 }
 
 /// What an edge says beyond the draft.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(map)]
 pub enum Notice {
     /// The answer to a hello.
-    Offer(Box<Offer>),
+    #[n(0)]
+    Offer(#[n(0)] Box<Offer>),
     /// Where the channels are.
-    ChannelStatus(ChannelStatus),
+    #[n(1)]
+    ChannelStatus(#[n(0)] ChannelStatus),
     /// Follows an `MC_ANNOUNCE`.
+    #[n(2)]
     Announced {
         /// The ID in the announcement.
+        #[n(0)]
         id: ChannelId,
         /// The channel that it belongs to.
+        #[n(1)]
         channel: ChannelIndex,
         /// Sources to join besides the one in the announcement.
+        #[n(2)]
         standbys: Vec<IpAddr>,
     },
     /// Comes before an epoch's first `MC_KEY`.
+    #[n(3)]
     Epoch {
         /// The key sequence number.
+        #[n(0)]
         sequence: u64,
         /// When its keys come into use.
+        #[n(1)]
         start: FleetTime,
         /// When they go out of use.
+        #[n(2)]
         end: FleetTime,
     },
     /// The console should use unicast, and ask for channels again later.
+    #[n(4)]
     JoinRefused {
         /// The channel asked for.
+        #[n(0)]
         channel: ChannelIndex,
         /// How long to wait before asking for any more.
+        #[n(1)]
         retry_after: Duration,
     },
     /// The edge dropped a fetch of this block, because it can't read it just now.
-    Unavailable(BlockIndex),
+    #[n(5)]
+    Unavailable(#[n(0)] BlockIndex),
     /// Ends the connection, unless the reason is [`Refusal::Busy`].
+    #[n(6)]
     Refused {
         /// Why.
+        #[cbor(n(0), decode_with = "tagged::known_or_default")]
         reason: Refusal,
         /// When to ask again.
+        #[n(1)]
         retry_after: Duration,
         /// The fleet's other edges.
+        #[n(2)]
         edges: Vec<SocketAddr>,
     },
 }
 
 /// A title and its channels.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(map)]
 pub struct Offer {
     /// The object, whose hash every block must prove.
+    #[n(0)]
     pub layout: Layout,
     /// What each channel carries.
+    #[n(1)]
     pub stripes: Vec<Stripe>,
     /// The slowest line on sale, at whose rate a console starts.
+    #[n(2)]
     pub slowest_line_bps: u64,
     /// The fastest, above which it believes no measurement.
+    #[n(3)]
     pub fastest_line_bps: u64,
     /// The fleet's edges.
+    #[n(4)]
     pub edges: Vec<SocketAddr>,
     /// The fleet's clock when this was sent.
+    #[n(5)]
     pub now: FleetTime,
     /// Where the channels are.
+    #[n(6)]
     pub channel_status: ChannelStatus,
 }
 
 /// Where a title's channels were at one moment.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+#[cbor(map)]
 pub struct ChannelStatus {
     /// That moment.
+    #[n(0)]
     pub at: FleetTime,
     /// Parity symbols now sent with every block.
+    #[n(1)]
     pub parity: u8,
     /// Channels of higher tiers can't be joined.
+    #[n(2)]
     pub open_tier: u8,
     /// How readily to fetch by unicast what a channel would bring later.
+    #[cbor(n(3), decode_with = "tagged::known_or_default")]
     pub unicast_price: UnicastPrice,
     /// Channels that a crowded shared link has no room for. They can't be joined, and must be left.
+    #[n(4)]
     pub shed: Vec<ChannelIndex>,
     /// How far each channel is through its stripe, in 65,536ths.
+    #[n(5)]
     pub positions: Vec<u16>,
 }
 
 /// What it costs the fleet when a console fetches a block to finish sooner.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
 pub enum UnicastPrice {
     /// Little, as the title has few receivers and the edge has unicast to spare.
+    #[n(0)]
     Cheap,
     /// Its bytes.
     #[default]
+    #[n(1)]
     Usual,
     /// Other consoles' repairs, as the unicast budget is spent. It would not come sooner either.
+    #[n(2)]
     Dear,
 }
 
 /// Tidecast's additions in one direction.
-pub trait Addition: Serialize + DeserializeOwned {
+pub trait Addition: Encode<()> + for<'b> Decode<'b, ()> {
     /// See [`Message::is_urgent`].
     fn is_urgent(&self) -> bool;
 }
@@ -247,7 +305,7 @@ impl<'a, Own: Addition> Message<'a, Own> {
             Self::Draft(frame) => frame.encode(&mut head),
             Self::Own(own) => {
                 varint::put(&mut head, KIND_OWN);
-                head = postcard::to_extend(own, head).expect("a vector takes any message");
+                tagged::put(&mut head, own);
             }
             Self::Symbols { block, first, bytes } => {
                 varint::put(&mut head, KIND_SYMBOLS);
@@ -265,36 +323,36 @@ impl<'a, Own: Addition> Message<'a, Own> {
         tail
     }
 
-    /// Takes the first message off `stream`, or returns `None` if it has not all arrived.
+    /// Takes the next message off `stream`, or returns `None` if it has not all arrived.
+    /// Whole messages of kinds that this build doesn't know are taken off and skipped.
     pub fn decode(stream: &mut &'a [u8], limit: usize) -> Result<Option<Self>, WireError> {
-        let mut reader = Reader::new(stream);
-        let Ok(length) = reader.varint() else { return Ok(None) };
-        if length > limit as u64 {
-            return Err(WireError::Invalid("the message is too long"));
+        loop {
+            let mut reader = Reader::new(stream);
+            let Ok(length) = reader.varint() else { return Ok(None) };
+            if length > limit as u64 {
+                return Err(WireError::Invalid("the message is too long"));
+            }
+            let Ok(body) = reader.bytes(length as usize) else { return Ok(None) };
+            *stream = reader.rest();
+            if let Some(message) = Self::decode_body(&mut Reader::new(body))? {
+                return Ok(Some(message));
+            }
         }
-        let Ok(body) = reader.bytes(length as usize) else { return Ok(None) };
-        *stream = reader.rest();
-        Self::decode_body(&mut Reader::new(body)).map(Some)
     }
 
-    fn decode_body(body: &mut Reader<'a>) -> Result<Self, WireError> {
+    fn decode_body(body: &mut Reader<'a>) -> Result<Option<Self>, WireError> {
         const MALFORMED: WireError = WireError::Invalid("the message's body is malformed");
         let message = match body.varint()? {
-            KIND_PADDING => Self::Padding(body.rest().len()),
-            KIND_OWN => match postcard::take_from_bytes(body.rest()) {
-                Ok((own, [])) => Self::Own(own),
-                _ => return Err(MALFORMED),
-            },
-            KIND_SYMBOLS => Self::Symbols {
+            KIND_PADDING => Some(Self::Padding(body.rest().len())),
+            KIND_OWN => tagged::take(body)?.map(Self::Own),
+            KIND_SYMBOLS => Some(Self::Symbols {
                 block: body.varint()?.try_into().map_err(|_| MALFORMED)?,
                 first: body.u8()?,
                 bytes: body.rest(),
-            },
-            kind => Self::Draft(
-                Frame::decode(kind, body)?.ok_or(WireError::Invalid("unknown kind of message"))?,
-            ),
+            }),
+            kind => Frame::decode(kind, body)?.map(Self::Draft),
         };
-        if body.is_empty() { Ok(message) } else { Err(MALFORMED) }
+        if message.is_none() || body.is_empty() { Ok(message) } else { Err(MALFORMED) }
     }
 }
 
@@ -324,8 +382,8 @@ mod tests {
         }
 
         #[test]
-        fn whatever_decodes_encodes_to_the_same_message(kind in 0..4u8, tag in 0..8u8, rest in prop::collection::vec(0..4u8, 0..8)) {
-            let wire = [&[rest.len() as u8 + 2, kind, tag][..], &rest].concat();
+        fn whatever_decodes_encodes_to_the_same_message(kind in 0..4u8, tag in 0..8u8, fields in 0..3u8, rest in prop::collection::vec(0..4u8, 0..5)) {
+            let wire = [&[rest.len() as u8 + 4, kind, 0x82, tag, 0xa0 + fields][..], &rest].concat();
             if let Ok(Some(message)) = ToConsole::decode(&mut &wire[..], MAX_NOTICE_LEN) {
                 let mut again = Vec::new();
                 message.encode(&mut again);

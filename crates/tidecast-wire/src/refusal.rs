@@ -1,46 +1,77 @@
 //! Why an edge turns a console away.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// An edge's explicit answer in place of bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
+    thiserror::Error,
+)]
+#[cbor(index_only)]
 pub enum Refusal {
     /// The token is malformed, expired or not the fleet's.
     #[error("the fleet does not accept this console's token")]
+    #[n(0)]
     BadToken,
     /// The operator removed this console.
     #[error("this console has been revoked")]
+    #[n(1)]
     Revoked,
     /// The operator took the title down.
     #[error("the title has been withdrawn")]
+    #[n(2)]
     Withdrawn,
     /// No title has this name yet.
     #[error("no title has this name")]
+    #[n(3)]
     UnknownTitle,
     /// The title's release time has not come.
     #[error("the title is not released yet")]
+    #[n(4)]
     NotReleased,
     /// The edge has no room for another console.
     #[error("the edge is full")]
+    #[n(5)]
     Overloaded,
     /// The edge can't reach a majority of the fleet, so it can't know who is revoked.
     #[error("the edge is cut off from the rest of the fleet")]
+    #[n(6)]
     NoQuorum,
     /// The edge is being taken out of service.
     #[error("the edge is draining")]
+    #[n(7)]
     Draining,
     /// The edge does not hold the object yet.
     #[error("the edge is still fetching the object")]
+    #[n(8)]
     Filling,
     /// The edge can't send a block just now. The connection stays open.
     #[error("the edge has no block to spare just now")]
+    #[n(9)]
     Busy,
     /// The console broke the protocol.
     #[error("the edge could not understand this console")]
+    #[n(10)]
     Misbehaved,
     /// Its identity has opened more connections to the edge than it may, and this is the oldest.
     #[error("this console has too many newer connections to the edge")]
+    #[n(11)]
     Superseded,
+    /// A reason that a newer edge gave, and this build doesn't know.
+    #[default]
+    #[error("the edge gave a reason that this version does not know")]
+    #[n(12)]
+    Unknown,
 }
 
 impl Refusal {

@@ -3,12 +3,15 @@
 use std::ops::{Add, AddAssign, Sub};
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 macro_rules! point_in_time {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+        #[derive(Encode, Decode)]
+        #[cbor(transparent)]
         pub struct $name(pub Duration);
 
         impl Add<Duration> for $name {

@@ -14,6 +14,14 @@ pub enum WireError {
     /// A field has a value that it must not have.
     #[error("malformed message: {0}")]
     Invalid(&'static str),
+    /// The peer speaks another major version.
+    #[error("the peer speaks version {theirs} of the protocol, and this build version {ours}")]
+    Version {
+        /// The peer's.
+        theirs: u8,
+        /// This build's.
+        ours: u8,
+    },
 }
 
 /// Appends `value` in its shortest form. A value above [`MAX`] is written as `MAX`.
