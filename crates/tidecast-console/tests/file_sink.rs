@@ -4,13 +4,13 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::process::Command;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use tempfile::TempDir;
 use tidecast_console::{FileSink, Layout, ProvenBlock, Sink, SinkError};
+use tidecast_testing::{system, with_private_mounts};
 use tidecast_wire::proof::{lone_block_hash, prove_all};
 
 const BLOCK: usize = 1 << 14;
@@ -146,46 +146,24 @@ fn a_path_that_is_taken_or_no_file_is_refused_and_nothing_is_left() {
     assert!(fixture.files().is_empty());
 }
 
-/// Runs itself again in a private mount namespace, where the temporary folder is a 1 MiB tmpfs.
 #[test]
 fn a_full_disk_names_what_is_needed_and_resumes_once_there_is_room() {
-    const NAME: &str = "a_full_disk_names_what_is_needed_and_resumes_once_there_is_room";
-    if std::env::var_os("ON_SMALL_DISK").is_none() {
-        let mount_point = TempDir::new().unwrap();
-        let on_small_disk = || {
-            let mut command = Command::new("unshare");
-            command.args([
-                "-rm",
-                "sh",
-                "-c",
-                r#"mount -t tmpfs -o size=1m tmpfs "$TMPDIR" && "$@""#,
-                "sh",
-            ]);
-            command.env("TMPDIR", mount_point.path()).env("ON_SMALL_DISK", "1");
-            command
-        };
-        if !on_small_disk().arg("true").status().is_ok_and(|status| status.success()) {
-            return eprintln!("SKIPPED {NAME}: it needs the right to make a mount namespace");
-        }
-        let test = std::env::current_exe().unwrap();
-        return assert!(
-            on_small_disk().arg(test).args(["--exact", NAME]).status().unwrap().success()
-        );
-    }
-
     let fixture = Fixture::new(40 * BLOCK);
-    fs::write(fixture.path("ballast"), vec![1; 700 << 10]).unwrap();
-    let (mut sink, missing) = fixture.open();
-    let Err(SinkError::DiskFull { needed }) = fixture.write(&mut sink, &missing) else {
-        panic!("the disk did not fill");
-    };
-    let missing = sink.open(&fixture.layout).unwrap().complement();
-    assert!((1..40).contains(&missing.len()));
-    assert_eq!(needed, u64::from(missing.len()) * BLOCK as u64);
+    with_private_mounts(|| {
+        system(&format!("mount -t tmpfs -o size=1m tmpfs {}", fixture.path("").display()));
+        fs::write(fixture.path("ballast"), vec![1; 700 << 10]).unwrap();
+        let (mut sink, missing) = fixture.open();
+        let Err(SinkError::DiskFull { needed }) = fixture.write(&mut sink, &missing) else {
+            panic!("the disk did not fill");
+        };
+        let missing = sink.open(&fixture.layout).unwrap().complement();
+        assert!((1..40).contains(&missing.len()));
+        assert_eq!(needed, u64::from(missing.len()) * BLOCK as u64);
 
-    drop(sink);
-    fs::remove_file(fixture.path("ballast")).unwrap();
-    assert_eq!(fixture.complete().len(), missing.len() as usize);
+        drop(sink);
+        fs::remove_file(fixture.path("ballast")).unwrap();
+        assert_eq!(fixture.complete().len(), missing.len() as usize);
+    });
 }
 
 proptest! {

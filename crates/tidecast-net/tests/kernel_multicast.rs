@@ -1,14 +1,11 @@
 //! Real source-specific multicast, between two network namespaces that have no other link.
 
-use std::fs::File;
-use std::io::Write;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
-use std::process::Command;
 use std::time::Duration;
 
-use nix::sched::{CloneFlags, unshare};
 use tidecast_net::{Network, Socket, now};
+use tidecast_testing::{NetworkNamespace, in_private_network, system};
 
 const PATIENCE: Duration = Duration::from_secs(20);
 
@@ -51,40 +48,28 @@ fn network(interface: &str) -> Network {
 }
 
 fn ip(arguments: &str) {
-    assert!(
-        Command::new("ip").args(arguments.split(' ')).status().unwrap().success(),
-        "ip {arguments}"
-    );
+    system(&format!("ip {arguments}"));
 }
 
 /// Runs `test` for each family, in the consoles' namespace, with senders at hosts 1 to 3 in the other.
 fn in_namespaces(test: fn(Family, &mut [Socket])) {
     let run = move |family: Family| {
-        if let Err(error) = unshare(CloneFlags::CLONE_NEWNET) {
-            // Straight to the terminal, past the test harness.
-            let notice = format!("SKIPPED: no right to make a network namespace ({error})\n");
-            return std::io::stderr().write_all(notice.as_bytes()).unwrap();
-        }
-        let homes = File::open("/proc/thread-self/ns/net").unwrap();
-        unshare(CloneFlags::CLONE_NEWNET).unwrap();
-        ip(&format!(
-            "link add edge type veth peer name home netns /proc/{}/fd/{}",
-            std::process::id(),
-            homes.as_raw_fd()
-        ));
+        let homes = NetworkNamespace::current();
+        let _edges = NetworkNamespace::enter_new();
+        ip(&format!("link add edge type veth peer name home netns {}", homes.path()));
         ip("link set edge up");
         (1..=3).for_each(|host| {
             ip(&format!("address add {}{} dev edge", family.host(host), family.prefix))
         });
         let mut senders =
             [1, 2, 3].map(|host| Socket::sender(&network("edge"), family.host(host)).unwrap());
-        nix::sched::setns(homes, CloneFlags::CLONE_NEWNET).unwrap();
+        homes.enter();
         ip("link set home up");
         ip(&format!("address add {}{} dev home", family.host(9), family.prefix));
         await_link(family, &mut senders[0]);
         test(family, &mut senders);
     };
-    FAMILIES.into_iter().for_each(|family| std::thread::spawn(move || run(family)).join().unwrap());
+    FAMILIES.into_iter().for_each(|family| in_private_network(|| run(family)));
 }
 
 fn await_link(family: Family, sender: &mut Socket) {

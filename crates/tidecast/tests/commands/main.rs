@@ -7,3 +7,4 @@ mod library;
 mod real_multicast;
 mod releases;
 mod setup;
+mod upgrade;

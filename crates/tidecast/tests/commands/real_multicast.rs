@@ -2,14 +2,10 @@
 //! that has no link out.
 
 use std::cell::RefCell;
-use std::fs::File;
-use std::io::Write;
-use std::os::fd::AsRawFd;
-use std::process::Command;
 
-use nix::sched::{CloneFlags, setns, unshare};
 use rustix::process::Signal;
 use serde_json::Value;
+use tidecast_testing::{NetworkNamespace, in_private_network, system};
 
 use crate::harness::{Desk, Running, wait_for};
 
@@ -78,9 +74,9 @@ const SENT: &str = "rx";
 const RECEIVED: &str = "tx";
 
 struct Bridge {
-    namespace: File,
+    namespace: NetworkNamespace,
     /// A namespace goes away with its last user, and its port's counters with it.
-    hosts: RefCell<Vec<File>>,
+    hosts: RefCell<Vec<NetworkNamespace>>,
     network: &'static str,
     prefix: &'static str,
 }
@@ -88,13 +84,7 @@ struct Bridge {
 impl Bridge {
     /// Runs `test` on a thread in the bridge's namespace, from which the operator reaches every host.
     fn run(network: &'static str, prefix: &'static str, test: fn(&Self)) {
-        let thread = std::thread::spawn(move || {
-            if let Err(error) = unshare(CloneFlags::CLONE_NEWNET) {
-                // Straight to the terminal, past the test harness.
-                let notice =
-                    format!("SKIPPED: a bridge needs the right to make namespaces ({error})\n");
-                return std::io::stderr().write_all(notice.as_bytes()).unwrap();
-            }
+        in_private_network(|| {
             let snooping = "mcast_snooping 1 mcast_igmp_version 3 mcast_mld_version 2";
             // The bridge floods until one response interval after its querier starts.
             system(&format!(
@@ -104,30 +94,33 @@ impl Bridge {
             system(&format!("ip address add {network}{OPERATOR}{prefix} dev hub"));
             system("ip address add fe80::99/64 nodad dev hub");
             system("ip link set hub type bridge mcast_querier 1");
-            test(&Self { namespace: this_namespace(), hosts: RefCell::default(), network, prefix });
+            test(&Self {
+                namespace: NetworkNamespace::current(),
+                hosts: RefCell::default(),
+                network,
+                prefix,
+            });
         });
-        thread.join().unwrap();
     }
 
     /// Makes a host on the bridge, and runs `start` there. A console's line carries 22 Mbit/s.
     fn on_new_host<T>(&self, host: u8, start: impl FnOnce() -> T) -> T {
-        unshare(CloneFlags::CLONE_NEWNET).unwrap();
-        let own = this_namespace();
-        let bridge = format!("/proc/{}/fd/{}", std::process::id(), self.namespace.as_raw_fd());
+        let own = NetworkNamespace::enter_new();
+        let bridge = self.namespace.path();
         system(&format!("ip link add eth0 type veth peer name port{host} netns {bridge}"));
         system(&format!("ip address add {}{host}{} dev eth0", self.network, self.prefix));
         system("ip link set lo up");
         system("ip link set eth0 up");
-        enter(&self.namespace);
+        self.namespace.enter();
         system(&format!("ip link set port{host} master hub up"));
         if CONSOLES.contains(&host) {
             system(&format!(
                 "tc qdisc add dev port{host} root tbf rate 22mbit burst 3kb latency 50ms"
             ));
         }
-        enter(&own);
+        own.enter();
         let started = start();
-        enter(&self.namespace);
+        self.namespace.enter();
         self.hosts.borrow_mut().push(own);
         started
     }
@@ -137,19 +130,4 @@ impl Bridge {
             serde_json::from_slice(&system(&format!("ip -j -s link show port{host}"))).unwrap();
         ports[0]["stats64"][direction]["bytes"].as_u64().unwrap()
     }
-}
-
-fn this_namespace() -> File {
-    File::open("/proc/thread-self/ns/net").unwrap()
-}
-
-fn enter(namespace: &File) {
-    setns(namespace, CloneFlags::CLONE_NEWNET).unwrap();
-}
-
-fn system(line: &str) -> Vec<u8> {
-    let mut words = line.split(' ');
-    let output = Command::new(words.next().unwrap()).args(words).output().unwrap();
-    assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
-    output.stdout
 }

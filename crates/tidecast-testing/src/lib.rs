@@ -1,0 +1,77 @@
+//! Private networks and mounts for tests. Making them takes root.
+//!
+//! Without that right a test is skipped with a notice, unless `CI` is set, where it fails.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
+use std::process::Command;
+use std::{env, panic, thread};
+
+use nix::sched::{CloneFlags, setns, unshare};
+
+/// Runs `test` in a new network namespace that has only a loopback interface.
+/// The threads and processes that it starts are in that namespace too.
+pub fn in_private_network(test: impl FnOnce() + Send) {
+    in_namespace(CloneFlags::CLONE_NEWNET, || {
+        system("ip link set lo up");
+        test();
+    });
+}
+
+/// Runs `test` in a new mount namespace, so that nothing else sees what it mounts.
+pub fn with_private_mounts(test: impl FnOnce() + Send) {
+    in_namespace(CloneFlags::CLONE_NEWNS, || {
+        system("mount --make-rprivate /");
+        test();
+    });
+}
+
+fn in_namespace(kind: CloneFlags, test: impl FnOnce() + Send) {
+    let run = || match unshare(kind) {
+        Ok(()) => test(),
+        Err(error) => {
+            let lack = format!("the test needs the right to make a namespace ({error})");
+            assert!(env::var_os("CI").is_none(), "{lack}");
+            // Straight to the terminal, past the test harness.
+            io::stderr().write_all(format!("SKIPPED: {lack}\n").as_bytes()).unwrap();
+        }
+    };
+    thread::scope(|scope| scope.spawn(run).join()).unwrap_or_else(|why| panic::resume_unwind(why));
+}
+
+/// A network namespace, which lasts at least as long as this does.
+pub struct NetworkNamespace(File);
+
+impl NetworkNamespace {
+    /// The one that this thread is in.
+    pub fn current() -> Self {
+        Self(File::open("/proc/thread-self/ns/net").unwrap())
+    }
+
+    /// Moves this thread to a new one.
+    pub fn enter_new() -> Self {
+        unshare(CloneFlags::CLONE_NEWNET).unwrap();
+        Self::current()
+    }
+
+    /// Moves this thread to it.
+    pub fn enter(&self) {
+        setns(&self.0, CloneFlags::CLONE_NEWNET).unwrap();
+    }
+
+    /// How `ip` can name it.
+    pub fn path(&self) -> String {
+        format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd())
+    }
+}
+
+/// Runs a command whose words are separated by spaces, and returns its output. It must succeed.
+#[track_caller]
+pub fn system(line: &str) -> Vec<u8> {
+    let mut words = line.split(' ');
+    let output = Command::new(words.next().unwrap()).args(words).output();
+    let output = output.unwrap_or_else(|error| panic!("{line}: {error}"));
+    assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+    output.stdout
+}
