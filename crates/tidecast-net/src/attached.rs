@@ -130,8 +130,10 @@ impl AttachedSocket {
         if others >= MAX_GROUPS || sources.len() > MAX_SOURCES {
             return Err(Errno::NOBUFS.into());
         }
-        self.joins.retain(|join| join.group != group);
-        self.joins.push(Join { serial: self.header.joins_version, group, sources });
+        match self.joins.iter_mut().find(|join| join.group == group) {
+            Some(join) => join.sources = sources,
+            None => self.joins.push(Join { serial: self.header.joins_version, group, sources }),
+        }
         self.joins_changed();
         Ok(())
     }

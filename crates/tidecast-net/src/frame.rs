@@ -301,7 +301,7 @@ pub struct Join {
     pub serial: u32,
     /// The group.
     pub group: Ipv4Addr,
-    /// The sources that it wants to hear.
+    /// The sources that it wants to hear, the most needed first. They may change under one serial.
     pub sources: Vec<Ipv4Addr>,
 }
 
@@ -313,7 +313,7 @@ impl Join {
         let valid = |join: &Self| {
             join.group.is_multicast()
                 && join.sources.len() <= MAX_SOURCES
-                && join.sources.is_sorted_by(|a, b| a < b)
+                && (1..join.sources.len()).all(|at| !join.sources[..at].contains(&join.sources[at]))
         };
         if joins.len() <= MAX_GROUPS && joins.iter().all(valid) {
             Ok(joins)

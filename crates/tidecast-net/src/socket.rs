@@ -118,7 +118,8 @@ impl Socket {
         }
     }
 
-    /// Joins `group` for each of `sources`, replacing any earlier join of it.
+    /// Joins `group` for each of `sources` in order, so that the first get what room there is. If
+    /// the group is joined already, its sources change, and those that stay are not interrupted.
     ///
     /// Success does not mean that anything will arrive: networks ignore joins silently.
     pub fn join(&mut self, group: SocketAddr, sources: &[IpAddr]) -> io::Result<()> {
@@ -134,9 +135,9 @@ impl Socket {
                 "a source is not in its group's address family",
             ));
         }
-        let mut sources = sources.to_vec();
-        sources.sort_unstable();
-        sources.dedup();
+        let firsts =
+            sources.iter().enumerate().filter(|(at, source)| !sources[..*at].contains(source));
+        let sources: Vec<_> = firsts.map(|(_, source)| *source).collect();
         match &mut self.backend {
             Backend::Kernel(socket) => socket.join(group, &sources),
             Backend::Fabric(socket) => socket.join(group, &sources),

@@ -106,6 +106,30 @@ fn a_group_delivers_its_joined_sources_and_no_other() {
 }
 
 #[test]
+fn a_change_of_sources_does_not_interrupt_the_one_that_stays() {
+    in_namespaces(|family, senders| {
+        let (mut console, group) = (family.console(), family.group(1));
+        console.join(group, &[family.host(1), family.host(2)]).unwrap();
+        senders[1].send(group, &[1], 1);
+        console.join(group, &[family.host(2), family.host(3)]).unwrap();
+        senders.iter_mut().for_each(|sender| sender.send(group, &[2], 1));
+        let expected = [(2, 1), (2, 2), (3, 2)].map(|(host, mark)| (family.host(host), mark, 1));
+        assert_eq!(take(&mut console, 3), expected);
+    });
+}
+
+#[test]
+fn a_join_that_only_partly_fits_admits_its_first_source() {
+    in_namespaces(|family, senders| {
+        let mut console = family.console();
+        let sources: Vec<_> = (3..100).map(|host| family.host(host)).collect();
+        console.join(family.group(1), &sources).unwrap();
+        senders[2].send(family.group(1), &[1], 1);
+        assert_eq!(take(&mut console, 1), [(family.host(3), 1, 1)]);
+    });
+}
+
+#[test]
 fn a_console_can_join_more_groups_than_one_socket_holds() {
     in_namespaces(|family, senders| {
         let mut console = family.console();

@@ -251,7 +251,10 @@ impl Download {
                 let announce = self.announce.take().filter(|announce| announce.channel == id);
                 let announce =
                     announce.ok_or(EdgeFault("named a channel that it had not announced"))?;
-                transfer.tuner.roster.announced(channel, announce, &standbys);
+                transfer.tuner.roster.announced(channel, announce, &standbys, outbox);
+            }
+            (Message::Own(Notice::Sources { channel, sender, standbys }), Some(transfer)) => {
+                transfer.tuner.roster.set_sources(channel, sender, &standbys, outbox);
             }
             (Message::Draft(Frame::Key(key)), Some(transfer)) => {
                 transfer.tuner.roster.keyed(now, key, outbox)

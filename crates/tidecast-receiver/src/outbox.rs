@@ -20,7 +20,8 @@ const SOON: Duration = Duration::from_millis(250);
 pub enum Output {
     /// Send this to the edge, in order.
     Send(ToEdge<'static>),
-    /// Join a group for these sources.
+    /// Join a group for these sources, the most needed first. For a group that is already joined,
+    /// they replace its sources, and those that stay must not be interrupted.
     Join(SocketAddr, Vec<IpAddr>),
     /// Leave a group.
     Leave(SocketAddr),

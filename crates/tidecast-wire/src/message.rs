@@ -30,6 +30,10 @@ pub const MAX_FETCHES: usize = 512;
 pub const MAX_SHORTFALLS: usize = 128;
 /// The most channels whose keys a console may hold at once.
 pub const MAX_GRANTS: usize = 48;
+/// How many of a channel's sources a console joins for: the sender and one standby.
+pub const JOINED_SOURCES: usize = 2;
+/// The most sources that an edge names for a channel. One is left when any four edges fail.
+pub const MAX_SOURCES: usize = 5;
 /// Buckets in a report's count of blocks by symbols lost. The last takes all greater losses.
 pub const LOSS_BUCKETS: usize = 24;
 /// A console that has waited this long for a block is told to wait, rather than left in silence.
@@ -154,7 +158,7 @@ pub enum Notice {
         /// The channel that it belongs to.
         #[n(1)]
         channel: ChannelIndex,
-        /// Sources to join besides the one in the announcement.
+        /// The edges that would take over from the source in the announcement, in order.
         #[n(2)]
         standbys: Vec<IpAddr>,
     },
@@ -196,6 +200,19 @@ pub enum Notice {
         /// The fleet's other edges.
         #[n(2)]
         edges: Vec<SocketAddr>,
+    },
+    /// Replaces the sources of a channel that has been announced.
+    #[n(7)]
+    Sources {
+        /// The channel.
+        #[n(0)]
+        channel: ChannelIndex,
+        /// The edge that sends it.
+        #[n(1)]
+        sender: IpAddr,
+        /// The edges that would take over, in order.
+        #[n(2)]
+        standbys: Vec<IpAddr>,
     },
 }
 

@@ -1,5 +1,6 @@
 //! Source-specific memberships, spread over as many sockets as the kernel's limits call for.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 
@@ -17,7 +18,8 @@ pub(super) struct Groups {
 
 pub(super) struct GroupSocket {
     pub(super) socket: UdpSocket,
-    pub(super) joined: Vec<IpAddr>,
+    /// Each joined group's sources.
+    pub(super) joined: BTreeMap<IpAddr, Vec<IpAddr>>,
     bound: SocketAddr,
 }
 
@@ -27,8 +29,15 @@ impl Groups {
     }
 
     pub(super) fn join(&mut self, group: SocketAddr, sources: &[IpAddr]) -> io::Result<()> {
-        self.leave(group);
         let bound = wildcard(group, group.port());
+        let holder = self
+            .sockets
+            .iter_mut()
+            .find(|s| s.bound == bound && s.joined.contains_key(&group.ip()));
+        if holder.is_some_and(|socket| socket.filter(self.interface, group.ip(), sources).is_ok()) {
+            return Ok(());
+        }
+        self.leave(group);
         // A socket takes 20 groups unless the system says otherwise, and only trying tells when it is full.
         for socket in self.sockets.iter_mut().filter(|socket| socket.bound == bound) {
             match socket.join(self.interface, group.ip(), sources) {
@@ -41,18 +50,18 @@ impl Groups {
             return Err(io::Error::new(io::ErrorKind::QuotaExceeded, "too many groups are joined"));
         }
         let mut socket = GroupSocket::bind(bound)?;
-        socket.join(self.interface, group.ip(), sources)?;
+        // If even an empty socket can't take every source, the first ones are still worth having.
+        let outcome = socket.filter(self.interface, group.ip(), sources);
+        if socket.joined[&group.ip()].is_empty() {
+            return outcome;
+        }
         self.sockets.push(socket);
         Ok(())
     }
 
     pub(super) fn leave(&mut self, group: SocketAddr) {
         for socket in self.sockets.iter_mut().filter(|socket| socket.bound.port() == group.port()) {
-            if let Some(index) = socket.joined.iter().position(|&joined| joined == group.ip()) {
-                socket.joined.swap_remove(index);
-                // This fails only if the interface has gone, and the membership with it.
-                let _ = options::leave_group(&socket.socket, self.interface, group.ip());
-            }
+            socket.leave(self.interface, group.ip());
         }
         self.sockets.retain(|socket| !socket.joined.is_empty());
     }
@@ -69,18 +78,33 @@ impl GroupSocket {
         options::receive_own_groups(&socket, bound.ip())?;
         options::receive_stamped_batches(&socket)?;
         udp::bind_to(&socket, bound)?;
-        Ok(Self { socket: socket.into(), joined: Vec::new(), bound })
+        Ok(Self { socket: socket.into(), joined: BTreeMap::new(), bound })
     }
 
     /// Joins for every source or for none.
     fn join(&mut self, interface: u32, group: IpAddr, sources: &[IpAddr]) -> io::Result<()> {
-        let outcome = sources
-            .iter()
-            .try_for_each(|&source| options::join_source(&self.socket, interface, group, source));
-        match outcome {
-            Ok(()) => self.joined.push(group),
-            Err(_) => drop(options::leave_group(&self.socket, interface, group)),
+        self.filter(interface, group, sources).inspect_err(|_| self.leave(interface, group))
+    }
+
+    /// Drops the group's other sources, which frees their room, and adds the missing ones in order.
+    fn filter(&mut self, interface: u32, group: IpAddr, sources: &[IpAddr]) -> io::Result<()> {
+        let joined = self.joined.entry(group).or_default();
+        for source in joined.extract_if(.., |source| !sources.contains(source)) {
+            options::leave_source(&self.socket, interface, group, source)?;
         }
-        outcome
+        for source in sources {
+            if !joined.contains(source) {
+                options::join_source(&self.socket, interface, group, *source)?;
+                joined.push(*source);
+            }
+        }
+        Ok(())
+    }
+
+    fn leave(&mut self, interface: u32, group: IpAddr) {
+        if self.joined.remove(&group).is_some() {
+            // This fails only if the interface has gone, and the membership with it.
+            let _ = options::leave_group(&self.socket, interface, group);
+        }
     }
 }

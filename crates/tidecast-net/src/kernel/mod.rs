@@ -121,7 +121,7 @@ impl KernelSocket {
                 let Some(run) = self.reader.read(socket)? else { break };
                 behind |= read == READS_PER_SOCKET;
                 // A group socket also gets unicast sent to its port, and holds packets of groups since left.
-                if joined.is_some_and(|joined| !run.to.is_some_and(|to| joined.contains(&to))) {
+                if joined.is_some_and(|joined| !run.to.is_some_and(|to| joined.contains_key(&to))) {
                     self.counters.discarded += 1;
                     continue;
                 }

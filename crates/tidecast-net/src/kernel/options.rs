@@ -32,6 +32,16 @@ pub(super) fn join_source(
     set(socket, level(group), libc::MCAST_JOIN_SOURCE_GROUP, &request)
 }
 
+pub(super) fn leave_source(
+    socket: &impl AsFd,
+    interface: u32,
+    group: IpAddr,
+    source: IpAddr,
+) -> io::Result<()> {
+    let request = GroupSourceRequest { interface, group: storage(group), source: storage(source) };
+    set(socket, level(group), libc::MCAST_LEAVE_SOURCE_GROUP, &request)
+}
+
 pub(super) fn leave_group(socket: &impl AsFd, interface: u32, group: IpAddr) -> io::Result<()> {
     set(
         socket,

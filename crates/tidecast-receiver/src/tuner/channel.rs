@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use super::sources::Sources;
 use crate::Event;
 use crate::outbox::{Outbox, Output};
 use crate::reception::Reception;
@@ -16,7 +17,7 @@ use tidecast_wire::time::Time;
 pub(super) struct Channel {
     pub id: ChannelId,
     pub group: SocketAddr,
-    pub sources: Vec<IpAddr>,
+    pub sources: Sources,
     header_secret: Secret,
     /// The last `MC_STATE` sent on this connection.
     pub state_sequence: u64,
@@ -39,7 +40,7 @@ impl Channel {
         Self {
             id: announce.channel,
             group: announce.group,
-            sources: [&[announce.source], standbys].concat(),
+            sources: Sources::new(announce.source, standbys),
             header_secret: announce.header_secret,
             state_sequence: 0,
             grant: None,
@@ -50,7 +51,17 @@ impl Channel {
         self.grant.as_ref()?.reception.as_ref()
     }
 
+    /// Changes the sources, and the group's source filter with them if it is joined.
+    pub fn set_sources(&mut self, sources: Sources, outbox: &mut Outbox) {
+        if self.reception().is_some() && sources.joined() != self.sources.joined() {
+            outbox.push(Output::Join(self.group, sources.joined().to_vec()));
+        }
+        self.sources = sources;
+    }
+
     pub fn add_key(&mut self, now: Time, key: frame::Key, span: (Time, Time), outbox: &mut Outbox) {
+        // An edge that sends keys also keeps the list of sources current.
+        self.set_sources(self.sources.with_reserves(false), outbox);
         let grant = self.grant.get_or_insert_with(|| {
             let opener = Opener::new(self.id, &self.header_secret);
             Box::new(Grant { opener, latest: 0, invited: false, last_wanted: now, reception: None })
@@ -85,11 +96,11 @@ impl Channel {
     pub fn join(&mut self, reception: Reception, outbox: &mut Outbox) {
         let Some(grant) = &mut self.grant else { return };
         grant.reception = Some(reception);
-        outbox.push(Output::Join(self.group, self.sources.clone()));
+        outbox.push(Output::Join(self.group, self.sources.joined().to_vec()));
         outbox.event(Event::Joined {
             channel: self.id,
             group: self.group,
-            sources: self.sources.clone(),
+            sources: self.sources.all().to_vec(),
         });
         outbox.send_with_next(self.state(ChannelState::Joined));
     }
@@ -98,7 +109,7 @@ impl Channel {
     pub fn renew(&self, outbox: &mut Outbox) {
         if self.reception().is_some() {
             outbox.push(Output::Leave(self.group));
-            outbox.push(Output::Join(self.group, self.sources.clone()));
+            outbox.push(Output::Join(self.group, self.sources.joined().to_vec()));
         }
     }
 

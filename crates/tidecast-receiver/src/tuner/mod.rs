@@ -3,6 +3,7 @@
 mod channel;
 mod handover;
 mod roster;
+mod sources;
 mod steering;
 mod watch;
 

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use super::channel::{Channel, Grant};
+use super::sources::Sources;
 use crate::keyring::Keyring;
 use crate::outbox::Outbox;
 use crate::reception::Reception;
@@ -79,9 +80,39 @@ impl Roster {
         index: ChannelIndex,
         announce: frame::Announce,
         standbys: &[IpAddr],
+        outbox: &mut Outbox,
     ) {
-        if self.is_asked(index) && !self.granted.iter().any(|(_, i)| *i == index) {
+        if self.granted.iter().any(|(_, i)| *i == index) {
+            self.set_sources(index, announce.source, standbys, outbox);
+        } else if self.is_asked(index) {
             self.channels.insert(index, Channel::new(announce, standbys));
+        }
+    }
+
+    /// Follows a channel to other senders.
+    pub fn set_sources(
+        &mut self,
+        index: ChannelIndex,
+        sender: IpAddr,
+        standbys: &[IpAddr],
+        outbox: &mut Outbox,
+    ) {
+        if let Some(channel) = self.channels.get_mut(&index) {
+            channel.set_sources(Sources::new(sender, standbys), outbox);
+        }
+    }
+
+    /// Joins for the reserves of each channel that has been silent since before `cutoff`, when
+    /// even a standby would have taken over. If all of several are silent, the line is to blame.
+    pub(super) fn try_reserves(&mut self, cutoff: Time, outbox: &mut Outbox) {
+        let is_silent =
+            |r: &Reception| r.last_heard.is_some_and(|at| at + r.packet_interval() * 2 < cutoff);
+        let silent: Vec<_> = self.joined().filter(|(_, r)| is_silent(r)).map(|(i, _)| i).collect();
+        if silent.len() == 1 || silent.len() < self.joined().count() {
+            for index in silent {
+                let channel = self.channel(index);
+                channel.set_sources(channel.sources.with_reserves(true), outbox);
+            }
         }
     }
 

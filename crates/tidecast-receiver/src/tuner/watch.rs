@@ -13,6 +13,8 @@ use tidecast_wire::time::Time;
 
 /// A channel that was flowing has failed after this long.
 const FLOW_SILENCE: Duration = Duration::from_millis(1000);
+/// A channel's standby takes over within this long, unless it has failed too.
+const TAKEOVER: Duration = Duration::from_millis(550);
 /// The gateway may have forgotten its groups when all are silent for this long.
 /// It outlasts a brief cut of a shared link, after which a whole crowd would rejoin at once.
 const FORGOTTEN: Duration = Duration::from_millis(650);
@@ -47,6 +49,9 @@ impl Tuner {
         let heard = self.roster.joined().filter_map(|(_, reception)| reception.last_heard);
         let delivering = heard.filter(|at| heard_until - *at < JOIN_SILENCE).count();
         self.renew_if_forgotten(now, heard_until, awake_since, outbox);
+        if heard_until - awake_since > TAKEOVER {
+            self.roster.try_reserves(heard_until - TAKEOVER, outbox);
+        }
         // A channel that was joined all along may have come back.
         let heard = self.roster.joined().filter_map(|(_, reception)| reception.last_heard).max();
         self.down_since.take_if(|since| heard > Some(*since));
