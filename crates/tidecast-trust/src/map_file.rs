@@ -1,0 +1,127 @@
+//! The TOML file in which an operator describes the provider's network.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tidecast_wire::ids::Name;
+use tidecast_wire::network_map::{
+    Description, Link, LinkIndex, MapError, NetworkMap, Part, Prefix,
+};
+use toml::Spanned;
+
+use crate::units::Rate;
+use crate::{Error, Version, parse_toml};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MapFile {
+    #[serde(default)]
+    version: Version,
+    slowest_line: Option<Spanned<Rate>>,
+    fastest_line: Option<Spanned<Rate>>,
+    #[serde(default, rename = "link")]
+    links: Vec<LinkTable>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LinkTable {
+    name: Spanned<Name>,
+    parent: Option<Spanned<Name>>,
+    rate: Spanned<Rate>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    prefixes: Vec<Spanned<String>>,
+    multicast: Option<bool>,
+}
+
+/// Parses and checks a map that was read from `path`. An error names the line at fault.
+/// `lines_bps` stands for the slowest and the fastest line where the file leaves them out.
+pub fn parse_map(path: &Path, text: &str, lines_bps: (u64, u64)) -> Result<NetworkMap, Error> {
+    let file: MapFile = parse_toml(path, text)?;
+    file.describe(lines_bps).and_then(NetworkMap::try_from).map_err(|MapError { part, cause }| {
+        let line = 1 + text[..file.span_of(part).start].matches('\n').count();
+        Error::invalid(path, format!("line {line}: {cause}"))
+    })
+}
+
+/// A map as the text that [`parse_map`] reads.
+pub fn spell_map(map: &NetworkMap) -> String {
+    let description = map.description();
+    let table = |link: &Link| LinkTable {
+        name: unplaced(link.name.clone()),
+        parent: link.parent.map(|parent| unplaced(map.link(parent).name.clone())),
+        rate: unplaced(Rate(link.rate_bps)),
+        prefixes: link.prefixes.iter().map(|prefix| unplaced(prefix.to_string())).collect(),
+        multicast: (!link.multicast).then_some(false),
+    };
+    let file = MapFile {
+        version: Version,
+        slowest_line: Some(unplaced(Rate(description.slowest_line_bps))),
+        fastest_line: Some(unplaced(Rate(description.fastest_line_bps))),
+        links: description.links.iter().map(table).collect(),
+    };
+    toml::to_string(&file).expect("every field has a TOML form")
+}
+
+fn unplaced<T>(value: T) -> Spanned<T> {
+    Spanned::new(0..0, value)
+}
+
+impl MapFile {
+    fn describe(&self, lines_bps: (u64, u64)) -> Result<Description, MapError> {
+        // Links past the largest index are past the limit too, which is checked afterwards.
+        let index = |place: usize| place.try_into().unwrap_or(LinkIndex::MAX);
+        let names = self.links.iter().enumerate().rev();
+        let indices = names.map(|(place, table)| (table.name.get_ref(), index(place))).collect();
+        let links = self.links.iter().enumerate().map(|(place, table)| table.link(place, &indices));
+        Ok(Description {
+            slowest_line_bps: self.slowest_line.as_ref().map_or(lines_bps.0, |r| r.get_ref().0),
+            fastest_line_bps: self.fastest_line.as_ref().map_or(lines_bps.1, |r| r.get_ref().0),
+            links: links.collect::<Result<_, _>>()?,
+        })
+    }
+
+    fn span_of(&self, part: Part) -> Range<usize> {
+        match part {
+            Part::Lines => self
+                .slowest_line
+                .as_ref()
+                .or(self.fastest_line.as_ref())
+                .map_or(0..0, Spanned::span),
+            Part::Links => 0..0,
+            Part::Name(link) => self.links[link].name.span(),
+            Part::Parent(link) => {
+                self.links[link].parent.as_ref().unwrap_or(&self.links[link].name).span()
+            }
+            Part::Rate(link) => self.links[link].rate.span(),
+            Part::Prefix(link, prefix) => self.links[link].prefixes[prefix].span(),
+        }
+    }
+}
+
+impl LinkTable {
+    fn link(&self, place: usize, indices: &BTreeMap<&Name, LinkIndex>) -> Result<Link, MapError> {
+        let parent = |name: &Name| {
+            indices.get(name).copied().ok_or_else(|| MapError {
+                part: Part::Parent(place),
+                cause: format!("no link is named \"{name}\""),
+            })
+        };
+        let prefix = |(nth, text): (usize, &String)| {
+            text.trim().parse::<Prefix>().map_err(|_| MapError {
+                part: Part::Prefix(place, nth),
+                cause: format!("{text:?} is not a prefix such as 192.0.2.0/24 or 2001:db8::/32"),
+            })
+        };
+        let prefixes = self.prefixes.iter().map(Spanned::get_ref).enumerate().map(prefix);
+        Ok(Link {
+            name: self.name.get_ref().clone(),
+            parent: self.parent.as_ref().map(Spanned::get_ref).map(parent).transpose()?,
+            rate_bps: self.rate.get_ref().0,
+            prefixes: prefixes.collect::<Result<_, _>>()?,
+            multicast: self.multicast.unwrap_or(true),
+        })
+    }
+}

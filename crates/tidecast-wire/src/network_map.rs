@@ -1,0 +1,239 @@
+//! The provider's network, as its operator describes it.
+//!
+//! A *link* is shared by many homes, and a *line* serves one. The links form a tree, whose root is
+//! the link that everything from the edges crosses.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+pub use ipnet::IpNet as Prefix;
+use serde::{Deserialize, Serialize};
+
+use crate::catalogue::Provider;
+use crate::ids::Name;
+
+/// The most links in a map.
+pub const MAX_LINKS: usize = 1 << 14;
+/// The most prefixes in a map.
+pub const MAX_PREFIXES: usize = 1 << 17;
+/// The most links between the edges and a console. Each join and fetch is checked against them all.
+pub const MAX_DEPTH: usize = 16;
+/// The longest name of a link, in bytes. It keeps the largest map within one entry of the log.
+pub const MAX_LINK_NAME: usize = 64;
+
+/// A link's place in its map's list of links.
+pub type LinkIndex = u16;
+
+/// A checked tree of links, and the addresses below each.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Description", into = "Description")]
+pub struct NetworkMap {
+    description: Description,
+    root: LinkIndex,
+    by_prefix: BTreeMap<Prefix, LinkIndex>,
+    prefix_lengths: BTreeSet<u8>,
+}
+
+/// A map before it is checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    /// The slowest line on sale.
+    pub slowest_line_bps: u64,
+    /// The fastest line on sale.
+    pub fastest_line_bps: u64,
+    /// The links, in any order.
+    pub links: Vec<Link>,
+}
+
+/// One shared link.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    /// Unique in its map.
+    pub name: Name,
+    /// The next link towards the edges. Only the root has none.
+    pub parent: Option<LinkIndex>,
+    /// What Tidecast may send down it.
+    pub rate_bps: u64,
+    /// The addresses below it, other than those below its children.
+    pub prefixes: Vec<Prefix>,
+    /// Whether it forwards multicast. If not, no link below it gets any.
+    pub multicast: bool,
+}
+
+/// Why a description is not a map.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{cause}")]
+pub struct MapError {
+    /// What is at fault.
+    pub part: Part,
+    /// What is wrong with it.
+    pub cause: String,
+}
+
+/// A part of a [`Description`]. Links and prefixes go by their places in their lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    /// The rates of the lines on sale.
+    Lines,
+    /// The list of links as a whole.
+    Links,
+    /// A link's name.
+    Name(usize),
+    /// A link's parent, or its lack of one.
+    Parent(usize),
+    /// A link's rate.
+    Rate(usize),
+    /// One of a link's prefixes.
+    Prefix(usize, usize),
+}
+
+impl NetworkMap {
+    /// The simplest map: the backbone, and below it the narrowest link with every address.
+    pub fn simplest(provider: &Provider) -> Result<Self, MapError> {
+        let link = |name: &str, parent, rate_bps, prefixes: &[&str]| Link {
+            name: name.parse().expect("a valid name"),
+            parent,
+            rate_bps,
+            prefixes: prefixes.iter().map(|text| text.parse().expect("a valid prefix")).collect(),
+            multicast: true,
+        };
+        let mut links = vec![link("backbone", None, provider.backbone_bps, &[])];
+        if provider.narrowest_link_bps < provider.backbone_bps {
+            let everywhere = ["0.0.0.0/0", "::/0"];
+            links.push(link("narrowest", Some(0), provider.narrowest_link_bps, &everywhere));
+        }
+        let Provider { slowest_line_bps, fastest_line_bps, .. } = *provider;
+        Description { slowest_line_bps, fastest_line_bps, links }.try_into()
+    }
+
+    /// What the map was made from.
+    pub fn description(&self) -> &Description {
+        &self.description
+    }
+
+    /// One of its links.
+    pub fn link(&self, index: LinkIndex) -> &Link {
+        &self.description.links[usize::from(index)]
+    }
+
+    /// The link with the longest prefix that holds `address`, or the root if there is none.
+    pub fn link_of(&self, address: IpAddr) -> LinkIndex {
+        let address = address.to_canonical();
+        let lengths = self.prefix_lengths.iter().rev();
+        let mut prefixes = lengths.filter_map(|length| Prefix::new(address, *length).ok());
+        *prefixes.find_map(|prefix| self.by_prefix.get(&prefix.trunc())).unwrap_or(&self.root)
+    }
+
+    /// A link and every link above it, the root last.
+    pub fn path(&self, from: LinkIndex) -> impl Iterator<Item = LinkIndex> + '_ {
+        std::iter::successors(Some(from), |index| self.link(*index).parent)
+    }
+
+    /// The links that the map puts consoles on: those with prefixes, or else the root.
+    pub fn access_links(&self) -> impl Iterator<Item = LinkIndex> + '_ {
+        let links = (0..).zip(&self.description.links);
+        let listed = links.filter(|(_, link)| !link.prefixes.is_empty()).map(|(index, _)| index);
+        listed.chain(self.by_prefix.is_empty().then_some(self.root))
+    }
+
+    /// The rate of the slowest link between the edges and the far end of this one.
+    pub fn path_rate_bps(&self, from: LinkIndex) -> u64 {
+        self.path(from).map(|index| self.link(index).rate_bps).fold(u64::MAX, u64::min)
+    }
+}
+
+impl TryFrom<Description> for NetworkMap {
+    type Error = MapError;
+
+    fn try_from(description: Description) -> Result<Self, MapError> {
+        if !(1..=description.fastest_line_bps).contains(&description.slowest_line_bps) {
+            let cause = "the slowest line must be above 0, and no faster than the fastest line";
+            return fault(Part::Lines, cause);
+        }
+        check_links(&description.links)?;
+        let root = find_root(&description.links)?;
+        let by_prefix = index_prefixes(&description.links)?;
+        let prefix_lengths = by_prefix.keys().map(Prefix::prefix_len).collect();
+        Ok(Self { description, root, by_prefix, prefix_lengths })
+    }
+}
+
+impl From<NetworkMap> for Description {
+    fn from(map: NetworkMap) -> Self {
+        map.description
+    }
+}
+
+fn fault<T>(part: Part, cause: impl Into<String>) -> Result<T, MapError> {
+    Err(MapError { part, cause: cause.into() })
+}
+
+fn check_links(links: &[Link]) -> Result<(), MapError> {
+    if links.len() > MAX_LINKS {
+        return fault(Part::Name(MAX_LINKS), format!("a map has at most {MAX_LINKS} links"));
+    }
+    let mut names = BTreeSet::new();
+    for (place, Link { name, parent, rate_bps, .. }) in links.iter().enumerate() {
+        if name.as_str().len() > MAX_LINK_NAME {
+            let cause = format!("a link's name takes at most {MAX_LINK_NAME} bytes");
+            return fault(Part::Name(place), cause);
+        }
+        if !names.insert(name) {
+            return fault(Part::Name(place), format!("an earlier link is named \"{name}\" too"));
+        }
+        if *rate_bps == 0 {
+            return fault(Part::Rate(place), format!("the rate of \"{name}\" must be above 0"));
+        }
+        if parent.is_some_and(|parent| usize::from(parent) >= links.len()) {
+            return fault(Part::Parent(place), format!("the parent of \"{name}\" is not a link"));
+        }
+    }
+    Ok(())
+}
+
+/// Checks that the links form one tree.
+fn find_root(links: &[Link]) -> Result<LinkIndex, MapError> {
+    let mut root = None;
+    for (place, Link { name, parent, .. }) in links.iter().enumerate() {
+        let above = std::iter::successors(*parent, |index| links[usize::from(*index)].parent);
+        let above: Vec<_> = above.take(MAX_DEPTH).collect();
+        if above.len() == MAX_DEPTH {
+            let cause = if above.iter().collect::<BTreeSet<_>>().len() < MAX_DEPTH {
+                format!("the parents of \"{name}\" go round in a circle")
+            } else {
+                format!("\"{name}\" is more than {MAX_DEPTH} links from the edges")
+            };
+            return fault(Part::Parent(place), cause);
+        }
+        if let Some(first) = parent.is_none().then(|| root.replace(place)).flatten() {
+            let first = &links[first].name;
+            let cause = format!("\"{name}\" needs a parent, as \"{first}\" is already the root");
+            return fault(Part::Parent(place), cause);
+        }
+    }
+    root.map_or(fault(Part::Links, "a map needs one link at least"), |root| Ok(root as LinkIndex))
+}
+
+fn index_prefixes(links: &[Link]) -> Result<BTreeMap<Prefix, LinkIndex>, MapError> {
+    let mut by_prefix = BTreeMap::new();
+    for (index, link) in (0..).zip(links) {
+        for (place, prefix) in link.prefixes.iter().enumerate() {
+            let part = Part::Prefix(usize::from(index), place);
+            let network = prefix.trunc();
+            if *prefix != network {
+                return fault(part, format!("{prefix} has host bits set: is {network} meant?"));
+            }
+            if prefix.addr().to_canonical() != prefix.addr() {
+                return fault(part, format!("{prefix} holds IPv4 addresses: write it as IPv4"));
+            }
+            if let Some(other) = by_prefix.insert(*prefix, index) {
+                let other = &links[usize::from(other)].name;
+                return fault(part, format!("{prefix} is already below \"{other}\""));
+            }
+            if by_prefix.len() > MAX_PREFIXES {
+                return fault(part, format!("a map has at most {MAX_PREFIXES} prefixes"));
+            }
+        }
+    }
+    Ok(by_prefix)
+}
