@@ -6,10 +6,8 @@
 
 mod admission;
 mod capacity;
-mod carousel;
 mod channel_map;
-mod channel_sender;
-mod election;
+mod channels;
 pub mod faults;
 mod fetches;
 mod grants;
@@ -23,13 +21,12 @@ mod session;
 mod session_table;
 mod shared;
 pub mod stats;
-mod title_state;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 pub use channel_map::CHANNEL_PORT;
-pub use channel_sender::ChannelSender;
+pub use channels::ChannelSender;
 pub use places::CONNECTIONS_PER_IDENTITY;
 pub use session_table::{SessionId, SessionTable};
 pub use shared::{Limits, SharedState};

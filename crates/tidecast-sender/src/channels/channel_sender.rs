@@ -9,14 +9,13 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::capacity::Capacity;
 use super::carousel::Turn;
 use super::election::SILENCE;
-use super::heartbeat::{self, Item};
-use super::link_allocator::LinkAllocator;
-use super::shared::{FleetView, SharedState};
+use super::link_review::LinkReview;
 use super::title_state::TitleState;
-use super::{Air, Blocks, Moment};
+use crate::heartbeat::{self, Item};
+use crate::shared::{FleetView, SharedState};
+use crate::{Air, Blocks, Moment};
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
 use tidecast_wire::time::{FleetTime, Time};
 
@@ -39,14 +38,7 @@ pub struct ChannelSender {
     shared: Arc<SharedState>,
     peers: BTreeMap<EdgeId, Peer>,
     title_states: BTreeMap<u32, TitleState>,
-    link_allocator: LinkAllocator,
-    capacity: Capacity,
-    /// Whether shed channels are silent, though they still have members.
-    muted: bool,
-    /// Other edges' own estimates of the narrowest link.
-    estimates: BTreeMap<EdgeId, u64>,
-    /// The fleet's unicast since the last heartbeat, and this edge's count of bytes then.
-    unicast: (u64, u64),
+    links: LinkReview,
     draining: bool,
     ready: bool,
     last_in_touch: Option<Time>,
@@ -70,11 +62,7 @@ impl ChannelSender {
         Self {
             me,
             source,
-            link_allocator: LinkAllocator::new(shared.provider),
-            capacity: Capacity::default(),
-            muted: false,
-            estimates: BTreeMap::new(),
-            unicast: (0, 0),
+            links: LinkReview::new(&shared),
             shared,
             peers: BTreeMap::new(),
             title_states: BTreeMap::new(),
@@ -117,7 +105,7 @@ impl ChannelSender {
             let mut turn = Turn { now, channel_map, epoch, parity: *parity, blocks, air };
             for (channel, election) in (0..=ChannelIndex::MAX).zip(duties) {
                 let Some(carousel) = &mut election.carousel else { continue };
-                if self.muted && channel_status.shed.contains(&channel) {
+                if self.links.muted && channel_status.shed.contains(&channel) {
                     continue;
                 }
                 let (sealed, repair) = carousel.transmit(&mut turn, &mut self.buffer);
@@ -145,9 +133,7 @@ impl ChannelSender {
                 self.peers.insert(from, peer);
             }
             Item::Links { poll, unicast_bits, capacity_bps } => {
-                self.capacity.hear(now, poll);
-                self.unicast.0 = self.unicast.0.saturating_add(unicast_bits);
-                self.estimates.insert(from, capacity_bps);
+                self.links.hear(now, from, poll, unicast_bits, capacity_bps);
             }
             Item::Receivers { title, .. }
             | Item::Members { title, .. }
@@ -200,8 +186,7 @@ impl ChannelSender {
         }
         self.review_duties(now, fleet_now);
         if beat {
-            items.push(self.review_links(now));
-            self.publish_fleet_view(now, fleet_now, unicast_demand_bps);
+            items.push(self.review_links(now, fleet_now, unicast_demand_bps));
         }
         heartbeat::encode(&items).into_iter().for_each(|heartbeat| air.broadcast(heartbeat));
     }
@@ -255,50 +240,19 @@ impl ChannelSender {
         self.shared.stats.channels_sending.set(sending as u64);
     }
 
-    /// Brings the narrowest link's rate up to date, and returns this edge's word on it.
-    fn review_links(&mut self, now: Time) -> Item {
-        let poll = std::mem::take(&mut self.shared.demand().poll);
-        let sent = self.shared.stats.unicast_bytes.get();
-        let (others_bits, sent_before) = std::mem::replace(&mut self.unicast, (0, sent));
-        let unicast_bits = 8 * (sent - sent_before);
-        let unicast_bps = (others_bits as f64 + unicast_bits as f64) / BEAT.as_secs_f64();
-        let load_bps = self.multicast_bps(now, self.muted).saturating_add(unicast_bps as u64);
-        let configured_bps = self.shared.provider.narrowest_link_bps;
-        self.capacity.hear(now, poll);
-        let capacity_bps = self.capacity.review(now, load_bps, configured_bps);
-        // All go by the first edge's estimate, as a tier that is open at one edge loads the link.
-        self.estimates.retain(|edge, _| self.peers.contains_key(edge));
-        let first = self.estimates.range(..self.me).next();
-        self.link_allocator.link_bps =
-            first.map_or(capacity_bps, |(_, bps)| configured_bps.min(*bps));
-        self.shared.stats.link_estimate_bps.set(self.link_allocator.link_bps);
-        Item::Links { poll, unicast_bits, capacity_bps }
-    }
-
-    fn multicast_bps(&self, now: Time, muted: bool) -> u64 {
-        self.title_states.values().filter(|p| !p.is_quiet(now)).map(|p| p.active_bps(muted)).sum()
-    }
-
-    fn publish_fleet_view(&mut self, now: Time, fleet_now: FleetTime, own_demand_bps: u64) {
-        let multicast_bps = self.multicast_bps(now, self.muted);
+    /// Publishes a new fleet view, and returns this edge's word on the shared links.
+    fn review_links(&mut self, now: Time, fleet_now: FleetTime, own_demand_bps: u64) -> Item {
         let mut busy: Vec<_> =
             self.title_states.values_mut().filter(|p| !p.is_quiet(now)).collect();
-        let titles: Vec<_> =
-            busy.iter().map(|p| (&p.channel_map.title.stripes[..], p.receivers())).collect();
-        let mut tiers = self.link_allocator.open_tiers(&titles, multicast_bps);
-        let shed = self.link_allocator.shed(&titles, &mut tiers);
-        let others: Vec<_> = self.peers.values().map(|peer| peer.unicast_demand_bps).collect();
-        let unicast_bps = self.link_allocator.unicast_bps(multicast_bps, own_demand_bps, &others);
-        // Each console has its turn, so a few that ask for much can't take the room from the rest.
-        let receivers: u64 = titles.iter().map(|(_, receivers)| u64::from(*receivers)).sum();
-        let turn_bps = self.link_allocator.unicast_bps(multicast_bps, 1, &[]) / receivers.max(1);
-        let has_room =
-            own_demand_bps < unicast_bps || turn_bps >= self.shared.provider.slowest_line_bps;
-        let spare_unicast = self.link_allocator.spare_unicast(&titles, has_room);
-        for ((title_state, open_tier), shed) in busy.iter_mut().zip(tiers).zip(shed) {
-            title_state.take_stock((now, fleet_now), self.me, open_tier, spare_unicast, shed);
-        }
-        self.muted = self.link_allocator.is_swamped(self.multicast_bps(now, false));
+        let others =
+            self.peers.iter().map(|(edge, peer)| (*edge, peer.unicast_demand_bps)).collect();
+        let item = self.links.estimate((now, BEAT), (self.me, &self.shared), &busy, &others);
+        let unicast_bps = self.links.allocate(
+            (now, fleet_now),
+            &self.shared,
+            &mut busy,
+            (own_demand_bps, &others),
+        );
         self.shared.publish(FleetView {
             in_touch: self.last_in_touch.is_some_and(|at| now - at < OUT_OF_TOUCH),
             draining: self.draining,
@@ -309,5 +263,6 @@ impl ChannelSender {
                 .map(|(title, p)| (*title, p.channel_status.clone()))
                 .collect(),
         });
+        item
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::carousel::Carousel;
-use super::channel_map::ChannelMap;
+use crate::channel_map::ChannelMap;
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
 use tidecast_wire::numbering::Numbering;
 use tidecast_wire::position;
@@ -116,7 +116,10 @@ impl Election {
         let resumed = self.claim.filter(|claim| was_wanted && now - claim.heard < RESUMABLE);
         let next = match resumed {
             Some(claim) => claim.next,
-            None => Numbering::in_slot(self.position(channel, review) as u64, 0),
+            None => Numbering::in_slot(
+                self.position((now, review.fleet_now), channel_map, channel, review.parity) as u64,
+                0,
+            ),
         };
         let term = self.claim.map_or(0, |claim| claim.term.wrapping_add(1));
         self.claim = Some(Claim { edge: me, term, next, heard: now });
@@ -125,19 +128,25 @@ impl Election {
     }
 
     /// Blocks into the stripe, now.
-    pub fn position(&self, channel: ChannelIndex, review: &Review<'_>) -> f64 {
-        let title = &review.channel_map.title;
+    pub fn position(
+        &self,
+        (now, fleet_now): (Time, FleetTime),
+        channel_map: &ChannelMap,
+        channel: ChannelIndex,
+        parity: u8,
+    ) -> f64 {
+        let title = &channel_map.title;
         let stripe = &title.stripes[usize::from(channel)];
         let (from, elapsed) = match self.claim {
-            None => (0.0, review.fleet_now.0),
+            None => (0.0, fleet_now.0),
             Some(claim) => {
-                let numbering = review.channel_map.descriptor(channel).numbering();
+                let numbering = channel_map.descriptor(channel).numbering();
                 let (block, symbol) = numbering.locate(claim.next);
-                let slot = title.layout.source_symbols(block) + usize::from(review.parity);
+                let slot = title.layout.source_symbols(block) + usize::from(parity);
                 let within = (f64::from(symbol) / slot as f64).min(1.0);
-                (f64::from(block - stripe.first_block) + within, review.now - claim.heard)
+                (f64::from(block - stripe.first_block) + within, now - claim.heard)
             }
         };
-        position::advance(&title.layout, stripe, review.parity, from, elapsed)
+        position::advance(&title.layout, stripe, parity, from, elapsed)
     }
 }

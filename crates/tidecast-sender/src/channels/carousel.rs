@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::channel_map::ChannelMap;
-use super::{Air, Blocks};
+use crate::channel_map::ChannelMap;
+use crate::{Air, Blocks};
 use tidecast_wire::catalogue::Epoch;
 use tidecast_wire::ids::{BlockIndex, ChannelIndex};
 use tidecast_wire::numbering::{Numbering, USABLE_SYMBOLS};

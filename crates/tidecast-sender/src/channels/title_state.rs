@@ -5,12 +5,12 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::channel_map::ChannelMap;
 use super::election::{Claim, Election, ORPHAN_GRACE, Review};
-use super::heartbeat::Item;
-use super::link_allocator::SpareUnicast;
-use super::parity::{LossRecord, repair_threshold};
-use super::shared::TitleDemand;
+use crate::channel_map::ChannelMap;
+use crate::heartbeat::Item;
+use crate::link_allocator::SpareUnicast;
+use crate::parity::{LossRecord, repair_threshold};
+use crate::shared::TitleDemand;
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::descriptor::reference_digest;
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
@@ -168,7 +168,6 @@ impl TitleState {
     pub fn take_stock(
         &mut self,
         at: (Time, FleetTime),
-        me: EdgeId,
         open_tier: u8,
         spare_unicast: SpareUnicast,
         shed: Vec<ChannelIndex>,
@@ -178,11 +177,11 @@ impl TitleState {
         self.losses.age(fleet_now - self.channel_status.at);
         let title = &self.channel_map.title;
         let parity = self.losses.parity(title.layout.source_symbols(0));
-        let review =
-            Review { now, fleet_now, me, channel_map: &self.channel_map, parity, able: &|_| false };
         let positions =
             (0..).zip(&self.duties).zip(&title.stripes).map(|((channel, election), stripe)| {
-                (election.position(channel, &review) / f64::from(stripe.blocks) * 65536.0) as u16
+                (election.position(at, &self.channel_map, channel, parity)
+                    / f64::from(stripe.blocks)
+                    * 65536.0) as u16
             });
         let unicast_price = spare_unicast.price(self.receivers());
         let positions = positions.collect();
