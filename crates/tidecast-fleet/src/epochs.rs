@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::clock::{Era, TimedReading};
 use crate::leader::{RETRY, commit, confirm_leadership};
-use crate::log::state::Command;
+use crate::log::command::Command;
 use crate::node::Node;
 use crate::requests::{Refusal, Request, poll};
 use crate::revocations;
@@ -82,7 +82,7 @@ async fn commit_next(node: &Node) -> Result<(), Refusal> {
     };
     let sequence = state.place().next_epoch;
     let epoch = Epoch { sequence, start, end: start + EPOCH_LENGTH, secret: fresh_secret() };
-    commit(node, Command::Epoch(era, epoch)).await.map(drop)
+    commit(node, Command::Epoch(era, epoch).encode()).await.map(drop)
 }
 
 /// Straight from the kernel: a generator in memory would repeat itself in a cloned machine.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::MAX_CHANNELS;
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 
+use crate::codec::Malformed;
 use crate::log::state::{MAX_REVOKED, MAX_TITLES};
 
 /// Why a call on the fleet failed.
@@ -22,6 +23,9 @@ pub enum Error {
     /// There is no working connection to an edge.
     #[error("edge {0} does not answer")]
     Unreachable(EdgeId),
+    /// The handshake found no version of the protocol that both ends speak.
+    #[error("edge {0} runs another major version of Tidecast, so one of the two needs an upgrade")]
+    Version(EdgeId),
     /// A connection failed, or its handshake did.
     #[error("the connection failed: {0}")]
     Connection(#[from] quinn::ConnectionError),
@@ -38,7 +42,7 @@ pub enum Error {
     },
     /// A message is not what the protocol calls for.
     #[error("a message is malformed: {0}")]
-    Malformed(#[from] postcard::Error),
+    Malformed(#[from] Malformed),
     /// An address can't be bound or dialled.
     #[error("can't use the address {address}: {source}")]
     Address {
@@ -92,4 +96,12 @@ pub enum Rejection {
     /// Removing the edge would stop the fleet.
     #[error("without edge {0}, too few edges would be up to make a majority")]
     NeededForQuorum(EdgeId),
+    /// The change uses something that these edges' builds do not know.
+    #[error("the change needs a later build of Tidecast on {}", edge_list(.0))]
+    NeedsUpgrade(Vec<EdgeId>),
+}
+
+/// Names edges for the operator.
+pub(crate) fn edge_list(edges: &[EdgeId]) -> String {
+    edges.iter().map(|edge| format!("edge {edge}")).collect::<Vec<_>>().join(", ")
 }

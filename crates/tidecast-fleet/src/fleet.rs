@@ -13,7 +13,8 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::leader::{Change, submit};
-use crate::log::state::{Command, Outcome, Place};
+use crate::log::command::Command;
+use crate::log::state::{Outcome, Place};
 use crate::node::Node;
 use crate::{Error, FleetStatus, Inbox, Rejection, Service, revocations};
 
@@ -75,14 +76,14 @@ impl Fleet {
     ///
     /// If the name already has this object, the title that is there stands, and comes back if it was withdrawn.
     pub async fn publish(&self, name: Name, title: Title) -> Result<Arc<Title>, Error> {
-        self.change(Change::Command(Command::Publish(name.clone(), title))).await?;
+        self.command(Command::Publish(name.clone(), title)).await?;
         let published = self.node.applied.state.borrow().catalogue.titles.get(&name).cloned();
         Ok(published.ok_or(Rejection::UnknownTitle(name))?)
     }
 
     /// Takes a title down. Its name stays bound to its object.
     pub async fn withdraw(&self, name: Name) -> Result<(), Error> {
-        self.change(Change::Command(Command::Withdraw(name))).await
+        self.command(Command::Withdraw(name)).await
     }
 
     /// Revokes consoles for good, and returns the first epoch that locks them out.
@@ -122,6 +123,10 @@ impl Fleet {
     pub async fn shutdown(&self) {
         self.stop.send_replace(true);
         self.stop.closed().await;
+    }
+
+    async fn command(&self, command: Command) -> Result<(), Error> {
+        self.change(Change::Command(command.encode())).await
     }
 
     async fn change(&self, change: Change) -> Result<(), Error> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use crate::log::disk::Write;
+use crate::log::contents::Write;
 use crate::log::{Addresses, NodeId};
 use crate::node::Node;
 use crate::recovery::{SURVEY_EVERY, survey};

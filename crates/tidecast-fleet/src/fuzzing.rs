@@ -13,12 +13,14 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
 use crate::clock::{Clock, Reading, TimedReading};
+use crate::codec::{decode, encode};
 use crate::leader::Change;
-use crate::log::disk::{self, Contents, FILE_NAME, Opened, Write};
-use crate::log::machine::snapshot_of;
+use crate::log::command::{Command, EncodedCommand};
+use crate::log::contents::{Contents, Write};
+use crate::log::disk::{self, FILE_NAME, Opened};
 use crate::log::network::RaftCall;
-use crate::log::state::{Command, Outcome, State};
-use crate::log::{DiskId, Entry, LogId, Types, Vote};
+use crate::log::state::{Outcome, State};
+use crate::log::{DiskId, Entry, LogId, Types, Vote, snapshot};
 use crate::reads::QuorumRead;
 use crate::recovery::Report;
 use crate::requests::{Refusal, Request};
@@ -34,6 +36,7 @@ pub fn messages(bytes: &[u8]) {
         }
         _ => {}
     }
+    apply(State::default(), vec![entry(1, EncodedCommand(bytes.to_vec().into()))]);
     if let Some((state, entries)) = recode(bytes) {
         apply(state, entries);
     }
@@ -53,21 +56,21 @@ pub fn messages(bytes: &[u8]) {
 
 /// Whatever is read is written in a form that reads back the same.
 fn recode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    let written = postcard::to_stdvec(&postcard::from_bytes::<T>(bytes).ok()?).unwrap();
-    let again = postcard::from_bytes(&written).unwrap();
-    assert_eq!(postcard::to_stdvec(&again).unwrap(), written);
+    let written = encode(&decode::<T>(bytes).ok()?);
+    let again = decode(&written).unwrap();
+    assert_eq!(encode(&again), written);
     Some(again)
 }
 
 /// Any state that entries lead to makes a snapshot that can be installed.
 fn apply(mut state: State, entries: Vec<Entry>) {
     entries.into_iter().for_each(|entry| drop(state.apply(entry)));
-    let snapshot = postcard::to_stdvec(&state).unwrap();
-    assert!(recode::<State>(&snapshot).is_some());
-    assert_eq!(snapshot_of(snapshot.into()).unwrap().meta.last_log_id, state.applied);
+    let bytes = snapshot::encode(&state);
+    assert_eq!(snapshot::decode(&bytes).unwrap().catalogue, state.catalogue);
+    assert_eq!(snapshot::describe(bytes).unwrap().meta.last_log_id, state.applied);
 }
 
-fn entry(index: u64, command: Command) -> Entry {
+fn entry(index: u64, command: EncodedCommand) -> Entry {
     let node = crate::log::NodeId { edge: EdgeId(0), disk: DiskId(1) };
     let log_id = LogId::new(Vote::new(1, node).leader_id, index);
     Entry { log_id, payload: EntryPayload::Normal(command) }
@@ -83,7 +86,8 @@ pub struct LogFile {
 impl LogFile {
     /// Writes one with every kind of record in the empty folder `dir`.
     pub fn sample(dir: &Path) -> Self {
-        let revoke = |index| entry(index, Command::Revoke(vec!["thief".parse().unwrap(); 20]));
+        let revoke =
+            |index| entry(index, Command::Revoke(vec!["thief".parse().unwrap(); 20]).encode());
         let first = revoke(0).log_id;
         let opened = disk::open(dir, EdgeId(0)).unwrap();
         for write in [
@@ -91,7 +95,7 @@ impl LogFile {
             Write::Vote(Vote::new(1, opened.id)),
             Write::Append((0..80).map(revoke).collect()),
             Write::Committed(Some(first)),
-            Write::Snapshot(postcard::to_stdvec(&State::default()).unwrap().into()),
+            Write::Snapshot(snapshot::encode(&State::default())),
             Write::Purge(first),
         ] {
             let (synced, wait) = mpsc::channel();
@@ -117,7 +121,7 @@ fn close(Opened { id, contents, writes, closed, .. }: Opened) -> String {
     drop(writes);
     closed.blocking_recv().unwrap();
     let Contents { fleet, vote, committed, purged, entries, snapshot } = contents;
-    let entries = postcard::to_stdvec(&entries).unwrap();
+    let entries = encode(&entries);
     let all: &dyn Debug = &(id, fleet, vote, committed, purged, entries, snapshot);
     format!("{all:?}")
 }
@@ -128,8 +132,8 @@ mod tests {
 
     #[test]
     fn every_prefix_of_a_request_is_refused_or_applied() {
-        let withdraw = Change::Command(Command::Withdraw("patch".parse().unwrap()));
-        let bytes = postcard::to_stdvec(&Request::Change(DiskId(1), withdraw)).unwrap();
+        let withdraw = Change::Command(Command::Withdraw("patch".parse().unwrap()).encode());
+        let bytes = encode(&Request::Change(DiskId(1), withdraw));
         assert!(recode::<Request>(&bytes).is_some());
         (0..=bytes.len()).for_each(|length| messages(&bytes[..length]));
     }

@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{sleep, timeout};
 
-use crate::log::state::{Command, Outcome};
+use crate::log::command::EncodedCommand;
+use crate::log::state::Outcome;
 use crate::log::{Addresses, FleetId, NodeId};
-use crate::membership;
 use crate::node::Node;
-use crate::requests::{Refusal, Request, ask};
+use crate::requests::{Refusal, Request, ask, poll};
+use crate::{Rejection, membership};
 
 /// The pause before a request to the leader is made again.
 pub const RETRY: Duration = Duration::from_millis(40);
@@ -27,7 +28,7 @@ const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Change {
-    Command(Command),
+    Command(EncodedCommand),
     AddEdge(EdgeId, Addresses),
     RemoveEdge(EdgeId),
 }
@@ -68,6 +69,10 @@ pub async fn lead_change(node: &Node, change: Change) -> Result<Outcome, Refusal
         Change::AddEdge(edge, addresses) => membership::add(node, edge, addresses).await,
         Change::RemoveEdge(edge) => membership::remove(node, edge).await,
         Change::Command(command) => {
+            let outdated = cant_read(node, &command).await;
+            if !outdated.is_empty() {
+                return Ok(Err(Rejection::NeedsUpgrade(outdated)));
+            }
             let outcome = commit(node, command).await?;
             if let Ok(place) = &outcome {
                 spread(node, place.index).await?;
@@ -77,12 +82,21 @@ pub async fn lead_change(node: &Node, change: Change) -> Result<Outcome, Refusal
     }
 }
 
+/// The edges that are up and would have to stop at this command.
+async fn cant_read(node: &Node, command: &EncodedCommand) -> Vec<EdgeId> {
+    let answers = poll::<bool>(&node.mesh, &Request::Understands(command.clone())).await;
+    let others = answers.into_iter().filter(|(_, reads, _)| !reads).map(|(edge, ..)| edge);
+    let mut edges: Vec<_> = others.chain(command.decode().err().map(|_| node.id.edge)).collect();
+    edges.sort_unstable();
+    edges
+}
+
 /// Hears from a quorum, and applies everything committed so far. Returns the index that it reached.
 pub async fn confirm_leadership(node: &Node) -> Result<u64, Refusal> {
     Ok(with_quorum(node.raft.ensure_linearizable(ReadPolicy::ReadIndex)).await?.index())
 }
 
-pub async fn commit(node: &Node, command: Command) -> Result<Outcome, Refusal> {
+pub async fn commit(node: &Node, command: EncodedCommand) -> Result<Outcome, Refusal> {
     Ok(with_quorum(node.raft.client_write(command)).await?.data)
 }
 

@@ -2,6 +2,7 @@
 //! authenticated connections that carry them. [`Fleet`] is the way in; `docs/fleet.md` has the rules.
 
 mod clock;
+mod codec;
 mod epochs;
 mod error;
 mod fleet;
@@ -23,6 +24,7 @@ mod tests;
 mod transport;
 mod wall_clock;
 
+pub use codec::Malformed;
 pub use error::{Error, Rejection};
 pub use fleet::Fleet;
 pub use status::FleetStatus;

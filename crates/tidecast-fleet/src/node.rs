@@ -17,8 +17,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
 use crate::clock::Clock;
+use crate::error::edge_list;
 use crate::log::applied::Applied;
-use crate::log::disk::{self, Contents};
+use crate::log::contents::Contents;
+use crate::log::disk;
 use crate::log::machine::Machine;
 use crate::log::network::Network;
 use crate::log::store::LogStore;
@@ -86,8 +88,7 @@ impl Node {
 
     /// Records for the operator which edges this one needs to hear from, if any.
     pub fn wait_for(&self, why: &str, edges: Vec<EdgeId>) {
-        let names: Vec<_> = edges.iter().map(|edge| format!("edge {edge}")).collect();
-        let reason = (!edges.is_empty()).then(|| format!("{} to answer, {why}", names.join(", ")));
+        let reason = (!edges.is_empty()).then(|| format!("{} to answer, {why}", edge_list(&edges)));
         let mut waiting_for = self.waiting_for.lock().unwrap();
         if let Some(reason) = reason.as_ref().filter(|_| *waiting_for != reason) {
             tracing::info!("waiting for {reason}");

@@ -14,10 +14,10 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::leader::{self, Change};
-use crate::log::disk::Write;
-use crate::log::machine::snapshot_of;
+use crate::log::command::EncodedCommand;
+use crate::log::contents::Write;
 use crate::log::network::RaftCall;
-use crate::log::{DiskId, FleetId, Types};
+use crate::log::{DiskId, FleetId, Types, snapshot};
 use crate::node::Node;
 use crate::transport::{Call, Mesh};
 use crate::{Error, reads, recovery, revocations, rpc};
@@ -42,6 +42,8 @@ pub enum Request {
     Raft { fleet: FleetId, to: DiskId, call: RaftCall },
     /// Whether it has revocations queued: `bool`.
     Revoking,
+    /// Whether its build can read a command: `bool`.
+    Understands(EncodedCommand),
 }
 
 /// Why there is no answer, for now.
@@ -112,6 +114,7 @@ async fn answer(node: &Node, Call { from, mut send, mut receive }: Call) -> Resu
         Request::Report => reply(send, recovery::report(node).await).await,
         Request::Clock => reply(send, node.clock.reading(now, now).ok_or(Refusal::NoTime)).await,
         Request::Revoking => reply(send, Ok(revocations::any_queued(node))).await,
+        Request::Understands(command) => reply(send, Ok(command.decode().is_ok())).await,
         Request::Read(fleet) | Request::Change(fleet, _) if !is_member(node, fleet, from) => {
             reply::<()>(send, Err(Refusal::Stranger)).await
         }
@@ -180,7 +183,7 @@ async fn answer_raft(node: &Node, call: RaftCall, send: &mut SendStream) -> Resu
             reply_from(node, send, answer.await).await
         }
         RaftCall::Snapshot(vote, bytes) => {
-            let snapshot = snapshot_of(bytes.into()).map_err(Error::Stream)?;
+            let snapshot = snapshot::describe(bytes)?;
             let answer = async {
                 match gate.check_leader(&vote)? {
                     Some(higher) => Ok(SnapshotResponse::new(higher)),

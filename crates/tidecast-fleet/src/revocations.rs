@@ -15,7 +15,8 @@ use tokio::time::{sleep, timeout};
 use crate::Error;
 use crate::fleet::in_time;
 use crate::leader::{Change, RETRY, submit};
-use crate::log::state::{Command, Outcome, Place};
+use crate::log::command::Command;
+use crate::log::state::{Outcome, Place};
 use crate::node::Node;
 use crate::requests::{Request, poll};
 
@@ -75,7 +76,7 @@ pub async fn keep_submitting(node: Arc<Node>, mut queue: mpsc::Receiver<Pending>
             callers.push(more.committed);
         }
         node.submitting_revocations.store(true, Relaxed);
-        let outcome = submit(&node, Change::Command(Command::Revoke(consoles))).await;
+        let outcome = submit(&node, Change::Command(Command::Revoke(consoles).encode())).await;
         node.submitting_revocations.store(false, Relaxed);
         for caller in callers {
             caller.send(outcome.clone()).ok();

@@ -1,11 +1,13 @@
-//! Messages on QUIC streams: a four-byte length, then postcard. The ALPN carries the version.
+//! Messages on QUIC streams: a four-byte length, then CBOR with named fields.
+//!
+//! A receiver skips the fields that it does not know. The ALPN carries the major version.
 
 use quinn::{RecvStream, SendStream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncReadExt;
 
-use crate::Error;
+use crate::{Error, codec};
 
 /// The largest message that [`receive`] takes.
 pub const MAX_MESSAGE: usize = 4 << 20;
@@ -15,12 +17,12 @@ pub async fn send<T: Serialize + ?Sized>(
     stream: &mut SendStream,
     message: &T,
 ) -> Result<(), Error> {
-    let mut framed = postcard::to_extend(message, vec![0; 4])?;
-    let length = framed.len() - 4;
+    let body = codec::encode(message);
+    let length = body.len();
     let prefix =
         u32::try_from(length).map_err(|_| Error::TooLarge { length, limit: u32::MAX as usize })?;
-    framed[..4].copy_from_slice(&prefix.to_be_bytes());
-    stream.write_chunk(framed.into()).await.map_err(|error| Error::Stream(error.into()))
+    let mut chunks = [prefix.to_be_bytes().to_vec().into(), body.into()];
+    stream.write_all_chunks(&mut chunks).await.map_err(|error| Error::Stream(error.into()))
 }
 
 /// Receives one message of at most [`MAX_MESSAGE`] bytes.
@@ -42,5 +44,5 @@ pub async fn receive_within<T: DeserializeOwned>(
     if stream.take(length as u64).read_to_end(&mut bytes).await.map_err(Error::Stream)? < length {
         return Err(Error::Stream(std::io::ErrorKind::UnexpectedEof.into()));
     }
-    Ok(postcard::from_bytes(&bytes)?)
+    Ok(codec::decode(&bytes)?)
 }

@@ -8,49 +8,24 @@ use std::time::Duration;
 use std::{io, thread};
 
 use bytes::Bytes;
-use redb::{Database, ReadableTable, TableDefinition};
-use serde::Serialize;
+use redb::{Database, ReadableTable, TableDefinition, WriteTransaction};
 use serde::de::DeserializeOwned;
 use tidecast_wire::ids::EdgeId;
 use tokio::sync::{mpsc, oneshot};
 
-use super::{DiskId, Entry, FleetId, LogId, NodeId, Vote};
+use super::contents::{Contents, Write};
+use super::{DiskId, Entry, NodeId, version_1};
 use crate::Error;
+use crate::codec::{self, Malformed, encode};
 
 pub const FILE_NAME: &str = "fleet-log.redb";
-const VERSION: u32 = 1;
+const VERSION: u8 = 2;
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const FACTS: TableDefinition<&str, &[u8]> = TableDefinition::new("facts");
 /// Writes that may wait for the disk. After that, raft waits.
 const QUEUE: usize = 256;
 /// The pause before a failed write is tried again, as on a full disk.
 const RETRY: Duration = Duration::from_millis(500);
-
-/// Everything in the file.
-#[derive(Default)]
-pub struct Contents {
-    pub fleet: Option<FleetId>,
-    pub vote: Option<Vote>,
-    pub committed: Option<LogId>,
-    pub purged: Option<LogId>,
-    pub entries: BTreeMap<u64, Entry>,
-    /// A serialised `State`.
-    pub snapshot: Option<Bytes>,
-}
-
-/// One change to the contents.
-#[derive(Clone)]
-pub enum Write {
-    Fleet(FleetId),
-    Vote(Vote),
-    Committed(Option<LogId>),
-    Append(Vec<Entry>),
-    /// Removes the entries from this index on.
-    Truncate(u64),
-    /// Removes the entries up to and including this one.
-    Purge(LogId),
-    Snapshot(Bytes),
-}
 
 pub type Synced = Box<dyn FnOnce() + Send>;
 
@@ -70,9 +45,11 @@ enum Fault {
     #[error(transparent)]
     Database(redb::Error),
     #[error("a record is malformed: {0}")]
-    Record(postcard::Error),
-    #[error("it has format version {0}, and this build reads version {VERSION}")]
-    Version(u32),
+    Record(Malformed),
+    #[error("it can't be converted from format version 1: {0}")]
+    Migration(version_1::Failure),
+    #[error("it has format version {0}, and this build reads versions 1 to {VERSION}")]
+    Version(u8),
     #[error("it belongs to edge {0}")]
     OtherEdge(EdgeId),
 }
@@ -120,34 +97,24 @@ fn load(data_dir: &Path, edge: EdgeId) -> Result<Opened, Fault> {
     }
     let database = settings().create(&path)?;
     let transaction = database.begin_write()?;
-    let (id, fresh, contents) = {
-        let mut facts = transaction.open_table(FACTS)?;
-        let version = fact::<u32>(&facts, "version")?;
-        if let Some(other) = version.filter(|version| *version != VERSION) {
-            return Err(Fault::Version(other));
+    let (facts, entries) = rows(&transaction)?;
+    // A small number is the same single byte in the encodings of all versions.
+    let version = fact::<u8>(&facts, "version")?;
+    let (id, contents) = match version {
+        None => (NodeId { edge, disk: DiskId(rand::random()) }, Contents::default()),
+        Some(1) => {
+            let (id, contents) = version_1::read(&facts, &entries).map_err(Fault::Migration)?;
+            record(&transaction, &contents.as_writes())?;
+            (id, contents)
         }
-        let id = fact(&facts, "id")?.unwrap_or(NodeId { edge, disk: DiskId(rand::random()) });
-        if id.edge != edge {
-            return Err(Fault::OtherEdge(id.edge));
-        }
-        facts.insert("version", &*encode(&VERSION)?)?;
-        facts.insert("id", &*encode(&id)?)?;
-        let mut contents = Contents {
-            fleet: fact(&facts, "fleet")?,
-            vote: fact(&facts, "vote")?,
-            committed: fact(&facts, "committed")?.flatten(),
-            purged: fact(&facts, "purged")?,
-            entries: BTreeMap::new(),
-            snapshot: facts.get("snapshot")?.map(|bytes| Bytes::copy_from_slice(bytes.value())),
-        };
-        for row in transaction.open_table(ENTRIES)?.iter()? {
-            let (index, bytes) = row?;
-            contents
-                .entries
-                .insert(index.value(), postcard::from_bytes(bytes.value()).map_err(Fault::Record)?);
-        }
-        (id, version.is_none(), contents)
+        Some(VERSION) => read(&facts, &entries)?,
+        Some(other) => return Err(Fault::Version(other)),
     };
+    if id.edge != edge {
+        return Err(Fault::OtherEdge(id.edge));
+    }
+    transaction.open_table(FACTS)?.insert("version", &*encode(&VERSION))?;
+    transaction.open_table(FACTS)?.insert("id", &*encode(&id))?;
     transaction.commit()?;
     let (writes, queue) = mpsc::channel(QUEUE);
     let (closing, closed) = oneshot::channel();
@@ -155,7 +122,7 @@ fn load(data_dir: &Path, edge: EdgeId) -> Result<Opened, Fault> {
         write_all(database, path, queue);
         closing.send(())
     })?;
-    Ok(Opened { id, fresh, contents, writes, closed })
+    Ok(Opened { id, fresh: version.is_none(), contents, writes, closed })
 }
 
 fn settings() -> redb::Builder {
@@ -164,19 +131,40 @@ fn settings() -> redb::Builder {
     builder
 }
 
-fn fact<T: DeserializeOwned>(
-    facts: &redb::Table<'_, &str, &[u8]>,
-    name: &str,
-) -> Result<Option<T>, Fault> {
-    facts
-        .get(name)?
-        .map(|bytes| postcard::from_bytes(bytes.value()))
-        .transpose()
-        .map_err(Fault::Record)
+type Facts = BTreeMap<String, Vec<u8>>;
+
+/// The facts by name, and the entries in order.
+fn rows(transaction: &WriteTransaction) -> Result<(Facts, Vec<Vec<u8>>), Fault> {
+    let (mut facts, mut entries) = (Facts::new(), Vec::new());
+    for row in transaction.open_table(FACTS)?.iter()? {
+        let (name, bytes) = row?;
+        facts.insert(name.value().into(), bytes.value().into());
+    }
+    for row in transaction.open_table(ENTRIES)?.iter()? {
+        entries.push(row?.1.value().into());
+    }
+    Ok((facts, entries))
 }
 
-fn encode(value: &impl Serialize) -> Result<Vec<u8>, Fault> {
-    postcard::to_stdvec(value).map_err(Fault::Record)
+fn read(facts: &Facts, entries: &[Vec<u8>]) -> Result<(NodeId, Contents), Fault> {
+    let mut contents = Contents {
+        fleet: fact(facts, "fleet")?,
+        vote: fact(facts, "vote")?,
+        committed: fact(facts, "committed")?.flatten(),
+        purged: fact(facts, "purged")?,
+        entries: BTreeMap::new(),
+        snapshot: facts.get("snapshot").cloned().map(Bytes::from),
+    };
+    for bytes in entries {
+        let entry: Entry = codec::decode(bytes).map_err(Fault::Record)?;
+        contents.entries.insert(entry.log_id.index, entry);
+    }
+    let id = codec::decode(facts.get("id").map_or(&[], Vec::as_slice)).map_err(Fault::Record)?;
+    Ok((id, contents))
+}
+
+fn fact<T: DeserializeOwned>(facts: &Facts, name: &str) -> Result<Option<T>, Fault> {
+    facts.get(name).map(|bytes| codec::decode(bytes)).transpose().map_err(Fault::Record)
 }
 
 /// Commits whatever is waiting with one sync. While the disk fails, this edge acknowledges nothing.
@@ -200,28 +188,34 @@ fn write_all(database: Database, path: PathBuf, mut queue: mpsc::Receiver<(Write
 
 fn commit(database: &Database, batch: &[(Write, Synced)]) -> Result<(), Fault> {
     let transaction = database.begin_write()?;
-    {
-        let mut facts = transaction.open_table(FACTS)?;
-        let mut entries = transaction.open_table(ENTRIES)?;
-        let mut set = |name: &str, bytes: &[u8]| facts.insert(name, bytes).map(drop);
-        for (write, _) in batch {
-            match write {
-                Write::Fleet(fleet) => set("fleet", &encode(fleet)?)?,
-                Write::Vote(vote) => set("vote", &encode(vote)?)?,
-                Write::Committed(id) => set("committed", &encode(id)?)?,
-                Write::Snapshot(bytes) => set("snapshot", bytes)?,
-                Write::Append(appended) => {
-                    for entry in appended {
-                        entries.insert(entry.log_id.index, &*encode(entry)?)?;
-                    }
+    record(&transaction, batch.iter().map(|(write, _)| write))?;
+    Ok(transaction.commit()?)
+}
+
+fn record<'a>(
+    transaction: &WriteTransaction,
+    writes: impl IntoIterator<Item = &'a Write>,
+) -> Result<(), Fault> {
+    let mut facts = transaction.open_table(FACTS)?;
+    let mut entries = transaction.open_table(ENTRIES)?;
+    let mut set = |name: &str, bytes: &[u8]| facts.insert(name, bytes).map(drop);
+    for write in writes {
+        match write {
+            Write::Fleet(fleet) => set("fleet", &encode(fleet))?,
+            Write::Vote(vote) => set("vote", &encode(vote))?,
+            Write::Committed(id) => set("committed", &encode(id))?,
+            Write::Snapshot(bytes) => set("snapshot", bytes)?,
+            Write::Append(appended) => {
+                for entry in appended {
+                    entries.insert(entry.log_id.index, &*encode(entry))?;
                 }
-                Write::Truncate(from) => entries.retain(|index, _| index < *from)?,
-                Write::Purge(id) => {
-                    set("purged", &encode(id)?)?;
-                    entries.retain(|index, _| index > id.index)?;
-                }
+            }
+            Write::Truncate(from) => entries.retain(|index, _| index < *from)?,
+            Write::Purge(id) => {
+                set("purged", &encode(id))?;
+                entries.retain(|index, _| index > id.index)?;
             }
         }
     }
-    Ok(transaction.commit()?)
+    Ok(())
 }

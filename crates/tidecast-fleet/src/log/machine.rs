@@ -7,18 +7,18 @@ use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use openraft::RaftSnapshotBuilder;
 use openraft::storage::{EntryResponder, RaftStateMachine};
-use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
+use openraft::type_config::alias::{SnapshotMetaOf, StoredMembershipOf};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 
 use super::applied::Applied;
-use super::disk::Write;
+use super::contents::Write;
+use super::snapshot::{self, Snapshot};
 use super::state::State;
 use super::store::LogStore;
 use super::{LogId, Types};
 use crate::clock::Clock;
-
-pub type Snapshot = SnapshotOf<Types, Bytes>;
+use crate::codec::Malformed;
 
 #[derive(Clone)]
 pub struct Machine {
@@ -45,10 +45,11 @@ impl Machine {
     }
 }
 
-/// Describes a snapshot from its first two fields, without decoding the catalogue.
-pub fn snapshot_of(bytes: Bytes) -> io::Result<Snapshot> {
-    let (last_log_id, last_membership) = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
-    Ok(Snapshot { meta: SnapshotMetaOf::<Types> { last_log_id, last_membership }, snapshot: bytes })
+/// Stops raft on this edge. Its lease then runs out, as on any edge that gets no further epoch.
+fn unreadable(cause: Malformed) -> io::Error {
+    io::Error::other(format!(
+        "it holds a change from a later build, so upgrade this edge ({cause})"
+    ))
 }
 
 // Work that grows with the list of revoked consoles is kept off the thread that sends heartbeats.
@@ -69,11 +70,13 @@ impl RaftStateMachine<Types> for Machine {
         let machine = self.clone();
         let outcomes = spawn_blocking(move || {
             let mut state = machine.current();
-            let outcomes: Vec<_> = entries.into_iter().map(|entry| state.apply(entry)).collect();
+            let outcomes: Result<Vec<_>, _> =
+                entries.into_iter().map(|entry| state.apply(entry)).collect();
             machine.set(state);
             outcomes
         });
-        for (outcome, responder) in outcomes.await?.into_iter().zip(responders) {
+        for (outcome, responder) in outcomes.await?.map_err(unreadable)?.into_iter().zip(responders)
+        {
             if let Some(responder) = responder {
                 responder.send(outcome);
             }
@@ -91,9 +94,8 @@ impl RaftStateMachine<Types> for Machine {
         bytes: Bytes,
     ) -> io::Result<()> {
         let encoded = bytes.clone();
-        let state = spawn_blocking(move || postcard::from_bytes(&encoded))
-            .await?
-            .map_err(io::Error::other)?;
+        let state =
+            spawn_blocking(move || snapshot::decode(&encoded)).await?.map_err(unreadable)?;
         let _saving = self.saving.lock().await;
         self.store.write(Write::Snapshot(bytes)).await?;
         self.set(state);
@@ -101,7 +103,13 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        self.store.contents().snapshot.clone().map(snapshot_of).transpose()
+        self.store
+            .contents()
+            .snapshot
+            .clone()
+            .map(snapshot::describe)
+            .transpose()
+            .map_err(unreadable)
     }
 }
 
@@ -111,10 +119,8 @@ impl RaftSnapshotBuilder<Types> for Machine {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let _saving = self.saving.lock().await;
         let state = self.current();
-        let bytes = Bytes::from(
-            spawn_blocking(move || postcard::to_stdvec(&state)).await?.map_err(io::Error::other)?,
-        );
+        let bytes = spawn_blocking(move || snapshot::encode(&state)).await?;
         self.store.write(Write::Snapshot(bytes.clone())).await?;
-        snapshot_of(bytes)
+        snapshot::describe(bytes).map_err(unreadable)
     }
 }

@@ -1,11 +1,15 @@
 //! The replicated log: openraft's types, storage, state machine and network.
 
 pub mod applied;
+pub mod command;
+pub mod contents;
 pub mod disk;
 pub mod machine;
 pub mod network;
+pub mod snapshot;
 pub mod state;
 pub mod store;
+mod version_1;
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -17,9 +21,10 @@ use serde::{Deserialize, Serialize};
 use tidecast_trust::Peer;
 use tidecast_wire::ids::EdgeId;
 
-use self::state::{Command, Outcome};
+use self::command::EncodedCommand;
+use self::state::Outcome;
 
-openraft::declare_raft_types!(pub Types: D = Command, R = Outcome, NodeId = NodeId, Node = Addresses);
+openraft::declare_raft_types!(pub Types: D = EncodedCommand, R = Outcome, NodeId = NodeId, Node = Addresses);
 
 pub type Raft = openraft::Raft<Types, machine::Machine>;
 pub type Entry = alias::EntryOf<Types>;

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 
-use super::machine::Snapshot;
+use super::snapshot::Snapshot;
 use super::store::LogStore;
 use super::{Addresses, DiskId, NodeId, Types, Vote};
 use crate::recovery::Gate;
@@ -31,7 +31,7 @@ pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Serialize, Deserialize)]
 pub enum RaftCall {
     Append(AppendEntriesRequest<Types>),
-    Snapshot(Vote, Vec<u8>),
+    Snapshot(Vote, Bytes),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     Transfer(TransferLeaderRequest<Types>),
@@ -144,7 +144,7 @@ impl RaftNetworkV2<Types> for Client {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         tokio::select! {
-            reply = self.call(RaftCall::Snapshot(vote, snapshot.snapshot.into()), TRANSFER_TIMEOUT) => Ok(reply?),
+            reply = self.call(RaftCall::Snapshot(vote, snapshot.snapshot), TRANSFER_TIMEOUT) => Ok(reply?),
             closed = cancel => Err(closed.into()),
         }
     }

@@ -1,7 +1,6 @@
-//! What the log's entries do to the catalogue. Every command can be applied twice without harm.
+//! What the log's entries do to the catalogue.
 
 use std::collections::BTreeSet;
-use std::fmt;
 use std::sync::Arc;
 
 use openraft::EntryPayload;
@@ -11,9 +10,11 @@ use tidecast_wire::catalogue::{Catalogue, Epoch, MAX_CHANNELS, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::time::FleetTime;
 
+use super::command::Command;
 use super::{Entry, LogId, Membership, Types};
 use crate::Rejection;
 use crate::clock::Era;
+use crate::codec::Malformed;
 
 /// The most titles, withdrawn ones included. Each takes 256 of the 2^24 IPv4 SSM groups.
 pub const MAX_TITLES: usize = 1 << 16;
@@ -21,25 +22,6 @@ pub const MAX_TITLES: usize = 1 << 16;
 pub const MAX_REVOKED: usize = 1 << 20;
 /// The next epoch, the one in use, and the one before it for late repair.
 const EPOCHS_KEPT: usize = 3;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Command {
-    Epoch(Era, Epoch),
-    Publish(Name, Title),
-    Withdraw(Name),
-    Revoke(Vec<ConsoleId>),
-}
-
-impl fmt::Display for Command {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Epoch(_, epoch) => write!(f, "epoch {}", epoch.sequence),
-            Self::Publish(name, _) => write!(f, "publish {name}"),
-            Self::Withdraw(name) => write!(f, "withdraw {name}"),
-            Self::Revoke(consoles) => write!(f, "revoke {} consoles", consoles.len()),
-        }
-    }
-}
 
 pub type Outcome = Result<Place, Rejection>;
 
@@ -53,11 +35,13 @@ pub struct Place {
     pub last_epoch_start: FleetTime,
 }
 
-/// The result of applying a prefix of the log. A snapshot is this, serialised, and is described by
-/// the first two fields.
+/// The result of applying a prefix of the log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct State {
+    // A snapshot keeps these two apart from the rest, where raft can read them cheaply.
+    #[serde(skip)]
     pub applied: Option<LogId>,
+    #[serde(skip)]
     pub membership: StoredMembershipOf<Types>,
     /// Edges that were taken out. Their certificates are still valid, so they are refused by ID.
     pub removed: BTreeSet<EdgeId>,
@@ -66,17 +50,28 @@ pub struct State {
 }
 
 impl State {
-    pub fn apply(&mut self, entry: Entry) -> Outcome {
+    /// Fails, with nothing changed, if the entry holds a command that only a later build can read.
+    pub fn apply(&mut self, entry: Entry) -> Result<Outcome, Malformed> {
+        let done = match entry.payload {
+            EntryPayload::Blank => Ok(()),
+            EntryPayload::Membership(membership) => {
+                self.set_members(entry.log_id, membership);
+                Ok(())
+            }
+            EntryPayload::Normal(command) => self.execute(command.decode()?),
+        };
         self.applied = Some(entry.log_id);
-        match entry.payload {
-            EntryPayload::Blank => {}
-            EntryPayload::Membership(membership) => self.set_members(membership),
-            EntryPayload::Normal(Command::Epoch(era, epoch)) => self.add_epoch(era, epoch),
-            EntryPayload::Normal(Command::Publish(name, title)) => self.publish(name, title)?,
-            EntryPayload::Normal(Command::Withdraw(name)) => self.withdraw(name)?,
-            EntryPayload::Normal(Command::Revoke(consoles)) => self.revoke(consoles)?,
+        Ok(done.map(|()| self.place()))
+    }
+
+    fn execute(&mut self, command: Command) -> Result<(), Rejection> {
+        match command {
+            Command::Epoch(era, epoch) => self.add_epoch(era, epoch),
+            Command::Publish(name, title) => self.publish(name, title)?,
+            Command::Withdraw(name) => self.withdraw(name)?,
+            Command::Revoke(consoles) => self.revoke(consoles)?,
         }
-        Ok(self.place())
+        Ok(())
     }
 
     /// The place of the last applied entry.
@@ -93,13 +88,13 @@ impl State {
         Arc::make_mut(&mut self.catalogue)
     }
 
-    fn set_members(&mut self, membership: Membership) {
+    fn set_members(&mut self, since: LogId, membership: Membership) {
         let voters: BTreeSet<_> = membership.voter_ids().collect();
         let edges = membership.nodes().filter(|(node, _)| voters.contains(node));
         self.edit().edges = edges.map(|(node, addresses)| (node.edge, addresses.console)).collect();
         self.removed.extend(self.membership.nodes().map(|(node, _)| node.edge));
         self.removed.retain(|edge| membership.nodes().all(|(node, _)| node.edge != *edge));
-        self.membership = StoredMembershipOf::<Types>::new(self.applied, membership);
+        self.membership = StoredMembershipOf::<Types>::new(Some(since), membership);
     }
 
     fn add_epoch(&mut self, era: Era, epoch: Epoch) {

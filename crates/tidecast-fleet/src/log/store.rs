@@ -9,7 +9,8 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use tokio::sync::{mpsc, oneshot};
 
-use super::disk::{Contents, Synced, Write};
+use super::contents::{Contents, Write};
+use super::disk::Synced;
 use super::{Entry, FleetId, LogId, Types, Vote};
 
 #[derive(Clone)]
@@ -55,20 +56,7 @@ impl LogStore {
             .map_err(|_| closed())?;
         // Under one lock, so that memory and disk see the same order.
         let mut contents = self.contents();
-        match write.clone() {
-            Write::Fleet(fleet) => contents.fleet = Some(fleet),
-            Write::Vote(vote) => contents.vote = Some(vote),
-            Write::Committed(id) => contents.committed = id,
-            Write::Snapshot(bytes) => contents.snapshot = Some(bytes),
-            Write::Append(entries) => {
-                contents.entries.extend(entries.into_iter().map(|e| (e.log_id.index, e)))
-            }
-            Write::Truncate(from) => contents.entries.retain(|index, _| *index < from),
-            Write::Purge(id) => {
-                contents.purged = Some(id);
-                contents.entries.retain(|index, _| *index > id.index);
-            }
-        }
+        contents.apply(write.clone());
         slot.send((write, synced));
         Ok(())
     }

@@ -7,4 +7,5 @@ mod disks;
 mod members;
 mod outages;
 mod relay;
+mod upgrades;
 mod working;

@@ -22,6 +22,9 @@ const DATAGRAM_QUEUE: usize = 1024;
 /// Streams that may wait to be served. Later ones wait in QUIC, which holds their openers back.
 const STREAM_QUEUE: usize = 256;
 
+/// The bytes that open a bulk stream.
+const MAX_SERVICE_NAME: usize = 64;
+
 /// A request on a control connection, from the edge that the certificate names.
 pub struct Call {
     pub from: EdgeId,
@@ -105,7 +108,7 @@ impl Listener {
         send: SendStream,
         mut receive: RecvStream,
     ) -> Option<()> {
-        let service = rpc::receive_within(&mut receive, 1).await.ok()?;
+        let service = rpc::receive_within(&mut receive, MAX_SERVICE_NAME).await.ok()?;
         if let Role::Edge(edge) = role
             && !(service == Service::Objects && self.mesh.includes(edge))
         {

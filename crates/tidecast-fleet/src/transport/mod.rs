@@ -8,7 +8,7 @@ mod datagram;
 mod link;
 mod listener;
 mod mesh;
-mod quic;
+pub(crate) mod quic;
 
 use bytes::Bytes;
 use quinn::{Connection, RecvStream, SendStream};

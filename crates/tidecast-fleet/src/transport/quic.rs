@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{
-    ClientConfig, Connection, ConnectionId, Endpoint, EndpointConfig, Incoming, MtuDiscoveryConfig,
-    ServerConfig, TokioRuntime, TransportConfig,
+    ClientConfig, Connection, ConnectionError, ConnectionId, Endpoint, EndpointConfig, Incoming,
+    MtuDiscoveryConfig, ServerConfig, TokioRuntime, TransportConfig, TransportErrorCode,
 };
 use rustix::net::sockopt;
+use rustls::AlertDescription;
 use tidecast_trust::edge_server_name;
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{sleep, timeout};
@@ -69,8 +70,8 @@ impl Kind {
 
     fn alpn(self) -> Vec<Vec<u8>> {
         vec![match self {
-            Self::Control => b"tidecast-fleet/1".to_vec(),
-            Self::Bulk => b"tidecast-bulk/1".to_vec(),
+            Self::Control => b"tidecast-fleet/2".to_vec(),
+            Self::Bulk => b"tidecast-bulk/2".to_vec(),
         }]
     }
 
@@ -151,8 +152,18 @@ impl Dialler {
                         source: io::Error::other(error),
                     })?;
             if let Ok(outcome) = timeout(period, connecting).await {
-                return Ok(outcome?);
+                return outcome.map_err(|error| self.explain(error));
             }
+        }
+    }
+
+    fn explain(&self, error: ConnectionError) -> Error {
+        let other_alpn = TransportErrorCode::crypto(AlertDescription::NoApplicationProtocol.into());
+        match error {
+            ConnectionError::ConnectionClosed(close) if close.error_code == other_alpn => {
+                Error::Version(self.edge)
+            }
+            other => other.into(),
         }
     }
 

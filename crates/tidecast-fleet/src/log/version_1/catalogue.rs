@@ -1,0 +1,51 @@
+//! Turning version 1's titles and epochs into today's. Every edge must get the same result.
+
+use std::sync::Arc;
+
+use tidecast_wire::catalogue::{Catalogue, Epoch, Stripe, Title};
+use tidecast_wire::ids::{EdgeId, Name, ObjectId};
+use tidecast_wire::layout::Layout;
+use tidecast_wire::secret::Secret;
+use tidecast_wire::time::FleetTime;
+
+use super::{Failure, types as old};
+
+pub fn catalogue(state: old::State) -> Result<Catalogue, Failure> {
+    let mut catalogue = Catalogue {
+        edges: state.edges.into_iter().map(|(edge, address)| (EdgeId(edge), address)).collect(),
+        epochs: state.epochs.into_iter().map(epoch).collect(),
+        revoked: Arc::new(names(state.revoked)?),
+        ..Catalogue::default()
+    };
+    for (name, old) in state.titles {
+        catalogue.titles.insert(name.try_into()?, Arc::new(title(old)?));
+    }
+    Ok(catalogue)
+}
+
+pub fn title(old: old::Title) -> Result<Title, Failure> {
+    let stripe = |old::Stripe { first_block, blocks, rate_bps, tier }| Stripe {
+        first_block,
+        blocks,
+        rate_bps,
+        tier,
+    };
+    Ok(Title {
+        number: old.number,
+        layout: Layout::new(ObjectId(old.object), old.length, old.block_log2)?,
+        stripes: old.stripes.into_iter().map(stripe).collect(),
+        incarnation: Secret::new(old.incarnation),
+        reference: old.reference,
+        senders: old.senders.into_iter().map(EdgeId).collect(),
+        release_at: old.release_at,
+        withdrawn: old.withdrawn,
+    })
+}
+
+pub fn epoch(old::Epoch { sequence, start, end, secret }: old::Epoch) -> Epoch {
+    Epoch { sequence, start: FleetTime(start), end: FleetTime(end), secret: Secret::new(secret) }
+}
+
+pub fn names<C: FromIterator<Name>>(names: Vec<String>) -> Result<C, Failure> {
+    Ok(names.into_iter().map(Name::try_from).collect::<Result<_, _>>()?)
+}

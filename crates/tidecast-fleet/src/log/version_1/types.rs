@@ -1,0 +1,86 @@
+//! The records of format version 1, in postcard. Their layout is fixed: never edit these types.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::Deserialize;
+
+/// An edge and its disk.
+pub type NodeId = (u16, u64);
+/// A term and a node.
+pub type LeaderId = (u64, NodeId);
+/// A leader and an index.
+pub type LogId = (LeaderId, u64);
+/// A leader, and whether a majority has granted the vote.
+pub type Vote = (LeaderId, bool);
+
+#[derive(Deserialize)]
+pub struct Entry {
+    pub log_id: LogId,
+    pub payload: Payload,
+}
+
+#[derive(Deserialize)]
+pub enum Payload {
+    Blank,
+    Normal(Command),
+    Membership(Membership),
+}
+
+#[derive(Deserialize)]
+pub enum Command {
+    Epoch(u64, Epoch),
+    Publish(String, Title),
+    Withdraw(String),
+    Revoke(Vec<String>),
+}
+
+#[derive(Deserialize)]
+pub struct Membership {
+    pub configs: Vec<BTreeSet<NodeId>>,
+    /// The peer address and the console address.
+    pub nodes: BTreeMap<NodeId, (SocketAddr, SocketAddr)>,
+}
+
+#[derive(Deserialize)]
+pub struct State {
+    pub applied: Option<LogId>,
+    pub membership: (Option<LogId>, Membership),
+    pub removed: BTreeSet<u16>,
+    pub era: u64,
+    pub edges: BTreeMap<u16, SocketAddr>,
+    pub titles: BTreeMap<String, Title>,
+    pub epochs: Vec<Epoch>,
+    pub revoked: Vec<String>,
+}
+
+#[derive(Clone, Deserialize)]
+pub struct Title {
+    pub number: u32,
+    pub object: [u8; 32],
+    pub length: u64,
+    pub block_log2: u8,
+    pub stripes: Vec<Stripe>,
+    pub incarnation: [u8; 32],
+    pub reference: [u8; 32],
+    pub senders: Vec<u16>,
+    pub release_at: Option<u64>,
+    pub withdrawn: bool,
+}
+
+#[derive(Clone, Deserialize)]
+pub struct Stripe {
+    pub first_block: u32,
+    pub blocks: u32,
+    pub rate_bps: u64,
+    pub tier: u8,
+}
+
+#[derive(Deserialize)]
+pub struct Epoch {
+    pub sequence: u64,
+    pub start: Duration,
+    pub end: Duration,
+    pub secret: [u8; 32],
+}
