@@ -76,6 +76,11 @@ impl ProvenBlock {
         &self.0.coded[..self.0.layout.block_len(self.0.index)]
     }
 
+    /// Its sibling at each level of the tree.
+    pub fn proof(&self) -> &[Node] {
+        self.0.coded[self.data().len()..][..self.0.layout.proof_len()].as_chunks().0
+    }
+
     /// All its source symbols.
     pub fn coded(&self) -> &[u8] {
         &self.0.coded
@@ -168,23 +173,39 @@ fn check(layout: &Layout, index: BlockIndex, coded: &[u8]) -> Result<(), ProofEr
     if padding.iter().any(|&byte| byte != 0) {
         return Err(ProofError::Padding);
     }
-    if climb(layout, index, data, proof.as_chunks().0)? != layout.object() {
-        return Err(ProofError::Mismatch);
-    }
-    Ok(())
+    check_leaf(layout, index, leaf_hash(layout, index, data), proof.as_chunks().0)
 }
 
-/// The root that a block and its proof lead to.
+/// The leaf for a block's bytes. For an object of one block, that is the object's hash.
+pub fn leaf_hash(layout: &Layout, index: BlockIndex, data: &[u8]) -> Node {
+    match layout.blocks() {
+        1 => lone_block_hash(data).0,
+        _ => block_hash(layout.block_range(index).start, data),
+    }
+}
+
+/// Checks that a block's [`leaf_hash`] and its proof lead to the object's hash.
+pub fn check_leaf(
+    layout: &Layout,
+    index: BlockIndex,
+    leaf: Node,
+    proof: &[Node],
+) -> Result<(), ProofError> {
+    if climb(layout, index, leaf, proof)? == layout.object() {
+        Ok(())
+    } else {
+        Err(ProofError::Mismatch)
+    }
+}
+
+/// The root that a leaf and its proof lead to.
 fn climb(
     layout: &Layout,
     index: BlockIndex,
-    data: &[u8],
+    mut node: Node,
     proof: &[Node],
 ) -> Result<ObjectId, ProofError> {
-    let Some((top_sibling, siblings)) = proof.split_last() else {
-        return Ok(lone_block_hash(data));
-    };
-    let mut node = block_hash(layout.block_range(index).start, data);
+    let Some((top_sibling, siblings)) = proof.split_last() else { return Ok(ObjectId(node)) };
     let (mut position, mut last) = (index, layout.blocks() - 1);
     for sibling in siblings {
         if position % 2 == 1 {
