@@ -1,15 +1,16 @@
 //! Runs one download on the calling thread.
 
 use std::io;
+use std::net::{IpAddr, SocketAddr};
 
 use tidecast_net::{Socket, now};
-use tidecast_receiver::{self as console, Output, Settings};
+use tidecast_receiver::{Client, Config, Failure, Output};
+use tidecast_trust::FLEET_SERVER_NAME;
+use tidecast_wire::message::ALPN;
 
-use crate::edge_link::EdgeLink;
 use crate::intake::Intake;
 use crate::{
-    ConsoleProfile, Control, Event, Layout, Name, Progress, ProvenBlock, Refusal, Sink, SinkError,
-    TimeSpent,
+    ConsoleProfile, Control, Event, Layout, Name, Progress, Refusal, Sink, SinkError, TimeSpent,
 };
 
 /// What to download, and as whom.
@@ -28,6 +29,7 @@ pub struct Options {
 pub struct Download {
     options: Options,
     control: Control,
+    reveal_channel_keys: bool,
 }
 
 /// A finished download.
@@ -59,6 +61,9 @@ pub enum Error {
     /// The edges do not have certificates from the profile's authority.
     #[error("the edges are not the profile's fleet: {0}")]
     Untrusted(String),
+    /// The edges speak another major version of the protocol.
+    #[error("the edges don't speak {}: update this console or the edges", ALPN.escape_ascii())]
+    Incompatible,
     /// The console's socket failed.
     #[error("the network can't be used: {0}")]
     Network(#[from] io::Error),
@@ -67,7 +72,12 @@ pub enum Error {
 impl Download {
     /// A download that has not started.
     pub fn new(options: Options) -> Self {
-        Self { options, control: Control::default() }
+        Self { options, control: Control::default(), reveal_channel_keys: true }
+    }
+
+    /// Asks for [`Event::Key`], which has the secrets that a channel's members share. It is for audits.
+    pub fn reveal_channel_keys(self) -> Self {
+        Self { reveal_channel_keys: true, ..self }
     }
 
     /// A handle for other threads.
@@ -82,65 +92,72 @@ impl Download {
         let mut socket =
             Socket::console(&profile.network, *profile.edges.first().ok_or_else(no_edges)?)?;
         self.control.attach(socket.waker());
-        let settings = Settings { token, name, multicast, seed: rand::random() };
-        let mut running = Running {
-            download: console::Download::new(now(), settings),
-            edge: EdgeLink::new(&profile),
-            layout: None,
-            sink,
-            events,
+        let config = Config {
+            tls: profile.tls(),
+            server_name: FLEET_SERVER_NAME.to_owned(),
+            edges: profile.edges,
+            token,
+            name,
+            multicast,
+            reveal_channel_keys: self.reveal_channel_keys,
+            seed: rand::random(),
         };
-        let outcome = running.until_complete(&mut socket, &self.control, profile.edges.len());
-        let Running { download, edge, sink, .. } = running;
-        edge.close(&mut socket);
+        let client = Client::new(now(), config);
+        let (memberships, buffer, outcome) = Default::default();
+        let mut driver = Driver { client, sink, events, memberships, buffer, outcome };
+        let outcome = driver.run(&mut socket, &self.control);
+        driver.client.close(now());
+        driver.transmit(&mut socket);
+        socket.flush();
         drop(socket);
-        self.control.exchange(download.progress());
+        let Driver { client, sink, .. } = driver;
+        self.control.exchange(client.progress());
         let layout = outcome?;
         sink.finish()?;
-        let (progress, time) = (download.progress(), download.time_spent());
-        Ok(Summary { layout, progress, time, dropped_packets: download.dropped_packets() })
+        let (progress, time) = (client.progress(), client.time_spent());
+        Ok(Summary { layout, progress, time, dropped_packets: client.dropped_packets() })
     }
 }
 
-struct Running<'a> {
-    download: console::Download,
-    edge: EdgeLink,
-    layout: Option<Layout>,
-    sink: &'a mut dyn Sink,
-    events: &'a mut dyn FnMut(Event),
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Refused(reason) => Self::Refused(reason),
+            Failure::Untrusted(why) => Self::Untrusted(why),
+            Failure::Incompatible => Self::Incompatible,
+        }
+    }
 }
 
-impl Running<'_> {
-    fn until_complete(
-        &mut self,
-        socket: &mut Socket,
-        control: &Control,
-        edges: usize,
-    ) -> Result<Layout, Error> {
+/// Connects a [`Client`] to its socket, its sink and the application.
+struct Driver<'a> {
+    client: Client,
+    sink: &'a mut dyn Sink,
+    events: &'a mut dyn FnMut(Event),
+    /// Groups to join for these sources, or to leave, once the socket is not being read.
+    memberships: Vec<(SocketAddr, Option<Vec<IpAddr>>)>,
+    buffer: Vec<u8>,
+    outcome: Option<Result<Layout, Error>>,
+}
+
+impl Driver<'_> {
+    fn run(&mut self, socket: &mut Socket, control: &Control) -> Result<Layout, Error> {
         let mut intake = Intake::default();
         loop {
-            let wishes = control.exchange(self.download.progress());
+            let wishes = control.exchange(self.client.progress());
             if wishes.cancelled {
                 return Err(Error::Cancelled);
             }
-            self.download.restrain(wishes.cap_bps, wishes.paused);
-            self.edge.listen(now(), &mut self.download, self.events);
-            if let Some(why) = self.edge.distrust(edges) {
-                return Err(Error::Untrusted(why.to_owned()));
+            self.client.restrain(wishes.cap_bps, wishes.paused);
+            self.client.handle_timeout(now());
+            self.take_outputs();
+            self.change_memberships(socket);
+            self.transmit(socket);
+            if let Some(outcome) = self.outcome.take() {
+                return outcome;
             }
-            self.obey(socket)?;
-            if let Some(layout) = self.layout.filter(|_| self.download.is_complete()) {
-                self.download.leave_channels(now());
-                self.obey(socket)?;
-                self.edge.transmit(now(), &mut self.download, socket);
-                return Ok(layout);
-            }
-            let due = self.download.run(now());
-            self.obey(socket)?;
-            let timer = self.edge.transmit(now(), &mut self.download, socket);
-            let mut stored = Ok(());
-            let deadline = timer.map_or(due, |timer| timer.min(due));
-            let Progress { unicast_bytes, multicast_bytes, .. } = self.download.progress();
+            let deadline = self.client.poll_timeout();
+            let Progress { unicast_bytes, multicast_bytes, .. } = self.client.progress();
             let streamed =
                 unicast_bytes + if socket.batches_multicast() { 0 } else { multicast_bytes };
             if let Some(until) = intake.gather_until(now(), streamed) {
@@ -149,57 +166,62 @@ impl Running<'_> {
             socket.receive(deadline, &mut |datagram| {
                 intake.note(datagram.bytes.len());
                 if datagram.multicast {
+                    self.client.handle_multicast(datagram.arrived, datagram.bytes);
                     // A block goes on at once, while it is in cache and its buffer can serve the next.
-                    self.download.hear_channel(datagram.arrived, datagram.bytes);
-                    if stored.is_ok()
-                        && let Some(block) = self.download.take_block()
-                    {
-                        stored = self.store(block);
-                    }
+                    self.take_outputs();
                 } else {
-                    self.download.note_unicast(datagram.arrived, datagram.bytes.len());
-                    self.edge.take_datagram(&datagram);
+                    self.client.handle_unicast(datagram.arrived, datagram.from, datagram.bytes);
                 }
             })?;
-            stored?;
         }
     }
 
-    fn store(&mut self, block: ProvenBlock) -> Result<(), SinkError> {
-        self.sink.write(block.layout().block_range(block.index()).start, &block)?;
-        self.download.recycle(block);
-        Ok(())
-    }
-
-    fn obey(&mut self, socket: &mut Socket) -> Result<(), Error> {
-        while let Some(output) = self.download.poll() {
-            match output {
-                Output::Send(message) => self.edge.tell(now(), &message),
-                Output::Join(group, sources) => {
-                    // To the download, this is a join that delivers nothing, so unicast takes over.
-                    if let Err(error) = socket.join(group, &sources) {
-                        tracing::debug!(%group, %error, "can't join a group");
-                    }
-                }
-                Output::Leave(group) => socket.leave(group),
-                Output::Opened(layout) => {
-                    self.download.resume(self.sink.open(&layout)?);
-                    self.layout = Some(layout);
-                }
-                Output::Block(block) => self.store(block)?,
-                Output::Event(event) => {
-                    match event {
-                        Event::Progress(_) => self.edge.dialer.served(),
-                        Event::Key { .. } => {}
-                        _ => tracing::debug!(?event),
-                    }
-                    (self.events)(event);
-                }
-                Output::Edges(edges) => self.edge.dialer.learn(&edges),
-                Output::HangUp(retry_after) => self.edge.hang_up(now(), retry_after),
-                Output::Refused(reason) => return Err(Error::Refused(reason)),
+    fn take_outputs(&mut self) {
+        while self.outcome.is_none()
+            && let Some(output) = self.client.poll_output()
+        {
+            if let Err(error) = self.obey(output) {
+                self.outcome = Some(Err(error));
             }
         }
+    }
+
+    fn obey(&mut self, output: Output) -> Result<(), Error> {
+        match output {
+            Output::Join(group, sources) => self.memberships.push((group, Some(sources))),
+            Output::Leave(group) => self.memberships.push((group, None)),
+            Output::Opened(layout) => self.client.resume(self.sink.open(&layout)?),
+            Output::Block(block) => {
+                self.sink.write(block.layout().block_range(block.index()).start, &block)?;
+                self.client.recycle(block);
+            }
+            Output::Event(event) => {
+                if !matches!(event, Event::Progress(_) | Event::Key { .. }) {
+                    tracing::debug!(?event);
+                }
+                (self.events)(event);
+            }
+            Output::Finished(result) => self.outcome = Some(Ok(result?)),
+        }
         Ok(())
+    }
+
+    fn change_memberships(&mut self, socket: &mut Socket) {
+        for (group, sources) in self.memberships.drain(..) {
+            let Some(sources) = sources else {
+                socket.leave(group);
+                continue;
+            };
+            // To the client, this is a join that delivers nothing, so unicast takes over.
+            if let Err(error) = socket.join(group, &sources) {
+                tracing::debug!(%group, %error, "can't join a group");
+            }
+        }
+    }
+
+    fn transmit(&mut self, socket: &mut Socket) {
+        while let Some(transmit) = self.client.poll_transmit(now(), &mut self.buffer) {
+            socket.send(transmit.to, &self.buffer, transmit.segment_size);
+        }
     }
 }

@@ -2,7 +2,6 @@
 
 mod control;
 mod download;
-mod edge_link;
 mod file_sink;
 mod intake;
 mod sink;

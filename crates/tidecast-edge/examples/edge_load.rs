@@ -17,7 +17,7 @@ use std::{env, fs, thread};
 use tidecast_console::{BlockSet, Download, Layout, Options, ProvenBlock, Sink, SinkError};
 use tidecast_edge::admin::{Client, PublishOptions};
 use tidecast_net::{Network, Socket, now};
-use tidecast_quic::{Arrival, Link, LinkEvent, Port, client_config};
+use tidecast_quic::{Arrival, Connection, ConnectionEvent, Endpoint};
 use tidecast_trust::{EdgeConfig, EdgeSpec, FLEET_SERVER_NAME, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::{EPOCH_LENGTH, Provider};
 use tidecast_wire::frame::{self, Frame};
@@ -153,21 +153,21 @@ impl Sink for Discard {
 
 fn members(edge: &Edge, count: usize) -> Outcome<()> {
     let profile = edge.fleet.console_profile();
-    let (config, server) = (client_config(profile.tls()), (edge.address, FLEET_SERVER_NAME));
+    let endpoint = Endpoint::console(profile.tls(), FLEET_SERVER_NAME, rand::random());
     let socket = Socket::console(&profile.network, edge.address)?;
-    let mut crowd = Crowd { socket, port: Port::console(), members: Vec::new(), reports: 0 };
+    let mut crowd = Crowd { socket, endpoint, members: Vec::new(), reports: 0 };
     let (cpu_before, kib_before, began) = (edge.cpu()?, edge.resident_kib()?, Instant::now());
     for console in 0..count {
         crowd.run_until(began, Duration::from_secs_f64(console as f64 / ARRIVALS_A_SECOND))?;
-        let mut link = crowd.port.connect(Instant::now(), &config, server)?;
+        let mut connection = crowd.endpoint.connect(now(), edge.address)?;
         let hello = Request::Hello {
             token: edge.token(console)?,
             name: edge.title.clone(),
             wants_probe: true,
         };
-        link.tell(&ToEdge::Own(hello));
-        crowd.port.transmit(Instant::now(), &mut link, &mut crowd.socket);
-        crowd.members.push(StandIn { link, channels: Vec::new() });
+        connection.send(&ToEdge::Own(hello));
+        transmit(&mut crowd.endpoint, &mut connection, &mut crowd.socket);
+        crowd.members.push(StandIn { connection, channels: Vec::new() });
     }
     let arrivals = began.elapsed();
     crowd.run_until(began, arrivals + REPORT_INTERVAL)?;
@@ -187,10 +187,10 @@ fn members(edge: &Edge, count: usize) -> Outcome<()> {
     Ok(())
 }
 
-/// Stand-ins on one socket, each at the index of its link's handle.
+/// Stand-ins on one socket, each at the index of its connection's handle.
 struct Crowd {
     socket: Socket,
-    port: Port,
+    endpoint: Endpoint,
     members: Vec<StandIn>,
     /// Turns to report that have gone by, of [`TURNS`] in each interval.
     reports: usize,
@@ -202,12 +202,12 @@ impl Crowd {
     fn run_until(&mut self, began: Instant, elapsed: Duration) -> Outcome<()> {
         let turn = REPORT_INTERVAL / TURNS as u32;
         loop {
-            let Self { socket, port, members, reports } = self;
+            let Self { socket, endpoint, members, reports } = self;
             let mut touched = Vec::new();
             socket.receive(now() + turn / 2, &mut |datagram| {
-                let arrival = port.sort(Instant::now(), datagram.from, datagram.bytes);
-                if let Arrival::ForLink(handle, event) = arrival {
-                    Port::deliver(&mut members[handle.0].link, event);
+                let arrival = endpoint.handle(now(), datagram.from, datagram.bytes);
+                if let Arrival::ForConnection(handle, event) = arrival {
+                    endpoint.deliver(&mut members[handle.0].connection, event);
                     touched.push(handle.0);
                 }
             })?;
@@ -220,7 +220,7 @@ impl Crowd {
             }
             for index in touched {
                 members[index].listen()?;
-                port.transmit(Instant::now(), &mut members[index].link, socket);
+                transmit(endpoint, &mut members[index].connection, socket);
             }
             if began.elapsed() >= elapsed {
                 return Ok(());
@@ -229,8 +229,15 @@ impl Crowd {
     }
 }
 
+fn transmit(endpoint: &mut Endpoint, connection: &mut Connection, socket: &mut Socket) {
+    let mut buffer = Vec::new();
+    while let Some(transmit) = endpoint.transmit(now(), connection, &mut buffer) {
+        socket.send(transmit.to, &buffer, transmit.segment_size);
+    }
+}
+
 struct StandIn {
-    link: Link,
+    connection: Connection,
     channels: Vec<ChannelId>,
 }
 
@@ -238,38 +245,40 @@ impl StandIn {
     fn report(&mut self) {
         for &channel in &self.channels {
             let ack = frame::Ack { channel, delay: Duration::ZERO, ranges: vec![0..=255] };
-            self.link.tell(&ToEdge::Draft(Frame::Ack(ack)));
+            self.connection.send(&ToEdge::Draft(Frame::Ack(ack)));
         }
         let report = Report { losses: vec![9, 1], ..Report::default() };
         if !self.channels.is_empty() {
-            self.link.tell(&ToEdge::Own(Request::Report(report)));
+            self.connection.send(&ToEdge::Own(Request::Report(report)));
         }
     }
 
     fn listen(&mut self) -> Outcome<()> {
         let mut replies = Vec::new();
-        while let Some(event) = self.link.poll() {
+        while let Some(event) = self.connection.poll() {
             match event {
-                LinkEvent::Connected => {}
-                LinkEvent::Readable => self.link.receive(&mut |message| match message {
-                    Message::Own(Notice::Offer(_)) => {
-                        replies.extend((0..CHANNELS_HELD).map(Request::Join));
-                    }
-                    Message::Own(Notice::Epoch { sequence, .. }) => {
-                        replies.push(Request::HasKeys(sequence));
-                    }
-                    Message::Draft(Frame::Join(join)) => self.channels.push(join.channel),
-                    Message::Draft(Frame::Leave(_)) | Message::Own(Notice::Refused { .. }) => {
-                        self.channels.clear();
-                    }
-                    _ => {}
-                })?,
+                ConnectionEvent::Connected => {}
+                ConnectionEvent::Readable => {
+                    self.connection.receive(&mut |message| match message {
+                        Message::Own(Notice::Offer(_)) => {
+                            replies.extend((0..CHANNELS_HELD).map(Request::Join));
+                        }
+                        Message::Own(Notice::Epoch { sequence, .. }) => {
+                            replies.push(Request::HasKeys(sequence));
+                        }
+                        Message::Draft(Frame::Join(join)) => self.channels.push(join.channel),
+                        Message::Draft(Frame::Leave(_)) | Message::Own(Notice::Refused { .. }) => {
+                            self.channels.clear();
+                        }
+                        _ => {}
+                    })?
+                }
                 // The count of members that is printed shows any that were lost.
                 _ => self.channels.clear(),
             }
         }
         for reply in replies {
-            self.link.tell(&ToEdge::Own(reply));
+            self.connection.send(&ToEdge::Own(reply));
         }
         Ok(())
     }

@@ -3,22 +3,23 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::SystemTime;
 
 use tidecast_fleet::Fleet;
-use tidecast_quic::Link;
+use tidecast_quic::Connection;
 use tidecast_sender::{Lines, SessionId};
 use tidecast_trust::TokenVerifier;
 use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::message::ToConsole;
 use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::time::Time;
 
 pub(crate) struct ConnectionTable {
     jacks: Vec<Option<Box<Jack>>>,
     /// Session ids with something to read or send.
     touched: Vec<SessionId>,
     /// Entries that are not their jack's `timer` or `later_timer` are stale.
-    timers: BinaryHeap<Reverse<(Instant, SessionId)>>,
+    timers: BinaryHeap<Reverse<(Time, SessionId)>>,
     verifier: TokenVerifier,
     fleet: Fleet,
     /// Bytes of control messages that the session table has not yet been charged for.
@@ -26,14 +27,14 @@ pub(crate) struct ConnectionTable {
 }
 
 pub(crate) struct Jack {
-    pub link: Link,
+    pub link: Connection,
     pub handshaking: bool,
     pub closing: bool,
     touched: bool,
-    timer: Option<Instant>,
+    timer: Option<Time>,
     /// The timer that `timer` went ahead of. It is mostly the idle timeout, which would otherwise
     /// be queued again after every acknowledgement.
-    later_timer: Option<Instant>,
+    later_timer: Option<Time>,
 }
 
 impl ConnectionTable {
@@ -48,7 +49,7 @@ impl ConnectionTable {
         }
     }
 
-    pub fn plug(&mut self, link: Link) -> SessionId {
+    pub fn plug(&mut self, link: Connection) -> SessionId {
         let session_id = link.handle().0;
         if self.jacks.len() <= session_id {
             self.jacks.resize_with(session_id + 1, || None);
@@ -101,7 +102,7 @@ impl ConnectionTable {
     }
 
     /// Touches the session IDs whose timers have run out.
-    pub fn ring_timers(&mut self, now: Instant) {
+    pub fn ring_timers(&mut self, now: Time) {
         while let Some(&Reverse((due, session_id))) =
             self.timers.peek().filter(|next| next.0.0 <= now)
         {
@@ -116,14 +117,14 @@ impl ConnectionTable {
         }
     }
 
-    pub fn next_timer(&self) -> Option<Instant> {
+    pub fn next_timer(&self) -> Option<Time> {
         self.timers.peek().map(|next| next.0.0)
     }
 }
 
 impl Lines for ConnectionTable {
     fn tell(&mut self, session_id: SessionId, message: &ToConsole<'_>) {
-        self.control_bytes += self.touch(session_id).map_or(0, |jack| jack.link.tell(message));
+        self.control_bytes += self.touch(session_id).map_or(0, |jack| jack.link.send(message));
     }
 
     fn has_room(&mut self, session_id: SessionId) -> bool {
@@ -141,7 +142,7 @@ impl Lines for ConnectionTable {
         whole: Option<&Arc<ProvenBlock>>,
     ) {
         if let Some(jack) = self.touch(session_id) {
-            jack.link.supply(message, whole);
+            jack.link.send_data(message, whole);
         }
     }
 

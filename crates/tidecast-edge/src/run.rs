@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidecast_fleet::Fleet;
 use tidecast_net::Socket;
-use tidecast_quic::{Port, server_config};
+use tidecast_quic::Endpoint;
 use tidecast_sender::{ChannelSender, Limits, SharedState};
 use tidecast_store::Store;
 use tidecast_trust::EdgeConfig;
@@ -129,13 +129,13 @@ type Thread = JoinHandle<io::Result<()>>;
 
 fn start_shards(config: &EdgeConfig, context: &Context) -> Result<Vec<Thread>, Error> {
     let (address, count) = (config.console_address, shards(config));
-    let quic = Arc::new(server_config(config.console_tls()?));
+    let tls = config.console_tls()?;
     let sockets = Socket::edge(&config.network, address, count)
         .map_err(cannot(format!("listen for consoles on {address}")))?;
     let (queues, strays): (Vec<_>, Vec<_>) = (0..count).map(|_| mpsc::sync_channel(STRAYS)).unzip();
     let siblings: Vec<_> = queues.into_iter().zip(sockets.iter().map(Socket::waker)).collect();
     let start = |(index, (socket, strays))| {
-        let port = Port::edge(quic.clone(), index, count);
+        let port = Endpoint::edge(tls.clone(), index, count, rand::random());
         let lines = ConnectionTable::new(config.token_verifier(), context.fleet.clone());
         let shard = Shard::new(context.clone(), index, siblings.clone(), port, lines);
         spawn(format!("shard-{index}"), move || shard.run(socket, &strays))

@@ -3,11 +3,11 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, SyncSender};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use tidecast_net::{Socket, Waker, now};
-use tidecast_quic::{Arrival, Incoming, LinkEvent, Port, shard_of};
+use tidecast_quic::{Arrival, ConnectionEvent, Endpoint, Incoming, shard_of};
 use tidecast_sender::{SessionId, SessionTable};
 use tidecast_wire::message::{Message, Request};
 use tidecast_wire::pacer::Pacer;
@@ -40,11 +40,12 @@ pub(crate) struct Shard {
     index: usize,
     /// Every shard's queue of strays, and the waker of its socket.
     siblings: Vec<(SyncSender<Stray>, Waker)>,
-    port: Port,
+    port: Endpoint,
     session_table: SessionTable,
     lines: ConnectionTable,
     block_cache: BlockCache,
     view: View,
+    buffer: Vec<u8>,
     handshakes: usize,
     refusals: Pacer,
     /// The clock and this thread's CPU time when its load was last taken.
@@ -56,7 +57,7 @@ impl Shard {
         context: Context,
         index: usize,
         siblings: Vec<(SyncSender<Stray>, Waker)>,
-        port: Port,
+        port: Endpoint,
         lines: ConnectionTable,
     ) -> Self {
         Self {
@@ -72,6 +73,7 @@ impl Shard {
             siblings,
             port,
             lines,
+            buffer: Vec::new(),
             handshakes: 0,
             refusals: Pacer::default(),
             load_from: (now(), Duration::ZERO),
@@ -82,9 +84,9 @@ impl Shard {
         let mut last_began = now();
         while !self.context.is_stopping() {
             for (from, datagram) in strays.try_iter() {
-                self.take_datagram(Instant::now(), from, &datagram);
+                self.take_datagram(now(), from, &datagram);
             }
-            self.lines.ring_timers(Instant::now());
+            self.lines.ring_timers(now());
             self.attend(&mut socket);
             let moment = self.view.moment();
             self.session_table
@@ -94,12 +96,13 @@ impl Shard {
                 self.session_table.run(moment, &mut self.block_cache, &mut self.lines),
             );
             self.attend(&mut socket);
-            self.port.send_answers(&mut socket);
+            while let Some(sent) = self.port.poll_transmit(&mut self.buffer) {
+                socket.send(sent.to, &self.buffer, sent.segment_size);
+            }
 
-            let (now, instant) = (now(), Instant::now());
+            let now = now();
             self.take_load(now);
-            let timer =
-                self.lines.next_timer().map_or(due, |timer| now + (timer - instant)).min(due);
+            let timer = self.lines.next_timer().unwrap_or(due).min(due);
             let earliest = if due > began { began + WAKE_INTERVAL } else { began };
             // On a quiet shard, nothing would gather, and the pause would only add a wake.
             if began - std::mem::replace(&mut last_began, began) < 2 * WAKE_INTERVAL {
@@ -107,27 +110,27 @@ impl Shard {
             }
             let mut woke = None;
             socket.receive(timer.max(earliest), &mut |datagram| {
-                let woke = *woke.get_or_insert_with(Instant::now);
+                let woke = *woke.get_or_insert_with(tidecast_net::now);
                 self.take_datagram(woke, datagram.from, datagram.bytes);
             })?;
         }
         Ok(())
     }
 
-    fn take_datagram(&mut self, instant: Instant, from: SocketAddr, datagram: &[u8]) {
+    fn take_datagram(&mut self, instant: Time, from: SocketAddr, datagram: &[u8]) {
         let dropped = match shard_of(datagram, self.siblings.len()) {
             Some(owner) if owner != self.index => {
                 let (queue, waker) = &self.siblings[owner];
                 queue.try_send((from, datagram.to_vec())).map(|()| waker.wake()).is_err()
             }
-            _ => match self.port.sort(instant, from, datagram) {
-                Arrival::ForLink(handle, event) => self
+            _ => match self.port.handle(instant, from, datagram) {
+                Arrival::ForConnection(handle, event) => self
                     .lines
                     .touch(handle.0)
-                    .map(|jack| Port::deliver(&mut jack.link, event))
+                    .map(|jack| self.port.deliver(&mut jack.link, event))
                     .is_none(),
-                Arrival::Caller(caller) => !self.answer(instant, *caller),
-                Arrival::Knock => false,
+                Arrival::Incoming(caller) => !self.answer(instant, *caller),
+                Arrival::Probe => false,
                 Arrival::Dropped => true,
             },
         };
@@ -138,7 +141,7 @@ impl Shard {
 
     /// Answers every caller, since one that is ignored waits in silence. Returns false if its
     /// packet was no good.
-    fn answer(&mut self, instant: Instant, caller: Incoming) -> bool {
+    fn answer(&mut self, instant: Time, caller: Incoming) -> bool {
         let now = now();
         let too_costly = self.session_table.is_full()
             && !self.refusals.try_spend(now, REASONED_REFUSAL, LOAD_WINDOW);
@@ -146,7 +149,7 @@ impl Shard {
             self.context.stats.bare_refusals.add(1);
             self.port.refuse(caller);
         } else if self.handshakes >= CHALLENGE_PAST && !caller.remote_address_validated() {
-            self.port.challenge(caller);
+            self.port.retry(caller);
         } else {
             let Some(link) = self.port.accept(instant, caller) else { return false };
             self.session_table.connect(now, self.lines.plug(link));
@@ -160,7 +163,12 @@ impl Shard {
         while let Some(session_id) = self.lines.next_touched() {
             let mut open = self.read(session_id);
             if let Some(jack) = self.lines.get(session_id).filter(|_| open) {
-                open = !jack.closing && self.port.transmit(Instant::now(), &mut jack.link, socket);
+                open = !jack.closing;
+                while open
+                    && let Some(sent) = self.port.transmit(now(), &mut jack.link, &mut self.buffer)
+                {
+                    socket.send(sent.to, &self.buffer, sent.segment_size);
+                }
             }
             // Its timers have now run, and may have ended it.
             if open && self.read(session_id) {
@@ -168,7 +176,7 @@ impl Shard {
             } else if let Some(jack) = self.lines.unplug(session_id) {
                 self.handshakes -= usize::from(jack.handshaking);
                 self.session_table.disconnect(session_id);
-                self.port.close(Instant::now(), jack.link, socket);
+                self.port.close(now(), jack.link);
             }
         }
     }
@@ -178,10 +186,10 @@ impl Shard {
         while let Some(jack) = self.lines.get(session_id) {
             match jack.link.poll() {
                 None => return true,
-                Some(LinkEvent::Connected) => {
+                Some(ConnectionEvent::Connected) => {
                     self.handshakes -= usize::from(std::mem::take(&mut jack.handshaking));
                 }
-                Some(LinkEvent::Readable) => {
+                Some(ConnectionEvent::Readable) => {
                     let (mut messages, mut proper) = (Vec::new(), true);
                     let read = jack.link.receive::<Request>(&mut |message| match message {
                         Message::Draft(frame) => messages.push(Message::Draft(frame)),
@@ -207,7 +215,7 @@ impl Shard {
                         );
                     }
                 }
-                Some(LinkEvent::Refused | LinkEvent::Untrusted(_) | LinkEvent::Lost(_)) => break,
+                Some(_) => break,
             }
         }
         false

@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
-    AckFrequencyConfig, ClientConfig, ConnectionId, ConnectionIdGenerator, MtuDiscoveryConfig,
-    ServerConfig, TransportConfig, ValidationTokenConfig,
+    AckFrequencyConfig, ClientConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig,
+    ValidationTokenConfig,
 };
-use rand::Rng;
 use tidecast_wire::layout::MAX_UDP_PAYLOAD;
 use tidecast_wire::message::ALPN;
 
-use crate::congestion::QueueAware;
+use crate::congestion::SideChannel;
 
 /// Several reports must go missing before an edge gives a console's place to another.
 const IDLE: Duration = Duration::from_secs(12);
@@ -26,9 +25,12 @@ const DATAGRAM_BYTES: usize = 256;
 const SUITE: &str = "the TLS provider has QUIC's initial cipher suite";
 
 /// A console's settings.
-pub fn client_config(mut tls: rustls::ClientConfig) -> ClientConfig {
+pub(crate) fn client(
+    mut tls: rustls::ClientConfig,
+    side_channel: Arc<SideChannel>,
+) -> ClientConfig {
     tls.alpn_protocols = vec![ALPN.to_vec()];
-    let mut transport = transport(CONSOLE_WINDOW);
+    let mut transport = transport(CONSOLE_WINDOW, side_channel);
     transport.max_concurrent_bidi_streams(0u8.into()).max_concurrent_uni_streams(1u8.into());
     // Prompt acknowledgements let a console time the queues on its path.
     let mut prompt = AckFrequencyConfig::default();
@@ -40,13 +42,16 @@ pub fn client_config(mut tls: rustls::ClientConfig) -> ClientConfig {
 }
 
 /// An edge's settings.
-pub fn server_config(mut tls: rustls::ServerConfig) -> ServerConfig {
+pub(crate) fn server(
+    mut tls: rustls::ServerConfig,
+    side_channel: Arc<SideChannel>,
+) -> ServerConfig {
     tls.alpn_protocols = vec![ALPN.to_vec()];
     // A console seldom comes back to the same edge, so tickets and tokens would be wasted bytes.
     tls.send_tls13_tickets = 0;
     let mut tokens = ValidationTokenConfig::default();
     tokens.sent(0);
-    let mut transport = transport(EDGE_WINDOW);
+    let mut transport = transport(EDGE_WINDOW, side_channel);
     transport.max_concurrent_bidi_streams(1u8.into()).max_concurrent_uni_streams(0u8.into());
     let crypto = QuicServerConfig::try_from(tls).expect(SUITE);
     let mut config = ServerConfig::with_crypto(Arc::new(crypto));
@@ -54,14 +59,14 @@ pub fn server_config(mut tls: rustls::ServerConfig) -> ServerConfig {
     config
 }
 
-fn transport(window: u32) -> TransportConfig {
+fn transport(window: u32, side_channel: Arc<SideChannel>) -> TransportConfig {
     // Channels need this MTU anyway. Discovery only climbs back to it after a black hole.
     let mut discovery = MtuDiscoveryConfig::default();
     discovery.upper_bound(MAX_UDP_PAYLOAD as u16).black_hole_cooldown(Duration::from_secs(5));
     let mut transport = TransportConfig::default();
     transport
         .max_idle_timeout(Some(IDLE.try_into().expect("it is only seconds")))
-        .congestion_controller_factory(Arc::new(QueueAware))
+        .congestion_controller_factory(side_channel)
         .initial_rtt(INITIAL_RTT)
         .initial_mtu(MAX_UDP_PAYLOAD as u16)
         .mtu_discovery_config(Some(discovery))
@@ -69,54 +74,4 @@ fn transport(window: u32) -> TransportConfig {
         .datagram_receive_buffer_size(Some(DATAGRAM_BYTES))
         .datagram_send_buffer_size(DATAGRAM_BYTES);
     transport
-}
-
-/// Which of an edge's `shards` holds the connection that a short-header packet belongs to.
-/// After a console's address changes, its packets may arrive at any of them.
-pub fn shard_of(packet: &[u8], shards: usize) -> Option<usize> {
-    match *packet {
-        [flags, first, ..] if flags & 0x80 == 0 => Some(usize::from(first) % shards),
-        _ => None,
-    }
-}
-
-/// Random connection IDs for which [`shard_of`] gives `shard`.
-pub(crate) struct ShardIds {
-    pub shard: usize,
-    pub shards: usize,
-    pub len: usize,
-}
-
-impl ConnectionIdGenerator for ShardIds {
-    fn generate_cid(&mut self) -> ConnectionId {
-        let mut rng = rand::rng();
-        let mut id: [u8; 8] = rng.random();
-        id[0] = (rng.random_range(0..256 / self.shards) * self.shards + self.shard) as u8;
-        ConnectionId::new(&id[..self.len])
-    }
-
-    fn cid_len(&self) -> usize {
-        self.len
-    }
-
-    fn cid_lifetime(&self) -> Option<Duration> {
-        None
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_packet_finds_the_shard_that_issued_its_id() {
-        for (shard, shards) in [(0, 1), (2, 3), (6, 7), (31, 32)] {
-            let mut ids = ShardIds { shard, shards, len: 8 };
-            for _ in 0..500 {
-                let packet = [&[0x40], &ids.generate_cid()[..]].concat();
-                assert_eq!(shard_of(&packet, shards), Some(shard));
-            }
-        }
-        assert_eq!(shard_of(&[0xc0, 1, 2], 4), None);
-    }
 }

@@ -6,11 +6,15 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory, CubicConfig};
 use tidecast_wire::layout::MAX_UDP_PAYLOAD;
+use tidecast_wire::time::Time;
+
+use crate::clock;
 
 /// A round trip this far above the least shows a queue. It is half of a usual line's buffer.
 const QUEUE: Duration = Duration::from_millis(25);
@@ -25,9 +29,32 @@ const INITIAL_WINDOW: u64 = 32 * 1452;
 /// off for seconds on a lossy line, and a full window would hold up keys and refusals meanwhile.
 const CREEP: Duration = Duration::from_millis(400);
 
-pub(crate) struct QueueAware;
+/// Passes what quinn does not between an endpoint and the controller of the connection that the
+/// endpoint is driving. It is also those controllers' factory.
+#[derive(Default)]
+pub(crate) struct SideChannel {
+    now_nanos: AtomicU64,
+    /// Zero once it has been taken.
+    round_trip_nanos: AtomicU64,
+}
 
-impl ControllerFactory for QueueAware {
+impl SideChannel {
+    pub fn set_now(&self, now: Time) {
+        self.now_nanos.store(now.0.as_nanos() as u64, Relaxed);
+    }
+
+    /// The round trip that an acknowledgement showed since the last call.
+    pub fn take_round_trip(&self) -> Option<Duration> {
+        let nanos = self.round_trip_nanos.swap(0, Relaxed);
+        (nanos > 0).then(|| Duration::from_nanos(nanos))
+    }
+
+    fn now(&self) -> Instant {
+        clock::instant(Time(Duration::from_nanos(self.now_nanos.load(Relaxed))))
+    }
+}
+
+impl ControllerFactory for SideChannel {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
         let mut cubic = CubicConfig::default();
         cubic.initial_window(INITIAL_WINDOW);
@@ -35,7 +62,7 @@ impl ControllerFactory for QueueAware {
             cubic: Arc::new(cubic).build(now, mtu),
             queued: false,
             lost: 0.0,
-            round_trip: None,
+            side_channel: self,
             unanswered: (now, false),
         })
     }
@@ -46,14 +73,9 @@ struct Filtered {
     queued: bool,
     /// Bytes lost lately.
     lost: f64,
-    round_trip: Option<(Duration, Duration)>,
+    side_channel: Arc<SideChannel>,
     /// The last acknowledgement, or the first packet sent after it, and whether one has been.
     unanswered: (Instant, bool),
-}
-
-/// The latest round trip that a controller saw, and the least, which quinn tells no one else.
-pub(crate) fn round_trip(controller: &dyn Controller) -> Option<(Duration, Duration)> {
-    controller.clone_box().into_any().downcast::<Filtered>().ok()?.round_trip
 }
 
 impl Controller for Filtered {
@@ -64,7 +86,7 @@ impl Controller for Filtered {
     }
 
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, idle: bool, rtt: &RttEstimator) {
-        self.round_trip = Some((now - sent, rtt.min()));
+        self.side_channel.round_trip_nanos.store((now - sent).as_nanos() as u64, Relaxed);
         self.unanswered = (now, false);
         self.queued = rtt.get() > rtt.min() + QUEUE;
         self.lost *= 1.0 - (bytes as f64 / MEMORY_BYTES).min(1.0);
@@ -88,12 +110,16 @@ impl Controller for Filtered {
         if window > 2 * INITIAL_WINDOW {
             return window;
         }
-        let packets = self.unanswered.0.elapsed().div_duration_f32(CREEP) as u64;
+        let packets = (self.side_channel.now() - self.unanswered.0).div_duration_f32(CREEP) as u64;
         window + (packets * MAX_UDP_PAYLOAD as u64).min(INITIAL_WINDOW)
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(Self { cubic: self.cubic.clone_box(), ..*self })
+        Box::new(Self {
+            cubic: self.cubic.clone_box(),
+            side_channel: self.side_channel.clone(),
+            ..*self
+        })
     }
 
     fn initial_window(&self) -> u64 {

@@ -4,9 +4,11 @@
 //! already backed off for the handshake's earlier losses, which on a bad line takes seconds.
 
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use crate::Wire;
+use tidecast_wire::time::Time;
+
+use crate::Transmit;
 
 /// It is 1,200 bytes long, which a slow uplink takes a sixth of a second to send.
 const SPACING: Duration = Duration::from_millis(250);
@@ -24,12 +26,12 @@ pub(crate) enum LastFlight {
 pub(crate) struct Sent {
     to: SocketAddr,
     datagram: Vec<u8>,
-    at: Instant,
+    at: Time,
     wanted: bool,
 }
 
 impl LastFlight {
-    pub fn note_sent(&mut self, at: Instant, to: SocketAddr, datagram: &[u8]) {
+    pub fn note_sent(&mut self, at: Time, to: SocketAddr, datagram: &[u8]) {
         if matches!(self, Self::Next) {
             *self = Self::Sent(Sent { to, datagram: datagram.to_vec(), at, wanted: false }.into());
         }
@@ -42,13 +44,11 @@ impl LastFlight {
         }
     }
 
-    pub fn repeat_if_wanted(&mut self, now: Instant, socket: &mut impl Wire) {
-        if let Self::Sent(sent) = self
-            && sent.wanted
-            && now >= sent.at + SPACING
-        {
-            socket.send(sent.to, &sent.datagram, sent.datagram.len());
+    pub fn poll_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        let Self::Sent(sent) = self else { return None };
+        (sent.wanted && now >= sent.at + SPACING).then(|| {
             (sent.at, sent.wanted) = (now, false);
-        }
+            Transmit::single(sent.to, &sent.datagram, buffer)
+        })
     }
 }

@@ -1,15 +1,38 @@
-//! The QUIC connection between a console and its edge: quinn's state machine on a
-//! [`tidecast_net::Socket`], carrying [`tidecast_wire::message`]s.
+//! The QUIC connection between a console and its edge: quinn's state machine, carrying
+//! [`tidecast_wire::message`]s.
+//!
+//! It has no socket and no clock. TLS and quinn draw their own secrets; every other random choice
+//! comes from the seed that an [`Endpoint`] is given.
 
+mod clock;
 mod config;
 mod congestion;
+mod connection;
+mod connection_id;
+mod endpoint;
 mod last_flight;
-mod link;
-mod port;
-mod wire;
+mod stream;
 
-pub use config::{client_config, server_config, shard_of};
-pub use link::{Link, LinkEvent};
-pub use port::{Arrival, Port};
-pub use quinn_proto::{ClientConfig, ConnectionHandle, Incoming, ServerConfig};
-pub use wire::Wire;
+use std::net::SocketAddr;
+
+pub use connection::{Connection, ConnectionEvent};
+pub use connection_id::shard_of;
+pub use endpoint::{Arrival, Endpoint};
+pub use quinn_proto::{ConnectionHandle, Incoming};
+
+/// Datagrams to send, which fill the buffer that the caller passed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Transmit {
+    /// Where they go.
+    pub to: SocketAddr,
+    /// The length of each. The last may be shorter.
+    pub segment_size: usize,
+}
+
+impl Transmit {
+    fn single(to: SocketAddr, datagram: &[u8], buffer: &mut Vec<u8>) -> Self {
+        buffer.clear();
+        buffer.extend_from_slice(datagram);
+        Self { to, segment_size: datagram.len() }
+    }
+}

@@ -1,14 +1,18 @@
 //! A real QUIC connection on a virtual clock, with chosen packets lost.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidecast_quic::{Arrival, Link, LinkEvent, Port, Wire, client_config, server_config};
+use quinn_proto::crypto::rustls::QuicServerConfig;
+use quinn_proto::{DatagramEvent, ServerConfig};
+use tidecast_quic::{Arrival, Connection, ConnectionEvent, Endpoint};
 use tidecast_trust::{EdgeConfig, EdgeSpec, FLEET_SERVER_NAME, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::message::{Addition, Message, Notice, Request};
 use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
 use tidecast_wire::varint::WireError;
 
 const ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 4433);
@@ -20,53 +24,55 @@ fn busy() -> Notice {
 
 struct Flight(Vec<Vec<u8>>);
 
-impl Wire for Flight {
-    fn send(&mut self, _: SocketAddr, packets: &[u8], segment_size: usize) {
-        self.0.extend(packets.chunks(segment_size).map(Vec::from));
-    }
-}
-
 struct End {
-    port: Port,
-    link: Option<Link>,
+    endpoint: Endpoint,
+    connection: Option<Connection>,
 }
 
 impl End {
     fn tell(&mut self, own: impl Addition) {
-        self.link.as_mut().unwrap().tell(&Message::Own(own));
+        self.connection.as_mut().unwrap().send(&Message::Own(own));
     }
 
-    fn send(&mut self, now: Instant) -> Flight {
-        let mut flight = Flight(Vec::new());
-        self.port.transmit(now, self.link.as_mut().unwrap(), &mut flight);
+    fn send(&mut self, now: Time) -> Flight {
+        let (mut flight, mut buffer) = (Flight(Vec::new()), Vec::new());
+        while let Some(sent) =
+            self.endpoint.transmit(now, self.connection.as_mut().unwrap(), &mut buffer)
+        {
+            flight.0.extend(buffer.chunks(sent.segment_size).map(Vec::from));
+        }
         flight
     }
 
-    fn take<Own: Addition>(&mut self, now: Instant, flight: Flight) -> Result<Vec<Own>, WireError> {
+    fn take<Own: Addition>(&mut self, now: Time, flight: Flight) -> Result<Vec<Own>, WireError> {
         for datagram in flight.0 {
-            match self.port.sort(now, ADDRESS, &datagram) {
-                Arrival::Caller(caller) => self.link = self.port.accept(now, *caller),
-                Arrival::ForLink(_, event) => Port::deliver(self.link.as_mut().unwrap(), event),
-                Arrival::Knock | Arrival::Dropped => {}
+            match self.endpoint.handle(now, ADDRESS, &datagram) {
+                Arrival::Incoming(incoming) => {
+                    self.connection = self.endpoint.accept(now, *incoming)
+                }
+                Arrival::ForConnection(_, event) => {
+                    self.endpoint.deliver(self.connection.as_mut().unwrap(), event)
+                }
+                Arrival::Probe | Arrival::Dropped => {}
             }
         }
-        let (link, mut heard) = (self.link.as_mut().unwrap(), Vec::new());
-        while let Some(event) = link.poll() {
-            if matches!(event, LinkEvent::Readable) {
+        let (connection, mut heard) = (self.connection.as_mut().unwrap(), Vec::new());
+        while let Some(event) = connection.poll() {
+            if matches!(event, ConnectionEvent::Readable) {
                 let mut keep = |message: Message<'_, Own>| {
                     if let Message::Own(own) = message {
                         heard.push(own);
                     }
                 };
-                link.receive(&mut keep)?;
+                connection.receive(&mut keep)?;
             }
         }
         Ok(heard)
     }
 }
 
-/// A console that has had its edge's side of the handshake after `round_trip`, that edge, and the time.
-fn half_connected(round_trip: Duration) -> (End, End, Instant) {
+/// A console that has begun its handshake, and its edge's TLS.
+fn dialled() -> (End, rustls::ServerConfig) {
     let dir = tempfile::tempdir().unwrap();
     let edge = EdgeSpec {
         console_address: ADDRESS,
@@ -82,12 +88,15 @@ fn half_connected(round_trip: Duration) -> (End, End, Instant) {
     let spec = FleetSpec { edges: vec![edge], network: Default::default(), provider };
     let fleet = FleetDir::create(dir.path().join("fleet"), &spec).unwrap();
     let tls = EdgeConfig::load(fleet.edge_config_path(EdgeId(0))).unwrap().console_tls().unwrap();
-    let mut edge = End { port: Port::edge(server_config(tls).into(), 0, 1), link: None };
+    let mut endpoint = Endpoint::console(fleet.console_profile().tls(), FLEET_SERVER_NAME, [2; 32]);
+    let connection = endpoint.connect(Time::default(), ADDRESS).ok();
+    (End { endpoint, connection }, tls)
+}
 
-    let (mut port, now) = (Port::console(), Instant::now());
-    let config = client_config(fleet.console_profile().tls());
-    let link = port.connect(now, &config, (ADDRESS, FLEET_SERVER_NAME)).ok();
-    let mut console = End { port, link };
+/// A console that has had its edge's side of the handshake after `round_trip`, that edge, and the time.
+fn half_connected(round_trip: Duration) -> (End, End, Time) {
+    let ((mut console, tls), now) = (dialled(), Time::default());
+    let mut edge = End { endpoint: Endpoint::edge(tls, 0, 1, [1; 32]), connection: None };
     edge.take::<Request>(now + round_trip, console.send(now)).unwrap();
     console.take::<Notice>(now + round_trip, edge.send(now + round_trip)).unwrap();
     (console, edge, now + round_trip)
@@ -128,4 +137,31 @@ fn a_datagram_that_is_no_request_is_an_error() {
     let (mut console, mut edge, now) = half_connected(Duration::from_millis(20));
     console.tell(busy());
     assert!(edge.take::<Request>(now, console.send(now)).is_err());
+}
+
+#[test]
+fn a_datagram_of_an_unknown_kind_is_skipped() {
+    let (mut console, mut edge, now) = half_connected(Duration::from_millis(20));
+    console.connection.as_mut().unwrap().send_encoded(true, |out| out.extend([2, 63, 0]));
+    console.tell(COMPLAINT);
+    assert_eq!(edge.take::<Request>(now, console.send(now)).unwrap(), [COMPLAINT]);
+}
+
+#[test]
+fn a_console_learns_that_its_edge_speaks_another_version() {
+    let ((mut console, mut tls), now) = (dialled(), Time::default());
+    tls.alpn_protocols = vec![b"tidecast/1".to_vec()];
+    let config = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls).unwrap()));
+    let mut edge = quinn_proto::Endpoint::new(Arc::default(), Some(config.into()), false, None);
+    let (hello, mut answer) = (console.send(now).0.remove(0), Vec::new());
+    let arrival = edge.handle(Instant::now(), ADDRESS, None, None, hello[..].into(), &mut answer);
+    let Some(DatagramEvent::NewConnection(incoming)) = arrival else { panic!("no handshake") };
+    assert!(edge.accept(incoming, Instant::now(), &mut answer, None).is_err());
+
+    let End { mut endpoint, connection: Some(mut connection) } = console else { unreachable!() };
+    let Arrival::ForConnection(_, event) = endpoint.handle(now, ADDRESS, &answer) else {
+        panic!("the answer is not the connection's")
+    };
+    endpoint.deliver(&mut connection, event);
+    assert!(matches!(connection.poll(), Some(ConnectionEvent::Incompatible)));
 }

@@ -1,13 +1,13 @@
 //! One console's download of one title.
 //!
 //! Feed it what arrives, call [`Download::run`] after each batch and at the time that it returns,
-//! and act on every [`Output`]. It outlives its connections: with none, it stays on its channels
+//! and act on every [`Output`] and [`Command`]. It outlives its connections: with none, it stays on its channels
 //! for as long as its keys last.
 
 use std::time::Duration;
 
 use super::line::Line;
-use super::outbox::{Outbox, Output};
+use super::outbox::{Command, Failure, Outbox, Output};
 use super::reporter::Reporter;
 use super::stall::{Complaints, STALL};
 use super::transfer::{Allowed, Transfer};
@@ -17,6 +17,7 @@ use tidecast_wire::catalogue::MAX_CHANNELS;
 use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::Name;
 use tidecast_wire::keys::CHANNEL_SUITE;
+use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{
     ChannelStatus, MAX_GRANTS, Message, Notice, Offer, Request, ToConsole,
 };
@@ -42,6 +43,8 @@ pub struct Settings {
     pub name: Name,
     /// Whether it may join channels.
     pub multicast: bool,
+    /// Whether it puts out [`Event::Key`].
+    pub reveal_channel_keys: bool,
     /// Spreads reports. It need not be secret.
     pub seed: u64,
 }
@@ -56,6 +59,7 @@ pub struct Download {
     settings: Settings,
     cap_bps: Option<u64>,
     paused: bool,
+    finished: bool,
     outbox: Outbox,
     line: Line,
     /// The first offer, until the application has said what it holds.
@@ -78,12 +82,15 @@ pub struct Download {
 impl Download {
     /// A download with no connection yet.
     pub fn new(now: Time, settings: Settings) -> Self {
+        let mut outbox = Outbox::default();
+        outbox.reveal_channel_keys = settings.reveal_channel_keys;
         Self {
             reporter: Reporter::new(now, settings.seed),
             settings,
             cap_bps: None,
             paused: false,
-            outbox: Outbox::default(),
+            finished: false,
+            outbox,
             line: Line::new(),
             offer: None,
             transfer: None,
@@ -104,23 +111,40 @@ impl Download {
         self.outbox.pop()
     }
 
-    /// The block that the last packet completed, ahead of its turn in [`Self::poll`].
-    pub fn take_block(&mut self) -> Option<ProvenBlock> {
-        self.outbox.take_newest_block()
+    /// The next thing for the connection to do.
+    pub fn poll_command(&mut self) -> Option<Command> {
+        self.outbox.commands.pop_front()
     }
 
-    /// Whether every block is proven.
-    pub fn is_complete(&self) -> bool {
-        self.transfer.as_ref().is_some_and(|transfer| transfer.ledger.have.is_full())
+    /// Whether it has put out [`Output::Finished`].
+    pub fn is_finished(&self) -> bool {
+        self.finished
     }
 
-    /// Leaves every channel and tells the edge at once, so that it stops sending them. An edge
-    /// keeps up the channels of a console that only disconnects, in case it is moving.
-    pub fn leave_channels(&mut self, now: Time) {
-        if let Some(transfer) = &mut self.transfer {
+    /// Finishes if every block is proven. It then leaves every channel and tells the edge at once,
+    /// as an edge keeps up the channels of a console that only disconnects, in case it is moving.
+    pub fn finish_if_complete(&mut self, now: Time) {
+        if let Some(transfer) = self.transfer.as_mut().filter(|t| t.ledger.have.is_full()) {
             transfer.tuner.release_all(now, &mut self.outbox);
             self.outbox.flush();
+            let layout = transfer.layout;
+            self.finish(Ok(layout));
         }
+    }
+
+    pub(crate) fn fail(&mut self, failure: Failure) {
+        self.disconnected();
+        self.finish(Err(failure));
+    }
+
+    fn finish(&mut self, result: Result<Layout, Failure>) {
+        if !std::mem::replace(&mut self.finished, true) {
+            self.outbox.push(Output::Finished(result));
+        }
+    }
+
+    pub(crate) fn tell_application(&mut self, event: Event) {
+        self.outbox.event(event);
     }
 
     /// How far it has come.
@@ -172,7 +196,7 @@ impl Download {
             name: name.clone(),
             wants_probe: self.transfer.is_none(),
         };
-        self.outbox.push(Output::Send(Message::Own(hello)));
+        self.outbox.commands.push_back(Command::Send(Message::Own(hello)));
     }
 
     /// The connection has ended.
@@ -215,7 +239,7 @@ impl Download {
         match (message, self.transfer.as_mut().filter(|_| offered)) {
             (Message::Padding(_), _) => {}
             (Message::Own(Notice::Refused { reason, retry_after, edges }), _) => {
-                outbox.push(Output::Edges(edges));
+                outbox.commands.push_back(Command::LearnEdges(edges));
                 self.refused(now, reason, retry_after.min(LONGEST_RETRY));
             }
             (Message::Own(Notice::Offer(offer)), None) => return self.offered(now, offer),
@@ -339,7 +363,7 @@ impl Download {
         let ((since, offered), waited) = (self.connection?, self.waited(now));
         let complaints = &mut self.complaints;
         if complaints.complain(now, waited) || (!offered && complaints.insist(now, since, waited)) {
-            self.outbox.push(Output::Send(Message::Own(Request::Stalled(waited))));
+            self.outbox.commands.push_back(Command::Send(Message::Own(Request::Stalled(waited))));
         }
         let path_is_bad = self.transfer.as_ref().is_some_and(|t| t.budget.path.is_bad(now));
         let mute = complaints.edge_is_mute(now, waited) && !path_is_bad;
@@ -379,7 +403,7 @@ impl Download {
             return;
         };
         (*offered, self.outbox.connected) = (true, true);
-        self.outbox.push(Output::Edges(offer.edges));
+        self.outbox.commands.push_back(Command::LearnEdges(offer.edges));
         self.outbox.send_with_next(Frame::Limits(frame::Limits {
             sequence: 1,
             ipv4_allowed: self.settings.multicast,
@@ -401,17 +425,14 @@ impl Download {
         self.complaints.refused(now, retry_after);
         match reason {
             Refusal::Busy => {}
-            _ if reason.is_final() => {
-                self.disconnected();
-                self.outbox.push(Output::Refused(reason));
-            }
+            _ if reason.is_final() => self.fail(Failure::Refused(reason)),
             _ => self.hang_up(retry_after),
         }
     }
 
     fn hang_up(&mut self, retry_after: Duration) {
         self.disconnected();
-        self.outbox.push(Output::HangUp(retry_after));
+        self.outbox.commands.push_back(Command::HangUp(retry_after));
     }
 }
 

@@ -23,6 +23,8 @@ pub enum Event {
         /// How long the edge told the console to wait.
         retry_after: Option<Duration>,
     },
+    /// An edge sent what no correct edge would, so the console is moving to another.
+    EdgeMisbehaved(String),
     /// The console changed its mind about its line or its gateway.
     Adapted(Findings),
     /// The console joined a channel.
@@ -41,7 +43,8 @@ pub enum Event {
         /// Whether it left because it had no key for the next epoch.
         for_want_of_key: bool,
     },
-    /// The console was given a channel's key. This is for audits: never log it.
+    /// The console was given a channel's key. This is for audits, and only an application that
+    /// asks for it gets it.
     Key {
         /// The key.
         key: ChannelKey,

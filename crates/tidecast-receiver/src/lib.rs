@@ -1,11 +1,14 @@
 //! The console's side of the protocol.
 //!
-//! A [`Download`] is one console's download of one title, across any number of connections.
-//! A [`Dialer`] says which edge to connect to, and when to give up on it.
+//! A [`Client`] is one console's download of one title, with no socket, clock or storage. Inside it,
+//! a [`Download`] deals in messages and channel packets, across any number of connections, and a
+//! [`Dialer`] says which edge to connect to.
 
 mod account;
 mod budget;
 mod ceiling;
+mod client;
+mod connections;
 mod dialer;
 mod download;
 mod event;
@@ -26,7 +29,9 @@ mod transfer;
 mod trust;
 mod tuner;
 
+pub use client::{Client, Config};
 pub use dialer::{Call, Dialer, HANDSHAKE_PATIENCE};
 pub use download::{Download, EdgeFault, Settings};
 pub use event::{Event, Findings, Progress, TimeSpent};
-pub use outbox::Output;
+pub use outbox::{Command, Failure, Output};
+pub use tidecast_quic::Transmit;

@@ -18,34 +18,52 @@ const SOON: Duration = Duration::from_millis(250);
 /// One thing for the caller to do.
 #[derive(Debug)]
 pub enum Output {
-    /// Send this to the edge, in order.
-    Send(ToEdge<'static>),
     /// Join a group for these sources, the most needed first. For a group that is already joined,
     /// they replace its sources, and those that stay must not be interrupted.
     Join(SocketAddr, Vec<IpAddr>),
     /// Leave a group.
     Leave(SocketAddr),
-    /// The object is known. Call [`super::Download::resume`] before anything else.
+    /// The object is known. Call [`super::Client::resume`] before anything else.
     Opened(Layout),
     /// Hand this block to the application.
     Block(ProvenBlock),
     /// Tell the application.
     Event(Event),
-    /// The fleet has these edges.
-    Edges(Vec<SocketAddr>),
-    /// Close the connection, and make another after this long.
-    HangUp(Duration),
-    /// Stop: the fleet will not serve this download.
-    Refused(Refusal),
+    /// The download has ended. If it is complete, every block came before this.
+    Finished(Result<Layout, Failure>),
 }
 
-/// Outputs, and messages that wait to share a packet.
+/// Why a download can't go on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// The fleet will not serve this download.
+    Refused(Refusal),
+    /// TLS would not accept the edges' certificates, for this reason.
+    Untrusted(String),
+    /// The edges speak another major version of the protocol.
+    Incompatible,
+}
+
+/// One thing that a [`super::Download`] wants of its connection.
+#[derive(Debug)]
+pub enum Command {
+    /// Send this to the edge, in order.
+    Send(ToEdge<'static>),
+    /// The fleet has these edges.
+    LearnEdges(Vec<SocketAddr>),
+    /// Close the connection, and make another after this long.
+    HangUp(Duration),
+}
+
+/// Outputs, commands, and messages that wait to share a packet.
 #[derive(Default)]
 pub(super) struct Outbox {
     outputs: VecDeque<Output>,
+    pub commands: VecDeque<Command>,
     waiting: Vec<ToEdge<'static>>,
     pub flush_at: Option<Time>,
     pub connected: bool,
+    pub reveal_channel_keys: bool,
 }
 
 impl Outbox {
@@ -57,21 +75,10 @@ impl Outbox {
         self.outputs.pop_front()
     }
 
-    pub fn take_newest_block(&mut self) -> Option<ProvenBlock> {
-        // A block is followed only by its progress event.
-        let place = self
-            .outputs
-            .len()
-            .checked_sub(2)
-            .filter(|at| matches!(self.outputs[*at], Output::Block(_)))?;
-        match self.outputs.remove(place) {
-            Some(Output::Block(block)) => Some(block),
-            _ => None,
-        }
-    }
-
     pub fn event(&mut self, event: Event) {
-        self.push(Output::Event(event));
+        if self.reveal_channel_keys || !matches!(event, Event::Key { .. }) {
+            self.push(Output::Event(event));
+        }
     }
 
     /// Sends a request now, after all that was waiting.
@@ -91,14 +98,14 @@ impl Outbox {
 
     pub fn flush(&mut self) {
         self.flush_at = None;
-        self.outputs.extend(self.waiting.drain(..).map(Output::Send));
+        self.commands.extend(self.waiting.drain(..).map(Command::Send));
     }
 
     /// Drops the messages that were meant for a connection that has ended.
     pub fn disconnect(&mut self) {
         self.connected = false;
         self.waiting.clear();
-        self.outputs.retain(|output| !matches!(output, Output::Send(_)));
+        self.commands.retain(|command| !matches!(command, Command::Send(_)));
     }
 
     fn hold(&mut self, message: ToEdge<'static>) {

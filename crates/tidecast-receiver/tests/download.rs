@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidecast_receiver::{Download, Output, Settings};
+use tidecast_receiver::{Command, Download, Output, Settings};
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::catalogue::Stripe;
 use tidecast_wire::ids::ObjectId;
@@ -18,8 +18,10 @@ fn at(millis: u64) -> Time {
 /// A download that began at time 0 and has just been made an offer.
 fn offered(millis: u64) -> Download {
     let name = "patch".parse().unwrap();
-    let mut download =
-        Download::new(at(0), Settings { token: "a".into(), name, multicast: true, seed: 1 });
+    let mut download = Download::new(
+        at(0),
+        Settings { token: "a".into(), name, multicast: true, reveal_channel_keys: false, seed: 1 },
+    );
     (0..=millis).step_by(100).for_each(|millis| _ = download.run(at(millis)));
     download.connected(at(millis));
     let offer = Offer {
@@ -42,26 +44,28 @@ fn refuse(download: &mut Download, millis: u64, reason: Refusal) {
 }
 
 /// Runs from `from` until it puts out what `awaited` picks, and returns when that was.
-fn first(download: &mut Download, from: u64, awaited: fn(&Output) -> bool) -> Option<u64> {
+fn first(download: &mut Download, from: u64, awaited: fn(&Command) -> bool) -> Option<u64> {
     (from..from + 15_000).step_by(100).find(|millis| {
         let mut found = false;
         while let Some(output) = download.poll() {
-            found |= awaited(&output);
             if let Output::Opened(layout) = output {
                 download.resume(BlockSet::empty(layout.blocks()));
             }
+        }
+        while let Some(command) = download.poll_command() {
+            found |= awaited(&command);
         }
         download.run(at(*millis));
         found
     })
 }
 
-fn hangs_up(output: &Output) -> bool {
-    matches!(output, Output::HangUp(_))
+fn hangs_up(output: &Command) -> bool {
+    matches!(output, Command::HangUp(_))
 }
 
-fn complains(output: &Output) -> bool {
-    matches!(output, Output::Send(Message::Own(Request::Stalled(_))))
+fn complains(output: &Command) -> bool {
+    matches!(output, Command::Send(Message::Own(Request::Stalled(_))))
 }
 
 #[test]
@@ -90,11 +94,11 @@ fn a_busy_edge_is_not_left() {
 #[test]
 fn each_stall_orders_twice_as_many_blocks() {
     let (mut download, mut orders) = (offered(0), Vec::new());
-    first(&mut download, 0, |output| matches!(output, Output::Edges(_)));
+    first(&mut download, 0, |output| matches!(output, Command::LearnEdges(_)));
     for millis in (200..7000).step_by(100) {
         download.run(at(millis));
-        while let Some(output) = download.poll() {
-            let Output::Send(Message::Own(Request::Fetch(fetches))) = output else { continue };
+        while let Some(output) = download.poll_command() {
+            let Command::Send(Message::Own(Request::Fetch(fetches))) = output else { continue };
             orders.push(fetches.len());
             for fetch in fetches {
                 let unavailable = Message::Own(Notice::Unavailable(fetch.block));
@@ -114,12 +118,14 @@ fn time_spent_finding_an_edge_counts_toward_a_stall() {
 #[test]
 fn a_console_that_has_had_no_offer_asks_ever_faster_until_its_time_is_up() {
     let name = "patch".parse().unwrap();
-    let mut download =
-        Download::new(at(0), Settings { token: "a".into(), name, multicast: true, seed: 1 });
+    let mut download = Download::new(
+        at(0),
+        Settings { token: "a".into(), name, multicast: true, reveal_channel_keys: false, seed: 1 },
+    );
     let (mut now, mut each_second) = (at(0), [0; 12]);
     while now < at(12_000) {
         let next = download.run(now);
-        let outputs: Vec<_> = std::iter::from_fn(|| download.poll()).collect();
+        let outputs: Vec<_> = std::iter::from_fn(|| download.poll_command()).collect();
         let second = (now - at(0)).as_secs() as usize;
         each_second[second] += outputs.iter().filter(|output| complains(output)).count();
         if now == at(0) || outputs.iter().any(hangs_up) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use tidecast_receiver::{Download, Event, Output, Settings};
+use tidecast_receiver::{Command, Download, Event, Failure, Output, Settings};
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::message::{MAX_NOTICE_LEN, Message, Notice};
 use tidecast_wire::refusal::Refusal;
@@ -83,14 +83,21 @@ impl Console {
         }
         let mut process = self.process.take().unwrap_or_else(|| {
             let (token, name, seed) = (index.to_string(), title_name(), self.rng.random());
-            let settings = Settings { token, name, multicast: customer.multicast, seed };
+            let settings = Settings {
+                token,
+                name,
+                multicast: customer.multicast,
+                reveal_channel_keys: false,
+                seed,
+            };
             let link = EdgeLink::new(index, around.scenario.edges, self.rng.random());
             Box::new(Process { download: Download::new(now, settings), link, due: now })
         });
         process.download.restrain(self.restraints.cap_bps, self.restraints.paused);
         if self.listen(&mut process, around) || now >= process.due {
             self.obey(&mut process, around);
-            if process.download.is_complete() {
+            process.download.finish_if_complete(now);
+            if process.download.is_finished() && self.fate.is_none() {
                 let spent = process.download.time_spent();
                 around.checks.trace(now, format_args!("console {index} ends: {spent:.2?}"));
                 around.checks.finished(index);
@@ -161,7 +168,6 @@ impl Console {
                 checks.trace(now, format_args!("console {index} {output:?}"));
             }
             match output {
-                Output::Send(message) => link.tell(now, &message),
                 Output::Join(group, sources) => {
                     line.join(now, v4(group.ip()), sources.into_iter().map(v4).collect());
                 }
@@ -187,17 +193,25 @@ impl Console {
                     checks.silence.answered(index, now + retry_after.unwrap_or_default());
                 }
                 Output::Event(_) => {}
-                Output::Edges(edges) => link.dialer.learn(&edges),
-                Output::HangUp(retry_after) => link.hang_up(now, retry_after),
-                Output::Refused(Refusal::Revoked) if checks.lockout.is_revoked(index) => {
+                Output::Finished(Ok(_)) => {}
+                Output::Finished(Err(Failure::Refused(Refusal::Revoked)))
+                    if checks.lockout.is_revoked(index) =>
+                {
                     self.fate = Some(Fate::Revoked);
                 }
-                Output::Refused(reason) => {
+                Output::Finished(Err(reason)) => {
                     checks.record(Err(Breach::Misunderstood {
                         console: index,
-                        why: reason.to_string(),
+                        why: format!("{reason:?}"),
                     }));
                 }
+            }
+        }
+        while let Some(command) = download.poll_command() {
+            match command {
+                Command::Send(message) => link.tell(now, &message),
+                Command::LearnEdges(edges) => link.dialer.learn(&edges),
+                Command::HangUp(retry_after) => link.hang_up(now, retry_after),
             }
         }
     }

@@ -3,50 +3,52 @@
 //! Keys and refusals go on the control stream, which has priority, so they never wait behind blocks.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use quinn_proto::{
-    Connection, ConnectionError, ConnectionHandle, Dir, Event, Side, StreamEvent, StreamId,
-    TransportErrorCode,
+    ConnectionError, ConnectionHandle, Dir, Event, Side, StreamEvent, TransportErrorCode,
 };
 use tidecast_wire::message::{Addition, MAX_NOTICE_LEN, MAX_REQUEST_LEN, Message};
 use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::time::Time;
 use tidecast_wire::varint::WireError;
 
-use crate::congestion::round_trip;
 use crate::last_flight::LastFlight;
+use crate::stream::Stream;
+use crate::{Transmit, clock};
 
+/// Datagrams in one batched send, which must stay under 64 KiB.
+const BATCH: usize = 44;
 /// Control messages that may wait for a peer that is not reading. Past this, it is dropped.
 const CONTROL_BACKLOG: usize = 128 << 10;
+/// The TLS alert of a server that shares no protocol with its client (RFC 7301, section 3.2).
+const NO_APPLICATION_PROTOCOL: u8 = 120;
 /// Headers of a packet that has only control messages.
 const PACKET_BYTES: usize = 64;
 /// Data that is buffered beyond two congestion windows.
 const DATA_BACKLOG: u64 = 64 << 10;
 
 /// A connection to or from a console.
-pub struct Link {
+pub struct Connection {
     pub(crate) handle: ConnectionHandle,
-    pub(crate) connection: Connection,
+    pub(crate) quic: quinn_proto::Connection,
     /// Whether anything has come in or been queued since the last transmit.
-    pub(crate) stirred: bool,
+    pub(crate) dirty: bool,
     /// The connection's next timer, as of that transmit.
-    pub(crate) deadline: Option<Instant>,
-    pub(crate) last_flight: LastFlight,
-    control: Lane,
-    data: Lane,
+    pub(crate) deadline: Option<Time>,
+    pub(crate) latest_round_trip: Option<Duration>,
+    last_flight: LastFlight,
+    control: Stream,
+    data: Stream,
     control_out: Vec<u8>,
     data_out: VecDeque<Bytes>,
+    /// Whether too much of `control_out` was left at the last transmit.
+    blocked: bool,
     /// Packets sent and lost when the loss was last taken.
     counted: (u64, u64),
-}
-
-/// A stream, and the start of a message that has not all arrived on it.
-#[derive(Default)]
-struct Lane {
-    id: Option<StreamId>,
-    partial: Vec<u8>,
 }
 
 /// Lends a block's symbols to quinn.
@@ -58,56 +60,72 @@ impl AsRef<[u8]> for Coded {
     }
 }
 
-/// What happened on a link.
+/// What happened on a connection.
 #[derive(Debug)]
-pub enum LinkEvent {
+pub enum ConnectionEvent {
     /// The handshake finished.
     Connected,
-    /// Messages may have arrived: call [`Link::receive`].
+    /// Messages may have arrived: call [`Connection::receive`].
     Readable,
     /// The edge would not even shake hands.
     Refused,
+    /// The edge speaks another major version of the protocol.
+    Incompatible,
     /// This end's TLS would not accept the peer, for this reason.
     Untrusted(String),
     /// The connection is over.
     Lost(ConnectionError),
+    /// The peer has stopped reading, and the connection should be closed.
+    Blocked,
 }
 
-impl Link {
-    pub(crate) fn new(handle: ConnectionHandle, connection: Connection) -> Self {
+impl Connection {
+    pub(crate) fn new(handle: ConnectionHandle, quic: quinn_proto::Connection) -> Self {
         let (last_flight, control, data, control_out, data_out) = Default::default();
         Self {
             handle,
-            connection,
-            stirred: true,
+            quic,
+            dirty: true,
             deadline: None,
+            latest_round_trip: None,
             last_flight,
             control,
             data,
             control_out,
             data_out,
+            blocked: false,
             counted: (0, 0),
         }
     }
 
-    /// What its port calls it.
+    /// What its endpoint calls it.
     pub fn handle(&self) -> ConnectionHandle {
         self.handle
     }
 
-    /// When [`crate::Port::transmit`] must next be called for it.
-    pub fn deadline(&self) -> Option<Instant> {
+    /// When [`crate::Endpoint::transmit`] must next be called for it.
+    pub fn deadline(&self) -> Option<Time> {
         self.deadline
     }
 
-    /// A console's latest round trip, and its least.
+    /// The latest round trip, and its least.
     pub fn round_trip(&self) -> Option<(Duration, Duration)> {
-        round_trip(self.connection.congestion_state())
+        Some((self.latest_round_trip?, self.quic.min_rtt()))
+    }
+
+    /// Whether it has ended, or should be closed. [`Self::poll`] says why.
+    pub fn is_over(&self) -> bool {
+        self.blocked || self.quic.is_closed()
+    }
+
+    /// Where the peer is now.
+    pub fn remote_address(&self) -> SocketAddr {
+        self.quic.remote_address()
     }
 
     /// The percentage of the packets sent since the last call that were lost.
     pub fn take_loss(&mut self) -> u8 {
-        let path = self.connection.stats().path;
+        let path = self.quic.stats().path;
         let (sent, lost) =
             std::mem::replace(&mut self.counted, (path.sent_packets, path.lost_packets));
         (100 * (path.lost_packets - lost) / (path.sent_packets - sent).max(1)).min(100) as u8
@@ -115,40 +133,48 @@ impl Link {
 
     /// Asks the peer for an acknowledgement, without waiting for QUIC's timer, which backs off.
     pub fn ping(&mut self) {
-        self.stirred = true;
-        self.connection.ping();
+        self.dirty = true;
+        self.quic.ping();
     }
 
-    /// The next thing that happened.
-    pub fn poll(&mut self) -> Option<LinkEvent> {
+    /// The next thing that happened. Any event but `Connected` and `Readable` is the last.
+    pub fn poll(&mut self) -> Option<ConnectionEvent> {
+        if self.blocked {
+            return Some(ConnectionEvent::Blocked);
+        }
         loop {
-            return Some(match self.connection.poll()? {
+            return Some(match self.quic.poll()? {
                 Event::Connected => {
-                    if self.connection.side() == Side::Client {
+                    if self.quic.side() == Side::Client {
                         self.last_flight = LastFlight::Next;
                     }
-                    LinkEvent::Connected
+                    ConnectionEvent::Connected
                 }
                 Event::Stream(StreamEvent::Opened { dir }) => {
-                    let lane = if dir == Dir::Bi { &mut self.control } else { &mut self.data };
-                    lane.id = lane.id.or(self.connection.streams().accept(dir));
-                    LinkEvent::Readable
+                    let stream = if dir == Dir::Bi { &mut self.control } else { &mut self.data };
+                    stream.id = stream.id.or(self.quic.streams().accept(dir));
+                    ConnectionEvent::Readable
                 }
                 Event::Stream(StreamEvent::Readable { .. }) | Event::DatagramReceived => {
-                    LinkEvent::Readable
+                    ConnectionEvent::Readable
                 }
                 Event::ConnectionLost { reason: ConnectionError::ConnectionClosed(close) }
                     if close.error_code == TransportErrorCode::CONNECTION_REFUSED =>
                 {
-                    LinkEvent::Refused
+                    ConnectionEvent::Refused
+                }
+                Event::ConnectionLost { reason: ConnectionError::ConnectionClosed(close) }
+                    if close.error_code == TransportErrorCode::crypto(NO_APPLICATION_PROTOCOL) =>
+                {
+                    ConnectionEvent::Incompatible
                 }
                 // TLS alerts take these codes (RFC 9001, section 4.8).
                 Event::ConnectionLost { reason: ConnectionError::TransportError(error) }
                     if (0x100..0x200).contains(&u64::from(error.code)) =>
                 {
-                    LinkEvent::Untrusted(error.reason)
+                    ConnectionEvent::Untrusted(error.reason)
                 }
-                Event::ConnectionLost { reason } => LinkEvent::Lost(reason),
+                Event::ConnectionLost { reason } => ConnectionEvent::Lost(reason),
                 _ => continue,
             });
         }
@@ -159,48 +185,59 @@ impl Link {
         &mut self,
         each: &mut dyn FnMut(Message<'_, Own>),
     ) -> Result<(), WireError> {
-        self.stirred = true;
+        self.dirty = true;
         self.last_flight = LastFlight::None;
-        let at_console = self.connection.side() == Side::Client;
+        let at_console = self.quic.side() == Side::Client;
         let limit = if at_console { MAX_NOTICE_LEN } else { MAX_REQUEST_LEN };
-        for lane in
+        for stream in
             [&mut self.control, &mut self.data].into_iter().take(1 + usize::from(at_console))
         {
-            let Some(id) = lane.id else { continue };
-            let mut stream = self.connection.recv_stream(id);
-            let Ok(mut chunks) = stream.read(true) else { continue };
+            let Some(id) = stream.id else { continue };
+            let mut incoming = self.quic.recv_stream(id);
+            let Ok(mut chunks) = incoming.read(true) else { continue };
             let mut outcome = Ok(());
             while outcome.is_ok()
                 && let Ok(Some(chunk)) = chunks.next(usize::MAX)
             {
-                outcome = lane.take_in(&chunk.bytes, limit, each);
+                outcome = stream.decode(&chunk.bytes, limit, each);
             }
             // Whatever credit this frees goes out with the caller's next transmit.
             let _ = chunks.finalize();
             if !at_console {
-                lane.partial.shrink_to_fit();
+                stream.partial.shrink_to_fit();
             }
             outcome?;
         }
-        while let Some(datagram) = self.connection.datagrams().recv() {
-            each(Message::decode(&mut &datagram[..], limit)?.ok_or(WireError::Truncated)?);
+        while let Some(datagram) = self.quic.datagrams().recv() {
+            let mut rest = &datagram[..];
+            match Message::decode(&mut rest, limit)? {
+                Some(message) => each(message),
+                // It was of a kind that this build doesn't know.
+                None if rest.is_empty() => {}
+                None => return Err(WireError::Truncated),
+            }
         }
         Ok(())
     }
 
     /// Queues a control message, and returns about how many bytes that adds on the wire.
-    pub fn tell<Own: Addition>(&mut self, message: &Message<'_, Own>) -> usize {
-        self.stirred = true;
-        if message.is_urgent() {
+    pub fn send<Own: Addition>(&mut self, message: &Message<'_, Own>) -> usize {
+        self.send_encoded(message.is_urgent(), |out| message.encode(out))
+    }
+
+    /// As [`Self::send`], for the message that `encode` appends.
+    pub fn send_encoded(&mut self, urgent: bool, encode: impl FnOnce(&mut Vec<u8>)) -> usize {
+        self.dirty = true;
+        if urgent {
             self.last_flight.want();
             let mut datagram = Vec::new();
-            message.encode(&mut datagram);
+            encode(&mut datagram);
             let bytes = datagram.len() + PACKET_BYTES;
             // A peer that takes no datagrams only goes without its answer.
-            return self.connection.datagrams().send(datagram.into(), true).map_or(0, |()| bytes);
+            return self.quic.datagrams().send(datagram.into(), true).map_or(0, |()| bytes);
         }
         let queued = self.control_out.len();
-        message.encode(&mut self.control_out);
+        encode(&mut self.control_out);
         self.control_out.len() - queued + if queued == 0 { PACKET_BYTES } else { 0 }
     }
 
@@ -212,7 +249,7 @@ impl Link {
 
     /// Queues a message on the data stream. Given the `block` that its symbols lie in, it holds
     /// that until they are acknowledged, and does not copy them.
-    pub fn supply<Own: Addition>(
+    pub fn send_data<Own: Addition>(
         &mut self,
         message: &Message<'_, Own>,
         block: Option<&Arc<ProvenBlock>>,
@@ -229,67 +266,58 @@ impl Link {
         self.write_data();
     }
 
-    /// Writes what is queued into the streams. Returns false if the peer has stopped reading.
-    pub(crate) fn write(&mut self) -> bool {
-        if !self.control_out.is_empty() && !self.connection.is_closed() {
-            if self.control.id.is_none() && self.connection.side() == Side::Client {
-                self.control.id = self.connection.streams().open(Dir::Bi);
+    pub(crate) fn poll_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        self.write();
+        if let Some(repeat) = self.last_flight.poll_transmit(now, buffer) {
+            return Some(repeat);
+        }
+        buffer.clear();
+        let Some(sent) = self.quic.poll_transmit(clock::instant(now), BATCH, buffer) else {
+            (self.dirty, self.deadline) = (false, self.quic.poll_timeout().map(clock::time));
+            return None;
+        };
+        let (to, segment_size) = (sent.destination, sent.segment_size.unwrap_or(sent.size));
+        self.last_flight.note_sent(now, to, &buffer[..segment_size]);
+        Some(Transmit { to, segment_size })
+    }
+
+    /// Writes what is queued into the streams.
+    fn write(&mut self) {
+        if !self.control_out.is_empty() && !self.quic.is_closed() {
+            if self.control.id.is_none() && self.quic.side() == Side::Client {
+                self.control.id = self.quic.streams().open(Dir::Bi);
             }
             if let Some(id) = self.control.id {
-                self.connection.set_send_window(self.data_window() + CONTROL_BACKLOG as u64);
-                let written = self.connection.send_stream(id).write(&self.control_out);
+                self.quic.set_send_window(self.data_window() + CONTROL_BACKLOG as u64);
+                let written = self.quic.send_stream(id).write(&self.control_out);
                 self.control_out.drain(..written.unwrap_or(0));
                 self.control_out.shrink_to_fit();
             }
         }
         self.write_data();
-        self.control_out.len() <= CONTROL_BACKLOG
+        self.blocked = self.control_out.len() > CONTROL_BACKLOG;
     }
 
     fn write_data(&mut self) {
         if self.data_out.is_empty() {
             return;
         }
-        self.stirred = true;
+        self.dirty = true;
         if self.data.id.is_none() {
-            self.data.id = self.connection.streams().open(Dir::Uni);
+            self.data.id = self.quic.streams().open(Dir::Uni);
             if let Some(id) = self.data.id {
                 // It can only fail for a stream that has ended.
-                let _ = self.connection.send_stream(id).set_priority(-1);
+                let _ = self.quic.send_stream(id).set_priority(-1);
             }
         }
         let Some(id) = self.data.id else { return };
-        self.connection.set_send_window(self.data_window());
+        self.quic.set_send_window(self.data_window());
         // quinn takes what it writes off the front of each chunk.
-        let written = self.connection.send_stream(id).write_chunks(self.data_out.make_contiguous());
+        let written = self.quic.send_stream(id).write_chunks(self.data_out.make_contiguous());
         self.data_out.drain(..written.map_or(0, |written| written.chunks));
     }
 
     fn data_window(&self) -> u64 {
-        2 * self.connection.congestion_state().window() + DATA_BACKLOG
-    }
-}
-
-impl Lane {
-    fn take_in<Own: Addition>(
-        &mut self,
-        bytes: &[u8],
-        limit: usize,
-        each: &mut dyn FnMut(Message<'_, Own>),
-    ) -> Result<(), WireError> {
-        self.partial.extend_from_slice(bytes);
-        let mut rest = &self.partial[..];
-        let outcome = loop {
-            match Message::decode(&mut rest, limit) {
-                Ok(Some(message)) => each(message),
-                Ok(None) => break Ok(()),
-                Err(error) => {
-                    rest = &[];
-                    break Err(error);
-                }
-            }
-        };
-        self.partial.drain(..self.partial.len() - rest.len());
-        outcome
+        2 * self.quic.congestion_state().window() + DATA_BACKLOG
     }
 }

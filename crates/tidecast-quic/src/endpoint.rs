@@ -1,0 +1,221 @@
+//! One QUIC endpoint: routes datagrams to their connections, and answers those that have none.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use quinn_proto::{
+    ClientConfig, ConnectError, ConnectionHandle, ConnectionId, DatagramEvent, EndpointConfig,
+    EndpointEvent, Incoming, ServerConfig,
+};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tidecast_wire::time::Time;
+
+use crate::clock::instant;
+use crate::congestion::SideChannel;
+use crate::connection_id::ShardIds;
+use crate::{Connection, Transmit, config};
+
+/// quinn takes ownership of each datagram, so they are cut from blocks of this size.
+const ARENA_BYTES: usize = 16 << 10;
+/// Asks whether an edge is there. It is shaped like a long header of a reserved version (RFC 9000,
+/// section 15), and the answer is no longer, so it can't amplify an attack. It is the same in
+/// every version, so that a console gets far enough to learn that its edge speaks another.
+const PROBE: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1?";
+const PROBE_ANSWER: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1!";
+/// Answers to strangers that may wait to be sent.
+const MAX_ANSWERS: usize = 1024;
+
+/// A console's endpoint, or one shard of an edge's.
+pub struct Endpoint {
+    quic: quinn_proto::Endpoint,
+    /// A console's settings, and the name in its edges' certificates.
+    client: Option<(ClientConfig, String)>,
+    side_channel: Arc<SideChannel>,
+    rng: StdRng,
+    arena: BytesMut,
+    buffer: Vec<u8>,
+    /// Datagrams that belong to no open connection.
+    queued: VecDeque<(SocketAddr, Vec<u8>)>,
+}
+
+/// What a datagram turned out to be.
+#[expect(
+    clippy::large_enum_variant,
+    reason = "boxing the usual case would allocate for each packet"
+)]
+pub enum Arrival {
+    /// A connection's. Pass it to [`Endpoint::deliver`].
+    ForConnection(ConnectionHandle, quinn_proto::ConnectionEvent),
+    /// A console that wants to connect.
+    Incoming(Box<Incoming>),
+    /// A probe, which has been answered, or the answer to one.
+    Probe,
+    /// Nothing that any connection needs.
+    Dropped,
+}
+
+impl Endpoint {
+    /// A console's endpoint, for edges whose certificates have `server_name`. Connection IDs come
+    /// from `seed`, so outside tests it must be unpredictable.
+    pub fn console(tls: rustls::ClientConfig, server_name: &str, seed: [u8; 32]) -> Self {
+        let side_channel = Arc::<SideChannel>::default();
+        let client = Some((config::client(tls, side_channel.clone()), server_name.to_owned()));
+        Self { client, ..Self::new(None, side_channel, (0, 1), seed) }
+    }
+
+    /// Shard `shard` of an edge's `shards`. The seed is as for [`Self::console`].
+    pub fn edge(tls: rustls::ServerConfig, shard: usize, shards: usize, seed: [u8; 32]) -> Self {
+        let side_channel = Arc::<SideChannel>::default();
+        let server = config::server(tls, side_channel.clone());
+        Self::new(Some(server), side_channel, (shard, shards), seed)
+    }
+
+    fn new(
+        server: Option<ServerConfig>,
+        side_channel: Arc<SideChannel>,
+        (shard, shards): (usize, usize),
+        seed: [u8; 32],
+    ) -> Self {
+        let mut rng = StdRng::from_seed(seed);
+        let len = if server.is_some() { 8 } else { 4 };
+        let ids = ShardIds { shard, shards, len, rng: StdRng::from_rng(&mut rng) };
+        let mut config = EndpointConfig::default();
+        config.cid_generator(move || Box::new(ids.clone())).rng_seed(Some(rng.random()));
+        let quic = quinn_proto::Endpoint::new(config.into(), server.map(Arc::new), true, None);
+        let (arena, buffer, queued) = Default::default();
+        Self { quic, client: None, side_channel, rng, arena, buffer, queued }
+    }
+
+    /// Starts a console's handshake.
+    pub fn connect(&mut self, now: Time, edge: SocketAddr) -> Result<Connection, ConnectError> {
+        let (mut config, name) = self.client.clone().ok_or(ConnectError::NoDefaultClientConfig)?;
+        let first_id = ConnectionId::new(&self.rng.random::<[u8; 20]>());
+        config.initial_dst_cid_provider(Arc::new(move || first_id));
+        let (handle, quic) = self.quic.connect(instant(now), config, edge, &name)?;
+        Ok(Connection::new(handle, quic))
+    }
+
+    /// Asks an edge whether it is there, without the cost of a handshake.
+    pub fn probe(&mut self, edge: SocketAddr) {
+        self.queued.push_back((edge, PROBE.to_vec()));
+    }
+
+    /// Finds out what a datagram is. `arrived` may be earlier than times already passed in:
+    /// acknowledgements then tell the peer how long it waited, which keeps that out of round trips.
+    pub fn handle(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) -> Arrival {
+        let at_edge = self.client.is_none();
+        if datagram == if at_edge { PROBE } else { PROBE_ANSWER } {
+            if at_edge && self.queued.len() < MAX_ANSWERS {
+                self.queued.push_back((from, PROBE_ANSWER.to_vec()));
+            }
+            return Arrival::Probe;
+        }
+        if self.arena.capacity() < datagram.len() {
+            self.arena.reserve(ARENA_BYTES);
+        }
+        self.arena.extend_from_slice(datagram);
+        self.buffer.clear();
+        let datagram = self.arena.split();
+        match self.quic.handle(instant(arrived), from, None, None, datagram, &mut self.buffer) {
+            Some(DatagramEvent::ConnectionEvent(to, event)) => Arrival::ForConnection(to, event),
+            Some(DatagramEvent::NewConnection(incoming)) => Arrival::Incoming(Box::new(incoming)),
+            Some(DatagramEvent::Response(answer)) => {
+                self.answer(&answer);
+                Arrival::Dropped
+            }
+            None => Arrival::Dropped,
+        }
+    }
+
+    /// Gives a connection its datagram.
+    pub fn deliver(&mut self, connection: &mut Connection, event: quinn_proto::ConnectionEvent) {
+        connection.dirty = true;
+        connection.quic.handle_event(event);
+        if let Some(round_trip) = self.side_channel.take_round_trip() {
+            connection.latest_round_trip = Some(round_trip);
+        }
+    }
+
+    /// Takes a console's connection, unless its first packet is no good.
+    pub fn accept(&mut self, now: Time, incoming: Incoming) -> Option<Connection> {
+        self.buffer.clear();
+        match self.quic.accept(incoming, instant(now), &mut self.buffer, None) {
+            Ok((handle, quic)) => Some(Connection::new(handle, quic)),
+            Err(error) => {
+                error.response.inspect(|answer| self.answer(answer));
+                None
+            }
+        }
+    }
+
+    /// Turns a console away without a handshake.
+    pub fn refuse(&mut self, incoming: Incoming) {
+        self.buffer.clear();
+        let answer = self.quic.refuse(incoming, &mut self.buffer);
+        self.answer(&answer);
+    }
+
+    /// Has a console prove its address before it costs a handshake (RFC 9000, section 8.1.2).
+    pub fn retry(&mut self, incoming: Incoming) {
+        self.buffer.clear();
+        match self.quic.retry(incoming, &mut self.buffer) {
+            Ok(answer) => self.answer(&answer),
+            Err(already_retried) => self.refuse(already_retried.into_incoming()),
+        }
+    }
+
+    /// Runs a connection's timers, and puts its next datagrams in `buffer`. Call it until it
+    /// returns `None`.
+    pub fn transmit(
+        &mut self,
+        now: Time,
+        connection: &mut Connection,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        self.side_channel.set_now(now);
+        if connection.deadline.take_if(|deadline| *deadline <= now).is_some() {
+            connection.dirty = true;
+            connection.quic.handle_timeout(instant(now));
+        }
+        if !connection.dirty {
+            // Asking quinn touches much memory, which a console that wakes for multicast has cold.
+            return None;
+        }
+        while let Some(event) = connection.quic.poll_endpoint_events() {
+            // The endpoint must keep the handle until the caller passes the connection to `close`.
+            if !event.is_drained()
+                && let Some(reply) = self.quic.handle_event(connection.handle, event)
+            {
+                connection.quic.handle_event(reply);
+            }
+        }
+        connection.poll_transmit(now, buffer)
+    }
+
+    /// Tells the peer once that the connection is over, and forgets it.
+    pub fn close(&mut self, now: Time, mut connection: Connection) {
+        connection.quic.close(instant(now), 0u8.into(), Bytes::new());
+        connection.dirty = true;
+        let mut buffer = Vec::new();
+        while let Some(sent) = self.transmit(now, &mut connection, &mut buffer) {
+            let datagrams = buffer.chunks(sent.segment_size);
+            self.queued.extend(datagrams.map(|datagram| (sent.to, datagram.to_vec())));
+        }
+        self.quic.handle_event(connection.handle, EndpointEvent::drained());
+    }
+
+    /// Puts the next probe, answer to a stranger or close in `buffer`.
+    pub fn poll_transmit(&mut self, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        let (to, datagram) = self.queued.pop_front()?;
+        Some(Transmit::single(to, &datagram, buffer))
+    }
+
+    fn answer(&mut self, answer: &quinn_proto::Transmit) {
+        if self.queued.len() < MAX_ANSWERS {
+            self.queued.push_back((answer.destination, self.buffer[..answer.size].to_vec()));
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The whole console, QUIC included, as a state machine.
+
+use std::net::SocketAddr;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tidecast_quic::{Endpoint, Transmit};
+use tidecast_wire::block_set::BlockSet;
+use tidecast_wire::ids::Name;
+use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::time::Time;
+
+use crate::connections::Connections;
+use crate::{Dialer, Download, Event, Output, Progress, Settings, TimeSpent};
+
+/// What a [`Client`] downloads, from where, and as whom.
+pub struct Config {
+    /// Edges to try. Any one that is up will do.
+    pub edges: Vec<SocketAddr>,
+    /// TLS that accepts only the fleet's edges.
+    pub tls: rustls::ClientConfig,
+    /// The name in the edges' certificates.
+    pub server_name: String,
+    /// The console's signed identity.
+    pub token: String,
+    /// The title.
+    pub name: Name,
+    /// Whether it may join channels.
+    pub multicast: bool,
+    /// Whether the application gets [`Event::Key`], which has channels' secrets.
+    pub reveal_channel_keys: bool,
+    /// The source of every random choice but TLS's. Outside tests it must be unpredictable.
+    pub seed: [u8; 32],
+}
+
+/// One download of one title. It has no socket, clock or storage. Its caller repeats these steps
+/// until it gets [`Output::Finished`]:
+///
+/// 1. Call [`Self::handle_timeout`].
+/// 2. Act on every [`Self::poll_output`], and send every [`Self::poll_transmit`].
+/// 3. Wait for datagrams until [`Self::poll_timeout`], and pass each to [`Self::handle_unicast`] or
+///    [`Self::handle_multicast`]. Taking outputs after each one stores a block while it is in cache.
+///
+/// It then calls [`Self::close`], and sends what is left.
+pub struct Client {
+    download: Download,
+    connections: Connections,
+    /// When the download next has something to do.
+    due: Time,
+}
+
+impl Client {
+    /// A client that starts its first handshake at the first [`Self::handle_timeout`].
+    pub fn new(now: Time, config: Config) -> Self {
+        let Config { edges, tls, server_name, token, name, multicast, reveal_channel_keys, seed } =
+            config;
+        let mut rng = StdRng::from_seed(seed);
+        let endpoint = Endpoint::console(tls, &server_name, rng.random());
+        let settings = Settings { token, name, multicast, reveal_channel_keys, seed: rng.random() };
+        Self {
+            download: Download::new(now, settings),
+            connections: Connections::new(endpoint, Dialer::new(&edges, rng.random()), edges.len()),
+            due: now,
+        }
+    }
+
+    /// Takes in a datagram that was sent to the console's own address. `arrived` is when it came
+    /// off the line, which may be well before it was read.
+    pub fn handle_unicast(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
+        self.download.note_unicast(arrived, datagram.len());
+        self.connections.handle_datagram(arrived, from, datagram);
+    }
+
+    /// Takes in a datagram from a joined group, and overwrites it.
+    pub fn handle_multicast(&mut self, arrived: Time, datagram: &mut [u8]) {
+        self.download.hear_channel(arrived, datagram);
+    }
+
+    /// Acts on what has arrived, and does what is due.
+    pub fn handle_timeout(&mut self, now: Time) {
+        let Self { download, connections, due } = self;
+        if download.is_finished() {
+            return;
+        }
+        connections.read(now, download);
+        download.finish_if_complete(now);
+        if !download.is_finished() {
+            *due = download.run(now);
+            connections.obey(now, download);
+            connections.dial(now, download.is_pressed(now));
+        }
+    }
+
+    /// The next thing for the caller to do.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        let output = self.download.poll()?;
+        if let Output::Event(Event::Progress(_)) = output {
+            self.connections.dialer.served();
+        }
+        Some(output)
+    }
+
+    /// Puts the next datagrams to send in `buffer`.
+    pub fn poll_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        self.connections.obey(now, &mut self.download);
+        self.connections.poll_transmit(now, buffer)
+    }
+
+    /// When [`Self::handle_timeout`] is due if nothing arrives first.
+    pub fn poll_timeout(&self) -> Time {
+        self.connections.deadline().map_or(self.due, |deadline| deadline.min(self.due))
+    }
+
+    /// Answers [`Output::Opened`] with the blocks that the application already holds.
+    pub fn resume(&mut self, have: BlockSet) {
+        self.download.resume(have);
+        self.due = Time::default();
+    }
+
+    /// Takes back the buffer of an [`Output::Block`], for another block to use.
+    pub fn recycle(&mut self, block: ProvenBlock) {
+        self.download.recycle(block);
+    }
+
+    /// Limits channels and unicast together, and stops or restarts both.
+    pub fn restrain(&mut self, cap_bps: Option<u64>, paused: bool) {
+        self.download.restrain(cap_bps, paused);
+    }
+
+    /// Closes its connections. [`Self::poll_transmit`] then has the datagrams that say so.
+    pub fn close(&mut self, now: Time) {
+        self.connections.close(now);
+    }
+
+    /// How far it has come.
+    pub fn progress(&self) -> Progress {
+        self.download.progress()
+    }
+
+    /// Where its time has gone.
+    pub fn time_spent(&self) -> TimeSpent {
+        self.download.time_spent()
+    }
+
+    /// Multicast packets that were malformed, or of a channel or key that it does not hold.
+    pub fn dropped_packets(&self) -> u64 {
+        self.download.dropped_packets()
+    }
+}
