@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::model::Nanos;
+
 /// What a change applies to, by index in the topology.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Target {
@@ -9,6 +11,8 @@ pub enum Target {
     Links(Vec<usize>),
     /// Consoles' lines.
     Lines(Vec<usize>),
+    /// The ports at which edges hear consoles.
+    Edges(Vec<usize>),
 }
 
 /// Something that goes wrong, both ways, until it is undone. Of two of a kind, the later applies.
@@ -32,6 +36,11 @@ pub enum Change {
     BlockMulticast,
     /// Drops unicast.
     BlockUnicast,
+    /// Has an edge's port drop what comes faster than this.
+    Throttle {
+        /// The most that it takes.
+        packets_per_second: f64,
+    },
     /// Changes no traffic. The console is paused or revoked, so a group that pauses is not keeping it waiting.
     Unwatched,
 }
@@ -45,6 +54,9 @@ pub struct ChangeId(pub(crate) u64);
 pub(crate) struct Conditions {
     pub loss: f64,
     pub burst: f64,
+    /// If set, loss comes as spells of this mean length, and `burst` does not apply.
+    pub burst_time: Option<Nanos>,
+    pub max_packets_per_second: Option<f64>,
     pub rate_factor: f64,
     pub passes_multicast: bool,
     pub passes_unicast: bool,
@@ -56,6 +68,8 @@ impl Conditions {
         Self {
             loss,
             burst,
+            burst_time: None,
+            max_packets_per_second: None,
             rate_factor: 1.0,
             passes_multicast: true,
             passes_unicast: true,
@@ -81,12 +95,16 @@ impl Changes {
     pub fn applied_to(&self, normal: Conditions) -> Conditions {
         self.0.iter().fold(normal, |before, (_, change)| match *change {
             Change::Loss { loss, burst } => {
-                Conditions { loss, burst: burst.unwrap_or(normal.burst), ..before }
+                let burst_time = normal.burst_time.filter(|_| burst.is_none());
+                Conditions { loss, burst: burst.unwrap_or(normal.burst), burst_time, ..before }
             }
             Change::Rate { factor } => Conditions { rate_factor: factor, ..before },
             Change::Cut => Conditions { passes_multicast: false, passes_unicast: false, ..before },
             Change::BlockMulticast => Conditions { passes_multicast: false, ..before },
             Change::BlockUnicast => Conditions { passes_unicast: false, ..before },
+            Change::Throttle { packets_per_second } => {
+                Conditions { max_packets_per_second: Some(packets_per_second), ..before }
+            }
             Change::Unwatched => Conditions { watched: false, ..before },
         })
     }

@@ -103,7 +103,7 @@ impl LinkCounters {
 }
 
 /// What one console's line delivered, whether or not the console was there to read it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LineCounters {
     /// Its index in the topology.
     pub line: u32,
@@ -119,6 +119,14 @@ pub struct LineCounters {
     pub lost: u64,
     /// The busiest second downstream.
     pub peak_bps: u64,
+    /// Packets that the console sent, whether or not they got through.
+    pub upstream_packets: u64,
+    /// The console's joins and leaves.
+    pub membership_changes: u64,
+    /// The mean time that a small packet would have queued, while the console was attached.
+    pub queue_delay: Duration,
+    /// The share of the line that the rival download got meanwhile.
+    pub rival_share: f64,
 }
 
 /// The life of one group. A member is a console whose join has taken effect, and that has not left.

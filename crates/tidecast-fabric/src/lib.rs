@@ -22,7 +22,7 @@ pub use model::household::Household;
 pub use node::message::recode_peer_message;
 pub use node::{Node, Options};
 pub use tap::{ChannelPacket, Tap};
-pub use topology::{Line, LineKind, Link, Topology};
+pub use topology::{Line, LineKind, Link, Rival, Topology};
 
 /// Why a fabric could not start.
 #[derive(Debug, thiserror::Error)]

@@ -12,7 +12,7 @@ const MAX_LINKS: usize = 2048;
 const MAX_SPAN: Duration = Duration::from_secs(60);
 const SIMPLE_LINES: usize = 4096;
 
-/// The queue that every line has, and a link by default.
+/// The queue of a line or link, unless it is given another.
 pub(crate) const DEFAULT_BUFFER: Duration = Duration::from_millis(50);
 
 /// Links and lines. Everything else names them by their index here.
@@ -73,6 +73,35 @@ pub struct LineKind {
     pub join_delay: Duration,
     /// Until a leave does. Meanwhile the group still loads the line, and counts against `max_groups`.
     pub leave_delay: Duration,
+    /// If set, the downlink is a token bucket this deep, in time at its rate, on a wire of 2.5 Gbit/s.
+    pub bucket: Option<Duration>,
+    /// The downlink's drop-tail queue. Zero with a bucket makes a policer.
+    pub buffer: Duration,
+    /// Packets reach the console in batches this far apart, unless it is zero.
+    pub batch: Duration,
+    /// The most random extra delay, each way. It keeps packets in order.
+    pub jitter: Duration,
+    /// If set, `loss` comes as spells of this mean length, in which everything is lost both ways.
+    pub burst_time: Option<Duration>,
+    /// Larger IP packets vanish, each way.
+    pub mtu: u16,
+    /// Joins past this many entries fail silently. A group takes one, and each of its sources one more.
+    pub max_entries: Option<usize>,
+    /// The share of join and leave messages that are lost.
+    pub igmp_loss: f64,
+    /// A download that shares the downlink, from 5 s before the console starts.
+    pub rival: Option<Rival>,
+}
+
+/// The congestion control of an endless TCP download, as Linux has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rival {
+    /// Cubic.
+    Cubic,
+    /// BBR version 1.
+    Bbr,
+    /// Reno.
+    Reno,
 }
 
 impl Default for LineKind {
@@ -87,6 +116,15 @@ impl Default for LineKind {
             max_groups: 16,
             join_delay: Duration::from_millis(20),
             leave_delay: Duration::from_millis(20),
+            bucket: None,
+            buffer: DEFAULT_BUFFER,
+            batch: Duration::ZERO,
+            jitter: Duration::ZERO,
+            burst_time: None,
+            mtu: 1500,
+            max_entries: None,
+            igmp_loss: 0.0,
+            rival: None,
         }
     }
 }
@@ -137,13 +175,23 @@ impl Topology {
             })?;
         }
         for (index, kind) in self.line_kinds.iter().enumerate() {
-            let shares = is_share(kind.loss) && is_share(kind.reorder);
+            let shares = [kind.loss, kind.reorder, kind.igmp_loss].into_iter().all(is_share);
             require(shares, || {
                 format!("the loss or reordering of line kind {index} is not from 0 to 1")
             })?;
             require(kind.burst >= 1.0, || format!("the burst of line kind {index} is under 1"))?;
-            let longest = kind.delay.max(kind.join_delay).max(kind.leave_delay);
-            require(longest <= MAX_SPAN, || format!("line kind {index} has a time over 60 s"))?;
+            let times = [
+                kind.delay,
+                kind.join_delay,
+                kind.leave_delay,
+                kind.buffer,
+                kind.batch,
+                kind.jitter,
+            ];
+            let mut times = times.into_iter().chain(kind.bucket).chain(kind.burst_time);
+            require(times.all(|time| time <= MAX_SPAN), || {
+                format!("line kind {index} has a time over 60 s")
+            })?;
         }
         for (index, line) in self.lines.iter().enumerate() {
             let known = (line.link as usize) < self.links.len()

@@ -15,7 +15,7 @@ use crate::scenario::{LinkCopy, Scenario};
 use crate::witness::Testimony;
 
 const MAGIC: &[u8] = b"tidecast record\n";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const MAX_UNPACKED_BYTES: usize = 1 << 30;
 
 /// One host's part of a run.
@@ -87,6 +87,14 @@ pub struct ConsoleRecord {
     pub multicast_bytes: u64,
     /// What its line delivered by unicast, as the fabric counted.
     pub unicast_bytes: u64,
+    /// Packets that it sent.
+    pub upstream_packets: u64,
+    /// Its joins and leaves.
+    pub membership_changes: u64,
+    /// The mean time that a small packet would have waited in its line's queue.
+    pub queue_delay: Duration,
+    /// The share of its line that a rival download got.
+    pub rival_share: f64,
     /// Its private memory at its peak.
     pub peak_private_bytes: u64,
     /// User and kernel time.

@@ -7,13 +7,15 @@ use tidecast_net::frame::Join;
 use tidecast_wire::time::Time;
 
 use super::gateway::{Carried, Gateway};
-use super::line::{Downlink, Uplink, normal_conditions};
+use super::line::{Downlink, RIVAL_LEAD, Uplink, normal_conditions};
 use super::{Moment, Nanos, nanos};
 use crate::address::Flow;
 use crate::change::Changes;
-use crate::{Change, ChangeId, Line, LineKind, Topology};
+use crate::{Change, ChangeId, Line, LineCounters, LineKind, Topology};
 
 /// The fabric's model of a console's line. Offer it packets in the order of their times.
+///
+/// The console counts as started from its first packet or join, and a rival from 5 s before that.
 pub struct Household {
     kind: LineKind,
     downlink: Downlink,
@@ -22,6 +24,7 @@ pub struct Household {
     gateway: Gateway,
     joins: Vec<Join>,
     serial: u32,
+    started: bool,
     /// When joins and leaves take effect.
     due: Vec<Nanos>,
     flows: Vec<Carried>,
@@ -37,7 +40,8 @@ impl Household {
             downlink: Downlink::new(&topology, 0),
             uplink: Uplink::new(&topology, 0),
             changes: Changes::default(),
-            gateway: Gateway::default(),
+            gateway: Gateway::new(seed, 0),
+            started: false,
             joins: Vec::new(),
             serial: 0,
             due: Vec::new(),
@@ -75,8 +79,8 @@ impl Household {
 
     /// Lets the joins and leaves that are due take effect.
     pub fn advance(&mut self, now: Time) {
-        if self.due.extract_if(.., |due| *due <= nanos(now.0)).count() > 0 {
-            self.gateway.advance(&self.kind, nanos(now.0));
+        if self.due.extract_if(.., |due| *due <= model_time(now)).count() > 0 {
+            self.gateway.advance(&self.kind, model_time(now));
             self.flows = self.gateway.flows();
         }
     }
@@ -89,20 +93,43 @@ impl Household {
 
     /// When a UDP payload sent toward the console reaches it, if it does.
     pub fn down(&mut self, sent: Time, payload: usize, multicast: bool) -> Option<Time> {
-        self.downlink.carry(Moment::on_time(nanos(sent.0)), payload, multicast).map(time)
+        let sent = self.start(sent);
+        self.downlink.carry(Moment::on_time(sent), payload, multicast).map(time)
     }
 
     /// When a UDP payload from the console reaches the link above, if it does.
     pub fn up(&mut self, sent: Time, payload: usize) -> Option<Time> {
-        self.uplink.carry(nanos(sent.0), payload).map(|moment| time(moment.at))
+        let sent = self.start(sent);
+        self.uplink.carry(sent, payload).map(|moment| time(moment.at))
+    }
+
+    /// What the line has carried, up to its last packet downstream.
+    pub fn counters(&self) -> LineCounters {
+        let mut counters = self.downlink.counters();
+        self.uplink.add_to(&mut counters);
+        LineCounters { membership_changes: self.gateway.changes, ..counters }
+    }
+
+    /// Starts the console if it has not started, and gives the model's time.
+    fn start(&mut self, now: Time) -> Nanos {
+        if !std::mem::replace(&mut self.started, true) {
+            self.downlink.attach(model_time(now));
+        }
+        model_time(now)
     }
 
     fn report(&mut self, now: Time) {
-        self.gateway.report(&self.kind, self.joins.clone(), nanos(now.0), |at| self.due.push(at));
+        let now = self.start(now);
+        self.gateway.report(&self.kind, self.joins.clone(), now, |at| self.due.push(at));
         self.flows = self.gateway.flows();
     }
 }
 
+/// The model's clock is ahead of the caller's, so that a rival can start before the caller's time 0.
+fn model_time(at: Time) -> Nanos {
+    nanos(at.0) + RIVAL_LEAD
+}
+
 fn time(at: Nanos) -> Time {
-    Time(Duration::from_nanos(at))
+    Time(Duration::from_nanos(at - RIVAL_LEAD))
 }

@@ -25,6 +25,9 @@ pub(super) enum Stream {
     LinkUp { link: usize, shard: usize },
     LineDown(u32),
     LineUp(u32),
+    Spells(u32),
+    Gateway(u32),
+    Rival(u32),
 }
 
 impl Stream {
@@ -34,6 +37,9 @@ impl Stream {
             Self::LinkUp { link, shard } => (1, (shard << 16 | link) as u64),
             Self::LineDown(line) => (2, line.into()),
             Self::LineUp(line) => (3, line.into()),
+            Self::Spells(line) => (0, 1 << 48 | u64::from(line)),
+            Self::Gateway(line) => (1, 1 << 48 | u64::from(line)),
+            Self::Rival(line) => (2, 1 << 48 | u64::from(line)),
         };
         SmallRng::seed_from_u64(SmallRng::seed_from_u64(seed).next_u64() ^ (index << 2 | kind))
     }

@@ -7,8 +7,11 @@ pub(crate) mod line;
 mod loss;
 mod pipe;
 mod queue;
+mod rival;
+mod spells;
 #[cfg(test)]
 mod tests;
+pub(crate) mod throttle;
 pub(crate) mod timers;
 pub(crate) mod trunk;
 

@@ -1,18 +1,27 @@
 //! One direction of a link or line: a queue, a lossy wire and a delay.
 
+use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::loss::{Chance, Loss};
 use super::queue::{MIN_RATE_BPS, Queue};
-use super::{MILLISECOND, Moment, Nanos};
+use super::spells::Spells;
+use super::{MILLISECOND, Moment, Nanos, nanos};
+use crate::LineKind;
 use crate::change::Conditions;
 
 const REORDER_DELAY: Nanos = 10 * MILLISECOND;
 
 #[derive(Debug)]
 pub(super) struct Pipe {
-    queue: Queue,
+    pub queue: Queue,
     loss: Loss,
+    spells: Option<Box<Spells>>,
+    spells_seed: u64,
+    mtu: u64,
+    jitter: Nanos,
+    /// When the last packet arrived, which jitter may not put the next one ahead of.
+    last_arrival: Nanos,
     reorder: Chance,
     random: SmallRng,
     delay: Nanos,
@@ -31,17 +40,34 @@ pub(super) struct Sent {
 
 impl Pipe {
     /// It passes nothing until it is [`set`](Self::set).
-    pub fn new(delay: Nanos, reorder: f64, random: SmallRng) -> Self {
+    pub fn new(delay: Nanos, random: SmallRng) -> Self {
         Self {
             queue: Queue::default(),
             loss: Loss::default(),
-            reorder: Chance::new(reorder),
+            spells: None,
+            spells_seed: 0,
+            mtu: u64::MAX,
+            jitter: 0,
+            last_arrival: 0,
+            reorder: Chance::default(),
             random,
             delay,
             passes_multicast: false,
             passes_unicast: false,
             queue_drops: 0,
             lost: 0,
+        }
+    }
+
+    /// One direction of a line. Both directions must have the same `spells_seed`.
+    pub fn of_line(kind: &LineKind, queue: Queue, random: SmallRng, spells_seed: u64) -> Self {
+        Self {
+            queue,
+            spells_seed,
+            mtu: kind.mtu.into(),
+            jitter: nanos(kind.jitter),
+            reorder: Chance::new(kind.reorder),
+            ..Self::new(nanos(kind.delay), random)
         }
     }
 
@@ -56,6 +82,9 @@ impl Pipe {
         let rate_bps = rate_bps * conditions.rate_factor;
         self.queue.resize(rate_bps, buffer);
         self.loss.set(conditions.loss, conditions.burst);
+        self.spells = conditions
+            .burst_time
+            .map(|length| Box::new(Spells::new(self.spells_seed, conditions.loss, length)));
         let stopped = conditions.rate_factor < 1.0 && rate_bps < MIN_RATE_BPS;
         self.passes_multicast = conditions.passes_multicast && !stopped;
         self.passes_unicast = conditions.passes_unicast && !stopped;
@@ -67,7 +96,7 @@ impl Pipe {
 
     #[inline]
     pub fn send(&mut self, moment: Moment, bytes: u64, multicast: bool) -> Option<Sent> {
-        if !self.passes(multicast) {
+        if !self.passes(multicast) || bytes > self.mtu {
             self.lost += 1;
             return None;
         }
@@ -75,12 +104,22 @@ impl Pipe {
             self.queue_drops += 1;
             return None;
         };
-        if self.loss.loses(&mut self.random) {
+        let is_lost = match &mut self.spells {
+            Some(spells) => spells.covers(left.at),
+            None => self.loss.loses(&mut self.random),
+        };
+        if is_lost {
             self.lost += 1;
             return Some(Sent { left: left.at, arrives: None });
         }
-        let delay =
-            self.delay + if self.reorder.happens(&mut self.random) { REORDER_DELAY } else { 0 };
-        Some(Sent { left: left.at, arrives: Some(Moment { at: left.at + delay, ..left }) })
+        let mut at = left.at + self.delay;
+        if self.jitter > 0 {
+            at = self.last_arrival.max(at + self.random.random_range(0..=self.jitter));
+            self.last_arrival = at;
+        }
+        if self.reorder.happens(&mut self.random) {
+            at += REORDER_DELAY;
+        }
+        Some(Sent { left: left.at, arrives: Some(Moment { at, ..left }) })
     }
 }

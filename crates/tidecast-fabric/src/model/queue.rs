@@ -1,10 +1,11 @@
-//! A drop-tail queue in front of a wire of fixed rate, in virtual time.
+//! A drop-tail queue in front of a wire of fixed rate or a token bucket, in virtual time.
 //!
 //! It stores no packets, only when the wire is next free. Packets should be offered in time order. One that a busy
 //! host held up comes out of order, bunched with its neighbours. The queue then grows by as long as they were held,
 //! so that the host's lateness shows as delay and never as loss.
 
-use super::{Moment, Nanos, SECOND};
+use super::{Moment, Nanos, SECOND, nanos};
+use crate::topology::DEFAULT_BUFFER;
 
 const MIN_PACKETS: usize = 16;
 const MAX_GRACE: Nanos = 2 * SECOND;
@@ -13,6 +14,10 @@ const GRACE_DECAY: u64 = 64;
 /// Below this, a few packets would hold the wire for minutes after the rate came back.
 pub(super) const MIN_RATE_BPS: f64 = 1000.0;
 const FRACTION_BITS: u32 = 16;
+/// The wire behind a token bucket.
+const FAST_WIRE_BPS: f64 = 2.5e9;
+/// No bucket is shallower than two full packets.
+const MIN_BUCKET_BYTES: u64 = 3000;
 
 #[derive(Debug, Default)]
 pub(super) struct Queue {
@@ -21,7 +26,11 @@ pub(super) struct Queue {
     buffer: Nanos,
     /// The latest time at which a packet was offered.
     clock: Nanos,
+    /// When all that was taken has been paid for at the rate. A bucket has tokens while this is in the past.
     busy_until: Nanos,
+    bucket: Option<Bucket>,
+    /// Twice the integral over time of the wait, up to when the queue is next empty.
+    waiting: f64,
     grace: Nanos,
     newest: usize,
     /// How many of the usual 16 packets it is not bound to hold.
@@ -30,11 +39,59 @@ pub(super) struct Queue {
     departures: [Nanos; MIN_PACKETS],
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+struct Bucket {
+    depth: Nanos,
+    /// The depth at the present rate, which may have to be more.
+    least_depth: Nanos,
+    wire_nanos_per_byte: u64,
+}
+
+fn nanos_per_byte(rate_bps: f64) -> u64 {
+    (((8 * SECOND) << FRACTION_BITS) as f64 / rate_bps.max(MIN_RATE_BPS)).ceil() as u64
+}
+
+fn time_for(bytes: u64, nanos_per_byte: u64) -> Nanos {
+    (bytes * nanos_per_byte).div_ceil(1 << FRACTION_BITS)
+}
+
 impl Queue {
+    /// A line's queue. One shorter than the default is bound to hold fewer packets in proportion, and two at least.
+    pub fn of_line(bucket: Option<Nanos>, buffer: Nanos) -> Self {
+        let packets = (MIN_PACKETS as u64 * buffer / nanos(DEFAULT_BUFFER)) as usize;
+        Self {
+            bucket: bucket.map(|depth| Bucket { depth, ..Bucket::default() }),
+            waived: MIN_PACKETS - packets.clamp(2, MIN_PACKETS),
+            ..Self::default()
+        }
+    }
+
     pub fn resize(&mut self, rate_bps: f64, buffer: Nanos) {
-        self.nanos_per_byte =
-            (((8 * SECOND) << FRACTION_BITS) as f64 / rate_bps.max(MIN_RATE_BPS)).ceil() as u64;
+        self.nanos_per_byte = nanos_per_byte(rate_bps);
         self.buffer = buffer;
+        if let Some(bucket) = &mut self.bucket {
+            bucket.least_depth = bucket.depth.max(time_for(MIN_BUCKET_BYTES, self.nanos_per_byte));
+            bucket.wire_nanos_per_byte = nanos_per_byte(rate_bps.max(FAST_WIRE_BPS));
+        }
+    }
+
+    /// The time of the latest packet.
+    pub fn clock(&self) -> Nanos {
+        self.clock
+    }
+
+    /// How long this many bytes take at the rate.
+    pub fn time_for(&self, bytes: u64) -> Nanos {
+        time_for(bytes, self.nanos_per_byte)
+    }
+
+    /// The integral, over all time up to `now`, of how long a small packet would have waited.
+    pub fn waiting_until(&self, now: Nanos) -> f64 {
+        (self.waiting - self.wait_squared(now.max(self.clock))) / 2.0
+    }
+
+    fn wait_squared(&self, now: Nanos) -> f64 {
+        (self.busy_until.saturating_sub(now) as i64 as f64).powi(2)
     }
 
     /// Makes this one of `shards` queues that together hold 16 packets at least. If each held 16,
@@ -47,8 +104,9 @@ impl Queue {
     #[inline]
     pub fn offer(&mut self, moment: Moment, bytes: u64) -> Option<Moment> {
         let held_up = (moment.held_up + self.clock.saturating_sub(moment.at)).min(MAX_GRACE);
+        let depth = self.bucket.map_or(0, |bucket| bucket.least_depth);
         if moment.at > self.clock {
-            let worn = if moment.at >= self.busy_until {
+            let worn = if moment.at >= self.busy_until + depth {
                 self.grace
             } else {
                 (moment.at - self.clock) / GRACE_DECAY
@@ -59,13 +117,24 @@ impl Queue {
         self.grace = self.grace.max(held_up);
         let horizon = self.clock + self.grace;
         let oldest = self.departures[(self.newest + 1 + self.waived) % MIN_PACKETS];
-        if self.busy_until > horizon + self.buffer && oldest > horizon {
+        let paid = self.busy_until.max(self.clock.saturating_sub(depth)) + self.time_for(bytes);
+        let is_full = if self.bucket.is_some() && self.buffer == 0 {
+            paid > horizon
+        } else {
+            self.busy_until > horizon + self.buffer && oldest > horizon
+        };
+        if is_full {
             return None;
         }
-        self.busy_until = self.busy_until.max(self.clock)
-            + (bytes * self.nanos_per_byte).div_ceil(1 << FRACTION_BITS);
+        let before = self.wait_squared(self.clock);
+        self.busy_until = paid;
+        self.waiting += self.wait_squared(self.clock) - before;
+        let leaves = self.bucket.map_or(paid, |bucket| {
+            paid.max(self.clock).max(self.departures[self.newest])
+                + time_for(bytes, bucket.wire_nanos_per_byte)
+        });
         self.newest = (self.newest + 1) % MIN_PACKETS;
-        self.departures[self.newest] = self.busy_until;
-        Some(Moment { at: self.busy_until, held_up })
+        self.departures[self.newest] = leaves;
+        Some(Moment { at: leaves, held_up })
     }
 }

@@ -254,7 +254,7 @@ fn groups_at(gateway: &mut Gateway, kind: &LineKind, now: Nanos) -> Vec<(u8, boo
 fn joins_wait_their_delay_and_a_left_group_keeps_its_place() {
     let kind =
         LineKind { max_groups: 2, leave_delay: Duration::from_secs(2), ..LineKind::default() };
-    let (mut gateway, mut timers) = (Gateway::default(), Vec::new());
+    let (mut gateway, mut timers) = (Gateway::new(1, 0), Vec::new());
     gateway.report(&kind, vec![join(0, 1), join(1, 2), join(2, 3)], 0, |due| timers.push(due));
     assert_eq!(timers, [20 * MS; 3]);
     assert_eq!(groups_at(&mut gateway, &kind, 19 * MS), []);
@@ -278,7 +278,7 @@ fn joins_wait_their_delay_and_a_left_group_keeps_its_place() {
 #[test]
 fn a_line_without_multicast_ignores_joins() {
     let (mut gateway, kind) =
-        (Gateway::default(), LineKind { multicast: false, ..LineKind::default() });
+        (Gateway::new(1, 0), LineKind { multicast: false, ..LineKind::default() });
     gateway.report(&kind, vec![join(0, 1)], 0, drop);
     assert_eq!(groups_at(&mut gateway, &kind, SECOND), []);
 }

@@ -62,12 +62,8 @@ impl Trunk {
             let ways =
                 [Stream::LinkDown { link, shard }, Stream::LinkUp { link, shard }].map(|stream| {
                     Way {
-                        pipe: Pipe::new(
-                            nanos(settings.delay),
-                            0.0,
-                            stream.generator(topology.seed),
-                        )
-                        .sharded(shards),
+                        pipe: Pipe::new(nanos(settings.delay), stream.generator(topology.seed))
+                            .sharded(shards),
                         offered_bytes: 0,
                         share: 1.0 / shards as f64,
                         room_elsewhere: shards > 1,

@@ -63,7 +63,7 @@ impl Consoles {
                 worker,
                 slot,
                 uplink: Uplink::new(&fabric.topology, line),
-                gateway: Gateway::default(),
+                gateway: Gateway::new(fabric.topology.seed, line),
                 changes: Changes::default(),
                 flows: Vec::new(),
                 watched: true,
@@ -204,7 +204,10 @@ impl Consoles {
     /// Completes the workers' counters, and puts them in order.
     pub fn add_uplinks(&self, lines: &mut [LineCounters]) {
         lines.sort_by_key(|line| line.line);
-        self.homes.iter().zip(lines).for_each(|(home, counters)| home.uplink.add_to(counters));
+        for (home, counters) in self.homes.iter().zip(lines) {
+            home.uplink.add_to(counters);
+            counters.membership_changes = home.gateway.changes;
+        }
     }
 
     fn find(&self, line: usize) -> Option<usize> {

@@ -7,8 +7,9 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use tidecast_net::frame::{Entry, Header, Table};
 
 use super::port::{Losses, Outlet, Port};
-use crate::Health;
 use crate::model::Nanos;
+use crate::model::throttle::Throttle;
+use crate::{Change, ChangeId, Health};
 
 /// A killed edge's sockets never say goodbye. Past this many, the one heard longest ago is forgotten.
 const MAX_SESSIONS: usize = 4096;
@@ -17,6 +18,7 @@ pub(super) struct Edges {
     port: Port,
     /// Each edge's unicast sockets.
     shards: Vec<Vec<Option<Shard>>>,
+    throttles: Vec<Throttle>,
     sessions: FxHashMap<u64, (Losses, Nanos)>,
 }
 
@@ -31,6 +33,7 @@ impl Edges {
         Self {
             port,
             shards: (0..edges).map(|_| Vec::new()).collect(),
+            throttles: (0..edges).map(|_| Throttle::default()).collect(),
             sessions: FxHashMap::default(),
         }
     }
@@ -70,8 +73,21 @@ impl Edges {
         self.detach(|outlet| outlet.session == session);
     }
 
+    pub fn apply(&mut self, edge: usize, id: ChangeId, change: Change) {
+        if let Some(throttle) = self.throttles.get_mut(edge) {
+            throttle.changes.add(id, change);
+        }
+    }
+
+    pub fn undo(&mut self, id: ChangeId) {
+        self.throttles.iter_mut().for_each(|throttle| _ = throttle.changes.remove(id));
+    }
+
     /// Queues a packet for the socket that its source hashes to. An edge that is down gets nothing.
     pub fn deliver(&mut self, edge: usize, from: SocketAddrV4, arrived: Nanos, payload: &[u8]) {
+        if !self.throttles[edge].admits(arrived) {
+            return;
+        }
         let shards = &mut self.shards[edge];
         let index = (FxBuildHasher.hash_one(from) as usize).checked_rem(shards.len());
         let Some(shard) = index.and_then(|index| shards[index].as_mut()) else { return };

@@ -131,6 +131,9 @@ impl Node {
             Target::Lines(lines) => {
                 lines.into_iter().for_each(|line| switch.consoles.apply(line, id, change, now))
             }
+            Target::Edges(edges) => {
+                edges.into_iter().for_each(|edge| switch.edges.apply(edge, id, change))
+            }
         });
         id
     }
@@ -139,6 +142,7 @@ impl Node {
     pub fn undo(&self, id: ChangeId) {
         self.edit(|switch, now| {
             switch.trunk.undo(id);
+            switch.edges.undo(id);
             switch.consoles.undo(id, now);
         });
     }

@@ -176,9 +176,20 @@ impl Worker {
     fn obey(&mut self, Order { at, slot, command }: Order) {
         let line = &mut self.lines.all[slot as usize];
         match command {
-            Command::Attach(outlet) => line.mailbox.attach(outlet),
+            Command::Attach(outlet) => {
+                match outlet {
+                    Some(_) => line.downlink.attach(at),
+                    None => line.downlink.detach(at),
+                }
+                line.mailbox.attach(outlet);
+            }
             Command::Address(address) => line.address = address,
-            Command::Conditions(conditions) => line.downlink.set(&conditions),
+            Command::Conditions(conditions) => {
+                if line.mailbox.outlet.is_some() {
+                    line.downlink.run_rival(at);
+                }
+                line.downlink.set(&conditions);
+            }
             Command::Confirm(version) => {
                 line.mailbox.outlet.iter_mut().for_each(|outlet| outlet.joins_version = version);
                 let due = line.mailbox.deadline(at, true);

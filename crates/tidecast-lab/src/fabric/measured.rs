@@ -53,8 +53,13 @@ impl Measured {
             if let Ok(place) =
                 record.consoles.binary_search_by_key(&line.line, |console| console.console)
             {
-                record.consoles[place].multicast_bytes = line.multicast_bytes;
-                record.consoles[place].unicast_bytes = line.unicast_bytes;
+                let console = &mut record.consoles[place];
+                console.multicast_bytes = line.multicast_bytes;
+                console.unicast_bytes = line.unicast_bytes;
+                console.upstream_packets = line.upstream_packets;
+                console.membership_changes = line.membership_changes;
+                console.queue_delay = line.queue_delay;
+                console.rival_share = line.rival_share;
             }
         }
         record.fabric_packets = counters.health.packets;

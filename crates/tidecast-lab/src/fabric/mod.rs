@@ -43,7 +43,7 @@ pub(crate) struct NodeSetup {
 #[derive(Serialize, Deserialize)]
 enum Request {
     Check,
-    Begin { event: usize, consoles: Vec<u32> },
+    Begin { event: usize, edges: Vec<u16>, consoles: Vec<u32> },
     End { event: usize },
     BusiestSource,
     BackboneBytes,
@@ -86,9 +86,9 @@ impl FabricNode {
         self.ask(&Request::Check)
     }
 
-    /// Does the network's part of an event on a link, or on these consoles.
-    pub fn begin(&mut self, event: usize, consoles: &[u32]) -> Result<(), Error> {
-        self.ask(&Request::Begin { event, consoles: consoles.to_vec() })
+    /// Does the network's part of an event on a link, or on these edges or consoles.
+    pub fn begin(&mut self, event: usize, edges: &[u16], consoles: &[u32]) -> Result<(), Error> {
+        self.ask(&Request::Begin { event, edges: edges.to_vec(), consoles: consoles.to_vec() })
     }
 
     pub fn end(&mut self, event: usize) -> Result<(), Error> {

@@ -82,7 +82,7 @@ fn serve(node: &Node, scenario: &Scenario, forgeries: &Forgeries) -> io::Result<
     loop {
         match receive(&mut requests)? {
             Request::Check => send(out, &())?,
-            Request::Begin { event, consoles } => {
+            Request::Begin { event, edges, consoles } => {
                 let lines: Vec<_> = consoles.into_iter().map(|console| console as usize).collect();
                 let links = match &scenario.events[event].target {
                     Target::Link(copies) => indices_of(scenario, copies),
@@ -93,8 +93,12 @@ fn serve(node: &Node, scenario: &Scenario, forgeries: &Forgeries) -> io::Result<
                     Action::ChangeAddress => node.change_address(&lines),
                     Action::ExpireMembership => node.expire_memberships(&lines),
                     action => {
-                        use tidecast_fabric::Target::{Lines, Links};
-                        let target = if links.is_empty() { Lines(lines) } else { Links(links) };
+                        use tidecast_fabric::Target::{Edges, Lines, Links};
+                        let target = match scenario.events[event].target {
+                            Target::Link(_) => Links(links),
+                            Target::Edge(_) => Edges(edges.into_iter().map(usize::from).collect()),
+                            Target::Crowd { .. } => Lines(lines),
+                        };
                         changes.extend(
                             change_for(action).map(|change| (event, node.apply(target, change))),
                         );
@@ -127,6 +131,7 @@ fn change_for(action: Action) -> Option<Change> {
         Action::Cut => Change::Cut,
         Action::BlockMulticast => Change::BlockMulticast,
         Action::BlockUnicast => Change::BlockUnicast,
+        Action::Throttle { packets_per_second } => Change::Throttle { packets_per_second },
         // No edge owes these consoles a channel, so their joins don't make its silence a gap.
         Action::Kill { .. } | Action::Pause | Action::Revoke | Action::StallReader => {
             Change::Unwatched

@@ -1,7 +1,7 @@
 //! A scenario's network in the fabric's terms, where each copy of a link is a link.
 
-use tidecast_fabric::{Fabric, Line, LineKind, Link, Topology};
-use tidecast_report::scenario::{Copies, Crowd, LinkCopy};
+use tidecast_fabric::{Fabric, Line, LineKind, Link, Rival, Topology};
+use tidecast_report::scenario::{self, Copies, Crowd, LinkCopy};
 use tidecast_report::{Cast, Scenario};
 
 use crate::hosts::Hosts;
@@ -63,5 +63,18 @@ fn line_kind(crowd: &Crowd) -> LineKind {
         max_groups: crowd.max_groups as usize,
         join_delay: crowd.join_delay,
         leave_delay: crowd.leave_delay,
+        bucket: crowd.bucket,
+        buffer: crowd.buffer,
+        batch: crowd.batch,
+        jitter: crowd.jitter,
+        burst_time: crowd.burst_time,
+        mtu: crowd.mtu,
+        max_entries: crowd.max_entries.map(|max| max as usize),
+        igmp_loss: crowd.igmp_loss,
+        rival: crowd.rival.map(|rival| match rival {
+            scenario::Rival::Cubic => Rival::Cubic,
+            scenario::Rival::Bbr => Rival::Bbr,
+            scenario::Rival::Reno => Rival::Reno,
+        }),
     }
 }

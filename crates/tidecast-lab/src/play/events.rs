@@ -73,10 +73,10 @@ impl Play {
         let hit = EventRecord { event: index, from, edges, consoles, ..EventRecord::default() };
         self.stage.record.events.push(hit.clone());
         self.cues.extend(event.lasts.map(|lasts| (from.saturating_add(lasts), Cue::Undo(index))));
+        self.stage.node.begin(index, &hit.edges, &hit.consoles)?;
         if let Target::Edge(_) = event.target {
             return self.stage.edges.begin(index, event.action, &hit.edges);
         }
-        self.stage.node.begin(index, &hit.consoles)?;
         self.crowd.hit(&hit.consoles, event, false)?;
         if event.action == Action::Revoke && !hit.consoles.is_empty() {
             let name = |&console: &u32| self.stage.cast.consoles[console as usize].name(&scenario);
@@ -89,9 +89,8 @@ impl Play {
         let event = self.stage.scenario.events[index].clone();
         if let Target::Edge(_) = event.target {
             self.stage.edges.end(index)?;
-        } else {
-            self.stage.node.end(index)?;
         }
+        self.stage.node.end(index)?;
         for hit in self.stage.record.events.iter_mut().filter(|hit| hit.event == index) {
             self.crowd.hit(&hit.consoles, &event, true)?;
             hit.until = Some(self.clock.elapsed());

@@ -35,6 +35,7 @@ tables! {
         crowds: BTreeMap<Name, Crowd>,
         delivered_bytes: u64,
         unicast_share: f64,
+        unicast_share_all: f64,
         offload: f64,
         links: BTreeMap<Name, Link>,
         edges: Edges,
@@ -47,11 +48,15 @@ tables! {
     Consoles {
         total: u64, complete: u64, refused: u64, revoked: u64, killed: u64, unfinished: u64,
         refusals: u64, longest_wait_s: f64, peak_private_bytes: u64, cpu_s: f64, cpu_s_per_gb: f64,
+        upstream_pps: f64,
     }
     /// Nearest-rank percentiles, over consoles not revoked or killed for good.
     Stretch { p50: f64, p99: f64, max: f64 }
     /// One crowd.
-    Crowd { stretch: Stretch, total: u64, complete: u64, refusals: u64, unicast_share: f64 }
+    Crowd {
+        stretch: Stretch, total: u64, complete: u64, refusals: u64, unicast_share: f64,
+        longest_wait_s: f64, queue_delay_s: f64, rival_share: f64, membership_changes_per_s: f64,
+    }
     /// One link, over all of its copies.
     Link {
         multicast_bytes: u64, unicast_bytes: u64, upstream_bytes: u64, queue_drops: u64,
@@ -100,6 +105,7 @@ impl Figures {
             crowds,
             delivered_bytes,
             unicast_share: unicast_share(&with_multicast),
+            unicast_share_all: unicast_share(&all),
             offload: ratio(delivered_bytes, backbone.multicast_bytes + backbone.unicast_bytes),
             links,
             edges: Edges::new(merged),
@@ -162,6 +168,7 @@ impl Consoles {
             peak_private_bytes: rows.iter().map(|row| row.peak_private_bytes).max().unwrap_or(0),
             cpu_s,
             cpu_s_per_gb: cpu_s * ratio(1_000_000_000, delivered_bytes),
+            upstream_pps: per_second(rows, |row| row.upstream_packets),
         }
     }
 }
@@ -183,6 +190,10 @@ impl Crowd {
             complete: count(rows, Outcome::Complete),
             refusals: sum(rows, |row| row.refusals.into()),
             unicast_share: unicast_share(rows),
+            longest_wait_s: longest(rows.iter().map(|row| row.longest_wait_s)),
+            queue_delay_s: median(rows, |row| row.queue_delay_s),
+            rival_share: median(rows, |row| row.rival_share),
+            membership_changes_per_s: per_second(rows, |row| row.membership_changes),
         }
     }
 }
@@ -249,6 +260,19 @@ pub(super) fn rank(percent: usize, count: usize) -> usize {
 
 fn unicast_share(rows: &[&Row]) -> f64 {
     ratio(sum(rows, |row| row.unicast_bytes), sum(rows, |row| row.delivered_bytes))
+}
+
+/// Over the consoles that have a record.
+fn median(rows: &[&Row], of: fn(&Row) -> f64) -> f64 {
+    let mut sorted: Vec<f64> = rows.iter().filter(|row| row.recorded).map(|row| of(row)).collect();
+    sorted.sort_by(f64::total_cmp);
+    sorted.get(rank(50, sorted.len())).copied().unwrap_or(0.0)
+}
+
+/// A count, over the sum of the download times of the consoles that have a record.
+fn per_second(rows: &[&Row], of: fn(&Row) -> u64) -> f64 {
+    let time: f64 = rows.iter().filter(|row| row.recorded).map(|row| row.end_s - row.start_s).sum();
+    if time > 0.0 { sum(rows, of) as f64 / time } else { 0.0 }
 }
 
 /// Stays a number, as JSON needs, when there is nothing to divide by.

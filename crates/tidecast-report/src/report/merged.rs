@@ -145,7 +145,14 @@ fn is_in_range(record: &Record) -> bool {
     });
     let consoles = record.consoles.iter().flat_map(|it| {
         let opened = it.revocation.iter().flat_map(|it| it.opened.values().copied());
-        opened.chain([it.delivered_bytes, it.wrong_bytes, it.multicast_bytes, it.unicast_bytes])
+        opened.chain([
+            it.delivered_bytes,
+            it.wrong_bytes,
+            it.multicast_bytes,
+            it.unicast_bytes,
+            it.upstream_packets,
+            it.membership_changes,
+        ])
     });
     let edges = (record.edges.iter())
         .flat_map(|it| [it.joins_refused, it.channel_repair_bytes, it.unicast_repair_bytes]);

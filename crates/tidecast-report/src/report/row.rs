@@ -41,6 +41,14 @@ pub struct Row {
     pub multicast_bytes: u64,
     /// What its line delivered by unicast.
     pub unicast_bytes: u64,
+    /// Packets that it sent.
+    pub upstream_packets: u64,
+    /// Its joins and leaves.
+    pub membership_changes: u64,
+    /// The mean time that a small packet would have waited in its line's queue.
+    pub queue_delay_s: f64,
+    /// The share of its line that a rival download got.
+    pub rival_share: f64,
     /// The longest time with neither a new block nor a refusal, less excused time.
     pub longest_silence_s: f64,
     /// The longest time with no new block, less excused time.
@@ -117,6 +125,10 @@ impl Row {
             },
             multicast_bytes: record.multicast_bytes,
             unicast_bytes: record.unicast_bytes,
+            upstream_packets: record.upstream_packets,
+            membership_changes: record.membership_changes,
+            queue_delay_s: seconds(record.queue_delay),
+            rival_share: record.rival_share,
             longest_silence_s: to_micros(seen.longest_silence(|gap| fate.excused(gap))),
             longest_wait_s: to_micros(seen.longest_wait(|gap| fate.excused(gap))),
             refusals: seen.refusals,

@@ -33,7 +33,12 @@ impl fmt::Display for Report {
             figures.offload,
             scaled(backbone.peak_bps as f64, "bit/s"),
         )?;
-        writeln!(f, "  unicast    {:.2}% of the bytes", 100.0 * figures.unicast_share)?;
+        let [all, with_multicast] = [figures.unicast_share_all, figures.unicast_share].map(percent);
+        writeln!(
+            f,
+            "  unicast    {all} of all bytes, and {with_multicast} in homes with multicast"
+        )?;
+        writeln!(f, "  waiting    at most {:.1} s for a block", consoles.longest_wait_s)?;
         let fabric = &figures.fabric;
         if fabric.late_packets > 0 {
             let (late, all) = (grouped(fabric.late_packets), grouped(fabric.packets));
@@ -73,6 +78,10 @@ impl Check {
 
 pub(super) fn stretch(value: f64) -> String {
     if value >= INCOMPLETE_STRETCH { "incomplete".to_owned() } else { format!("{value:.3}") }
+}
+
+pub(super) fn percent(share: f64) -> String {
+    format!("{:.2}%", 100.0 * share)
 }
 
 /// To five significant figures or the whole number, with no zeros after the point.

@@ -83,6 +83,11 @@ pub enum Action {
     Pause,
     /// Cuts edges off from the other edges.
     Isolate,
+    /// Has an edge's port drop what consoles send past a rate.
+    Throttle {
+        /// The most that it takes.
+        packets_per_second: f64,
+    },
     /// Shifts an edge's wall clock.
     Skew {
         /// Seconds, forward if positive.
@@ -129,6 +134,7 @@ impl Action {
             Self::Kill { .. } => "kill",
             Self::Pause => "pause",
             Self::Isolate => "isolate",
+            Self::Throttle { .. } => "throttle",
             Self::Skew { .. } => "skew",
             Self::Corrupt { .. } => "corrupt",
             Self::Revoke => "revoke",
@@ -144,7 +150,9 @@ impl Action {
             Self::Cut | Self::BlockMulticast | Self::BlockUnicast => &["link", "crowd"],
             Self::Forge { .. } => &["link"],
             Self::Kill { .. } | Self::Pause => &["edge", "crowd"],
-            Self::Isolate | Self::Skew { .. } | Self::Corrupt { .. } => &["edge"],
+            Self::Isolate | Self::Throttle { .. } | Self::Skew { .. } | Self::Corrupt { .. } => {
+                &["edge"]
+            }
             Self::Revoke | Self::StallReader => &["crowd"],
             Self::ChangeAddress | Self::ExpireMembership => &["crowd"],
         }
@@ -174,6 +182,7 @@ pub(super) fn resolve(mut table: EventTable, names: &Names<'_>) -> Result<Event,
         ("factor", table.factor.is_some()),
         ("disk", table.disk.is_some()),
         ("by", table.by.is_some()),
+        ("packets_per_second", table.packets_per_second.is_some()),
     ];
     match left_over.into_iter().find(|(_, present)| *present) {
         Some((key, _)) => Err(format!("`{key}` does not belong to this `{}` event", action.name())),
@@ -204,6 +213,11 @@ fn take_action(table: &mut EventTable) -> Result<Action, String> {
         }
         Verb::Pause => Action::Pause,
         Verb::Isolate => Action::Isolate,
+        Verb::Throttle => {
+            let rate = need(&mut table.packets_per_second, "packets_per_second")?;
+            ensure(rate >= 0.0 && rate.is_finite(), "`packets_per_second` must be 0 or more")?;
+            Action::Throttle { packets_per_second: rate }
+        }
         Verb::Skew => Action::Skew { by_s: need(&mut table.by, "by")?.0 },
         Verb::Corrupt => {
             Action::Corrupt { share: share("share", need(&mut table.share, "share")?)? }

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use tidecast_trust::units::{Rate, Shift, Size, Span};
 use tidecast_wire::ids::Name;
 
-use super::{Bounds, Disk, Fleet, Shape};
+use super::{Bounds, Disk, Fleet, Rival, Shape};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -65,6 +65,15 @@ pub(super) struct CrowdTable {
     pub max_groups: Option<u32>,
     pub join_delay: Option<Span>,
     pub leave_delay: Option<Span>,
+    pub bucket: Option<Span>,
+    pub buffer: Option<Span>,
+    pub batch: Option<Span>,
+    pub jitter: Option<Span>,
+    pub burst_time: Option<Span>,
+    pub mtu: Option<u16>,
+    pub max_entries: Option<u32>,
+    pub igmp_loss: Option<f64>,
+    pub rival: Option<Rival>,
 }
 
 #[derive(Deserialize)]
@@ -100,6 +109,7 @@ pub(super) struct EventTable {
     pub factor: Option<f64>,
     pub disk: Option<Disk>,
     pub by: Option<Shift>,
+    pub packets_per_second: Option<f64>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -114,6 +124,7 @@ pub(super) enum Verb {
     Kill,
     Pause,
     Isolate,
+    Throttle,
     Skew,
     Corrupt,
     Revoke,

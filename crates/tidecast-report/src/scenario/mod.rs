@@ -156,6 +156,36 @@ pub struct Crowd {
     pub join_delay: Duration,
     /// Until a leave does.
     pub leave_delay: Duration,
+    /// The depth of the downlink's token bucket, if it is not a plain wire.
+    pub bucket: Option<Duration>,
+    /// The downlink's drop-tail queue.
+    pub buffer: Duration,
+    /// The time between batches of packets. Zero means none.
+    pub batch: Duration,
+    /// The most random extra delay, each way.
+    pub jitter: Duration,
+    /// The mean length of the spells in which everything is lost, if loss comes that way.
+    pub burst_time: Option<Duration>,
+    /// Larger IP packets vanish.
+    pub mtu: u16,
+    /// Joins past this many entries silently fail.
+    pub max_entries: Option<u32>,
+    /// The share of join and leave messages that are lost.
+    pub igmp_loss: f64,
+    /// Another download on each line.
+    pub rival: Option<Rival>,
+}
+
+/// The congestion control of a TCP download that shares a line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Rival {
+    /// Cubic.
+    Cubic,
+    /// BBR version 1.
+    Bbr,
+    /// Reno.
+    Reno,
 }
 
 /// How a crowd's arrivals are spread.
@@ -204,7 +234,7 @@ pub enum ScenarioError {
 }
 
 impl Scenario {
-    /// The length of every line's queue, and of a link's by default.
+    /// The length of a line's or a link's queue by default.
     pub const DEFAULT_BUFFER: Duration = Duration::from_millis(50);
 
     /// Reads and checks a scenario. An object's `file` is relative to the scenario's folder.

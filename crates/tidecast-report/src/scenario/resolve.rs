@@ -17,6 +17,9 @@ const MAX_EDGES: u16 = 250;
 const MAX_CONSOLES: u64 = 10_000_000;
 const MAX_LINK_COPIES: u32 = 10_000;
 const MAX_TIME_LIMIT: Duration = Duration::from_secs(24 * 3600);
+const MAX_LINE_TIME: Duration = Duration::from_secs(60);
+/// The least that IPv4 allows.
+const MIN_MTU: u16 = 68;
 /// Leaves room in a console's name for its number.
 const MAX_CROWD_NAME_BYTES: usize = Name::MAX_BYTES - 16;
 /// How far from 1 a crowd's `wants` may add up, so that thirds can be written as 0.33.
@@ -154,6 +157,31 @@ fn crowd(table: &CrowdTable, names: &Names<'_>, objects: &[Object]) -> Result<Cr
     ensure(table.consoles > 0, "`consoles` is 1 at least")?;
     ensure(table.line.min.0 > 0, "`line.min` must be above 0")?;
     ensure(table.line.min.0 <= table.line.max.0, "`line.min` is above `line.max`")?;
+    ensure(
+        table.burst.is_none() || table.burst_time.is_none(),
+        "it takes `burst` or `burst_time`, not both",
+    )?;
+    ensure(table.burst_time.is_none_or(|span| !span.0.is_zero()), "`burst_time` must be above 0")?;
+    ensure(
+        table.mtu.is_none_or(|mtu| mtu >= MIN_MTU),
+        format_args!("`mtu` is {MIN_MTU} at least"),
+    )?;
+    let times = [
+        ("delay", table.delay),
+        ("join_delay", table.join_delay),
+        ("leave_delay", table.leave_delay),
+        ("bucket", table.bucket),
+        ("buffer", table.buffer),
+        ("batch", table.batch),
+        ("jitter", table.jitter),
+        ("burst_time", table.burst_time),
+    ];
+    for (key, span) in times {
+        ensure(
+            span.is_none_or(|span| span.0 <= MAX_LINE_TIME),
+            format_args!("`{key}` is {MAX_LINE_TIME:?} at most"),
+        )?;
+    }
     Ok(Crowd {
         name: table.name.clone(),
         under: names.copies(&table.under)?,
@@ -173,6 +201,15 @@ fn crowd(table: &CrowdTable, names: &Names<'_>, objects: &[Object]) -> Result<Cr
         max_groups: table.max_groups.unwrap_or(16),
         join_delay: millis_unless(table.join_delay, 20),
         leave_delay: millis_unless(table.leave_delay, 20),
+        bucket: table.bucket.map(|span| span.0),
+        buffer: table.buffer.map_or(Scenario::DEFAULT_BUFFER, |span| span.0),
+        batch: millis_unless(table.batch, 0),
+        jitter: millis_unless(table.jitter, 0),
+        burst_time: table.burst_time.map(|span| span.0),
+        mtu: table.mtu.unwrap_or(1500),
+        max_entries: table.max_entries,
+        igmp_loss: share("igmp_loss", table.igmp_loss.unwrap_or(0.0))?,
+        rival: table.rival,
     })
 }
 

@@ -59,7 +59,7 @@ fn report_json_has_every_figure_of_the_contract() {
     let expected = json!({
         "/consoles": { "total": 100, "complete": 100, "refused": 0, "revoked": 0, "killed": 0,
             "unfinished": 0, "refusals": 0, "longest_wait_s": 0.2, "peak_private_bytes": 0,
-            "cpu_s": 0.0, "cpu_s_per_gb": 0.0 },
+            "cpu_s": 0.0, "cpu_s_per_gb": 0.0, "upstream_pps": 0.0 },
         "/stretch": stretch,
         "/crowds/homes/stretch": stretch,
         "/delivered_bytes": 100_000_000,
@@ -82,6 +82,39 @@ fn report_json_has_every_figure_of_the_contract() {
     for (path, value) in expected.as_object().unwrap() {
         assert_eq!(json.pointer(path), Some(value), "{path}");
     }
+}
+
+#[test]
+fn figures_of_homes_are_medians_and_rates_over_download_time() {
+    let without = "[[crowd]]\nname = 'plain'\nunder = 'metro'\nconsoles = 100\nwants = { patch = 1.0 }\n\
+        arrive = {}\nline = { min = '400kbit', max = '400kbit' }\nmulticast = false\n";
+    let report = report(without, |record| {
+        for (nth, console) in (0..).zip(&mut record.consoles) {
+            (console.start, console.end) = (s(5.0), s(25.0));
+            (console.upstream_packets, console.membership_changes) = (10, nth / 100 * 40);
+            (console.queue_delay, console.rival_share) = (s(nth as f64), nth as f64 / 200.0);
+            console.unicast_bytes = if nth < 100 { 0 } else { console.delivered_bytes };
+        }
+    });
+    let numbers = report.figures.numbers();
+    for (path, value) in [
+        ("unicast_share", 0.0),
+        ("unicast_share_all", 0.5),
+        ("consoles.upstream_pps", 0.5),
+        ("crowds.homes.queue_delay_s", 49.0),
+        ("crowds.homes.rival_share", 0.245),
+        ("crowds.homes.longest_wait_s", 0.15),
+        ("crowds.homes.membership_changes_per_s", 0.0),
+        ("crowds.plain.membership_changes_per_s", 2.0),
+    ] {
+        assert_eq!(numbers[path], value, "{path}");
+    }
+    let summary = report.to_string();
+    assert!(
+        summary.contains("50.00% of all bytes, and 0.00% in homes with multicast"),
+        "{summary}"
+    );
+    assert!(summary.contains("at most 0.2 s for a block"), "{summary}");
 }
 
 #[test]

@@ -107,6 +107,12 @@ fn a_wrong_table_is_refused_with_its_cause() {
         ("min = \"400kbit\"", "min = \"1Mbit\"", "`line.min` is above `line.max`"),
         ("consoles = 100", "consoles = 100\nloss = nan", "`loss` runs from 0 to 1"),
         ("consoles = 100", "consoles = 100\nburst = 0.5", "`burst` is 1 at least"),
+        ("consoles = 100", "consoles = 100\nburst = 2\nburst_time = '9ms'", "not both"),
+        ("consoles = 100", "consoles = 100\nburst_time = '0ms'", "must be above 0"),
+        ("consoles = 100", "consoles = 100\nbucket = '2m'", "`bucket` is 60s at most"),
+        ("consoles = 100", "consoles = 100\nmtu = 20", "`mtu` is 68 at least"),
+        ("consoles = 100", "consoles = 100\nigmp_loss = 2", "`igmp_loss` runs from 0 to 1"),
+        ("consoles = 100", "consoles = 100\nrival = 'vegas'", "unknown variant `vegas`"),
         ("consoles = 100", "consoles = 4000000000", "the limit is 10000000"),
     ] {
         assert_refused(&BASE.replace(right, wrong), cause);

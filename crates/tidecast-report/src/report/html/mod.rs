@@ -6,7 +6,7 @@ mod tables;
 mod timeline;
 
 use super::Report;
-use super::summary::{grouped, scaled, stretch};
+use super::summary::{grouped, percent, scaled, stretch};
 
 const STYLE: &str = include_str!("style.css");
 
@@ -112,13 +112,16 @@ fn tiles(report: &Report) -> String {
         ),
         (
             "Unicast share",
-            format!("{:.2}%", 100.0 * figures.unicast_share),
-            "in homes with multicast".to_owned(),
+            percent(figures.unicast_share_all),
+            format!("{} in homes with multicast", percent(figures.unicast_share)),
         ),
         (
-            "Longest silence",
-            format!("{:.1} s", figures.promises.longest_silence_s),
-            format!("longest channel gap {:.2} s", figures.channels.longest_gap_s),
+            "Longest wait for a block",
+            format!("{:.1} s", figures.consoles.longest_wait_s),
+            format!(
+                "silence {:.1} s, channel gap {:.2} s",
+                figures.promises.longest_silence_s, figures.channels.longest_gap_s
+            ),
         ),
     ];
     let tile = |(label, value, note)| format!("<div><dt>{label}<dd><b>{value}</b>{note}</div>");

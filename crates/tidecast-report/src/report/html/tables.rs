@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::charts::bits_per_second;
 use super::escape;
-use crate::report::summary::{grouped, number, scaled, stretch};
+use crate::report::summary::{grouped, number, percent, scaled, stretch};
 use crate::report::{Breakdown, Check, Report, TimeAbove};
 
 /// The first cell of each row is text, and is escaped here. The others are markup.
@@ -60,11 +60,30 @@ pub(super) fn crowds(report: &Report) -> String {
             stretch(figures.stretch.p50),
             stretch(figures.stretch.p99),
             stretch(figures.stretch.max),
-            format!("{:.2}%", 100.0 * figures.unicast_share),
+            percent(figures.unicast_share),
+            format!("{:.1} s", figures.longest_wait_s),
+            format!("{:.0} ms", 1e3 * figures.queue_delay_s),
+            crowd.rival.map(|_| percent(figures.rival_share)).unwrap_or_default(),
             grouped(figures.refusals),
         ]
     });
-    table("", ["", "Lines", "Complete", "Median", "p99", "Worst", "Unicast", "Refusals"], rows)
+    table(
+        "",
+        [
+            "",
+            "Lines",
+            "Complete",
+            "Median",
+            "p99",
+            "Worst",
+            "Unicast",
+            "Longest wait",
+            "Queue",
+            "Rival",
+            "Refusals",
+        ],
+        rows,
+    )
 }
 
 pub(super) fn links(report: &Report) -> String {

@@ -80,6 +80,9 @@ fn describe(scenario: &Scenario, event: &Event, hit: &Hit) -> String {
             percent(share)
         }
         Action::Rate { factor } => format!(" × {}", number(factor)),
+        Action::Throttle { packets_per_second } => {
+            format!(" to {} packets/s", number(packets_per_second))
+        }
         Action::Skew { by_s } => format!(" {by_s:+} s"),
         _ => String::new(),
     };
