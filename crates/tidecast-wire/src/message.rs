@@ -127,6 +127,34 @@ pub struct Report {
     pub wants_channel_status: bool,
 }
 
+/// How a download is going. Counts are totals since it began, on any connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub struct Measurements {
+    /// Milliseconds since it began.
+    #[n(0)]
+    pub elapsed_ms: u64,
+    /// Blocks that are not yet proven. With none, the download is complete.
+    #[n(1)]
+    pub missing_blocks: u32,
+    /// Packets received on channels.
+    #[n(2)]
+    pub channel_packets: u64,
+    /// Packets that channels sent while it was on them, and that never came.
+    #[n(3)]
+    pub lost_packets: u64,
+    /// Symbols received by unicast.
+    #[n(4)]
+    pub unicast_symbols: u64,
+    /// The standing queue on the way to the console: how far even the quickest of its latest
+    /// packets were behind the quickest ever. It is 0 if unknown.
+    #[n(5)]
+    pub queue_delay_ms: u16,
+    /// What the console takes its own line's rate to be.
+    #[n(6)]
+    pub line_bps: u64,
+}
+
 /// Source symbols of one block.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[cbor(map)]
