@@ -9,17 +9,7 @@ from .tree import proof_levels
 
 Bytes = npt.NDArray[np.uint8]
 BLOCK_SIZES = [2**power for power in range(14, 19)]
-LARGEST_SYMBOL = 1407
 USABLE_SYMBOLS = 240
-
-
-def ceiling(a: int, b: int) -> int:
-    return -(-a // b)
-
-
-def symbol_size(length: int, block_size: int) -> int:
-    coded = block_size + 32 * (ceiling(length, block_size) - 1).bit_length()
-    return ceiling(coded, ceiling(coded, LARGEST_SYMBOL))
 
 
 @cache
@@ -42,10 +32,10 @@ def parity_weights(sources: int, row: int) -> Bytes:
 
 
 class Coder:
-    def __init__(self, data: bytes, block_size: int) -> None:
+    def __init__(self, data: bytes, block_size: int, symbol_size: int) -> None:
         self.data = data
         self.block_size = block_size
-        self.symbol_size = symbol_size(len(data), block_size)
+        self.symbol_size = symbol_size
         self._levels = proof_levels(data, block_size)
 
     def proof(self, block: int) -> bytes:

@@ -23,7 +23,7 @@ event = [{{ at = "5s", do = "kill", edge = "sender", for = "4s" }}, {{ at = "3s"
 expect = {{ "channels.epochs" = {{ min = 1 }} }}
 """
 DATA = random.Random(1).randbytes(SIZE)
-CODER = Coder(DATA, BLOCK)
+CODER = Coder(DATA, BLOCK, 1371)
 
 
 def make_key(sequence: int, channel: bytes = b"channel0", secret: bytes | None = None) -> Key:

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{BlockIndex, ConsoleId, EdgeId, Name};
 use crate::layout::Layout;
+use crate::packet::reference_digest;
 use crate::secret::Secret;
 use crate::time::FleetTime;
 
@@ -65,6 +66,23 @@ pub struct Title {
     pub release_at: Option<u64>,
     /// Whether the operator has taken it down.
     pub withdrawn: bool,
+}
+
+impl Title {
+    /// A title as it is proposed, with this build's reference digest. The log fills in its number
+    /// and its senders.
+    pub fn new(layout: Layout, stripes: Vec<Stripe>, incarnation: Secret) -> Self {
+        Self {
+            number: 0,
+            layout,
+            stripes,
+            incarnation,
+            reference: reference_digest(&layout),
+            senders: Vec::new(),
+            release_at: None,
+            withdrawn: false,
+        }
+    }
 }
 
 /// The run of blocks that one channel loops over, and how fast.

@@ -5,10 +5,11 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use minicbor::{Decode, Decoder, Encode, decode};
+use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{BlockIndex, ObjectId};
+use crate::mtu::{Mtu, MtuError};
 
 /// The largest object.
 pub const MAX_OBJECT_BYTES: u64 = 1 << 38;
@@ -24,19 +25,17 @@ pub const PACKET_OVERHEAD: usize = 45;
 pub const IP_UDP_OVERHEAD: usize = 28;
 /// The largest UDP payload that fits an MTU of 1500 over IPv6.
 pub const MAX_UDP_PAYLOAD: usize = 1452;
+/// The largest that fits [`Mtu::DEFAULT`].
+pub const DEFAULT_UDP_PAYLOAD: usize = Mtu::DEFAULT.udp_payload();
 
-/// An object's identity, length and block size.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode)]
-#[cbor(map)]
-#[serde(try_from = "(ObjectId, u64, u8)", into = "(ObjectId, u64, u8)")]
+/// An object's identity and length, and the sizes of its blocks and symbols.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "Fields", into = "Fields")]
 pub struct Layout {
-    #[n(0)]
     object: ObjectId,
-    #[n(1)]
     length: u64,
-    #[n(2)]
     block_log2: u8,
-    #[cbor(skip)]
+    mtu: Mtu,
     symbol_size: u16,
 }
 
@@ -52,10 +51,13 @@ pub enum LayoutError {
     /// The block size is out of range, or too small for an object this large.
     #[error("blocks of 2^{0} bytes don't suit this object")]
     BlockSize(u8),
+    /// The MTU is out of range.
+    #[error(transparent)]
+    Mtu(#[from] MtuError),
 }
 
 impl Layout {
-    /// Checks the limits and works out the symbol size.
+    /// Checks the limits and works out the symbol size for the default MTU.
     pub fn new(object: ObjectId, length: u64, block_log2: u8) -> Result<Self, LayoutError> {
         if length == 0 {
             return Err(LayoutError::Empty);
@@ -66,12 +68,27 @@ impl Layout {
         if !BLOCK_LOG2.contains(&block_log2) || length.div_ceil(1 << block_log2) > MAX_BLOCKS {
             return Err(LayoutError::BlockSize(block_log2));
         }
-        let mut layout = Self { object, length, block_log2, symbol_size: 0 };
+        let mtu = Mtu::DEFAULT;
+        Ok(Self { object, length, block_log2, mtu, symbol_size: 0 }.with_mtu(mtu))
+    }
+
+    /// The same blocks, in symbols for another MTU.
+    pub fn with_mtu(self, mtu: Mtu) -> Self {
         // The fewest symbols that fit the MTU, then the smallest size that needs no more.
-        let coded = layout.block_size() + layout.proof_len();
-        let symbols = coded.div_ceil(MAX_UDP_PAYLOAD - PACKET_OVERHEAD);
-        layout.symbol_size = coded.div_ceil(symbols) as u16;
-        Ok(layout)
+        let coded = self.block_size() + self.proof_len();
+        let symbols = coded.div_ceil(mtu.udp_payload() - PACKET_OVERHEAD);
+        Self { mtu, symbol_size: coded.div_ceil(symbols) as u16, ..self }
+    }
+
+    /// The layout by which edges' stores and consoles' sinks know the object. What is on disk does
+    /// not depend on the MTU, so this is the same for all of them.
+    pub fn stored(self) -> Self {
+        self.with_mtu(Mtu::DEFAULT)
+    }
+
+    /// The MTU that its packets fit.
+    pub fn mtu(&self) -> Mtu {
+        self.mtu
     }
 
     /// The object's hash.
@@ -142,27 +159,46 @@ impl Layout {
     }
 }
 
-impl TryFrom<(ObjectId, u64, u8)> for Layout {
+/// A layout as it is sent and stored, before it is checked.
+#[derive(Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+struct Fields {
+    #[n(0)]
+    object: ObjectId,
+    #[n(1)]
+    length: u64,
+    #[n(2)]
+    block_log2: u8,
+    #[n(3)]
+    mtu: u16,
+}
+
+impl TryFrom<Fields> for Layout {
     type Error = LayoutError;
 
-    fn try_from((object, length, block_log2): (ObjectId, u64, u8)) -> Result<Self, LayoutError> {
-        Self::new(object, length, block_log2)
+    fn try_from(Fields { object, length, block_log2, mtu }: Fields) -> Result<Self, LayoutError> {
+        Ok(Self::new(object, length, block_log2)?.with_mtu(i64::from(mtu).try_into()?))
     }
 }
 
-impl From<Layout> for (ObjectId, u64, u8) {
-    fn from(layout: Layout) -> Self {
-        (layout.object, layout.length, layout.block_log2)
+impl From<Layout> for Fields {
+    fn from(Layout { object, length, block_log2, mtu, .. }: Layout) -> Self {
+        Self { object, length, block_log2, mtu: mtu.bytes() }
+    }
+}
+
+impl<C> Encode<C> for Layout {
+    fn encode<W: encode::Write>(
+        &self,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        Fields::from(*self).encode(encoder, context)
     }
 }
 
 impl<C> Decode<'_, C> for Layout {
     fn decode(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
-        #[derive(Decode)]
-        #[cbor(map)]
-        struct Unchecked(#[n(0)] ObjectId, #[n(1)] u64, #[n(2)] u8);
-
-        let Unchecked(object, length, block_log2) = decoder.decode()?;
-        Self::new(object, length, block_log2).map_err(decode::Error::custom)
+        decoder.decode::<Fields>()?.try_into().map_err(decode::Error::custom)
     }
 }

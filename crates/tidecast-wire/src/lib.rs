@@ -11,6 +11,7 @@ pub mod ids;
 pub mod keys;
 pub mod layout;
 pub mod message;
+pub mod mtu;
 pub mod network_map;
 pub mod numbering;
 pub mod pacer;

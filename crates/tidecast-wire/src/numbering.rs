@@ -32,7 +32,7 @@ pub struct Numbering {
 impl Numbering {
     /// The numbering of a stripe, which must lie within the object.
     ///
-    /// Up to 4 Gbit/s an epoch has laps enough for [`EPOCH_LENGTH`]. A faster stripe may run out,
+    /// Up to 3.9 Gbit/s an epoch has laps enough for [`EPOCH_LENGTH`]. A faster stripe may run out,
     /// and then waits for the next epoch.
     pub fn new(layout: &Layout, stripe: &Stripe) -> Self {
         let blocks = stripe.blocks.max(1);

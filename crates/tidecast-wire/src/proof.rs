@@ -10,6 +10,7 @@ use blake3::hazmat::{self, HasherExt, Mode};
 
 use crate::ids::{BlockIndex, ObjectId};
 use crate::layout::Layout;
+use crate::mtu::Mtu;
 
 /// A node of the tree below the root: a BLAKE3 chaining value.
 pub type Node = [u8; 32];
@@ -59,6 +60,15 @@ impl ProvenBlock {
             Ok(()) => Ok(Self(Box::new(Contents { layout: *layout, index, coded }))),
             Err(error) => Err((error, coded)),
         }
+    }
+
+    /// The same block in symbols for another MTU. Only the zeros at its end change.
+    pub fn with_mtu(mut self, mtu: Mtu) -> Self {
+        let Contents { layout, index, coded } = &mut *self.0;
+        *layout = layout.with_mtu(mtu);
+        coded.reserve_exact(layout.coded_len(*index).saturating_sub(coded.len()));
+        coded.resize(layout.coded_len(*index), 0);
+        self
     }
 
     /// The object that it belongs to.

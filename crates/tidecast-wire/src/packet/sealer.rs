@@ -128,7 +128,8 @@ pub fn reference_digest(layout: &Layout) -> [u8; 32] {
     let mut object = vec![0; (4 << BLOCK_LOG2.start()) + 1];
     filler.fill(&mut object);
     let small = Layout::new(lone_block_hash(&object), object.len() as u64, *BLOCK_LOG2.start());
-    for block in prove_all(&small.expect("it is in range"), &object).expect("it has that hash") {
+    let small = small.expect("it is in range").with_mtu(layout.mtu());
+    for block in prove_all(&small, &object).expect("it has that hash") {
         digest.update(block.coded());
     }
     digest.finalize().into()

@@ -27,6 +27,7 @@ fn noise(length: usize) -> Vec<u8> {
 fn object(length: usize, block_log2: u8) -> (Layout, Vec<ProvenBlock>) {
     let bytes = noise(length);
     let layout = Layout::new(lone_block_hash(&bytes), length as u64, block_log2).unwrap();
+    let layout = layout.with_mtu(1500.try_into().unwrap());
     (layout, prove_all(&layout, &bytes).unwrap())
 }
 

@@ -1,16 +1,22 @@
 use proptest::prelude::*;
 use tidecast_wire::catalogue::{EPOCH_LENGTH, Stripe};
 use tidecast_wire::ids::ObjectId;
-use tidecast_wire::layout::{BLOCK_LOG2, Layout, MAX_BLOCKS, MAX_UDP_PAYLOAD};
+use tidecast_wire::layout::{BLOCK_LOG2, Layout, MAX_BLOCKS};
+use tidecast_wire::mtu::Mtu;
 use tidecast_wire::numbering::{MAX_EPOCH_NUMBERS, Numbering, USABLE_SYMBOLS};
 
-/// Every block size and depth of tree, with a full and a one-byte last block.
+/// Every block size and depth of tree, with a full and a one-byte last block, at four MTUs.
 fn layouts() -> impl Iterator<Item = Layout> {
-    BLOCK_LOG2.flat_map(|log2| {
-        let lengths = (0..=MAX_BLOCKS.ilog2()).map(move |depth| 1u64 << (depth + u32::from(log2)));
-        let lengths = lengths.flat_map(move |full| [full, full - (1 << log2) + 1]);
-        lengths.map(move |length| Layout::new(ObjectId([0; 32]), length, log2).unwrap())
-    })
+    BLOCK_LOG2
+        .flat_map(|log2| {
+            let lengths =
+                (0..=MAX_BLOCKS.ilog2()).map(move |depth| 1u64 << (depth + u32::from(log2)));
+            let lengths = lengths.flat_map(move |full| [full, full - (1 << log2) + 1]);
+            lengths.map(move |length| Layout::new(ObjectId([0; 32]), length, log2).unwrap())
+        })
+        .flat_map(|layout| {
+            [1280, 1400, 1500, 9000].map(|mtu| layout.with_mtu(mtu.try_into().unwrap()))
+        })
 }
 
 /// The longest and shortest stripes, and one between.
@@ -26,8 +32,9 @@ fn stripes(layout: &Layout, rate_bps: u64) -> [Stripe; 3] {
 #[test]
 fn every_layout_fits_a_packet_and_leaves_room_for_parity() {
     for layout in layouts() {
-        assert!(layout.packet_len() <= MAX_UDP_PAYLOAD);
-        assert!(layout.source_symbols(0) * 5 / 4 <= USABLE_SYMBOLS, "{layout:?}");
+        assert!(layout.packet_len() + 48 <= layout.mtu().bytes().into());
+        assert!(layout.source_symbols(0) + 18 <= USABLE_SYMBOLS, "{layout:?}");
+        assert_eq!(layout.stored().mtu(), Mtu::DEFAULT);
     }
 }
 
@@ -47,7 +54,9 @@ fn an_epochs_numbers_fit_four_bytes_at_any_rate() {
 #[test]
 fn an_epoch_has_a_lap_to_spare() {
     for layout in layouts() {
-        for rate_bps in [1, 1_000_000, 128_000_000, 4_000_000_000] {
+        // An epoch's numbers are capped, so the smallest packets run out of them soonest.
+        let fastest = if layout.mtu() < Mtu::DEFAULT { 3_900_000_000 } else { 4_000_000_000 };
+        for rate_bps in [1, 1_000_000, 128_000_000, fastest] {
             for stripe in stripes(&layout, rate_bps) {
                 let lap: u64 =
                     stripe.range().map(|block| layout.source_symbols(block) as u64).sum();

@@ -131,6 +131,7 @@ fn whatever_decides_a_packets_bytes_changes_every_key() {
         |title| title.layout = Layout::new(ObjectId([9; 32]), 400_000, 14).unwrap(),
         |title| title.layout = Layout::new(title.layout.object(), 400_001, 14).unwrap(),
         |title| title.layout = Layout::new(title.layout.object(), 400_000, 15).unwrap(),
+        |title| title.layout = title.layout.with_mtu(1280.try_into().unwrap()),
         |title| title.stripes[0].first_block += 1,
         |title| title.stripes[0].blocks += 1,
         |title| title.stripes[0].rate_bps += 1,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidecast_wire::catalogue::{Catalogue, Epoch, Stripe, Title};
+use tidecast_wire::descriptor::reference_digest;
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::secret::Secret;
@@ -30,12 +31,15 @@ pub fn title(old: old::Title) -> Result<Title, Failure> {
         rate_bps,
         tier,
     };
+    // Version 1's packets were larger. The symbol size and the reference digest both go into a
+    // descriptor's hash, so the title gets new channels, which share no key with its old ones.
+    let layout = Layout::new(ObjectId(old.object), old.length, old.block_log2)?;
     Ok(Title {
         number: old.number,
-        layout: Layout::new(ObjectId(old.object), old.length, old.block_log2)?,
+        layout,
         stripes: old.stripes.into_iter().map(stripe).collect(),
         incarnation: Secret::new(old.incarnation),
-        reference: old.reference,
+        reference: reference_digest(&layout),
         senders: old.senders.into_iter().map(EdgeId).collect(),
         release_at: old.release_at,
         withdrawn: old.withdrawn,

@@ -63,7 +63,7 @@ pub struct Title {
     pub block_log2: u8,
     pub stripes: Vec<Stripe>,
     pub incarnation: [u8; 32],
-    pub reference: [u8; 32],
+    pub _reference: [u8; 32],
     pub senders: Vec<u16>,
     pub release_at: Option<u64>,
     pub withdrawn: bool,
