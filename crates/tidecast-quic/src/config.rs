@@ -8,7 +8,7 @@ use quinn_proto::{
     AckFrequencyConfig, ClientConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig,
     ValidationTokenConfig,
 };
-use tidecast_wire::layout::MAX_UDP_PAYLOAD;
+use tidecast_wire::layout::{DEFAULT_UDP_PAYLOAD, MAX_UDP_PAYLOAD};
 use tidecast_wire::message::ALPN;
 
 use crate::congestion::SideChannel;
@@ -60,7 +60,7 @@ pub(crate) fn server(
 }
 
 fn transport(window: u32, side_channel: Arc<SideChannel>) -> TransportConfig {
-    // Channels need this MTU anyway. Discovery only climbs back to it after a black hole.
+    // A connection starts with packets that fit a tunnel, and finds out if its path takes more.
     let mut discovery = MtuDiscoveryConfig::default();
     discovery.upper_bound(MAX_UDP_PAYLOAD as u16).black_hole_cooldown(Duration::from_secs(5));
     let mut transport = TransportConfig::default();
@@ -68,7 +68,7 @@ fn transport(window: u32, side_channel: Arc<SideChannel>) -> TransportConfig {
         .max_idle_timeout(Some(IDLE.try_into().expect("it is only seconds")))
         .congestion_controller_factory(side_channel)
         .initial_rtt(INITIAL_RTT)
-        .initial_mtu(MAX_UDP_PAYLOAD as u16)
+        .initial_mtu(DEFAULT_UDP_PAYLOAD as u16)
         .mtu_discovery_config(Some(discovery))
         .stream_receive_window(window.into())
         .datagram_receive_buffer_size(Some(DATAGRAM_BYTES))
