@@ -9,7 +9,7 @@ use tidecast_wire::catalogue::MAX_CHANNELS;
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 
 use crate::codec::Malformed;
-use crate::log::state::{MAX_REVOKED, MAX_TITLES};
+use crate::limits::{MAX_REVOKED, MAX_TITLES};
 
 /// Why a call on the fleet failed.
 #[derive(Debug, thiserror::Error)]
@@ -96,6 +96,9 @@ pub enum Rejection {
     /// Removing the edge would stop the fleet.
     #[error("without edge {0}, too few edges would be up to make a majority")]
     NeededForQuorum(EdgeId),
+    /// An edge with other addresses has the ID, as when two operators add an edge at once.
+    #[error("the fleet already has an edge {0}, at {1}")]
+    EdgeTaken(EdgeId, SocketAddr),
     /// The change uses something that these edges' builds do not know.
     #[error("the change needs a later build of Tidecast on {}", edge_list(.0))]
     NeedsUpgrade(Vec<EdgeId>),

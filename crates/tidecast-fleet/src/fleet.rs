@@ -1,7 +1,7 @@
 //! The handle through which an edge uses the fleet.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use quinn::{RecvStream, SendStream};
@@ -12,14 +12,16 @@ use tidecast_wire::time::{FleetTime, Time};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::leader::{Change, submit};
+use crate::error::{Error, Rejection};
 use crate::log::command::Command;
-use crate::log::state::{Outcome, Place};
 use crate::node::Node;
-use crate::{Error, FleetStatus, Inbox, Rejection, Service, revocations};
-
-/// How long a change waits for a leader. It outlasts an election, and leaves time to ask another edge.
-const CHANGE_TIMEOUT: Duration = Duration::from_secs(4);
+use crate::protocol::Change;
+use crate::start;
+use crate::status::FleetStatus;
+use crate::tasks::changes::{CHANGE_TIMEOUT, confirmed, submit};
+use crate::tasks::revocations;
+use crate::transport::listener::Inbox;
+use crate::transport::service::Service;
 
 /// This edge's part in the fleet. It stops when the last clone is dropped.
 ///
@@ -37,7 +39,7 @@ impl Fleet {
     /// The calling runtime drives bulk streams. The log and datagrams have a thread of their own.
     pub async fn start(config: &EdgeConfig) -> Result<(Self, Inbox), Error> {
         let (stop, stopping) = watch::channel(false);
-        let (node, inbox) = Node::spawn(config.clone(), stopping).await?;
+        let (node, inbox) = start::spawn(config.clone(), stopping).await?;
         Ok((Self { node, stop }, inbox))
     }
 
@@ -86,6 +88,11 @@ impl Fleet {
         self.command(Command::Withdraw(name)).await
     }
 
+    /// Sets a title's release time, in seconds since 1970. A withdrawn title stays withdrawn.
+    pub async fn reschedule(&self, name: Name, release_at: u64) -> Result<(), Error> {
+        self.command(Command::Reschedule(name, release_at)).await
+    }
+
     /// Revokes consoles for good, and returns the first epoch that locks them out.
     ///
     /// It returns once the epoch before that one is in use, which takes up to `EPOCH_LEAD`.
@@ -93,9 +100,9 @@ impl Fleet {
         revocations::revoke(&self.node, consoles).await
     }
 
-    /// Lets an edge join, or changes its addresses. It enters the catalogue once it is up and has the log.
+    /// Lets an edge join. It enters the catalogue once it is up and has the log.
     ///
-    /// An edge whose own config lists the peer goes on dialling the address there.
+    /// It is refused if the fleet has an edge with that ID and other addresses.
     pub async fn add_edge(&self, peer: Peer) -> Result<(), Error> {
         self.change(Change::AddEdge(peer.id, (&peer).into())).await
     }
@@ -107,7 +114,7 @@ impl Fleet {
             // Its own log may end before it learns that the removal was committed.
             timeout(CHANGE_TIMEOUT, removal).await.map_err(|_| Error::NoQuorum)??;
         } else {
-            in_time(&self.node, async { Some(removal.await) }).await?;
+            confirmed(&self.node, async { Some(removal.await) }).await?;
         }
         Ok(())
     }
@@ -130,20 +137,6 @@ impl Fleet {
     }
 
     async fn change(&self, change: Change) -> Result<(), Error> {
-        in_time(&self.node, async { Some(submit(&self.node, change).await) }).await.map(drop)
+        confirmed(&self.node, async { Some(submit(&self.node, change).await) }).await.map(drop)
     }
-}
-
-/// Waits for a change to be decided and to show in this edge's catalogue, or says that it has not.
-pub(crate) async fn in_time(
-    node: &Node,
-    decision: impl Future<Output = Option<Outcome>>,
-) -> Result<Place, Error> {
-    let shown = async {
-        let place = decision.await.ok_or(Error::NoQuorum)??;
-        node.applied.caught_up.subscribe().wait_for(|caught_up| *caught_up).await.ok();
-        node.applied.reach(place.index).await;
-        Ok(place)
-    };
-    timeout(CHANGE_TIMEOUT, shown).await.map_err(|_| Error::NoQuorum)?
 }

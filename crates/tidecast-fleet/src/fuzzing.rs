@@ -14,16 +14,15 @@ use tidecast_wire::time::Time;
 
 use crate::clock::{Clock, Reading, TimedReading};
 use crate::codec::{decode, encode};
-use crate::leader::Change;
-use crate::log::command::{Command, EncodedCommand};
+use crate::log::command::{Command, EncodedCommand, Outcome};
 use crate::log::contents::{Contents, Write};
 use crate::log::disk::{self, FILE_NAME, Opened};
-use crate::log::network::RaftCall;
-use crate::log::state::{Outcome, State};
-use crate::log::{DiskId, Entry, LogId, Types, Vote, snapshot};
-use crate::reads::QuorumRead;
-use crate::recovery::Report;
-use crate::requests::{Refusal, Request};
+use crate::log::snapshot;
+use crate::log::state::State;
+use crate::log::types::{DiskId, Entry, LogId, NodeId, Types, Vote};
+use crate::protocol::{Change, RaftCall, Request, Unavailable};
+use crate::recovery::survey::Report;
+use crate::tasks::reads::QuorumRead;
 
 /// Reads bytes as each message between edges, and as the log's records, and acts on what they hold.
 pub fn messages(bytes: &[u8]) {
@@ -40,18 +39,18 @@ pub fn messages(bytes: &[u8]) {
     if let Some((state, entries)) = recode(bytes) {
         apply(state, entries);
     }
-    if let Some(Ok(reading)) = recode::<Result<Reading, Refusal>>(bytes) {
+    if let Some(Ok(reading)) = recode::<Result<Reading, Unavailable>>(bytes) {
         let (clock, now) = (Clock::default(), tidecast_net::now());
         clock.enter(reading.era);
         clock.adjust(&TimedReading { asked: Time::default(), reading, answered: now });
         assert!(clock.at(now).is_some());
     }
-    recode::<Result<Report, Refusal>>(bytes);
-    recode::<Result<QuorumRead, Refusal>>(bytes);
-    recode::<Result<Outcome, Refusal>>(bytes);
-    recode::<Result<(DiskId, StreamAppendResult<Types>), Refusal>>(bytes);
-    recode::<Result<(DiskId, VoteResponse<Types>), Refusal>>(bytes);
-    recode::<Result<(DiskId, SnapshotResponse<Types>), Refusal>>(bytes);
+    recode::<Result<Report, Unavailable>>(bytes);
+    recode::<Result<QuorumRead, Unavailable>>(bytes);
+    recode::<Result<Outcome, Unavailable>>(bytes);
+    recode::<Result<(DiskId, StreamAppendResult<Types>), Unavailable>>(bytes);
+    recode::<Result<(DiskId, VoteResponse<Types>), Unavailable>>(bytes);
+    recode::<Result<(DiskId, SnapshotResponse<Types>), Unavailable>>(bytes);
 }
 
 /// Whatever is read is written in a form that reads back the same.
@@ -71,7 +70,7 @@ fn apply(mut state: State, entries: Vec<Entry>) {
 }
 
 fn entry(index: u64, command: EncodedCommand) -> Entry {
-    let node = crate::log::NodeId { edge: EdgeId(0), disk: DiskId(1) };
+    let node = NodeId { edge: EdgeId(0), disk: DiskId(1) };
     let log_id = LogId::new(Vote::new(1, node).leader_id, index);
     Entry { log_id, payload: EntryPayload::Normal(command) }
 }

@@ -3,22 +3,22 @@
 
 mod clock;
 mod codec;
-mod epochs;
 mod error;
 mod fleet;
-mod founding;
 #[cfg(any(fuzzing, test))]
 pub mod fuzzing;
 mod leader;
+mod limits;
 mod log;
-mod membership;
 mod node;
-mod reads;
+mod protocol;
+mod raft_config;
+mod raft_network;
 mod recovery;
-mod requests;
-mod revocations;
 pub mod rpc;
+mod start;
 mod status;
+mod tasks;
 #[cfg(test)]
 mod tests;
 mod transport;
@@ -28,4 +28,7 @@ pub use codec::Malformed;
 pub use error::{Error, Rejection};
 pub use fleet::Fleet;
 pub use status::FleetStatus;
-pub use transport::{AdminConnection, Inbox, MAX_DATAGRAM, Service, admin_connect};
+pub use transport::admin::{AdminConnection, admin_connect};
+pub use transport::datagram::MAX_DATAGRAM;
+pub use transport::listener::Inbox;
+pub use transport::service::Service;

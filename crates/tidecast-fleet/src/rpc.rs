@@ -7,7 +7,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncReadExt;
 
-use crate::{Error, codec};
+use crate::codec;
+use crate::error::Error;
 
 /// The largest message that [`receive`] takes.
 pub const MAX_MESSAGE: usize = 4 << 20;

@@ -6,8 +6,8 @@ use openraft::Instant;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 
-use crate::log::LEADER_LEASE;
 use crate::node::Node;
+use crate::raft_config::LEADER_LEASE;
 
 /// One edge's view of the fleet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub struct FleetStatus {
     pub epoch: Option<u64>,
     /// The index of the last log entry that it has applied.
     pub applied: u64,
+    /// Why it can't write its log, while that lasts. It acknowledges no change meanwhile.
+    pub log_fault: Option<String>,
 }
 
 impl FleetStatus {
@@ -52,7 +54,7 @@ impl FleetStatus {
         let caught_up = *node.applied.caught_up.borrow();
         let epoch =
             now.and_then(|now| Some(node.applied.catalogue.borrow().epoch_at(now)?.sequence));
-        let applied = node.applied.state.borrow().place().index;
+        let applied = node.applied.state.borrow().position().index;
         Self {
             edge: node.id.edge,
             leader: leader.map(|leader| leader.edge).filter(in_reach),
@@ -66,6 +68,7 @@ impl FleetStatus {
                 }),
             epoch,
             applied,
+            log_fault: node.disk_failure.borrow().clone(),
             voters,
             reachable,
         }

@@ -10,9 +10,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::{Epoch, Title};
 use tidecast_wire::ids::{ConsoleId, Name};
+use tidecast_wire::time::FleetTime;
 
 use crate::clock::Era;
 use crate::codec::{self, Malformed};
+use crate::error::Rejection;
 
 /// Every command can be applied twice without harm.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,12 +23,26 @@ pub enum Command {
     Publish(Name, Title),
     Withdraw(Name),
     Revoke(Vec<ConsoleId>),
+    /// Sets a title's release time, in seconds since 1970.
+    Reschedule(Name, u64),
 }
 
 impl Command {
     pub fn encode(&self) -> EncodedCommand {
         EncodedCommand(codec::encode(self).into())
     }
+}
+
+pub type Outcome = Result<Position, Rejection>;
+
+/// Where a change fell in the log, and among the epochs.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Position {
+    pub index: u64,
+    /// The first epoch that is committed after it.
+    pub next_epoch: u64,
+    /// When the last epoch before it starts.
+    pub last_epoch_start: FleetTime,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

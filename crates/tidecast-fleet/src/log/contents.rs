@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::{Entry, FleetId, LogId, Vote};
+use super::types::{Entry, FleetId, LogId, Vote};
 
 #[derive(Default)]
 pub struct Contents {

@@ -11,17 +11,18 @@ use bytes::Bytes;
 use redb::{Database, ReadableTable, TableDefinition, WriteTransaction};
 use serde::de::DeserializeOwned;
 use tidecast_wire::ids::EdgeId;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::contents::{Contents, Write};
-use super::{DiskId, Entry, NodeId, version_1};
-use crate::Error;
+use super::types::{DiskId, Entry, NodeId};
+use super::version_1;
 use crate::codec::{self, Malformed, encode};
+use crate::error::Error;
 
 pub const FILE_NAME: &str = "fleet-log.redb";
 const VERSION: u8 = 2;
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
-const FACTS: TableDefinition<&str, &[u8]> = TableDefinition::new("facts");
+const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("facts");
 /// Writes that may wait for the disk. After that, raft waits.
 const QUEUE: usize = 256;
 /// The pause before a failed write is tried again, as on a full disk.
@@ -36,6 +37,8 @@ pub struct Opened {
     pub fresh: bool,
     pub contents: Contents,
     pub writes: mpsc::Sender<(Write, Synced)>,
+    /// Why writes fail, while they do.
+    pub failure: watch::Receiver<Option<String>>,
     /// Resolves once `writes` is dropped and the file is closed.
     pub closed: oneshot::Receiver<()>,
 }
@@ -97,32 +100,34 @@ fn load(data_dir: &Path, edge: EdgeId) -> Result<Opened, Fault> {
     }
     let database = settings().create(&path)?;
     let transaction = database.begin_write()?;
-    let (facts, entries) = rows(&transaction)?;
+    let (metadata, entries) = rows(&transaction)?;
     // A small number is the same single byte in the encodings of all versions.
-    let version = fact::<u8>(&facts, "version")?;
+    let version = field::<u8>(&metadata, "version")?;
     let (id, contents) = match version {
         None => (NodeId { edge, disk: DiskId(rand::random()) }, Contents::default()),
         Some(1) => {
-            let (id, contents) = version_1::read(&facts, &entries).map_err(Fault::Migration)?;
+            let (id, contents) =
+                version_1::records::read(&metadata, &entries).map_err(Fault::Migration)?;
             record(&transaction, &contents.as_writes())?;
             (id, contents)
         }
-        Some(VERSION) => read(&facts, &entries)?,
+        Some(VERSION) => read(&metadata, &entries)?,
         Some(other) => return Err(Fault::Version(other)),
     };
     if id.edge != edge {
         return Err(Fault::OtherEdge(id.edge));
     }
-    transaction.open_table(FACTS)?.insert("version", &*encode(&VERSION))?;
-    transaction.open_table(FACTS)?.insert("id", &*encode(&id))?;
+    transaction.open_table(METADATA)?.insert("version", &*encode(&VERSION))?;
+    transaction.open_table(METADATA)?.insert("id", &*encode(&id))?;
     transaction.commit()?;
     let (writes, queue) = mpsc::channel(QUEUE);
+    let (failing, failure) = watch::channel(None);
     let (closing, closed) = oneshot::channel();
     thread::Builder::new().name("fleet-disk".into()).spawn(move || {
-        write_all(database, path, queue);
+        write_all(database, path, queue, failing);
         closing.send(())
     })?;
-    Ok(Opened { id, fresh: version.is_none(), contents, writes, closed })
+    Ok(Opened { id, fresh: version.is_none(), contents, writes, failure, closed })
 }
 
 fn settings() -> redb::Builder {
@@ -131,44 +136,49 @@ fn settings() -> redb::Builder {
     builder
 }
 
-type Facts = BTreeMap<String, Vec<u8>>;
+type Metadata = BTreeMap<String, Vec<u8>>;
 
-/// The facts by name, and the entries in order.
-fn rows(transaction: &WriteTransaction) -> Result<(Facts, Vec<Vec<u8>>), Fault> {
-    let (mut facts, mut entries) = (Facts::new(), Vec::new());
-    for row in transaction.open_table(FACTS)?.iter()? {
+/// The metadata by name, and the entries in order.
+fn rows(transaction: &WriteTransaction) -> Result<(Metadata, Vec<Vec<u8>>), Fault> {
+    let (mut metadata, mut entries) = (Metadata::new(), Vec::new());
+    for row in transaction.open_table(METADATA)?.iter()? {
         let (name, bytes) = row?;
-        facts.insert(name.value().into(), bytes.value().into());
+        metadata.insert(name.value().into(), bytes.value().into());
     }
     for row in transaction.open_table(ENTRIES)?.iter()? {
         entries.push(row?.1.value().into());
     }
-    Ok((facts, entries))
+    Ok((metadata, entries))
 }
 
-fn read(facts: &Facts, entries: &[Vec<u8>]) -> Result<(NodeId, Contents), Fault> {
+fn read(metadata: &Metadata, entries: &[Vec<u8>]) -> Result<(NodeId, Contents), Fault> {
     let mut contents = Contents {
-        fleet: fact(facts, "fleet")?,
-        vote: fact(facts, "vote")?,
-        committed: fact(facts, "committed")?.flatten(),
-        purged: fact(facts, "purged")?,
+        fleet: field(metadata, "fleet")?,
+        vote: field(metadata, "vote")?,
+        committed: field(metadata, "committed")?.flatten(),
+        purged: field(metadata, "purged")?,
         entries: BTreeMap::new(),
-        snapshot: facts.get("snapshot").cloned().map(Bytes::from),
+        snapshot: metadata.get("snapshot").cloned().map(Bytes::from),
     };
     for bytes in entries {
         let entry: Entry = codec::decode(bytes).map_err(Fault::Record)?;
         contents.entries.insert(entry.log_id.index, entry);
     }
-    let id = codec::decode(facts.get("id").map_or(&[], Vec::as_slice)).map_err(Fault::Record)?;
+    let id = codec::decode(metadata.get("id").map_or(&[], Vec::as_slice)).map_err(Fault::Record)?;
     Ok((id, contents))
 }
 
-fn fact<T: DeserializeOwned>(facts: &Facts, name: &str) -> Result<Option<T>, Fault> {
-    facts.get(name).map(|bytes| codec::decode(bytes)).transpose().map_err(Fault::Record)
+fn field<T: DeserializeOwned>(metadata: &Metadata, name: &str) -> Result<Option<T>, Fault> {
+    metadata.get(name).map(|bytes| codec::decode(bytes)).transpose().map_err(Fault::Record)
 }
 
 /// Commits whatever is waiting with one sync. While the disk fails, this edge acknowledges nothing.
-fn write_all(database: Database, path: PathBuf, mut queue: mpsc::Receiver<(Write, Synced)>) {
+fn write_all(
+    database: Database,
+    path: PathBuf,
+    mut queue: mpsc::Receiver<(Write, Synced)>,
+    failing: watch::Sender<Option<String>>,
+) {
     let mut database = Some(database);
     let mut batch = Vec::new();
     while queue.blocking_recv_many(&mut batch, QUEUE) > 0 {
@@ -176,12 +186,16 @@ fn write_all(database: Database, path: PathBuf, mut queue: mpsc::Receiver<(Write
         while let Err(fault) = (database.take().map_or_else(|| Ok(settings().open(&path)?), Ok))
             .and_then(|open| commit(&open, &batch).map(|()| database = Some(open)))
         {
-            tracing::error!(path = %path.display(), %fault, "can't write the fleet log");
+            let cause = format!("can't write the fleet log {}: {fault}", path.display());
+            if failing.send_replace(Some(cause.clone())).as_ref() != Some(&cause) {
+                tracing::error!("{cause}");
+            }
             if queue.is_closed() {
                 return;
             }
             thread::sleep(RETRY);
         }
+        failing.send_replace(None);
         batch.drain(..).for_each(|(_, synced)| synced());
     }
 }
@@ -196,9 +210,9 @@ fn record<'a>(
     transaction: &WriteTransaction,
     writes: impl IntoIterator<Item = &'a Write>,
 ) -> Result<(), Fault> {
-    let mut facts = transaction.open_table(FACTS)?;
+    let mut metadata = transaction.open_table(METADATA)?;
     let mut entries = transaction.open_table(ENTRIES)?;
-    let mut set = |name: &str, bytes: &[u8]| facts.insert(name, bytes).map(drop);
+    let mut set = |name: &str, bytes: &[u8]| metadata.insert(name, bytes).map(drop);
     for write in writes {
         match write {
             Write::Fleet(fleet) => set("fleet", &encode(fleet))?,

@@ -16,12 +16,12 @@ use super::contents::Write;
 use super::snapshot::{self, Snapshot};
 use super::state::State;
 use super::store::LogStore;
-use super::{LogId, Types};
+use super::types::{LogId, Types};
 use crate::clock::Clock;
 use crate::codec::Malformed;
 
 #[derive(Clone)]
-pub struct Machine {
+pub struct StateMachine {
     applied: Applied,
     clock: Arc<Clock>,
     store: LogStore,
@@ -29,7 +29,7 @@ pub struct Machine {
     saving: Arc<Mutex<()>>,
 }
 
-impl Machine {
+impl StateMachine {
     pub fn new(store: LogStore, clock: Arc<Clock>, applied: Applied) -> Self {
         Self { applied, clock, store, saving: Arc::default() }
     }
@@ -53,7 +53,7 @@ fn unreadable(cause: Malformed) -> io::Error {
 }
 
 // Work that grows with the list of revoked consoles is kept off the thread that sends heartbeats.
-impl RaftStateMachine<Types> for Machine {
+impl RaftStateMachine<Types> for StateMachine {
     type SnapshotData = Bytes;
     type SnapshotBuilder = Self;
 
@@ -113,7 +113,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 }
 
-impl RaftSnapshotBuilder<Types> for Machine {
+impl RaftSnapshotBuilder<Types> for StateMachine {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {

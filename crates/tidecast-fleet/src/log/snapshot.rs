@@ -5,7 +5,7 @@ use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipO
 use serde::{Deserialize, Serialize};
 
 use super::state::State;
-use super::{LogId, Types};
+use super::types::{LogId, Types};
 use crate::codec::{self, Malformed};
 
 pub type Snapshot = SnapshotOf<Types, Bytes>;

@@ -8,32 +8,16 @@ use openraft::type_config::alias::StoredMembershipOf;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::{Catalogue, Epoch, MAX_CHANNELS, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
-use tidecast_wire::time::FleetTime;
 
-use super::command::Command;
-use super::{Entry, LogId, Membership, Types};
-use crate::Rejection;
+use super::command::{Command, Outcome, Position};
+use super::types::{Entry, LogId, Membership, Types};
 use crate::clock::Era;
 use crate::codec::Malformed;
+use crate::error::Rejection;
+use crate::limits::{MAX_REVOKED, MAX_TITLES};
 
-/// The most titles, withdrawn ones included. Each takes 256 of the 2^24 IPv4 SSM groups.
-pub const MAX_TITLES: usize = 1 << 16;
-/// The most revoked consoles, which bounds a snapshot.
-pub const MAX_REVOKED: usize = 1 << 20;
 /// The next epoch, the one in use, and the one before it for late repair.
 const EPOCHS_KEPT: usize = 3;
-
-pub type Outcome = Result<Place, Rejection>;
-
-/// Where a change fell in the log, and among the epochs.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Place {
-    pub index: u64,
-    /// The first epoch that is committed after it.
-    pub next_epoch: u64,
-    /// When the last epoch before it starts.
-    pub last_epoch_start: FleetTime,
-}
 
 /// The result of applying a prefix of the log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -61,23 +45,24 @@ impl State {
             EntryPayload::Normal(command) => self.execute(command.decode()?),
         };
         self.applied = Some(entry.log_id);
-        Ok(done.map(|()| self.place()))
+        Ok(done.map(|()| self.position()))
     }
 
     fn execute(&mut self, command: Command) -> Result<(), Rejection> {
         match command {
             Command::Epoch(era, epoch) => self.add_epoch(era, epoch),
             Command::Publish(name, title) => self.publish(name, title)?,
-            Command::Withdraw(name) => self.withdraw(name)?,
+            Command::Withdraw(name) => self.edit_title(name)?.withdrawn = true,
+            Command::Reschedule(name, at) => self.edit_title(name)?.release_at = Some(at),
             Command::Revoke(consoles) => self.revoke(consoles)?,
         }
         Ok(())
     }
 
-    /// The place of the last applied entry.
-    pub fn place(&self) -> Place {
+    /// The position of the last applied entry.
+    pub fn position(&self) -> Position {
         let last = self.catalogue.epochs.last();
-        Place {
+        Position {
             index: self.applied.map_or(0, |id| id.index),
             next_epoch: last.map_or(1, |epoch| epoch.sequence + 1),
             last_epoch_start: last.map(|epoch| epoch.start).unwrap_or_default(),
@@ -99,7 +84,7 @@ impl State {
 
     fn add_epoch(&mut self, era: Era, epoch: Epoch) {
         // A proposal that timed out can be committed beside its retry. The first one stands.
-        if epoch.sequence != self.place().next_epoch {
+        if epoch.sequence != self.position().next_epoch {
             return;
         }
         self.era = era;
@@ -133,10 +118,9 @@ impl State {
         Ok(())
     }
 
-    fn withdraw(&mut self, name: Name) -> Result<(), Rejection> {
+    fn edit_title(&mut self, name: Name) -> Result<&mut Title, Rejection> {
         let title = self.edit().titles.get_mut(&name).ok_or(Rejection::UnknownTitle(name))?;
-        Arc::make_mut(title).withdrawn = true;
-        Ok(())
+        Ok(Arc::make_mut(title))
     }
 
     fn revoke(&mut self, mut consoles: Vec<ConsoleId>) -> Result<(), Rejection> {

@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::contents::{Contents, Write};
 use super::disk::Synced;
-use super::{Entry, FleetId, LogId, Types, Vote};
+use super::types::{Entry, FleetId, LogId, Types, Vote};
 
 #[derive(Clone)]
 pub struct LogStore {

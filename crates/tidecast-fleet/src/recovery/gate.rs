@@ -5,8 +5,8 @@ use std::sync::Mutex;
 use openraft::raft::{VoteRequest, VoteResponse};
 
 use super::survey::Floor;
-use crate::log::{DiskId, Types, Vote};
-use crate::requests::Refusal;
+use crate::log::types::{DiskId, Types, Vote};
+use crate::protocol::Unavailable;
 
 /// Each check gives `None` to let the call through, or the answer to give in raft's place.
 pub struct Gate {
@@ -66,7 +66,7 @@ impl Gate {
     }
 
     /// A leader under the floor was deposed, perhaps by this edge's own forgotten vote.
-    pub fn check_leader(&self, vote: &Vote) -> Result<Option<Vote>, Refusal> {
+    pub fn check_leader(&self, vote: &Vote) -> Result<Option<Vote>, Unavailable> {
         Ok(self.floor()?.vote.filter(|floor| vote.leader_id < floor.leader_id))
     }
 
@@ -74,9 +74,9 @@ impl Gate {
     pub fn check_candidate(
         &self,
         request: &VoteRequest<Types>,
-    ) -> Result<Option<VoteResponse<Types>>, Refusal> {
+    ) -> Result<Option<VoteResponse<Types>>, Unavailable> {
         if request.last_log_id < self.floor()?.last {
-            return Err(Refusal::Recovering);
+            return Err(Unavailable::Recovering);
         }
         Ok(self.check_leader(&request.vote)?.map(denial))
     }
@@ -85,7 +85,7 @@ impl Gate {
     pub fn check_campaign(
         &self,
         request: &VoteRequest<Types>,
-    ) -> Result<Option<VoteResponse<Types>>, Refusal> {
+    ) -> Result<Option<VoteResponse<Types>>, Unavailable> {
         self.check_candidate(request)?;
         Ok(self
             .floor()?
@@ -94,9 +94,9 @@ impl Gate {
             .map(denial))
     }
 
-    fn floor(&self) -> Result<Floor, Refusal> {
+    fn floor(&self) -> Result<Floor, Unavailable> {
         match *self.memory.lock().unwrap() {
-            Memory::Unknown => Err(Refusal::Recovering),
+            Memory::Unknown => Err(Unavailable::Recovering),
             Memory::Bounded(floor) => Ok(floor),
             Memory::Whole => Ok(Floor::default()),
         }

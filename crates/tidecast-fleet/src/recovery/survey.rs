@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 
-use crate::log::{DiskId, FleetId, LogId, Membership, NodeId, Vote};
+use crate::log::types::{DiskId, FleetId, LogId, Membership, NodeId, Vote};
 
 /// What one edge holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,7 +102,7 @@ fn own_fleet(reports: &[Report]) -> impl Iterator<Item = &Report> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::log::Addresses;
+    use crate::log::types::Addresses;
 
     /// Judges a fleet of one character an edge: `-` is absent, `R` remembers, `L` has restarted level
     /// with the others, `B` has restarted behind them, and `E` has an empty disk.

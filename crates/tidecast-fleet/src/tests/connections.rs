@@ -9,9 +9,8 @@ use tidecast_wire::ids::EdgeId;
 use tokio::time::sleep;
 
 use super::cluster::{Cluster, until};
-use crate::log::network::RaftCall;
-use crate::log::{DiskId, Types, Vote};
-use crate::requests::{Refusal, Request, ask};
+use crate::log::types::{DiskId, Types, Vote};
+use crate::protocol::{RaftCall, Request, Unavailable, ask};
 use crate::{Error, MAX_DATAGRAM, Service, admin_connect, rpc};
 
 #[tokio::test]
@@ -102,9 +101,10 @@ async fn an_edge_speaks_only_for_itself_and_its_own_fleet() {
     let [caller, callee, third] = [0, 1, 2].map(|edge| &cluster.edge(edge).node);
     let fleet = caller.store.fleet().unwrap();
     let other_fleet = DiskId(!fleet.0);
-    for (fleet, candidate, refusal) in
-        [(fleet, third.id, Refusal::Stranger), (other_fleet, caller.id, Refusal::OtherFleet)]
-    {
+    for (fleet, candidate, unavailable) in [
+        (fleet, third.id, Unavailable::Stranger),
+        (other_fleet, caller.id, Unavailable::OtherFleet),
+    ] {
         let call = RaftCall::PreVote(VoteRequest::new(Vote::new(9, candidate), None));
         let request = Request::Raft { fleet, to: callee.id.disk, call };
         let answer = ask::<(DiskId, VoteResponse<Types>)>(
@@ -113,7 +113,7 @@ async fn an_edge_speaks_only_for_itself_and_its_own_fleet() {
             &request,
             Duration::from_secs(30),
         );
-        assert_eq!(answer.await, Err(refusal));
+        assert_eq!(answer.await, Err(unavailable));
     }
 }
 

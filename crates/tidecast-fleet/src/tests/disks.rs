@@ -5,7 +5,7 @@ use std::fs;
 use tidecast_wire::ids::EdgeId;
 
 use super::cluster::{Cluster, until};
-use crate::log::SNAPSHOT_EVERY;
+use crate::raft_config::SNAPSHOT_EVERY;
 use crate::{Error, Fleet};
 
 #[tokio::test]

@@ -58,6 +58,18 @@ async fn a_founder_with_an_empty_disk_waits_for_a_fleet_that_is_slow_to_find_it(
 }
 
 #[tokio::test]
+async fn an_id_is_added_once() {
+    let cluster = Cluster::start(1).await;
+    let (first, second) = (edge_spec().peer(EdgeId(1)), edge_spec().peer(EdgeId(1)));
+    cluster.edge(0).add_edge(first).await.unwrap();
+    let taken = Rejection::EdgeTaken(first.id, first.peer_address);
+    assert!(
+        matches!(cluster.edge(0).add_edge(second).await, Err(Error::Rejected(r)) if r == taken)
+    );
+    cluster.edge(0).add_edge(first).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_removal_waits_for_an_edge_that_was_silent_for_a_moment() {
     let cluster = Cluster::start(3).await;
     let leader = cluster.settle().await;

@@ -4,6 +4,7 @@ mod chaos;
 mod cluster;
 mod connections;
 mod disks;
+mod imports;
 mod members;
 mod outages;
 mod relay;

@@ -7,7 +7,8 @@ use tidecast_wire::ids::EdgeId;
 use tokio::time::sleep;
 
 use super::cluster::{Cluster, name, until};
-use crate::{Error, revocations};
+use crate::Error;
+use crate::tasks::revocations;
 
 /// Checks that the edges' clocks agree, and returns how far they are ahead of the boot clock.
 fn clock_offset(cluster: &Cluster, edges: &[u16]) -> f64 {

@@ -17,20 +17,20 @@ pub async fn relay(from: u16, to: u16, target: SocketAddr, cuts: Cuts) -> Socket
     tokio::spawn(async move {
         let mut backs = BTreeMap::new();
         let mut packet = vec![0; 1 << 16];
-        while let Ok((length, dialler)) = front.recv_from(&mut packet).await {
-            if let Entry::Vacant(slot) = backs.entry(dialler) {
+        while let Ok((length, dialer)) = front.recv_from(&mut packet).await {
+            if let Entry::Vacant(slot) = backs.entry(dialer) {
                 let back = Arc::new(UdpSocket::bind("127.0.0.1:0").await.unwrap());
                 tokio::spawn(carry_back(
                     back.clone(),
                     front.clone(),
-                    dialler,
+                    dialer,
                     (to, from),
                     cuts.clone(),
                 ));
                 slot.insert(back);
             }
             if !cuts.lock().unwrap().contains(&(from, to)) {
-                backs[&dialler].send_to(&packet[..length], target).await.ok();
+                backs[&dialer].send_to(&packet[..length], target).await.ok();
             }
         }
     });
@@ -40,14 +40,14 @@ pub async fn relay(from: u16, to: u16, target: SocketAddr, cuts: Cuts) -> Socket
 async fn carry_back(
     back: Arc<UdpSocket>,
     front: Arc<UdpSocket>,
-    dialler: SocketAddr,
+    dialer: SocketAddr,
     way: (u16, u16),
     cuts: Cuts,
 ) {
     let mut packet = vec![0; 1 << 16];
     while let Ok(length) = back.recv(&mut packet).await {
         if !cuts.lock().unwrap().contains(&way) {
-            front.send_to(&packet[..length], dialler).await.ok();
+            front.send_to(&packet[..length], dialer).await.ok();
         }
     }
 }

@@ -9,9 +9,11 @@ use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::{EdgeId, ObjectId};
 
 use super::cluster::{Cluster, name, until};
-use crate::leader::{Change, commit, submit};
+use crate::leader::commit;
 use crate::log::command::EncodedCommand;
-use crate::transport::quic::{Dialler, Kind, bind};
+use crate::protocol::Change;
+use crate::tasks::changes::submit;
+use crate::transport::quic::{Dialer, Kind, bind};
 use crate::{Error, Rejection, codec};
 
 /// Writes the rows that a one-edge fleet of the first release left, but for those named in `without`.
@@ -109,11 +111,11 @@ async fn a_peer_of_another_major_version_is_named_as_that() {
             incoming.await.ok();
         }
     });
-    let dialler = Dialler {
+    let dialer = Dialer {
         endpoint: bind(cluster.configs[&0].peer_listen, None).unwrap(),
         config: Kind::Control.client(cluster.configs[&0].peer_tls().unwrap().1),
         edge: EdgeId(1),
         address,
     };
-    assert!(matches!(dialler.dial().await, Err(Error::Version(EdgeId(1)))));
+    assert!(matches!(dialer.dial().await, Err(Error::Version(EdgeId(1)))));
 }

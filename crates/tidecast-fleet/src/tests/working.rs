@@ -44,6 +44,8 @@ async fn a_name_never_changes_its_bytes() {
         matches!(cluster.edge(2).publish(name("a"), title_of(3)).await, Err(Error::Rejected(r)) if r == taken)
     );
     assert_eq!(cluster.edge(2).publish(name("a"), title_of(1)).await.unwrap(), first);
+    cluster.edge(1).reschedule(name("b"), 7).await.unwrap();
+    assert_eq!(cluster.catalogue(1).titles[&name("b")].release_at, Some(7));
     assert!(matches!(
         cluster.edge(0).withdraw(name("c")).await,
         Err(Error::Rejected(Rejection::UnknownTitle(_)))

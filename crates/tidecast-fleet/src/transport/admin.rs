@@ -6,16 +6,16 @@ use quinn::{Connection, RecvStream, SendStream};
 use tidecast_trust::FleetDir;
 use tidecast_wire::ids::EdgeId;
 
-use super::quic::{Dialler, Kind, bind};
-use super::{Service, open_stream};
-use crate::Error;
+use super::quic::{Dialer, Kind, bind};
+use super::service::{Service, open_stream};
+use crate::error::Error;
 
 /// A connection to one edge with the operator's certificate. It closes with its last stream.
 #[derive(Clone, Debug)]
 pub struct AdminConnection(Connection);
 
 impl AdminConnection {
-    /// Opens a stream, which comes out of the edge's [`Inbox`](super::Inbox).
+    /// Opens a stream, which comes out of the edge's [`Inbox`](crate::Inbox).
     pub async fn open(&self, service: Service) -> Result<(SendStream, RecvStream), Error> {
         open_stream(&self.0, service).await
     }
@@ -31,7 +31,6 @@ pub async fn admin_connect(fleet: &FleetDir, edge: EdgeId) -> Result<AdminConnec
     let any: IpAddr =
         if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     let endpoint = bind(SocketAddr::new(any, 0), None)?;
-    let dialler =
-        Dialler { endpoint, config: Kind::Bulk.client(fleet.admin_tls()?), edge, address };
-    dialler.dial_briefly().await.map(AdminConnection)
+    let dialer = Dialer { endpoint, config: Kind::Bulk.client(fleet.admin_tls()?), edge, address };
+    dialer.dial_briefly().await.map(AdminConnection)
 }

@@ -5,6 +5,8 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes};
 use tidecast_wire::time::Time;
 
+use crate::wall_clock::WallClock;
+
 /// The largest payload of a broadcast.
 pub const MAX_DATAGRAM: usize = 1100;
 /// A datagram that took this much longer than the quickest one is dropped.
@@ -37,14 +39,20 @@ impl Datagram {
     }
 }
 
+/// Encodes a payload with this edge's clocks.
+pub fn stamp(wall_clock: &WallClock, payload: Bytes) -> Bytes {
+    let sent = tidecast_net::now();
+    Datagram { sent, wall: wall_clock.own(sent), payload }.encode()
+}
+
 /// Tells which of one connection's datagrams sat in a queue, as they do while an edge is paused.
 #[derive(Default)]
-pub struct Freshness {
+pub struct StalenessFilter {
     /// The least that arrival was ahead of sending, in microseconds between the two clocks, and when.
     quickest: Option<(i128, Time)>,
 }
 
-impl Freshness {
+impl StalenessFilter {
     pub fn admits(&mut self, sent: Time, arrived: Time) -> bool {
         let transit = arrived.0.as_micros() as i128 - sent.0.as_micros() as i128;
         let quickest = self.quickest.map_or(transit, |(quickest, at)| {
@@ -69,19 +77,19 @@ mod tests {
 
     #[test]
     fn a_backlog_is_dropped_and_what_follows_it_is_not() {
-        let mut freshness = Freshness::default();
-        assert!(freshness.admits(at(90_000), at(1_000)));
-        assert!(!freshness.admits(at(90_100), at(4_000)));
-        assert!(!freshness.admits(at(92_600), at(4_000)));
-        assert!(freshness.admits(at(92_900), at(4_000)));
+        let mut staleness = StalenessFilter::default();
+        assert!(staleness.admits(at(90_000), at(1_000)));
+        assert!(!staleness.admits(at(90_100), at(4_000)));
+        assert!(!staleness.admits(at(92_600), at(4_000)));
+        assert!(staleness.admits(at(92_900), at(4_000)));
     }
 
     #[test]
     fn a_slow_clock_is_not_taken_for_a_backlog() {
-        let mut freshness = Freshness::default();
+        let mut staleness = StalenessFilter::default();
         assert!(
             (0..100_000)
-                .all(|second| freshness.admits(at(second * 1000 - second / 5), at(second * 1000)))
+                .all(|second| staleness.admits(at(second * 1000 - second / 5), at(second * 1000)))
         );
     }
 

@@ -10,9 +10,10 @@ use tidecast_wire::ids::EdgeId;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::datagram::{Datagram, Freshness};
+use super::datagram::{Datagram, StalenessFilter};
+use super::mesh::Mesh;
 use super::quic::{HANDSHAKE_TIMEOUT, Kind};
-use super::{Inbox, Mesh, Service};
+use super::service::Service;
 use crate::rpc;
 
 /// Connections and handshakes at once. A fleet needs two or three for each edge.
@@ -24,6 +25,15 @@ const STREAM_QUEUE: usize = 256;
 
 /// The bytes that open a bulk stream.
 const MAX_SERVICE_NAME: usize = 64;
+
+/// What other edges and the operator send to this edge.
+#[derive(Debug)]
+pub struct Inbox {
+    /// What other edges broadcast. Datagrams that were held up on the way are dropped.
+    pub datagrams: mpsc::Receiver<(EdgeId, Bytes)>,
+    /// Streams that were opened to this edge. Only [`Role::Admin`] can open [`Service::Admin`].
+    pub streams: mpsc::Receiver<(Role, Service, SendStream, RecvStream)>,
+}
 
 /// A request on a control connection, from the edge that the certificate names.
 pub struct Call {
@@ -68,10 +78,10 @@ impl Listener {
         let (connection, Role::Edge(from)) = handshake(incoming.accept().ok()?).await? else {
             return None;
         };
-        let mut freshness = Freshness::default();
+        let mut staleness = StalenessFilter::default();
         loop {
             tokio::select! {
-                datagram = connection.read_datagram() => self.deliver(from, datagram.ok()?, &mut freshness),
+                datagram = connection.read_datagram() => self.deliver(from, datagram.ok()?, &mut staleness),
                 stream = connection.accept_bi() => {
                     let (send, receive) = stream.ok()?;
                     self.calls.send(Call { from, send, receive }).await.ok()?;
@@ -80,10 +90,10 @@ impl Listener {
         }
     }
 
-    fn deliver(&self, from: EdgeId, bytes: Bytes, freshness: &mut Freshness) {
+    fn deliver(&self, from: EdgeId, bytes: Bytes, staleness: &mut StalenessFilter) {
         let now = tidecast_net::now();
         if let Some(datagram) = Datagram::decode(bytes)
-            && freshness.admits(datagram.sent, now)
+            && staleness.admits(datagram.sent, now)
             && self.mesh.includes(from)
         {
             self.mesh.wall_clock.hear(from, datagram.wall, now);

@@ -1,4 +1,4 @@
-//! This edge's links to all the others.
+//! This edge's connections to all the others.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -14,12 +14,13 @@ use tidecast_wire::ids::EdgeId;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
-use super::datagram::{Datagram, MAX_DATAGRAM};
-use super::link::Link;
-use super::quic::{Dialler, Kind, bind};
-use super::{Service, open_stream};
+use super::datagram::{MAX_DATAGRAM, stamp};
+use super::peer::PeerConnections;
+use super::quic::{Dialer, Kind, bind};
+use super::service::{Service, open_stream};
+use crate::error::Error;
+use crate::rpc;
 use crate::wall_clock::WallClock;
-use crate::{Error, rpc};
 
 /// How long closing waits for its goodbyes to go out.
 const GOODBYE: Duration = Duration::from_millis(50);
@@ -36,7 +37,7 @@ pub struct Mesh {
     bulk_client: ClientConfig,
     /// Where this edge's config says that the others are. It overrides the log.
     configured: BTreeMap<EdgeId, SocketAddr>,
-    links: RwLock<BTreeMap<EdgeId, Arc<Link>>>,
+    peers: RwLock<BTreeMap<EdgeId, Arc<PeerConnections>>>,
     pub wall_clock: Arc<WallClock>,
 }
 
@@ -58,49 +59,52 @@ impl Mesh {
             control_client: Kind::Control.client(client.clone()),
             bulk_client: Kind::Bulk.client(client),
             configured: config.peers.iter().map(|peer| (peer.id, peer.peer_address)).collect(),
-            links: RwLock::default(),
+            peers: RwLock::default(),
             wall_clock: Arc::new(WallClock::new(config.clone())),
         };
         mesh.include(mesh.configured.clone());
         Ok(mesh)
     }
 
-    /// Starts links to these edges, or moves those whose address has changed.
+    /// Starts connecting to these edges, or moves those whose address has changed.
     pub fn include(&self, edges: impl IntoIterator<Item = (EdgeId, SocketAddr)>) {
-        let mut links = self.links.write().unwrap();
+        let mut peers = self.peers.write().unwrap();
         for (edge, logged) in edges {
             let address = self.configured.get(&edge).copied().unwrap_or(logged);
-            if edge == self.own || links.get(&edge).is_some_and(|link| link.address() == address) {
+            if edge == self.own || peers.get(&edge).is_some_and(|peer| peer.address() == address) {
                 continue;
             }
-            let dialler = |endpoint: &Endpoint, config: &ClientConfig| Dialler {
+            let dialer = |endpoint: &Endpoint, config: &ClientConfig| Dialer {
                 endpoint: endpoint.clone(),
                 config: config.clone(),
                 edge,
                 address,
             };
-            let control = dialler(&self.listening, &self.control_client);
-            let bulk = dialler(&self.fetching, &self.bulk_client);
-            links.insert(edge, Arc::new(Link::start(control, bulk, self.wall_clock.clone())));
+            let control = dialer(&self.listening, &self.control_client);
+            let bulk = dialer(&self.fetching, &self.bulk_client);
+            peers.insert(
+                edge,
+                Arc::new(PeerConnections::start(control, bulk, self.wall_clock.clone())),
+            );
         }
     }
 
-    /// Ends the links to all other edges, whose datagrams and streams are then turned away.
+    /// Ends the connections to all other edges, whose datagrams and streams are then turned away.
     pub fn retain(&self, keep: impl Fn(EdgeId) -> bool) {
-        self.links.write().unwrap().retain(|edge, _| keep(*edge));
+        self.peers.write().unwrap().retain(|edge, _| keep(*edge));
     }
 
     pub fn includes(&self, edge: EdgeId) -> bool {
-        self.links.read().unwrap().contains_key(&edge)
+        self.peers.read().unwrap().contains_key(&edge)
     }
 
     /// The other edges that answer now.
     pub fn reachable(&self) -> Vec<EdgeId> {
-        self.links
+        self.peers
             .read()
             .unwrap()
             .iter()
-            .filter(|(_, link)| link.control().is_some())
+            .filter(|(_, peer)| peer.control().is_some())
             .map(|(edge, _)| *edge)
             .collect()
     }
@@ -114,7 +118,7 @@ impl Mesh {
             );
         }
         let datagram = stamp(&self.wall_clock, payload);
-        self.links.read().unwrap().values().for_each(|link| link.send_datagram(datagram.clone()));
+        self.peers.read().unwrap().values().for_each(|peer| peer.send_datagram(datagram.clone()));
     }
 
     /// One request and its reply, on the control connection. It fails as soon as the edge is found to be down.
@@ -123,8 +127,8 @@ impl Mesh {
         edge: EdgeId,
         request: &impl Serialize,
     ) -> Result<T, Error> {
-        let link = self.link(edge)?;
-        let connection = link.control().ok_or(Error::Unreachable(edge))?;
+        let peer = self.peer(edge)?;
+        let connection = peer.control().ok_or(Error::Unreachable(edge))?;
         let exchange = async {
             let (mut send, mut receive) = connection.open_bi().await?;
             rpc::send(&mut send, request).await?;
@@ -137,7 +141,7 @@ impl Mesh {
         tokio::select! {
             biased;
             reply = exchange => reply,
-            () = link.down() => Err(Error::Unreachable(edge)),
+            () = peer.down() => Err(Error::Unreachable(edge)),
         }
     }
 
@@ -146,7 +150,7 @@ impl Mesh {
         edge: EdgeId,
         service: Service,
     ) -> Result<(SendStream, RecvStream), Error> {
-        open_stream(&self.link(edge)?.bulk().await?, service).await
+        open_stream(&self.peer(edge)?.bulk().await?, service).await
     }
 
     pub async fn close(&self) {
@@ -157,12 +161,7 @@ impl Mesh {
         timeout(GOODBYE, self.listening.wait_idle()).await.ok();
     }
 
-    fn link(&self, edge: EdgeId) -> Result<Arc<Link>, Error> {
-        self.links.read().unwrap().get(&edge).cloned().ok_or(Error::Unreachable(edge))
+    fn peer(&self, edge: EdgeId) -> Result<Arc<PeerConnections>, Error> {
+        self.peers.read().unwrap().get(&edge).cloned().ok_or(Error::Unreachable(edge))
     }
-}
-
-pub(super) fn stamp(wall_clock: &WallClock, payload: Bytes) -> Bytes {
-    let sent = tidecast_net::now();
-    Datagram { sent, wall: wall_clock.own(sent), payload }.encode()
 }

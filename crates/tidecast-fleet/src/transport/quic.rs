@@ -16,7 +16,7 @@ use tidecast_trust::edge_server_name;
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{sleep, timeout};
 
-use crate::Error;
+use crate::error::Error;
 
 /// How long one handshake may take.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -120,14 +120,14 @@ pub fn bind(address: SocketAddr, server: Option<ServerConfig>) -> Result<Endpoin
 
 /// Everything needed to connect to one edge, whose certificate must name it.
 #[derive(Clone)]
-pub struct Dialler {
+pub struct Dialer {
     pub endpoint: Endpoint,
     pub config: ClientConfig,
     pub edge: EdgeId,
     pub address: SocketAddr,
 }
 
-impl Dialler {
+impl Dialer {
     /// Dials until the edge answers. An error is a refusal or a failed handshake, never silence.
     ///
     /// Patient handshakes get through to a slow edge, and quick ones find an edge as soon as it is back.

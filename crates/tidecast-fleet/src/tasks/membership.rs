@@ -5,7 +5,6 @@
 //! voter in place of any other. Each step is read off the log, so a new leader carries on from there.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,12 +13,12 @@ use openraft::{ChangeMembers, RaftMetrics};
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{Instant, sleep};
 
-use crate::Rejection;
-use crate::leader::{Change, hand_over, submit, with_quorum};
-use crate::log::state::Outcome;
-use crate::log::{Addresses, DiskId, Membership, NodeId, Types, peer_addresses};
+use crate::error::Rejection;
+use crate::leader::{hand_over, with_quorum};
+use crate::log::command::Outcome;
+use crate::log::types::{Addresses, DiskId, Membership, NodeId, Types, peer_addresses};
 use crate::node::Node;
-use crate::requests::Refusal;
+use crate::protocol::Unavailable;
 
 /// How often the leader compares the membership with the disks that answer.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
@@ -28,8 +27,8 @@ const WAIT_FOR_NEEDED: Duration = Duration::from_millis(1500);
 
 type Edit = ChangeMembers<NodeId, Addresses>;
 
-/// Keeps the links in step with the membership.
-pub async fn keep_linked(node: Arc<Node>) {
+/// Keeps the connections in step with the membership.
+pub async fn follow_membership(node: Arc<Node>) {
     let mut metrics = node.raft.server_metrics();
     let mut caught_up = node.applied.caught_up.subscribe();
     loop {
@@ -51,26 +50,8 @@ pub async fn keep_linked(node: Arc<Node>) {
     }
 }
 
-/// Brings the log up to date if this edge's config gives it a new console address.
-pub async fn announce_move(node: Arc<Node>, console: SocketAddr) -> Option<()> {
-    let edge = node.id.edge;
-    let logged = node
-        .applied
-        .catalogue
-        .subscribe()
-        .wait_for(|c| c.edges.contains_key(&edge))
-        .await
-        .ok()?
-        .edges[&edge];
-    if logged != console {
-        let addresses = Addresses { console, ..*node.configured.get(&edge)? };
-        submit(&node, Change::AddEdge(edge, addresses)).await.ok()?;
-    }
-    Some(())
-}
-
 /// While this edge leads, makes the disks that answer its voters.
-pub async fn keep_in_line(node: Arc<Node>) {
+pub async fn reconcile(node: Arc<Node>) {
     while node.leads().await {
         let changing = node.changing_members.lock().await;
         let disks = node.disks.lock().unwrap().clone();
@@ -118,10 +99,26 @@ pub fn holds(metrics: &RaftMetrics<Types>, member: &NodeId, index: u64) -> bool 
     matched.is_some_and(|id| id.index >= index)
 }
 
-/// Records a new edge, or an old one's new addresses. A new one stands under a disk that matches
-/// none, until it answers with its own.
-pub async fn add(node: &Node, edge: EdgeId, addresses: Addresses) -> Result<Outcome, Refusal> {
+/// Records a new edge. It stands under a disk that matches none, until it answers with its own.
+pub async fn add(node: &Node, edge: EdgeId, addresses: Addresses) -> Result<Outcome, Unavailable> {
     let _changing = node.changing_members.lock().await;
+    let membership = node.membership();
+    match membership.nodes().find(|(member, known)| member.edge == edge && **known != addresses) {
+        Some((_, known)) => Ok(Err(Rejection::EdgeTaken(edge, known.peer))),
+        None => record(node, edge, addresses).await,
+    }
+}
+
+pub async fn set_addresses(
+    node: &Node,
+    edge: EdgeId,
+    new: Addresses,
+) -> Result<Outcome, Unavailable> {
+    let _changing = node.changing_members.lock().await;
+    record(node, edge, new).await
+}
+
+async fn record(node: &Node, edge: EdgeId, addresses: Addresses) -> Result<Outcome, Unavailable> {
     if node.applied.state.borrow().removed.contains(&edge) {
         return Ok(Err(Rejection::EdgeRemoved(edge)));
     }
@@ -133,7 +130,7 @@ pub async fn add(node: &Node, edge: EdgeId, addresses: Addresses) -> Result<Outc
         .await
 }
 
-pub async fn remove(node: &Node, edge: EdgeId) -> Result<Outcome, Refusal> {
+pub async fn remove(node: &Node, edge: EdgeId) -> Result<Outcome, Unavailable> {
     let _changing = node.changing_members.lock().await;
     let membership = node.membership();
     let staying: Vec<_> = membership.voter_ids().filter(|voter| voter.edge != edge).collect();
@@ -148,12 +145,12 @@ pub async fn remove(node: &Node, edge: EdgeId) -> Result<Outcome, Refusal> {
                 && node.metrics(|metrics| holds(metrics, voter, 0)))
     };
     if up.iter().filter(|voter| votes(voter)).count() <= staying.len() / 2 {
-        return Err(Refusal::Recovering);
+        return Err(Unavailable::Recovering);
     }
     if edge == node.id.edge {
         // The others stop listening to an edge as soon as it is removed, so its successor does that.
         hand_over(node).await;
-        return Err(Refusal::NotLeading);
+        return Err(Unavailable::NotLeading);
     }
     edit(node, removal(nodes_of(&membership, edge))).await
 }
@@ -181,7 +178,7 @@ fn removal(members: BTreeSet<NodeId>) -> Edit {
     Edit::Batch(vec![Edit::RemoveVoters(members.clone()), Edit::RemoveNodes(members)])
 }
 
-async fn edit(node: &Node, edit: Edit) -> Result<Outcome, Refusal> {
+async fn edit(node: &Node, edit: Edit) -> Result<Outcome, Unavailable> {
     tracing::info!(%edit, "changing the fleet's members");
     Ok(with_quorum(node.raft.change_membership(edit, false)).await?.data)
 }

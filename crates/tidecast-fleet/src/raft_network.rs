@@ -1,4 +1,8 @@
 //! openraft's calls to other edges.
+//!
+//! For entries and votes, openraft suggests limits of 0.1 and 0.2 s. A large entry or a slow disk takes
+//! longer, and would be sent again for ever, so these calls have limits of their own. A dead peer needs
+//! none: every call fails as soon as the peer stops answering pings.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -13,41 +17,15 @@ use openraft::raft::{
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 
-use super::snapshot::Snapshot;
-use super::store::LogStore;
-use super::{Addresses, DiskId, NodeId, Types, Vote};
-use crate::recovery::Gate;
-use crate::requests::{Refusal, Request, ask};
-use crate::transport::Mesh;
-
-/// A vote that comes later than this is not counted. Recovery relies on it.
-pub const VOTE_TIMEOUT: Duration = Duration::from_millis(500);
-/// For entries and snapshots, to an edge that stays up.
-pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
-
-#[derive(Serialize, Deserialize)]
-pub enum RaftCall {
-    Append(AppendEntriesRequest<Types>),
-    Snapshot(Vote, Bytes),
-    PreVote(VoteRequest<Types>),
-    Vote(VoteRequest<Types>),
-    Transfer(TransferLeaderRequest<Types>),
-}
-
-impl RaftCall {
-    /// The vote under which the caller leads or campaigns.
-    pub fn vote(&self) -> &Vote {
-        match self {
-            Self::Append(request) => &request.vote,
-            Self::Snapshot(vote, _) => vote,
-            Self::PreVote(request) | Self::Vote(request) => &request.vote,
-            Self::Transfer(request) => request.from_leader(),
-        }
-    }
-}
+use crate::log::snapshot::Snapshot;
+use crate::log::store::LogStore;
+use crate::log::types::{Addresses, DiskId, NodeId, Types, Vote};
+use crate::protocol::{RaftCall, Request, Unavailable, ask};
+use crate::raft_config::{TRANSFER_TIMEOUT, VOTE_TIMEOUT};
+use crate::recovery::gate::Gate;
+use crate::transport::mesh::Mesh;
 
 #[derive(Clone)]
 pub struct Network {
@@ -84,10 +62,10 @@ impl Client {
             call,
         };
         let reply: Result<(DiskId, T), _> = ask(mesh, self.to.edge, &request, limit).await;
-        if let Ok((disk, _)) | Err(Refusal::OtherDisk(disk)) = reply {
+        if let Ok((disk, _)) | Err(Unavailable::OtherDisk(disk)) = reply {
             disks.lock().unwrap().insert(self.to.edge, disk);
         }
-        reply.map(|(_, reply)| reply).map_err(|refusal| Unreachable::new(&refusal))
+        reply.map(|(_, reply)| reply).map_err(|unavailable| Unreachable::new(&unavailable))
     }
 
     async fn campaign(
@@ -99,7 +77,7 @@ impl Client {
             .network
             .gate
             .check_campaign(&request)
-            .map_err(|refusal| Unreachable::new(&refusal))?
+            .map_err(|unavailable| Unreachable::new(&unavailable))?
         {
             Some(denial) => Ok(denial),
             None => Ok(self.call(call(request), VOTE_TIMEOUT).await?),
@@ -141,10 +119,10 @@ impl RaftNetworkV2<Types> for Client {
         vote: Vote,
         snapshot: Snapshot,
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         tokio::select! {
-            reply = self.call(RaftCall::Snapshot(vote, snapshot.snapshot), TRANSFER_TIMEOUT) => Ok(reply?),
+            reply = self.call(RaftCall::Snapshot(vote, snapshot.snapshot), option.soft_ttl()) => Ok(reply?),
             closed = cancel => Err(closed.into()),
         }
     }

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use crate::clock::{Reading, TimedReading};
 use crate::leader::{RETRY, ask_leader, confirm_leadership};
 use crate::node::Node;
-use crate::requests::{Refusal, Request};
+use crate::protocol::{Request, Unavailable};
 
 /// The pause between reads once the clock is anchored. Clocks drift by under a millisecond in it.
 const READ_EVERY: Duration = Duration::from_secs(5);
@@ -25,17 +25,17 @@ pub struct QuorumRead {
     reading: Reading,
 }
 
-pub async fn lead_read(node: &Node) -> Result<QuorumRead, Refusal> {
+pub async fn lead_read(node: &Node) -> Result<QuorumRead, Unavailable> {
     let asked = tidecast_net::now();
-    node.clock.at(asked).ok_or(Refusal::NoTime)?;
+    node.clock.at(asked).ok_or(Unavailable::NoTime)?;
     let index = confirm_leadership(node).await?;
     Ok(QuorumRead {
         index,
-        reading: node.clock.reading(asked, tidecast_net::now()).ok_or(Refusal::NoTime)?,
+        reading: node.clock.reading(asked, tidecast_net::now()).ok_or(Unavailable::NoTime)?,
     })
 }
 
-pub async fn keep_time(node: Arc<Node>) {
+pub async fn synchronise(node: Arc<Node>) {
     let anchored = || node.clock.at(tidecast_net::now()).is_some();
     let mut state = node.applied.state.subscribe();
     // The longest round trip that may set a first anchor. It grows until the network can meet it.
@@ -60,12 +60,12 @@ pub async fn keep_time(node: Arc<Node>) {
 }
 
 /// Makes a quorum read, and waits until this edge has applied as much.
-async fn read(node: &Node) -> Result<TimedReading, Refusal> {
+async fn read(node: &Node) -> Result<TimedReading, Unavailable> {
     let asked = tidecast_net::now();
     let QuorumRead { index, reading } = ask_leader(node, Request::Read, lead_read(node)).await?;
     let answered = tidecast_net::now();
     if timeout(APPLY_TIMEOUT, node.applied.reach(index)).await.is_err() || !node.gate.caught_up() {
-        return Err(Refusal::Recovering);
+        return Err(Unavailable::Recovering);
     }
     Ok(TimedReading { asked, reading, answered })
 }

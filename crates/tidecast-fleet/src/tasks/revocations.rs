@@ -12,13 +12,12 @@ use tidecast_wire::ids::ConsoleId;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
-use crate::Error;
-use crate::fleet::in_time;
-use crate::leader::{Change, RETRY, submit};
-use crate::log::command::Command;
-use crate::log::state::{Outcome, Place};
-use crate::node::Node;
-use crate::requests::{Request, poll};
+use super::changes::{confirmed, submit};
+use crate::error::Error;
+use crate::leader::RETRY;
+use crate::log::command::{Command, Position};
+use crate::node::{Node, PendingRevocation};
+use crate::protocol::{Change, Request, poll};
 
 /// Calls that may wait for the log. Later callers wait for room.
 pub const QUEUE: usize = 1024;
@@ -27,34 +26,30 @@ const BATCH: usize = 16_384;
 /// An epoch counts as in use this long after its start, when every edge's clock has passed it.
 const CLOCK_MARGIN: Duration = Duration::from_millis(250);
 
-pub struct Pending {
-    consoles: Vec<ConsoleId>,
-    committed: oneshot::Sender<Outcome>,
-}
-
 /// Returns the first epoch that locks the consoles out, once the epoch before it is in use.
 pub async fn revoke(node: &Node, mut consoles: Vec<ConsoleId>) -> Result<u64, Error> {
-    let mut place = commit(node, consoles.split_off(consoles.len().saturating_sub(BATCH))).await?;
+    let mut position =
+        commit(node, consoles.split_off(consoles.len().saturating_sub(BATCH))).await?;
     while !consoles.is_empty() {
-        place = commit(node, consoles.split_off(consoles.len().saturating_sub(BATCH))).await?;
+        position = commit(node, consoles.split_off(consoles.len().saturating_sub(BATCH))).await?;
     }
-    timeout(EPOCH_LEAD + EPOCH_LENGTH, last_epoch_in_use(node, place))
+    timeout(EPOCH_LEAD + EPOCH_LENGTH, last_epoch_in_use(node, position))
         .await
         .map_err(|_| Error::NoQuorum)?;
-    Ok(place.next_epoch)
+    Ok(position.next_epoch)
 }
 
-async fn commit(node: &Node, consoles: Vec<ConsoleId>) -> Result<Place, Error> {
+async fn commit(node: &Node, consoles: Vec<ConsoleId>) -> Result<Position, Error> {
     let (committed, outcome) = oneshot::channel();
-    in_time(node, async {
-        node.revocations.send(Pending { consoles, committed }).await.ok()?;
+    confirmed(node, async {
+        node.revocations.send(PendingRevocation { consoles, committed }).await.ok()?;
         outcome.await.ok()
     })
     .await
 }
 
-async fn last_epoch_in_use(node: &Node, place: Place) {
-    let in_use = place.last_epoch_start + CLOCK_MARGIN;
+async fn last_epoch_in_use(node: &Node, position: Position) {
+    let in_use = position.last_epoch_start + CLOCK_MARGIN;
     loop {
         match node.clock.at(tidecast_net::now()) {
             Some(now) if now >= in_use => return,
@@ -65,8 +60,8 @@ async fn last_epoch_in_use(node: &Node, place: Place) {
     }
 }
 
-pub async fn keep_submitting(node: Arc<Node>, mut queue: mpsc::Receiver<Pending>) {
-    while let Some(Pending { mut consoles, committed }) = queue.recv().await {
+pub async fn submit_queued(node: Arc<Node>, mut queue: mpsc::Receiver<PendingRevocation>) {
+    while let Some(PendingRevocation { mut consoles, committed }) = queue.recv().await {
         let mut callers = vec![committed];
         while consoles.len() < BATCH
             && callers.len() < QUEUE

@@ -11,9 +11,9 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use super::mesh::stamp;
-use super::quic::Dialler;
-use crate::Error;
+use super::datagram::stamp;
+use super::quic::Dialer;
+use crate::error::Error;
 use crate::wall_clock::WallClock;
 
 /// How often a connection is checked, and pinged if nothing has come from it.
@@ -23,12 +23,12 @@ const MISSED_PINGS: u32 = 3;
 /// The pause after a peer has closed or refused a connection.
 const RETRY: Duration = Duration::from_millis(100);
 /// How long a bulk stream waits for a peer that is down. It covers one round of dialling.
-const BULK_PATIENCE: Duration = Duration::from_millis(250);
+const BULK_WAIT: Duration = Duration::from_millis(250);
 
-pub struct Link {
+pub struct PeerConnections {
     control: watch::Receiver<Control>,
     upkeep: AbortHandle,
-    bulk_dialler: Dialler,
+    bulk_dialer: Dialer,
     bulk: Mutex<Option<Bulk>>,
 }
 
@@ -44,19 +44,15 @@ struct Bulk {
     beside: Connection,
 }
 
-impl Link {
-    pub fn start(
-        control_dialler: Dialler,
-        bulk_dialler: Dialler,
-        wall_clock: Arc<WallClock>,
-    ) -> Self {
+impl PeerConnections {
+    pub fn start(control_dialer: Dialer, bulk_dialer: Dialer, wall_clock: Arc<WallClock>) -> Self {
         let (report, control) = watch::channel(Control::default());
-        let upkeep = tokio::spawn(keep_up(control_dialler, report, wall_clock)).abort_handle();
-        Self { control, upkeep, bulk_dialler, bulk: Mutex::default() }
+        let upkeep = tokio::spawn(maintain(control_dialer, report, wall_clock)).abort_handle();
+        Self { control, upkeep, bulk_dialer, bulk: Mutex::default() }
     }
 
     pub fn address(&self) -> SocketAddr {
-        self.bulk_dialler.address
+        self.bulk_dialer.address
     }
 
     /// The control connection, while the peer answers on it.
@@ -78,24 +74,22 @@ impl Link {
     }
 
     pub async fn bulk(&self) -> Result<Connection, Error> {
-        timeout(BULK_PATIENCE, self.control.clone().wait_for(|control| control.answering))
-            .await
-            .ok();
+        timeout(BULK_WAIT, self.control.clone().wait_for(|control| control.answering)).await.ok();
         let mut bulk = self.bulk.lock().await;
-        let beside = self.control().ok_or(Error::Unreachable(self.bulk_dialler.edge))?;
+        let beside = self.control().ok_or(Error::Unreachable(self.bulk_dialer.edge))?;
         if let Some(bulk) = &*bulk
             && bulk.beside.stable_id() == beside.stable_id()
             && bulk.connection.close_reason().is_none()
         {
             return Ok(bulk.connection.clone());
         }
-        let connection = self.bulk_dialler.dial_briefly().await?;
+        let connection = self.bulk_dialer.dial_briefly().await?;
         *bulk = Some(Bulk { connection: connection.clone(), beside });
         Ok(connection)
     }
 }
 
-impl Drop for Link {
+impl Drop for PeerConnections {
     fn drop(&mut self) {
         self.upkeep.abort();
     }
@@ -103,9 +97,9 @@ impl Drop for Link {
 
 /// Keeps a control connection up. One that falls silent races a new one, because a peer that was
 /// only slow answers on the old, and one that has restarted never will.
-async fn keep_up(dialler: Dialler, report: watch::Sender<Control>, wall_clock: Arc<WallClock>) {
-    let peer = dialler.edge;
-    let mut connection = connect(&dialler).await;
+async fn maintain(dialer: Dialer, report: watch::Sender<Control>, wall_clock: Arc<WallClock>) {
+    let peer = dialer.edge;
+    let mut connection = connect(&dialer).await;
     loop {
         tracing::debug!(%peer, "a peer is up");
         report.send_replace(Control { latest: Some(connection.clone()), answering: true });
@@ -119,18 +113,18 @@ async fn keep_up(dialler: Dialler, report: watch::Sender<Control>, wall_clock: A
             sleep(RETRY).await;
         }
         tokio::select! {
-            fresh = connect(&dialler) => std::mem::replace(&mut connection, fresh).close(0u8.into(), b"replaced"),
+            fresh = connect(&dialer) => std::mem::replace(&mut connection, fresh).close(0u8.into(), b"replaced"),
             () = revival(&connection, &wall_clock) => {}
         }
     }
 }
 
-async fn connect(dialler: &Dialler) -> Connection {
+async fn connect(dialer: &Dialer) -> Connection {
     let mut last_complaint = None;
     loop {
-        match dialler.dial().await {
+        match dialer.dial().await {
             Ok(connection) => return connection,
-            Err(error) => complain(dialler.edge, error.to_string(), &mut last_complaint),
+            Err(error) => complain(dialer.edge, error.to_string(), &mut last_complaint),
         }
         sleep(RETRY).await;
     }
@@ -160,7 +154,7 @@ async fn revival(connection: &Connection, wall_clock: &WallClock) {
 /// rise when a peer that no longer hears us repeats old ones.
 async fn check(connection: &Connection, wall_clock: &WallClock) -> bool {
     let before = connection.rtt();
-    // All links check at the same moments, so that the thread wakes once for them all.
+    // All peers are checked at the same moments, so that the thread wakes once for them all.
     let into_check = tidecast_net::now().0.as_nanos() % CHECK.as_nanos();
     sleep(CHECK - Duration::from_nanos(into_check as u64)).await;
     let heard = connection.rtt() != before;

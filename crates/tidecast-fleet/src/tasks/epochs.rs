@@ -13,12 +13,12 @@ use tidecast_wire::secret::Secret;
 use tidecast_wire::time::FleetTime;
 use tokio::time::{sleep, timeout};
 
+use super::revocations;
 use crate::clock::{Era, TimedReading};
 use crate::leader::{RETRY, commit, confirm_leadership};
 use crate::log::command::Command;
 use crate::node::Node;
-use crate::requests::{Refusal, Request, poll};
-use crate::revocations;
+use crate::protocol::{Request, Unavailable, poll};
 
 /// An epoch that is this late follows an outage, not just an election.
 const OUTAGE: Duration = Duration::from_secs(2);
@@ -29,9 +29,9 @@ const REVOCATIONS_AT_MOST: Duration = Duration::from_secs(1);
 /// The longest sleep. tokio's timers stop while the machine is suspended, and fleet time does not.
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// How often the others are asked for the time. The quickest answer counts.
-const BORROW_ROUNDS: usize = 3;
+const FETCH_ROUNDS: usize = 3;
 
-pub async fn keep_committing(node: Arc<Node>) {
+pub async fn commit_epochs(node: Arc<Node>) {
     while node.leads().await {
         if let Some(wait) = until_due(&node) {
             sleep(wait.min(CHECK_EVERY)).await;
@@ -54,11 +54,11 @@ fn until_due(node: &Node) -> Option<Duration> {
     Some(last_end(node)? - EPOCH_LEAD - fleet_time(node)?).filter(|wait| !wait.is_zero())
 }
 
-async fn commit_next(node: &Node) -> Result<(), Refusal> {
+async fn commit_next(node: &Node) -> Result<(), Unavailable> {
     confirm_leadership(node).await?;
     if let Some(end) = last_end(node) {
         if fleet_time(node).is_none() {
-            borrow_time(node).await;
+            fetch_time(node).await;
         }
         if fleet_time(node).is_none_or(|now| now > end - EPOCH_LEAD + OUTAGE) {
             sleep(REVOCATIONS_FIRST).await;
@@ -80,7 +80,7 @@ async fn commit_next(node: &Node) -> Result<(), Refusal> {
             (era, end)
         }
     };
-    let sequence = state.place().next_epoch;
+    let sequence = state.position().next_epoch;
     let epoch = Epoch { sequence, start, end: start + EPOCH_LENGTH, secret: fresh_secret() };
     commit(node, Command::Epoch(era, epoch).encode()).await.map(drop)
 }
@@ -91,8 +91,8 @@ fn fresh_secret() -> Secret {
 }
 
 /// A leader that has only just restarted takes the time from edges that have not.
-async fn borrow_time(node: &Node) {
-    for _ in 0..BORROW_ROUNDS {
+async fn fetch_time(node: &Node) {
+    for _ in 0..FETCH_ROUNDS {
         let asked = tidecast_net::now();
         for (_, reading, answered) in poll(&node.mesh, &Request::Clock).await {
             node.clock.adjust(&TimedReading { asked, reading, answered });

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
+use super::rejoin::{SURVEY_EVERY, survey};
 use crate::log::contents::Write;
-use crate::log::{Addresses, NodeId};
+use crate::log::types::{Addresses, NodeId};
 use crate::node::Node;
-use crate::recovery::{SURVEY_EVERY, survey};
-use crate::requests::{Refusal, stopped};
+use crate::protocol::{Unavailable, stopped};
 
 /// Time for a fleet that has outgrown this edge's config to find it, even through an election. Where
 /// n edges would all have had to lose their disks, the wait is an nth of this.
@@ -21,7 +21,7 @@ const LISTEN_FIRST: Duration = Duration::from_millis(2500);
 /// One round of dialling, and a heartbeat.
 const LISTEN_AT_LEAST: Duration = Duration::from_millis(500);
 
-pub async fn found(node: Arc<Node>) -> Result<(), Refusal> {
+pub async fn found(node: Arc<Node>) -> Result<(), Unavailable> {
     if node.configured.keys().next() != Some(&node.id.edge) {
         return Ok(());
     }

@@ -1,0 +1,6 @@
+//! How much the catalogue can hold.
+
+/// The most titles, withdrawn ones included. Each takes 256 of the 2^24 IPv4 SSM groups.
+pub const MAX_TITLES: usize = 1 << 16;
+/// The most revoked consoles, which bounds a snapshot.
+pub const MAX_REVOKED: usize = 1 << 20;

@@ -1,0 +1,118 @@
+//! Getting a change made: by this edge if it leads, and otherwise by the one that does.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_wire::ids::EdgeId;
+use tokio::time::{sleep, timeout};
+
+use super::membership;
+use crate::error::{Error, Rejection};
+use crate::leader::{RETRY, ask_leader, commit, confirm_leadership};
+use crate::log::command::{EncodedCommand, Outcome, Position};
+use crate::log::types::Addresses;
+use crate::node::Node;
+use crate::protocol::{Change, Request, Unavailable, poll};
+
+/// How long a change waits for a leader. It outlasts an election, and leaves time to ask another edge.
+pub const CHANGE_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a committed change waits to reach the rest of the edges that are up.
+const REPLICATION_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Waits for a change to be decided and to show in this edge's catalogue, or says that it has not.
+pub async fn confirmed(
+    node: &Node,
+    decision: impl Future<Output = Option<Outcome>>,
+) -> Result<Position, Error> {
+    let shown = async {
+        let position = decision.await.ok_or(Error::NoQuorum)??;
+        node.applied.caught_up.subscribe().wait_for(|caught_up| *caught_up).await.ok();
+        node.applied.reach(position.index).await;
+        Ok(position)
+    };
+    timeout(CHANGE_TIMEOUT, shown).await.map_err(|_| Error::NoQuorum)?
+}
+
+/// Asks until a leader has decided.
+pub async fn submit(node: &Node, change: Change) -> Outcome {
+    loop {
+        let request = |fleet| Request::Change(fleet, change.clone());
+        if let Ok(outcome) = ask_leader(node, request, lead_change(node, change.clone())).await {
+            return outcome;
+        }
+        sleep(RETRY).await;
+    }
+}
+
+pub async fn lead_change(node: &Node, change: Change) -> Result<Outcome, Unavailable> {
+    // Without this, a leader that is cut off would pile up entries that can't be committed.
+    confirm_leadership(node).await?;
+    match change {
+        Change::AddEdge(edge, addresses) => membership::add(node, edge, addresses).await,
+        Change::MoveEdge(edge, addresses) => membership::set_addresses(node, edge, addresses).await,
+        Change::RemoveEdge(edge) => membership::remove(node, edge).await,
+        Change::Command(command) => {
+            let outdated = cant_read(node, &command).await;
+            if !outdated.is_empty() {
+                return Ok(Err(Rejection::NeedsUpgrade(outdated)));
+            }
+            let outcome = commit(node, command).await?;
+            if let Ok(position) = &outcome {
+                await_replication(node, position.index).await?;
+            }
+            Ok(outcome)
+        }
+    }
+}
+
+/// The edges that are up and would have to stop at this command.
+async fn cant_read(node: &Node, command: &EncodedCommand) -> Vec<EdgeId> {
+    let answers = poll::<bool>(&node.mesh, &Request::Understands(command.clone())).await;
+    let others = answers.into_iter().filter(|(_, reads, _)| !reads).map(|(edge, ..)| edge);
+    let mut edges: Vec<_> = others.chain(command.decode().err().map(|_| node.id.edge)).collect();
+    edges.sort_unstable();
+    edges
+}
+
+/// Waits for a committed entry to reach every voter that is up, since a bare majority would not
+/// outlast lost disks and absent edges together. It insists on a majority that still holds the
+/// entry now: one that acknowledged it may have come back since with an old disk.
+async fn await_replication(node: &Node, index: u64) -> Result<(), Unavailable> {
+    confirm_leadership(node).await?;
+    let membership = node.membership();
+    let reachable = node.mesh.reachable();
+    let awaited: Vec<_> = membership
+        .voter_ids()
+        .filter(|id| *id == node.id || reachable.contains(&id.edge))
+        .collect();
+    let wait = node.raft.wait(Some(REPLICATION_TIMEOUT));
+    wait.metrics(|metrics| awaited.iter().all(|id| membership::holds(metrics, id, index)), "")
+        .await
+        .ok();
+    let held_by_majority = node.metrics(|metrics| {
+        (membership.get_joint_config().iter()).all(|voters| {
+            voters.iter().filter(|id| membership::holds(metrics, id, index)).count()
+                > voters.len() / 2
+        })
+    });
+    if held_by_majority { Ok(()) } else { Err(Unavailable::NotLeading) }
+}
+
+/// Brings the log up to date if this edge's config gives it a new console address.
+pub async fn announce_move(node: Arc<Node>, console: SocketAddr) -> Option<()> {
+    let edge = node.id.edge;
+    let logged = node
+        .applied
+        .catalogue
+        .subscribe()
+        .wait_for(|c| c.edges.contains_key(&edge))
+        .await
+        .ok()?
+        .edges[&edge];
+    if logged != console {
+        let addresses = Addresses { console, ..*node.configured.get(&edge)? };
+        submit(&node, Change::MoveEdge(edge, addresses)).await.ok()?;
+    }
+    Some(())
+}

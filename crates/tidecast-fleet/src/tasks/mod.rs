@@ -1,0 +1,10 @@
+//! The tasks that run on the log's thread. Each works on the shared [`Node`](crate::node::Node).
+
+pub mod changes;
+pub mod epochs;
+pub mod founding;
+pub mod membership;
+pub mod reads;
+pub mod rejoin;
+pub mod revocations;
+pub mod server;
