@@ -188,7 +188,7 @@ impl Budget {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::reception::Step;
+    use crate::blocks::Step;
 
     /// Runs a 10 Mbit/s line for a minute, and returns the mean rate taken in its second half.
     fn mean_rate(loss_at: impl Fn(f64) -> f64) -> f64 {

@@ -124,7 +124,7 @@ impl Download {
     /// Finishes if every block is proven. It then leaves every channel and tells the edge at once,
     /// as an edge keeps up the channels of a console that only disconnects, in case it is moving.
     pub fn finish_if_complete(&mut self, now: Time) {
-        if let Some(transfer) = self.transfer.as_mut().filter(|t| t.ledger.have.is_full()) {
+        if let Some(transfer) = self.transfer.as_mut().filter(|t| t.blocks.have.is_full()) {
             transfer.tuner.release_all(now, &mut self.outbox);
             self.outbox.flush();
             let layout = transfer.layout;
@@ -171,7 +171,7 @@ impl Download {
     /// Takes back a block's buffer.
     pub fn recycle(&mut self, block: ProvenBlock) {
         if let Some(transfer) = &mut self.transfer {
-            transfer.ledger.assembler.recycle(block);
+            transfer.blocks.assembler.recycle(block);
         }
     }
 
@@ -205,7 +205,7 @@ impl Download {
         self.complaints.disconnected();
         self.outbox.disconnect();
         if let Some(transfer) = &mut self.transfer {
-            transfer.ledger.recall_orders();
+            transfer.blocks.recall_orders();
             transfer.allowed_bps = None;
         }
     }
@@ -249,7 +249,7 @@ impl Download {
                 }
             }
             (Message::Own(Notice::Unavailable(block)), Some(transfer)) => {
-                transfer.ledger.cancel(block)
+                transfer.blocks.cancel(block)
             }
             (Message::Own(Notice::ChannelStatus(channel_status)), Some(transfer)) => {
                 check_channel_status(&channel_status, transfer.tuner.stripes().len())?;
@@ -330,7 +330,7 @@ impl Download {
         if let Some(began) = self.batch_began.take() {
             transfer.tuner.handover.note_batch(now - began);
         }
-        transfer.tuner.end_trails(now, &mut transfer.ledger);
+        transfer.tuner.end_trails(now, &mut transfer.blocks);
         if watch {
             transfer.tuner.watch(now, self.awake_since, outbox);
         }

@@ -5,6 +5,7 @@
 //! [`Dialer`] says which edge to connect to.
 
 mod account;
+mod blocks;
 mod budget;
 mod ceiling;
 mod client;
@@ -13,16 +14,13 @@ mod dialer;
 mod download;
 mod event;
 mod flood;
-mod gaps;
 mod gateway;
 mod keyring;
 mod lag;
-mod ledger;
 mod line;
 mod outbox;
 mod path;
 pub mod planner;
-mod reception;
 mod reporter;
 mod stall;
 mod transfer;

@@ -10,7 +10,7 @@ use std::mem;
 use std::time::Duration;
 
 use super::line::Line;
-use super::reception::Step;
+use crate::blocks::Step;
 use tidecast_wire::time::Time;
 
 const WINDOW: Duration = Duration::from_millis(400);

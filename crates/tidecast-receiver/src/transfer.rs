@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use super::account::Account;
 use super::budget::Budget;
-use super::ledger::Ledger;
 use super::line::Line;
 use super::outbox::{Outbox, Output};
 use super::trust::Trust;
 use super::tuner::Tuner;
 use super::{Event, Findings, Progress};
+use crate::blocks::BlockTracker;
 use tidecast_wire::assembler::Added;
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::ids::BlockIndex;
@@ -37,7 +37,7 @@ const LARGEST_RESCUE: usize = 32;
 
 pub(super) struct Transfer {
     pub layout: Layout,
-    pub ledger: Ledger,
+    pub blocks: BlockTracker,
     pub tuner: Tuner,
     pub account: Account,
     pub budget: Budget,
@@ -64,7 +64,7 @@ impl Transfer {
     pub fn new(now: Time, offer: &Offer, have: BlockSet) -> Self {
         Self {
             layout: offer.layout,
-            ledger: Ledger::new(offer.layout, have),
+            blocks: BlockTracker::new(offer.layout, have),
             tuner: Tuner::new(offer.layout, offer.stripes.clone(), offer.channel_status.clone()),
             account: Account::default(),
             budget: Budget::new(offer.slowest_line_bps, offer.fastest_line_bps),
@@ -81,7 +81,7 @@ impl Transfer {
     pub fn progress(&self) -> Progress {
         let symbol = self.layout.symbol_size() as u64;
         Progress {
-            proven_bytes: self.ledger.proven_bytes(),
+            proven_bytes: self.blocks.proven_bytes(),
             total_bytes: self.layout.length(),
             multicast_bytes: self.account.channel_packets * symbol,
             unicast_bytes: self.account.unicast_symbols * symbol,
@@ -109,17 +109,17 @@ impl Transfer {
         self.trust.note_packet(arrived);
         self.account.channel_packets += 1;
         self.account.lost += step.missed;
-        let added = self.ledger.add_from_channel((block, number), symbol, step.in_place);
+        let added = self.blocks.add_from_channel((block, number), symbol, step.in_place);
         self.budget.flood.note(step.surplus || added == Added::Contested);
 
-        let needed_before = self.ledger.needed.len();
+        let needed_before = self.blocks.needed.len();
         if let Some((first_slot, count)) = step.passed {
             for slot in first_slot..first_slot + count {
-                self.ledger.passed(reception.numbering.block_in(slot), channel, slot);
+                self.blocks.passed(reception.numbering.block_in(slot), channel, slot);
             }
         }
         if let Some((block, slot)) = reception.take_finished_entry() {
-            self.ledger.passed(block, channel, slot);
+            self.blocks.passed(block, channel, slot);
         }
         if let Some(lost) = step.lost_in_first {
             self.losses[(lost as usize).min(LOSS_BUCKETS - 1)] += 1;
@@ -136,9 +136,9 @@ impl Transfer {
         if first {
             self.tuner.first_packet(arrived, channel);
         }
-        if proven || self.ledger.needed.len() < needed_before {
+        if proven || self.blocks.needed.len() < needed_before {
             let stripe = self.tuner.stripe(channel).range();
-            let needed = &self.ledger.needed;
+            let needed = &self.blocks.needed;
             if needed.next_in(block..stripe.end).or_else(|| needed.next_in(stripe)).is_none() {
                 self.tuner.plan_at = Time::default();
             }
@@ -166,7 +166,7 @@ impl Transfer {
         for (number, symbol) in (first..).zip(symbols) {
             self.account.unicast_symbols += 1;
             self.trust.note_gain(-1);
-            let added = self.ledger.add_from_edge(block, number, symbol);
+            let added = self.blocks.add_from_edge(block, number, symbol);
             self.deliver(now, added, outbox);
         }
         true
@@ -188,7 +188,7 @@ impl Transfer {
         if self.budget.review(now, line, flowing, &mut self.tuner.gateway) {
             self.tuner.plan_at = now;
         }
-        let taken = if self.is_falling_back(now, allowed) && !self.ledger.needed.is_empty() {
+        let taken = if self.is_falling_back(now, allowed) && !self.blocks.needed.is_empty() {
             self.budget.line_bps
         } else {
             flowing
@@ -198,7 +198,7 @@ impl Transfer {
 
     /// Joins and leaves channels, and orders what they won't bring.
     pub fn steer(&mut self, now: Time, allowed: Allowed, outbox: &mut Outbox) {
-        self.trust.review(now, self.last_proven, || self.ledger.symbols_awaiting_repair());
+        self.trust.review(now, self.last_proven, || self.blocks.symbols_awaiting_repair());
         let falling_back = self.is_falling_back(now, allowed);
         let findings = Findings {
             line_bps: self.budget.line_bps as u64,
@@ -215,23 +215,23 @@ impl Transfer {
             self.tuner.plan_at = now + Duration::from_secs(1);
         } else if now >= self.tuner.plan_at {
             let unicast =
-                self.tuner.plan(now, self.budget.channels_bps as u64, &mut self.ledger, outbox);
+                self.tuner.plan(now, self.budget.channels_bps as u64, &mut self.blocks, outbox);
             if outbox.connected && !falling_back {
                 // Orders can't be taken back, and shed channels will return.
-                let room = FEWEST_ON_ORDER.saturating_sub(self.ledger.on_order());
+                let room = FEWEST_ON_ORDER.saturating_sub(self.blocks.on_order());
                 let most =
                     if self.tuner.channel_status.shed.is_empty() { usize::MAX } else { room };
-                unicast.into_iter().take(most).for_each(|block| self.ledger.order(block));
+                unicast.into_iter().take(most).for_each(|block| self.blocks.order(block));
             }
         }
         if !outbox.connected {
             return;
         }
-        self.ledger.order_gaps();
-        let left_bits = 8.0 * f64::from(self.ledger.needed.len()) * self.layout.block_size() as f64;
+        self.blocks.order_gaps();
+        let left_bits = 8.0 * f64::from(self.blocks.needed.len()) * self.layout.block_size() as f64;
         let seconds_left = left_bits / self.budget.line_bps;
         if seconds_left < LAST_STRETCH.as_secs_f64() {
-            self.ledger.resolve_shorts(now, seconds_left < LAST_MOMENT.as_secs_f64());
+            self.blocks.resolve_shorts(now, seconds_left < LAST_MOMENT.as_secs_f64());
         }
         if falling_back {
             self.order_ahead();
@@ -240,10 +240,10 @@ impl Transfer {
 
     /// Orders whatever would prove a block soonest.
     pub fn order_anything(&mut self, now: Time) {
-        self.ledger.resolve_shorts(now, true);
-        if self.ledger.on_order() == 0 {
-            let blocks: Vec<_> = self.ledger.needed.iter().take(self.rescue).collect();
-            blocks.into_iter().for_each(|block| self.ledger.order_afresh(block));
+        self.blocks.resolve_shorts(now, true);
+        if self.blocks.on_order() == 0 {
+            let blocks: Vec<_> = self.blocks.needed.iter().take(self.rescue).collect();
+            blocks.into_iter().for_each(|block| self.blocks.order_afresh(block));
             self.rescue = (self.rescue * 2).min(LARGEST_RESCUE);
         }
     }
@@ -254,24 +254,24 @@ impl Transfer {
         let allowance = self.budget.unicast_bps(now, taken_bps, stalled);
         let usable = self.budget.usable_bps();
         let bits = self.account.unicast_symbols * self.layout.packet_bits();
-        let awaited = self.allowed_bps.filter(|_| self.ledger.on_order() > 0);
-        self.ledger.lag.review(now, bits, awaited);
+        let awaited = self.allowed_bps.filter(|_| self.blocks.on_order() > 0);
+        self.blocks.lag.review(now, bits, awaited);
         let moved = self.allowed_bps.is_none_or(|told| (allowance - told).abs() > usable * 0.01);
-        if moved && self.ledger.on_order() > 0 {
+        if moved && self.blocks.on_order() > 0 {
             self.allowed_bps = Some(allowance);
             outbox.send(Request::Allow(allowance as u64));
         }
         // Each message stays well inside the edge's limit on length.
-        for orders in self.ledger.take_orders().chunks(48) {
+        for orders in self.blocks.take_orders().chunks(48) {
             outbox.send(Request::Fetch(orders.to_vec()));
         }
     }
 
     /// Makes the report of the last `elapsed`, and orders the repairs that are due with it.
     pub fn report(&mut self, now: Time, elapsed: Duration, outbox: &mut Outbox) -> Report {
-        self.ledger.resolve_shorts(now, false);
-        let ordered = self.ledger.repair_symbols - self.repair_reported;
-        self.repair_reported = self.ledger.repair_symbols;
+        self.blocks.resolve_shorts(now, false);
+        let ordered = self.blocks.repair_symbols - self.repair_reported;
+        self.repair_reported = self.blocks.repair_symbols;
         self.budget.note_repair(ordered * self.layout.packet_bits(), elapsed);
 
         let in_use: Vec<_> = self
@@ -280,13 +280,13 @@ impl Transfer {
             .receptions()
             .flat_map(|r| [r.current(), r.entry.map(|e| e.0)])
             .collect();
-        self.ledger.tidy(|block| in_use.contains(&Some(block)));
+        self.blocks.tidy(|block| in_use.contains(&Some(block)));
         self.tuner.roster.acknowledge(now, outbox);
         let mut losses = std::mem::take(&mut self.losses).to_vec();
         while losses.last() == Some(&0) {
             losses.pop();
         }
-        let shortfalls = self.ledger.take_shortfalls(now, self.tuner.channel_status.parity);
+        let shortfalls = self.blocks.take_shortfalls(now, self.tuner.channel_status.parity);
         Report { losses, shortfalls, wants_channel_status: false }
     }
 
@@ -294,7 +294,7 @@ impl Transfer {
     /// it is unicast that waits, as only the edge knows what that loses.
     pub fn crowding(&self, now: Time) -> Option<u8> {
         let loss = self.budget.crowding(now)?;
-        if loss >= CROWDED_PERCENT { Some(loss) } else { (self.ledger.on_order() > 0).then_some(0) }
+        if loss >= CROWDED_PERCENT { Some(loss) } else { (self.blocks.on_order() > 0).then_some(0) }
     }
 
     fn deliver(&mut self, now: Time, added: Added, outbox: &mut Outbox) {
@@ -325,15 +325,15 @@ impl Transfer {
         let bytes = self.budget.usable_bps() / 8.0 * ORDER_AHEAD.as_secs_f64();
         let window =
             (bytes as usize / self.layout.block_size()).clamp(FEWEST_ON_ORDER, MAX_FETCHES / 2);
-        if self.ledger.on_order() > window * 2 / 3 {
+        if self.blocks.on_order() > window * 2 / 3 {
             return;
         }
         let coming: Vec<_> = self.tuner.flowing().map(|stripe| stripe.range()).collect();
-        let needed = &self.ledger.needed;
+        let needed = &self.blocks.needed;
         let is_coming = |block: &BlockIndex| coming.iter().any(|stripe| stripe.contains(block));
         let blocks = needed.iter().filter(|b| !is_coming(b)).chain(needed.iter().filter(is_coming));
-        for block in blocks.take(window - self.ledger.on_order()).collect::<Vec<_>>() {
-            self.ledger.order(block);
+        for block in blocks.take(window - self.blocks.on_order()).collect::<Vec<_>>() {
+            self.blocks.order(block);
         }
     }
 }

@@ -4,8 +4,8 @@ use std::net::{IpAddr, SocketAddr};
 
 use super::sources::Sources;
 use crate::Event;
+use crate::blocks::Reception;
 use crate::outbox::{Outbox, Output};
-use crate::reception::Reception;
 use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::keys::ChannelKey;

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::reception::Reception;
+use crate::blocks::Reception;
 use tidecast_wire::time::Time;
 
 /// Packets may be handed over in batches, this long after they came off the line.

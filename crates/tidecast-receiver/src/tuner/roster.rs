@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use super::channel::{Channel, Grant};
 use super::sources::Sources;
+use crate::blocks::Reception;
 use crate::keyring::Keyring;
 use crate::outbox::Outbox;
-use crate::reception::Reception;
 use tidecast_wire::frame::{self, ChannelState, Reason};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::message::{MAX_GRANTS, Request};

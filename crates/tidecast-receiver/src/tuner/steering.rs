@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use super::Tuner;
-use crate::ledger::Ledger;
+use crate::blocks::BlockTracker;
+use crate::blocks::Reception;
 use crate::outbox::Outbox;
 use crate::planner::{ChannelView, Decision, Situation};
-use crate::reception::Reception;
 use tidecast_wire::frame::Reason;
 use tidecast_wire::ids::{BlockIndex, ChannelIndex};
 use tidecast_wire::message::UnicastPrice;
@@ -23,13 +23,13 @@ impl Tuner {
         &mut self,
         now: Time,
         budget_bps: u64,
-        ledger: &mut Ledger,
+        blocks: &mut BlockTracker,
         outbox: &mut Outbox,
     ) -> Vec<BlockIndex> {
         let views: Vec<_> = (0..self.stripes.len() as ChannelIndex)
             .map(|index| self.view(now, index, outbox.connected))
             .collect();
-        let mut decision = self.decide(now, budget_bps, &views, ledger);
+        let mut decision = self.decide(now, budget_bps, &views, blocks);
         let rates = decision.join.iter().map(|index| self.stripe(*index).rate_bps);
         self.planned_bps = rates.sum::<u64>() + decision.lingering_bps;
         if self.down_since.is_some() {
@@ -57,41 +57,41 @@ impl Tuner {
         now: Time,
         budget_bps: u64,
         channels: &[ChannelView],
-        ledger: &mut Ledger,
+        blocks: &mut BlockTracker,
     ) -> Decision {
-        ledger
+        blocks
             .take_gaps(|needed| self.roster.receptions().flat_map(|r| r.coming(needed)).collect());
         // Orders can't be taken back, but channels can race those that are late.
-        let late = ledger.lag.is_late();
-        let mut raced: Vec<_> = ledger.whole_orders().filter(|_| late).collect();
-        raced.retain(|block| ledger.needed.insert(*block));
+        let late = blocks.lag.is_late();
+        let mut raced: Vec<_> = blocks.whole_orders().filter(|_| late).collect();
+        raced.retain(|block| blocks.needed.insert(*block));
         // Blocks that are on their way up from the line must not be planned for again.
         let mut unseen = self.unseen_blocks(now);
-        unseen.retain(|block| ledger.needed.remove(*block));
+        unseen.retain(|block| blocks.needed.remove(*block));
         let held = self.roster.joined().filter_map(|(_, reception)| {
             let (block, first_seen) =
-                reception.entry.filter(|(b, _)| ledger.needed.contains(*b))?;
+                reception.entry.filter(|(b, _)| blocks.needed.contains(*b))?;
             Some((block, 1.0 - f32::from(first_seen) / self.layout.source_symbols(block) as f32))
         });
         let decision = self.planner.decide(&Situation {
             now,
-            needed: &ledger.needed,
+            needed: &blocks.needed,
             held: &held.collect::<Vec<_>>(),
             channels,
             budget_bps,
             max_groups: self.gateway.max_groups,
             parity: self.channel_status.parity,
             unicast: if late { UnicastPrice::Dear } else { self.channel_status.unicast_price },
-            fetching: ledger.whole_orders().next().is_some(),
+            fetching: blocks.whole_orders().next().is_some(),
             grant_delay: self.roster.grant_delay,
             join_delay: self.gateway.join_delay,
             leave_delay: self.gateway.leave_delay(now),
         });
         for block in unseen {
-            ledger.needed.insert(block);
+            blocks.needed.insert(block);
         }
         for block in raced {
-            ledger.needed.remove(block);
+            blocks.needed.remove(block);
         }
         decision
     }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use super::{AVOID, Tuner};
+use crate::blocks::BlockTracker;
+use crate::blocks::Reception;
 use crate::gateway::JOIN_SILENCE;
-use crate::ledger::Ledger;
 use crate::outbox::Outbox;
-use crate::reception::Reception;
 use tidecast_wire::frame::Reason;
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::time::Time;
@@ -86,10 +86,10 @@ impl Tuner {
     }
 
     /// Closes the books on channels that were left, once their last packets are in.
-    pub fn end_trails(&mut self, now: Time, ledger: &mut Ledger) {
+    pub fn end_trails(&mut self, now: Time, blocks: &mut BlockTracker) {
         let heard_until = self.handover.heard_until(now);
         for trail in self.roster.trails.extract_if(.., |trail| trail.left < heard_until) {
-            ledger.left(trail.index, self.stripes[usize::from(trail.index)].range());
+            blocks.left(trail.index, self.stripes[usize::from(trail.index)].range());
         }
     }
 

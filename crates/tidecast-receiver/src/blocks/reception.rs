@@ -22,7 +22,7 @@ const STRAYS: u32 = 6;
 /// A longer gap is an outage, which says nothing of congestion.
 const OUTAGE: Duration = Duration::from_millis(250);
 
-pub(super) struct Reception {
+pub(crate) struct Reception {
     pub joined: Time,
     /// How many groups the join made.
     pub groups: usize,
@@ -54,7 +54,7 @@ struct Head {
 
 /// What one packet showed.
 #[derive(Default)]
-pub(super) struct Step {
+pub(crate) struct Step {
     /// Whether the packet is of the block now passing, or of one just before.
     pub in_place: bool,
     /// Whether it is a source packet that fits nowhere, or whose number has just come.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::gaps::Gaps;
-use super::lag::Lag;
+use crate::lag::Lag;
 use tidecast_wire::assembler::{Added, Assembler, Origin};
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::ids::{BlockIndex, ChannelIndex};
@@ -28,7 +28,7 @@ const REPAIRABLE: usize = 3;
 /// A block that the console left part way is worth finishing if it lacks one in this many.
 const NEARLY_WHOLE: usize = 8;
 
-pub(super) struct Ledger {
+pub(crate) struct BlockTracker {
     layout: Layout,
     pub have: BlockSet,
     pub needed: BlockSet,
@@ -54,7 +54,7 @@ struct Short {
     reported: Option<Time>,
 }
 
-impl Ledger {
+impl BlockTracker {
     pub fn new(layout: Layout, have: BlockSet) -> Self {
         Self {
             layout,
