@@ -163,6 +163,7 @@ fn an_expired_membership_comes_back_only_with_a_new_join() {
     node.expire_memberships(&[0]);
     send(&mut sender, GROUP, [1]);
     receive_through(&mut consoles[1], 1);
+    consoles[0].leave(GROUP);
     consoles[0].join(GROUP, &[source(0)]).unwrap();
     let mut received = Vec::new();
     until("the new join", || {

@@ -58,10 +58,13 @@ impl Household {
         self.uplink.set(&conditions);
     }
 
-    /// Joins a group.
+    /// Joins a group, or changes the sources of one that is joined.
     pub fn join(&mut self, now: Time, group: Ipv4Addr, sources: Vec<Ipv4Addr>) {
         self.serial += 1;
-        self.joins.push(Join { serial: self.serial, group, sources });
+        match self.joins.iter_mut().find(|join| join.group == group) {
+            Some(join) => join.sources = sources,
+            None => self.joins.push(Join { serial: self.serial, group, sources }),
+        }
         self.report(now);
     }
 

@@ -2,6 +2,8 @@
 
 pub(crate) mod census;
 pub(crate) mod gateway;
+#[cfg(test)]
+mod home_tests;
 pub(crate) mod household;
 pub(crate) mod line;
 mod loss;

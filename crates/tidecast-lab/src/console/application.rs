@@ -50,7 +50,8 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
         CheckingSink { path, diarist: &diarist, truth, copy, stall_file, held: None, head_start };
 
     let (network, edge) = (profile.network.clone(), profile.edges[0]);
-    let download = Download::new(Options { profile, token, name: object, multicast });
+    let download =
+        Download::new(Options { profile, token, name: object, multicast }).reveal_channel_keys();
     let result = download.run(&mut sink, &mut |event| diarist.borrow_mut().event(event));
 
     let mut diarist = diarist.borrow_mut();

@@ -11,6 +11,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
+use tidecast_trust::units::Rate;
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::ids::Name;
 
@@ -51,6 +52,10 @@ pub struct Fleet {
     pub max_members_per_edge: Option<u32>,
     /// Past it, consoles are refused.
     pub max_connections_per_edge: Option<u32>,
+    /// The slowest line on sale, if not the slowest of any crowd.
+    pub slowest_line: Option<Rate>,
+    /// The fastest line on sale, if not the fastest of any crowd.
+    pub fastest_line: Option<Rate>,
 }
 
 /// Something to publish.
@@ -262,10 +267,11 @@ impl Scenario {
 
     /// What the operator knows, and may tell the fleet.
     pub fn provider(&self) -> Provider {
-        let crowds = || self.crowds.iter();
+        let slowest = self.crowds.iter().map(|crowd| crowd.line_min_bps).min();
+        let fastest = self.crowds.iter().map(|crowd| crowd.line_max_bps).max();
         Provider {
-            slowest_line_bps: crowds().map(|crowd| crowd.line_min_bps).min().unwrap_or(0),
-            fastest_line_bps: crowds().map(|crowd| crowd.line_max_bps).max().unwrap_or(0),
+            slowest_line_bps: self.fleet.slowest_line.map(|rate| rate.0).or(slowest).unwrap_or(0),
+            fastest_line_bps: self.fleet.fastest_line.map(|rate| rate.0).or(fastest).unwrap_or(0),
             backbone_bps: self.links[0].rate_bps,
             narrowest_link_bps: self.links.iter().map(|link| link.rate_bps).min().unwrap_or(0),
         }

@@ -73,6 +73,12 @@ pub(super) fn scenario(text: &str, find_file: &FindFile<'_>) -> Result<Scenario,
         expect: file.expect,
         text: text.to_owned(),
     };
+    let on_sale = scenario.provider();
+    ensure(
+        (1..=on_sale.fastest_line_bps).contains(&on_sale.slowest_line_bps),
+        "the slowest line must be above 0, and no faster than the fastest",
+    )
+    .map_err(at("[fleet]"))?;
     check_expectations(&scenario)?;
     Ok(scenario)
 }
