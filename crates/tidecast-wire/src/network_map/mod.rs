@@ -3,8 +3,11 @@
 //! A *link* is shared by many homes, and a *line* serves one. The links form a tree, whose root is
 //! the link that everything from the edges crosses.
 
+mod encoding;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::ops::Range;
 
 pub use ipnet::IpNet as Prefix;
 use serde::{Deserialize, Serialize};
@@ -26,16 +29,17 @@ pub type LinkIndex = u16;
 
 /// A checked tree of links, and the addresses below each.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "Description", into = "Description")]
+#[serde(try_from = "bytes::Bytes", into = "bytes::Bytes")]
 pub struct NetworkMap {
     description: Description,
+    digest: u32,
     root: LinkIndex,
     by_prefix: BTreeMap<Prefix, LinkIndex>,
     prefix_lengths: BTreeSet<u8>,
 }
 
 /// A map before it is checked.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Description {
     /// The slowest line on sale.
     pub slowest_line_bps: u64,
@@ -46,7 +50,7 @@ pub struct Description {
 }
 
 /// One shared link.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Link {
     /// Unique in its map.
     pub name: Name,
@@ -111,6 +115,16 @@ impl NetworkMap {
         &self.description
     }
 
+    /// A short hash, by which edges check that they speak of the same map.
+    pub fn digest(&self) -> u32 {
+        self.digest
+    }
+
+    /// The index of every link.
+    pub fn indices(&self) -> Range<LinkIndex> {
+        0..self.description.links.len() as LinkIndex
+    }
+
     /// One of its links.
     pub fn link(&self, index: LinkIndex) -> &Link {
         &self.description.links[usize::from(index)]
@@ -131,9 +145,20 @@ impl NetworkMap {
 
     /// The links that the map puts consoles on: those with prefixes, or else the root.
     pub fn access_links(&self) -> impl Iterator<Item = LinkIndex> + '_ {
-        let links = (0..).zip(&self.description.links);
-        let listed = links.filter(|(_, link)| !link.prefixes.is_empty()).map(|(index, _)| index);
+        let listed = self.indices().filter(|index| !self.link(*index).prefixes.is_empty());
         listed.chain(self.by_prefix.is_empty().then_some(self.root))
+    }
+
+    /// What a title's channels are planned for: `base`, with this map's lines, and for its links
+    /// the widest path to an access link. Narrower paths then open only some of the channels.
+    pub fn provider(&self, base: Provider) -> Provider {
+        let paths = self.access_links().map(|index| self.path_rate_bps(index));
+        let mut provider = base;
+        provider.slowest_line_bps = self.description.slowest_line_bps;
+        provider.fastest_line_bps = self.description.fastest_line_bps;
+        provider.backbone_bps = self.link(self.root).rate_bps;
+        provider.narrowest_link_bps = paths.fold(0, u64::max);
+        provider
     }
 
     /// The rate of the slowest link between the edges and the far end of this one.
@@ -154,13 +179,13 @@ impl TryFrom<Description> for NetworkMap {
         let root = find_root(&description.links)?;
         let by_prefix = index_prefixes(&description.links)?;
         let prefix_lengths = by_prefix.keys().map(Prefix::prefix_len).collect();
-        Ok(Self { description, root, by_prefix, prefix_lengths })
-    }
-}
-
-impl From<NetworkMap> for Description {
-    fn from(map: NetworkMap) -> Self {
-        map.description
+        Ok(Self {
+            digest: encoding::digest(&description),
+            description,
+            root,
+            by_prefix,
+            prefix_lengths,
+        })
     }
 }
 

@@ -1,0 +1,101 @@
+//! A map as the log stores it and admin calls carry it.
+//!
+//! It is one CBOR array: the version, the slowest and the fastest line, and the links. A link is an
+//! array of its name, parent, rate, multicast flag and prefixes. A prefix is a byte string of 4 or
+//! 16 address bytes and a length. With no field names, the largest map takes under 4 MB.
+
+use std::net::IpAddr;
+
+use bytes::Bytes;
+use minicbor::bytes::ByteVec;
+
+use super::{Description, Link, LinkIndex, NetworkMap, Prefix};
+use crate::ids::Name;
+
+const VERSION: u8 = 1;
+
+type Row = (Name, Option<LinkIndex>, u64, bool, Vec<ByteVec>);
+type Encoded = (u8, u64, u64, Vec<Row>);
+
+pub(super) fn digest(description: &Description) -> u32 {
+    let [a, b, c, d, ..] = *blake3::hash(&encode(description)).as_bytes();
+    u32::from_le_bytes([a, b, c, d])
+}
+
+fn encode(description: &Description) -> Vec<u8> {
+    let prefix = |prefix: &Prefix| match prefix.addr() {
+        IpAddr::V4(address) => [&address.octets()[..], &[prefix.prefix_len()]].concat().into(),
+        IpAddr::V6(address) => [&address.octets()[..], &[prefix.prefix_len()]].concat().into(),
+    };
+    let row = |link: &Link| {
+        let prefixes = link.prefixes.iter().map(prefix).collect();
+        (link.name.clone(), link.parent, link.rate_bps, link.multicast, prefixes)
+    };
+    let Description { slowest_line_bps, fastest_line_bps, links } = description;
+    let rows = links.iter().map(row).collect();
+    let encoded: Encoded = (VERSION, *slowest_line_bps, *fastest_line_bps, rows);
+    minicbor::to_vec(encoded).expect("a vector takes any value")
+}
+
+fn decode(bytes: &[u8]) -> Option<Description> {
+    let prefix = |bytes: &ByteVec| {
+        let (length, address) = bytes.split_last()?;
+        let v4 = <[u8; 4]>::try_from(address).map(IpAddr::from);
+        let address = v4.or_else(|_| <[u8; 16]>::try_from(address).map(IpAddr::from)).ok()?;
+        Prefix::new(address, *length).ok()
+    };
+    let link = |(name, parent, rate_bps, multicast, prefixes): Row| {
+        let prefixes = prefixes.iter().map(prefix).collect::<Option<_>>()?;
+        Some(Link { name, parent, rate_bps, prefixes, multicast })
+    };
+    let Ok((VERSION, slowest_line_bps, fastest_line_bps, rows)) =
+        minicbor::decode::<Encoded>(bytes)
+    else {
+        return None;
+    };
+    let links = rows.into_iter().map(link).collect::<Option<_>>()?;
+    Some(Description { slowest_line_bps, fastest_line_bps, links })
+}
+
+impl From<NetworkMap> for Bytes {
+    fn from(map: NetworkMap) -> Self {
+        encode(&map.description).into()
+    }
+}
+
+impl TryFrom<Bytes> for NetworkMap {
+    type Error = String;
+
+    fn try_from(bytes: Bytes) -> Result<Self, String> {
+        let description = decode(&bytes).ok_or("the network map is not a map of version 1")?;
+        Self::try_from(description).map_err(|error| error.cause)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv6Addr;
+
+    use super::*;
+    use crate::network_map::{MAX_LINK_NAME, MAX_LINKS, MAX_PREFIXES};
+
+    #[test]
+    fn the_largest_map_takes_under_4_mb_and_reads_back() {
+        let prefix = |n: usize| Prefix::from(IpAddr::from(Ipv6Addr::from_bits(!(n as u128))));
+        let link = |index: usize| Link {
+            name: format!("{index:MAX_LINK_NAME$}").parse().unwrap(),
+            parent: Some(MAX_LINKS as LinkIndex - 1).filter(|_| index + 1 < MAX_LINKS),
+            rate_bps: u64::MAX,
+            prefixes: (index..MAX_PREFIXES).step_by(MAX_LINKS).map(prefix).collect(),
+            multicast: index.is_multiple_of(2),
+        };
+        let mut links: Vec<_> = (0..MAX_LINKS).map(link).collect();
+        links[0].prefixes[0] = "192.0.2.0/24".parse().unwrap();
+        let description = Description { slowest_line_bps: 1, fastest_line_bps: 2, links };
+        let map = NetworkMap::try_from(description).unwrap();
+        let bytes = Bytes::from(map.clone());
+        assert!(bytes.len() < 4_000_000, "{}", bytes.len());
+        assert!(NetworkMap::try_from(bytes.slice(..1000)).is_err());
+        assert!(NetworkMap::try_from(bytes) == Ok(map));
+    }
+}
