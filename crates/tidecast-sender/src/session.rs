@@ -191,6 +191,7 @@ impl Session {
                     shared.demand().poll.add(Poll { reports: 0, crowded: 1, lost_percent });
                 }
             }
+            Message::Own(Request::Measured(_)) => {}
             _ => return Err(Violation),
         }
         if self.missed_link_allocator(fleet_view) {

@@ -109,6 +109,9 @@ pub enum Request {
     /// Says that a link beyond its own line is queueing, and what percentage channels lose.
     #[n(7)]
     Crowded(#[n(0)] u8),
+    /// Goes with each report, and once more when the download is complete.
+    #[n(8)]
+    Measured(#[n(0)] Measurements),
 }
 
 /// What a console has seen since its last report.
