@@ -19,7 +19,7 @@ use tidecast_edge::{BlockCache, Fingerprints, Stats};
 use tidecast_net::{Attachment, Network, Socket, udp};
 use tidecast_sender::heartbeat::{self, Item};
 use tidecast_sender::plan;
-use tidecast_sender::{Air, Blocks, ChannelSender, Limits, Moment, SharedState};
+use tidecast_sender::{Air, Blocks, ChannelSender, Limits, Moment, Read, SharedState};
 use tidecast_store::Store;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::{Catalogue, Epoch, Provider, Title};
@@ -27,6 +27,8 @@ use tidecast_wire::descriptor::reference_digest;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::layout::IP_UDP_OVERHEAD;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::{FleetTime, Time};
 
@@ -46,7 +48,7 @@ const SENDER: EdgeId = EdgeId(0);
 const PEER: EdgeId = EdgeId(1);
 /// As in the edge's own sender.
 const TICK: Duration = Duration::from_millis(2);
-const SHELF_BYTES: usize = 4 << 20;
+const CACHE_BYTES: usize = 4 << 20;
 const BEAT: Duration = Duration::from_millis(100);
 const RUNS: usize = 3;
 const BEATS_IN_A_RUN: usize = 30;
@@ -66,7 +68,7 @@ fn main() -> Outcome<()> {
     let stats = Arc::new(Stats::default());
     let shared = SharedState::new(stats.clone(), Limits { members: 0, connections: 0 }, PROVIDER);
     let mut channel_sender = ChannelSender::new(SENDER, SOURCE, shared);
-    let mut block_cache = BlockCache::new(store, Fingerprints::default(), SHELF_BYTES);
+    let mut block_cache = Inline(BlockCache::new(store, Fingerprints::default(), CACHE_BYTES));
     let mut air = CountingAir { socket: Socket::sender(&network, SOURCE)?, bits: 0 };
 
     let mut now = Time(Duration::from_secs(1));
@@ -99,8 +101,8 @@ fn main() -> Outcome<()> {
 fn repair() -> Outcome<()> {
     let scratch = tempfile::tempdir()?;
     let (store, Title { layout, .. }) = stored_title(scratch.path())?;
-    let mut block_cache = BlockCache::new(store, Fingerprints::default(), SHELF_BYTES);
-    let mut micros = |blocks: &[u32], singly: bool| -> Outcome<f64> {
+    let block_cache = BlockCache::new(store, Fingerprints::default(), CACHE_BYTES);
+    let micros = |blocks: &[u32], singly: bool| -> Outcome<f64> {
         let before = thread_cpu();
         for &block in blocks {
             let symbol = [rand::random_range(0..layout.source_symbols(block)) as u8];
@@ -118,6 +120,23 @@ fn repair() -> Outcome<()> {
     println!("{:.1} us for a block's first repair", micros(&each, true)?);
     println!("{:.1} us for a later one", micros(&random, true)?);
     Ok(())
+}
+
+/// Reads on the calling thread, so that one thread's CPU time covers all the work.
+struct Inline(BlockCache);
+
+impl Blocks for Inline {
+    fn holds(&mut self, layout: &Layout) -> bool {
+        self.0.holds(layout)
+    }
+
+    fn read_block(&mut self, layout: &Layout, block: u32) -> Read<Arc<ProvenBlock>> {
+        Read::ready(self.0.block(layout, block))
+    }
+
+    fn read_symbols(&mut self, layout: &Layout, block: u32, symbols: &[u8]) -> Read<Vec<u8>> {
+        Read::ready(self.0.symbols(layout, block, symbols))
+    }
 }
 
 struct CountingAir {

@@ -1,9 +1,8 @@
-//! One thread's cache of proven blocks.
+//! Reads blocks from the store, and keeps those that were proven lately.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use lru::LruCache;
-use tidecast_sender::Blocks;
 use tidecast_store::Store;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
@@ -14,10 +13,16 @@ use crate::fingerprints::{Fingerprints, Prints};
 /// Past this many symbols, one read of their whole block is cheaper.
 const MOST_READ_SINGLY: usize = 32;
 
-/// The blocks that a thread has read and proven lately.
+/// The blocks that have been read and proven lately. Clones share them.
+#[derive(Clone)]
 pub struct BlockCache {
     store: Store,
     fingerprints: Fingerprints,
+    /// Never locked during a read.
+    recent: Arc<Mutex<Recent>>,
+}
+
+struct Recent {
     blocks: LruCache<(Layout, BlockIndex), Arc<ProvenBlock>>,
     bytes: usize,
     limit: usize,
@@ -26,7 +31,50 @@ pub struct BlockCache {
 impl BlockCache {
     /// A block cache of about `limit` bytes.
     pub fn new(store: Store, fingerprints: Fingerprints, limit: usize) -> Self {
-        Self { store, fingerprints, blocks: LruCache::unbounded(), bytes: 0, limit }
+        let recent = Recent { blocks: LruCache::unbounded(), bytes: 0, limit };
+        Self { store, fingerprints, recent: Arc::new(recent.into()) }
+    }
+
+    /// Whether the store has the whole object.
+    pub fn holds(&self, layout: &Layout) -> bool {
+        self.store.object(layout).is_some()
+    }
+
+    /// A block that is in memory.
+    pub fn cached(&self, layout: &Layout, index: BlockIndex) -> Option<Arc<ProvenBlock>> {
+        self.recent().blocks.get(&(*layout, index)).cloned()
+    }
+
+    /// A proven block, or `None` while the stored copy is bad. It may wait for the disk.
+    pub fn block(&self, layout: &Layout, index: BlockIndex) -> Option<Arc<ProvenBlock>> {
+        if let Some(block) = self.cached(layout, index) {
+            return Some(block);
+        }
+        let buffer = self.recent().make_room();
+        // The store logs a bad block and heals it.
+        let block = Arc::new(self.store.object(layout)?.read(index, buffer).ok()?);
+        let mut recent = self.recent();
+        if recent.blocks.put((*layout, index), block.clone()).is_none() {
+            recent.bytes += block.coded().len();
+        }
+        Some(block)
+    }
+
+    /// These source symbols of a block, end to end. It may wait for the disk.
+    pub fn symbols(&self, layout: &Layout, index: BlockIndex, symbols: &[u8]) -> Option<Vec<u8>> {
+        let prints = self.fingerprints.of(layout, index);
+        if let Some(prints) = &prints
+            && symbols.len() <= MOST_READ_SINGLY
+            && let Some(bytes) = self.read_singly(layout, index, symbols, prints)
+        {
+            return Some(bytes);
+        }
+        // After a mismatch, this is how the store learns of the damage.
+        let block = self.block(layout, index)?;
+        if prints.is_none() {
+            self.fingerprints.take_from(&block);
+        }
+        Some(block.copy_of(symbols))
     }
 
     /// Reads symbols without the rest of their block, and checks each against its hash.
@@ -46,6 +94,12 @@ impl BlockCache {
         sound.then_some(bytes)
     }
 
+    fn recent(&self) -> MutexGuard<'_, Recent> {
+        self.recent.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Recent {
     /// Makes room for another block, and returns a buffer for it if one came free.
     fn make_room(&mut self) -> Vec<u8> {
         let mut buffer = Vec::new();
@@ -56,39 +110,5 @@ impl BlockCache {
             buffer = Arc::into_inner(oldest).map_or(buffer, ProvenBlock::into_buffer);
         }
         buffer
-    }
-}
-
-impl Blocks for BlockCache {
-    fn holds(&mut self, layout: &Layout) -> bool {
-        self.store.object(layout).is_some()
-    }
-
-    fn block(&mut self, layout: &Layout, index: BlockIndex) -> Option<Arc<ProvenBlock>> {
-        if let Some(block) = self.blocks.get(&(*layout, index)) {
-            return Some(block.clone());
-        }
-        // The store logs a bad block and heals it.
-        let block = Arc::new(self.store.object(layout)?.read(index, self.make_room()).ok()?);
-        self.bytes += block.coded().len();
-        self.blocks.put((*layout, index), block.clone());
-        Some(block)
-    }
-
-    fn symbols(&mut self, layout: &Layout, index: BlockIndex, symbols: &[u8]) -> Option<Vec<u8>> {
-        let prints = self.fingerprints.of(layout, index);
-        if let Some(prints) = &prints
-            && symbols.len() <= MOST_READ_SINGLY
-            && !self.blocks.contains(&(*layout, index))
-            && let Some(bytes) = self.read_singly(layout, index, symbols, prints)
-        {
-            return Some(bytes);
-        }
-        // After a mismatch, this is how the store learns of the damage.
-        let block = self.block(layout, index)?;
-        if prints.is_none() {
-            self.fingerprints.take_from(&block);
-        }
-        Some(block.copy_of(symbols))
     }
 }

@@ -5,8 +5,8 @@
 
 pub mod admin;
 mod block_cache;
-mod connection_table;
 mod context;
+mod disk;
 mod fingerprints;
 mod key_log;
 pub mod metrics;

@@ -9,20 +9,19 @@ use std::time::Duration;
 
 use tidecast_fleet::Fleet;
 use tidecast_net::Socket;
-use tidecast_quic::Endpoint;
-use tidecast_sender::{ChannelSender, Limits, SharedState};
+use tidecast_sender::{ChannelSender, Limits, Server, ServerConfig, SharedState};
 use tidecast_store::Store;
 use tidecast_trust::EdgeConfig;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
-use crate::connection_table::ConnectionTable;
 use crate::context::Context;
+use crate::disk::Disk;
 use crate::key_log::KeyLog;
 use crate::sender::{self, Antenna};
-use crate::shard::Shard;
-use crate::{Stats, admin, metrics};
+use crate::shard::{Shard, Tokens};
+use crate::{BlockCache, Stats, admin, metrics};
 
 /// Connections where the config sets no limit. They take about 6 GB.
 const MAX_CONNECTIONS: u32 = 130_000;
@@ -30,6 +29,13 @@ const MAX_CONNECTIONS: u32 = 130_000;
 const MAX_SHARDS: usize = 64;
 /// Datagrams that may wait to be passed from one shard to another.
 const STRAYS: usize = 1024;
+/// Blocks kept for unicast, for each shard. Consoles that lose the same packets ask for the same blocks.
+const UNICAST_CACHE_BYTES: usize = 16 << 20;
+/// A channel holds the blocks that it needs, so this only keeps buffers in use.
+const CHANNEL_CACHE_BYTES: usize = 4 << 20;
+/// Reads under way at once, for each shard and for channels. Channels have threads of their own,
+/// so that their reads never queue behind unicast's.
+const DISK_THREADS: usize = 4;
 /// How long a stopping edge waits for its consoles to be told, and then for them to hear.
 const DRAIN_LIMIT: Duration = Duration::from_secs(5);
 const DRAIN_SETTLE: Duration = Duration::from_millis(400);
@@ -135,9 +141,16 @@ fn start_shards(config: &EdgeConfig, context: &Context) -> Result<Vec<Thread>, E
     let (queues, strays): (Vec<_>, Vec<_>) = (0..count).map(|_| mpsc::sync_channel(STRAYS)).unzip();
     let siblings: Vec<_> = queues.into_iter().zip(sockets.iter().map(Socket::waker)).collect();
     let start = |(index, (socket, strays))| {
-        let port = Endpoint::edge(tls.clone(), index, count, rand::random());
-        let lines = ConnectionTable::new(config.token_verifier(), context.fleet.clone());
-        let shard = Shard::new(context.clone(), index, siblings.clone(), port, lines);
+        let settings =
+            ServerConfig { tls: tls.clone(), shard: index, shards: count, seed: rand::random() };
+        let shard = Shard {
+            context: context.clone(),
+            index,
+            siblings: siblings.clone(),
+            server: Server::new(context.shared.clone(), settings),
+            disk: start_disk("unicast-disk", context, UNICAST_CACHE_BYTES)?,
+            tokens: Tokens { verifier: config.token_verifier(), fleet: context.fleet.clone() },
+        };
         spawn(format!("shard-{index}"), move || shard.run(socket, &strays))
     };
     sockets.into_iter().zip(strays).enumerate().map(start).collect()
@@ -157,12 +170,18 @@ fn start_sender(
     let key_log = config.key_log.as_deref().map(open).transpose()?;
     let antenna =
         Antenna { socket, fleet: context.fleet.clone(), key_log, checked: tidecast_net::now() };
+    let disk = start_disk("channel-disk", context, CHANNEL_CACHE_BYTES)?;
     let (channel_sender, context) =
         (ChannelSender::new(config.id, source, context.shared.clone()), context.clone());
     spawn("sender".to_owned(), move || {
-        sender::run(&context, channel_sender, antenna, heartbeats);
+        sender::run(&context, channel_sender, disk, antenna, heartbeats);
         Ok(())
     })
+}
+
+fn start_disk(name: &str, context: &Context, cache_bytes: usize) -> Result<Disk, Error> {
+    let cache = BlockCache::new(context.store.clone(), context.fingerprints.clone(), cache_bytes);
+    Disk::start(name, cache, DISK_THREADS).map_err(cannot("start a thread"))
 }
 
 fn shards(config: &EdgeConfig) -> usize {

@@ -13,16 +13,14 @@ use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::time::Time;
 use tokio::sync::mpsc;
 
-use crate::block_cache::BlockCache;
 use crate::context::{Context, View};
+use crate::disk::Disk;
 use crate::key_log::KeyLog;
 
 /// Packets are sent in bursts at least this far apart, which a line's buffer does not notice.
 const TICK: Duration = Duration::from_millis(2);
 /// Packets that were sealed longer ago than this are dropped.
 const STALE: Duration = Duration::from_millis(500);
-/// Repair reads its blocks again, so this only keeps buffers in use.
-const SHELF_BYTES: usize = 4 << 20;
 
 pub(crate) struct Antenna {
     pub socket: Socket,
@@ -42,12 +40,11 @@ impl Antenna {
 pub(crate) fn run(
     context: &Context,
     mut channel_sender: ChannelSender,
+    mut disk: Disk,
     mut antenna: Antenna,
     mut heartbeats: mpsc::Receiver<(EdgeId, Bytes)>,
 ) {
     let mut view = View::new(&context.fleet);
-    let mut block_cache =
-        BlockCache::new(context.store.clone(), context.fingerprints.clone(), SHELF_BYTES);
     while !context.is_stopping() {
         if *context.draining.borrow() {
             channel_sender.drain();
@@ -57,7 +54,7 @@ pub(crate) fn run(
             channel_sender.hear(moment.now, from, &heartbeat);
         }
         antenna.checked = moment.now;
-        let due = channel_sender.run(moment, &mut block_cache, &mut antenna);
+        let due = channel_sender.run(moment, &mut disk, &mut antenna);
         if antenna.is_stale() {
             antenna.socket.discard();
         }

@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
-use super::Blocks;
+use super::{Blocks, Read};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{Fetch, MAX_FETCHES, Notice, ToConsole};
 use tidecast_wire::pacer::{Pacer, time_to_send};
@@ -17,19 +18,30 @@ const QUANTUM: Duration = Duration::from_millis(10);
 const QUANTUM_SYMBOLS: std::ops::RangeInclusive<u64> = 2..=44;
 /// Time lost to a late thread is made up to this much.
 const CATCH_UP: Duration = Duration::from_millis(10);
-/// A console that has had the object this many times over gets this share of what it asks for.
-const SATED: (f64, f64) = (1.1, 0.25);
+/// Reads start this long before they are needed, at the pace that the console has been served.
+/// So the memory that they hold is bounded by the edge's rate, whatever consoles ask for.
+const READ_AHEAD: Duration = Duration::from_millis(30);
+/// A read that is not ready is looked at again after a quarter of its age, within these bounds.
+const READ_RECHECK: std::ops::RangeInclusive<Duration> =
+    Duration::from_millis(1)..=Duration::from_millis(250);
+/// A console that has had the object this many times over gets only a share of what it asks for.
+const ENOUGH_COPIES: f64 = 1.1;
+const SHARE_PAST_ENOUGH: f64 = 0.25;
 /// None needs it this many times over, even if a forger spoils every block once.
 const MOST_COPIES: f64 = 2.0;
 /// One that has had that much gets a block in this long, so it is never quite stalled.
-const SURFEITED_BLOCK_TIME: Duration = Duration::from_secs(2);
+const TRICKLE_BLOCK_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Fetches {
     /// Repairs, then whole blocks.
-    queue: VecDeque<Fetch>,
-    /// The first fetch's symbols, and how many of them have gone.
-    started: Option<(Goods, usize)>,
+    queue: VecDeque<Queued>,
+    /// How many of the first fetch's symbols have gone.
+    progress: usize,
+    /// When to look again at the first fetch's read, if it was not ready.
+    recheck_at: Time,
+    /// Symbols sent in about the last [`READ_AHEAD`], and when that was counted.
+    recent: (f64, Time),
     /// The rate that the console has asked for.
     pub allowed_bps: u64,
     /// Symbols sent on this connection.
@@ -37,10 +49,16 @@ pub(super) struct Fetches {
     pacer: Pacer,
 }
 
-enum Goods {
-    Whole(Arc<ProvenBlock>),
+struct Queued {
+    fetch: Fetch,
+    /// Its read, and when that began.
+    read: Option<(Source, Time)>,
+}
+
+enum Source {
+    Whole(Read<Arc<ProvenBlock>>),
     /// Repair is copied, or a few bytes in flight could keep any number of blocks in memory.
-    Repair(Vec<u8>),
+    Repair(Read<Vec<u8>>),
 }
 
 /// What one turn sent.
@@ -58,15 +76,15 @@ impl Fetches {
     }
 
     pub fn due(&self) -> Time {
-        self.pacer.free_at()
+        self.pacer.free_at().max(self.recheck_at)
     }
 
     /// The rate at which it is served.
     pub fn rate_bps(&self, layout: &Layout) -> u64 {
         let per_block = layout.source_symbols(0) as u64;
         let copies = self.sent as f64 / (per_block * u64::from(layout.blocks() + 1)) as f64;
-        let share = if copies < SATED.0 { 1.0 } else { SATED.1 };
-        let trickle = per_block * layout.packet_bits() / SURFEITED_BLOCK_TIME.as_secs();
+        let share = if copies < ENOUGH_COPIES { 1.0 } else { SHARE_PAST_ENOUGH };
+        let trickle = per_block * layout.packet_bits() / TRICKLE_BLOCK_TIME.as_secs();
         let least = self.allowed_bps.min(trickle);
         if copies < MOST_COPIES {
             least.max((self.allowed_bps as f64 * share) as u64)
@@ -84,14 +102,18 @@ impl Fetches {
             return false;
         }
         // A block that is nearly whole holds the console's memory, so it goes first.
-        let started = usize::from(self.started.is_some());
-        let ahead = self.queue.iter().skip(started).take_while(|f| !f.symbols.is_empty()).count();
+        let started = usize::from(self.progress > 0);
+        let ahead =
+            self.queue.iter().skip(started).take_while(|q| !q.fetch.symbols.is_empty()).count();
         let place = if fetch.symbols.is_empty() { self.queue.len() } else { started + ahead };
-        self.queue.insert(place, fetch);
+        self.queue.insert(place, Queued { fetch, read: None });
+        if place == 0 {
+            self.recheck_at = Time::default();
+        }
         true
     }
 
-    /// Sends one quantum.
+    /// Sends one quantum, or as much of it as has been read.
     pub fn serve(
         &mut self,
         now: Time,
@@ -103,21 +125,28 @@ impl Fetches {
         let bits = (rate_bps as f64 * QUANTUM.as_secs_f64()) as u64;
         let quantum =
             (bits / layout.packet_bits()).clamp(*QUANTUM_SYMBOLS.start(), *QUANTUM_SYMBOLS.end());
+        self.recent =
+            (self.recent.0 * (-(now - self.recent.1).div_duration_f64(READ_AHEAD)).exp(), now);
+        self.start_reads(now, quantum as usize + self.recent.0 as usize, layout, blocks);
         let mut served = Served::default();
         while served.symbols < quantum
-            && let Some(fetch) = self.queue.front()
+            && let Some(Queued { fetch, read: Some((source, began)) }) = self.queue.front()
         {
-            let mut read = || match &fetch.symbols[..] {
-                [] => blocks.block(layout, fetch.block).map(Goods::Whole),
-                list => blocks.symbols(layout, fetch.block, list).map(Goods::Repair),
+            let (all, whole) = match source.poll() {
+                Poll::Ready(Some(read)) => read,
+                Poll::Ready(None) => {
+                    send(ToConsole::Own(Notice::Unavailable(fetch.block)), None);
+                    self.queue.pop_front();
+                    served.symbols += 1;
+                    continue;
+                }
+                Poll::Pending => {
+                    let wait = (now - *began) / 4;
+                    self.recheck_at = now + wait.clamp(*READ_RECHECK.start(), *READ_RECHECK.end());
+                    break;
+                }
             };
-            let started = self.started.take();
-            let Some((goods, sent)) = started.or_else(|| Some((read()?, 0))) else {
-                send(ToConsole::Own(Notice::Unavailable(fetch.block)), None);
-                self.queue.pop_front();
-                served.symbols += 1;
-                continue;
-            };
+            let sent = self.progress;
             let (total, first, run) = match &fetch.symbols[..] {
                 [] => (layout.source_symbols(fetch.block), sent, usize::MAX),
                 list => {
@@ -126,27 +155,55 @@ impl Fetches {
                 }
             };
             let count = run.min(total - sent).min((quantum - served.symbols) as usize);
-            let (all, whole) = match &goods {
-                Goods::Whole(block) => (block.coded(), Some(block)),
-                Goods::Repair(symbols) => (&symbols[..], None),
-            };
             let bytes = &all[sent * layout.symbol_size()..][..count * layout.symbol_size()];
             send(ToConsole::Symbols { block: fetch.block, first: first as u8, bytes }, whole);
             served.symbols += count as u64;
             served.repair_symbols += if fetch.symbols.is_empty() { 0 } else { count as u64 };
-            if sent + count < total {
-                self.started = Some((goods, sent + count));
-            } else {
+            self.progress = (sent + count) % total;
+            if self.progress == 0 {
                 self.queue.pop_front();
                 served.finished = true;
             }
         }
         let cost = time_to_send(served.symbols * layout.packet_bits(), rate_bps);
         self.sent += served.symbols;
+        self.recent.0 += served.symbols as f64;
         self.pacer.spend(now, cost, CATCH_UP);
         if self.queue.is_empty() {
             self.queue.shrink_to_fit();
         }
         served
+    }
+
+    /// Starts to read the fetches that the next `symbols` belong to.
+    fn start_reads(&mut self, now: Time, symbols: usize, layout: &Layout, blocks: &mut dyn Blocks) {
+        let mut left = self.progress + symbols;
+        for Queued { fetch: Fetch { block, symbols }, read } in &mut self.queue {
+            let whole = symbols.is_empty();
+            read.get_or_insert_with(|| match whole {
+                true => (Source::Whole(blocks.read_block(layout, *block)), now),
+                false => (Source::Repair(blocks.read_symbols(layout, *block, symbols)), now),
+            });
+            left = left.saturating_sub(if whole {
+                layout.source_symbols(*block)
+            } else {
+                symbols.len()
+            });
+            if left == 0 {
+                break;
+            }
+        }
+    }
+}
+
+/// The symbols to send, and the block that they lie in if it is sent whole.
+type Symbols<'a> = (&'a [u8], Option<&'a Arc<ProvenBlock>>);
+
+impl Source {
+    fn poll(&self) -> Poll<Option<Symbols<'_>>> {
+        match self {
+            Self::Whole(read) => read.poll().map(|block| block.map(|b| (b.coded(), Some(b)))),
+            Self::Repair(read) => read.poll().map(|bytes| bytes.map(|bytes| (&bytes[..], None))),
+        }
     }
 }

@@ -1,10 +1,11 @@
 //! The edge's side of the protocol.
 //!
 //! An edge runs one [`ChannelSender`], which sends its share of the channels and talks to the other
-//! edges, and any number of [`SessionTable`]s, each of which serves some of its consoles. They meet in
+//! edges, and any number of [`Server`]s, each of which serves some of its consoles. They meet in
 //! a [`SharedState`].
 
 mod admission;
+mod blocks;
 mod capacity;
 mod channel_map;
 mod channels;
@@ -17,6 +18,7 @@ mod link_allocator;
 mod parity;
 mod places;
 pub mod plan;
+mod server;
 mod session;
 mod session_table;
 mod shared;
@@ -25,16 +27,18 @@ pub mod stats;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+pub use blocks::{Blocks, Completion, Read};
 pub use channel_map::CHANNEL_PORT;
 pub use channels::ChannelSender;
 pub use places::CONNECTIONS_PER_IDENTITY;
+pub use server::{Activity, Host, Server, ServerConfig};
 pub use session_table::{SessionId, SessionTable};
 pub use shared::{Limits, SharedState};
+pub use tidecast_quic::{Transmit, shard_of};
 
 use tidecast_wire::catalogue::Catalogue;
-use tidecast_wire::ids::{BlockIndex, ConsoleId};
+use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::keys::ChannelKey;
-use tidecast_wire::layout::Layout;
 use tidecast_wire::message::ToConsole;
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::{FleetTime, Time};
@@ -58,18 +62,6 @@ impl Moment<'_> {
     }
 }
 
-/// An edge's stored objects.
-pub trait Blocks {
-    /// Whether it has the whole object.
-    fn holds(&mut self, layout: &Layout) -> bool;
-    /// A block, proven in memory, or `None` while the stored copy is bad.
-    fn block(&mut self, layout: &Layout, block: BlockIndex) -> Option<Arc<ProvenBlock>>;
-    /// These source symbols of a block, end to end. They are for unicast, so any check will do.
-    fn symbols(&mut self, layout: &Layout, block: BlockIndex, symbols: &[u8]) -> Option<Vec<u8>> {
-        Some(self.block(layout, block)?.copy_of(symbols))
-    }
-}
-
 /// What a [`ChannelSender`] sends through.
 pub trait Air {
     /// Sends channel packets of `packet_len` bytes each to a group.
@@ -81,14 +73,14 @@ pub trait Air {
 }
 
 /// What a [`SessionTable`] reaches its consoles through.
-pub trait Lines {
+pub trait Connections {
     /// Sends a message on the control stream.
     fn tell(&mut self, session_id: SessionId, message: &ToConsole<'_>);
     /// Whether the data stream has taken all that it was given.
     fn has_room(&mut self, session_id: SessionId) -> bool;
     /// Sends a message on the data stream. If its symbols are part of a `whole` block that is on
     /// its way, they may be held by reference.
-    fn supply(
+    fn send_data(
         &mut self,
         session_id: SessionId,
         message: &ToConsole<'_>,
@@ -96,6 +88,8 @@ pub trait Lines {
     );
     /// The percentage of the packets sent since the last call that were lost.
     fn take_loss(&mut self, session_id: SessionId) -> u8;
+    /// The console's address. At its hello, the handshake has proven it. It can change later.
+    fn address(&self, session_id: SessionId) -> Option<SocketAddr>;
     /// Closes the connection. The session table has already forgotten it.
     fn close(&mut self, session_id: SessionId);
     /// The identity in a token that the fleet signed and that has not expired.

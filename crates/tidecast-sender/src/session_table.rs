@@ -15,7 +15,7 @@ use super::channel_map::ChannelMap;
 use super::grants::Tell;
 use super::session::{Session, Violation, answer_complaint};
 use super::shared::{FleetView, SharedState};
-use super::{Blocks, Lines, Moment};
+use super::{Blocks, Connections, Moment};
 use tidecast_wire::ids::Name;
 use tidecast_wire::message::{Message, Notice, Offer, Request, ToConsole, ToEdge};
 use tidecast_wire::refusal::Refusal;
@@ -41,7 +41,7 @@ pub type SessionId = usize;
 pub struct SessionTable {
     shared: Arc<SharedState>,
     fleet_view: Arc<FleetView>,
-    session_ids: Vec<Option<Entry>>,
+    entries: Vec<Option<Entry>>,
     channel_maps: BTreeMap<u32, Arc<ChannelMap>>,
     /// Consoles with fetches, by when their turn is. Entries that `turns` disowns are stale.
     waiting: BinaryHeap<Reverse<(Time, SessionId)>>,
@@ -56,11 +56,11 @@ pub struct SessionTable {
 
 enum Entry {
     /// Not admitted, or no longer, and closed at this time.
-    Visitor {
+    Unadmitted {
         until: Time,
         refused: bool,
     },
-    Member(Box<Session>),
+    Admitted(Box<Session>),
 }
 
 impl SessionTable {
@@ -69,7 +69,7 @@ impl SessionTable {
         Self {
             fleet_view: shared.fleet_view(),
             shared,
-            session_ids: Vec::new(),
+            entries: Vec::new(),
             channel_maps: BTreeMap::new(),
             waiting: BinaryHeap::new(),
             turns: BTreeMap::new(),
@@ -99,23 +99,23 @@ impl SessionTable {
         }
     }
 
-    /// Session ids a new connection.
+    /// Notes a new connection.
     pub fn connect(&mut self, now: Time, session_id: SessionId) {
         self.disconnect(session_id);
-        if self.session_ids.len() <= session_id {
-            self.session_ids.resize_with(session_id + 1, || None);
+        if self.entries.len() <= session_id {
+            self.entries.resize_with(session_id + 1, || None);
         }
-        self.session_ids[session_id] =
-            Some(Entry::Visitor { until: now + PATIENCE, refused: false });
+        self.entries[session_id] =
+            Some(Entry::Unadmitted { until: now + PATIENCE, refused: false });
     }
 
     /// Forgets a connection.
     pub fn disconnect(&mut self, session_id: SessionId) {
         self.turns.remove(&session_id);
-        if let Some(Entry::Member(member)) =
-            self.session_ids.get_mut(session_id).and_then(Option::take)
+        if let Some(Entry::Admitted(session)) =
+            self.entries.get_mut(session_id).and_then(Option::take)
         {
-            member.depart(&self.shared);
+            session.depart(&self.shared);
         }
     }
 
@@ -126,39 +126,38 @@ impl SessionTable {
         session_id: SessionId,
         message: ToEdge<'_>,
         blocks: &mut dyn Blocks,
-        lines: &mut dyn Lines,
+        connections: &mut dyn Connections,
     ) {
-        let outcome = match (self.session_ids.get_mut(session_id).and_then(Option::as_mut), message)
-        {
-            (None | Some(Entry::Visitor { refused: true, .. }), _) => return,
+        let outcome = match (self.entries.get_mut(session_id).and_then(Option::as_mut), message) {
+            (None | Some(Entry::Unadmitted { refused: true, .. }), _) => return,
             (
-                Some(Entry::Visitor { .. }),
+                Some(Entry::Unadmitted { .. }),
                 Message::Own(Request::Hello { token, name, wants_probe }),
-            ) => self.admit(moment, session_id, (&token, name, wants_probe), blocks, lines),
+            ) => self.admit(moment, session_id, (&token, name, wants_probe), blocks, connections),
             // A complaint overtakes a hello that was lost.
-            (Some(Entry::Visitor { .. }), Message::Own(Request::Stalled(waited))) => {
+            (Some(Entry::Unadmitted { .. }), Message::Own(Request::Stalled(waited))) => {
                 return answer_complaint(waited, &self.shared, &mut |busy| {
-                    lines.tell(session_id, &busy)
+                    connections.tell(session_id, &busy)
                 });
             }
-            (Some(Entry::Visitor { .. }), _) => Err(Refusal::Misbehaved),
-            (Some(Entry::Member(member)), mut message) => {
+            (Some(Entry::Unadmitted { .. }), _) => Err(Refusal::Misbehaved),
+            (Some(Entry::Admitted(session)), mut message) => {
                 // A console can't see what unicast loses, and may be on no channel.
                 if let Message::Own(Request::Crowded(percent)) = &mut message {
-                    let unicast = lines.take_loss(session_id);
+                    let unicast = connections.take_loss(session_id);
                     *percent = if *percent == 0 { unicast } else { *percent };
                 }
-                member.standing(moment, &self.fleet_view).and_then(|()| {
+                session.standing(moment, &self.fleet_view).and_then(|()| {
                     let context = (moment, &*self.shared, &*self.fleet_view);
-                    let heard =
-                        member.hear(message, context, &mut |reply| lines.tell(session_id, &reply));
+                    let heard = session
+                        .hear(message, context, &mut |reply| connections.tell(session_id, &reply));
                     heard.map_err(|Violation| Refusal::Misbehaved)
                 })
             }
         };
         match outcome {
             Ok(()) => self.queue(moment.now, session_id),
-            Err(reason) => self.refuse(moment, session_id, reason, lines),
+            Err(reason) => self.refuse(moment, session_id, reason, connections),
         }
     }
 
@@ -168,18 +167,18 @@ impl SessionTable {
         moment: Moment<'_>,
         session_id: SessionId,
         reason: Refusal,
-        lines: &mut dyn Lines,
+        connections: &mut dyn Connections,
     ) {
-        match self.session_ids.get(session_id) {
-            None | Some(None | Some(Entry::Visitor { refused: true, .. })) => return,
-            Some(Some(Entry::Member(member))) if reason == Refusal::Withdrawn => {
-                member.grants.retire_all(&mut |retire| lines.tell(session_id, &retire));
+        match self.entries.get(session_id) {
+            None | Some(None | Some(Entry::Unadmitted { refused: true, .. })) => return,
+            Some(Some(Entry::Admitted(session))) if reason == Refusal::Withdrawn => {
+                session.grants.retire_all(&mut |retire| connections.tell(session_id, &retire));
             }
             _ => {}
         }
         self.disconnect(session_id);
-        self.session_ids[session_id] =
-            Some(Entry::Visitor { until: moment.now + PATIENCE, refused: true });
+        self.entries[session_id] =
+            Some(Entry::Unadmitted { until: moment.now + PATIENCE, refused: true });
         self.shared.stats.refusals.add(1);
         self.shared.stats.dropped_messages.add((reason == Refusal::Misbehaved).into());
         let millis = match reason {
@@ -190,7 +189,8 @@ impl SessionTable {
         };
         let retry_after = Duration::from_millis(self.rng.random_range(millis));
         let edges = if reason.is_final() { Vec::new() } else { edges(moment) };
-        lines.tell(session_id, &ToConsole::Own(Notice::Refused { reason, retry_after, edges }));
+        connections
+            .tell(session_id, &ToConsole::Own(Notice::Refused { reason, retry_after, edges }));
     }
 
     /// Does what is due, and returns when it next has something to do.
@@ -198,14 +198,14 @@ impl SessionTable {
         &mut self,
         moment: Moment<'_>,
         blocks: &mut dyn Blocks,
-        lines: &mut dyn Lines,
+        connections: &mut dyn Connections,
     ) -> Time {
-        let tick = (SWEEP / self.session_ids.len().max(1) as u32).clamp(*TICK.start(), *TICK.end());
+        let tick = (SWEEP / self.entries.len().max(1) as u32).clamp(*TICK.start(), *TICK.end());
         if moment.now >= self.last_sweep + tick {
             self.fleet_view = self.shared.fleet_view();
-            self.sweep(moment, lines);
+            self.sweep(moment, connections);
         }
-        let next_turn = self.serve_fetches(moment.now, blocks, lines);
+        let next_turn = self.serve_fetches(moment.now, blocks, connections);
         next_turn.into_iter().fold(self.last_sweep + tick, Time::min)
     }
 
@@ -215,14 +215,14 @@ impl SessionTable {
         session_id: SessionId,
         (token, name, wants_probe): (&str, Name, bool),
         blocks: &mut dyn Blocks,
-        lines: &mut dyn Lines,
+        connections: &mut dyn Connections,
     ) -> Result<(), Refusal> {
         self.fleet_view = self.shared.fleet_view();
         // An edge that is alone has only its own wall clock, so it passes no final judgement.
         in_service(moment, &self.fleet_view)?;
-        let console = lines.identify(token).ok_or(Refusal::BadToken)?;
+        let console = connections.identify(token).ok_or(Refusal::BadToken)?;
         let title = standing(moment, &self.fleet_view, &console, &name)?;
-        if title.release_at.is_some_and(|at| lines.wall_clock() < at) {
+        if title.release_at.is_some_and(|at| connections.wall_clock() < at) {
             return Err(Refusal::NotReleased);
         }
         let channel_status = self
@@ -239,7 +239,7 @@ impl SessionTable {
             self.shared.places.take(&console, title.number, room).ok_or(Refusal::Overloaded)?;
         let provider = &self.shared.provider;
         if wants_probe && provider.slowest_line_bps < provider.fastest_line_bps {
-            lines.tell(session_id, &ToConsole::Padding(PROBE_BYTES));
+            connections.tell(session_id, &ToConsole::Padding(PROBE_BYTES));
         }
         let offer = Offer {
             layout: title.layout,
@@ -250,37 +250,38 @@ impl SessionTable {
             now: moment.fleet_now.unwrap_or_default(),
             channel_status,
         };
-        lines.tell(session_id, &ToConsole::Own(Notice::Offer(Box::new(offer))));
+        connections.tell(session_id, &ToConsole::Own(Notice::Offer(Box::new(offer))));
         let channel_map =
             self.channel_maps.entry(title.number).or_insert_with(|| ChannelMap::new(title).into());
-        let member =
+        let session =
             Session::new(moment.now, (console, name), place, channel_map.clone(), &self.shared);
-        self.session_ids[session_id] = Some(Entry::Member(Box::new(member)));
+        self.entries[session_id] = Some(Entry::Admitted(Box::new(session)));
         Ok(())
     }
 
-    fn sweep(&mut self, moment: Moment<'_>, lines: &mut dyn Lines) {
+    fn sweep(&mut self, moment: Moment<'_>, connections: &mut dyn Connections) {
         let elapsed = moment.now - std::mem::replace(&mut self.last_sweep, moment.now);
         let share = elapsed.div_duration_f64(SWEEP).min(1.0);
-        for _ in 0..(self.session_ids.len() as f64 * share).ceil() as usize {
-            let session_id = self.sweep_from % self.session_ids.len();
+        for _ in 0..(self.entries.len() as f64 * share).ceil() as usize {
+            let session_id = self.sweep_from % self.entries.len();
             self.sweep_from = session_id + 1;
-            match &mut self.session_ids[session_id] {
-                Some(Entry::Visitor { until, .. }) if *until <= moment.now => {
+            match &mut self.entries[session_id] {
+                Some(Entry::Unadmitted { until, .. }) if *until <= moment.now => {
                     self.disconnect(session_id);
-                    lines.close(session_id);
+                    connections.close(session_id);
                 }
-                Some(Entry::Member(member)) => {
-                    match member.standing(moment, &self.fleet_view) {
+                Some(Entry::Admitted(session)) => {
+                    match session.standing(moment, &self.fleet_view) {
                         Ok(()) => {
                             // Multiples of the golden ratio spread evenly, however many there are.
                             let turn = (session_id as f64 * 0.618_033_988_749_895).fract() as f32;
-                            let context = (moment, &*self.shared, &*member.channel_map);
-                            let tell: Tell<'_> = &mut |message| lines.tell(session_id, &message);
-                            member.grants.curb(context, tell);
-                            member.grants.rotate(turn, context, tell);
+                            let context = (moment, &*self.shared, &*session.channel_map);
+                            let tell: Tell<'_> =
+                                &mut |message| connections.tell(session_id, &message);
+                            session.grants.curb(context, tell);
+                            session.grants.rotate(turn, context, tell);
                         }
-                        Err(reason) => self.refuse(moment, session_id, reason, lines),
+                        Err(reason) => self.refuse(moment, session_id, reason, connections),
                     }
                 }
                 _ => {}
@@ -290,11 +291,11 @@ impl SessionTable {
 
     /// Gives a console a turn, if it has fetches and no earlier one.
     fn queue(&mut self, earliest: Time, session_id: SessionId) {
-        let Some(Entry::Member(member)) = &self.session_ids[session_id] else { return };
-        let due = member.fetches.due();
+        let Some(Entry::Admitted(session)) = &self.entries[session_id] else { return };
+        let due = session.fetches.due();
         let turn =
-            if member.urgent && due <= earliest { Time::default() } else { due.max(earliest) };
-        if !member.fetches.is_empty()
+            if session.urgent && due <= earliest { Time::default() } else { due.max(earliest) };
+        if !session.fetches.is_empty()
             && self.turns.get(&session_id).is_none_or(|queued| turn < *queued)
         {
             self.turns.insert(session_id, turn);
@@ -308,7 +309,7 @@ impl SessionTable {
         &mut self,
         now: Time,
         blocks: &mut dyn Blocks,
-        lines: &mut dyn Lines,
+        connections: &mut dyn Connections,
     ) -> Option<Time> {
         for _ in 0..TURNS_AT_ONCE {
             let &Reverse((turn, session_id)) = self.waiting.peek()?;
@@ -321,18 +322,18 @@ impl SessionTable {
                 continue;
             }
             self.turns.remove(&session_id);
-            let Some(Entry::Member(member)) = &mut self.session_ids[session_id] else { continue };
-            if !lines.has_room(session_id) {
-                member.urgent = false;
+            let Some(Entry::Admitted(session)) = &mut self.entries[session_id] else { continue };
+            if !connections.has_room(session_id) {
+                session.urgent = false;
                 self.queue(now + FULL_STREAM_WAIT, session_id);
                 continue;
             }
-            let layout = member.channel_map.title.layout;
-            let served = member.fetches.serve(now, &layout, blocks, &mut |data, whole| {
-                lines.supply(session_id, &data, whole)
+            let layout = session.channel_map.title.layout;
+            let served = session.fetches.serve(now, &layout, blocks, &mut |data, whole| {
+                connections.send_data(session_id, &data, whole)
             });
-            member.urgent &= !served.finished;
-            member.count_demand(&self.shared);
+            session.urgent &= !served.finished;
+            session.count_demand(&self.shared);
             let (stats, symbol) = (&self.shared.stats, layout.symbol_size() as u64);
             stats.unicast_bytes.add(served.symbols * symbol);
             stats.unicast_repair_bytes.add(served.repair_symbols * symbol);

@@ -8,7 +8,9 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_fabric::edge_address;
 use tidecast_sender::stats::Stats;
-use tidecast_sender::{Air, Blocks, ChannelSender, Limits, Moment, SessionTable, SharedState};
+use tidecast_sender::{
+    Air, Blocks, ChannelSender, Limits, Moment, Read, SessionTable, SharedState,
+};
 use tidecast_wire::ids::{BlockIndex, EdgeId};
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::layout::Layout;
@@ -157,7 +159,17 @@ impl Blocks for Store<'_> {
         self.filled
     }
 
-    fn block(&mut self, _: &Layout, block: BlockIndex) -> Option<Arc<ProvenBlock>> {
+    fn read_block(&mut self, _: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
+        Read::ready(self.stored(block))
+    }
+
+    fn read_symbols(&mut self, _: &Layout, block: BlockIndex, symbols: &[u8]) -> Read<Vec<u8>> {
+        Read::ready(self.stored(block).map(|block| block.copy_of(symbols)))
+    }
+}
+
+impl Store<'_> {
+    fn stored(&self, block: BlockIndex) -> Option<Arc<ProvenBlock>> {
         let readable = self.filled && self.rot.is_none_or(|one_in| !block.is_multiple_of(one_in));
         readable.then(|| self.object.blocks[block as usize].clone())
     }

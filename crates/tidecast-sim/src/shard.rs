@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidecast_sender::{Blocks, Lines, Moment, SessionId, SessionTable};
+use tidecast_sender::{Blocks, Connections, Moment, SessionId, SessionTable};
 use tidecast_wire::frame::Frame;
 use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::message::{MAX_REQUEST_LEN, Message, Request, ToConsole};
@@ -136,7 +136,7 @@ impl ConnectionTable<'_, '_> {
     }
 }
 
-impl Lines for ConnectionTable<'_, '_> {
+impl Connections for ConnectionTable<'_, '_> {
     fn tell(&mut self, session_id: SessionId, message: &ToConsole<'_>) {
         self.send(session_id, Lane::Control, message);
     }
@@ -149,13 +149,17 @@ impl Lines for ConnectionTable<'_, '_> {
         self.jacks[session_id].as_mut().map_or(0, |jack| jack.connection.take_loss())
     }
 
-    fn supply(
+    fn send_data(
         &mut self,
         session_id: SessionId,
         message: &ToConsole<'_>,
         _: Option<&Arc<ProvenBlock>>,
     ) {
         self.send(session_id, Lane::Data, message);
+    }
+
+    fn address(&self, _: SessionId) -> Option<std::net::SocketAddr> {
+        None
     }
 
     fn close(&mut self, session_id: SessionId) {

@@ -1,5 +1,4 @@
 use tidecast_edge::{BlockCache, Fingerprints};
-use tidecast_sender::Blocks;
 
 use crate::harness::{TestFleet, random};
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_sender::stats::Stats;
-use tidecast_sender::{Air, Blocks, ChannelSender, Limits, Moment, SharedState};
+use tidecast_sender::{Air, Blocks, ChannelSender, Completion, Limits, Moment, Read, SharedState};
 use tidecast_wire::catalogue::{Catalogue, EPOCH_LENGTH, Epoch, Provider, Stripe, Title};
 use tidecast_wire::descriptor::reference_digest;
 use tidecast_wire::ids::{BlockIndex, EdgeId};
@@ -69,7 +69,10 @@ impl Edge {
             },
             channel_sender: ChannelSender::new(EdgeId(0), address(0).ip(), shared.clone()),
             shared,
-            store: Store(prove_all(&layout, &object).unwrap().into_iter().map(Arc::new).collect()),
+            store: Store(
+                prove_all(&layout, &object).unwrap().into_iter().map(Arc::new).collect(),
+                None,
+            ),
             air: Recorder::default(),
         }
     }
@@ -88,15 +91,45 @@ fn room_for(consoles: u64) -> Limits {
     Limits { members: consoles, connections: consoles }
 }
 
-struct Store(Vec<Arc<ProvenBlock>>);
+/// The blocks, and the reads of whole ones that wait while the disk hangs.
+struct Store(Vec<Arc<ProvenBlock>>, Option<Vec<Waiting>>);
+
+type Waiting = (BlockIndex, Completion<Arc<ProvenBlock>>);
+
+impl Store {
+    fn hang(&mut self) {
+        self.1 = Some(Vec::new());
+    }
+
+    /// Finishes the reads that are still wanted, and returns their blocks.
+    fn recover(&mut self) -> Vec<BlockIndex> {
+        let mut read = Vec::new();
+        for (block, completion) in self.1.take().unwrap() {
+            completion.complete_with(|| {
+                read.push(block);
+                Some(self.0[block as usize].clone())
+            });
+        }
+        read
+    }
+}
 
 impl Blocks for Store {
     fn holds(&mut self, _: &Layout) -> bool {
         !self.0.is_empty()
     }
 
-    fn block(&mut self, _: &Layout, block: BlockIndex) -> Option<Arc<ProvenBlock>> {
-        self.0.get(block as usize).cloned()
+    fn read_block(&mut self, _: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
+        let Some(waiting) = &mut self.1 else {
+            return Read::ready(self.0.get(block as usize).cloned());
+        };
+        let (read, completion) = Read::pending();
+        waiting.push((block, completion));
+        read
+    }
+
+    fn read_symbols(&mut self, _: &Layout, block: BlockIndex, symbols: &[u8]) -> Read<Vec<u8>> {
+        Read::ready(self.0.get(block as usize).map(|block| block.copy_of(symbols)))
     }
 }
 

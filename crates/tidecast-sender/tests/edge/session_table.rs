@@ -1,9 +1,10 @@
 //! Admission, keys and unicast.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_sender::{CONNECTIONS_PER_IDENTITY, Limits, Lines, SessionId, SessionTable};
+use tidecast_sender::{CONNECTIONS_PER_IDENTITY, Connections, Limits, SessionId, SessionTable};
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::frame::Frame;
 use tidecast_wire::ids::ConsoleId;
@@ -29,7 +30,7 @@ enum Told {
 #[derive(Default)]
 struct Transcript(Vec<(SessionId, Told)>);
 
-impl Lines for Transcript {
+impl Connections for Transcript {
     fn tell(&mut self, session_id: SessionId, message: &ToConsole<'_>) {
         let told = match message {
             Message::Own(Notice::Offer(_)) => Told::Offer,
@@ -50,8 +51,17 @@ impl Lines for Transcript {
         0
     }
 
-    fn supply(&mut self, session_id: SessionId, _: &ToConsole<'_>, _: Option<&Arc<ProvenBlock>>) {
+    fn send_data(
+        &mut self,
+        session_id: SessionId,
+        _: &ToConsole<'_>,
+        _: Option<&Arc<ProvenBlock>>,
+    ) {
         self.0.push((session_id, Told::Symbols));
+    }
+
+    fn address(&self, _: SessionId) -> Option<SocketAddr> {
+        None
     }
 
     fn close(&mut self, _: SessionId) {}
@@ -105,7 +115,7 @@ impl Office {
         )[0]
     }
 
-    /// Session ids a console, puts it on the channel and has it confirm the first key.
+    /// Admits a console, puts it on the channel and has it confirm the first key.
     fn enrol(&mut self, session_id: SessionId) {
         assert_eq!(self.hello(session_id, &session_id.to_string()), Told::Offer);
         assert_eq!(self.say(session_id, Request::Join(0)), [Told::Key(1)]);
@@ -193,6 +203,21 @@ fn only_the_member_that_does_not_confirm_is_taken_off_before_the_switch() {
     office.say(0, Request::HasKeys(2));
     assert_eq!(office.run_until(9900), [(1, Told::Leave)]);
     assert_eq!(office.run_until(18_000), [(0, Told::Key(3))]);
+}
+
+#[test]
+fn a_hung_disk_delays_no_key_or_refusal_and_is_asked_for_little() {
+    let mut office = Office::new(room_for(1));
+    office.enrol(0);
+    office.edge.store.hang();
+    office.say(0, Request::Allow(u64::MAX));
+    office.say(0, Request::Fetch(vec![Fetch { block: 9, symbols: Vec::new() }; 100]));
+    assert_eq!(office.run_until(6000), [(0, Told::Key(2))]);
+    let answer = office.say(0, Request::Stalled(Duration::from_secs(6)));
+    assert_eq!(answer, [Told::Refused(Refusal::Busy)]);
+    let reads = office.edge.store.recover().into_iter().filter(|block| *block == 9).count();
+    assert!((1..=5).contains(&reads), "{reads}");
+    assert!(office.run_until(6300).contains(&(0, Told::Symbols)));
 }
 
 #[test]

@@ -1,0 +1,82 @@
+//! Reads of stored blocks, as requests and completions, so that nothing here waits for a disk.
+
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
+
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::proof::ProvenBlock;
+
+/// An edge's stored objects. No method may block.
+pub trait Blocks {
+    /// Whether it has the whole object.
+    fn holds(&mut self, layout: &Layout) -> bool;
+    /// A proven block, which may wait for the disk.
+    fn block(&mut self, layout: &Layout, block: BlockIndex) -> Option<Arc<ProvenBlock>> {
+        match self.read_block(layout, block).poll() {
+            Poll::Ready(block) => block.cloned(),
+            Poll::Pending => None,
+        }
+    }
+    /// Starts to read a block and prove it.
+    fn read_block(&mut self, layout: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>>;
+    /// Starts to read these source symbols of a block, end to end. They are for unicast, so any
+    /// check will do.
+    fn read_symbols(&mut self, layout: &Layout, block: BlockIndex, symbols: &[u8])
+    -> Read<Vec<u8>>;
+}
+
+/// A read that may not have finished. Dropping it cancels it.
+pub struct Read<T>(Arc<OnceLock<Option<T>>>);
+
+/// Finishes a [`Read`], from any thread. Dropping it makes the read fail.
+pub struct Completion<T>(Arc<OnceLock<Option<T>>>);
+
+impl<T> Read<T> {
+    /// A read that has finished. `None` means that the stored copy is bad or missing.
+    pub fn ready(result: Option<T>) -> Self {
+        Self(Arc::new(result.into()))
+    }
+
+    /// A read that is under way, and what finishes it.
+    pub fn pending() -> (Self, Completion<T>) {
+        let result = Arc::new(OnceLock::new());
+        (Self(result.clone()), Completion(result))
+    }
+
+    /// Its result, once it has one.
+    pub fn poll(&self) -> Poll<Option<&T>> {
+        self.0.get().map_or(Poll::Pending, |result| Poll::Ready(result.as_ref()))
+    }
+}
+
+impl<T> Completion<T> {
+    /// Finishes the read with what `read` returns. It is not called if the read was cancelled.
+    pub fn complete_with(self, read: impl FnOnce() -> Option<T>) {
+        if Arc::strong_count(&self.0) > 1 {
+            self.0.get_or_init(read);
+        }
+    }
+}
+
+impl<T> Drop for Completion<T> {
+    fn drop(&mut self) {
+        self.0.get_or_init(|| None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn either_end_of_a_read_may_give_up() {
+        let (read, completion) = Read::<u8>::pending();
+        assert_eq!(read.poll(), Poll::Pending);
+        drop(completion);
+        assert_eq!(read.poll(), Poll::Ready(None));
+
+        let (_, completion) = Read::<u8>::pending();
+        completion.complete_with(|| panic!("a cancelled read went to the disk"));
+    }
+}

@@ -1,0 +1,88 @@
+//! What a server needs from the program that runs it, and how its sessions reach both that and
+//! their connections.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use tidecast_wire::ids::ConsoleId;
+use tidecast_wire::message::{ToConsole, ToEdge};
+use tidecast_wire::proof::ProvenBlock;
+
+use super::connection_table::ConnectionTable;
+use crate::{Connections, SessionId};
+
+/// The program that runs a [`super::Server`].
+pub trait Host {
+    /// The identity in a token that the fleet signed and that has not expired.
+    fn identify(&self, token: &str) -> Option<ConsoleId>;
+    /// Seconds since 1970, which only release times depend on.
+    fn wall_clock(&self) -> u64;
+    /// Is shown each step of every session, in order, and can change none of them.
+    fn observe(&mut self, _session_id: SessionId, _activity: Activity<'_>) {}
+}
+
+/// One step of a session.
+pub enum Activity<'a> {
+    /// A handshake began with a console at this address.
+    Opened(SocketAddr),
+    /// This message is about to be acted on.
+    Received(&'a ToEdge<'a>),
+    /// This message was queued for the console.
+    Sent(&'a ToConsole<'a>),
+    /// The connection was forgotten, and its ID may be used again.
+    Closed,
+}
+
+pub(super) struct Hosted<'a> {
+    pub table: &'a mut ConnectionTable,
+    pub host: &'a mut dyn Host,
+    /// Bytes of control messages that the session table has not yet been charged for.
+    pub control_bytes: &'a mut usize,
+}
+
+impl Connections for Hosted<'_> {
+    fn tell(&mut self, session_id: SessionId, message: &ToConsole<'_>) {
+        if let Some(entry) = self.table.mark_unsent(session_id) {
+            self.host.observe(session_id, Activity::Sent(message));
+            *self.control_bytes += entry.connection.send(message);
+        }
+    }
+
+    fn has_room(&mut self, session_id: SessionId) -> bool {
+        self.table.mark_unsent(session_id).is_some_and(|entry| entry.connection.has_room())
+    }
+
+    fn send_data(
+        &mut self,
+        session_id: SessionId,
+        message: &ToConsole<'_>,
+        whole: Option<&Arc<ProvenBlock>>,
+    ) {
+        if let Some(entry) = self.table.mark_unsent(session_id) {
+            self.host.observe(session_id, Activity::Sent(message));
+            entry.connection.send_data(message, whole);
+        }
+    }
+
+    fn take_loss(&mut self, session_id: SessionId) -> u8 {
+        self.table.get_mut(session_id).map_or(0, |entry| entry.connection.take_loss())
+    }
+
+    fn address(&self, session_id: SessionId) -> Option<SocketAddr> {
+        self.table.get(session_id).map(|entry| entry.connection.remote_address())
+    }
+
+    fn close(&mut self, session_id: SessionId) {
+        if let Some(entry) = self.table.mark_unread(session_id) {
+            entry.closing = true;
+        }
+    }
+
+    fn identify(&self, token: &str) -> Option<ConsoleId> {
+        self.host.identify(token)
+    }
+
+    fn wall_clock(&self) -> u64 {
+        self.host.wall_clock()
+    }
+}
