@@ -16,6 +16,7 @@ use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::keys::CHANNEL_SUITE;
 use tidecast_wire::message::{MAX_GRANTS, Notice, ToConsole};
 use tidecast_wire::numbering::Numbering;
+use tidecast_wire::pacer::time_to_send;
 use tidecast_wire::time::{FleetTime, Time};
 
 /// The first members get the next key this long before the switch, and the last this much later.
@@ -281,16 +282,17 @@ fn announcement(
 ) -> ToConsole<'static> {
     let descriptor = channel_map.descriptor(channel);
     let rate_bps = channel_map.title.stripes[usize::from(channel)].rate_bps;
+    let layout = descriptor.layout();
+    let block_bits = layout.source_symbols(0) as u64 * layout.packet_bits();
     ToConsole::Draft(Frame::Announce(frame::Announce {
         channel: descriptor.channel_id(),
         source,
         group: channel_map.group(channel, source),
         cipher_suite: CHANNEL_SUITE.tls_number(),
         header_secret: descriptor.header_secret(),
-        integrity_hash: frame::Integrity::SHA_256,
         max_rate_kibps: rate_bps.div_ceil(1024),
         // Blocks are proven whole, and only time brings an acknowledgement forward.
-        max_authentication_delay: Duration::ZERO,
+        max_authentication_delay: time_to_send(block_bits, rate_bps),
         max_ack_delay: MAX_ACK_DELAY,
         ack_eliciting_threshold: u32::MAX.into(),
         reordering_threshold: 0,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use tidecast_wire::assembler::{Added, Assembler, Origin};
 use tidecast_wire::catalogue::{Epoch, Stripe, Title};
-use tidecast_wire::descriptor::{Descriptor, reference_digest};
+use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::layout::{BLOCK_LOG2, Layout};
 use tidecast_wire::packet::{Opener, Sealer, symbol_of};
 use tidecast_wire::proof::{ProvenBlock, lone_block_hash, prove_all};
@@ -66,16 +66,11 @@ impl Bench {
         blake3::Hasher::new().finalize_xof().fill(&mut object);
         let layout =
             Layout::new(lone_block_hash(&object), OBJECT_BYTES as u64, block_log2).unwrap();
-        let title = Title {
-            number: 0,
+        let title = Title::new(
             layout,
-            stripes: vec![Stripe { first_block: 0, blocks: layout.blocks(), rate_bps: 1, tier: 0 }],
-            incarnation: Secret::new([1; 32]),
-            reference: reference_digest(&layout),
-            senders: Vec::new(),
-            release_at: None,
-            withdrawn: false,
-        };
+            vec![Stripe { first_block: 0, blocks: layout.blocks(), rate_bps: 1, tier: 0 }],
+            Secret::new([1; 32]),
+        );
         let descriptor = Descriptor::new(&title, 0);
         let (start, end) = Default::default();
         let epoch = Epoch { sequence: 1, start, end, secret: Secret::new([2; 32]) };

@@ -279,14 +279,6 @@ pub fn name(text: &str) -> Name {
 }
 
 pub fn title_of(object: u8) -> Title {
-    Title {
-        number: u32::MAX,
-        layout: Layout::new(ObjectId([object; 32]), 1 << 20, 16).unwrap(),
-        stripes: Vec::new(),
-        incarnation: Secret::new(rand::random()),
-        reference: [0; 32],
-        senders: Vec::new(),
-        release_at: None,
-        withdrawn: false,
-    }
+    let layout = Layout::new(ObjectId([object; 32]), 1 << 20, 16).unwrap();
+    Title { number: u32::MAX, ..Title::new(layout, Vec::new(), Secret::new(rand::random())) }
 }

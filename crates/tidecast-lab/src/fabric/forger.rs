@@ -123,16 +123,11 @@ mod tests {
     fn a_forgery_passes_for_the_next_block_in_all_but_its_bytes() {
         let object = vec![7; 4 << 14];
         let layout = Layout::new(ObjectId(*blake3::hash(&object).as_bytes()), 4 << 14, 14).unwrap();
-        let title = Title {
-            number: 0,
+        let title = Title::new(
             layout,
-            stripes: vec![Stripe { first_block: 0, blocks: 4, rate_bps: 1 << 20, tier: 0 }],
-            incarnation: Secret::new([1; 32]),
-            reference: [0; 32],
-            senders: Vec::new(),
-            release_at: None,
-            withdrawn: false,
-        };
+            vec![Stripe { first_block: 0, blocks: 4, rate_bps: 1 << 20, tier: 0 }],
+            Secret::new([1; 32]),
+        );
         let (start, end) = Default::default();
         let epoch = Epoch { sequence: 3, start, end, secret: Secret::new([2; 32]) };
         let descriptor = Descriptor::new(&title, 0);

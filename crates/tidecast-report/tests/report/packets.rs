@@ -38,21 +38,11 @@ impl Channel {
         ObjectBytes::open(&scenario(SECOND_OBJECT), object).unwrap().write_to(&mut bytes).unwrap();
         let layout =
             Layout::new(ObjectId(blake3::hash(&bytes).into()), bytes.len() as u64, 14).unwrap();
-        let title = Title {
-            number: 0,
+        let title = Title::new(
             layout,
-            stripes: vec![Stripe {
-                first_block: 0,
-                blocks: layout.blocks(),
-                rate_bps: 1 << 27,
-                tier: 0,
-            }],
-            incarnation: Secret::new([1; 32]),
-            reference: [0; 32],
-            senders: Vec::new(),
-            release_at: None,
-            withdrawn: false,
-        };
+            vec![Stripe { first_block: 0, blocks: layout.blocks(), rate_bps: 1 << 27, tier: 0 }],
+            Secret::new([1; 32]),
+        );
         Self { descriptor: Descriptor::new(&title, 0), blocks: prove_all(&layout, &bytes).unwrap() }
     }
 

@@ -9,6 +9,10 @@ use crate::ids::ChannelId;
 use crate::secret::Secret;
 use crate::varint::{self, Reader, WireError};
 
+/// No algorithm has this number in the Named Information registry. It says that no `MC_INTEGRITY`
+/// frames will come.
+const NO_INTEGRITY_HASH: u16 = 0;
+
 /// `MC_ANNOUNCE`: the properties of a channel that never change.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Announce {
@@ -22,8 +26,6 @@ pub struct Announce {
     pub cipher_suite: u16,
     /// The secret for header protection.
     pub header_secret: Secret,
-    /// The hash in `MC_INTEGRITY` frames, such as [`Integrity::SHA_256`](super::Integrity::SHA_256).
-    pub integrity_hash: u16,
     /// The most that the channel sends, in units of 1,024 bits a second.
     pub max_rate_kibps: u64,
     /// How long a packet may wait to be authenticated.
@@ -50,7 +52,7 @@ impl Announce {
         out.extend(self.group.port().to_be_bytes());
         out.extend(self.cipher_suite.to_be_bytes());
         varint::put_prefixed(out, self.header_secret.expose());
-        out.extend(self.integrity_hash.to_be_bytes());
+        out.extend(NO_INTEGRITY_HASH.to_be_bytes());
         let delays = [self.max_authentication_delay, self.max_ack_delay].map(micros);
         varint::put(out, self.max_rate_kibps);
         put_varints(out, &delays);
@@ -69,13 +71,14 @@ impl Announce {
         if !is_source_specific(group) {
             return Err(WireError::Invalid("the group is not a source-specific multicast address"));
         }
+        let (port, cipher_suite) = (reader.u16()?, reader.u16()?);
+        let (header_secret, _integrity_hash) = (read_secret(reader)?, reader.u16()?);
         Ok(Self {
             channel,
             source,
-            group: SocketAddr::new(group, reader.u16()?),
-            cipher_suite: reader.u16()?,
-            header_secret: read_secret(reader)?,
-            integrity_hash: reader.u16()?,
+            group: SocketAddr::new(group, port),
+            cipher_suite,
+            header_secret,
             max_rate_kibps: reader.varint()?,
             max_authentication_delay: Duration::from_micros(reader.varint()?),
             max_ack_delay: Duration::from_micros(reader.varint()?),

@@ -1,10 +1,10 @@
-//! The `MC_*` frames of draft-jholland-quic-multicast, with its experimental type numbers.
+//! The `MC_*` frames of draft-jholland-quic-multicast as of 2026-07-15, with its experimental type numbers.
 //!
-//! Where the draft allows any length, channel IDs here have 8 bytes, and secrets and hashes 32.
+//! Where the draft allows any length, channel IDs here have 8 bytes, and secrets 32.
+//! `MC_INTEGRITY` is never sent, and is skipped like any unknown kind.
 
 mod ack;
 mod announce;
-mod integrity;
 mod key;
 mod limits;
 mod membership;
@@ -14,7 +14,6 @@ use std::time::Duration;
 
 pub use ack::Ack;
 pub use announce::Announce;
-pub use integrity::Integrity;
 pub use key::Key;
 pub use limits::Limits;
 pub use membership::{Join, Leave, Retire};
@@ -27,8 +26,6 @@ use crate::varint::{self, Reader, WireError};
 const KEY: u64 = 0xff3_e801;
 const JOIN: u64 = 0xff3_e802;
 const LEAVE: u64 = 0xff3_e803;
-const INTEGRITY_TO_END: u64 = 0xff3_e804;
-const INTEGRITY: u64 = 0xff3_e805;
 const ACK: u64 = 0xff3_e806;
 const ACK_WITH_ECN: u64 = 0xff3_e807;
 const LIMITS: u64 = 0xff3_e809;
@@ -49,8 +46,6 @@ pub enum Frame {
     Join(Join),
     /// `MC_LEAVE`.
     Leave(Leave),
-    /// `MC_INTEGRITY`.
-    Integrity(Integrity),
     /// `MC_ACK`.
     Ack(Ack),
     /// `MC_LIMITS`.
@@ -69,7 +64,6 @@ impl Frame {
             Self::Key(frame) => frame.encode(out),
             Self::Join(frame) => frame.encode(out),
             Self::Leave(frame) => frame.encode(out),
-            Self::Integrity(frame) => frame.encode(out),
             Self::Ack(frame) => frame.encode(out),
             Self::Limits(frame) => frame.encode(out),
             Self::Retire(frame) => frame.encode(out),
@@ -85,7 +79,6 @@ impl Frame {
             KEY => Self::Key(Key::decode(reader)?),
             JOIN => Self::Join(Join::decode(reader)?),
             LEAVE => Self::Leave(Leave::decode(reader)?),
-            INTEGRITY | INTEGRITY_TO_END => Self::Integrity(Integrity::decode(kind, reader)?),
             ACK | ACK_WITH_ECN => Self::Ack(Ack::decode(kind, reader)?),
             LIMITS => Self::Limits(Limits::decode(reader)?),
             RETIRE => Self::Retire(Retire::decode(reader)?),

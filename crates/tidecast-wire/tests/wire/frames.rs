@@ -36,7 +36,6 @@ fn announce(source: &str, group: &str) -> Frame {
         group: group.parse().unwrap(),
         cipher_suite: 0x1301,
         header_secret: Secret::new([0x55; 32]),
-        integrity_hash: Integrity::SHA_256,
         max_rate_kibps: 2,
         max_authentication_delay: Duration::from_micros(3),
         max_ack_delay: Duration::from_micros(4),
@@ -60,12 +59,12 @@ fn samples() -> Vec<(Frame, Vec<u8>)> {
     let samples = [
         (
             announce("192.0.2.1", "232.1.2.3:443"),
-            "8ff3e811 ID c0000201 e8010203 01bb 1301 20 32B 0001 02 03 04 05 06",
+            "8ff3e811 ID c0000201 e8010203 01bb 1301 20 32B 0000 02 03 04 05 06",
         ),
         (
             announce("2001:db8::1", "[ff3e::8000:1]:443"),
             "8ff3e812 ID 20010db8000000000000000000000001 ff3e0000000000000000000080000001 \
-             01bb 1301 20 32B 0001 02 03 04 05 06",
+             01bb 1301 20 32B 0000 02 03 04 05 06",
         ),
         (
             Frame::Key(Key { channel, sequence: 7, from_packet_number: 256, secret }),
@@ -76,14 +75,6 @@ fn samples() -> Vec<(Frame, Vec<u8>)> {
             "8ff3e802 ID 01 02 03",
         ),
         (Frame::Leave(Leave { channel, state_sequence: 2 }), "8ff3e803 ID 02"),
-        (
-            Frame::Integrity(Integrity {
-                channel,
-                first_packet_number: 9,
-                hashes: vec![[0x55; 32]],
-            }),
-            "8ff3e805 ID 09 20 32B",
-        ),
         (
             Frame::Ack(Ack {
                 channel,
@@ -116,7 +107,6 @@ fn frames_have_the_drafts_layouts() {
 #[test]
 fn forms_that_are_never_sent_are_still_read_whole() {
     for (other, usual) in [
-        ("8ff3e804 ID 09 32B", "8ff3e805 ID 09 20 32B"),
         ("8ff3e807 ID 3c 02 00 0a 01 02 03", "8ff3e806 ID 3c 02 00 0a"),
         ("8ff3e809 01 fe 03 04 05", "8ff3e809 01 02 03 04 05"),
         ("8ff3e80b ID 01 01 13 02 6869", "8ff3e80b ID 01 01 13 00"),
@@ -138,8 +128,6 @@ fn forbidden_values_are_named() {
         ("8ff3e801 ID 00 00 20 32B", "sequence number"),
         ("8ff3e801 ID 01 00 01 55", "secret"),
         ("8ff3e802 ID 01 02 00", "sequence number"),
-        ("8ff3e805 ID 09 00", "hashes"),
-        ("8ff3e805 ID 09 21 32B 00", "hashes"),
         ("8ff3e806 ID 05 00 00 06", "below 0"),
         ("8ff3e806 ID 05 00 01 04 00 00", "below 0"),
         ("8ff3e806 ID 05 00 4100", "too many"),

@@ -5,6 +5,7 @@ mod block_set;
 mod erasure;
 mod frames;
 mod numbering;
+mod other_builds;
 mod packets;
 mod proofs;
 mod vectors;

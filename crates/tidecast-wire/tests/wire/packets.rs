@@ -19,21 +19,11 @@ use tidecast_wire::varint::Reader;
 use crate::{object, symbol};
 
 fn title(layout: Layout) -> Title {
-    Title {
-        number: 0,
+    Title::new(
         layout,
-        stripes: vec![Stripe {
-            first_block: 0,
-            blocks: layout.blocks(),
-            rate_bps: 8_000_000,
-            tier: 0,
-        }],
-        incarnation: Secret::new([1; 32]),
-        reference: reference_digest(&layout),
-        senders: Vec::new(),
-        release_at: None,
-        withdrawn: false,
-    }
+        vec![Stripe { first_block: 0, blocks: layout.blocks(), rate_bps: 8_000_000, tier: 0 }],
+        Secret::new([1; 32]),
+    )
 }
 
 fn epoch(sequence: u64) -> Epoch {

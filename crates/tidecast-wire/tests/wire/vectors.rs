@@ -1,6 +1,5 @@
 //! Published test vectors, through the code that real packets use.
 
-use tidecast_wire::frame::Integrity;
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, Suite, TAG_LEN};
 use tidecast_wire::packet::{NUMBER_AT, Opened, Opener};
@@ -71,26 +70,17 @@ fn rfc_9001_a5_short_header_packet() {
 }
 
 #[test]
-fn the_multicast_drafts_packets_and_hashes() {
+fn the_multicast_drafts_packets() {
     let samples = [
-        (
-            654_360_564,
-            "498394c8f03e515708c232c2f465ddc0fea10a2a521305590135fbba5297",
-            "ade45c427385349e7d743fd13d747490e47af80187a8c70ab7651118edb89056",
-        ),
-        (
-            654_360_565,
-            "508394c8f03e5157086fe8daad91ed1bdd8fe00db5e04d2d3dbc564a13f1",
-            "5f5a1ae8b243071180f7e13a35e43bf64aa6ac73e4d77f3fb015a741f477dbce",
-        ),
+        (654_360_564, "498394c8f03e515708c232c2f465ddc0fea10a2a521305590135fbba5297"),
+        (654_360_565, "508394c8f03e5157086fe8daad91ed1bdd8fe00db5e04d2d3dbc564a13f1"),
     ];
     let channel = ChannelId(0x8394_c8f0_3e51_5708_u64.to_be_bytes());
     let mut opener = Opener::with_suite(Suite::ChaCha20Poly1305, channel, &secret(CHACHA_SECRET));
     opener.add_key(2, 654_360_000, &secret(CHACHA_SECRET));
-    for (number, protected, hash) in samples {
+    for (number, protected) in samples {
         let mut packet = chacha_ping(&format!("438394c8f03e515708{number:08x}"), number, NUMBER_AT);
         assert_eq!(hex::encode(&packet), protected);
-        assert_eq!(hex::encode(Integrity::packet_hash(&packet)), hash);
         assert_eq!(opener.open(&mut packet), Ok(Opened { number, sequence: 2, payload: &[PING] }));
     }
 }

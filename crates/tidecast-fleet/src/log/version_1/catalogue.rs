@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use tidecast_wire::catalogue::{Catalogue, Epoch, Stripe, Title};
-use tidecast_wire::descriptor::reference_digest;
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::secret::Secret;
@@ -36,13 +35,14 @@ pub fn title(old: old::Title) -> Result<Title, Failure> {
     let layout = Layout::new(ObjectId(old.object), old.length, old.block_log2)?;
     Ok(Title {
         number: old.number,
-        layout,
-        stripes: old.stripes.into_iter().map(stripe).collect(),
-        incarnation: Secret::new(old.incarnation),
-        reference: reference_digest(&layout),
         senders: old.senders.into_iter().map(EdgeId).collect(),
         release_at: old.release_at,
         withdrawn: old.withdrawn,
+        ..Title::new(
+            layout,
+            old.stripes.into_iter().map(stripe).collect(),
+            Secret::new(old.incarnation),
+        )
     })
 }
 
