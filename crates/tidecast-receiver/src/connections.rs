@@ -1,6 +1,7 @@
 //! Keeps a download connected to some edge.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use tidecast_quic::{Arrival, Connection, ConnectionEvent, Endpoint, Transmit};
 use tidecast_wire::message::Notice;
@@ -8,12 +9,17 @@ use tidecast_wire::time::Time;
 
 use crate::{Call, Command, Dialer, Download, Event, Failure, HANDSHAKE_PATIENCE};
 
+/// A console tries to move no more often than this, so edges that disagree can't pass it around.
+const MOVE_INTERVAL: Duration = Duration::from_secs(60);
+
 pub(crate) struct Connections {
     endpoint: Endpoint,
     pub dialer: Dialer,
     /// Handshakes under way, and when each began.
     attempts: Vec<(Connection, Time)>,
     current: Option<Connection>,
+    /// The home edge that it last dialled, and when. It keeps its connection until that answers.
+    moving: Option<(SocketAddr, Time)>,
     /// Whether it has had packets since its round trip was passed on.
     heard: bool,
     /// Handshakes in a row that failed for the edge's certificate or version.
@@ -24,8 +30,8 @@ pub(crate) struct Connections {
 
 impl Connections {
     pub fn new(endpoint: Endpoint, dialer: Dialer, most_rejections: usize) -> Self {
-        let (attempts, current, heard, rejections) = Default::default();
-        Self { endpoint, dialer, attempts, current, heard, rejections, most_rejections }
+        let (attempts, current, moving, heard, rejections) = Default::default();
+        Self { endpoint, dialer, attempts, current, moving, heard, rejections, most_rejections }
     }
 
     pub fn handle_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
@@ -46,6 +52,12 @@ impl Connections {
 
     /// Passes on what has arrived, and gives up an edge that has failed.
     pub fn read(&mut self, now: Time, download: &mut Download) {
+        if let Some(home) = download.home_edge.take()
+            && self.moving.is_none_or(|(_, last)| now - last >= MOVE_INTERVAL)
+        {
+            self.moving = Some((home, now));
+            self.shake_hands(now, home);
+        }
         self.follow_handshakes(now, download);
         let Some(connection) = &mut self.current else { return };
         let mut fault = None;
@@ -109,10 +121,7 @@ impl Connections {
         self.dialer.press(pressed);
         for call in self.dialer.dial(now) {
             match call {
-                Call::Handshake(edge) => match self.endpoint.connect(now, edge) {
-                    Ok(attempt) => self.attempts.push((attempt, now)),
-                    Err(error) => tracing::warn!(%edge, %error, "can't dial an edge"),
-                },
+                Call::Handshake(edge) => self.shake_hands(now, edge),
                 Call::Knock(edge) => {
                     self.endpoint.probe(edge);
                     self.current.iter_mut().for_each(Connection::ping);
@@ -136,17 +145,20 @@ impl Connections {
 
     pub fn close(&mut self, now: Time) {
         self.close_current(now);
-        self.close_attempts(now);
+        self.attempts.drain(..).for_each(|(attempt, _)| self.endpoint.close(now, attempt));
+    }
+
+    fn shake_hands(&mut self, now: Time, edge: SocketAddr) {
+        match self.endpoint.connect(now, edge) {
+            Ok(attempt) => self.attempts.push((attempt, now)),
+            Err(error) => tracing::warn!(%edge, %error, "can't dial an edge"),
+        }
     }
 
     fn close_current(&mut self, now: Time) {
         if let Some(connection) = self.current.take() {
             self.endpoint.close(now, connection);
         }
-    }
-
-    fn close_attempts(&mut self, now: Time) {
-        self.attempts.drain(..).for_each(|(attempt, _)| self.endpoint.close(now, attempt));
     }
 
     fn rejected(&mut self, failure: Failure, download: &mut Download) {
@@ -158,8 +170,9 @@ impl Connections {
 
     fn follow_handshakes(&mut self, now: Time, download: &mut Download) {
         for (mut attempt, began) in std::mem::take(&mut self.attempts) {
+            let is_move = self.is_move(&attempt, began);
             match attempt.poll() {
-                Some(ConnectionEvent::Connected) if self.dialer.is_searching() => {
+                Some(ConnectionEvent::Connected) if is_move || self.dialer.is_searching() => {
                     self.close_current(now);
                     tracing::debug!(edge = %attempt.remote_address(), "connected to an edge");
                     self.dialer.connected();
@@ -167,6 +180,8 @@ impl Connections {
                     (self.current, self.rejections) = (Some(attempt), 0);
                     continue;
                 }
+                // The console is being served, so a home edge that fails it costs it nothing.
+                Some(_) if is_move => {}
                 Some(ConnectionEvent::Refused) if self.dialer.is_searching() => {
                     download.tell_application(Event::Refused { reason: None, retry_after: None });
                     self.dialer.rebuffed(now, None);
@@ -185,8 +200,16 @@ impl Connections {
             }
             self.endpoint.close(now, attempt);
         }
-        if !self.dialer.is_searching() {
-            self.close_attempts(now);
+        for (attempt, began) in std::mem::take(&mut self.attempts) {
+            if self.dialer.is_searching() || self.is_move(&attempt, began) {
+                self.attempts.push((attempt, began));
+            } else {
+                self.endpoint.close(now, attempt);
+            }
         }
+    }
+
+    fn is_move(&self, attempt: &Connection, began: Time) -> bool {
+        self.moving == Some((attempt.remote_address(), began))
     }
 }

@@ -4,6 +4,7 @@
 //! and act on every [`Output`] and [`Command`]. It outlives its connections: with none, it stays on its channels
 //! for as long as its keys last.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::line::Line;
@@ -68,6 +69,8 @@ pub struct Download {
     /// When the present connection was made, and whether its edge has made an offer.
     connection: Option<(Time, bool)>,
     announce: Option<frame::Announce>,
+    /// An edge that the console has been invited to move to, until it is dialled.
+    pub(crate) home_edge: Option<SocketAddr>,
     started: Time,
     last_run: Time,
     /// When the first channel packet since then came off the line.
@@ -96,6 +99,7 @@ impl Download {
             transfer: None,
             connection: None,
             announce: None,
+            home_edge: None,
             started: now,
             last_run: now,
             batch_began: None,
@@ -238,6 +242,7 @@ impl Download {
         let outbox = &mut self.outbox;
         match (message, self.transfer.as_mut().filter(|_| offered)) {
             (Message::Padding(_), _) => {}
+            (Message::Own(Notice::HomeEdge(edge)), _) => self.home_edge = Some(edge),
             (Message::Own(Notice::Refused { reason, retry_after, edges }), _) => {
                 outbox.commands.push_back(Command::LearnEdges(edges));
                 self.refused(now, reason, retry_after.min(LONGEST_RETRY));

@@ -245,6 +245,9 @@ pub enum Notice {
         #[n(2)]
         standbys: Vec<IpAddr>,
     },
+    /// Invites the console to move to the edge that serves its link. It may stay where it is.
+    #[n(8)]
+    HomeEdge(#[n(0)] SocketAddr),
 }
 
 /// A title and its channels.
