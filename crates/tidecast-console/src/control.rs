@@ -14,6 +14,7 @@ pub struct Control(Arc<Mutex<Shared>>);
 struct Shared {
     wishes: Wishes,
     progress: Progress,
+    waiting_for_sink: bool,
     waker: Option<Waker>,
 }
 
@@ -50,13 +51,26 @@ impl Control {
         self.shared().progress
     }
 
+    /// Whether the sink is what holds the download up: it is checking what it has, or is far behind.
+    pub fn is_waiting_for_sink(&self) -> bool {
+        self.shared().waiting_for_sink
+    }
+
+    pub(crate) fn wake(&self) {
+        self.change(|_| {});
+    }
+
     pub(crate) fn attach(&self, waker: Waker) {
         self.shared().waker = Some(waker);
     }
 
-    pub(crate) fn exchange(&self, progress: Progress) -> Wishes {
+    pub(crate) fn exchange(&self, progress: Progress, waiting_for_sink: bool) -> Wishes {
         let mut shared = self.shared();
-        shared.progress = progress;
+        // A sink that is opened again has a new client, which knows nothing until then.
+        if progress.total_bytes > 0 {
+            shared.progress = progress;
+        }
+        shared.waiting_for_sink = waiting_for_sink;
         shared.wishes
     }
 

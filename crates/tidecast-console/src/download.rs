@@ -1,14 +1,14 @@
-//! Runs one download on the calling thread.
+//! One download, from its options to its outcome.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
 
 use tidecast_net::{Socket, now};
-use tidecast_receiver::{Client, Config, Failure, Output};
+use tidecast_receiver::{Client, Config, Failure};
 use tidecast_trust::FLEET_SERVER_NAME;
 use tidecast_wire::message::ALPN;
 
-use crate::intake::Intake;
+use crate::application::{Application, Jobs};
+use crate::driver::Driver;
 use crate::{
     ConsoleProfile, Control, Event, Layout, Name, Progress, Refusal, Sink, SinkError, TimeSpent,
 };
@@ -30,6 +30,7 @@ pub struct Download {
     options: Options,
     control: Control,
     reveal_channel_keys: bool,
+    on_one_thread: bool,
 }
 
 /// A finished download.
@@ -72,12 +73,22 @@ pub enum Error {
 impl Download {
     /// A download that has not started.
     pub fn new(options: Options) -> Self {
-        Self { options, control: Control::default(), reveal_channel_keys: true }
+        Self {
+            options,
+            control: Control::default(),
+            reveal_channel_keys: true,
+            on_one_thread: false,
+        }
     }
 
     /// Asks for [`Event::Key`], which has the secrets that a channel's members share. It is for audits.
     pub fn reveal_channel_keys(self) -> Self {
         Self { reveal_channel_keys: true, ..self }
+    }
+
+    /// Saves a thread, for a sink and an event handler that never wait: the network waits for them.
+    pub fn on_one_thread(self) -> Self {
+        Self { on_one_thread: true, ..self }
     }
 
     /// A handle for other threads.
@@ -86,36 +97,57 @@ impl Download {
     }
 
     /// Hands `sink` every block that it lacks, and tells `events` what happens meanwhile.
+    ///
+    /// Both are called on this thread, while another serves the network. If they can't keep up,
+    /// the download slows down.
     pub fn run(self, sink: &mut dyn Sink, events: &mut dyn FnMut(Event)) -> Result<Summary, Error> {
-        let Options { profile, token, name, multicast } = self.options;
-        let no_edges = || io::Error::new(io::ErrorKind::InvalidInput, "the profile names no edges");
-        let mut socket =
-            Socket::console(&profile.network, *profile.edges.first().ok_or_else(no_edges)?)?;
-        self.control.attach(socket.waker());
-        let config = Config {
+        let mut application = Application { sink, events, failure: None };
+        let mut summary = self.fetch(&mut application)?;
+        while !application.sink.confirm()? {
+            let more = self.fetch(&mut application)?;
+            summary.layout = more.layout;
+            summary.progress = Progress {
+                multicast_bytes: summary.progress.multicast_bytes + more.progress.multicast_bytes,
+                unicast_bytes: summary.progress.unicast_bytes + more.progress.unicast_bytes,
+                ..more.progress
+            };
+            summary.dropped_packets += more.dropped_packets;
+        }
+        application.sink.finish()?;
+        self.control.exchange(summary.progress, false);
+        Ok(summary)
+    }
+
+    /// Opens the sink, and hands it the blocks that it says it lacks.
+    fn fetch(&self, application: &mut Application<'_>) -> Result<Summary, Error> {
+        let network = |jobs: &mut dyn Jobs| {
+            let profile = &self.options.profile;
+            let no_edges =
+                || io::Error::new(io::ErrorKind::InvalidInput, "the profile names no edges");
+            let socket =
+                Socket::console(&profile.network, *profile.edges.first().ok_or_else(no_edges)?)?;
+            Driver::new(Client::new(now(), self.config()), jobs).run(socket, &self.control)
+        };
+        let outcome = if self.on_one_thread {
+            network(application)
+        } else {
+            application.serve(&self.control, network)?
+        };
+        application.failure.take().map_or(outcome, |failure| Err(failure.into()))
+    }
+
+    fn config(&self) -> Config {
+        let Options { profile, token, name, multicast } = &self.options;
+        Config {
             tls: profile.tls(),
             server_name: FLEET_SERVER_NAME.to_owned(),
-            edges: profile.edges,
-            token,
-            name,
-            multicast,
+            edges: profile.edges.clone(),
+            token: token.clone(),
+            name: name.clone(),
+            multicast: *multicast,
             reveal_channel_keys: self.reveal_channel_keys,
             seed: rand::random(),
-        };
-        let client = Client::new(now(), config);
-        let (memberships, buffer, outcome) = Default::default();
-        let mut driver = Driver { client, sink, events, memberships, buffer, outcome };
-        let outcome = driver.run(&mut socket, &self.control);
-        driver.client.close(now());
-        driver.transmit(&mut socket);
-        socket.flush();
-        drop(socket);
-        let Driver { client, sink, .. } = driver;
-        self.control.exchange(client.progress());
-        let layout = outcome?;
-        sink.finish()?;
-        let (progress, time) = (client.progress(), client.time_spent());
-        Ok(Summary { layout, progress, time, dropped_packets: client.dropped_packets() })
+        }
     }
 }
 
@@ -125,103 +157,6 @@ impl From<Failure> for Error {
             Failure::Refused(reason) => Self::Refused(reason),
             Failure::Untrusted(why) => Self::Untrusted(why),
             Failure::Incompatible => Self::Incompatible,
-        }
-    }
-}
-
-/// Connects a [`Client`] to its socket, its sink and the application.
-struct Driver<'a> {
-    client: Client,
-    sink: &'a mut dyn Sink,
-    events: &'a mut dyn FnMut(Event),
-    /// Groups to join for these sources, or to leave, once the socket is not being read.
-    memberships: Vec<(SocketAddr, Option<Vec<IpAddr>>)>,
-    buffer: Vec<u8>,
-    outcome: Option<Result<Layout, Error>>,
-}
-
-impl Driver<'_> {
-    fn run(&mut self, socket: &mut Socket, control: &Control) -> Result<Layout, Error> {
-        let mut intake = Intake::default();
-        loop {
-            let wishes = control.exchange(self.client.progress());
-            if wishes.cancelled {
-                return Err(Error::Cancelled);
-            }
-            self.client.restrain(wishes.cap_bps, wishes.paused);
-            self.client.handle_timeout(now());
-            self.take_outputs();
-            self.change_memberships(socket);
-            self.transmit(socket);
-            if let Some(outcome) = self.outcome.take() {
-                return outcome;
-            }
-            let deadline = self.client.poll_timeout();
-            let Progress { unicast_bytes, multicast_bytes, .. } = self.client.progress();
-            let streamed =
-                unicast_bytes + if socket.batches_multicast() { 0 } else { multicast_bytes };
-            if let Some(until) = intake.gather_until(now(), streamed) {
-                socket.gather(until.min(deadline));
-            }
-            socket.receive(deadline, &mut |datagram| {
-                intake.note(datagram.bytes.len());
-                if datagram.multicast {
-                    self.client.handle_multicast(datagram.arrived, datagram.bytes);
-                    // A block goes on at once, while it is in cache and its buffer can serve the next.
-                    self.take_outputs();
-                } else {
-                    self.client.handle_unicast(datagram.arrived, datagram.from, datagram.bytes);
-                }
-            })?;
-        }
-    }
-
-    fn take_outputs(&mut self) {
-        while self.outcome.is_none()
-            && let Some(output) = self.client.poll_output()
-        {
-            if let Err(error) = self.obey(output) {
-                self.outcome = Some(Err(error));
-            }
-        }
-    }
-
-    fn obey(&mut self, output: Output) -> Result<(), Error> {
-        match output {
-            Output::Join(group, sources) => self.memberships.push((group, Some(sources))),
-            Output::Leave(group) => self.memberships.push((group, None)),
-            Output::Opened(layout) => self.client.resume(self.sink.open(&layout)?),
-            Output::Block(block) => {
-                self.sink.write(block.layout().block_range(block.index()).start, &block)?;
-                self.client.recycle(block);
-            }
-            Output::Event(event) => {
-                if !matches!(event, Event::Progress(_) | Event::Key { .. }) {
-                    tracing::debug!(?event);
-                }
-                (self.events)(event);
-            }
-            Output::Finished(result) => self.outcome = Some(Ok(result?)),
-        }
-        Ok(())
-    }
-
-    fn change_memberships(&mut self, socket: &mut Socket) {
-        for (group, sources) in self.memberships.drain(..) {
-            let Some(sources) = sources else {
-                socket.leave(group);
-                continue;
-            };
-            // To the client, this is a join that delivers nothing, so unicast takes over.
-            if let Err(error) = socket.join(group, &sources) {
-                tracing::debug!(%group, %error, "can't join a group");
-            }
-        }
-    }
-
-    fn transmit(&mut self, socket: &mut Socket) {
-        while let Some(transmit) = self.client.poll_transmit(now(), &mut self.buffer) {
-            socket.send(transmit.to, &self.buffer, transmit.segment_size);
         }
     }
 }

@@ -1,7 +1,10 @@
 //! The library that a console embeds to download from a Tidecast fleet.
 
+mod application;
+mod backlog;
 mod control;
 mod download;
+mod driver;
 mod file_sink;
 mod intake;
 mod sink;

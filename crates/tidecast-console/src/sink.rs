@@ -4,15 +4,21 @@ use std::io;
 
 use crate::{BlockSet, Layout, ProvenBlock};
 
-/// Takes an object's blocks, in any order, each once and only after it is proven.
+/// Takes an object's blocks, in any order, each only after it is proven.
 pub trait Sink {
-    /// Called once the object is known. Returns the blocks that the sink already holds.
+    /// Called once the object is known. Returns the blocks that need not be fetched.
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError>;
 
     /// Takes `block.data()`, which belongs at `offset`.
     fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError>;
 
-    /// Called when every block has been handed over.
+    /// Called when every block has been handed over, to check what is stored. If it returns
+    /// `false`, [`Self::open`] is called again, and the blocks that it then lacks are fetched.
+    fn confirm(&mut self) -> Result<bool, SinkError> {
+        Ok(true)
+    }
+
+    /// Called once the sink has confirmed that it holds every block.
     fn finish(&mut self) -> Result<(), SinkError>;
 }
 

@@ -1,8 +1,8 @@
 //! The file sink through interruptions, damage and a full disk.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::ErrorKind;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
 use std::path::PathBuf;
 
 use proptest::prelude::*;
@@ -56,6 +56,11 @@ impl Fixture {
         })
     }
 
+    fn overwrite(&self, name: &str, offset: usize, bytes: &[u8]) {
+        let file = File::options().write(true).open(self.path(name)).unwrap();
+        file.write_all_at(bytes, offset as u64).unwrap();
+    }
+
     fn leave_all_unfinished(&self) {
         let (mut sink, missing) = self.open();
         self.write(&mut sink, &missing).unwrap();
@@ -64,7 +69,16 @@ impl Fixture {
     /// Resumes to the end, checks the copy, and returns the blocks that had to be fetched.
     fn complete(&self) -> Vec<u32> {
         let (mut sink, missing) = self.open();
-        self.write(&mut sink, &missing).unwrap();
+        self.complete_with(&mut sink, missing)
+    }
+
+    fn complete_with(&self, sink: &mut FileSink, mut missing: Vec<u32>) -> Vec<u32> {
+        self.write(sink, &missing).unwrap();
+        while !sink.confirm().unwrap() {
+            let more: Vec<_> = sink.open(&self.layout).unwrap().complement().iter().collect();
+            self.write(sink, &more).unwrap();
+            missing.extend(more);
+        }
         sink.finish().unwrap();
         assert!(fs::read(self.path("game.bin")).unwrap() == self.bytes);
         assert_eq!(self.files(), ["game.bin"]);
@@ -151,23 +165,199 @@ fn a_full_disk_names_what_is_needed_and_resumes_once_there_is_room() {
     let fixture = Fixture::new(40 * BLOCK);
     with_private_mounts(|| {
         system(&format!("mount -t tmpfs -o size=1m tmpfs {}", fixture.path("").display()));
-        fs::write(fixture.path("ballast"), vec![1; 700 << 10]).unwrap();
         let (mut sink, missing) = fixture.open();
+        fs::write(fixture.path("ballast"), vec![1; 700 << 10]).unwrap();
         let Err(SinkError::DiskFull { needed }) = fixture.write(&mut sink, &missing) else {
             panic!("the disk did not fill");
         };
-        let missing = sink.open(&fixture.layout).unwrap().complement();
-        assert!((1..40).contains(&missing.len()));
-        assert_eq!(needed, u64::from(missing.len()) * BLOCK as u64);
+        let missing = 40 - sink.reader().proven_bytes() / BLOCK as u64;
+        assert!((1..40).contains(&missing));
+        assert_eq!(needed, missing * BLOCK as u64);
+        let at_the_start = sink.open(&fixture.layout);
+        assert!(
+            matches!(at_the_start, Err(SinkError::DiskFull { needed: same }) if same == needed)
+        );
 
         drop(sink);
         fs::remove_file(fixture.path("ballast")).unwrap();
-        assert_eq!(fixture.complete().len(), missing.len() as usize);
+        assert_eq!(fixture.complete().len(), missing as usize);
     });
+}
+
+/// What another program may do to a download's files.
+type Meddling = fn(&Fixture);
+
+#[test]
+fn a_partial_file_that_is_changed_during_the_download_is_mended() {
+    let changes: [(Meddling, &[u32]); 5] = [
+        (|fixture| fixture.overwrite("game.bin.partial", BLOCK + 9, b"rot"), &[3, 4, 1]),
+        (|fixture| fs::write(fixture.path("game.bin.partial"), "").unwrap(), &[3, 4, 0, 1, 2]),
+        (|fixture| fixture.overwrite("game.bin.partial", 9 * BLOCK, b"more"), &[3, 4]),
+        (|fixture| fs::remove_file(fixture.path("game.bin.resume")).unwrap(), &[3, 4]),
+        (|fixture| fs::write(fixture.path("game.bin.resume"), "").unwrap(), &[3, 4]),
+    ];
+    for (change, fetched) in changes {
+        let fixture = Fixture::new(5 * BLOCK);
+        let (mut sink, _) = fixture.open();
+        fixture.write(&mut sink, &[0, 1, 2]).unwrap();
+        change(&fixture);
+        assert_eq!(fixture.complete_with(&mut sink, vec![3, 4]), fetched);
+    }
+}
+
+#[test]
+fn a_partial_file_that_keeps_changing_is_an_error_and_is_never_read_wrong() {
+    let fixture = Fixture::new(2 * BLOCK);
+    let (mut sink, _) = fixture.open();
+    let attempt = |_| {
+        fixture.write(&mut sink, &[0, 1]).unwrap();
+        fixture.overwrite("game.bin.partial", 100, b"rot");
+        let read = sink.reader().read_at(0, &mut [0; 200]);
+        assert_eq!(read.unwrap_err().kind(), ErrorKind::InvalidData);
+        sink.confirm().inspect(|whole| assert!(!whole)).err()
+    };
+    let error = (0..10).find_map(attempt).unwrap().to_string();
+    assert!(error.contains("game.bin.partial was changed by another program"), "{error}");
+    assert!(sink.finish().is_err() && !fixture.path("game.bin").exists());
+}
+
+#[test]
+fn a_download_whose_files_are_taken_away_fails_and_touches_nothing() {
+    fn replace(fixture: &Fixture) {
+        fs::write(fixture.path("other"), "other").unwrap();
+        fs::rename(fixture.path("other"), fixture.path("game.bin.partial")).unwrap();
+    }
+    let moved = "was deleted, moved or replaced";
+    let changes: [(Meddling, &str); 5] = [
+        (|fixture| fs::remove_file(fixture.path("game.bin.partial")).unwrap(), moved),
+        (replace, moved),
+        (|fixture| fs::remove_dir_all(fixture.path("")).unwrap(), moved),
+        (|fixture| fs::create_dir(fixture.path("game.bin")).unwrap(), "is a folder"),
+        (|fixture| symlink("elsewhere", fixture.path("game.bin")).unwrap(), "not a regular file"),
+    ];
+    for (change, cause) in changes {
+        for confirmed in [false, true] {
+            let fixture = Fixture::new(2 * BLOCK);
+            let (mut sink, all) = fixture.open();
+            fixture.write(&mut sink, &all).unwrap();
+            assert!(!confirmed || sink.confirm().unwrap());
+            change(&fixture);
+            let names = || fixture.path("").exists().then(|| fixture.files());
+            let before = names();
+            let error = sink.finish().unwrap_err().to_string();
+            assert!(error.contains(cause), "{error}");
+            drop(sink);
+            assert_eq!(names(), before);
+        }
+    }
+}
+
+#[test]
+fn what_is_in_the_way_is_named_before_the_download_and_left_alone() {
+    let fixture = Fixture::new(1);
+    fs::write(fixture.path("precious"), "precious").unwrap();
+    fs::write(fixture.path("cv.resume"), "precious").unwrap();
+    fs::hard_link(fixture.path("precious"), fixture.path("hard.partial")).unwrap();
+    for (link, target) in [("soft.partial", "precious"), ("dangling", "absent"), ("loop", "loop")] {
+        symlink(target, fixture.path(link)).unwrap();
+    }
+    fs::create_dir(fixture.path("folder")).unwrap();
+    system(&format!("mkfifo {0}/pipe {0}/piped.resume", fixture.path("").display()));
+    let stream = File::open(fixture.path("precious")).unwrap();
+    let before = fixture.files();
+    for (name, cause) in [
+        ("games/", "names a folder"),
+        ("games/.", "names a folder"),
+        ("precious/", "names a folder"),
+        ("folder", "is a folder"),
+        ("absent/game", "can't use the folder"),
+        ("precious/game", "Not a directory"),
+        ("pipe", "not a regular file"),
+        ("/dev/null", "not a regular file"),
+        (&format!("/dev/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&stream)), "open stream"),
+        ("dangling", "symbolic link"),
+        ("loop", "symbolic link"),
+        ("soft", "soft.partial is in the way"),
+        ("hard", "hard.partial is in the way"),
+        ("piped", "piped.resume is in the way"),
+        ("cv", "cv.resume is in the way"),
+        (&"long".repeat(63), "too long"),
+    ] {
+        let error = FileSink::new(fixture.path(name)).err().expect(name).to_string();
+        assert!(error.contains(cause), "{name}: {error}");
+    }
+    assert_eq!(fixture.files(), before);
+    for name in ["precious", "cv.resume"] {
+        assert_eq!(fs::read(fixture.path(name)).unwrap(), b"precious");
+    }
+}
+
+#[test]
+fn a_link_is_written_through_and_permissions_are_kept_and_obeyed() {
+    let fixture = Fixture::new(2 * BLOCK);
+    let (target, link) = (fixture.path("target"), fixture.path("game.bin"));
+    fs::write(&target, "old").unwrap();
+    symlink("target", &link).unwrap();
+    fs::set_permissions(&target, Permissions::from_mode(0o444)).unwrap();
+    let refusal = FileSink::new(&link).unwrap().open(&fixture.layout).unwrap_err();
+    assert!(refusal.to_string().contains("read-only"), "{refusal}");
+
+    fs::set_permissions(&target, Permissions::from_mode(0o750)).unwrap();
+    let (mut sink, all) = fixture.open();
+    fixture.write(&mut sink, &all).unwrap();
+    sink.finish().unwrap();
+    assert!(link.is_symlink() && fs::read(&target).unwrap() == fixture.bytes);
+    assert_eq!(target.metadata().unwrap().permissions().mode() & 0o777, 0o750);
+}
+
+#[test]
+fn a_lost_record_costs_a_few_blocks_and_each_damaged_block_a_few_more() {
+    for (damaged, most) in [(&[][..], 2 * 8), (&[77, 700], 2 * 8 + 2 * 16)] {
+        let fixture = Fixture::new(1000 * BLOCK + 7);
+        let held: Vec<_> = (0..400).chain(500..900).collect();
+        fixture.write(&mut fixture.open().0, &held).unwrap();
+        fs::write(fixture.path("game.bin.resume"), "").unwrap();
+        damaged
+            .iter()
+            .for_each(|block| fixture.overwrite("game.bin.partial", block * BLOCK, b"rot"));
+        let (mut sink, missing) = fixture.open();
+        assert_eq!(sink.reader().proven_bytes(), 0);
+        let again = fixture.complete_with(&mut sink, missing).len() - 201;
+        assert!(again <= most, "{again} blocks were fetched again");
+    }
+}
+
+#[test]
+fn a_partial_file_of_unknown_bytes_is_given_up_after_one_round() {
+    let fixture = Fixture::new(500 * BLOCK);
+    fs::write(fixture.path("game.bin.partial"), vec![7; 600 * BLOCK]).unwrap();
+    let (mut sink, samples) = fixture.open();
+    fixture.write(&mut sink, &samples).unwrap();
+    assert!(!sink.confirm().unwrap());
+    let rest: Vec<_> = sink.open(&fixture.layout).unwrap().complement().iter().collect();
+    assert_eq!(samples.len() + rest.len(), 500);
+    fixture.complete_with(&mut sink, rest);
 }
 
 proptest! {
     #![proptest_config(ProptestConfig { cases: 48, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn any_mix_of_held_damaged_and_recorded_blocks_ends_in_the_object(
+        blocks in prop::collection::vec((prop::bool::weighted(0.95), prop::bool::weighted(0.03)), 1..200),
+        record_kept in 0..2000u64,
+    ) {
+        let fixture = Fixture::new(blocks.len() * BLOCK - 3);
+        let held: Vec<_> = (0..).zip(&blocks).filter(|(_, block)| block.0).map(|(index, _)| index).collect();
+        fixture.write(&mut fixture.open().0, &held).unwrap();
+        for (index, _) in blocks.iter().enumerate().filter(|(_, block)| block.1) {
+            fixture.overwrite("game.bin.partial", index * BLOCK + 5, b"damage");
+        }
+        File::options().write(true).open(fixture.path("game.bin.resume")).unwrap().set_len(record_kept).unwrap();
+        let mut fetched = fixture.complete();
+        fetched.sort_unstable();
+        prop_assert!(fetched.windows(2).all(|pair| pair[0] < pair[1]), "a block was fetched twice");
+    }
 
     #[test]
     fn a_flipped_bit_in_either_file_costs_one_block_at_most(

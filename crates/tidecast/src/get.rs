@@ -1,7 +1,7 @@
 //! `tidecast get`: the console library under a progress bar.
 
-use std::path::PathBuf;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use indicatif::DecimalBytes;
 use tidecast_console::{
-    Control, Download, Error, Event, FileSink, Name, Options, Progress, Refusal, SinkError,
+    Control, Download, Error, Event, FileSink, Name, Options, Progress, Refusal, SinkError, Summary,
 };
 use tidecast_net::Network;
 use tidecast_trust::units::{Rate, Span};
@@ -24,6 +24,8 @@ use crate::say;
 const TICK: Duration = Duration::from_millis(100);
 /// An edge may learn of a title a moment after `publish` has returned.
 const UNKNOWN_TITLE_GRACE: Duration = Duration::from_secs(2);
+/// How long a download that is given up may take to save what it has.
+const LAST_WRITES: Duration = Duration::from_secs(3);
 /// Long enough for the largest object on the slowest line.
 const OWN_TOKEN_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -55,7 +57,7 @@ pub struct Get {
     /// Join no channel
     #[arg(long)]
     unicast_only: bool,
-    /// Give up after this long with no new block
+    /// Give up after this long with no new block. Waiting for the disk does not count
     #[arg(long, value_name = "TIME", default_value = "60s")]
     timeout: Span,
     /// Never give up: wait for the title to be published and released, or the fleet to return
@@ -68,46 +70,32 @@ pub struct Get {
 impl Get {
     pub fn run(self) -> Result<()> {
         ensure!(self.max_rate != Some(Rate(0)), "--max-rate must be above 0");
+        ensure!(
+            self.output != Path::new("-"),
+            "blocks arrive in any order, so the output must be a file, and can't be standard output"
+        );
         self.log.start()?;
         let download = Download::new(self.options()?);
         let control = download.control();
         control.set_cap(self.max_rate.map(|rate| rate.0));
-        let mut sink = FileSink::new(&self.output)
-            .with_context(|| format!("can't download to {}", self.output.display()))?;
-        let resumed = sink.reader().proven_bytes();
-        if resumed > 0 {
-            eprintln!("Resuming with {} already proven", DecimalBytes(resumed));
-        }
-
         let interrupt = Interrupt::catch()?;
-        let started = Instant::now();
-        let (refused, refusals) = mpsc::sync_channel(1);
-        let (outcome, watched) = thread::scope(|scope| {
-            let running = scope.spawn(move || {
-                download.run(&mut sink, &mut |event| {
-                    if let Event::Refused { reason, .. } = event {
-                        let _shown_unless_one_waits = refused.try_send(reason);
-                    }
-                })
-            });
-            let watched = self.watch(&control, &refusals, &interrupt);
+        let (tell, news) = mpsc::channel();
+        let output = self.output.clone();
+        thread::spawn(move || drop(tell.send(News::Ended(download_to(&output, download, &tell)))));
+        let outcome = self.watch(&control, &news, &interrupt).inspect_err(|_| {
             control.cancel();
-            (running.join().expect("the download does not panic"), watched)
+            // Blocks in memory are worth a moment. Leaving is safe, whatever the disk is doing.
+            let deadline = Instant::now() + LAST_WRITES;
+            while news.recv_timeout(deadline.saturating_duration_since(Instant::now())).is_ok() {}
         });
-        let summary = outcome.map_err(|error| match (error, watched) {
-            (Error::Cancelled, Err(reason)) => reason,
-            (Error::Sink(full @ SinkError::DiskFull { .. }), _) => {
-                anyhow!("{full}. Make room, and the same command resumes")
-            }
-            (error, _) => error.into(),
-        });
-        let summary = summary.with_context(|| format!("can't get {:?}", self.name.as_str()))?;
+        let (summary, took) =
+            outcome.with_context(|| format!("can't get {:?}", self.name.as_str()))?;
 
         let Progress { total_bytes, multicast_bytes, unicast_bytes, .. } = summary.progress;
         eprintln!(
             "{} verified in {:.1?}: {} came by multicast and {} by unicast",
             DecimalBytes(total_bytes),
-            started.elapsed(),
+            took,
             DecimalBytes(multicast_bytes),
             DecimalBytes(unicast_bytes),
         );
@@ -136,27 +124,46 @@ impl Get {
         Ok(self.console.clone().map_or_else(own, Ok)?)
     }
 
-    /// Shows progress until the download ends, or returns the reason to give up on it.
+    /// Shows progress until the download ends, or there is reason to give up on it.
     fn watch(
         &self,
         control: &Control,
-        refusals: &Receiver<Option<Refusal>>,
+        news: &Receiver<News>,
         interrupt: &Interrupt,
-    ) -> Result<()> {
+    ) -> Result<(Summary, Duration)> {
         let mut meter = Meter::new();
-        let (mut proven, mut advanced, mut refusal) = (0, Instant::now(), None);
+        let (mut started, mut proven, mut advanced, mut refusal) = (None, 0, Instant::now(), None);
         loop {
-            match refusals.recv_timeout(TICK) {
-                Ok(reason) => refusal = Some(reason.unwrap_or(Refusal::Overloaded)),
-                Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            match news.recv_timeout(TICK) {
+                Ok(News::Started { resumed }) => {
+                    started = Some(Instant::now());
+                    if resumed > 0 {
+                        meter.say(&format!(
+                            "Resuming with {} already proven",
+                            DecimalBytes(resumed)
+                        ));
+                    }
+                }
+                Ok(News::Event(Event::Refused { reason, .. })) => {
+                    refusal = Some(reason.unwrap_or(Refusal::Overloaded))
+                }
+                Ok(News::Ended(outcome)) => {
+                    return Ok((outcome?, started.map(|at| at.elapsed()).unwrap_or_default()));
+                }
+                Ok(News::Event(_)) | Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => bail!("the download stopped unexpectedly"),
             }
+            ensure!(!interrupt.happened(), "interrupted. The same command resumes");
             let progress = control.progress();
-            if progress.proven_bytes != proven {
+            let on_disk = started.is_none() || control.is_waiting_for_sink();
+            if progress.proven_bytes != proven || on_disk {
                 (proven, advanced, refusal) = (progress.proven_bytes, Instant::now(), None);
             }
-            let state = describe(&progress, refusal);
-            ensure!(!interrupt.happened(), "interrupted. The same command resumes");
+            let state = match on_disk {
+                true if proven == progress.total_bytes => "checking what is on disk".into(),
+                true => "waiting for the disk".into(),
+                false => describe(&progress, refusal),
+            };
             let patience = match refusal {
                 Some(Refusal::UnknownTitle) => UNKNOWN_TITLE_GRACE,
                 Some(Refusal::NotReleased) => Duration::ZERO,
@@ -168,6 +175,34 @@ impl Get {
             meter.show(proven, progress.total_bytes, state);
         }
     }
+}
+
+/// What the download's thread tells the one that shows progress.
+enum News {
+    /// The files on disk have been read, and had this many proven bytes.
+    Started {
+        resumed: u64,
+    },
+    Event(Event),
+    Ended(Result<Summary>),
+}
+
+fn download_to(output: &Path, download: Download, tell: &Sender<News>) -> Result<Summary> {
+    let mut sink =
+        FileSink::new(output).with_context(|| format!("can't download to {}", output.display()))?;
+    let tell = |news| drop(tell.send(news));
+    tell(News::Started { resumed: sink.reader().proven_bytes() });
+    let outcome = download.run(&mut sink, &mut |event| {
+        if !matches!(event, Event::Progress(_)) {
+            tell(News::Event(event));
+        }
+    });
+    outcome.map_err(|error| match error {
+        Error::Sink(full @ SinkError::DiskFull { .. }) => {
+            anyhow!("{full}. Make room, and the same command resumes")
+        }
+        error => error.into(),
+    })
 }
 
 fn describe(progress: &Progress, refusal: Option<Refusal>) -> String {

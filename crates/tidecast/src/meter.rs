@@ -19,6 +19,11 @@ impl Meter {
         Self { bar, last_line: Instant::now() }
     }
 
+    /// Prints a line that stays.
+    pub fn say(&self, line: &str) {
+        self.bar.suspend(|| eprintln!("{line}"));
+    }
+
     /// `total` is 0 while it is not known.
     pub fn show(&mut self, done: u64, total: u64, remark: String) {
         if self.bar.is_hidden() && self.last_line.elapsed() >= LINE_INTERVAL {

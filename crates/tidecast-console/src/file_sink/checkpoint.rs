@@ -1,21 +1,21 @@
-//! Syncs the data and then claims it in the record, away from the download's thread.
+//! Syncs the data and then claims it in the record, on a thread of its own.
 
-use std::fs::File;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{io, mem, panic};
 
 use super::record::{Claim, Record};
+use super::work_file::{WorkFile, naming};
 use crate::ProvenBlock;
 
-/// About as much of the download as a crash can cost.
+/// About as much of the download as a power cut can cost.
 const INTERVAL: Duration = Duration::from_millis(500);
 /// Past this the download waits for the disk, which is then 1 GiB of the largest blocks behind.
 const MAX_UNCLAIMED: usize = 4096;
 
 pub struct Checkpoints {
-    data: Arc<File>,
+    data: Arc<WorkFile>,
     record: Arc<Record>,
     unclaimed: Vec<Claim>,
     running: Option<JoinHandle<io::Result<()>>>,
@@ -23,7 +23,7 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn new(data: Arc<File>, record: Arc<Record>) -> Self {
+    pub fn new(data: Arc<WorkFile>, record: Arc<Record>) -> Self {
         Self { data, record, unclaimed: Vec::new(), running: None, last_started: Instant::now() }
     }
 
@@ -50,8 +50,9 @@ impl Checkpoints {
         let (data, record) = (self.data.clone(), self.record.clone());
         self.last_started = Instant::now();
         self.running = Some(thread::Builder::new().name("checkpoint".into()).spawn(move || {
-            data.sync_data()?;
-            record.claim(&claims)
+            data.check_in_place()?;
+            data.file().sync_data().map_err(naming("can't sync", data.path()))?;
+            record.claim(&claims).map_err(naming("can't write", record.0.path()))
         })?);
         Ok(())
     }

@@ -1,33 +1,43 @@
 //! A sink that writes in place and survives crashes.
 //!
 //! Bytes go to `PATH.partial`, and each block's proof goes to `PATH.resume`. Invariants:
-//! - Nothing is at `PATH` until the whole object is synced.
+//! - A file takes the name `PATH` only once all of it is synced, and was right when read back.
 //! - A block's proof is written only after its bytes are synced.
-//! - Neither file is trusted: a block counts as held only once it is proven again.
+//! - Neither file is trusted: a block from an earlier download is held only once it is proven again.
 
 mod checkpoint;
+mod destination;
 mod reader;
 mod record;
+mod survey;
+mod work_file;
 
-use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
 use std::sync::Arc;
 
 use checkpoint::Checkpoints;
+use destination::Destination;
 pub use reader::ProvenReader;
 use record::Record;
+use survey::{Survey, Unproven};
+use work_file::{WorkFile, naming};
 
 use crate::{BlockSet, Layout, ProvenBlock, Sink, SinkError};
 
+/// How often blocks that changed on disk are fetched again before the sink gives up.
+const MAX_REPAIRS: u32 = 3;
+
 /// Downloads to a file, and resumes from whatever an earlier download to that path left.
 pub struct FileSink {
-    path: PathBuf,
-    partial: Arc<File>,
+    destination: Destination,
+    partial: Arc<WorkFile>,
     record: Arc<Record>,
     checkpoints: Checkpoints,
     held: ProvenReader,
+    unproven: Unproven,
+    repairs: u32,
     state: State,
 }
 
@@ -35,9 +45,15 @@ pub struct FileSink {
 enum State {
     /// What the files hold is not known: they are new, or a write failed.
     Unchecked,
-    Partial(Layout),
+    /// The files have been read, as those of the object that the record names.
+    Surveyed(Layout),
+    Open(Layout),
+    /// Every block is synced and has been read back. The file last changed at this time.
+    Confirmed(Layout, ChangeTime),
     Finished(Layout),
 }
+
+type ChangeTime = (i64, i64);
 
 impl FileSink {
     /// Prepares to download to `path`. A file that is there now is replaced only at the end.
@@ -45,23 +61,26 @@ impl FileSink {
     /// This reads back and proves all that an earlier download left, so it can take a while.
     /// It fails with [`ErrorKind::ResourceBusy`] if another download is writing to `path`.
     pub fn new(path: impl AsRef<Path>) -> io::Result<Self> {
-        let path = std::path::absolute(path)?;
-        if path.metadata().is_ok_and(|found| !found.is_file()) || path.file_name().is_none() {
-            return Err(io::Error::new(ErrorKind::InvalidInput, "it is not a regular file"));
+        let destination = Destination::resolve(path.as_ref())?;
+        let partial = Arc::new(WorkFile::lock(destination.with_extension("partial"))?);
+        let record = Arc::new(Record(WorkFile::lock(destination.with_extension("resume"))?));
+        if partial.is_empty() && record.is_foreign() {
+            let why =
+                format!("{} is in the way: it is no resume record", record.0.path().display());
+            return Err(io::Error::new(ErrorKind::AlreadyExists, why));
         }
-        let record = Arc::new(Record::lock(open_or_create(&record_path(&path))?)?);
-        let partial = Arc::new(open_or_create(&partial_path(&path))?);
         let mut sink = Self {
             checkpoints: Checkpoints::new(partial.clone(), record.clone()),
             held: ProvenReader::default(),
+            unproven: Unproven::default(),
+            repairs: 0,
             state: State::Unchecked,
-            path,
+            destination,
             partial,
             record,
         };
-        // Now rather than in `open`, when an edge would be waiting.
         if let Some(layout) = sink.record.layout() {
-            sink.check_partial(&layout);
+            sink.survey(&layout);
         }
         Ok(sink)
     }
@@ -71,57 +90,116 @@ impl FileSink {
         self.held.clone()
     }
 
-    fn check_partial(&mut self, layout: &Layout) {
-        let blocks = self.record.proven_blocks(layout, &self.partial);
-        self.held.reset(*layout, self.partial.clone(), blocks);
-        self.state = State::Partial(*layout);
+    fn survey(&mut self, layout: &Layout) {
+        let file = self.partial.file();
+        let Survey { proven, checksums, unproven } = Survey::read(layout, file, Some(&self.record));
+        self.held.reset(*layout, file.clone(), proven, checksums);
+        (self.unproven, self.state) = (unproven, State::Surveyed(*layout));
     }
 
-    /// The file at the final path, if it is this very object.
-    fn finished_copy(&self, layout: &Layout) -> Option<File> {
-        let file = File::open(&self.path).ok()?;
-        let same = file.metadata().ok()?.len() == layout.length()
-            && blake3::Hasher::new().update_reader(&file).ok()?.finalize() == layout.object().0;
-        same.then_some(file)
+    /// Finishes at once if the file at the destination is this very object.
+    fn adopt_finished_copy(&mut self, layout: &Layout) -> Option<()> {
+        let file = self.destination.open()?;
+        file.metadata().ok().filter(|found| found.len() == layout.length())?;
+        let Survey { proven, checksums, .. } = Survey::read(layout, &file, None);
+        proven.is_full().then(|| self.held.reset(*layout, file.into(), proven, checksums))?;
+        (self.unproven, self.state) = (Unproven::default(), State::Finished(*layout));
+        self.partial.remove();
+        self.record.0.remove();
+        Some(())
     }
 
     fn prepare(&mut self, layout: &Layout) -> io::Result<()> {
-        if let State::Finished(finished) = self.state {
-            let other = io::Error::other("this sink has finished with another object");
-            return if finished == *layout { Ok(()) } else { Err(other) };
+        match self.state {
+            State::Open(open) | State::Confirmed(open, _) | State::Finished(open)
+                if open == *layout =>
+            {
+                return Ok(());
+            }
+            State::Finished(_) => {
+                return Err(io::Error::other("this sink has finished with another object"));
+            }
+            _ => {}
         }
-        if let Some(file) = self.finished_copy(layout) {
-            self.held.reset(*layout, Arc::new(file), BlockSet::full(layout.blocks()));
-            self.state = State::Finished(*layout);
-            fs::remove_file(partial_path(&self.path))?;
-            return fs::remove_file(record_path(&self.path));
+        if self.adopt_finished_copy(layout).is_some() {
+            return Ok(());
         }
-        if self.state != State::Partial(*layout) {
-            self.checkpoints.flush()?;
-            self.check_partial(layout);
-        }
-        self.partial.set_len(layout.length())?;
-        self.record.prepare(layout)?;
-        self.sync_folder()
-    }
-
-    fn move_into_place(&mut self, layout: Layout) -> io::Result<()> {
+        self.destination.replaceable()?;
+        self.partial.check_in_place()?;
         self.checkpoints.flush()?;
-        self.partial.sync_all()?;
-        fs::rename(partial_path(&self.path), &self.path)?;
-        self.state = State::Finished(layout);
-        self.sync_folder()?;
-        fs::remove_file(record_path(&self.path))
+        let other_object = self.record.layout().is_some_and(|old| old.object() != layout.object());
+        match self.state {
+            State::Surveyed(old) if is_cut_alike(&old, layout) => {}
+            _ => self.survey(layout),
+        }
+        self.state = State::Open(*layout);
+        // It may be only the header that is damaged, but then the proofs hold.
+        if other_object && self.held.blocks().is_empty() {
+            self.unproven = Unproven::default();
+            self.resize(0)?;
+        }
+        self.unproven.choose_samples();
+        self.check_room(layout)?;
+        self.resize(layout.length())?;
+        self.record.prepare(layout).map_err(naming("can't write", self.record.0.path()))?;
+        self.destination.sync_folder()
     }
 
-    fn sync_folder(&self) -> io::Result<()> {
-        File::open(self.path.parent().unwrap_or(&self.path))?.sync_all()
+    fn check_room(&self, layout: &Layout) -> io::Result<()> {
+        let taken = self.partial.file().metadata()?.blocks() * 512;
+        let needed = layout.length().saturating_sub(taken) + self.record.bytes_unreserved(layout);
+        let disk = rustix::fs::fstatvfs(self.partial.file())?;
+        // A file system that doesn't know its size says 0.
+        let full = disk.f_blocks > 0 && disk.f_bfree.saturating_mul(disk.f_frsize) < needed;
+        if full { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn resize(&self, length: u64) -> io::Result<()> {
+        self.partial.file().set_len(length).map_err(naming("can't resize", self.partial.path()))
+    }
+
+    fn changed_at(&self) -> io::Result<ChangeTime> {
+        self.partial.file().metadata().map(|found| (found.ctime(), found.ctime_nsec()))
+    }
+
+    /// Reads every block back, and lets go of those that are no longer what was proven.
+    fn read_back(&mut self, layout: Layout) -> io::Result<()> {
+        self.partial.check_in_place()?;
+        self.checkpoints.flush()?;
+        self.resize(layout.length())?;
+        self.partial.file().sync_all().map_err(naming("can't sync", self.partial.path()))?;
+        let before = self.changed_at()?;
+        if self.held.drop_changed_blocks() == 0 && self.changed_at()? == before {
+            self.state = State::Confirmed(layout, before);
+            return Ok(());
+        }
+        self.repairs += 1;
+        if self.repairs > MAX_REPAIRS { Err(self.changed()) } else { Ok(()) }
+    }
+
+    fn changed(&self) -> io::Error {
+        let path = self.partial.path().display();
+        let why = format!("{path} was changed by another program, or the disk is failing");
+        io::Error::new(ErrorKind::InvalidData, why)
+    }
+
+    fn move_into_place(&mut self, layout: Layout, confirmed: ChangeTime) -> io::Result<()> {
+        self.partial.check_in_place()?;
+        if self.changed_at()? != confirmed {
+            return Err(self.changed());
+        }
+        self.destination.replace_with(&self.partial)?;
+        self.state = State::Finished(layout);
+        self.record.0.remove();
+        Ok(())
     }
 
     /// Saves what can be saved. A failed sync may have lost pages, so all is checked again later.
     fn fail(&mut self, error: io::Error) -> SinkError {
         let _first_error_wins = self.checkpoints.flush();
-        let State::Partial(layout) = self.state else { return error.into() };
+        let (State::Open(layout) | State::Confirmed(layout, _)) = self.state else {
+            return error.into();
+        };
         self.state = State::Unchecked;
         if !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
             return error.into();
@@ -134,49 +212,58 @@ impl FileSink {
 impl Sink for FileSink {
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
         self.prepare(layout).map_err(|error| self.fail(error))?;
-        Ok(self.held.blocks())
+        let mut blocks = self.held.blocks();
+        for block in self.unproven.blocks().iter() {
+            blocks.insert(block);
+        }
+        Ok(blocks)
     }
 
     fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
-        if self.state != State::Partial(*block.layout()) {
+        if self.state != State::Open(*block.layout()) {
             return Err(io::Error::other("the sink is not open for this object").into());
         }
-        self.partial.write_all_at(block.data(), offset).map_err(|error| self.fail(error))?;
-        self.held.insert(block.index());
+        let written = self.partial.file().write_all_at(block.data(), offset);
+        written
+            .map_err(naming("can't write", self.partial.path()))
+            .map_err(|error| self.fail(error))?;
+        self.held.insert(block, self.unproven.learn(block.index(), block.proof()));
         self.checkpoints.add(block).map_err(|error| self.fail(error))
     }
 
+    fn confirm(&mut self) -> Result<bool, SinkError> {
+        if let State::Open(layout) = self.state {
+            self.unproven.choose_samples();
+            if self.held.blocks().is_full() {
+                self.read_back(layout).map_err(|error| self.fail(error))?;
+            }
+        }
+        Ok(matches!(self.state, State::Confirmed(..) | State::Finished(_)))
+    }
+
     fn finish(&mut self) -> Result<(), SinkError> {
+        self.confirm()?;
         match self.state {
             State::Finished(_) => Ok(()),
-            State::Partial(layout) if self.held.blocks().is_full() => {
-                self.move_into_place(layout).map_err(|error| self.fail(error))
+            State::Confirmed(layout, at) => {
+                self.move_into_place(layout, at).map_err(|error| self.fail(error))
             }
-            _ => Err(io::Error::other("the sink does not hold every block").into()),
+            _ => {
+                Err(io::Error::other("the sink does not hold every block as it was proven").into())
+            }
         }
     }
 }
 
 impl Drop for FileSink {
-    /// A failure here costs only the last blocks, or leaves two empty files.
+    /// A failure here costs only a second look at the last blocks.
     fn drop(&mut self) {
         let _ = self.checkpoints.flush();
-        let unused = self.partial.metadata().is_ok_and(|partial| partial.len() == 0);
-        if unused && !matches!(self.state, State::Finished(_)) {
-            let _ = fs::remove_file(partial_path(&self.path));
-            let _ = fs::remove_file(record_path(&self.path));
-        }
     }
 }
 
-fn partial_path(path: &Path) -> PathBuf {
-    path.with_added_extension("partial")
-}
-
-fn record_path(path: &Path) -> PathBuf {
-    path.with_added_extension("resume")
-}
-
-fn open_or_create(path: &Path) -> io::Result<File> {
-    File::options().read(true).write(true).create(true).truncate(false).open(path)
+/// Whether two layouts have the same blocks, whatever the size of their packets.
+fn is_cut_alike(one: &Layout, other: &Layout) -> bool {
+    let blocks = |layout: &Layout| (layout.object(), layout.length(), layout.block_log2());
+    blocks(one) == blocks(other)
 }

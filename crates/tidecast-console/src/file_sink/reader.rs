@@ -1,14 +1,22 @@
 //! Reading an object while it downloads.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tidecast_wire::ids::BlockIndex;
 
-use crate::{BlockSet, Layout};
+use crate::{BlockSet, Layout, ProvenBlock};
+
+/// Stands for a block's bytes once they are proven, to tell if they change on disk. It guards
+/// against accidents, at a tenth of the cost of proving them again.
+pub(super) type Checksum = u64;
+
+pub(super) fn checksum(bytes: &[u8]) -> Checksum {
+    xxhash_rust::xxh3::xxh3_64(bytes)
+}
 
 /// Reads the proven parts of a [`FileSink`](crate::FileSink)'s object. Clones share one view.
 #[derive(Clone, Default)]
@@ -18,6 +26,28 @@ struct Held {
     layout: Layout,
     file: Arc<File>,
     blocks: BlockSet,
+    checksums: Vec<Checksum>,
+    /// The block that was read last, since small reads tend to follow each other.
+    last_read: Option<(BlockIndex, Arc<Vec<u8>>)>,
+}
+
+/// Where a block is on disk, and what it should be.
+struct Stored {
+    file: Arc<File>,
+    range: Range<u64>,
+    checksum: Checksum,
+}
+
+impl Stored {
+    fn read(&self, buffer: &mut Vec<u8>) -> io::Result<()> {
+        buffer.resize((self.range.end - self.range.start) as usize, 0);
+        self.file.read_exact_at(buffer, self.range.start)?;
+        if checksum(buffer) == self.checksum {
+            return Ok(());
+        }
+        let why = format!("bytes {:?} have changed on disk since they were proven", self.range);
+        Err(io::Error::new(ErrorKind::InvalidData, why))
+    }
 }
 
 impl Held {
@@ -25,15 +55,12 @@ impl Held {
         self.layout.block_range(blocks.start).start..self.layout.block_range(blocks.end - 1).end
     }
 
-    /// How much of `wanted` is proven, counting from its start.
-    fn proven_prefix(&self, wanted: Range<u64>) -> u64 {
-        let end = wanted.end.min(self.layout.length());
-        if wanted.start >= end {
-            return 0;
-        }
-        let block_at = |offset: u64| (offset >> self.layout.block_log2()) as BlockIndex;
-        let gap = self.blocks.next_absent_in(block_at(wanted.start)..block_at(end - 1) + 1);
-        gap.map_or(end, |gap| self.layout.block_range(gap).start).saturating_sub(wanted.start)
+    fn stored(&self, block: BlockIndex) -> Option<Stored> {
+        self.blocks.contains(block).then(|| Stored {
+            file: self.file.clone(),
+            range: self.layout.block_range(block),
+            checksum: self.checksums[block as usize],
+        })
     }
 }
 
@@ -56,24 +83,78 @@ impl ProvenReader {
 
     /// Fills `buffer` from `offset` up to the first byte that is not proven, and returns how many
     /// bytes that was. It never waits for the download: 0 means not yet, or past the end.
+    ///
+    /// A block that has changed on disk since it was proven is an error.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        let wanted = offset..offset.saturating_add(buffer.len() as u64);
-        let found =
-            self.lock().as_ref().map(|held| (held.file.clone(), held.proven_prefix(wanted)));
-        let Some((file, length)) = found else { return Ok(0) };
-        // Outside the lock, so that a slow read never holds the download up.
-        file.read_exact_at(&mut buffer[..length as usize], offset)?;
-        Ok(length as usize)
-    }
-
-    pub(super) fn reset(&self, layout: Layout, file: Arc<File>, blocks: BlockSet) {
-        *self.lock() = Some(Held { layout, file, blocks });
-    }
-
-    pub(super) fn insert(&self, block: BlockIndex) {
-        if let Some(held) = &mut *self.lock() {
-            held.blocks.insert(block);
+        let mut filled = 0;
+        while filled < buffer.len()
+            && let Some((block, skip)) = self.block_at(offset + filled as u64)?
+        {
+            let length = (block.len() - skip).min(buffer.len() - filled);
+            buffer[filled..][..length].copy_from_slice(&block[skip..][..length]);
+            filled += length;
         }
+        Ok(filled)
+    }
+
+    /// The proven block that has `offset`, and how far into it that is.
+    fn block_at(&self, offset: u64) -> io::Result<Option<(Arc<Vec<u8>>, usize)>> {
+        let mut guard = self.lock();
+        let Some(held) = guard.as_mut().filter(|held| offset < held.layout.length()) else {
+            return Ok(None);
+        };
+        let block = (offset >> held.layout.block_log2()) as BlockIndex;
+        let Some(stored) = held.stored(block) else { return Ok(None) };
+        let skip = (offset - stored.range.start) as usize;
+        if let Some((_, bytes)) = held.last_read.as_ref().filter(|(last, _)| *last == block) {
+            return Ok(Some((bytes.clone(), skip)));
+        }
+        let layout = held.layout;
+        // Outside the lock, so that a slow read never holds the download up.
+        drop(guard);
+        let mut bytes = Vec::new();
+        stored.read(&mut bytes)?;
+        let bytes = Arc::new(bytes);
+        if let Some(held) = self.lock().as_mut().filter(|held| held.layout == layout) {
+            held.last_read = Some((block, bytes.clone()));
+        }
+        Ok(Some((bytes, skip)))
+    }
+
+    pub(super) fn reset(
+        &self,
+        layout: Layout,
+        file: Arc<File>,
+        blocks: BlockSet,
+        checksums: Vec<Checksum>,
+    ) {
+        *self.lock() = Some(Held { layout, file, blocks, checksums, last_read: None });
+    }
+
+    /// Adds a block that was just written, and `others` whose checksums it already has.
+    pub(super) fn insert(&self, block: &ProvenBlock, others: Vec<BlockIndex>) {
+        let checksum = checksum(block.data());
+        if let Some(held) = &mut *self.lock() {
+            held.checksums[block.index() as usize] = checksum;
+            for block in others.into_iter().chain([block.index()]) {
+                held.blocks.insert(block);
+            }
+        }
+    }
+
+    /// Reads every block, lets go of those that have changed or can't be read, and counts them.
+    pub(super) fn drop_changed_blocks(&self) -> usize {
+        let (mut buffer, mut dropped) = (Vec::new(), 0);
+        for block in self.blocks().iter() {
+            let stored = self.lock().as_ref().and_then(|held| held.stored(block));
+            if stored.is_some_and(|stored| stored.read(&mut buffer).is_err())
+                && let Some(held) = &mut *self.lock()
+            {
+                held.blocks.remove(block);
+                dropped += 1;
+            }
+        }
+        dropped
     }
 
     pub(super) fn blocks(&self) -> BlockSet {

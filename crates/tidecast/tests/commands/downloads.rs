@@ -43,6 +43,26 @@ fn a_killed_download_resumes_and_mends_its_partial_file() {
 }
 
 #[test]
+fn a_partial_file_that_is_emptied_is_mended_and_one_that_is_deleted_is_an_error() {
+    let (desk, _up) = Desk::with_fleet();
+    let object = desk.publish("patch", 6_000_000);
+    let mut gets = ["emptied", "deleted"]
+        .map(|name| desk.start(&format!("get --fleet fleet patch -o {name} --max-rate 8Mbit")));
+    desk.wait_for_partial("emptied", 1_000_000);
+    fs::write(desk.path("emptied.partial"), "").unwrap();
+    desk.wait_for_partial("deleted", 1);
+    fs::remove_file(desk.path("deleted.partial")).unwrap();
+
+    gets[0].succeed();
+    assert_eq!(desk.hash("emptied"), object);
+    assert_eq!(gets[1].end().code(), Some(1));
+    gets[1].wait_to_print("deleted.partial was deleted");
+    assert!(!desk.path("deleted").exists());
+    desk.refuse("get --fleet fleet patch -o games/", "names a folder");
+    desk.refuse("get --fleet fleet patch -o -", "standard output");
+}
+
+#[test]
 fn a_capped_download_is_no_faster_than_its_cap() {
     let (desk, _up) = Desk::with_fleet();
     desk.publish("patch", 4_000_000);

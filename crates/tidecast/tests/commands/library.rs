@@ -1,11 +1,13 @@
 //! The console library against a running fleet, as an application would use it.
 
 use std::fs;
+use std::sync::mpsc::{self, Receiver};
 use std::thread::{self, JoinHandle, sleep};
 use std::time::Duration;
 
 use tidecast_console::{
-    ConsoleProfile, Control, Download, Error, FileSink, Options, ProvenReader, Summary,
+    BlockSet, ConsoleProfile, Control, Download, Error, FileSink, Layout, Options, ProvenBlock,
+    ProvenReader, Sink, SinkError, Summary,
 };
 
 use crate::harness::{Desk, wait_for};
@@ -13,14 +15,18 @@ use crate::harness::{Desk, wait_for};
 const LENGTH: usize = 30_000_000;
 const SLOW_BPS: u64 = 8_000_000;
 
-/// Starts a slow download to `copy`, and returns once it has proven a block.
-fn start(desk: &Desk) -> (Control, ProvenReader, JoinHandle<Result<Summary, Error>>) {
-    let download = Download::new(Options {
+fn download(desk: &Desk) -> Download {
+    Download::new(Options {
         profile: ConsoleProfile::load(desk.path("fleet/console.toml")).unwrap(),
         token: desk.run("token --fleet fleet den").trim().to_owned(),
         name: "patch".parse().unwrap(),
         multicast: true,
-    });
+    })
+}
+
+/// Starts a slow download to `copy`, and returns once it has proven a block.
+fn start(desk: &Desk) -> (Control, ProvenReader, JoinHandle<Result<Summary, Error>>) {
+    let download = download(desk);
     let mut sink = FileSink::new(desk.path("copy")).unwrap();
     let (control, reader) = (download.control(), sink.reader());
     let before = reader.proven_bytes();
@@ -30,6 +36,14 @@ fn start(desk: &Desk) -> (Control, ProvenReader, JoinHandle<Result<Summary, Erro
     (control, reader, running)
 }
 
+fn wait_for_quiet(control: &Control) {
+    wait_for("the line to go quiet", || {
+        let before = control.progress();
+        sleep(Duration::from_secs(2));
+        control.progress() == before
+    });
+}
+
 #[test]
 fn a_paused_download_takes_nothing_and_can_be_read() {
     let (desk, _up) = Desk::with_fleet();
@@ -37,11 +51,7 @@ fn a_paused_download_takes_nothing_and_can_be_read() {
     let (control, reader, running) = start(&desk);
     wait_for("multicast", || control.progress().multicast_bytes > 0);
     control.pause();
-    wait_for("the line to go quiet", || {
-        let before = control.progress();
-        sleep(Duration::from_secs(2));
-        control.progress() == before
-    });
+    wait_for_quiet(&control);
     let paused = control.progress();
     assert_eq!(paused.channels, 0);
     assert!(paused.proven_bytes < LENGTH as u64 / 2, "{paused:?}");
@@ -75,6 +85,51 @@ fn a_cancelled_download_keeps_its_progress() {
     assert!(resumed.proven_bytes > kept, "{resumed:?}");
     assert!(resumed.multicast_bytes + resumed.unicast_bytes < resumed.proven_bytes, "{resumed:?}");
     control.set_cap(None);
+    running.join().unwrap().unwrap();
+    assert_eq!(desk.hash("copy"), object);
+}
+
+/// A disk on which each call hangs until the test lets it go on, or drops the gate for good.
+struct HangingDisk {
+    sink: FileSink,
+    gate: Receiver<()>,
+}
+
+impl Sink for HangingDisk {
+    fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
+        let _ = self.gate.recv();
+        self.sink.open(layout)
+    }
+
+    fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
+        let _ = self.gate.recv();
+        self.sink.write(offset, block)
+    }
+
+    fn finish(&mut self) -> Result<(), SinkError> {
+        self.sink.finish()
+    }
+}
+
+#[test]
+fn a_disk_that_hangs_pauses_the_download_and_loses_nothing() {
+    let (desk, _up) = Desk::with_fleet();
+    let object = desk.publish("patch", 120_000_000);
+    let (download, (go_on, gate)) = (download(&desk), mpsc::channel());
+    let mut disk = HangingDisk { sink: FileSink::new(desk.path("copy")).unwrap(), gate };
+    let control = download.control();
+    let running = thread::spawn(move || download.run(&mut disk, &mut |_| {}));
+    wait_for("the sink to be opened", || control.is_waiting_for_sink());
+    go_on.send(()).unwrap();
+
+    // The network goes on while the first write hangs, but only so far.
+    wait_for("a backlog", || control.progress().proven_bytes > 32 << 20);
+    wait_for_quiet(&control);
+    let paused = control.progress();
+    assert!(control.is_waiting_for_sink());
+    assert!(paused.channels == 0 && paused.proven_bytes < 80_000_000, "{paused:?}");
+
+    drop(go_on);
     running.join().unwrap().unwrap();
     assert_eq!(desk.hash("copy"), object);
 }

@@ -1,0 +1,86 @@
+//! A file that one download keeps beside its destination.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::fs::OFlags;
+
+/// An open and locked file. Another program may take its name away at any time.
+pub struct WorkFile {
+    path: PathBuf,
+    file: Arc<File>,
+}
+
+impl WorkFile {
+    /// Opens or creates it. A link of either kind is refused, as writing would damage another file.
+    pub fn lock(path: PathBuf) -> io::Result<Self> {
+        if path.symlink_metadata().is_ok_and(|found| !found.is_file() || found.nlink() > 1) {
+            let why = format!("{} is in the way: it is a link, or no regular file", path.display());
+            return Err(io::Error::new(ErrorKind::AlreadyExists, why));
+        }
+        let mut options = File::options();
+        options.read(true).write(true).create(true).custom_flags(OFlags::NOFOLLOW.bits() as i32);
+        let file = options.open(&path).map_err(naming("can't write", &path))?;
+        match file.try_lock() {
+            Ok(()) => Ok(Self { path, file: file.into() }),
+            Err(TryLockError::Error(error)) => Err(naming("can't lock", &path)(error)),
+            Err(TryLockError::WouldBlock) => {
+                Err(io::Error::new(ErrorKind::ResourceBusy, "another download is writing to it"))
+            }
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn file(&self) -> &Arc<File> {
+        &self.file
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.file.metadata().is_ok_and(|found| found.len() == 0)
+    }
+
+    /// Whether `path` is a name of this very file.
+    pub fn is_at(&self, path: &Path) -> bool {
+        let (Ok(named), Ok(own)) = (path.symlink_metadata(), self.file.metadata()) else {
+            return false;
+        };
+        (named.dev(), named.ino()) == (own.dev(), own.ino())
+    }
+
+    pub fn check_in_place(&self) -> io::Result<()> {
+        if self.is_at(&self.path) {
+            return Ok(());
+        }
+        let why = format!("{} was deleted, moved or replaced meanwhile", self.path.display());
+        Err(io::Error::new(ErrorKind::NotFound, why))
+    }
+
+    /// Removes it, unless its name has gone to another file. A failure only leaves it lying there.
+    pub fn remove(&self) {
+        if self.is_at(&self.path) {
+            let _ = fs::remove_file(&self.path);
+        }
+    }
+}
+
+/// Closing would not unlock it: a reader may outlive the download, and a child that any thread is
+/// starting shares the lock until it has `exec`ed.
+impl Drop for WorkFile {
+    fn drop(&mut self) {
+        if self.is_empty() {
+            self.remove();
+        }
+        let _ = self.file.unlock();
+    }
+}
+
+/// Adds to an error what was being done, and to which file.
+pub fn naming(doing: &str, path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{doing} {}: {error}", path.display()))
+}
