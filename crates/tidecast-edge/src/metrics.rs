@@ -127,12 +127,13 @@ fn render(report: &EdgeReport, titles: &[TitleStatus]) -> prometheus::Result<Str
 }
 
 fn figures(report: &EdgeReport) -> Vec<(&'static str, &'static str, Kind, u64)> {
-    let EdgeReport { health, fleet, store, stats, .. } = report;
+    let EdgeReport { health, titles_lacking, fleet, store, stats, .. } = report;
     let (serving, leading) = (health.takes_consoles(), fleet.leader == Some(fleet.edge));
     let reachable = fleet.reachable.len() as u64 + 1;
     let mut figures = stats.figures();
     figures.extend([
         ("serving", "1 if this edge serves consoles.", Gauge, serving.into()),
+        ("titles_lacking", "Titles that this edge has no copy of.", Gauge, *titles_lacking),
         ("leader", "1 if this edge coordinates the fleet.", Gauge, leading.into()),
         ("key_epoch", "The key epoch in use, or 0.", Gauge, fleet.epoch.unwrap_or(0)),
         ("edges", "Edges that vote.", Gauge, fleet.voters.len() as u64),

@@ -20,6 +20,8 @@ pub struct FleetStatus {
     pub term: u64,
     /// The edges that vote.
     pub voters: Vec<EdgeId>,
+    /// Whether this edge votes with the disk that it has now, by a change that is committed.
+    pub votes: bool,
     /// Edges that were added or have a new disk, and do not have the log yet.
     pub joining: Vec<EdgeId>,
     /// The other edges that answer this one.
@@ -54,6 +56,8 @@ impl FleetStatus {
         let caught_up = *node.applied.caught_up.borrow();
         let epoch =
             now.and_then(|now| Some(node.applied.catalogue.borrow().epoch_at(now)?.sequence));
+        let committed = node.applied.state.borrow().membership.membership().clone();
+        let votes = committed.get_joint_config().last().is_some_and(|all| all.contains(&node.id));
         let applied = node.applied.state.borrow().position().index;
         Self {
             edge: node.id.edge,
@@ -70,6 +74,7 @@ impl FleetStatus {
             applied,
             log_fault: node.disk_failure.borrow().clone(),
             voters,
+            votes,
             reachable,
         }
     }

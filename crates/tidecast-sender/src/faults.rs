@@ -3,8 +3,10 @@
 //! Any part of an edge raises its faults here and clears them when they end. The health check,
 //! `status` and the metrics all read this one list, and so do the parts that hand work over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
+
+use tidecast_wire::ids::Name;
 
 use crate::shared::lock;
 
@@ -35,24 +37,31 @@ faults! {
     SendsFailing = "sends_failing",
     /// The thread that sends channels keeps missing its deadlines.
     Stuttering = "stuttering",
-    /// Its disk has no room for the fleet's log or for an object.
+    /// Its disk has hardly any room left.
     DiskFull = "disk_full",
+    /// It can't write the fleet's log, so its vote does not count.
+    LogFailing = "log_failing",
+    /// Its disk would not take a published title.
+    NotStoring = "not_storing",
     /// Its disk takes too long to read blocks.
     DiskSlow = "disk_slow",
     /// Its disk returns errors.
     DiskFailing = "disk_failing",
-    /// It has blocks that are bad, and that no other edge can replace.
-    BlocksLost = "blocks_lost",
+    /// It needs a block of a title that no edge has.
+    TitleLost = "title_lost",
 }
 
 /// The faults that an edge has now, each with its cause in words for the operator.
 #[derive(Debug, Default)]
-pub struct Faults(Mutex<BTreeMap<Fault, String>>);
+pub struct Faults {
+    causes: Mutex<BTreeMap<Fault, String>>,
+    lost_titles: Mutex<BTreeSet<Name>>,
+}
 
 impl Faults {
     /// Raises a fault with its cause, or clears it with `None`.
     pub fn set(&self, fault: Fault, cause: Option<String>) {
-        let mut faults = lock(&self.0);
+        let mut faults = lock(&self.causes);
         match cause {
             Some(cause) => faults.insert(fault, cause),
             None => faults.remove(&fault),
@@ -61,11 +70,29 @@ impl Faults {
 
     /// Whether the fault is raised.
     pub fn has(&self, fault: Fault) -> bool {
-        lock(&self.0).contains_key(&fault)
+        lock(&self.causes).contains_key(&fault)
+    }
+
+    /// Names the titles of which no edge has some block, and raises [`Fault::TitleLost`] if any.
+    pub fn set_lost_titles(&self, titles: BTreeSet<Name>) {
+        let cause = titles.first().map(|first| {
+            let more = if titles.len() > 1 { " and of other titles" } else { "" };
+            format!("no edge has a good copy of {:?}{more}: publish it again", first.as_str())
+        });
+        self.set(Fault::TitleLost, cause);
+        *lock(&self.lost_titles) = titles;
+    }
+
+    /// Whether a title can't be completed until it is published again.
+    pub fn is_lost(&self, title: &Name) -> bool {
+        lock(&self.lost_titles).contains(title)
     }
 
     /// The causes of the faults that are raised, by their names.
     pub fn causes(&self) -> BTreeMap<String, String> {
-        lock(&self.0).iter().map(|(fault, cause)| (fault.name().into(), cause.clone())).collect()
+        lock(&self.causes)
+            .iter()
+            .map(|(fault, cause)| (fault.name().into(), cause.clone()))
+            .collect()
     }
 }

@@ -1,10 +1,13 @@
 //! The blocks of one copy that are known to be bad, in the order in which to mend them.
 
-use std::sync::{Mutex, MutexGuard};
+use std::ops::Range;
+use std::sync::Mutex;
 
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::ids::BlockIndex;
 use tokio::sync::Notify;
+
+use crate::lock;
 
 #[derive(Debug)]
 pub(crate) struct Damage {
@@ -33,7 +36,7 @@ impl Damage {
 
     /// A reader is waiting for this block. One bad block suggests more, so a scrub follows.
     pub fn found_by_reader(&self, block: BlockIndex) {
-        let mut blocks = self.lock();
+        let mut blocks = lock(&self.blocks);
         if blocks.bad.insert(block) {
             self.to_scrub.notify_one();
         }
@@ -42,24 +45,33 @@ impl Damage {
     }
 
     pub fn found_by_scrub(&self, block: BlockIndex) {
-        self.lock().bad.insert(block);
+        lock(&self.blocks).bad.insert(block);
         self.to_heal.notify_one();
     }
 
     /// Says whether the block had been known to be bad.
     pub fn mended(&self, block: BlockIndex) -> bool {
-        let mut blocks = self.lock();
+        let mut blocks = lock(&self.blocks);
         blocks.wanted.remove(block);
         blocks.bad.remove(block)
     }
 
+    pub fn contains(&self, block: BlockIndex) -> bool {
+        lock(&self.blocks).bad.contains(block)
+    }
+
+    /// The first `limit` runs of bad blocks.
+    pub fn runs(&self, limit: usize) -> Vec<Range<BlockIndex>> {
+        lock(&self.blocks).bad.ranges().take(limit).collect()
+    }
+
     pub fn count(&self) -> u64 {
-        self.lock().bad.len().into()
+        lock(&self.blocks).bad.len().into()
     }
 
     /// Up to `limit` blocks to try: those that readers want, or else the next of the others.
     pub fn next(&self, limit: usize) -> Vec<BlockIndex> {
-        let mut blocks = self.lock();
+        let mut blocks = lock(&self.blocks);
         let mut batch: Vec<_> = blocks.wanted.iter().take(limit).collect();
         for &block in &batch {
             blocks.wanted.remove(block);
@@ -76,9 +88,5 @@ impl Damage {
             }
         }
         batch
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Blocks> {
-        self.blocks.lock().expect("no holder panics")
     }
 }

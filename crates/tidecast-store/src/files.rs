@@ -14,7 +14,7 @@ use tidecast_wire::proof::ProvenBlock;
 
 use crate::ReadError;
 
-/// An open copy. It may have holes or rot: only what [`Files::read`] returns is known to be right.
+/// An open copy. It may have holes or rot: only what [`prove`] returns is known to be right.
 #[derive(Debug)]
 pub(crate) struct Files {
     pub layout: Layout,
@@ -23,12 +23,9 @@ pub(crate) struct Files {
 }
 
 impl Files {
-    /// Reads a block straight into `buffer`, with one system call for each file, and proves it.
-    pub fn read(&self, block: BlockIndex, mut buffer: Vec<u8>) -> Result<ProvenBlock, ReadError> {
+    /// Reads a block's coded form straight into `buffer`, with one system call for each file.
+    pub fn read_coded(&self, block: BlockIndex, mut buffer: Vec<u8>) -> io::Result<Vec<u8>> {
         let layout = &self.layout;
-        if block >= layout.blocks() {
-            return Err(ReadError::NoSuchBlock(block));
-        }
         let coded_len = layout.coded_len(block);
         buffer.clear();
         buffer.shrink_to(coded_len);
@@ -38,9 +35,8 @@ impl Files {
         let read = rustix::io::pread(&self.data, spare_capacity(&mut buffer), start);
         let read = read.unwrap_or(0).min(layout.block_len(block));
         buffer.resize(coded_len, 0);
-        self.read_part(block, read, &mut buffer[read..])
-            .map_err(|cause| ReadError::Disk(block, cause))?;
-        ProvenBlock::prove(layout, block, buffer).map_err(|_| ReadError::Damaged(block))
+        self.read_part(block, read, &mut buffer[read..])?;
+        Ok(buffer)
     }
 
     /// Reads a block's coded form from byte `at`, with no check.
@@ -78,6 +74,19 @@ impl Files {
     }
 }
 
+/// Proves what `read` gives for a block.
+pub(crate) fn prove(
+    layout: &Layout,
+    block: BlockIndex,
+    read: impl FnOnce() -> io::Result<Vec<u8>>,
+) -> Result<ProvenBlock, ReadError> {
+    if block >= layout.blocks() {
+        return Err(ReadError::NoSuchBlock(block));
+    }
+    let coded = read().map_err(|cause| ReadError::Disk(block, cause))?;
+    ProvenBlock::prove(layout, block, coded).map_err(|_| ReadError::Damaged(block))
+}
+
 /// Where a block's proof starts. For the block past the last, the length of the file.
 pub(crate) fn proof_offset(layout: &Layout, block: BlockIndex) -> u64 {
     u64::from(block) * layout.proof_len() as u64
@@ -88,9 +97,9 @@ pub(crate) fn stored_bytes(layout: &Layout) -> u64 {
     layout.length() + proof_offset(layout, layout.blocks())
 }
 
-/// Has the kernel start on bytes just written, so that the disk works while more arrive and no
-/// huge sync at the end holds up the fleet's log. Dirty pages stay cached despite the advice.
-pub(crate) fn start_writeback(file: &File, bytes: Range<u64>) {
+/// Asks the kernel to drop bytes from the page cache. Bytes just written stay, but start on their way
+/// to the disk, so that no huge sync at the end holds up the fleet's log.
+pub(crate) fn uncache(file: &File, bytes: Range<u64>) {
     let length = NonZeroU64::new(bytes.end - bytes.start);
     // Only a hint: the sync that follows reports real failures.
     let _ = rustix::fs::fadvise(file, bytes.start, length, Advice::DontNeed);

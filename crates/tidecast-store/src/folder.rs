@@ -7,11 +7,11 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::FallocateFlags;
+use rustix::fs::{FallocateFlags, StatVfs};
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::Layout;
 
-use crate::files::{Files, proof_offset, start_writeback, stored_bytes};
+use crate::files::{Files, proof_offset, stored_bytes, uncache};
 use crate::{Error, index};
 
 /// The format's version is in the path, where a flipped bit in a file can't reach it.
@@ -20,7 +20,7 @@ const PARTIAL: &str = ".partial";
 const DATA: &str = "data";
 const PROOFS: &str = "proofs";
 /// Room that objects leave for the fleet's log.
-const KEEP_FREE: u64 = 32 << 20;
+pub(crate) const KEEP_FREE: u64 = 32 << 20;
 /// How much an import writes between nudges to the disk.
 const IMPORT_WRITEBACK: u64 = 2 << 20;
 
@@ -45,7 +45,7 @@ pub fn import(
         files.data.write_all_at(bytes, offset)?;
         let end = offset + bytes.len() as u64;
         if end.is_multiple_of(IMPORT_WRITEBACK) {
-            start_writeback(&files.data, end - IMPORT_WRITEBACK..end);
+            uncache(&files.data, end - IMPORT_WRITEBACK..end);
         }
         Ok(())
     };
@@ -101,6 +101,20 @@ impl Folder {
         open().map_err(Error::writing(&self.path, stored_bytes(layout)))
     }
 
+    /// Opens the files of a copy that has been open before.
+    pub fn reopen(&self, layout: &Layout) -> io::Result<Files> {
+        let open = |folder: PathBuf| -> io::Result<Files> {
+            let open = |name| File::options().read(true).write(true).open(folder.join(name));
+            Ok(Files { layout: *layout, data: open(DATA)?, proofs: open(PROOFS)? })
+        };
+        // A copy only ever moves from the first name to the second, so this order can't miss it.
+        match open(self.partial(layout)) {
+            Ok(files) if !self.whole(layout).is_dir() => files.data.lock_shared().map(|()| files),
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(cause),
+            _ => open(self.whole(layout)),
+        }
+    }
+
     /// Makes a partial copy, all of whose blocks are proven, whole and durable.
     pub fn complete(&self, files: &Files) -> io::Result<()> {
         let partial = self.partial(&files.layout);
@@ -119,10 +133,11 @@ impl Folder {
     }
 
     /// Removes a partial copy, unless another process is still filling it.
-    pub fn remove_partial(&self, files: &Files) -> io::Result<()> {
-        files.data.unlock()?;
-        match files.data.try_lock() {
-            Ok(()) => remove(&self.partial(&files.layout)),
+    pub fn remove_partial(&self, layout: &Layout) -> io::Result<()> {
+        let partial = self.partial(layout);
+        let Ok(data) = File::open(partial.join(DATA)) else { return remove(&partial) };
+        match data.try_lock() {
+            Ok(()) => remove(&partial),
             Err(fs::TryLockError::WouldBlock) => Ok(()),
             Err(fs::TryLockError::Error(cause)) => Err(cause),
         }
@@ -163,8 +178,7 @@ fn allocate(folder: &Path, layout: &Layout) -> io::Result<Files> {
         let missing = length.saturating_sub(file.metadata()?.len());
         if missing > 0 {
             // A failing `fallocate` takes all that is free first, which would starve the log.
-            let disk = rustix::fs::fstatvfs(&file)?;
-            if disk.f_bavail.saturating_mul(disk.f_frsize) < missing + KEEP_FREE {
+            if free_bytes(&rustix::fs::fstatvfs(&file)?) < missing + KEEP_FREE {
                 return Err(io::ErrorKind::StorageFull.into());
             }
             match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, length) {
@@ -177,6 +191,10 @@ fn allocate(folder: &Path, layout: &Layout) -> io::Result<Files> {
     let data = open(DATA, layout.length())?;
     let proofs = open(PROOFS, proof_offset(layout, layout.blocks()))?;
     Ok(Files { layout: *layout, data, proofs })
+}
+
+pub(crate) fn free_bytes(disk: &StatVfs) -> u64 {
+    disk.f_bavail.saturating_mul(disk.f_frsize)
 }
 
 fn sync_folder(path: &Path) -> io::Result<()> {

@@ -4,25 +4,34 @@
 //! time it is read or received. That one rule is also how a fill resumes and how rot is found.
 
 mod damage;
+mod disk_health;
 mod error;
 mod files;
 mod fill;
 mod folder;
 mod heal;
+mod hold;
 mod index;
+mod lost;
 mod object;
+mod open_files;
 mod peers;
+mod read_times;
 mod scrub;
 mod source;
 mod store;
 mod transfer;
 mod upkeep;
 
+use std::sync::{Mutex, MutexGuard};
+
+pub use disk_health::DiskHealth;
 pub use error::{Error, ReadError};
 pub use folder::import;
-pub use object::{Holding, StoredObject};
+pub use hold::{CopyCheck, CopyState, Hold};
+pub use object::StoredObject;
 pub use source::SourceFile;
-pub use store::{Hold, Store, StoreStatus};
+pub use store::{Store, StoreStatus};
 
 /// Runs disk work off the runtime's threads.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
@@ -32,4 +41,8 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
         // The runtime is shutting down, and is about to drop this task too.
         Err(_) => std::future::pending().await,
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
 }

@@ -1,36 +1,38 @@
 //! One edge's copy of one object.
 
+use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
 use tokio::sync::watch;
 
 use crate::damage::Damage;
-use crate::files::{Files, start_writeback, stored_bytes};
-use crate::folder::Folder;
+use crate::files::{self, Files, stored_bytes, uncache};
+use crate::open_files::Handle;
+use crate::store::Disk;
 use crate::{Error, ReadError};
 
 /// An edge's copy of an object.
 #[derive(Debug)]
 pub struct StoredObject {
-    pub(crate) files: Files,
+    layout: Layout,
+    handle: Handle,
     pub(crate) holding: watch::Sender<Holding>,
     pub(crate) damage: Damage,
-    folder: Arc<Folder>,
+    pub(crate) disk: Arc<Disk>,
 }
 
 /// How much of an object an edge has.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Holding {
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Holding {
     /// This many blocks from the start, not yet synced.
     Partial(BlockIndex),
     /// All of it, synced.
     Whole,
-    /// Its disk would not take it, for this reason.
+    /// Its disk would not take it or no longer has it, for this reason.
     Failed(String),
 }
 
@@ -46,36 +48,35 @@ impl Holding {
 }
 
 impl StoredObject {
-    /// Reads a block into `buffer` and proves it. Any thread may call this, and it takes no lock.
+    /// Reads a block for consoles into `buffer`, and proves it. Any thread may call this.
     ///
     /// A bad block is fetched again from a peer in the background, and is an error until then.
     pub fn read(&self, block: BlockIndex, buffer: Vec<u8>) -> Result<ProvenBlock, ReadError> {
-        self.files.read(block, buffer).inspect_err(|error| {
-            if !matches!(error, ReadError::NoSuchBlock(_)) {
-                self.damage.found_by_reader(block);
-            }
-        })
+        let read = || self.disk.read_times.time(|| self.files()?.read_coded(block, buffer));
+        files::prove(&self.layout, block, read).inspect_err(|error| self.note_bad(block, error))
     }
 
     /// Reads one source symbol of a block that exists. It may be wrong: the caller must check it.
-    pub fn read_unchecked(
-        &self,
-        block: BlockIndex,
-        symbol: u8,
-        out: &mut [u8],
-    ) -> std::io::Result<()> {
-        self.files.read_part(block, usize::from(symbol) * self.files.layout.symbol_size(), out)
+    pub fn read_unchecked(&self, block: BlockIndex, symbol: u8, out: &mut [u8]) -> io::Result<()> {
+        let at = usize::from(symbol) * self.layout.symbol_size();
+        self.disk.read_times.time(|| self.files()?.read_part(block, at, out))
     }
 
     /// The object's identity and shape.
     pub fn layout(&self) -> Layout {
-        self.files.layout
+        self.layout
     }
 
-    pub(crate) fn open(folder: Arc<Folder>, layout: &Layout) -> Result<Self, Error> {
-        let (files, whole) = folder.open_copy(layout)?;
+    /// Whether the copy has every block, and none of them is known to be bad.
+    pub fn is_sound(&self) -> bool {
+        self.is_whole() && self.damage.count() == 0
+    }
+
+    pub(crate) fn open(disk: Arc<Disk>, layout: &Layout) -> Result<Self, Error> {
+        let ((files, whole), handle) = (disk.folder.open_copy(layout)?, Handle::default());
+        disk.open_files.keep(&handle, files);
         let holding = watch::Sender::new(if whole { Holding::Whole } else { Holding::Partial(0) });
-        Ok(Self { files, holding, damage: Damage::new(layout.blocks()), folder })
+        Ok(Self { layout: *layout, handle, holding, damage: Damage::new(layout.blocks()), disk })
     }
 
     pub(crate) fn holding(&self) -> Holding {
@@ -87,40 +88,113 @@ impl StoredObject {
     }
 
     pub(crate) fn held_blocks(&self) -> BlockIndex {
-        self.holding.borrow().blocks(&self.files.layout)
+        self.holding.borrow().blocks(&self.layout)
+    }
+
+    /// As [`Self::read`], for a peer. A fill reads as fast as the disk goes, so it is not timed.
+    pub(crate) fn read_for_peer(&self, block: BlockIndex) -> Result<ProvenBlock, ReadError> {
+        self.read_untimed(block).inspect_err(|error| self.note_bad(block, error))
+    }
+
+    /// Whether a block on disk matches the object's hash.
+    pub(crate) fn proves(&self, block: BlockIndex) -> bool {
+        self.read_untimed(block).is_ok()
+    }
+
+    /// Times the read of one block from the disk itself, past the page cache.
+    pub(crate) fn probe(&self) {
+        let block = rand::random_range(0..self.layout.blocks());
+        let _ = self.disk.read_times.time(|| {
+            let files = self.files()?;
+            uncache(&files.data, self.layout.block_range(block));
+            files.read_coded(block, Vec::new())
+        });
+    }
+
+    /// Opens the files afresh, which shows whether they have been deleted or replaced.
+    pub(crate) fn reopen(&self) {
+        self.disk.open_files.close(&self.handle);
+        let _ = self.files();
     }
 
     /// Proves and writes consecutive blocks from `first`.
     pub(crate) fn store(&self, first: BlockIndex, coded: &mut [Vec<u8>]) -> Result<(), Error> {
-        let layout = self.layout();
+        let layout = self.layout;
         let Some(last) = (first..).take(coded.len()).last() else { return Ok(()) };
+        let files = self.files().map_err(|cause| self.fail(cause))?;
         for (index, coded) in (first..).zip(coded) {
             let block = ProvenBlock::prove(&layout, index, std::mem::take(coded))
                 .map_err(|_| Error::WrongBlock(index))?;
-            self.files.write(&block).map_err(|cause| self.fail(cause))?;
+            files.write(&block).map_err(|cause| self.fail(cause))?;
             *coded = block.into_buffer();
         }
-        let written = layout.block_range(first).start..layout.block_range(last).end;
-        start_writeback(&self.files.data, written);
+        // A whole copy gets no later sync.
+        if self.is_whole() {
+            files.sync().map_err(|cause| self.fail(cause))?;
+        }
+        uncache(&files.data, layout.block_range(first).start..layout.block_range(last).end);
+        (first..=last).for_each(|block| _ = self.is_mended(block));
         self.extend(first, last + 1);
+        self.disk.searches.end(&layout);
         Ok(())
+    }
+
+    /// Reads a block back if it is known to be bad, and says whether it no longer is.
+    pub(crate) fn is_mended(&self, block: BlockIndex) -> bool {
+        if self.damage.contains(block) && self.proves(block) && self.damage.mended(block) {
+            self.disk.healed_blocks.fetch_add(1, Relaxed);
+        }
+        !self.damage.contains(block)
     }
 
     /// Counts in the next blocks that are already right on disk, left by an earlier run or by an
     /// edge that shares the folder. Says whether it stopped for `limit`, with perhaps more to come.
     pub(crate) fn adopt(&self, limit: usize) -> bool {
         let first = self.held_blocks();
-        let right = |&block: &BlockIndex| self.files.read(block, Vec::new()).is_ok();
-        let count = (first..).take(limit).take_while(right).count();
+        let count = (first..).take(limit).take_while(|&block| self.proves(block)).count();
         self.extend(first, first + count as BlockIndex);
         count == limit
     }
 
     /// Syncs a copy that has all its blocks, and makes it whole.
     pub(crate) fn complete(&self) -> Result<(), Error> {
-        self.folder.complete(&self.files).map_err(|cause| self.fail(cause))?;
+        let completed = self.files().and_then(|files| self.disk.folder.complete(&files));
+        completed.map_err(|cause| self.fail(cause))?;
         self.holding.send_replace(Holding::Whole);
         Ok(())
+    }
+
+    /// Deletes the copy if it is partial, or with `whole_too`.
+    pub(crate) fn delete(&self, whole_too: bool) -> io::Result<()> {
+        self.disk.searches.end(&self.layout);
+        let open = self.disk.open_files.close(&self.handle);
+        open.iter().try_for_each(|files| files.data.unlock())?;
+        self.disk.folder.remove_partial(&self.layout)?;
+        if whole_too {
+            self.disk.folder.remove_whole(&self.layout)?;
+        }
+        open.iter().try_for_each(|files| files.release_if_deleted())
+    }
+
+    /// A copy whose files are gone is given up, to be filled afresh.
+    fn files(&self) -> io::Result<Arc<Files>> {
+        let Disk { folder, open_files, .. } = &*self.disk;
+        open_files.get(&self.handle, || folder.reopen(&self.layout)).inspect_err(|cause| {
+            if cause.kind() == io::ErrorKind::NotFound {
+                let cause = format!("its files under {} were deleted", folder.path.display());
+                self.holding.send_replace(Holding::Failed(cause));
+            }
+        })
+    }
+
+    fn read_untimed(&self, block: BlockIndex) -> Result<ProvenBlock, ReadError> {
+        files::prove(&self.layout, block, || self.files()?.read_coded(block, Vec::new()))
+    }
+
+    fn note_bad(&self, block: BlockIndex, error: &ReadError) {
+        if !matches!(error, ReadError::NoSuchBlock(_)) {
+            self.damage.found_by_reader(block);
+        }
     }
 
     fn extend(&self, first: BlockIndex, end: BlockIndex) {
@@ -134,9 +208,9 @@ impl StoredObject {
     }
 
     /// A partial copy is given up when a write fails. A whole one still has its other blocks.
-    fn fail(&self, cause: std::io::Error) -> Error {
-        let error = Error::writing(&self.folder.path, stored_bytes(&self.files.layout))(cause);
-        if !self.is_whole() {
+    fn fail(&self, cause: io::Error) -> Error {
+        let error = Error::writing(&self.disk.folder.path, stored_bytes(&self.layout))(cause);
+        if matches!(self.holding(), Holding::Partial(_)) {
             self.holding.send_replace(Holding::Failed(error.to_string()));
         }
         error

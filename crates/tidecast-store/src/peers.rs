@@ -1,9 +1,10 @@
 //! How edges ask each other for blocks.
 //!
-//! The asker sends a [`Request`]. The peer answers `true` and the blocks, as far as it can give
-//! them, or `false` if it lacks the first or is busy. A peer that is itself still filling passes
-//! blocks on as they come, so a new object spreads down a tree that nobody has to plan.
+//! The asker sends a [`Request`]. The peer gives an [`Answer`] and then the blocks, as far as it has
+//! them. A peer that is itself still filling passes blocks on as they come, so a new object spreads
+//! down a tree that nobody has to plan.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +34,30 @@ struct Request {
     blocks: Range<BlockIndex>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Answer {
+    /// The blocks follow.
+    Sending,
+    /// It lacks the first block, or that block is bad.
+    Lacks,
+    /// It can't say just now, as it is feeding as many peers as it may.
+    #[serde(other)]
+    Busy,
+}
+
+/// What came of asking the other edges, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fetched {
+    /// The first block at least.
+    Blocks,
+    /// No block, though an edge may well have it.
+    Nothing,
+    /// A majority lacks the first block, and the rest don't answer.
+    MostLack,
+    /// Every edge lacks it.
+    AllLack,
+}
+
 /// The other edges, as a source of blocks.
 #[derive(Clone)]
 pub(crate) struct Peers {
@@ -41,27 +66,41 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    /// Stores as many of `blocks` as one peer gives, and says whether any came.
-    pub async fn fetch(&self, object: &Arc<StoredObject>, blocks: Range<BlockIndex>) -> bool {
+    /// Stores as many of `blocks` as one peer gives.
+    pub async fn fetch(&self, object: &Arc<StoredObject>, blocks: Range<BlockIndex>) -> Fetched {
         let request = Request { layout: object.layout(), blocks: blocks.clone() };
-        let Ok(Some((edge, mut stream))) = timeout(PATIENCE, self.ask_any(&request)).await else {
-            return false;
+        let edges: Vec<_> = self.fleet.catalogue().borrow().edges.keys().copied().collect();
+        let mut answers = BTreeMap::from([(self.this_edge, Answer::Lacks)]);
+        let asking = self.ask_any(&request, edges.clone(), &mut answers);
+        let Ok(Some((edge, mut stream))) = timeout(PATIENCE, asking).await else {
+            let answered = edges.iter().filter(|edge| answers.contains_key(edge)).count();
+            let none_has_it = answers.values().all(|answer| *answer == Answer::Lacks);
+            return match none_has_it && 2 * answered > edges.len() {
+                true if answered == edges.len() => Fetched::AllLack,
+                true => Fetched::MostLack,
+                false => Fetched::Nothing,
+            };
         };
         let first = blocks.start;
         match transfer::receive(object, blocks, &mut stream).await {
-            Ok(()) => true,
-            Err(Error::BrokenOff(block)) => block > first,
+            Ok(()) => Fetched::Blocks,
+            Err(Error::BrokenOff(block)) if block > first => Fetched::Blocks,
+            Err(Error::BrokenOff(_)) => Fetched::Nothing,
             Err(error) => {
                 tracing::warn!(%edge, %error, "can't store a peer's block");
-                false
+                Fetched::Nothing
             }
         }
     }
 
     /// Asks in random order, which spreads the load. While a silent peer is waited for, those that
     /// declined are asked again, since they may have more by now.
-    async fn ask_any(&self, request: &Request) -> Option<(EdgeId, RecvStream)> {
-        let mut edges: Vec<_> = self.fleet.catalogue().borrow().edges.keys().copied().collect();
+    async fn ask_any(
+        &self,
+        request: &Request,
+        mut edges: Vec<EdgeId>,
+        answers: &mut BTreeMap<EdgeId, Answer>,
+    ) -> Option<(EdgeId, RecvStream)> {
         edges.retain(|&edge| edge != self.this_edge);
         edges.shuffle(&mut rand::rng());
         let ask = |edge| async move { (edge, self.ask(edge, request).await) };
@@ -69,8 +108,11 @@ impl Peers {
         loop {
             asked.extend(edges.pop().map(ask));
             match timeout(HEDGE, asked.next()).await {
-                Ok(Some((edge, Some(stream)))) => return Some((edge, stream)),
-                Ok(Some((edge, None))) => declined.push(edge),
+                Ok(Some((edge, Some((Answer::Sending, stream))))) => return Some((edge, stream)),
+                Ok(Some((edge, answer))) => {
+                    answers.extend(answer.map(|(answer, _)| (edge, answer)));
+                    declined.push(edge);
+                }
                 Ok(None) => return None,
                 Err(_) if edges.is_empty() => std::mem::swap(&mut edges, &mut declined),
                 Err(_) => {}
@@ -78,10 +120,10 @@ impl Peers {
         }
     }
 
-    async fn ask(&self, edge: EdgeId, request: &Request) -> Option<RecvStream> {
+    async fn ask(&self, edge: EdgeId, request: &Request) -> Option<(Answer, RecvStream)> {
         let (mut send, mut receive) = self.fleet.open(edge, Service::Objects).await.ok()?;
         rpc::send(&mut send, request).await.ok()?;
-        rpc::receive::<bool>(&mut receive).await.ok()?.then_some(receive)
+        Some((rpc::receive(&mut receive).await.ok()?, receive))
     }
 }
 
@@ -90,26 +132,33 @@ pub(crate) async fn serve(store: &Store, mut send: SendStream, mut receive: Recv
     else {
         return;
     };
-    let slot = (blocks.len() > 1).then(|| store.0.fill_slots.try_acquire());
-    let object = store
-        .copy(&layout)
-        .filter(|object| blocks.start < object.held_blocks() && !matches!(slot, Some(Err(_))));
-    let first = match object.clone() {
-        Some(object) => blocking(move || object.read(blocks.start, Vec::new()).ok()).await,
-        None => None,
+    let Some(object) = store.copy(&layout).filter(|object| blocks.start < object.held_blocks())
+    else {
+        return decline(Answer::Lacks, &mut send).await;
     };
-    if rpc::send(&mut send, &first.is_some()).await.is_ok()
-        && let Some((object, first)) = object.zip(first)
+    let Ok(_slot) = (blocks.len() > 1).then(|| store.0.fill_slots.try_acquire()).transpose() else {
+        return decline(Answer::Busy, &mut send).await;
+    };
+    let copy = object.clone();
+    let Ok(first) = blocking(move || copy.read_for_peer(blocks.start)).await else {
+        return decline(Answer::Lacks, &mut send).await;
+    };
+    if rpc::send(&mut send, &Answer::Sending).await.is_ok()
         && transfer::send_block(first, &mut send).await.is_ok()
     {
         pass_on(object, blocks.start + 1..blocks.end.min(layout.blocks()), &mut send).await;
     }
 }
 
+/// An asker that has gone away needs no answer.
+async fn decline(answer: Answer, send: &mut SendStream) {
+    let _ = rpc::send(send, &answer).await;
+}
+
 /// Sends blocks as this edge gets them. The asker takes an early end as a sign to ask another.
 async fn pass_on(object: Arc<StoredObject>, mut blocks: Range<BlockIndex>, send: &mut SendStream) {
     let (layout, mut holding) = (object.layout(), object.holding.subscribe());
-    let read = move |block| object.read(block, Vec::new());
+    let read = move |block| object.read_for_peer(block);
     while !blocks.is_empty() {
         let more = holding.wait_for(|holding| holding.blocks(&layout) > blocks.start);
         let held = match timeout(PATIENCE, more).await {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::Mutex;
+use tidecast_wire::ids::BlockIndex;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
 
 use crate::{StoredObject, blocking, transfer};
@@ -37,7 +38,7 @@ impl Routine {
         loop {
             let check = async {
                 let _turn = self.turn.lock().await;
-                check_all(object).await;
+                check_all(object, drop).await;
             };
             tokio::join!(check, sleep(self.every));
         }
@@ -45,25 +46,30 @@ impl Routine {
 }
 
 /// Checks every block each time a reader finds a new bad one, for ever.
-pub(crate) async fn follow_readers(object: &Arc<StoredObject>) {
+pub(crate) async fn follow_readers(object: &Arc<StoredObject>, turns: &Semaphore) {
     loop {
         object.damage.to_scrub.notified().await;
         tracing::warn!(object = %object.layout().object(), "found a bad block, so checking them all");
-        check_all(object).await;
+        let turn = turns.acquire().await;
+        check_all(object, drop).await;
+        drop(turn);
         sleep(GAP).await;
     }
 }
 
-async fn check_all(object: &Arc<StoredObject>) {
-    let layout = object.layout();
+/// Marks every bad block, and tells `progress` how many blocks it has been through.
+pub(crate) async fn check_all(object: &Arc<StoredObject>, progress: impl Fn(BlockIndex)) {
+    let (layout, copy) = (object.layout(), object.clone());
+    blocking(move || copy.reopen()).await;
     let (mut owed, mut found) = (Duration::ZERO, 0);
     for batch in transfer::batches(&layout, 0..object.held_blocks()) {
-        let (copy, started) = (object.clone(), Instant::now());
+        let (copy, started, end) = (object.clone(), Instant::now(), batch.end);
         found += blocking(move || {
-            let bad = batch.filter(|&block| copy.files.read(block, Vec::new()).is_err());
+            let bad = batch.filter(|&block| !copy.proves(block));
             bad.inspect(|&block| copy.damage.found_by_scrub(block)).count()
         })
         .await;
+        progress(end);
         owed += REST * started.elapsed();
         if owed >= SHORTEST_REST {
             sleep(std::mem::take(&mut owed)).await;

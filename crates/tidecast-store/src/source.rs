@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use quinn::SendStream;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 
-use crate::files::Files;
+use crate::files::{Files, prove};
 use crate::{Error, ReadError, index, transfer};
 
 /// A hashed file, whose proofs are in an unnamed temporary file.
@@ -75,21 +76,18 @@ impl SourceFile {
         Ok(())
     }
 
-    /// Sends the blocks from `first` on, to a [`Hold::receive`](crate::Hold::receive).
-    pub async fn send(&self, first: BlockIndex, stream: &mut SendStream) -> Result<(), Error> {
-        let files = self.files.clone();
-        let read = move |block| files.read(block, Vec::new());
-        let layout = self.layout();
-        transfer::send(&layout, first..layout.blocks(), read, stream).await.map_err(|error| {
-            match error {
-                Error::Read(ReadError::Disk(_, cause))
-                    if cause.kind() != io::ErrorKind::UnexpectedEof =>
-                {
-                    Error::at(&self.path)(cause)
-                }
-                Error::Read(_) => Error::Changed(self.path.clone()),
-                other => other,
+    /// Sends a run of blocks to a [`Hold::receive`](crate::Hold::receive).
+    pub async fn send(&self, run: Range<BlockIndex>, stream: &mut SendStream) -> Result<(), Error> {
+        let (files, layout) = (self.files.clone(), self.layout());
+        let read = move |block| prove(&layout, block, || files.read_coded(block, Vec::new()));
+        transfer::send(&layout, run, read, stream).await.map_err(|error| match error {
+            Error::Read(ReadError::Disk(_, cause))
+                if cause.kind() != io::ErrorKind::UnexpectedEof =>
+            {
+                Error::at(&self.path)(cause)
             }
+            Error::Read(_) => Error::Changed(self.path.clone()),
+            other => other,
         })
     }
 }

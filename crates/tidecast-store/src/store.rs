@@ -1,6 +1,7 @@
 //! The set of copies that an edge has.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -8,14 +9,20 @@ use quinn::{RecvStream, SendStream};
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::Fleet;
 use tidecast_trust::EdgeConfig;
-use tidecast_wire::ids::{BlockIndex, EdgeId};
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::layout::Layout;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
 
 use crate::files::stored_bytes;
 use crate::folder::Folder;
-use crate::{Error, Holding, StoredObject, blocking, peers, scrub, transfer, upkeep};
+use crate::lost::Searches;
+use crate::object::Holding;
+use crate::open_files::OpenFiles;
+use crate::read_times::ReadTimes;
+use crate::{
+    DiskHealth, Error, Hold, StoredObject, blocking, disk_health, lock, peers, scrub, upkeep,
+};
 
 /// An edge's copies of the published objects.
 #[derive(Clone, Debug)]
@@ -24,7 +31,9 @@ pub struct Store(pub(crate) Arc<Shared>);
 #[derive(Debug)]
 pub(crate) struct Shared {
     pub edge: EdgeId,
-    pub folder: Arc<Folder>,
+    pub disk: Arc<Disk>,
+    pub disk_health: Mutex<DiskHealth>,
+    pub data_dir: PathBuf,
     /// Whether other edges, and whoever imports, use the folder too.
     pub folder_is_shared: bool,
     entries: Mutex<HashMap<Layout, Entry>>,
@@ -34,8 +43,17 @@ pub(crate) struct Shared {
     pub changed: Notify,
     /// One for each peer that may fill from this edge at once.
     pub fill_slots: Semaphore,
-    pub healed_blocks: AtomicU64,
     pub scrubs: scrub::Routine,
+}
+
+/// What every copy of one store uses.
+#[derive(Debug)]
+pub(crate) struct Disk {
+    pub folder: Folder,
+    pub open_files: OpenFiles,
+    pub read_times: ReadTimes,
+    pub searches: Searches,
+    pub healed_blocks: AtomicU64,
 }
 
 #[derive(Debug)]
@@ -49,6 +67,7 @@ pub(crate) struct Entry {
 
 /// What a store has, for `status` and metrics.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct StoreStatus {
     /// Copies that are whole.
     pub whole_objects: u64,
@@ -68,16 +87,23 @@ impl Store {
         let root = config.shared_objects.clone().unwrap_or_else(|| config.data_dir.join("objects"));
         let store = Self(Arc::new(Shared {
             edge: config.id,
-            folder: Arc::new(Folder::open(&root)?),
+            disk: Arc::new(Disk {
+                folder: Folder::open(&root)?,
+                open_files: OpenFiles::default(),
+                read_times: ReadTimes::new(),
+                searches: Searches::default(),
+                healed_blocks: AtomicU64::new(0),
+            }),
+            disk_health: Mutex::default(),
+            data_dir: config.data_dir.clone(),
             folder_is_shared: config.shared_objects.is_some(),
             entries: Mutex::default(),
             reshaping: Mutex::default(),
             changed: Notify::new(),
             fill_slots: Semaphore::new(peers::FILL_SLOTS),
-            healed_blocks: AtomicU64::new(0),
             scrubs: scrub::Routine::new(config.scrub_every.map(|span| span.0)),
         }));
-        for layout in store.0.folder.list()? {
+        for layout in store.0.disk.folder.list()? {
             // One unusable copy must not keep the edge from serving the others.
             if let Err(error) = store.hold_now(&layout) {
                 tracing::error!(object = %layout.object(), %error, "can't open a stored object");
@@ -93,9 +119,20 @@ impl Store {
         self.copy(layout).filter(|object| object.is_whole())
     }
 
-    /// Fills missing objects, heals bad blocks and frees what is not published. It never returns.
+    /// Fills missing objects, heals bad blocks, frees what is not published and watches the disk.
+    /// It never returns.
     pub async fn keep_filled(self, fleet: Fleet) {
-        upkeep::run(self, fleet).await;
+        tokio::join!(upkeep::run(self.clone(), fleet), disk_health::watch(&self));
+    }
+
+    /// What is wrong with the disk, if anything.
+    pub fn disk_health(&self) -> DiskHealth {
+        lock(&self.0.disk_health).clone()
+    }
+
+    /// The objects of which this edge needs a block that no edge can give, as they change.
+    pub fn lost_objects(&self) -> watch::Receiver<HashSet<Layout>> {
+        self.0.disk.searches.lost.subscribe()
     }
 
     /// Answers another edge's request for blocks.
@@ -112,7 +149,7 @@ impl Store {
 
     /// Counts what the store has.
     pub fn status(&self) -> StoreStatus {
-        let healed_blocks = self.0.healed_blocks.load(Relaxed);
+        let healed_blocks = self.0.disk.healed_blocks.load(Relaxed);
         let mut status = StoreStatus { healed_blocks, ..StoreStatus::default() };
         for (layout, Entry { object, .. }) in self.entries().iter() {
             status.whole_objects += u64::from(object.is_whole());
@@ -128,47 +165,27 @@ impl Store {
     }
 
     pub(crate) fn entries(&self) -> MutexGuard<'_, HashMap<Layout, Entry>> {
-        self.0.entries.lock().expect("no holder panics")
+        lock(&self.0.entries)
     }
 
     fn hold_now(&self, layout: &Layout) -> Result<Hold, Error> {
-        let _reshaping = self.0.reshaping.lock().expect("no holder panics");
-        let object = match self.copy(layout) {
-            Some(object) => object,
-            None => Arc::new(StoredObject::open(self.0.folder.clone(), layout)?),
+        let _reshaping = lock(&self.0.reshaping);
+        let known = self.copy(layout).inspect(|object| object.reopen());
+        // A publish gets a fresh try at a copy that has failed, without waiting for the upkeep.
+        let is_held = self.entries().get(layout).is_some_and(|entry| entry.holds > 0);
+        let object = match known {
+            Some(object) if is_held || !matches!(object.holding(), Holding::Failed(_)) => object,
+            _ => {
+                let object = Arc::new(StoredObject::open(self.0.disk.clone(), layout)?);
+                let entry = Entry { object: object.clone(), holds: 0, unlisted_since: None };
+                self.entries().insert(*layout, entry);
+                object
+            }
         };
-        let entry = Entry { object: object.clone(), holds: 0, unlisted_since: None };
-        self.entries().entry(*layout).or_insert(entry).holds += 1;
+        self.entries().entry(*layout).and_modify(|entry| entry.holds += 1);
+        // The publish is about to bring whatever is lost.
+        self.0.disk.searches.end(layout);
         self.0.changed.notify_one();
         Ok(Hold { store: self.clone(), object })
-    }
-}
-
-/// Keeps an object that the catalogue may not list yet.
-#[derive(Debug)]
-pub struct Hold {
-    store: Store,
-    object: Arc<StoredObject>,
-}
-
-impl Hold {
-    /// How much of the object is here, as that changes.
-    pub fn holding(&self) -> watch::Receiver<Holding> {
-        self.object.holding.subscribe()
-    }
-
-    /// Takes the blocks from `first` on, from a [`SourceFile::send`](crate::SourceFile::send).
-    pub async fn receive(&self, first: BlockIndex, stream: &mut RecvStream) -> Result<(), Error> {
-        transfer::receive(&self.object, first..self.object.layout().blocks(), stream).await
-    }
-}
-
-impl Drop for Hold {
-    fn drop(&mut self) {
-        if let Some(entry) = self.store.entries().get_mut(&self.object.layout()) {
-            entry.holds -= 1;
-            entry.unlisted_since = Some(Instant::now());
-        }
-        self.store.0.changed.notify_one();
     }
 }

@@ -7,12 +7,14 @@ use std::time::Duration;
 use tidecast_fleet::Fleet;
 use tidecast_wire::catalogue::{Catalogue, EPOCH_LEAD, EPOCH_LENGTH};
 use tidecast_wire::layout::Layout;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::object::Holding;
 use crate::peers::Peers;
 use crate::store::Entry;
-use crate::{Holding, Store, StoredObject, blocking, fill, heal, scrub};
+use crate::{Store, StoredObject, blocking, fill, heal, lock, scrub};
 
 const TICK: Duration = Duration::from_millis(500);
 /// How long a disk that would not take an object is left alone.
@@ -23,10 +25,15 @@ const PARTIAL_GRACE: Duration = Duration::from_secs(5);
 /// committed a lead and an epoch ago, so after this long it would know of the title.
 const WHOLE_GRACE: Duration = EPOCH_LEAD.saturating_add(EPOCH_LENGTH.saturating_mul(2));
 
+/// Copies that are filled at once, and as many that are healed and scrubbed. Others take turns, so
+/// that an empty disk needs no more files, threads and streams for many objects than for few.
+const AT_ONCE: usize = 16;
+
 pub(crate) async fn run(store: Store, fleet: Fleet) {
     let mut catalogues = fleet.catalogue();
     let peers = Peers { fleet: fleet.clone(), this_edge: store.0.edge };
-    let mut upkeep = Upkeep { store, peers, tasks: HashMap::new(), retry_at: HashMap::new() };
+    let turns = Arc::new([(); 3].map(|()| Semaphore::new(AT_ONCE)));
+    let mut upkeep = Upkeep { store, peers, turns, tasks: HashMap::new(), failed: HashMap::new() };
     loop {
         // In this order, so that the catalogue is no older than the lease.
         let leased = fleet.status().epoch.is_some();
@@ -43,21 +50,23 @@ pub(crate) async fn run(store: Store, fleet: Fleet) {
 struct Upkeep {
     store: Store,
     peers: Peers,
-    tasks: HashMap<Layout, AbortOnDropHandle<()>>,
-    retry_at: HashMap<Layout, Instant>,
+    /// For filling, healing and scrubbing.
+    turns: Arc<[Semaphore; 3]>,
+    tasks: HashMap<Layout, (Arc<StoredObject>, AbortOnDropHandle<()>)>,
+    /// The objects that the disk would not take: why, and when to try again.
+    failed: HashMap<Layout, (String, Instant)>,
 }
 
 impl Upkeep {
     async fn step(&mut self, catalogue: &Catalogue, leased: bool) {
         let layouts = |withdrawn| -> HashSet<Layout> {
             let titles = catalogue.titles.values().filter(|title| title.withdrawn == withdrawn);
-            titles.map(|title| title.layout).collect()
+            titles.map(|title| title.layout.stored()).collect()
         };
         let (listed, withdrawn) = (layouts(false), layouts(true));
-        self.retry_at.retain(|_, at| *at > Instant::now());
         for layout in &listed {
             if self.store.copy(layout).is_none()
-                && !self.retry_at.contains_key(layout)
+                && self.failed.get(layout).is_none_or(|(_, retry_at)| *retry_at <= Instant::now())
                 && let Err(error) = self.store.hold(*layout).await
             {
                 self.give_up_for_now(layout, &error.to_string());
@@ -73,15 +82,24 @@ impl Upkeep {
             if is_spent(entry, leased && !listed) {
                 spent.push(entry.object.clone());
             } else if listed || entry.holds > 0 {
-                self.tasks.entry(*layout).or_insert_with(|| {
-                    let task = tend(self.store.clone(), entry.object.clone(), self.peers.clone());
-                    AbortOnDropHandle::new(tokio::spawn(task))
-                });
+                let tended = self.tasks.get(layout).map(|(object, _)| object);
+                if !tended.is_some_and(|object| Arc::ptr_eq(object, &entry.object)) {
+                    let (store, object) = (self.store.clone(), entry.object.clone());
+                    let task = tend(store, object.clone(), self.peers.clone(), self.turns.clone());
+                    self.tasks
+                        .insert(*layout, (object, AbortOnDropHandle::new(tokio::spawn(task))));
+                }
             }
         }
         for object in spent {
             self.free(object, &withdrawn).await;
         }
+
+        let is_growing = |layout| self.store.copy(&layout).is_some_and(|c| c.held_blocks() > 0);
+        self.failed.retain(|layout, _| listed.contains(layout) && !is_growing(*layout));
+        let cause = self.failed.values().map(|(cause, _)| cause).min();
+        lock(&self.store.0.disk_health).not_storing =
+            cause.map(|cause| format!("it can't store a title: {cause}"));
     }
 
     async fn free(&mut self, object: Arc<StoredObject>, withdrawn: &HashSet<Layout>) {
@@ -93,19 +111,16 @@ impl Upkeep {
         let whole_too = !store.0.folder_is_shared || withdrawn.contains(&layout);
         self.tasks.remove(&layout);
         let removed = blocking(move || {
-            let _reshaping = store.0.reshaping.lock().expect("no holder panics");
+            let _reshaping = lock(&store.0.reshaping);
             let mut entries = store.entries();
-            if entries.get(&layout).is_none_or(|entry| !is_spent(entry, true)) {
+            let is_same = |entry: &&Entry| Arc::ptr_eq(&entry.object, &object);
+            if entries.get(&layout).filter(is_same).is_none_or(|entry| !is_spent(entry, true)) {
                 return Ok(());
             }
             entries.remove(&layout);
             drop(entries);
             tracing::info!(object = %layout.object(), "letting go of an object");
-            store.0.folder.remove_partial(&object.files)?;
-            if whole_too {
-                store.0.folder.remove_whole(&layout)?;
-            }
-            object.files.release_if_deleted()
+            object.delete(whole_too)
         });
         if let Err(error) = removed.await {
             tracing::error!(object = %layout.object(), %error, "can't free an object");
@@ -114,7 +129,7 @@ impl Upkeep {
 
     fn give_up_for_now(&mut self, layout: &Layout, reason: &str) {
         tracing::error!(object = %layout.object(), reason, "can't store an object");
-        self.retry_at.insert(*layout, Instant::now() + RETRY);
+        self.failed.insert(*layout, (reason.to_owned(), Instant::now() + RETRY));
     }
 }
 
@@ -129,12 +144,13 @@ fn is_spent(entry: &Entry, unlisted: bool) -> bool {
     unlisted && entry.unlisted_since.is_none_or(|since| since.elapsed() >= grace)
 }
 
-async fn tend(store: Store, object: Arc<StoredObject>, peers: Peers) {
+async fn tend(store: Store, object: Arc<StoredObject>, peers: Peers, turns: Arc<[Semaphore; 3]>) {
+    let [fills, heals, scrubs] = &*turns;
     // Healing starts with the fill, because blocks can rot before the last one arrives.
     tokio::join!(
-        fill::fill(&object, &peers),
-        heal::heal(&object, &peers, &store.0.healed_blocks),
-        scrub::follow_readers(&object),
+        fill::fill(&object, &peers, fills),
+        heal::heal(&object, &peers, heals),
+        scrub::follow_readers(&object, scrubs),
         store.0.scrubs.keep_checking(&object),
     );
 }

@@ -163,3 +163,17 @@ fn a_file_that_shrinks_or_grows_while_it_is_hashed_is_reported() {
         assert!(matches!(hashed, Err(Error::Changed(_))), "{hashed:?}");
     }
 }
+
+#[test]
+fn open_files_do_not_grow_with_the_number_of_objects() {
+    let disk = Disk::new();
+    let layouts: Vec<_> = (1..=300).map(|length| disk.import(&random(length))).collect();
+    let store = disk.store();
+    for layout in layouts.iter().chain(&layouts) {
+        let block = store.object(layout).unwrap().read(0, Vec::new()).unwrap();
+        assert_eq!(block.data(), random(layout.length() as usize));
+    }
+    let open = fs::read_dir("/proc/self/fd").unwrap().flat_map(|fd| fd?.path().read_link());
+    let open = open.filter(|path| path.starts_with(disk.objects())).count();
+    assert!((1..=256).contains(&open), "{open} files are open");
+}

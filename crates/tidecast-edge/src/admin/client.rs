@@ -8,10 +8,14 @@ use tidecast_trust::{FleetDir, Peer};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::layout::Layout;
 use tokio::runtime::{Builder, Runtime};
+use tokio::time::{sleep, timeout};
 
-use super::link::{ask_all, ask_edge, ask_fleet};
-use super::protocol::Request;
-use super::{Error, Progress, PublishOptions, Published, Status, TitleStatus, publish, status};
+use super::link::{FLEET_WAIT, RETRY, ask_all, ask_edge, ask_fleet};
+use super::maintenance::Locks;
+use super::protocol::{Done, Failure, Report, Request, Revoked};
+use super::{
+    Error, Health, Progress, PublishOptions, Published, Status, Step, TitleStatus, publish, status,
+};
 
 /// So many of the longest names fit one message.
 const REVOKE_BATCH: usize = 30_000;
@@ -63,13 +67,24 @@ impl Client {
     /// Every title, withdrawn ones too, by name.
     pub fn list(&self) -> Result<Vec<TitleStatus>, Error> {
         // An edge that has not caught up would list nothing.
-        self.ask::<()>(Request::Ready)?;
-        Ok(self.status().titles)
+        self.ask::<Done>(Request::Ready {})?;
+        let status = self.status();
+        let mut reports = status.edges.iter().filter_map(|edge| edge.report.as_ref());
+        match reports.any(|report| report.fleet.caught_up) {
+            true => Ok(status.titles),
+            false => Err(Error::Unreachable("none sent its titles in time".into())),
+        }
+    }
+
+    /// Gives a title another release time. Downloads in progress stop if that time is still to come.
+    pub fn reschedule(&self, name: Name, release_at: u64) -> Result<TitleStatus, Error> {
+        let title = self.ask(Request::Reschedule { name, release_at })?;
+        publish::as_asked(title, PublishOptions { release_at: Some(release_at), channels: None })
     }
 
     /// Takes a title down, and has the edges free its object.
     pub fn withdraw(&self, name: Name) -> Result<(), Error> {
-        self.ask(Request::Withdraw(name))
+        self.change(Request::Withdraw { name })
     }
 
     /// Removes consoles, and returns the first key epoch that locks them out.
@@ -78,31 +93,63 @@ impl Client {
     /// that a fleet that comes back commits it ahead of any new key.
     pub fn revoke(&self, consoles: Vec<ConsoleId>) -> Result<u64, Error> {
         let revoke = |some: &[ConsoleId]| {
-            let request = Request::Revoke(some.to_vec());
-            async move { ask_all::<u64>(&self.fleet, &request).await }
+            let request = Request::Revoke { consoles: some.to_vec() };
+            async move { ask_all(&self.fleet, &request).await.map(|Revoked { epoch }| epoch) }
         };
         let epochs =
             self.runtime.block_on(try_join_all(consoles.chunks(REVOKE_BATCH).map(revoke)))?;
         epochs.into_iter().max().ok_or_else(|| Error::Refused("no console was named".into()))
     }
 
-    /// Tells an edge to send its consoles elsewhere and stop.
+    /// Runs `work`, which takes an edge out, unless that would leave the fleet with no majority or a
+    /// title with too few copies. Other operators' steps wait until it has returned.
+    pub fn if_spare<T>(
+        &self,
+        edge: EdgeId,
+        step: Step,
+        work: impl FnOnce() -> T,
+    ) -> Result<T, Error> {
+        let locks = self.runtime.block_on(Locks::for_step(&self.fleet, edge, step))?;
+        let outcome = work();
+        self.runtime.block_on(locks.release());
+        Ok(outcome)
+    }
+
+    /// Has an edge send its consoles elsewhere and stop, and returns once it has begun to.
+    ///
+    /// It does not ask whether the fleet can spare the edge: call it within [`Self::if_spare`].
     pub fn drain(&self, edge: EdgeId) -> Result<(), Error> {
         if !self.fleet.edges().iter().any(|peer| peer.id == edge) {
             return Err(Error::Refused(format!("the fleet has no edge {edge}")));
         }
-        let drained = self.runtime.block_on(ask_edge(&self.fleet, edge, &Request::Drain));
-        drained.map_err(|cause| Error::EdgeUnreachable(edge, cause.to_string()))
+        let drain = async {
+            let Done {} = ask_edge(&self.fleet, edge, &Request::Drain {}).await?;
+            let serves = |report: Report| report.edge.health != Health::Draining;
+            while ask_edge(&self.fleet, edge, &Request::Report {}).await.is_ok_and(serves) {
+                sleep(RETRY / 10).await;
+            }
+            Ok::<_, Failure>(())
+        };
+        match self.runtime.block_on(async { timeout(FLEET_WAIT, drain).await }) {
+            Ok(drained) => drained.map_err(|cause| Error::EdgeUnreachable(edge, cause.to_string())),
+            Err(_) => Err(Error::Refused(format!("edge {edge} has not begun to drain"))),
+        }
     }
 
-    /// Adds an edge to the running fleet, or gives one new addresses.
+    /// Adds an edge to the running fleet.
     pub fn add_edge(&self, peer: Peer) -> Result<(), Error> {
-        self.ask(Request::AddEdge(peer))
+        self.change(Request::AddEdge { peer })
     }
 
     /// Takes an edge out of the running fleet.
+    ///
+    /// It does not count the copies of titles: call it within [`Self::if_spare`].
     pub fn remove_edge(&self, edge: EdgeId) -> Result<(), Error> {
-        self.ask(Request::RemoveEdge(edge))
+        self.change(Request::RemoveEdge { edge })
+    }
+
+    fn change(&self, request: Request) -> Result<(), Error> {
+        self.ask(request).map(|Done {}| ())
     }
 
     fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {

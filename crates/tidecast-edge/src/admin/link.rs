@@ -14,7 +14,7 @@ use tidecast_wire::ids::EdgeId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Error;
-use super::protocol::{Answer, Failure, Request};
+use super::protocol::{Answer, Done, Failure, Request};
 
 /// How long an edge has to shake hands, or to answer a question about itself.
 pub(super) const EDGE_WAIT: Duration = Duration::from_secs(3);
@@ -24,13 +24,15 @@ pub(super) const FLEET_WAIT: Duration = Duration::from_secs(30);
 const OUTAGE_WAIT: Duration = Duration::from_secs(90);
 /// The pause before an edge is asked again.
 pub(super) const RETRY: Duration = Duration::from_millis(200);
+/// The largest answer, which is a report on the most titles that a fleet can have.
+const MAX_ANSWER: usize = 32 << 20;
 
 /// A connection to one edge.
 pub(super) struct Link(AdminConnection);
 
 impl Link {
     pub async fn connect(fleet: &FleetDir, edge: EdgeId) -> Answer<Self> {
-        within(EDGE_WAIT, async { admin_connect(fleet, edge).await.map(Self).map_err(silent) })
+        within(EDGE_WAIT, async { admin_connect(fleet, edge).await.map(Self).map_err(failure) })
             .await
     }
 
@@ -47,7 +49,7 @@ impl Link {
 }
 
 pub(super) async fn answer<T: DeserializeOwned>(stream: &mut RecvStream) -> Answer<T> {
-    rpc::receive(stream).await.map_err(silent)?
+    rpc::receive_within(stream, MAX_ANSWER).await.map_err(failure)?
 }
 
 /// Asks one edge about itself.
@@ -68,13 +70,13 @@ pub(super) async fn ask_fleet<T: DeserializeOwned>(
         sleep(pause).await;
         let ready = async {
             let link = Link::connect(fleet, edge).await?;
-            link.ask::<()>(&Request::Ready, EDGE_WAIT).await.map(|()| link)
+            link.ask(&Request::Ready {}, EDGE_WAIT).await.map(|Done {}| link)
         };
         (edge, ready.await)
     };
     let mut probes: FuturesUnordered<_> =
         fleet.edges().iter().map(|edge| probe(edge.id, Duration::ZERO)).collect();
-    let (started, mut last_heard) = (Instant::now(), None);
+    let (started, mut last_heard, mut incompatible) = (Instant::now(), None, None);
     while let Some((edge, ready)) = probes.next().await {
         let was_ready = ready.is_ok();
         let outcome = match ready {
@@ -84,9 +86,15 @@ pub(super) async fn ask_fleet<T: DeserializeOwned>(
         match outcome {
             Ok(answer) => return Ok(answer),
             Err(Failure::Refused(cause)) => return Err(Error::Refused(cause)),
+            // During an upgrade, another edge may know the call.
+            Err(Failure::Incompatible(cause)) => {
+                incompatible = Some(Error::Incompatible(format!("edge {edge}: {cause}")));
+                continue;
+            }
             Err(Failure::Silent(cause)) if !was_ready => {
                 if last_heard.is_none() && started.elapsed() >= EDGE_WAIT {
-                    return Err(Error::Unreachable(format!("edge {edge}: {cause}")));
+                    let unreachable = Error::Unreachable(format!("edge {edge}: {cause}"));
+                    return Err(incompatible.unwrap_or(unreachable));
                 }
             }
             Err(cause) => last_heard = Some(format!("edge {edge}: {cause}")),
@@ -96,7 +104,8 @@ pub(super) async fn ask_fleet<T: DeserializeOwned>(
         }
         probes.push(probe(edge, RETRY));
     }
-    Err(Error::NoQuorum { waited: started.elapsed(), cause: last_heard.unwrap_or_default() })
+    let cause = last_heard.unwrap_or_default();
+    Err(incompatible.unwrap_or(Error::NoQuorum { waited: started.elapsed(), cause }))
 }
 
 /// Asks every edge at once, dead ones again and again, and takes the first answer.
@@ -115,6 +124,10 @@ pub(super) async fn ask_all<T: DeserializeOwned>(
         match outcome {
             Ok(answer) => return Ok(answer),
             Err(Failure::Refused(cause)) => return Err(Error::Refused(cause)),
+            Err(Failure::Incompatible(cause)) if asked.is_empty() => {
+                return Err(Error::Incompatible(format!("edge {edge}: {cause}")));
+            }
+            Err(Failure::Incompatible(_)) => continue,
             Err(failure) => cause = format!("edge {edge}: {failure}"),
         }
         asked.push(ask(edge, RETRY));
@@ -122,9 +135,18 @@ pub(super) async fn ask_all<T: DeserializeOwned>(
     Err(Error::NoQuorum { waited: OUTAGE_WAIT, cause })
 }
 
-async fn within<T>(wait: Duration, work: impl Future<Output = Answer<T>>) -> Answer<T> {
+pub(super) async fn within<T>(wait: Duration, work: impl Future<Output = Answer<T>>) -> Answer<T> {
     let late = |_| silent(format_args!("no answer within {} s", wait.as_secs()));
     timeout(wait, work).await.map_err(late)?
+}
+
+fn failure(error: tidecast_fleet::Error) -> Failure {
+    match error {
+        tidecast_fleet::Error::Version(_) | tidecast_fleet::Error::Malformed(_) => {
+            Failure::Incompatible(error.to_string())
+        }
+        _ => silent(error),
+    }
 }
 
 fn silent(cause: impl ToString) -> Failure {

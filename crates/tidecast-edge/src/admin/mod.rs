@@ -1,7 +1,9 @@
 //! The operator's commands: the edge's side in [`serve`], and the operator's in [`Client`].
 
 mod client;
+mod disk_faults;
 mod link;
+mod maintenance;
 mod protocol;
 mod publish;
 mod report;
@@ -12,12 +14,14 @@ mod status;
 use std::time::Duration;
 
 pub use client::Client;
+pub use disk_faults::watch_disk;
+pub use maintenance::Step;
 pub use protocol::PublishOptions;
 pub use publish::{Progress, Published, Stage};
 pub use report::{EdgeReport, Health, TitleStatus};
 pub use server::serve;
 pub use status::{EdgeStatus, Status};
-use tidecast_wire::ids::{EdgeId, Name, ObjectId};
+use tidecast_wire::ids::{EdgeId, Name};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
@@ -47,13 +51,24 @@ pub enum Error {
     /// The fleet turned the command down.
     #[error("{0}")]
     Refused(String),
+    /// The edges run a version that does not understand the command, or the other way round.
+    #[error("this is Tidecast {VERSION}, and no edge that answers can work with it: {0}")]
+    Incompatible(String),
+    /// Taking the edge out could lose the fleet's majority, or a title. Nothing was done.
+    #[error("the fleet can't spare edge {edge} now: {cause}")]
+    EdgeNeeded {
+        /// The edge.
+        edge: EdgeId,
+        /// What depends on it.
+        cause: String,
+    },
     /// The name is published already, with other bytes.
     #[error("{name} is already the object {object}, and a name never changes its bytes")]
     NameTaken {
         /// The name.
         name: Name,
         /// What it stands for.
-        object: ObjectId,
+        object: String,
     },
     /// The file is unreadable, empty or too large, or changed while it was read.
     #[error(transparent)]

@@ -1,36 +1,48 @@
-//! What admin commands and edges say to each other: one request and its answer on each stream.
+//! What admin commands and edges say to each other: one call and its answer on each stream.
+//!
+//! Calls and fields go by name, and either side skips a field that it doesn't know. So that this
+//! stays possible, every call and answer is a struct, and a new field must have a default.
+//! `docs/admin-calls.md` has the layouts.
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidecast_trust::Peer;
 use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name};
 use tidecast_wire::layout::Layout;
 
-/// Every request is safe to repeat. Each comment names the `T` of its [`Answer`].
+use super::{EdgeReport, TitleStatus};
+
+/// Every call is safe to repeat. Each comment names the `T` of its [`Answer`].
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
-    /// `()`, if the edge is in touch with a leader.
-    Ready,
-    /// `(EdgeReport, Vec<TitleStatus>)`.
-    Report,
-    /// [`FleetView`].
-    FleetView { name: Name, length: u64, channels: Option<u32> },
-    /// `Holding`, again at each change. The edge fills the object, and keeps it until the stream
-    /// ends or the log lists the name.
+    /// [`Done`], if the edge is in touch with a leader.
+    Ready {},
+    /// [`Report`].
+    Report {},
+    /// [`Prepared`].
+    Prepare { name: Name, length: u64, channels: Option<u32> },
+    /// `CopyState`, again at each change. The edge fills or checks the object, and keeps it until
+    /// the stream ends or the log lists the name.
     Hold { name: Name, layout: Layout },
-    /// `()`, once the blocks that follow the request are written.
-    Upload { layout: Layout, first: BlockIndex },
-    /// `TitleStatus`.
+    /// [`Done`], once these runs of blocks, which follow the call, are written.
+    Upload { layout: Layout, runs: Vec<Range<BlockIndex>> },
+    /// [`TitleStatus`].
     Publish { name: Name, layout: Layout, options: PublishOptions },
-    /// `()`.
-    Withdraw(Name),
-    /// `u64`: the first epoch that locks them out.
-    Revoke(Vec<ConsoleId>),
-    /// `()`.
-    Drain,
-    /// `()`.
-    AddEdge(Peer),
-    /// `()`.
-    RemoveEdge(EdgeId),
+    /// [`TitleStatus`].
+    Reschedule { name: Name, release_at: u64 },
+    /// [`Done`].
+    Withdraw { name: Name },
+    /// [`Revoked`].
+    Revoke { consoles: Vec<ConsoleId> },
+    /// [`Locked`]. The edge gives its maintenance lock to nobody else until the stream ends.
+    Lock {},
+    /// [`Done`].
+    Drain {},
+    /// [`Done`].
+    AddEdge { peer: Peer },
+    /// [`Done`].
+    RemoveEdge { edge: EdgeId },
 }
 
 pub(super) type Answer<T> = Result<T, Failure>;
@@ -43,21 +55,43 @@ pub(super) enum Failure {
     /// Another edge, or this one later, may do better.
     #[error("{0}")]
     NotNow(String),
+    /// The two builds don't understand each other. Another edge may.
+    #[error("{0}")]
+    Incompatible(String),
     /// Asking again won't help.
     #[error("{0}")]
     Refused(String),
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Done {}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Report {
+    pub edge: EdgeReport,
+    pub titles: Vec<TitleStatus>,
+}
+
 /// What a publish needs to know before it reads the file.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct FleetView {
+pub(super) struct Prepared {
     pub block_log2: u8,
     /// The edges, a majority of which must store the object.
     pub edges: Vec<EdgeId>,
-    /// What the name stands for already.
-    pub published: Option<Layout>,
-    /// Whether it is published and not withdrawn.
-    pub live: bool,
+    /// The title, if the name has been published before.
+    pub existing: Option<TitleStatus>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Revoked {
+    /// The first key epoch that locks the consoles out.
+    pub epoch: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Locked {
+    /// The edges, a majority of which must give their locks.
+    pub voters: Vec<EdgeId>,
 }
 
 /// The operator's choices for a title.
@@ -65,6 +99,7 @@ pub(super) struct FleetView {
 pub struct PublishOptions {
     /// The most channels that it may have.
     pub channels: Option<u32>,
-    /// Seconds since 1970 before which consoles are told to come back.
+    /// Seconds since 1970 before which consoles are told to come back. Without it, a title that is
+    /// already published keeps the time that it has.
     pub release_at: Option<u64>,
 }

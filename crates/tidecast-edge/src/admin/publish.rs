@@ -17,7 +17,7 @@ use tidecast_wire::layout::Layout;
 use tokio::time::timeout;
 
 use super::link::ask_fleet;
-use super::protocol::{FleetView, PublishOptions, Request};
+use super::protocol::{Prepared, PublishOptions, Request};
 use super::spread::Spread;
 use super::{Error, TitleStatus};
 
@@ -48,8 +48,10 @@ pub enum Stage {
 pub struct Published {
     /// The title as the log has it, and the edges that had synced it by then.
     pub title: TitleStatus,
-    /// Whether the title was up already. If so, its options stay as they were.
+    /// Whether the title was up already.
     pub repeated: bool,
+    /// Whether it was, and had another release time.
+    pub rescheduled: bool,
 }
 
 pub(super) async fn file(
@@ -61,7 +63,7 @@ pub(super) async fn file(
 ) -> Result<Published, Error> {
     let length = SourceFile::length(path)?;
     let publish = Publish::prepare(fleet, name, length, options).await?;
-    let source = hash(path, length, publish.fleet_view.block_log2, progress).await?;
+    let source = hash(path, length, publish.prepared.block_log2, progress).await?;
     publish.finish(source.layout(), Some(&source), progress).await
 }
 
@@ -101,7 +103,7 @@ struct Publish<'a> {
     fleet: &'a FleetDir,
     name: Name,
     options: PublishOptions,
-    fleet_view: FleetView,
+    prepared: Prepared,
 }
 
 impl<'a> Publish<'a> {
@@ -111,18 +113,17 @@ impl<'a> Publish<'a> {
         length: u64,
         options: PublishOptions,
     ) -> Result<Self, Error> {
-        let request = Request::FleetView { name: name.clone(), length, channels: options.channels };
-        let publish = Self { fleet, name, options, fleet_view: ask_fleet(fleet, &request).await? };
-        publish.check_name(|published| published.length() == length)?;
+        let request = Request::Prepare { name: name.clone(), length, channels: options.channels };
+        let publish = Self { fleet, name, options, prepared: ask_fleet(fleet, &request).await? };
+        publish.check_name(|existing| existing.bytes == length)?;
+        publish.prepared.existing.iter().try_for_each(|title| check_channels(title, options))?;
         Ok(publish)
     }
 
     /// Saves moving a file that the log would turn down.
-    fn check_name(&self, same: impl Fn(&Layout) -> bool) -> Result<(), Error> {
-        match self.fleet_view.published.filter(|published| !same(published)) {
-            Some(other) => {
-                Err(Error::NameTaken { name: self.name.clone(), object: other.object() })
-            }
+    fn check_name(&self, same: impl Fn(&TitleStatus) -> bool) -> Result<(), Error> {
+        match self.prepared.existing.clone().filter(|existing| !same(existing)) {
+            Some(TitleStatus { name, object, .. }) => Err(Error::NameTaken { name, object }),
             None => Ok(()),
         }
     }
@@ -133,13 +134,42 @@ impl<'a> Publish<'a> {
         source: Option<&SourceFile>,
         progress: &mut dyn FnMut(Progress),
     ) -> Result<Published, Error> {
-        self.check_name(|published| *published == layout)?;
+        self.check_name(|existing| existing.object == layout.object().to_string())?;
         // The edges keep the object while `spread` lives, which is until the log has answered.
-        let spread = Spread::start(self.fleet, &self.name, layout, &self.fleet_view.edges);
+        let spread = Spread::start(self.fleet, &self.name, layout, &self.prepared.edges);
         let held_by = spread.to_majority(source, progress).await?;
         source.map_or(Ok(()), SourceFile::check_unchanged)?;
         let request = Request::Publish { name: self.name, layout, options: self.options };
-        let title = TitleStatus { held_by, ..ask_fleet(self.fleet, &request).await? };
-        Ok(Published { title, repeated: self.fleet_view.live })
+        let title = as_asked(ask_fleet(self.fleet, &request).await?, self.options)?;
+        let before = self.prepared.existing.filter(|existing| !existing.withdrawn);
+        Ok(Published {
+            repeated: before.is_some(),
+            rescheduled: before.is_some_and(|before| before.release_at != title.release_at),
+            title: TitleStatus { held_by, ..title },
+        })
+    }
+}
+
+/// The title, if the log has it the way that it was asked to. Another operator may have come between.
+pub(super) fn as_asked(title: TitleStatus, options: PublishOptions) -> Result<TitleStatus, Error> {
+    check_channels(&title, options)?;
+    let problem = match options.release_at {
+        _ if title.withdrawn => "is withdrawn: publish it again, with its release time",
+        Some(time) if title.release_at != Some(time) => {
+            "has just been given another release time by someone else"
+        }
+        _ => return Ok(title),
+    };
+    Err(Error::Refused(format!("{:?} {problem}", title.name.as_str())))
+}
+
+fn check_channels(title: &TitleStatus, options: PublishOptions) -> Result<(), Error> {
+    match options.channels.filter(|&most| title.channels > most as usize) {
+        Some(most) => Err(Error::Refused(format!(
+            "{:?} has {} channels, and a title keeps its channels: for {most}, use a new name",
+            title.name.as_str(),
+            title.channels
+        ))),
+        None => Ok(()),
     }
 }

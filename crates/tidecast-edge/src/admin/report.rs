@@ -19,6 +19,8 @@ pub struct EdgeReport {
     pub health: Health,
     /// What keeps it from doing all of its work: each fault's name, and its cause in words.
     pub faults: BTreeMap<String, String>,
+    /// How many published titles it has no whole copy of.
+    pub titles_lacking: u64,
     /// The version of Tidecast that it runs.
     pub version: String,
     /// Its view of the replicated log.
@@ -33,11 +35,13 @@ pub struct EdgeReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
-    /// It does.
+    /// It does, and it has every title.
     Serving,
-    /// It does, but it has a fault, and leaves to other edges what it can't do.
+    /// It has every title, but it has a fault, and leaves to other edges what it can't do.
     Degraded,
-    /// It has not caught up with the fleet since it started.
+    /// It serves the titles that it has, and is still fetching others.
+    Filling,
+    /// It has not caught up with the fleet since it started, or has no vote yet.
     CatchingUp,
     /// It has been out of touch with a majority for longer than its keys last.
     NoQuorum,
@@ -65,26 +69,49 @@ pub struct TitleStatus {
     pub withdrawn: bool,
     /// The edges known to have a whole, synced copy.
     pub held_by: Vec<EdgeId>,
+    /// Those of them whose copy has a bad block.
+    pub damaged_on: Vec<EdgeId>,
+    /// Whether a block of it is on no edge, so that it must be published again.
+    pub lost: bool,
 }
 
 impl EdgeReport {
     pub(crate) fn gather(fleet: &Fleet, store: &Store, stats: &Stats, draining: bool) -> Self {
-        let (status, faults) = (fleet.status(), stats.faults.causes());
+        // In this order, since the catalogue is empty until the edge has caught up.
+        let (status, catalogue) = (fleet.status(), fleet.catalogue().borrow().clone());
+        let live = catalogue.titles.values().filter(|title| !title.withdrawn);
+        let titles_lacking =
+            live.filter(|title| store.object(&title.layout.stored()).is_none()).count();
+        let faults = stats.faults.causes();
         let health = match () {
             () if draining => Health::Draining,
             () if !status.caught_up => Health::CatchingUp,
             () if status.epoch.is_none() => Health::NoQuorum,
+            () if !status.votes => Health::CatchingUp,
+            () if titles_lacking > 0 => Health::Filling,
             () if !faults.is_empty() => Health::Degraded,
             () => Health::Serving,
         };
-        let (store, stats) = (store.status(), stats.snapshot());
-        Self { health, faults, version: VERSION.into(), fleet: status, store, stats }
+        Self {
+            health,
+            faults,
+            titles_lacking: titles_lacking as u64,
+            version: VERSION.into(),
+            fleet: status,
+            store: store.status(),
+            stats: stats.snapshot(),
+        }
     }
 
     /// Its health and every reason for it, in one line.
     pub fn condition(&self) -> String {
+        let lacking = match self.titles_lacking {
+            0 => None,
+            1 => Some("it lacks 1 title".into()),
+            titles => Some(format!("it lacks {titles} titles")),
+        };
         let waiting = self.fleet.waiting_for.iter().map(|what| format!("waiting for {what}"));
-        let reasons: Vec<_> = self.faults.values().cloned().chain(waiting).collect();
+        let reasons: Vec<_> = self.faults.values().cloned().chain(lacking).chain(waiting).collect();
         match reasons.is_empty() {
             true => self.health.to_string(),
             false => format!("{}: {}", self.health, reasons.join("; ")),
@@ -95,6 +122,11 @@ impl EdgeReport {
 impl Health {
     /// Whether the edge takes consoles.
     pub fn takes_consoles(self) -> bool {
+        self.is_ready() || self == Self::Filling
+    }
+
+    /// Whether the edge votes and has every title, so that work on the next edge can begin.
+    pub fn is_ready(self) -> bool {
         matches!(self, Self::Serving | Self::Degraded)
     }
 }
@@ -103,9 +135,15 @@ impl TitleStatus {
     /// Every title in this edge's catalogue, held by this edge or by none.
     pub(crate) fn gather(fleet: &Fleet, store: &Store) -> Vec<Self> {
         let (edge, catalogue) = (fleet.status().edge, fleet.catalogue().borrow().clone());
-        let titles = catalogue.titles.iter().map(|(name, title)| Self {
-            held_by: store.object(&title.layout).map(|_| edge).into_iter().collect(),
-            ..Self::new(name.clone(), title)
+        let lost = store.lost_objects().borrow().clone();
+        let titles = catalogue.titles.iter().map(|(name, title)| {
+            let copy = store.object(&title.layout.stored());
+            Self {
+                held_by: copy.iter().map(|_| edge).collect(),
+                damaged_on: copy.iter().filter(|copy| !copy.is_sound()).map(|_| edge).collect(),
+                lost: !title.withdrawn && lost.contains(&title.layout.stored()),
+                ..Self::new(name.clone(), title)
+            }
         });
         titles.collect()
     }
@@ -119,7 +157,14 @@ impl TitleStatus {
             release_at: title.release_at,
             withdrawn: title.withdrawn,
             held_by: Vec::new(),
+            damaged_on: Vec::new(),
+            lost: false,
         }
+    }
+
+    /// The edges with a whole copy in which no bad block is known.
+    pub(super) fn sound_on(&self) -> impl Iterator<Item = &EdgeId> {
+        self.held_by.iter().filter(|edge| !self.damaged_on.contains(edge))
     }
 }
 
@@ -128,10 +173,11 @@ impl fmt::Display for Health {
         f.pad(match self {
             Self::Serving => "serving",
             Self::Degraded => "degraded",
-            Self::Unknown => "unknown",
+            Self::Filling => "filling",
             Self::CatchingUp => "catching up",
             Self::NoQuorum => "no quorum",
             Self::Draining => "draining",
+            Self::Unknown => "unknown",
         })
     }
 }

@@ -1,12 +1,14 @@
-//! Gets an object on to a majority of edges.
+//! Gets a sound copy of an object on to a majority of edges.
 //!
 //! Every edge is asked to hold it. The file goes to one of them, and the rest fill from that one and
 //! from each other as it arrives, so the operator's line carries one copy whatever the fleet's size.
+//! Edges that have the object already check it, and only blocks that none of them has are sent.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use tidecast_store::{Holding, SourceFile};
+use tidecast_store::{CopyState, SourceFile};
 use tidecast_trust::FleetDir;
 use tidecast_wire::ids::{BlockIndex, EdgeId, Name};
 use tidecast_wire::layout::Layout;
@@ -15,11 +17,13 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, answer};
-use super::protocol::{Answer, Failure, Request};
+use super::protocol::{Answer, Done, Failure, Request};
 use super::{Error, Progress, Stage, majority};
 
 /// If the edges pass nothing on for this long, the file is sent to another of them.
 const PEERS_WAIT: Duration = Duration::from_secs(2);
+
+type Runs = Vec<Range<BlockIndex>>;
 
 /// An object that the edges are holding. Dropping this lets them free it, unless it is listed.
 pub(super) struct Spread<'a> {
@@ -75,11 +79,11 @@ impl<'a> Spread<'a> {
         let mut changes = self.copies.subscribe();
         loop {
             let target = changes.borrow_and_update().upload_target();
-            let Some((edge, first)) = target else {
+            let Some((edge, runs)) = target else {
                 let _ = timeout(RETRY, changes.changed()).await;
                 continue;
             };
-            if let Err(error) = self.upload(source, edge, first).await {
+            if let Err(error) = self.upload(source, edge, runs).await {
                 return error;
             }
             sleep(RETRY).await;
@@ -91,16 +95,18 @@ impl<'a> Spread<'a> {
         &self,
         source: &SourceFile,
         edge: EdgeId,
-        first: BlockIndex,
+        runs: Runs,
     ) -> Result<(), tidecast_store::Error> {
         let Ok(link) = Link::connect(self.fleet, edge).await else { return Ok(()) };
-        let request = Request::Upload { layout: source.layout(), first };
+        let request = Request::Upload { layout: source.layout(), runs: runs.clone() };
         let Ok((mut send, mut receive)) = link.start(&request).await else { return Ok(()) };
-        match source.send(first, &mut send).await {
-            Ok(()) => drop(timeout(EDGE_WAIT, answer::<()>(&mut receive)).await),
-            Err(tidecast_store::Error::BrokenOff(_)) => {}
-            Err(error) => return Err(error),
+        for run in runs {
+            match source.send(run, &mut send).await {
+                Err(tidecast_store::Error::BrokenOff(_)) => return Ok(()),
+                sent => sent?,
+            }
         }
+        let _ = timeout(EDGE_WAIT, answer::<Done>(&mut receive)).await;
         Ok(())
     }
 }
@@ -115,14 +121,16 @@ async fn keep_holding(fleet: FleetDir, edge: EdgeId, name: Name, copies: watch::
             let (_keep_open, mut receive) = link.start(&request).await?;
             loop {
                 match answer(&mut receive).await? {
-                    Holding::Failed(cause) => return Ok(cause),
-                    holding => note(Ok(holding)),
+                    CopyState::Failed { cause } => return Ok(cause),
+                    state => note(Ok(state)),
                 }
             }
         }
         .await;
         match followed {
-            Ok(cause) | Err(Failure::Refused(cause)) => return note(Ok(Holding::Failed(cause))),
+            Ok(cause) | Err(Failure::Refused(cause) | Failure::Incompatible(cause)) => {
+                return note(Ok(CopyState::Failed { cause }));
+            }
             Err(failure) => note(Err(failure.to_string())),
         }
         sleep(RETRY).await;
@@ -133,13 +141,13 @@ async fn keep_holding(fleet: FleetDir, edge: EdgeId, name: Name, copies: watch::
 #[derive(Clone)]
 struct Copies {
     layout: Layout,
-    edges: BTreeMap<EdgeId, Result<Holding, String>>,
-    /// When any of them last gained a block.
+    edges: BTreeMap<EdgeId, Result<CopyState, String>>,
+    /// When any of them last gained or checked a block.
     grew: Instant,
 }
 
 impl Copies {
-    fn note(&mut self, edge: EdgeId, copy: Result<Holding, String>) {
+    fn note(&mut self, edge: EdgeId, copy: Result<CopyState, String>) {
         if let (Some(Ok(before)), Ok(now)) = (self.edges.get(&edge), &copy)
             && before != now
         {
@@ -152,30 +160,46 @@ impl Copies {
         majority(self.edges.len())
     }
 
-    /// The edges that have made room, and how many blocks each has.
-    fn able(&self) -> impl Iterator<Item = (EdgeId, BlockIndex)> {
-        self.edges.iter().filter_map(|(&edge, copy)| match copy {
-            Ok(Holding::Failed(_)) | Err(_) => None,
-            Ok(holding) => Some((edge, holding.blocks(&self.layout))),
+    /// The edges that have made room, and how many blocks from the start each is known to have.
+    fn able(&self) -> impl Iterator<Item = (EdgeId, &CopyState, BlockIndex)> {
+        self.edges.iter().filter_map(|(&edge, copy)| {
+            let state = copy.as_ref().ok()?;
+            let blocks = match state {
+                CopyState::Filling { blocks } | CopyState::Checking { blocks } => *blocks,
+                CopyState::Damaged { runs } => runs.first()?.start,
+                CopyState::Sound => self.layout.blocks(),
+                CopyState::Failed { .. } => return None,
+            };
+            Some((edge, state, blocks))
         })
     }
 
-    fn those(&self, test: fn(&Holding) -> bool) -> Vec<EdgeId> {
+    fn those(&self, test: fn(&CopyState) -> bool) -> Vec<EdgeId> {
         let edges = self.edges.iter().filter(|(_, copy)| copy.as_ref().is_ok_and(test));
         edges.map(|(&edge, _)| edge).collect()
     }
 
-    /// The edge that lacks least, unless too few have room or the edges can supply each other.
-    fn upload_target(&self) -> Option<(EdgeId, BlockIndex)> {
+    /// The edge that lacks least and what it lacks, unless too few edges have room or they can
+    /// supply each other.
+    fn upload_target(&self) -> Option<(EdgeId, Runs)> {
         let all = self.layout.blocks();
-        let supplied = self.able().any(|(_, held)| held == all) && self.grew.elapsed() < PEERS_WAIT;
-        let lacking = self.able().filter(|&(_, held)| held < all).max_by_key(|&(_, held)| held);
-        lacking.filter(|_| !supplied && self.able().count() >= self.needed())
+        let lacks = |state: &CopyState| match state {
+            CopyState::Filling { blocks } if *blocks < all => {
+                Some(Runs::from_iter(Some(*blocks..all)))
+            }
+            CopyState::Damaged { runs } => Some(runs.clone()),
+            _ => None,
+        };
+        let supplied = self.able().any(|(_, state, _)| lacks(state).is_none())
+            && self.grew.elapsed() < PEERS_WAIT;
+        let lacking = self.able().filter_map(|(edge, state, _)| Some((edge, lacks(state)?)));
+        let least = lacking.min_by_key(|(_, runs)| runs.iter().map(Range::len).sum::<usize>());
+        least.filter(|_| !supplied && self.able().count() >= self.needed())
     }
 
     /// As far as a majority have got.
     fn progress(&self) -> Progress {
-        let mut held: Vec<_> = self.able().map(|(_, held)| held).collect();
+        let mut held: Vec<_> = self.able().map(|(.., held)| held).collect();
         held.sort_unstable_by(|a, b| b.cmp(a));
         let blocks = held.get(self.needed() - 1).copied().unwrap_or(0);
         let total_bytes = self.layout.length();
@@ -184,22 +208,24 @@ impl Copies {
     }
 
     fn outcome(&self) -> Option<Result<Vec<EdgeId>, Error>> {
-        let (whole, needed) = (self.those(|holding| *holding == Holding::Whole), self.needed());
+        let (whole, needed) = (self.those(|state| *state == CopyState::Sound), self.needed());
         if whole.len() >= needed {
             return Some(Ok(whole));
         }
-        let failed = self.those(|holding| matches!(holding, Holding::Failed(_))).len();
+        let failed = self.those(|state| matches!(state, CopyState::Failed { .. })).len();
         let hopeless = self.edges.len() - failed < needed || self.grew.elapsed() >= FLEET_WAIT;
         hopeless.then(|| Err(Error::NotStored { needed, edges: self.describe() }))
     }
 
     fn describe(&self) -> String {
         let edges = self.edges.iter().map(|(edge, copy)| match copy {
-            Ok(Holding::Whole) => format!("edge {edge} has it"),
-            Ok(Holding::Partial(held)) => {
+            Ok(CopyState::Checking { .. }) => format!("edge {edge} is checking its copy"),
+            Ok(CopyState::Damaged { .. }) => format!("edge {edge} can't mend its copy"),
+            Ok(CopyState::Sound) => format!("edge {edge} has it"),
+            Ok(CopyState::Filling { blocks: held }) => {
                 format!("edge {edge} has {held} of {} blocks", self.layout.blocks())
             }
-            Ok(Holding::Failed(cause)) | Err(cause) => format!("edge {edge}: {cause}"),
+            Ok(CopyState::Failed { cause }) | Err(cause) => format!("edge {edge}: {cause}"),
         });
         edges.collect::<Vec<_>>().join("; ")
     }

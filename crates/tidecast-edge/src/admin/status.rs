@@ -7,13 +7,14 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
+use tidecast_sender::faults::Fault;
 use tidecast_trust::FleetDir;
 use tidecast_wire::ids::{EdgeId, Name};
 use tokio::time::{Instant, timeout_at};
 
 use super::link::{EDGE_WAIT, ask_edge};
-use super::protocol::{Answer, Request};
-use super::{EdgeReport, TitleStatus, majority};
+use super::protocol::{Answer, Report, Request};
+use super::{EdgeReport, Health, TitleStatus, majority};
 use crate::StatsSnapshot;
 
 /// How much longer than the first edge to answer the others may take.
@@ -24,6 +25,12 @@ const STRAGGLER_WAIT: Duration = Duration::from_millis(400);
 pub struct Status {
     /// Whether a majority of the edges are serving consoles.
     pub can_serve: bool,
+    /// Whether it can serve, and waits for nothing.
+    pub ready: bool,
+    /// The edges that are catching up or filling, and the titles with too few copies, in words.
+    pub waiting_for: Vec<String>,
+    /// The edges that vote.
+    pub voters: Vec<EdgeId>,
     /// The edge that coordinates the fleet, if it answered.
     pub leader: Option<EdgeId>,
     /// The sequence number of the keys in use.
@@ -59,12 +66,50 @@ pub struct EdgeStatus {
     pub error: Option<String>,
 }
 
-type Reply = Answer<(EdgeReport, Vec<TitleStatus>)>;
+impl Status {
+    /// Whether an edge takes consoles, and its vote counts.
+    pub(super) fn is_dependable(&self, edge: EdgeId) -> bool {
+        self.report(edge).is_some_and(|report| {
+            report.health.takes_consoles() && !report.faults.contains_key(Fault::LogFailing.name())
+        })
+    }
+
+    pub(super) fn describe(&self, edge: EdgeId) -> String {
+        match self.report(edge) {
+            Some(report) => format!("edge {edge} is in the state {:?}", report.condition()),
+            None => format!("edge {edge} does not answer"),
+        }
+    }
+
+    fn report(&self, edge: EdgeId) -> Option<&EdgeReport> {
+        self.edges.iter().find(|status| status.id == edge)?.report.as_ref()
+    }
+
+    /// An edge that is down is not waited for, as long as a majority has every title.
+    fn shortcomings(&self) -> Vec<String> {
+        let edges = self.edges.iter().filter_map(|edge| match edge.report.as_ref()?.health {
+            Health::CatchingUp => Some(format!("edge {} to catch up", edge.id)),
+            Health::Filling => Some(format!("edge {} to fetch its titles", edge.id)),
+            _ => None,
+        });
+        let needed = majority(self.voters.len());
+        let titles = self.titles.iter().filter(|title| !title.withdrawn).filter_map(|title| {
+            let copies = title.sound_on().filter(|edge| self.voters.contains(edge)).count();
+            let name = title.name.as_str();
+            match title.lost {
+                true => Some(format!("{name:?} to be published again, as no edge has a good copy")),
+                false if copies >= needed => None,
+                false => Some(format!("{needed} good copies of {name:?}, which has {copies}")),
+            }
+        });
+        edges.chain(titles).collect()
+    }
+}
 
 pub(super) async fn gather(fleet: &FleetDir) -> Status {
-    let ask = |edge| async move { (edge, ask_edge(fleet, edge, &Request::Report).await) };
+    let ask = |edge| async move { (edge, ask_edge(fleet, edge, &Request::Report {}).await) };
     let mut asked: FuturesUnordered<_> = fleet.edges().iter().map(|edge| ask(edge.id)).collect();
-    let mut replies = BTreeMap::<EdgeId, Reply>::new();
+    let mut replies = BTreeMap::<EdgeId, Answer<Report>>::new();
     let mut deadline = Instant::now() + EDGE_WAIT;
     while let Ok(Some((edge, reply))) = timeout_at(deadline, asked.next()).await {
         if reply.is_ok() {
@@ -73,30 +118,40 @@ pub(super) async fn gather(fleet: &FleetDir) -> Status {
         replies.insert(edge, reply);
     }
 
-    let mut titles = BTreeMap::new();
+    let titles = merge_titles(replies.values().flatten().collect());
     let edges = fleet.admin_addresses().into_iter().map(|(id, address)| {
         let (report, error) = match replies.remove(&id) {
-            Some(Ok((report, its_titles))) => {
-                its_titles.into_iter().for_each(|title| merge(&mut titles, title));
-                (Some(report), None)
-            }
+            Some(Ok(report)) => (Some(report.edge), None),
             Some(Err(failure)) => (None, Some(failure.to_string())),
             None => (None, Some("no answer".into())),
         };
         EdgeStatus { id, address, report, error }
     });
-    summarise(edges.collect(), titles.into_values().collect())
+    summarise(edges.collect(), titles)
 }
 
-/// Titles only ever appear and get withdrawn, so the union of the edges' views is the newest.
-fn merge(titles: &mut BTreeMap<Name, TitleStatus>, title: TitleStatus) {
-    titles
-        .entry(title.name.clone())
-        .and_modify(|known| {
-            known.withdrawn |= title.withdrawn;
-            known.held_by.extend(&title.held_by);
-        })
-        .or_insert(title);
+/// The titles as the edge with the most of the log has them, with every edge's copies.
+fn merge_titles(mut reports: Vec<&Report>) -> Vec<TitleStatus> {
+    reports.sort_by_key(|report| std::cmp::Reverse(report.edge.fleet.applied));
+    let mut titles = BTreeMap::<Name, TitleStatus>::new();
+    for title in reports.into_iter().flat_map(|report| &report.titles) {
+        match titles.get_mut(&title.name) {
+            Some(known) if known.object == title.object => {
+                known.held_by.extend(&title.held_by);
+                known.damaged_on.extend(&title.damaged_on);
+                known.lost |= title.lost;
+            }
+            Some(_) => {}
+            None => drop(titles.insert(title.name.clone(), title.clone())),
+        }
+    }
+    for title in titles.values_mut() {
+        title.held_by.sort();
+        title.damaged_on.sort();
+        // An edge that could not reach the last good copy is wrong.
+        title.lost = title.lost && title.sound_on().count() == 0;
+    }
+    titles.into_values().collect()
 }
 
 fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
@@ -105,12 +160,17 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
     let views = || reports().map(|report| &report.fleet);
     // A leader that has been cut off goes on saying that it leads, but in an older term.
     let newest = views().max_by_key(|view| (view.term, view.leader == Some(view.edge)));
-    let voters = views().max_by_key(|view| view.applied).map_or(0, |view| view.voters.len());
-    let serving = reports().filter(|report| report.health.takes_consoles()).count();
+    let voters = views().max_by_key(|view| view.applied).map(|view| view.voters.clone());
+    let voters = voters.unwrap_or_default();
+    let serving = reports().filter(|r| r.health.takes_consoles() && voters.contains(&r.fleet.edge));
+    let can_serve = serving.count() >= majority(voters.len());
     let sent_bytes = sum(|stats| stats.multicast_bytes + stats.unicast_bytes);
     let delivered_bytes = sum(|stats| stats.delivered_bytes);
-    Status {
-        can_serve: serving >= majority(voters),
+    let status = Status {
+        can_serve,
+        ready: false,
+        waiting_for: Vec::new(),
+        voters,
         leader: newest.and_then(|view| view.leader.filter(|&leader| leader == view.edge)),
         key_epoch: views().filter_map(|view| view.epoch).max(),
         channels: sum(|stats| stats.channels_sending),
@@ -121,5 +181,7 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
         backbone_saved_bytes: delivered_bytes.saturating_sub(sent_bytes),
         edges,
         titles,
-    }
+    };
+    let waiting_for = status.shortcomings();
+    Status { ready: can_serve && waiting_for.is_empty(), waiting_for, ..status }
 }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tempfile::TempDir;
-use tidecast_edge::admin::{self, Client, PublishOptions, Published, Status};
+use tidecast_edge::admin::{self, Client, EdgeReport, PublishOptions, Published, Status};
 use tidecast_edge::{Stats, metrics};
 use tidecast_fleet::Fleet;
 use tidecast_net::Network;
@@ -89,6 +89,10 @@ impl TestFleet {
         status.unwrap()
     }
 
+    pub fn report(&self, edge: usize) -> Option<EdgeReport> {
+        self.client.status().edges.swap_remove(edge).report
+    }
+
     pub fn edge(&self, edge: usize) -> &Edge {
         self.edges[edge].as_ref().expect("the edge is up")
     }
@@ -151,6 +155,15 @@ impl TestFleet {
         fs::read(copy.join("data")).unwrap()
     }
 
+    /// Deletes a stopped edge's only copy, and puts a file where a new one would have to go.
+    pub fn block_copy(&self, edge: usize) -> PathBuf {
+        let copy = self.copies(edge).remove(0);
+        fs::remove_dir_all(&copy).unwrap();
+        let blocker = copy.with_extension("partial");
+        fs::write(&blocker, "").unwrap();
+        blocker
+    }
+
     pub fn flip_bit(&self, edge: usize, file: &str, offset: u64) {
         let path = self.copies(edge)[0].join(file);
         let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
@@ -168,6 +181,7 @@ impl Edge {
         let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
         let metrics = listener.local_addr().unwrap();
         runtime.spawn(store.clone().keep_filled(fleet.clone()));
+        runtime.spawn(admin::watch_disk(fleet.clone(), store.clone(), stats.clone()));
         runtime.spawn(metrics::serve(
             listener,
             fleet.clone(),

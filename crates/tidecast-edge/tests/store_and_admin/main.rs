@@ -2,6 +2,9 @@
 
 mod filling;
 mod harness;
+mod mending;
 mod publishing;
 mod repairing;
+mod taking_out;
+mod versions;
 mod watching;

@@ -173,3 +173,33 @@ fn an_object_is_freed_once_its_last_name_is_withdrawn() {
     let restored = fleet.publish("two", &bytes).unwrap();
     assert!(!restored.repeated && !restored.title.withdrawn);
 }
+
+#[test]
+fn publishing_again_does_what_it_is_asked_or_fails() {
+    let fleet = TestFleet::start(3);
+    let file = fleet.file(&random(20_000_000, 9));
+    let publish = |channels, release_at| {
+        fleet.client.publish(
+            &file,
+            name("patch"),
+            PublishOptions { channels, release_at },
+            &mut |_| {},
+        )
+    };
+    let listed = || fleet.client.list().unwrap().remove(0);
+    assert!(publish(None, Some(2_000_000_000)).unwrap().title.channels > 1);
+    assert!(publish(None, Some(2_100_000_000)).unwrap().rescheduled);
+    assert_eq!(listed().release_at, Some(2_100_000_000));
+
+    let error = publish(Some(1), Some(1)).unwrap_err();
+    assert!(error.to_string().contains("keeps its channels"), "{error}");
+    assert_eq!(listed().release_at, Some(2_100_000_000));
+
+    fleet.client.reschedule(name("patch"), 2_200_000_000).unwrap();
+    assert_eq!(listed().release_at, Some(2_200_000_000));
+    assert!(fleet.client.reschedule(name("other"), 1).is_err());
+    fleet.client.withdraw(name("patch")).unwrap();
+    assert!(
+        fleet.client.reschedule(name("patch"), 1).unwrap_err().to_string().contains("withdrawn")
+    );
+}

@@ -1,13 +1,15 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::ops::Range;
 use std::thread;
 
 use quinn::{RecvStream, SendStream};
 use tidecast_edge::admin::{Client, Error, Health};
 use tidecast_fleet::{Service, admin_connect, rpc};
 use tidecast_sender::faults::Fault;
+use tidecast_wire::layout::Layout;
 
-use crate::harness::{TestFleet, eventually, id, name, random};
+use crate::harness::{TestFleet, id, name, random};
 
 fn http_get(address: SocketAddr, path: &str) -> String {
     let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
@@ -78,7 +80,7 @@ fn metrics_keep_a_name_as_text_and_health_follows_a_drain() {
 
     assert!(matches!(fleet.client.drain(id(5)), Err(Error::Refused(_))));
     fleet.client.drain(id(0)).unwrap();
-    eventually("it is unhealthy", || http_get(edge.metrics, "/health").starts_with("HTTP/1.0 503"));
+    assert!(http_get(edge.metrics, "/health").starts_with("HTTP/1.0 503"));
     assert_eq!(fleet.client.status().edges[0].report.as_ref().unwrap().health, Health::Draining);
 }
 
@@ -110,7 +112,16 @@ fn each_service_answers_only_its_own_role() {
     let fleet = TestFleet::start(2);
     let layout = fleet.publish_to_all("patch", &random(1000, 20));
     // As they are on the wire: the first admin request, and a request for block 0.
-    let (ready, first_block) = (0u8, (layout, 0u32..1));
+    #[derive(Clone, Copy, serde::Serialize)]
+    enum Call {
+        Ready {},
+    }
+    #[derive(serde::Serialize)]
+    struct Fetch {
+        layout: Layout,
+        blocks: Range<u32>,
+    }
+    let (ready, first_block) = (Call::Ready {}, Fetch { layout, blocks: 0..1 });
     let edge = fleet.edge(0);
     edge.runtime.block_on(async {
         let admin = admin_connect(&fleet.folder, id(1)).await.unwrap();
@@ -118,6 +129,5 @@ fn each_service_answers_only_its_own_role() {
         assert!(!is_answered(admin.open(Service::Objects).await, &first_block).await);
         assert!(is_answered(edge.fleet.open(id(1), Service::Objects).await, &first_block).await);
         assert!(!is_answered(edge.fleet.open(id(1), Service::Admin).await, ready).await);
-        assert!(!is_answered(admin.open(Service::Admin).await, [0xffu8; 9]).await);
     });
 }

@@ -1,0 +1,38 @@
+//! Copies what the store and the log know of the disk into the edge's list of faults.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_fleet::Fleet;
+use tidecast_sender::faults::Fault;
+use tidecast_store::{DiskHealth, Store};
+use tokio::time::timeout;
+
+use crate::Stats;
+
+const REVIEW: Duration = Duration::from_millis(250);
+
+/// Raises and clears the faults of the edge's disk. It never returns.
+pub async fn watch_disk(fleet: Fleet, store: Store, stats: Arc<Stats>) {
+    let (faults, mut changes) = (&stats.faults, store.lost_objects());
+    loop {
+        let DiskHealth { full, not_storing, slow, failing } = store.disk_health();
+        faults.set(Fault::DiskFull, full);
+        faults.set(Fault::NotStoring, not_storing);
+        faults.set(Fault::DiskSlow, slow);
+        faults.set(Fault::DiskFailing, failing);
+        let log_fault = fleet.status().log_fault;
+        faults.set(
+            Fault::LogFailing,
+            log_fault.map(|cause| format!("it can't write its log: {cause}")),
+        );
+
+        let (objects, catalogue) =
+            (changes.borrow_and_update().clone(), fleet.catalogue().borrow().clone());
+        let titles = catalogue.titles.iter();
+        let lost = titles
+            .filter(|(_, title)| !title.withdrawn && objects.contains(&title.layout.stored()));
+        faults.set_lost_titles(lost.map(|(name, _)| name.clone()).collect());
+        let _ = timeout(REVIEW, changes.changed()).await;
+    }
+}

@@ -1,0 +1,129 @@
+//! Keeps an operator from taking out an edge that the fleet's majority or a title depends on.
+//!
+//! A command takes the maintenance locks of a majority of edges, checks the fleet, and keeps the
+//! locks until its step shows in `status`. Any two majorities share an edge, so two operators can't
+//! both be told that the fleet has an edge to spare.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use quinn::{RecvStream, SendStream};
+use tidecast_trust::FleetDir;
+use tidecast_wire::ids::EdgeId;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, answer, within};
+use super::protocol::{Answer, Failure, Locked, Request};
+use super::{Error, Status, majority, status};
+
+/// How long a step waits for the fleet to be fit for it, as when a copy is nearly whole.
+const SETTLE: Duration = Duration::from_secs(3);
+
+/// How an edge is to be taken out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// It stops, and may come back with an empty disk. The size of a majority stays the same.
+    Stop,
+    /// It leaves the fleet.
+    Remove,
+}
+
+/// The locks of a majority of edges.
+pub(super) struct Locks(Vec<(SendStream, RecvStream)>);
+
+impl Locks {
+    /// Takes the locks, unless the fleet can't do without the edge.
+    pub async fn for_step(fleet: &FleetDir, edge: EdgeId, step: Step) -> Result<Self, Error> {
+        let (locks, deadline) = (Self::take(fleet, edge).await?, Instant::now() + SETTLE);
+        while let Some(cause) = objection(&status::gather(fleet).await, edge, step) {
+            if Instant::now() >= deadline {
+                locks.release().await;
+                return Err(Error::EdgeNeeded { edge, cause });
+            }
+            sleep(RETRY).await;
+        }
+        Ok(locks)
+    }
+
+    /// Without this, a command that exits would keep the locks until its connections time out.
+    pub async fn release(self) {
+        let release = |(mut send, mut receive): (SendStream, RecvStream)| async move {
+            let _ = send.finish();
+            timeout(EDGE_WAIT, receive.read_to_end(0)).await
+        };
+        join_all(self.0.into_iter().map(release)).await;
+    }
+
+    async fn take(fleet: &FleetDir, edge: EdgeId) -> Result<Self, Error> {
+        let deadline = Instant::now() + FLEET_WAIT;
+        loop {
+            let mut asked: FuturesUnordered<_> =
+                fleet.edges().iter().map(|peer| lock(fleet, peer.id)).collect();
+            let (mut locks, mut given, mut rival) = (Self(Vec::new()), Vec::new(), None);
+            while let Some(outcome) = asked.next().await {
+                match outcome {
+                    Ok((giver, Locked { voters }, streams)) => {
+                        locks.0.push(streams);
+                        given.push(giver);
+                        let votes = voters.iter().filter(|voter| given.contains(voter)).count();
+                        if votes >= majority(voters.len()) {
+                            return Ok(locks);
+                        }
+                    }
+                    Err(Failure::NotNow(cause)) => rival = Some(cause),
+                    Err(_) => {}
+                }
+            }
+            locks.release().await;
+            if rival.is_none() || Instant::now() >= deadline {
+                let cause = rival.unwrap_or("fewer than a majority of the edges answer".into());
+                return Err(Error::EdgeNeeded { edge, cause });
+            }
+            // Rivals that split the locks between them must not meet again.
+            sleep(RETRY.mul_f64(rand::random_range(0.5..2.5))).await;
+        }
+    }
+}
+
+async fn lock(
+    fleet: &FleetDir,
+    edge: EdgeId,
+) -> Answer<(EdgeId, Locked, (SendStream, RecvStream))> {
+    let link = Link::connect(fleet, edge).await?;
+    within(EDGE_WAIT, async {
+        let (send, mut receive) = link.start(&Request::Lock {}).await?;
+        Ok((edge, answer(&mut receive).await?, (send, receive)))
+    })
+    .await
+}
+
+/// Why the fleet can't do without an edge now.
+fn objection(status: &Status, edge: EdgeId, step: Step) -> Option<String> {
+    let others = || status.voters.iter().filter(move |voter| **voter != edge);
+    let needed =
+        majority(if step == Step::Remove { others().count() } else { status.voters.len() });
+    let staying: Vec<_> = others().filter(|&&voter| status.is_dependable(voter)).collect();
+    if staying.len() < needed {
+        let absent = others().filter(|voter| !staying.contains(voter));
+        let absent: String = absent.map(|&voter| format!("; {}", status.describe(voter))).collect();
+        let left = staying.len();
+        return Some(format!("a majority takes {needed} edges, and {left} would be left{absent}"));
+    }
+    status.titles.iter().filter(|title| !title.withdrawn).find_map(|title| {
+        let needed = match () {
+            // As many as a publish insists on.
+            () if title.held_by.contains(&edge) => needed,
+            // It says that it has no copy.
+            () if status.is_dependable(edge) => 0,
+            // It is down, and may have the last.
+            () => 1,
+        };
+        let left = title.sound_on().filter(|holder| staying.contains(holder)).count();
+        (left < needed).then(|| {
+            let name = title.name.as_str();
+            format!("{left} other edges have a good copy of {name:?}, and {needed} must")
+        })
+    })
+}

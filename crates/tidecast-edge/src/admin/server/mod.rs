@@ -1,0 +1,176 @@
+//! The edge's side: answers admin calls, and hands other edges' requests to the store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::{BoxFuture, FutureExt};
+use quinn::{RecvStream, SendStream};
+use serde::Serialize;
+use tidecast_fleet::{Fleet, Service, rpc};
+use tidecast_store::Store;
+use tidecast_trust::Role;
+use tidecast_wire::catalogue::Provider;
+use tokio::sync::{Mutex, mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::protocol::{Answer, Done, Failure, Locked, Report, Request, Revoked};
+use super::{EdgeReport, TitleStatus, VERSION};
+use crate::Stats;
+
+mod titles;
+
+/// Streams served at once. More are closed unanswered, and their askers try another edge.
+const MAX_STREAMS: usize = 1024;
+/// How long an open stream may take to state its call.
+const REQUEST_WAIT: Duration = Duration::from_secs(10);
+/// A command that hangs keeps other operators out for no longer than this.
+const LONGEST_LOCK: Duration = Duration::from_secs(120);
+
+/// Serves the streams that other edges and admin commands open, until the fleet shuts down.
+pub async fn serve(
+    mut streams: mpsc::Receiver<(Role, Service, SendStream, RecvStream)>,
+    fleet: Fleet,
+    store: Store,
+    stats: Arc<Stats>,
+    provider: Provider,
+    drain: watch::Sender<bool>,
+) {
+    let maintenance = Mutex::default();
+    let server = Arc::new(Server { fleet, store, stats, provider, drain, maintenance });
+    let mut tasks = JoinSet::new();
+    while let Some((role, service, send, receive)) = streams.recv().await {
+        while tasks.try_join_next().is_some() {}
+        if tasks.len() < MAX_STREAMS {
+            tasks.spawn(server.clone().dispatch(role, service, send, receive));
+        }
+    }
+}
+
+struct Server {
+    fleet: Fleet,
+    store: Store,
+    stats: Arc<Stats>,
+    provider: Provider,
+    drain: watch::Sender<bool>,
+    maintenance: Mutex<()>,
+}
+
+impl Server {
+    async fn dispatch(
+        self: Arc<Self>,
+        role: Role,
+        service: Service,
+        mut send: SendStream,
+        mut receive: RecvStream,
+    ) {
+        match (role, service) {
+            (Role::Admin, Service::Admin) => {
+                match timeout(REQUEST_WAIT, rpc::receive(&mut receive)).await {
+                    Ok(Ok(request)) => self.answer(request, &mut send, &mut receive).await,
+                    Ok(Err(tidecast_fleet::Error::Malformed(cause))) => {
+                        let cause = format!(
+                            "it runs Tidecast {VERSION}, which does not know this call: {cause}"
+                        );
+                        reply::<Done>(&mut send, Err(Failure::Incompatible(cause))).await;
+                    }
+                    _ => tracing::debug!("an admin stream brought no call"),
+                }
+            }
+            // A removed edge's certificate stays valid, so membership is checked as well.
+            (Role::Edge(edge), Service::Objects) => {
+                if self.fleet.catalogue().borrow().edges.contains_key(&edge) {
+                    self.store.serve(send, receive).await;
+                }
+            }
+            _ => tracing::warn!(?role, ?service, "refused a service that is not for this role"),
+        }
+    }
+
+    async fn answer(&self, request: Request, send: &mut SendStream, receive: &mut RecvStream) {
+        let fleet = &self.fleet;
+        match request {
+            Request::Ready {} => reply(send, self.ready()).await,
+            Request::Report {} => {
+                let draining = *self.drain.borrow();
+                let edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
+                let titles = TitleStatus::gather(fleet, &self.store);
+                reply(send, Ok(Report { edge, titles })).await;
+            }
+            Request::Prepare { name, length, channels } => {
+                reply(send, self.prepare(name, length, channels).await).await;
+            }
+            Request::Hold { name, layout } => {
+                tokio::select! {
+                    () = self.hold(&name, layout, send) => {}
+                    _ = receive.read_to_end(0) => {}
+                }
+            }
+            Request::Upload { layout, runs } => {
+                reply(send, self.upload(layout, &runs, receive).await).await;
+            }
+            Request::Publish { name, layout, options } => {
+                reply(send, self.publish(name, layout, options).await).await;
+            }
+            Request::Reschedule { name, release_at } => {
+                reply(send, self.reschedule(name, release_at).await).await;
+            }
+            Request::Withdraw { name } => confirm(send, fleet.withdraw(name).boxed()).await,
+            Request::Revoke { consoles } => {
+                let epoch = agreed(fleet.revoke(consoles).boxed()).await;
+                reply(send, epoch.map(|epoch| Revoked { epoch })).await
+            }
+            Request::AddEdge { peer } => confirm(send, fleet.add_edge(peer).boxed()).await,
+            Request::RemoveEdge { edge } => confirm(send, fleet.remove_edge(edge).boxed()).await,
+            Request::Lock {} => self.lock(send, receive).await,
+            Request::Drain {} => {
+                // The answer has to be out before the edge goes.
+                reply(send, Ok(Done {})).await;
+                let _ = send.finish();
+                let _ = timeout(REQUEST_WAIT, send.stopped()).await;
+                self.drain.send_replace(true);
+            }
+        }
+    }
+
+    fn ready(&self) -> Answer<Done> {
+        let status = self.fleet.status();
+        if status.caught_up && status.leader.is_some() {
+            return Ok(Done {});
+        }
+        let waiting_for = status.waiting_for.unwrap_or_else(|| "a leader".into());
+        Err(Failure::NotNow(format!("it is waiting for {waiting_for}")))
+    }
+
+    async fn lock(&self, send: &mut SendStream, receive: &mut RecvStream) {
+        let Ok(_held) = self.maintenance.try_lock() else {
+            let cause = "another operator is taking an edge out".into();
+            return reply::<Locked>(send, Err(Failure::NotNow(cause))).await;
+        };
+        reply(send, Ok(Locked { voters: self.fleet.status().voters })).await;
+        let _ = timeout(LONGEST_LOCK, receive.read_to_end(0)).await;
+    }
+}
+
+/// A client that has gone away needs no answer, so a failure to send is not one.
+async fn reply<T: Serialize>(send: &mut SendStream, answer: Answer<T>) {
+    let _ = rpc::send(send, &answer).await;
+}
+
+fn refused(cause: impl ToString) -> Failure {
+    Failure::Refused(cause.to_string())
+}
+
+/// A change to the log. These futures are boxed because they nest past the compiler's limit.
+type Change<'a, T> = BoxFuture<'a, Result<T, tidecast_fleet::Error>>;
+
+async fn agreed<T>(change: Change<'_, T>) -> Answer<T> {
+    change.await.map_err(|error| match error {
+        tidecast_fleet::Error::Rejected(_) => refused(error),
+        _ => Failure::NotNow(error.to_string()),
+    })
+}
+
+async fn confirm(send: &mut SendStream, change: Change<'_, ()>) {
+    reply(send, agreed(change).await.map(|()| Done {})).await;
+}

@@ -1,0 +1,131 @@
+//! The edge's side of publishing and rescheduling.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use quinn::{RecvStream, SendStream};
+use tidecast_sender::plan::{self, Plan};
+use tidecast_wire::catalogue::Title;
+use tidecast_wire::ids::{BlockIndex, Name, ObjectId};
+use tidecast_wire::layout::{BLOCK_LOG2, Layout};
+use tidecast_wire::secret::Secret;
+use tokio::time::sleep;
+
+use super::{Server, agreed, refused, reply};
+use crate::admin::TitleStatus;
+use crate::admin::protocol::{Answer, Done, Failure, Prepared, PublishOptions};
+
+/// How often a held object's progress is looked at.
+const PROGRESS_GAP: Duration = Duration::from_millis(10);
+
+impl Server {
+    pub(super) async fn prepare(
+        &self,
+        name: Name,
+        length: u64,
+        channels: Option<u32>,
+    ) -> Answer<Prepared> {
+        let title = self.title(&name);
+        let block_log2 = match &title {
+            Some(title) if title.layout.length() == length => title.layout.block_log2(),
+            _ => self.plan(length, channels).await?.block_log2,
+        };
+        let edges = self.fleet.catalogue().borrow().edges.keys().copied().collect();
+        let existing = title.map(|title| TitleStatus::new(name, &title));
+        Ok(Prepared { block_log2, edges, existing })
+    }
+
+    pub(super) async fn hold(&self, name: &Name, layout: Layout, send: &mut SendStream) {
+        let hold = match self.store.hold(layout).await {
+            Ok(hold) => hold,
+            Err(error) => return reply::<Done>(send, Err(refused(error))).await,
+        };
+        let check = hold.check();
+        let report = async {
+            let mut told = None;
+            loop {
+                let state = check.state();
+                if told.as_ref() != Some(&state) {
+                    reply(send, Ok(told.insert(state))).await;
+                }
+                sleep(PROGRESS_GAP).await;
+            }
+        };
+        // A command that exits may leave its stream to time out, which must not delay a withdrawal.
+        let release = async {
+            let listed = |title: &Arc<Title>| title.layout.stored() == layout && !title.withdrawn;
+            let mut catalogues = self.fleet.catalogue();
+            let _ = catalogues.wait_for(|now| now.titles.get(name).is_some_and(listed)).await;
+            drop(hold);
+        };
+        tokio::join!(check.run(), report, release);
+    }
+
+    pub(super) async fn upload(
+        &self,
+        layout: Layout,
+        runs: &[Range<BlockIndex>],
+        from: &mut RecvStream,
+    ) -> Answer<Done> {
+        let hold = self.store.hold(layout).await.map_err(refused)?;
+        hold.receive(runs, from).await.map(|()| Done {}).map_err(refused)
+    }
+
+    pub(super) async fn publish(
+        &self,
+        name: Name,
+        layout: Layout,
+        options: PublishOptions,
+    ) -> Answer<TitleStatus> {
+        let title = match self.title(&name) {
+            // A repeat. The log still has the last word, since this edge's catalogue may lag.
+            Some(title) if title.layout.stored() == layout => {
+                Title { release_at: options.release_at, ..Title::clone(&title) }
+            }
+            _ => self.new_title(layout, options).await?,
+        };
+        let title = agreed(self.fleet.publish(name.clone(), title).boxed()).await?;
+        tracing::info!(name = name.as_str(), object = %layout.object(), "published");
+        match options.release_at {
+            Some(time) if title.release_at != Some(time) => self.reschedule(name, time).await,
+            _ => Ok(TitleStatus::new(name, &title)),
+        }
+    }
+
+    pub(super) async fn reschedule(&self, name: Name, release_at: u64) -> Answer<TitleStatus> {
+        agreed(self.fleet.reschedule(name.clone(), release_at).boxed()).await?;
+        tracing::info!(name = name.as_str(), release_at, "rescheduled");
+        let title = self.title(&name).ok_or_else(|| Failure::NotNow("it lost its log".into()))?;
+        Ok(TitleStatus::new(name, &title))
+    }
+
+    async fn new_title(&self, layout: Layout, options: PublishOptions) -> Answer<Title> {
+        let Plan { block_log2, stripes } = self.plan(layout.length(), options.channels).await?;
+        if block_log2 != layout.block_log2() {
+            return Err(refused(format_args!(
+                "the object is stored in blocks of 2^{} bytes, and this edge plans for 2^{block_log2}; \
+                 do all edges have the same [provider]?",
+                layout.block_log2()
+            )));
+        }
+        let title = Title::new(layout, stripes, Secret::new(rand::random()));
+        Ok(Title { release_at: options.release_at, ..title })
+    }
+
+    async fn plan(&self, length: u64, channels: Option<u32>) -> Answer<Plan> {
+        // Only the length is in question here, and the largest blocks suit every length.
+        Layout::new(ObjectId([0; 32]), length, *BLOCK_LOG2.end()).map_err(refused)?;
+        if channels == Some(0) {
+            return Err(refused("a title needs one channel at least"));
+        }
+        let provider = self.provider;
+        let plan = tokio::task::spawn_blocking(move || plan::derive(length, &provider, channels));
+        plan.await.map_err(|error| Failure::NotNow(error.to_string()))
+    }
+
+    fn title(&self, name: &Name) -> Option<Arc<Title>> {
+        self.fleet.catalogue().borrow().titles.get(name).cloned()
+    }
+}

@@ -1,0 +1,73 @@
+use std::fs;
+
+use tidecast_edge::admin::Health;
+
+use crate::harness::{TestFleet, eventually, random};
+
+#[test]
+fn a_block_that_is_bad_everywhere_shows_as_lost_until_it_is_published_again() {
+    let fleet = TestFleet::start(3);
+    let bytes = random(3_000_000, 40);
+    let layout = fleet.publish_to_all("patch", &bytes);
+    (0..3).for_each(|edge| fleet.flip_bit(edge, "data", 0));
+    assert!(fleet.edge(0).store.object(&layout).unwrap().read(0, Vec::new()).is_err());
+    eventually("status shows it", || fleet.full_status().titles[0].lost);
+    eventually("health does too", || {
+        fleet.report(0).is_some_and(|r| r.faults.contains_key("title_lost"))
+    });
+    assert!(!fleet.full_status().ready);
+
+    fleet.publish("patch", &bytes).unwrap();
+    assert!((0..3).filter(|&edge| fleet.stored_bytes(edge) == bytes).count() >= 2);
+    eventually("all is well", || {
+        (0..3).all(|edge| fleet.report(edge).is_some_and(|r| r.health == Health::Serving))
+            && fleet.full_status().titles[0].damaged_on.is_empty()
+    });
+    (0..3).for_each(|edge| assert!(fleet.stored_bytes(edge) == bytes));
+}
+
+#[test]
+fn publishing_again_mends_damage_that_no_edge_has_noticed() {
+    let fleet = TestFleet::start(2);
+    let bytes = random(3_000_000, 41);
+    let layout = fleet.publish_to_all("patch", &bytes);
+    for block in (0..layout.blocks()).step_by(2) {
+        (0..2).for_each(|edge| fleet.flip_bit(edge, "data", layout.block_range(block).start));
+    }
+    fleet.publish("patch", &bytes).unwrap();
+    (0..2).for_each(|edge| assert!(fleet.stored_bytes(edge) == bytes));
+
+    (0..2).for_each(|edge| fs::remove_dir_all(&fleet.copies(edge)[0]).unwrap());
+    fleet.publish("patch", &bytes).unwrap();
+    (0..2).for_each(|edge| assert!(fleet.stored_bytes(edge) == bytes));
+}
+
+#[test]
+fn a_title_that_no_disk_has_shows_as_lost_until_it_is_published_again() {
+    let mut fleet = TestFleet::start(2);
+    let bytes = random(1_000_000, 42);
+    fleet.publish_to_all("patch", &bytes);
+    (0..2).for_each(|edge| fleet.stop(edge));
+    (0..2).for_each(|edge| fs::remove_dir_all(&fleet.copies(edge)[0]).unwrap());
+    (0..2).for_each(|edge| fleet.restart(edge));
+    eventually("status shows it", || fleet.full_status().titles.first().is_some_and(|t| t.lost));
+    fleet.publish("patch", &bytes).unwrap();
+    eventually("all is well", || fleet.full_status().ready);
+    (0..2).for_each(|edge| assert!(fleet.stored_bytes(edge) == bytes));
+}
+
+#[test]
+fn a_disk_whose_reads_fail_is_a_fault_of_its_edge() {
+    let fleet = TestFleet::start(1);
+    let layout = fleet.publish_to_all("patch", &random(100_000, 43));
+    let (edge, data) = (fleet.edge(0), fleet.copies(0)[0].join("data"));
+    fs::remove_file(&data).unwrap();
+    fs::create_dir(&data).unwrap();
+    // Holding an object opens its files afresh.
+    edge.runtime.block_on(edge.store.hold(layout)).unwrap();
+    let object = edge.store.object(&layout).unwrap();
+    eventually("it says so", || {
+        assert!(object.read(0, Vec::new()).is_err());
+        fleet.report(0).is_some_and(|r| r.condition().starts_with("degraded: its disk fails reads"))
+    });
+}

@@ -1,0 +1,81 @@
+use std::sync::Barrier;
+use std::thread;
+
+use tidecast_edge::admin::{Client, Error, Health, Step};
+
+use crate::harness::{TestFleet, eventually, id, random};
+
+#[track_caller]
+fn assert_needed(fleet: &TestFleet, edge: usize, step: Step, because: &str) {
+    let outcome = fleet.client.if_spare(id(edge), step, || ());
+    let is_right =
+        matches!(&outcome, Err(Error::EdgeNeeded { cause, .. }) if cause.contains(because));
+    assert!(is_right, "{outcome:?}");
+}
+
+#[test]
+fn an_edge_that_the_majority_needs_is_not_taken_out() {
+    let mut fleet = TestFleet::start(3);
+    fleet.stop(2);
+    assert_needed(&fleet, 0, Step::Stop, "edge 2 does not answer");
+    assert_needed(&fleet, 0, Step::Remove, "edge 2 does not answer");
+    fleet.client.if_spare(id(2), Step::Remove, || ()).unwrap();
+    fleet.stop(1);
+    assert_needed(&fleet, 2, Step::Remove, "fewer than a majority");
+}
+
+#[test]
+fn nothing_is_ready_or_spare_while_a_new_disk_lacks_a_title() {
+    let mut fleet = TestFleet::start(3);
+    let layout = fleet.publish_to_all("patch", &random(1_000_000, 30));
+    fleet.stop(2);
+    let blocker = fleet.block_copy(2);
+    fleet.restart(2);
+    eventually("it says why it lacks the title", || {
+        fleet
+            .report(2)
+            .is_some_and(|r| r.health == Health::Filling && r.faults.contains_key("not_storing"))
+    });
+    let status = fleet.full_status();
+    assert!(status.can_serve && !status.ready);
+    assert_eq!(status.waiting_for, ["edge 2 to fetch its titles"]);
+    assert_needed(&fleet, 0, Step::Stop, "copy of \"patch\"");
+    assert_needed(&fleet, 0, Step::Remove, "copy of \"patch\"");
+    fleet.client.if_spare(id(2), Step::Stop, || ()).unwrap();
+
+    std::fs::remove_file(blocker).unwrap();
+    eventually("it is well", || fleet.report(2).is_some_and(|r| r.health == Health::Serving));
+    assert!(fleet.edge(2).store.object(&layout).is_some() && fleet.full_status().ready);
+    fleet.client.if_spare(id(0), Step::Stop, || ()).unwrap();
+}
+
+#[test]
+fn an_edge_that_is_down_with_the_last_copy_is_not_removed() {
+    let mut fleet = TestFleet::start(3);
+    fleet.publish_to_all("patch", &random(100_000, 31));
+    (0..3).for_each(|edge| fleet.stop(edge));
+    for edge in [1, 2] {
+        std::fs::remove_dir_all(&fleet.copies(edge)[0]).unwrap();
+    }
+    fleet.restart(1);
+    fleet.restart(2);
+    eventually("the others serve", || fleet.client.status().can_serve);
+    assert!(!fleet.full_status().ready);
+    assert_needed(&fleet, 0, Step::Remove, "copy of \"patch\"");
+}
+
+#[test]
+fn of_three_operators_who_drain_at_once_one_succeeds() {
+    let (fleet, start) = (TestFleet::start(3), Barrier::new(3));
+    let drain = |edge| {
+        let client = Client::new(&fleet.folder).unwrap();
+        start.wait();
+        client.if_spare(id(edge), Step::Stop, || client.drain(id(edge)).unwrap())
+    };
+    let outcomes = thread::scope(|scope| {
+        [0, 1, 2].map(|edge| scope.spawn(move || drain(edge))).map(|one| one.join().unwrap())
+    });
+    assert_eq!(outcomes.iter().filter(|outcome| outcome.is_ok()).count(), 1, "{outcomes:?}");
+    let mut refusals = outcomes.iter().filter_map(|outcome| outcome.as_ref().err());
+    assert!(refusals.all(|refusal| refusal.to_string().contains("draining")), "{outcomes:?}");
+}
