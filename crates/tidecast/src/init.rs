@@ -1,16 +1,18 @@
 //! `tidecast init`.
 
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use tidecast_net::Network;
 use tidecast_trust::units::Rate;
-use tidecast_trust::{EdgeSpec, FleetDir, FleetSpec};
+use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::Provider;
 
 use crate::say;
+
+const METRICS_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 9433);
 
 #[derive(Args)]
 pub struct Init {
@@ -52,15 +54,16 @@ pub struct Ports {
     #[arg(long, value_name = "PORT", default_value_t = 4435)]
     peer_port: u16,
     /// Where metrics and the health check are served, with no authentication
-    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:9433")]
-    metrics_listen: SocketAddr,
+    /// [default: as on the fleet's other edges, or else 127.0.0.1:9433]
+    #[arg(long, value_name = "ADDRESS")]
+    metrics_listen: Option<SocketAddr>,
 }
 
 impl Init {
     pub fn run(self) -> Result<()> {
         let hosts = self.hosts.iter().map(|host| host.trim()).filter(|host| !host.is_empty());
         let spec = FleetSpec {
-            edges: hosts.map(|host| self.ports.on(host)).collect::<Result<_>>()?,
+            edges: hosts.map(|host| self.ports.on(host, None)).collect::<Result<_>>()?,
             network: Network::Kernel { interface: self.interface, ttl: self.ttl },
             provider: Provider {
                 slowest_line_bps: self.slowest_line.0,
@@ -80,9 +83,15 @@ impl Init {
 }
 
 impl Ports {
-    pub fn on(&self, host: &str) -> Result<EdgeSpec> {
+    /// An edge on `host`. Unless told otherwise, it serves metrics the way that `sibling` does.
+    pub fn on(&self, host: &str, sibling: Option<&EdgeConfig>) -> Result<EdgeSpec> {
         let ip = resolve(host)?;
-        let mut metrics = self.metrics_listen;
+        let inherited = sibling.and_then(|sibling| {
+            let address = sibling.metrics_listen?;
+            let on_any_host = address.ip().is_loopback() || address.ip().is_unspecified();
+            Some(if on_any_host { address } else { (ip, address.port()).into() })
+        });
+        let mut metrics = self.metrics_listen.or(inherited).unwrap_or(METRICS_LISTEN);
         // Edges on 127.0.0.x share a machine, and can't share a port on one address.
         if ip.is_loopback() && metrics.ip().is_loopback() {
             metrics.set_ip(ip);

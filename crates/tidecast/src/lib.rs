@@ -47,6 +47,8 @@ enum Command {
     Status(status::Status),
     /// List the titles
     List(titles::List),
+    /// Change when a title is released
+    Reschedule(titles::Reschedule),
     /// Take a title down
     Withdraw(titles::Withdraw),
     /// Make the authority, certificates and configs for a list of hosts
@@ -95,6 +97,7 @@ impl Command {
             Self::Get(command) => command.run()?,
             Self::Status(command) => return command.run(),
             Self::List(command) => command.run()?,
+            Self::Reschedule(command) => command.run()?,
             Self::Withdraw(command) => command.run()?,
             Self::Init(command) => command.run()?,
             Self::Check(command) => command.run()?,

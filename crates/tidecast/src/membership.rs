@@ -1,10 +1,12 @@
 //! Changing a running fleet's edges: `add-edge`, `replace-edge`, `remove-edge` and `drain`.
 
-use anyhow::{Context, Result, ensure};
+use std::fs::File;
+
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
-use tidecast_edge::admin::Client;
+use tidecast_edge::admin::{self, Client, Step};
 use tidecast_net::Network;
-use tidecast_trust::{EdgeSpec, FleetDir};
+use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir};
 use tidecast_wire::ids::EdgeId;
 
 use crate::init::Ports;
@@ -24,6 +26,9 @@ pub struct OneEdge {
     fleet: FleetOption,
     /// The edge's number, as `status` shows it
     edge: u16,
+    /// Go on even if the fleet then has no majority, or a title too few copies
+    #[arg(long)]
+    force: bool,
 }
 
 #[derive(Args)]
@@ -44,47 +49,78 @@ pub struct ReplaceEdge {
 
 impl AddEdge {
     pub fn run(self) -> Result<()> {
-        add(&mut self.fleet.open()?, &self.new.spec()?)
+        let (mut fleet, _lock) = open_to_change(&self.fleet)?;
+        let spec = self.new.spec(&fleet)?;
+        add(&mut fleet, &spec)
     }
 }
 
 impl ReplaceEdge {
     pub fn run(self) -> Result<()> {
-        let ((mut fleet, old), spec) = (self.old.open()?, self.new.spec()?);
-        if fleet.edges().contains(&spec.peer(old)) {
+        let (mut fleet, _lock) = open_to_change(&self.old.fleet)?;
+        let spec = self.new.spec(&fleet)?;
+        if fleet.edges().contains(&spec.peer(EdgeId(self.old.edge))) {
             // To the fleet this is the same edge with an empty disk.
-            write_folder(&mut fleet, old, &spec)?;
-            return explain_install(old, &spec);
+            return self.old.take_out(&mut fleet, Step::Stop, |fleet, old| {
+                write_folder(fleet, old, &spec)?;
+                explain_install(old, &spec)
+            });
         }
         // The others' configs tie the old ID to the old address.
-        add(&mut fleet, &spec)?;
-        remove(&mut fleet, old)
+        self.old.take_out(&mut fleet, Step::Remove, |fleet, old| {
+            add(fleet, &spec)?;
+            remove(fleet, old)
+        })
     }
 }
 
 impl OneEdge {
     pub fn remove(self) -> Result<()> {
-        let (mut fleet, id) = self.open()?;
-        remove(&mut fleet, id)
+        let (mut fleet, _lock) = open_to_change(&self.fleet)?;
+        self.take_out(&mut fleet, Step::Remove, remove)
     }
 
     pub fn drain(self) -> Result<()> {
-        let (fleet, id) = self.open()?;
-        Client::new(&fleet)?.drain(id)?;
-        Ok(say!("Edge {id} is sending its consoles to other edges, and will then stop")?)
+        self.take_out(&mut self.fleet.open()?, Step::Stop, |fleet, id| {
+            Client::new(fleet)?.drain(id)?;
+            Ok(say!("Edge {id} is sending its consoles to other edges, and will then stop")?)
+        })
     }
 
-    fn open(&self) -> Result<(FleetDir, EdgeId)> {
-        let (fleet, id) = (self.fleet.open()?, EdgeId(self.edge));
+    /// Runs `work` if the fleet can spare the edge.
+    fn take_out(
+        &self,
+        fleet: &mut FleetDir,
+        step: Step,
+        work: impl FnOnce(&mut FleetDir, EdgeId) -> Result<()>,
+    ) -> Result<()> {
+        let id = EdgeId(self.edge);
         ensure!(fleet.edges().iter().any(|edge| edge.id == id), "the fleet has no edge {id}");
-        Ok((fleet, id))
+        if self.force {
+            return work(fleet, id);
+        }
+        Client::new(fleet)?.if_spare(id, step, || work(fleet, id)).map_err(|refusal| {
+            anyhow!("{refusal}. Nothing was changed. Mend that first, or override it with --force")
+        })?
     }
 }
 
 impl NewHost {
-    fn spec(&self) -> Result<EdgeSpec> {
-        self.ports.on(&self.host)
+    fn spec(&self, fleet: &FleetDir) -> Result<EdgeSpec> {
+        // An edge's folder may have been moved to its host.
+        let configs = fleet.edges().iter().rev().map(|edge| fleet.edge_config_path(edge.id));
+        let sibling = configs.filter_map(|path| EdgeConfig::load(path).ok()).next();
+        self.ports.on(&self.host, sibling.as_ref())
     }
+}
+
+/// Opens the fleet's folder once no other command is changing it, and keeps others out while the
+/// file is open.
+fn open_to_change(option: &FleetOption) -> Result<(FleetDir, File)> {
+    let path = option.open()?.path().join("changes.lock");
+    let lock = File::create(&path).and_then(|file| file.lock().map(|()| file));
+    let lock = lock.with_context(|| format!("can't lock {}", path.display()))?;
+    Ok((option.open()?, lock))
 }
 
 fn write_folder(fleet: &mut FleetDir, id: EdgeId, spec: &EdgeSpec) -> Result<()> {
@@ -101,10 +137,15 @@ fn add(fleet: &mut FleetDir, spec: &EdgeSpec) -> Result<()> {
     if written.is_none() {
         write_folder(fleet, id, spec)?;
     }
-    Client::new(fleet)?
-        .add_edge(spec.peer(id))
-        .context("the edge's folder is written, but the fleet was not told: run this again")?;
-    explain_install(id, spec)
+    match Client::new(fleet)?.add_edge(spec.peer(id)) {
+        Ok(()) => explain_install(id, spec),
+        Err(refusal @ admin::Error::Refused(_)) if written.is_none() => {
+            fleet.remove_edge(id)?;
+            Err(refusal).context("the edge was not added")
+        }
+        Err(error) => Err(error)
+            .context("the edge's folder is written, but the fleet was not told: run this again"),
+    }
 }
 
 fn remove(fleet: &mut FleetDir, id: EdgeId) -> Result<()> {

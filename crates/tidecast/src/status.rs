@@ -13,6 +13,9 @@ use tidecast_trust::units::Span;
 use crate::titles::print_titles;
 use crate::{FleetOption, print_json, print_table, say};
 
+/// How long `--wait` takes a silent edge for one that is starting, and not one that is down.
+const STARTING: Duration = Duration::from_secs(3);
+
 #[derive(Args)]
 pub struct Status {
     #[command(flatten)]
@@ -20,21 +23,27 @@ pub struct Status {
     /// Print JSON, with every edge's counters
     #[arg(long)]
     json: bool,
-    /// Wait up to this long for the fleet to be able to serve
-    #[arg(long, value_name = "TIME", default_value = "0s")]
-    wait: Span,
+    /// Wait up to this long for the fleet to be ready, and exit 0 only if it is: it can serve, no
+    /// edge is catching up or filling, and a majority of the edges have every title
+    #[arg(long, value_name = "TIME")]
+    wait: Option<Span>,
 }
 
 impl Status {
     pub fn run(self) -> Result<ExitCode> {
         let (client, started) = (self.fleet.client()?, Instant::now());
+        let is_settled = |status: &admin::Status| {
+            let all_answer = status.edges.iter().all(|edge| edge.report.is_some());
+            status.ready && (all_answer || started.elapsed() >= STARTING)
+        };
         let mut status = client.status();
-        while !status.can_serve && started.elapsed() < self.wait.0 {
+        while !is_settled(&status) && self.wait.is_some_and(|wait| started.elapsed() < wait.0) {
             sleep(Duration::from_millis(100));
             status = client.status();
         }
         if self.json { print_json(&status) } else { print_status(&status) }?;
-        Ok(if status.can_serve { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        let is_well = if self.wait.is_some() { status.ready } else { status.can_serve };
+        Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
@@ -73,6 +82,10 @@ fn print_status(status: &admin::Status) -> Result<()> {
         say!("")?;
         print_titles(&status.titles)?;
     }
+    if !status.waiting_for.is_empty() {
+        say!("\nThe fleet is not ready. It is waiting for:")?;
+        status.waiting_for.iter().try_for_each(|what| say!("  {what}"))?;
+    }
     Ok(())
 }
 
@@ -84,7 +97,7 @@ fn state(edge: &EdgeStatus, leads: bool) -> String {
     let remarks = [
         Some(report.condition()),
         leads.then(|| "leader".into()),
-        (damaged > 0).then(|| format!("healing {damaged} blocks")),
+        (damaged > 0).then(|| format!("{damaged} bad blocks")),
     ];
     remarks.into_iter().flatten().collect::<Vec<_>>().join(", ")
 }

@@ -1,17 +1,20 @@
-//! A release's life: `publish`, `list` and `withdraw`.
+//! A release's life: `publish`, `reschedule`, `list` and `withdraw`.
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use clap::Args;
+use anyhow::{Context, Result, ensure};
+use clap::{ArgGroup, Args};
 use indicatif::DecimalBytes;
-use jiff::Timestamp;
-use tidecast_edge::admin::{PublishOptions, Stage, TitleStatus};
+use jiff::{SignedDuration, Timestamp};
+use tidecast_edge::admin::{Client, PublishOptions, Stage, TitleStatus};
 use tidecast_trust::units::Span;
 use tidecast_wire::ids::Name;
 
 use crate::meter::Meter;
 use crate::{FleetOption, print_json, print_table, say};
+
+/// A release time further back than this is taken for a slip, such as last year's date.
+const LONG_AGO: SignedDuration = SignedDuration::from_mins(10);
 
 #[derive(Args)]
 pub struct Publish {
@@ -22,18 +25,35 @@ pub struct Publish {
     /// What consoles ask for. A name never changes its bytes
     #[arg(long)]
     name: Name,
-    /// Keep it from consoles until this time, such as 2030-06-01T09:00Z or 2030-06-01T11:00+02:00
-    #[arg(long, value_name = "DATE", value_parser = parse_date)]
-    release_at: Option<Timestamp>,
-    /// Keep it from consoles for this long, such as 90m
-    #[arg(long, value_name = "TIME", conflicts_with = "release_at")]
-    release_in: Option<Span>,
+    #[command(flatten)]
+    release: Release,
     /// The most channels that it may have
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     channels: Option<u32>,
     /// Print the title as JSON
     #[arg(long)]
     json: bool,
+}
+
+#[derive(Args)]
+#[command(group(ArgGroup::new("time").required(true).args(["release_at", "release_in"])))]
+pub struct Reschedule {
+    #[command(flatten)]
+    fleet: FleetOption,
+    /// The title
+    name: Name,
+    #[command(flatten)]
+    release: Release,
+}
+
+#[derive(Args)]
+struct Release {
+    /// Keep it from consoles until this time, such as 2030-06-01T09:00Z or 2030-06-01T11:00+02:00
+    #[arg(long, value_name = "DATE", value_parser = parse_date)]
+    release_at: Option<Timestamp>,
+    /// Keep it from consoles for this long, such as 90m. 0s releases it now
+    #[arg(long, value_name = "TIME", conflicts_with = "release_at")]
+    release_in: Option<Span>,
 }
 
 #[derive(Args)]
@@ -55,11 +75,11 @@ pub struct Withdraw {
 
 impl Publish {
     pub fn run(self) -> Result<()> {
-        let later = self.release_in.map(|span| Timestamp::now().checked_add(span.0)).transpose()?;
-        let release_at = self.release_at.or(later).map(|time| time.as_second().max(0) as u64);
+        let client = self.fleet.client()?;
+        let release_at = self.release.time(&client, &self.name)?;
         let options = PublishOptions { channels: self.channels, release_at };
         let mut meter = Meter::new();
-        let published = self.fleet.client()?.publish(&self.file, self.name, options, &mut |step| {
+        let published = client.publish(&self.file, self.name, options, &mut |step| {
             let stage = match step.stage {
                 Stage::Hashing => "hashing",
                 Stage::Storing => "storing on the edges",
@@ -73,8 +93,11 @@ impl Publish {
             return print_json(&published);
         }
         let title = &published.title;
-        let news =
-            if published.repeated { "Published before, and left as it was" } else { "Published" };
+        let news = match () {
+            () if published.rescheduled => "Published before, and now rescheduled",
+            () if published.repeated => "Published before, and its copies are checked",
+            () => "Published",
+        };
         eprintln!(
             "{news}: {} on {} channels, {}",
             DecimalBytes(title.bytes),
@@ -82,6 +105,34 @@ impl Publish {
             state(title)
         );
         Ok(say!("{}  {}", title.object, title.name)?)
+    }
+}
+
+impl Reschedule {
+    pub fn run(self) -> Result<()> {
+        let client = self.fleet.client()?;
+        let time = self.release.time(&client, &self.name)?.expect("one of the two is required");
+        let title = client.reschedule(self.name, time)?;
+        Ok(say!("{} is {}", title.name, state(&title))?)
+    }
+}
+
+impl Release {
+    /// The time asked for, in seconds since 1970.
+    fn time(&self, client: &Client, name: &Name) -> Result<Option<u64>> {
+        let now = Timestamp::now();
+        let later = self.release_in.map(|span| now.checked_add(span.0)).transpose()?;
+        let Some(time) = self.release_at.or(later) else { return Ok(None) };
+        // Rounded up, so that nothing goes out early.
+        let rounding = time > now && time.subsec_nanosecond() > 0;
+        let seconds = time.as_second().max(0) as u64 + u64::from(rounding);
+        // Running a command again after the release is no slip.
+        let has_it = |title: &TitleStatus| title.name == *name && title.release_at == Some(seconds);
+        ensure!(
+            time > now - LONG_AGO || client.list()?.iter().any(has_it),
+            "the release time {time} has passed. To release the title now, use --release-in 0s"
+        );
+        Ok(Some(seconds))
     }
 }
 
@@ -109,7 +160,7 @@ pub fn print_titles(titles: &[TitleStatus]) -> Result<()> {
             state(title),
             DecimalBytes(title.bytes).to_string(),
             title.channels.to_string(),
-            title.held_by.len().to_string(),
+            (title.held_by.len() - title.damaged_on.len()).to_string(),
             title.object.clone(),
         ]
     });
@@ -120,6 +171,7 @@ fn state(title: &TitleStatus) -> String {
     let release = title.release_at.and_then(|at| Timestamp::from_second(at.try_into().ok()?).ok());
     match release {
         _ if title.withdrawn => "withdrawn".into(),
+        _ if title.lost => "lost: publish it again".into(),
         Some(time) if time > Timestamp::now() => format!("held until {time}"),
         _ => "released".into(),
     }
