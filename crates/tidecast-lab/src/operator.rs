@@ -11,7 +11,7 @@ use tidecast_wire::ids::ConsoleId;
 
 use crate::error::{Error, cannot};
 use crate::objects::Source;
-use crate::play::Happening;
+use crate::play::Input;
 
 const POLL: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
@@ -23,25 +23,25 @@ const WAIT_FOR_FLEET: Duration = Duration::from_secs(180);
 pub(crate) struct Operator {
     client: Arc<Client>,
     alive: Arc<()>,
-    happenings: mpsc::Sender<Happening>,
+    inputs: mpsc::Sender<Input>,
 }
 
 /// What a command's thread has.
-struct Desk {
+struct AdminSession {
     client: Arc<Client>,
     operator: Weak<()>,
-    happenings: mpsc::Sender<Happening>,
+    inputs: mpsc::Sender<Input>,
 }
 
 impl Operator {
-    pub fn new(fleet: &FleetDir, happenings: mpsc::Sender<Happening>) -> Result<Self, Error> {
+    pub fn new(fleet: &FleetDir, inputs: mpsc::Sender<Input>) -> Result<Self, Error> {
         let client = Client::new(fleet).map_err(cannot("act as the operator"))?;
-        Ok(Self { client: Arc::new(client), alive: Arc::new(()), happenings })
+        Ok(Self { client: Arc::new(client), alive: Arc::new(()), inputs })
     }
 
     /// Waits for every edge, publishes `objects`, and waits until every edge holds them.
     pub fn bring_up(&self, objects: Vec<(Object, Source)>) {
-        self.command(move |desk| {
+        self.command(move |session| {
             let all_serve = |status: &Status| {
                 let mut reports = status.edges.iter().map(|edge| edge.report.as_ref());
                 reports.all(|report| report.is_some_and(|report| report.health == Health::Serving))
@@ -52,57 +52,57 @@ impl Operator {
                 held.count() == objects.len() && all_serve(status)
             };
             let steps = || {
-                desk.wait_until("not every edge came up", all_serve)?;
+                session.wait_until("not every edge came up", all_serve)?;
                 for (object, source) in &objects {
-                    desk.publish(object, source).map_err(|error| error.to_string())?;
+                    session.publish(object, source).map_err(|error| error.to_string())?;
                 }
-                desk.wait_until("not every edge fetched the objects", all_hold)
+                session.wait_until("not every edge fetched the objects", all_hold)
             };
-            Some(steps().map_or_else(Happening::Trouble, |()| Happening::FleetUp))
+            Some(steps().map_or_else(Input::Trouble, |()| Input::FleetUp))
         });
     }
 
     pub fn publish(&self, object: Object, source: Source) {
-        self.command(move |desk| {
-            let error = desk.persist(|| desk.publish(&object, &source))?.err()?;
-            Some(Happening::Trouble(format!("{} was not published: {error}", object.name)))
+        self.command(move |session| {
+            let error = session.persist(|| session.publish(&object, &source))?.err()?;
+            Some(Input::Trouble(format!("{} was not published: {error}", object.name)))
         });
     }
 
     pub fn revoke(&self, event: usize, consoles: Vec<ConsoleId>) {
-        self.command(move |desk| {
-            Some(match desk.persist(|| desk.client.revoke(consoles.clone()))? {
-                Ok(locked_out_from) => Happening::RemovalConfirmed { event, locked_out_from },
-                Err(error) => Happening::Trouble(format!("a revocation failed: {error}")),
+        self.command(move |session| {
+            Some(match session.persist(|| session.client.revoke(consoles.clone()))? {
+                Ok(locked_out_from) => Input::RemovalConfirmed { event, locked_out_from },
+                Err(error) => Input::Trouble(format!("a revocation failed: {error}")),
             })
         });
     }
 
     /// Waits for a leader if there is none.
     pub fn find_leader(&self, event: usize) {
-        self.command(move |desk| {
-            let edge = desk.statuses(POLL).find_map(|status| status.leader)?;
-            Some(Happening::Leader { event, edge: edge.0 })
+        self.command(move |session| {
+            let edge = session.statuses(POLL).find_map(|status| status.leader)?;
+            Some(Input::Leader { event, edge: edge.0 })
         });
     }
 
     pub fn watch(&self) {
-        self.command(|desk| {
-            for status in desk.statuses(STATUS_INTERVAL) {
-                desk.happenings.send(Happening::Status(status)).ok()?;
+        self.command(|session| {
+            for status in session.statuses(STATUS_INTERVAL) {
+                session.inputs.send(Input::Status(status)).ok()?;
             }
             None
         });
     }
 
-    fn command(&self, work: impl FnOnce(&Desk) -> Option<Happening> + Send + 'static) {
-        let (client, happenings) = (self.client.clone(), self.happenings.clone());
-        let desk = Desk { client, operator: Arc::downgrade(&self.alive), happenings };
-        thread::spawn(move || work(&desk).map(|result| desk.happenings.send(result).is_ok()));
+    fn command(&self, work: impl FnOnce(&AdminSession) -> Option<Input> + Send + 'static) {
+        let (client, inputs) = (self.client.clone(), self.inputs.clone());
+        let session = AdminSession { client, operator: Arc::downgrade(&self.alive), inputs };
+        thread::spawn(move || work(&session).map(|result| session.inputs.send(result).is_ok()));
     }
 }
 
-impl Desk {
+impl AdminSession {
     /// Yields at once, and then after each pause, while the operator lives.
     fn turns(&self, pause: Duration) -> impl Iterator<Item = ()> {
         let pauses = std::iter::once(()).chain(std::iter::repeat_with(move || sleep(pause)));

@@ -7,11 +7,11 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tidecast_report::{Cast, Record, Report, Scenario};
+use tidecast_report::{Population, Record, Report, Scenario};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::console::Briefing;
+use crate::console::LaunchSetup;
 use crate::edges::{self, EdgeSetup, Edges, if_present};
 use crate::error::{At, Error, cannot};
 use crate::exchange::Exchange;
@@ -19,7 +19,7 @@ use crate::fabric::{self, FabricNode, NodeSetup};
 use crate::hosts::{HostList, Hosts};
 use crate::log::Log;
 use crate::operator::Operator;
-use crate::play::{Happening, Stage};
+use crate::play::{Host, Input};
 use crate::{bundle, objects};
 
 /// Room for each log of a run on one machine.
@@ -118,15 +118,15 @@ pub fn run(
     let logs = folder("logs")?;
     let runtime =
         Builder::new_multi_thread().worker_threads(2).enable_all().build().to("start threads")?;
-    let (sender, happenings) = mpsc::channel();
+    let (sender, inputs) = mpsc::channel();
     let interrupted = watch_signals(&runtime, sender.clone())?;
 
-    let cast = Arc::new(Cast::new(&scenario));
-    let mut fabric = fabric::lay_out(&scenario, &cast, &hosts);
+    let population = Arc::new(Population::new(&scenario));
+    let mut fabric = fabric::lay_out(&scenario, &population, &hosts);
     let own_edges: Vec<u16> = (0..scenario.fleet.edges)
         .filter(|&edge| fabric.host_of_edge(edge.into()) == hosts.me)
         .collect();
-    let own_consoles = (0..cast.consoles.len() as u32)
+    let own_consoles = (0..population.consoles.len() as u32)
         .filter(|&line| fabric.host_of_line(line as usize) == hosts.me)
         .collect();
     let log_bytes =
@@ -181,26 +181,26 @@ pub fn run(
         log_bytes,
         runtime: runtime.handle(),
     })?;
-    let diaries = scratch.path().join("diaries");
-    fs::create_dir(&diaries).at(&diaries)?;
-    let briefing = Briefing {
+    let event_logs = scratch.path().join("event_logs");
+    fs::create_dir(&event_logs).at(&event_logs)?;
+    let launch = LaunchSetup {
         scenario: scenario.clone(),
-        cast: cast.clone(),
+        population: population.clone(),
         fabric,
         profile: fleet.console_profile(),
         tokens: fleet.token_issuer()?,
         multicast: !options.unicast_only,
         own: own_consoles,
-        diaries,
+        event_logs,
         copies: options.keep_files.then(|| folder("files")).transpose()?,
         own_logs: options.console_logs.then(|| folder("logs/consoles")).transpose()?,
         shared_log: Log::create(&logs.join("consoles.log"), log_bytes)?,
     };
     let (operator, runs_edges) =
         (Operator::new(&fleet, sender.clone())?, hosts.me < hosts.edge_hosts);
-    let stage = Stage {
+    let host = Host {
         scenario,
-        cast,
+        population,
         record,
         sources,
         runs_edges,
@@ -208,9 +208,9 @@ pub fn run(
         edges,
         node,
         exchange,
-        happenings,
+        inputs,
     };
-    let record = stage.play(briefing, &sender, progress)?;
+    let record = host.play(launch, &sender, progress)?;
     record.save(&out).at(&out)?;
     Ok(record)
 }
@@ -251,19 +251,16 @@ fn make_scratch(elsewhere: Option<&Path>, out: &Path) -> Result<TempDir, Error> 
         .at(parent)
 }
 
-fn watch_signals(
-    runtime: &Runtime,
-    happenings: mpsc::Sender<Happening>,
-) -> Result<Arc<AtomicBool>, Error> {
+fn watch_signals(runtime: &Runtime, inputs: mpsc::Sender<Input>) -> Result<Arc<AtomicBool>, Error> {
     let _context = runtime.enter();
     let interrupted = Arc::new(AtomicBool::new(false));
     for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
         let mut signals = signal(kind).to("handle signals")?;
-        let (interrupted, happenings) = (interrupted.clone(), happenings.clone());
+        let (interrupted, inputs) = (interrupted.clone(), inputs.clone());
         runtime.spawn(async move {
             signals.recv().await;
             interrupted.store(true, Ordering::Relaxed);
-            let _ = happenings.send(Happening::Interrupted);
+            let _ = inputs.send(Input::Interrupted);
         });
     }
     Ok(interrupted)

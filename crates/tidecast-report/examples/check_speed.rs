@@ -7,7 +7,7 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::{Duration, Instant};
 
-use tidecast_report::{Cast, Checker, ObjectBytes, Scenario};
+use tidecast_report::{Checker, ObjectBytes, Population, Scenario};
 use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
 use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT};
 use tidecast_wire::secret::Secret;
@@ -27,8 +27,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let scenario = Scenario::parse(&text, &[])?;
 
     let start = Instant::now();
-    let consoles = Cast::new(&scenario).consoles.len();
-    println!("cast: {consoles} consoles in {:.2?}", start.elapsed());
+    let consoles = Population::new(&scenario).consoles.len();
+    println!("population: {consoles} consoles in {:.2?}", start.elapsed());
 
     let object = ObjectBytes::open(&scenario, 0)?;
     let mut block = vec![0; 1 << 18];

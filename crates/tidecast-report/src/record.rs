@@ -11,8 +11,8 @@ use miniz_oxide::{deflate, inflate};
 use serde::{Deserialize, Serialize};
 
 use crate::checker::Findings;
+use crate::monitor::Observations;
 use crate::scenario::{LinkCopy, Scenario};
-use crate::witness::Testimony;
 
 const MAGIC: &[u8] = b"tidecast record\n";
 const VERSION: u8 = 2;
@@ -71,7 +71,7 @@ pub struct Run {
 /// One console, over all of its processes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ConsoleRecord {
-    /// Its number in the cast.
+    /// Its number in the population.
     pub console: u32,
     /// When its process was first started.
     pub start: Duration,
@@ -99,9 +99,9 @@ pub struct ConsoleRecord {
     pub peak_private_bytes: u64,
     /// User and kernel time.
     pub cpu: Duration,
-    /// From [`Witness::testimony`](crate::Witness::testimony), at the end of the download. A
+    /// From [`ConsoleMonitor::observations`](crate::ConsoleMonitor::observations), at the end of the download. A
     /// revoked console's download ends when it is told so.
-    pub testimony: Testimony,
+    pub observations: Observations,
     /// If it was revoked.
     pub revocation: Option<Revocation>,
     /// Where its time went, in seconds by cause, as its library tells it.

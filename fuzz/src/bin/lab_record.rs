@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidecast_fuzz::{Edit, edited};
 use tidecast_report::record::*;
 use tidecast_report::scenario::LinkCopy;
-use tidecast_report::{Record, Report, Scenario, Witness};
+use tidecast_report::{Record, Report, Scenario, ConsoleMonitor};
 
 const SCENARIO: &str = r#"
 name = "fuzz"
@@ -35,8 +35,8 @@ static RECORDS: LazyLock<[Record; 2]> = LazyLock::new(|| [0, 1].map(record));
 
 fn record(host: u16) -> Record {
     let (second, console) = (Duration::from_secs(1), u32::from(host));
-    let mut witness = Witness::new(Duration::ZERO);
-    witness.verified(8 * second);
+    let mut monitor = ConsoleMonitor::new(Duration::ZERO);
+    monitor.verified(8 * second);
     let event = |event| EventRecord {
         event,
         from: second,
@@ -51,7 +51,7 @@ fn record(host: u16) -> Record {
             console,
             end: 9 * second,
             outcome: Outcome::Complete,
-            testimony: witness.testimony(9 * second),
+            observations: monitor.observations(9 * second),
             revocation: Some(Revocation { opened: [(1, 1)].into(), ..Revocation::default() }),
             time_spent: [("parity".to_owned(), 1.0)].into(),
             ..ConsoleRecord::default()

@@ -1,8 +1,8 @@
-//! A scenario that is accepted can be cast.
+//! A scenario that is accepted gives a population.
 
 #![no_main]
 
-use tidecast_report::{Cast, Scenario};
+use tidecast_report::{Population, Scenario};
 
 /// Larger crowds only make each run slower.
 const MOST_CAST: usize = 5000;
@@ -13,7 +13,7 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
         assert!((1..=provider.fastest_line_bps).contains(&provider.slowest_line_bps));
         let consoles: usize = scenario.crowds.iter().map(|crowd| crowd.consoles as usize).sum();
         if consoles <= MOST_CAST {
-            assert_eq!(Cast::new(&scenario).consoles.len(), consoles);
+            assert_eq!(Population::new(&scenario).consoles.len(), consoles);
         }
     }
 });

@@ -1,11 +1,12 @@
 //! The network model. It has no sockets and reads no clock: packets come with times, and leave with later ones.
 
-pub(crate) mod census;
 pub(crate) mod gateway;
+pub(crate) mod group_stats;
 #[cfg(test)]
 mod home_tests;
 pub(crate) mod household;
 pub(crate) mod line;
+pub(crate) mod link_tree;
 mod loss;
 mod pipe;
 mod queue;
@@ -15,7 +16,6 @@ mod spells;
 mod tests;
 pub(crate) mod throttle;
 pub(crate) mod timers;
-pub(crate) mod trunk;
 
 use std::time::Duration;
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use tidecast_net::frame::Join;
 
-use super::census::Census;
 use super::gateway::Gateway;
+use super::group_stats::GroupStats;
 use super::line::{Downlink, Uplink};
-use super::trunk::{Demand, SHARE_INTERVAL, Trunk};
+use super::link_tree::{Demand, LinkTree, SHARE_INTERVAL};
 use super::{Calendar, MILLISECOND, Moment, Nanos, SECOND};
 use crate::address::Flow;
 use crate::change::{Changes, Conditions};
@@ -124,15 +124,15 @@ fn packets_that_a_host_held_up_are_delayed_and_not_dropped() {
     // Two edges each fill 45% of the line, behind a fast backbone. One's packets are read 300 ms late, all at once.
     let topology =
         Topology { links: vec![Link::new(None, 100 * RATE)], ..topology(LineKind::default()) };
-    let (mut trunk, mut line) =
-        (Trunk::new(&topology, 0, 1, Calendar::default()), Downlink::new(&topology, 0));
+    let (mut link_tree, mut line) =
+        (LinkTree::new(&topology, 0, 1, Calendar::default()), Downlink::new(&topology, 0));
     let mut stamps: Vec<_> = (0..9000).map(|index| (index * MS * 10 / 9, index % 2 == 0)).collect();
     stamps.sort_by_key(
         |&(at, late)| if late && (SECOND..1300 * MS).contains(&at) { 1300 * MS } else { at },
     );
-    let route = trunk.route([0].into_iter());
+    let route = link_tree.route([0].into_iter());
     for (at, _) in stamps {
-        trunk.down(&route, (0, Moment::on_time(at)), PAYLOAD, true, |_, moment| {
+        link_tree.down(&route, (0, Moment::on_time(at)), PAYLOAD, true, |_, moment| {
             _ = line.carry(moment, PAYLOAD, true)
         });
     }
@@ -167,14 +167,18 @@ fn the_latest_change_in_force_applies() {
 fn a_packet_crosses_each_link_of_the_pruned_tree_once() {
     let link = |parent| Link { delay: Duration::from_millis(2), ..Link::new(parent, RATE) };
     let links = vec![link(None), link(Some(0)), link(Some(0)), link(Some(1)), link(Some(1))];
-    let mut trunk =
-        Trunk::new(&Topology { links, ..topology(LineKind::default()) }, 0, 1, Calendar::default());
-    let (route, mut reached) = (trunk.route([4, 1, 3, 3].into_iter()), Vec::new());
-    trunk.down(&route, (0, Moment::on_time(0)), PAYLOAD, true, |link, moment| {
+    let mut link_tree = LinkTree::new(
+        &Topology { links, ..topology(LineKind::default()) },
+        0,
+        1,
+        Calendar::default(),
+    );
+    let (route, mut reached) = (link_tree.route([4, 1, 3, 3].into_iter()), Vec::new());
+    link_tree.down(&route, (0, Moment::on_time(0)), PAYLOAD, true, |link, moment| {
         reached.push((link, moment.at / MS))
     });
     assert_eq!(reached, [(1, 6), (3, 9), (4, 9)]);
-    let bytes: Vec<_> = trunk.counters().iter().map(|link| link.multicast.total()).collect();
+    let bytes: Vec<_> = link_tree.counters().iter().map(|link| link.multicast.total()).collect();
     assert_eq!(bytes, [1000, 1000, 0, 1000, 1000]);
 }
 
@@ -183,7 +187,7 @@ fn run_shards(offered: impl Fn(usize, Nanos) -> u64) -> (Series, u64) {
     let topology =
         Topology { links: vec![Link::new(None, 10 * RATE)], ..topology(LineKind::default()) };
     let mut shards: Vec<_> =
-        (0..4).map(|shard| Trunk::new(&topology, shard, 4, Calendar::default())).collect();
+        (0..4).map(|shard| LinkTree::new(&topology, shard, 4, Calendar::default())).collect();
     for start in (0..10 * SECOND).step_by(SHARE_INTERVAL as usize) {
         for (index, shard) in shards.iter_mut().enumerate() {
             let (route, count) =
@@ -199,7 +203,7 @@ fn run_shards(offered: impl Fn(usize, Nanos) -> u64) -> (Series, u64) {
         }
     }
     let (mut carried, mut dropped) = (Series::default(), 0);
-    for link in shards.iter().flat_map(Trunk::counters) {
+    for link in shards.iter().flat_map(LinkTree::counters) {
         carried.merge(&link.unicast);
         dropped += link.queue_drops;
     }
@@ -224,7 +228,7 @@ fn shards_of_a_link_with_room_drop_nothing_when_the_load_moves() {
 
 #[test]
 fn a_burst_at_an_idle_shard_of_a_full_link_does_not_book_it_for_long() {
-    let mut idle = Trunk::new(&topology(LineKind::default()), 0, 24, Calendar::default());
+    let mut idle = LinkTree::new(&topology(LineKind::default()), 0, 24, Calendar::default());
     idle.share_out(&vec![[0; 2]], [vec![[RATE; 2]]].iter());
     let (route, mut booked) = (idle.route([0].into_iter()), Vec::new());
     for _ in 0..100 {
@@ -286,17 +290,18 @@ fn a_line_without_multicast_ignores_joins() {
 #[test]
 fn a_pause_counts_only_while_a_watched_member_waits() {
     let flow = Flow { group: [232, 0, 0, 1].into(), source: [198, 18, 0, 1].into() };
-    let mut census = Census::default();
-    let longest = |census: &Census| census.counters()[&flow.group].longest_pause.as_secs();
-    census.change(flow.group, 1, 1, 0);
-    [10, 11, 13].into_iter().for_each(|second| census.packet(flow, second * SECOND));
-    assert_eq!(longest(&census), 2);
-    census.change(flow.group, 0, -1, 14 * SECOND);
-    census.change(flow.group, 1, 1, 50 * SECOND);
-    census.packet(flow, 51 * SECOND);
-    assert_eq!(longest(&census), 2);
-    census.change(flow.group, -1, -1, 55 * SECOND);
-    assert_eq!(longest(&census), 4, "a member that gave up had been kept waiting");
+    let mut group_stats = GroupStats::default();
+    let longest =
+        |group_stats: &GroupStats| group_stats.counters()[&flow.group].longest_pause.as_secs();
+    group_stats.change(flow.group, 1, 1, 0);
+    [10, 11, 13].into_iter().for_each(|second| group_stats.packet(flow, second * SECOND));
+    assert_eq!(longest(&group_stats), 2);
+    group_stats.change(flow.group, 0, -1, 14 * SECOND);
+    group_stats.change(flow.group, 1, 1, 50 * SECOND);
+    group_stats.packet(flow, 51 * SECOND);
+    assert_eq!(longest(&group_stats), 2);
+    group_stats.change(flow.group, -1, -1, 55 * SECOND);
+    assert_eq!(longest(&group_stats), 4, "a member that gave up had been kept waiting");
 }
 
 #[test]

@@ -18,7 +18,7 @@ pub(crate) struct Batch {
     /// The downstream packets in them.
     pub packets: Vec<Packet>,
     /// Sorted by link and then time, once the round is over.
-    pub passages: Vec<Passage>,
+    pub arrivals: Vec<Arrival>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,7 +43,7 @@ pub(crate) enum Origin {
 
 /// A packet reaching the lines under one link.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Passage {
+pub(crate) struct Arrival {
     pub link: u32,
     pub packet: u32,
     pub moment: Moment,
@@ -95,7 +95,7 @@ impl Pool {
             .unwrap_or_default();
         batch.bytes.clear();
         batch.packets.clear();
-        batch.passages.clear();
+        batch.arrivals.clear();
         batch
     }
 

@@ -10,8 +10,8 @@ use super::port::{Losses, Outlet};
 use super::worker::{Command, Order};
 use crate::address::{Flow, console_address, edge_of};
 use crate::change::Changes;
-use crate::model::census::Census;
 use crate::model::gateway::{Carried, Gateway};
+use crate::model::group_stats::GroupStats;
 use crate::model::line::{Uplink, normal_conditions};
 use crate::model::timers::Timers;
 use crate::model::{Moment, Nanos};
@@ -27,7 +27,7 @@ pub(super) struct Consoles {
     gateway_timers: Timers<usize>,
     /// How many lines under each link carry each flow.
     carriers: FxHashMap<(Flow, u32), u32>,
-    pub census: Census,
+    pub group_stats: GroupStats,
     /// For each worker, what it has yet to be told.
     pub orders: Vec<Vec<Order>>,
     /// Flows that a link has begun (true) or ceased to need, which their sources' hosts have yet to be told.
@@ -44,7 +44,7 @@ struct Home {
     gateway: Gateway,
     changes: Changes,
     flows: Vec<Carried>,
-    /// As the census knows it.
+    /// As the group statistics knows it.
     watched: bool,
     socket: Option<(Outlet, Losses)>,
     /// The last socket's session, whose late frames must not take the line back.
@@ -82,7 +82,7 @@ impl Consoles {
             by_socket: FxHashMap::default(),
             gateway_timers: Timers::default(),
             carriers: FxHashMap::default(),
-            census: Census::default(),
+            group_stats: GroupStats::default(),
             orders: shares.iter().map(|_| Vec::new()).collect(),
             interest_changes: Vec::new(),
             health: Health::default(),
@@ -186,8 +186,10 @@ impl Consoles {
         let mut reach = vec![0; self.fabric.topology.edges];
         let mut last_counted = vec![None; reach.len()];
         for home in &self.homes {
-            for carried in
-                home.flows.iter().filter(|it| it.wanted && self.census.is_flowing(it.flow, now))
+            for carried in home
+                .flows
+                .iter()
+                .filter(|it| it.wanted && self.group_stats.is_flowing(it.flow, now))
             {
                 let edge = edge_of(carried.flow.source);
                 if last_counted
@@ -265,7 +267,7 @@ impl Consoles {
         self.publish_flows(index, conditions.watched, now);
     }
 
-    /// Tells the worker, the census and the sources of whatever has changed in what a gateway carries.
+    /// Tells the worker, the group statistics and the sources of whatever has changed in what a gateway carries.
     fn publish_flows(&mut self, index: usize, watched: bool, now: Nanos) {
         let home = &mut self.homes[index];
         let link = self.fabric.topology.line(home.line).0.link;
@@ -288,11 +290,11 @@ impl Consoles {
         }
         let (groups_before, groups_after) = (wanted_groups(&before), wanted_groups(&after));
         for &group in groups_before.iter().filter(|group| !groups_after.contains(group)) {
-            self.census.change(group, -1, -i64::from(was_watched), now);
+            self.group_stats.change(group, -1, -i64::from(was_watched), now);
         }
         for &group in &groups_after {
             let stayed = groups_before.contains(&group);
-            self.census.change(
+            self.group_stats.change(
                 group,
                 i64::from(!stayed),
                 i64::from(watched) - i64::from(stayed && was_watched),

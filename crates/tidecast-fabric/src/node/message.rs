@@ -8,7 +8,7 @@ use tidecast_net::frame::{MAX_PAYLOAD, Malformed};
 
 use crate::Fabric;
 use crate::address::{Flow, edge_of};
-use crate::model::trunk::Demand;
+use crate::model::link_tree::Demand;
 use crate::model::{Moment, Nanos};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,7 +41,7 @@ pub(super) struct Downstream {
     /// When its edge handed it over. An injected packet has no such time.
     pub stamp: Option<Nanos>,
     /// When it reaches the lines under each link that did not lose it.
-    pub passages: Vec<(u32, Moment)>,
+    pub arrivals: Vec<(u32, Moment)>,
     pub payload: Bytes,
 }
 
@@ -58,7 +58,7 @@ pub(super) struct Upstream {
 impl Downstream {
     /// At least its encoded length.
     pub fn size(&self) -> usize {
-        self.payload.len() + 32 + 16 * self.passages.len()
+        self.payload.len() + 32 + 16 * self.arrivals.len()
     }
 }
 
@@ -83,7 +83,7 @@ impl Message {
                     && hosts.iter().all(|destination| is_host(destination.host))
                     && packets.iter().all(|packet| {
                         packet.payload.len() <= MAX_PAYLOAD
-                            && packet.passages.iter().all(|&(link, _)| is_link(link))
+                            && packet.arrivals.iter().all(|&(link, _)| is_link(link))
                     })
             }
             Self::Up { packets, .. } => packets.iter().all(|packet| {
@@ -110,7 +110,7 @@ impl Message {
             Self::Down { packets, .. } => {
                 for packet in packets {
                     packet.stamp = packet.stamp.map(&convert);
-                    packet.passages.iter_mut().for_each(|(_, moment)| rebase(moment));
+                    packet.arrivals.iter_mut().for_each(|(_, moment)| rebase(moment));
                 }
             }
             Self::Up { packets, .. } => {

@@ -1,13 +1,13 @@
 //! One host's part of the fabric: a switch thread, and workers that feed the lines.
 
-mod audience;
 pub(crate) mod batch;
 mod consoles;
+mod delivery;
 mod edges;
-mod mailbox;
 pub(crate) mod message;
 mod peers;
 mod port;
+mod subscribers;
 mod switch;
 mod worker;
 
@@ -126,7 +126,7 @@ impl Node {
         let id = ChangeId(self.changes.fetch_add(1, Ordering::Relaxed));
         self.edit(|switch, now| match target {
             Target::Links(links) => {
-                links.into_iter().for_each(|link| switch.trunk.apply(link, id, change))
+                links.into_iter().for_each(|link| switch.link_tree.apply(link, id, change))
             }
             Target::Lines(lines) => {
                 lines.into_iter().for_each(|line| switch.consoles.apply(line, id, change, now))
@@ -141,7 +141,7 @@ impl Node {
     /// Ends a change. Any earlier one of its kind that is still in force applies again.
     pub fn undo(&self, id: ChangeId) {
         self.edit(|switch, now| {
-            switch.trunk.undo(id);
+            switch.link_tree.undo(id);
             switch.edges.undo(id);
             switch.consoles.undo(id, now);
         });
@@ -204,8 +204,8 @@ impl Node {
         }
         let switch = self.shared.lock();
         switch.consoles.add_uplinks(&mut counters.lines);
-        counters.links = switch.trunk.counters();
-        counters.groups = switch.consoles.census.counters();
+        counters.links = switch.link_tree.counters();
+        counters.groups = switch.consoles.group_stats.counters();
         for health in
             [&switch.health, switch.edges.health(), &switch.consoles.health, &switch.peers.health()]
         {

@@ -17,8 +17,8 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tidecast_net::frame::{Table, nanos_now};
 
-use super::batch::{Batch, Passage};
-use super::mailbox::{Held, Mailbox};
+use super::batch::{Arrival, Batch};
+use super::delivery::{DeliveryQueue, Held};
 use super::port::{Outlet, Port};
 use crate::address::{Flow, console_address, line_of};
 use crate::change::Conditions;
@@ -76,7 +76,7 @@ struct Lines {
 
 struct Line {
     downlink: Downlink,
-    mailbox: Mailbox,
+    delivery: DeliveryQueue,
     link: u32,
     address: SocketAddrV4,
 }
@@ -87,18 +87,18 @@ struct Member {
     wanted: bool,
 }
 
-/// What is left of one batch's passages to one link. The earliest is the greatest.
+/// What is left of one batch's arrivals to one link. The earliest is the greatest.
 struct Run {
     next: Nanos,
     batch: Held,
-    passages: Range<usize>,
+    arrivals: Range<usize>,
 }
 
 impl Worker {
     pub fn new(topology: &Topology, lines: &[u32], port: Port, closed: SyncSender<u64>) -> Self {
         let line = |&index: &u32| Line {
             downlink: Downlink::new(topology, index),
-            mailbox: Mailbox::new(topology.line(index).0.rate_bps),
+            delivery: DeliveryQueue::new(topology.line(index).0.rate_bps),
             link: topology.line(index).0.link,
             address: console_address(index, 0, 0),
         };
@@ -159,14 +159,14 @@ impl Worker {
 
     fn add_runs(&mut self, batch: &Held) {
         let mut start = 0;
-        while let Some(first) = batch.passages.get(start) {
+        while let Some(first) = batch.arrivals.get(start) {
             let end = start
-                + batch.passages[start..].partition_point(|passage| passage.link == first.link);
+                + batch.arrivals[start..].partition_point(|arrival| arrival.link == first.link);
             if self.links.contains(&first.link) {
                 self.runs.push(Run {
                     next: first.moment.at,
                     batch: Rc::clone(batch),
-                    passages: start..end,
+                    arrivals: start..end,
                 });
             }
             start = end;
@@ -181,18 +181,18 @@ impl Worker {
                     Some(_) => line.downlink.attach(at),
                     None => line.downlink.detach(at),
                 }
-                line.mailbox.attach(outlet);
+                line.delivery.attach(outlet);
             }
             Command::Address(address) => line.address = address,
             Command::Conditions(conditions) => {
-                if line.mailbox.outlet.is_some() {
+                if line.delivery.outlet.is_some() {
                     line.downlink.run_rival(at);
                 }
                 line.downlink.set(&conditions);
             }
             Command::Confirm(version) => {
-                line.mailbox.outlet.iter_mut().for_each(|outlet| outlet.joins_version = version);
-                let due = line.mailbox.deadline(at, true);
+                line.delivery.outlet.iter_mut().for_each(|outlet| outlet.joins_version = version);
+                let due = line.delivery.deadline(at, true);
                 self.lines.schedule(slot, due);
             }
             Command::Carry(Carried { flow, wanted }) => {
@@ -202,7 +202,7 @@ impl Worker {
                     Err(index) => members.insert(index, Member { slot, wanted }),
                 }
                 if !wanted {
-                    line.mailbox.forget(flow, at);
+                    line.delivery.forget(flow, at);
                 }
             }
             Command::Prune(flow) => {
@@ -218,25 +218,25 @@ impl Worker {
     /// Puts every packet that has reached the lines by `until` onto them.
     fn fan_out(&mut self, until: Nanos) {
         while let Some(mut run) = self.runs.peek_mut().filter(|run| run.next <= until) {
-            let passage = run.batch.passages[run.passages.start];
-            let packet = &run.batch.packets[passage.packet as usize];
+            let arrival = run.batch.arrivals[run.arrivals.start];
+            let packet = &run.batch.packets[arrival.packet as usize];
             if packet.to.ip().is_multicast() {
-                let members = self.members.get(&(passage.link, Flow::of(packet.from, packet.to)));
+                let members = self.members.get(&(arrival.link, Flow::of(packet.from, packet.to)));
                 for member in members.into_iter().flatten() {
-                    self.lines.carry(*member, &run.batch, &passage, packet.len, true);
+                    self.lines.carry(*member, &run.batch, &arrival, packet.len, true);
                 }
             } else if let Some(&slot) =
                 line_of(*packet.to.ip()).and_then(|line| self.slots.get(&line))
             {
                 // What is sent to an address that the console no longer has is dropped at its gateway.
                 let wanted = self.lines.all[slot as usize].address == packet.to;
-                self.lines.carry(Member { slot, wanted }, &run.batch, &passage, packet.len, false);
+                self.lines.carry(Member { slot, wanted }, &run.batch, &arrival, packet.len, false);
             }
-            run.passages.start += 1;
-            if run.passages.is_empty() {
+            run.arrivals.start += 1;
+            if run.arrivals.is_empty() {
                 PeekMut::pop(run);
             } else {
-                run.next = run.batch.passages[run.passages.start].moment.at;
+                run.next = run.batch.arrivals[run.arrivals.start].moment.at;
             }
         }
     }
@@ -244,8 +244,8 @@ impl Worker {
     fn hand_over(&mut self, now: Nanos) {
         if self.probes.take(now).is_some() {
             for slot in 0..self.lines.all.len() {
-                let mailbox = &self.lines.all[slot].mailbox;
-                if mailbox.outlet.is_some() && mailbox.last_sent + PROBE_INTERVAL <= now {
+                let delivery = &self.lines.all[slot].delivery;
+                if delivery.outlet.is_some() && delivery.last_sent + PROBE_INTERVAL <= now {
                     self.lines.schedule(slot as u32, now);
                 }
             }
@@ -253,15 +253,15 @@ impl Worker {
         while let Some(Reverse((due, slot))) =
             self.lines.due.peek_mut().filter(|due| due.0.0 <= now).map(PeekMut::pop)
         {
-            let mailbox = &mut self.lines.all[slot as usize].mailbox;
-            if mailbox.due == due {
-                let next = mailbox.hand_over(now, &mut self.port, &mut self.table);
-                mailbox.due = Nanos::MAX;
+            let delivery = &mut self.lines.all[slot as usize].delivery;
+            if delivery.due == due {
+                let next = delivery.hand_over(now, &mut self.port, &mut self.table);
+                delivery.due = Nanos::MAX;
                 self.lines.schedule(slot, next);
             }
         }
         while let Some(address) = self.port.next_closed() {
-            let mut outlets = self.lines.all.iter().filter_map(|line| line.mailbox.outlet);
+            let mut outlets = self.lines.all.iter().filter_map(|line| line.delivery.outlet);
             if let Some(outlet) = outlets.find(|outlet| outlet.address == address) {
                 // If the switch has no room for the news, the next frame finds the port closed again.
                 let _ = self.closed.try_send(outlet.session);
@@ -276,23 +276,23 @@ impl Lines {
         &mut self,
         member: Member,
         batch: &Held,
-        passage: &Passage,
+        arrival: &Arrival,
         len: u16,
         multicast: bool,
     ) {
         let line = &mut self.all[member.slot as usize];
-        let arrives = line.downlink.carry(passage.moment, len.into(), multicast);
-        if let Some(arrives) = arrives.filter(|_| member.wanted && line.mailbox.outlet.is_some()) {
-            let due = line.mailbox.post(arrives, batch, passage.packet, multicast);
+        let arrives = line.downlink.carry(arrival.moment, len.into(), multicast);
+        if let Some(arrives) = arrives.filter(|_| member.wanted && line.delivery.outlet.is_some()) {
+            let due = line.delivery.post(arrives, batch, arrival.packet, multicast);
             self.schedule(member.slot, due);
         }
     }
 
     #[inline]
     fn schedule(&mut self, slot: u32, due: Nanos) {
-        let mailbox = &mut self.all[slot as usize].mailbox;
-        if due < mailbox.due {
-            mailbox.due = due;
+        let delivery = &mut self.all[slot as usize].delivery;
+        if due < delivery.due {
+            delivery.due = due;
             self.due.push(Reverse((due, slot)));
         }
     }

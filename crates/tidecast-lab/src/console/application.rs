@@ -1,4 +1,4 @@
-//! The application above the console library. It checks every byte, and keeps its diary.
+//! The application above the console library. It checks every byte, and keeps its event log.
 
 use std::cell::RefCell;
 use std::fs::File;
@@ -14,8 +14,8 @@ use tidecast_net::now;
 use tidecast_report::ObjectBytes;
 use tidecast_wire::time::Time;
 
-use super::diary::{self, Brief, Diary, Join, Note, Truth};
 use super::eavesdrop::eavesdrop;
+use super::event_log::{self, ConsoleSetup, EventLog, ExpectedBytes, Join, LogEntry};
 use crate::error::{At, Error, cannot};
 use crate::usage::Memory;
 
@@ -26,44 +26,51 @@ const HEAD_START: i32 = 12;
 const STALL_POLL: Duration = Duration::from_millis(20);
 
 pub(crate) fn main(path: &Path) -> Result<(), Error> {
-    let mut brief = None;
-    diary::read(path, 0, |_, note| {
-        if let Note::Brief(found) = note {
-            brief = Some(*found);
+    let mut setup = None;
+    event_log::read(path, 0, |_, note| {
+        if let LogEntry::ConsoleSetup(found) = note {
+            setup = Some(*found);
         }
     })
     .at(path)?;
-    let Brief { profile, token, object, multicast, niceness, truth, copy, stall_file } =
-        brief.ok_or(io::ErrorKind::InvalidData).at(path)?;
+    let ConsoleSetup { profile, token, object, multicast, niceness, expected, copy, stall_file } =
+        setup.ok_or(io::ErrorKind::InvalidData).at(path)?;
     let head_start = niceness.min(HEAD_START);
     rustix::process::nice(niceness - head_start).to("lower a console's priority")?;
-    let truth = match truth {
-        Truth::Seeded { seed, size } => ObjectBytes::seeded(seed, object.as_str(), size),
-        Truth::File(file) => ObjectBytes::file(&file).at(&file)?,
+    let expected = match expected {
+        ExpectedBytes::Seeded { seed, size } => ObjectBytes::seeded(seed, object.as_str(), size),
+        ExpectedBytes::File(file) => ObjectBytes::file(&file).at(&file)?,
     };
     let open = |copy: &Path| File::options().write(true).create(true).truncate(false).open(copy);
     let copy = copy.map(|copy| open(&copy).at(&copy)).transpose()?;
-    let diary = Diary::open(path).at(path)?;
-    let diarist = Diarist { diary, peak: 0, faults: 0, next_reading: now(), failure: None };
-    let diarist = RefCell::new(diarist);
-    let mut sink =
-        CheckingSink { path, diarist: &diarist, truth, copy, stall_file, held: None, head_start };
+    let event_log = EventLog::open(path).at(path)?;
+    let recorder = Recorder { event_log, peak: 0, faults: 0, next_reading: now(), failure: None };
+    let recorder = RefCell::new(recorder);
+    let mut sink = CheckingSink {
+        path,
+        recorder: &recorder,
+        expected,
+        copy,
+        stall_file,
+        held: None,
+        head_start,
+    };
 
     let (network, edge) = (profile.network.clone(), profile.edges[0]);
     let download =
         Download::new(Options { profile, token, name: object, multicast }).reveal_channel_keys();
-    let result = download.run(&mut sink, &mut |event| diarist.borrow_mut().event(event));
+    let result = download.run(&mut sink, &mut |event| recorder.borrow_mut().event(event));
 
-    let mut diarist = diarist.borrow_mut();
-    diarist.note(&Note::Ended(result.as_ref().ok().map(|summary| Box::new(summary.time))));
-    diarist.read_memory();
-    diarist.failure.take().map_or(Ok(()), Err).at(path)?;
+    let mut recorder = recorder.borrow_mut();
+    recorder.note(&LogEntry::Ended(result.as_ref().ok().map(|summary| Box::new(summary.time))));
+    recorder.read_memory();
+    recorder.failure.take().map_or(Ok(()), Err).at(path)?;
     eavesdrop(path, &network, edge).to("listen after being revoked")?;
     result.map(drop).map_err(cannot("download"))
 }
 
-struct Diarist {
-    diary: Diary,
+struct Recorder {
+    event_log: EventLog,
     peak: u64,
     /// Page faults before the last reading of memory.
     faults: libc::c_long,
@@ -72,9 +79,9 @@ struct Diarist {
     failure: Option<io::Error>,
 }
 
-impl Diarist {
-    fn note(&mut self, note: &Note) {
-        self.failure = self.failure.take().or(self.diary.write(note).err());
+impl Recorder {
+    fn note(&mut self, note: &LogEntry) {
+        self.failure = self.failure.take().or(self.event_log.write(note).err());
     }
 
     fn read_memory(&mut self) {
@@ -89,7 +96,7 @@ impl Diarist {
         match Memory::of(rustix::process::getpid()) {
             Ok(memory) if memory.peak_private() > self.peak => {
                 self.peak = memory.peak_private();
-                self.note(&Note::PrivateBytes(self.peak));
+                self.note(&LogEntry::PrivateBytes(self.peak));
             }
             Ok(_) => {}
             Err(error) => self.failure = Some(error),
@@ -101,14 +108,14 @@ impl Diarist {
             self.read_memory();
         }
         self.note(&match event {
-            Event::Refused { retry_after, .. } => Note::Refused { retry_after },
+            Event::Refused { retry_after, .. } => LogEntry::Refused { retry_after },
             Event::Joined { channel, group, sources } => {
-                Note::Joined(Join { channel: channel.0, group, sources })
+                LogEntry::Joined(Join { channel: channel.0, group, sources })
             }
             Event::Left { channel, for_want_of_key } => {
-                Note::Left { channel: channel.0, for_want_of_key }
+                LogEntry::Left { channel: channel.0, for_want_of_key }
             }
-            Event::Key { key, starts, ends } => Note::Key { key, starts, ends },
+            Event::Key { key, starts, ends } => LogEntry::Key { key, starts, ends },
             _ => return,
         });
     }
@@ -116,8 +123,8 @@ impl Diarist {
 
 struct CheckingSink<'a> {
     path: &'a Path,
-    diarist: &'a RefCell<Diarist>,
-    truth: ObjectBytes,
+    recorder: &'a RefCell<Recorder>,
+    expected: ObjectBytes,
     copy: Option<File>,
     stall_file: Option<PathBuf>,
     held: Option<BlockSet>,
@@ -127,13 +134,13 @@ struct CheckingSink<'a> {
 
 impl Sink for CheckingSink<'_> {
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
-        let wrong_length = layout.length().abs_diff(self.truth.size());
+        let wrong_length = layout.length().abs_diff(self.expected.size());
         if wrong_length > 0 {
-            self.diarist.borrow_mut().note(&Note::WrongBytes(wrong_length));
+            self.recorder.borrow_mut().note(&LogEntry::WrongBytes(wrong_length));
         }
         let mut held = BlockSet::empty(layout.blocks());
-        diary::read(self.path, 0, |_, note| {
-            if let Note::Block { index, .. } = note {
+        event_log::read(self.path, 0, |_, note| {
+            if let LogEntry::Block { index, .. } = note {
                 held.insert(index);
             }
         })?;
@@ -142,10 +149,10 @@ impl Sink for CheckingSink<'_> {
 
     fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
         let (index, bytes) = (block.index(), block.data());
-        let mut diarist = self.diarist.borrow_mut();
-        let wrong = self.truth.differing(offset, bytes)?;
+        let mut recorder = self.recorder.borrow_mut();
+        let wrong = self.expected.differing(offset, bytes)?;
         if wrong > 0 {
-            diarist.note(&Note::WrongBytes(wrong));
+            recorder.note(&LogEntry::WrongBytes(wrong));
         }
         if let Some(copy) = &self.copy {
             copy.write_all_at(bytes, offset)?;
@@ -154,7 +161,7 @@ impl Sink for CheckingSink<'_> {
             return Err(io::Error::other(format!("block {index} came at offset {offset}")).into());
         }
         if self.held.as_mut().is_some_and(|held| held.insert(index)) {
-            diarist.note(&Note::Block { index, bytes: bytes.len() as u32 });
+            recorder.note(&LogEntry::Block { index, bytes: bytes.len() as u32 });
         }
         if self.head_start > 0 {
             rustix::process::nice(mem::take(&mut self.head_start)).map_err(io::Error::from)?;
@@ -162,7 +169,7 @@ impl Sink for CheckingSink<'_> {
         while self.stall_file.as_ref().is_some_and(|file| file.exists()) {
             std::thread::sleep(STALL_POLL);
         }
-        diarist.failure.take().map_or(Ok(()), |error| Err(error.into()))
+        recorder.failure.take().map_or(Ok(()), |error| Err(error.into()))
     }
 
     fn finish(&mut self) -> Result<(), SinkError> {

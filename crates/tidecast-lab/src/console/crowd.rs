@@ -10,13 +10,13 @@ use rustix::process::Signal;
 use tidecast_report::record::ConsoleRecord;
 use tidecast_report::scenario::{Action, Event};
 
-use super::diary::{self, Diary, Note};
-use super::launcher::{Briefing, Launched, Launcher};
-use super::story::Story;
+use super::builder::RecordBuilder;
+use super::event_log::{self, EventLog, LogEntry};
+use super::launcher::{LaunchSetup, Launched, Launcher};
 use crate::child::Process;
 use crate::clock::Clock;
 use crate::error::{At, Error};
-use crate::play::Happening;
+use crate::play::Input;
 use crate::run::Progress;
 use crate::usage::Memory;
 
@@ -27,7 +27,7 @@ const EAVESDROPPING: Duration = Duration::from_secs(60);
 const LATE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Crowd {
-    briefing: Arc<Briefing>,
+    launch: Arc<LaunchSetup>,
     clock: Clock,
     /// Those yet to arrive, the last first.
     to_come: Vec<u32>,
@@ -38,7 +38,7 @@ pub(crate) struct Crowd {
 }
 
 struct Console {
-    life: Life,
+    state: ProcessState,
     /// How many events of each kind are in force.
     kills: u32,
     pauses: u32,
@@ -47,11 +47,11 @@ struct Console {
     revoked: Option<Duration>,
     locked_out_from: Option<u64>,
     cpu: Duration,
-    story: Story,
+    builder: RecordBuilder,
     read_up_to: u64,
 }
 
-enum Life {
+enum ProcessState {
     Starting,
     Running(Process),
     Dead,
@@ -59,18 +59,20 @@ enum Life {
 }
 
 impl Crowd {
-    pub fn new(briefing: Briefing, clock: Clock, happenings: &mpsc::Sender<Happening>) -> Self {
-        let (mut own, briefing) = (briefing.own.clone(), Arc::new(briefing));
+    pub fn new(launch: LaunchSetup, clock: Clock, inputs: &mpsc::Sender<Input>) -> Self {
+        let (mut own, launch) = (launch.own.clone(), Arc::new(launch));
         own.sort_by_key(|&console| {
-            std::cmp::Reverse(briefing.cast.consoles[console as usize].arrives)
+            std::cmp::Reverse(launch.population.consoles[console as usize].arrives)
         });
-        let launcher = Launcher::start(&briefing, happenings);
+        let launcher = Launcher::start(&launch, inputs);
         let (arrived, active) = Default::default();
-        Self { briefing, clock, to_come: own, arrived, active, launcher }
+        Self { launch, clock, to_come: own, arrived, active, launcher }
     }
 
     pub fn next_arrival(&self) -> Option<Duration> {
-        self.to_come.last().map(|&console| self.briefing.cast.consoles[console as usize].arrives)
+        self.to_come
+            .last()
+            .map(|&console| self.launch.population.consoles[console as usize].arrives)
     }
 
     pub fn have_all_ended(&self) -> bool {
@@ -78,11 +80,11 @@ impl Crowd {
     }
 
     pub fn start_arrivals(&mut self, now: Duration) {
-        let cast = &self.briefing.cast;
+        let population = &self.launch.population;
         while let Some(number) =
-            self.to_come.pop_if(|next| cast.consoles[*next as usize].arrives <= now)
+            self.to_come.pop_if(|next| population.consoles[*next as usize].arrives <= now)
         {
-            self.arrived.insert(number, Console::new(Story::new(number, self.clock.zero)));
+            self.arrived.insert(number, Console::new(RecordBuilder::new(number, self.clock.zero)));
             self.active.insert(number);
             self.launcher.launch(number);
         }
@@ -93,7 +95,7 @@ impl Crowd {
         Launched { console: number, process }: Launched,
     ) -> Result<(), Error> {
         let console = self.console(number);
-        console.life = Life::Running(process.to("start a console")?);
+        console.state = ProcessState::Running(process.to("start a console")?);
         self.settle(number)
     }
 
@@ -103,9 +105,9 @@ impl Crowd {
         self.active.retain(|number| {
             let console = self.arrived.get_mut(number).expect("an active console has arrived");
             let heard_enough = console.revoked.is_some_and(|at| now >= at + EAVESDROPPING);
-            let ended = matches!(&console.life, Life::Running(process) if heard_enough || process.has_ended());
+            let ended = matches!(&console.state, ProcessState::Running(process) if heard_enough || process.has_ended());
             if ended {
-                console.stop(Life::Ended(now));
+                console.stop(ProcessState::Ended(now));
             }
             !ended
         });
@@ -117,7 +119,7 @@ impl Crowd {
         let is_downloading = |console: &Console| {
             console.kills == 0
                 && console.revoked.is_none()
-                && matches!(console.life, Life::Running(_))
+                && matches!(console.state, ProcessState::Running(_))
         };
         self.active
             .range(numbers)
@@ -131,18 +133,18 @@ impl Crowd {
         let now = self.clock.elapsed();
         let step = |count: &mut u32| *count = if undo { *count - 1 } else { *count + 1 };
         for &number in numbers {
-            let stall_file = self.briefing.stall_file(number);
+            let stall_file = self.launch.stall_file(number);
             let console = self.console(number);
             match event.action {
                 Action::Kill { .. } => {
                     step(&mut console.kills);
                     console.killed_for_good |= event.lasts.is_none();
                     // All die at once, and are reaped afterwards.
-                    if let Life::Running(process) = &console.life {
+                    if let ProcessState::Running(process) = &console.state {
                         let memory =
                             Memory::of(process.pid()).map_or(0, |used| used.peak_private());
                         process.signal(Signal::KILL);
-                        self.note(number, &Note::PrivateBytes(memory))?;
+                        self.note(number, &LogEntry::PrivateBytes(memory))?;
                     }
                 }
                 Action::Pause => step(&mut console.pauses),
@@ -155,7 +157,7 @@ impl Crowd {
                 }
                 Action::Revoke => {
                     console.revoked = Some(now);
-                    self.note(number, &Note::Revoked)?;
+                    self.note(number, &LogEntry::Revoked)?;
                 }
                 _ => return Ok(()),
             }
@@ -171,40 +173,41 @@ impl Crowd {
     fn settle(&mut self, number: u32) -> Result<(), Error> {
         let now = self.clock.elapsed();
         let console = self.console(number);
-        match &console.life {
-            Life::Running(_) if console.kills > 0 => {
+        match &console.state {
+            ProcessState::Running(_) if console.kills > 0 => {
                 let for_good = console.killed_for_good;
-                console.stop(if for_good { Life::Ended(now) } else { Life::Dead });
+                console.stop(if for_good { ProcessState::Ended(now) } else { ProcessState::Dead });
                 if for_good {
                     self.active.remove(&number);
                 }
-                self.note(number, &Note::Killed)?;
+                self.note(number, &LogEntry::Killed)?;
             }
-            Life::Running(process) => {
+            ProcessState::Running(process) => {
                 process.signal(if console.pauses > 0 { Signal::STOP } else { Signal::CONT });
             }
-            Life::Dead if console.kills == 0 => {
-                console.life = Life::Starting;
+            ProcessState::Dead if console.kills == 0 => {
+                console.state = ProcessState::Starting;
                 self.launcher.launch(number);
             }
-            Life::Starting | Life::Dead | Life::Ended(_) => {}
+            ProcessState::Starting | ProcessState::Dead | ProcessState::Ended(_) => {}
         }
         Ok(())
     }
 
-    fn note(&self, number: u32, note: &Note) -> Result<(), Error> {
-        let path = self.briefing.diary(number);
-        Diary::open(&path).and_then(|diary| diary.write(note)).at(&path)
+    fn note(&self, number: u32, note: &LogEntry) -> Result<(), Error> {
+        let path = self.launch.event_log(number);
+        EventLog::open(&path).and_then(|event_log| event_log.write(note)).at(&path)
     }
 
     fn console(&mut self, number: u32) -> &mut Console {
         self.arrived.get_mut(&number).expect("only a console that has arrived is named")
     }
 
-    /// Reads what is new in the diaries.
+    /// Reads what is new in the event logs.
     pub fn progress(&mut self) -> Progress {
         let size = |&number: &u32| {
-            self.briefing.scenario.objects[self.briefing.cast.consoles[number as usize].object].size
+            self.launch.scenario.objects[self.launch.population.consoles[number as usize].object]
+                .size
         };
         let mut progress = Progress {
             elapsed: self.clock.elapsed(),
@@ -214,13 +217,13 @@ impl Crowd {
             ..Progress::default()
         };
         for (number, console) in &mut self.arrived {
-            if self.active.contains(number) || !console.story.is_complete() {
-                // A diary that can't be read is reported when the run ends.
-                let _ = console.catch_up(&self.briefing.diary(*number));
+            if self.active.contains(number) || !console.builder.is_complete() {
+                // An event log that can't be read is reported when the run ends.
+                let _ = console.catch_up(&self.launch.event_log(*number));
             }
-            progress.complete += usize::from(console.story.is_complete());
-            progress.members += usize::from(console.story.is_member());
-            progress.delivered_bytes += console.story.delivered_bytes();
+            progress.complete += usize::from(console.builder.is_complete());
+            progress.members += usize::from(console.builder.is_member());
+            progress.delivered_bytes += console.builder.delivered_bytes();
         }
         progress
     }
@@ -228,7 +231,7 @@ impl Crowd {
     /// Kills every console at once, before any sees the edges go.
     pub fn kill_all(&self) {
         for console in self.arrived.values() {
-            if let Life::Running(process) = &console.life {
+            if let ProcessState::Running(process) = &console.state {
                 process.signal(Signal::KILL);
             }
         }
@@ -238,22 +241,22 @@ impl Crowd {
     pub fn finish(mut self, end: Duration) -> Result<Vec<ConsoleRecord>, Error> {
         let mut records = Vec::new();
         for (number, mut console) in std::mem::take(&mut self.arrived) {
-            let end = if let Life::Ended(at) = console.life { at } else { end };
-            console.stop(Life::Ended(end));
-            let path = self.briefing.diary(number);
+            let end = if let ProcessState::Ended(at) = console.state { at } else { end };
+            console.stop(ProcessState::Ended(end));
+            let path = self.launch.event_log(number);
             match console.catch_up(&path) {
                 // The run ended while it waited to be started.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
                 result => result.at(&path)?,
             }
-            let mut record = console.story.finish(end, console.killed_for_good);
+            let mut record = console.builder.finish(end, console.killed_for_good);
             record.cpu = console.cpu;
             if let Some(revocation) = &mut record.revocation {
                 revocation.locked_out_from = console.locked_out_from;
             }
             records.push(record);
         }
-        let arrives = |number: u32| self.briefing.cast.consoles[number as usize].arrives;
+        let arrives = |number: u32| self.launch.population.consoles[number as usize].arrives;
         let lateness =
             records.iter().map(|record| record.start.saturating_sub(arrives(record.console)));
         if let Some(late) = lateness.max().filter(|&late| late > LATE) {
@@ -264,11 +267,11 @@ impl Crowd {
 }
 
 impl Console {
-    fn new(story: Story) -> Self {
+    fn new(builder: RecordBuilder) -> Self {
         let (kills, pauses, stalls, killed_for_good, revoked, locked_out_from, cpu) =
             Default::default();
         Self {
-            life: Life::Starting,
+            state: ProcessState::Starting,
             kills,
             pauses,
             stalls,
@@ -276,19 +279,20 @@ impl Console {
             revoked,
             locked_out_from,
             cpu,
-            story,
+            builder,
             read_up_to: 0,
         }
     }
 
-    fn stop(&mut self, next: Life) {
-        if let Life::Running(process) = std::mem::replace(&mut self.life, next) {
+    fn stop(&mut self, next: ProcessState) {
+        if let ProcessState::Running(process) = std::mem::replace(&mut self.state, next) {
             self.cpu += process.end().cpu;
         }
     }
 
-    fn catch_up(&mut self, diary: &std::path::Path) -> io::Result<()> {
-        self.read_up_to = diary::read(diary, self.read_up_to, |at, note| self.story.add(at, note))?;
+    fn catch_up(&mut self, event_log: &std::path::Path) -> io::Result<()> {
+        self.read_up_to =
+            event_log::read(event_log, self.read_up_to, |at, note| self.builder.add(at, note))?;
         Ok(())
     }
 }

@@ -9,21 +9,21 @@ use std::time::Duration;
 use tidecast_net::{Network, Socket, now};
 use tidecast_wire::packet::{Opener, channel_id_of};
 
-use super::diary::{self, Diary, Join, Note};
+use super::event_log::{self, EventLog, Join, LogEntry};
 
 /// Returns at once if the console was not revoked. Otherwise it listens until the lab kills it.
 pub(super) fn eavesdrop(path: &Path, network: &Network, edge: SocketAddr) -> io::Result<()> {
     let (mut revoked, mut joined, mut latest) = (false, BTreeMap::<_, Join>::new(), None);
-    diary::read(path, 0, |_, note| match note {
-        Note::Revoked => revoked = true,
-        Note::Started if !revoked => joined.clear(),
-        Note::Joined(join) => {
+    event_log::read(path, 0, |_, note| match note {
+        LogEntry::Revoked => revoked = true,
+        LogEntry::Started if !revoked => joined.clear(),
+        LogEntry::Joined(join) => {
             latest = Some(join.clone());
             if !revoked {
                 joined.insert(join.channel, join);
             }
         }
-        Note::Left { channel, .. } if !revoked => drop(joined.remove(&channel)),
+        LogEntry::Left { channel, .. } if !revoked => drop(joined.remove(&channel)),
         _ => {}
     })?;
     if !revoked {
@@ -35,15 +35,15 @@ pub(super) fn eavesdrop(path: &Path, network: &Network, edge: SocketAddr) -> io:
     }
     // An opener picks one key for a packet, so each key gets its own.
     let mut openers = BTreeMap::new();
-    diary::read(path, 0, |_, note| {
-        if let Note::Key { key, .. } = note
+    event_log::read(path, 0, |_, note| {
+        if let LogEntry::Key { key, .. } = note
             && joined.contains_key(&key.channel.0)
         {
             openers.insert((key.channel, key.sequence), Opener::with_key(&key));
         }
     })?;
 
-    let diary = Diary::open(path)?;
+    let event_log = EventLog::open(path)?;
     let mut socket = Socket::console(network, edge)?;
     for join in joined.values() {
         socket.join(join.group, &join.sources)?;
@@ -66,10 +66,10 @@ pub(super) fn eavesdrop(path: &Path, network: &Network, edge: SocketAddr) -> io:
             }
         })?;
         for (sequence, packets) in opened {
-            diary.write(&Note::Opened { sequence, packets })?;
+            event_log.write(&LogEntry::Opened { sequence, packets })?;
         }
         if locked_out {
-            diary.write(&Note::LockedOut)?;
+            event_log.write(&LogEntry::LockedOut)?;
         }
     }
 }

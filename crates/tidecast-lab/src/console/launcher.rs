@@ -10,13 +10,13 @@ use std::time::Duration;
 use nix::sys::personality::{self, Persona};
 use tidecast_fabric::Fabric;
 use tidecast_report::scenario::Action;
-use tidecast_report::{Cast, Scenario};
+use tidecast_report::{Population, Scenario};
 use tidecast_trust::{ConsoleProfile, TokenIssuer};
 
-use super::diary::{Brief, Diary, Note, Truth};
+use super::event_log::{ConsoleSetup, EventLog, ExpectedBytes, LogEntry};
 use crate::child::{self, Part, Process};
 use crate::log::Log;
-use crate::play::Happening;
+use crate::play::Input;
 use crate::usage::cores;
 
 /// More threads only queue for the lab's memory map, which each spawn changes.
@@ -27,16 +27,16 @@ const CROWD_WEIGHT: f64 = 8.0;
 const TOKEN_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// What it takes to start any console of this host.
-pub(crate) struct Briefing {
+pub(crate) struct LaunchSetup {
     pub scenario: Arc<Scenario>,
-    pub cast: Arc<Cast>,
+    pub population: Arc<Population>,
     pub fabric: Arc<Fabric>,
     pub profile: ConsoleProfile,
     pub tokens: TokenIssuer,
     pub multicast: bool,
     /// This host's consoles.
     pub own: Vec<u32>,
-    pub diaries: PathBuf,
+    pub event_logs: PathBuf,
     /// Where copies go, if they are kept.
     pub copies: Option<PathBuf>,
     /// Where each console has a detailed log of its own, if it does.
@@ -54,18 +54,18 @@ pub(crate) struct Launched {
 pub(super) struct Launcher(Vec<(mpsc::Sender<u32>, JoinHandle<()>)>);
 
 impl Launcher {
-    pub fn start(briefing: &Arc<Briefing>, results: &mpsc::Sender<Happening>) -> Self {
+    pub fn start(launch: &Arc<LaunchSetup>, results: &mpsc::Sender<Input>) -> Self {
         let threads = cores().min(MAX_THREADS);
-        let niceness = niceness(briefing.own.len());
+        let niceness = niceness(launch.own.len());
         let start_thread = |_| {
-            let (briefing, results) = (briefing.clone(), results.clone());
+            let (launch, results) = (launch.clone(), results.clone());
             // It holds each console once at most.
             let (queue, consoles) = mpsc::channel();
             let thread = thread::spawn(move || {
                 share_addresses();
                 for console in consoles {
-                    let process = briefing.spawn(console, niceness);
-                    if results.send(Happening::Launched(Launched { console, process })).is_err() {
+                    let process = launch.spawn(console, niceness);
+                    if results.send(Input::Launched(Launched { console, process })).is_err() {
                         break;
                     }
                 }
@@ -91,26 +91,26 @@ impl Drop for Launcher {
     }
 }
 
-impl Briefing {
-    pub(super) fn diary(&self, console: u32) -> PathBuf {
-        self.diaries.join(console.to_string())
+impl LaunchSetup {
+    pub(super) fn event_log(&self, console: u32) -> PathBuf {
+        self.event_logs.join(console.to_string())
     }
 
     pub(super) fn stall_file(&self, console: u32) -> PathBuf {
-        self.diaries.join(format!("{console}.stall"))
+        self.event_logs.join(format!("{console}.stall"))
     }
 
     fn spawn(&self, console: u32, niceness: i32) -> io::Result<Process> {
-        let path = self.diary(console);
+        let path = self.event_log(console);
         let is_new = !path.exists();
-        let diary = Diary::open(&path)?;
+        let event_log = EventLog::open(&path)?;
         if is_new {
-            diary.write(&Note::Brief(Box::new(self.brief(console, niceness)?)))?;
+            event_log.write(&LogEntry::ConsoleSetup(Box::new(self.setup(console, niceness)?)))?;
         }
-        diary.write(&Note::Started)?;
+        event_log.write(&LogEntry::Started)?;
         let (log, level) = match &self.own_logs {
             Some(folder) => {
-                let name = self.cast.consoles[console as usize].name(&self.scenario);
+                let name = self.population.consoles[console as usize].name(&self.scenario);
                 let path = folder.join(format!("{name}.log"));
                 (
                     Stdio::from(std::fs::File::options().append(true).create(true).open(path)?),
@@ -122,21 +122,21 @@ impl Briefing {
         Process::spawn(child::command(Part::Console, &path, log).env("TIDECAST_LOG", level))
     }
 
-    fn brief(&self, number: u32, niceness: i32) -> io::Result<Brief> {
-        let console = &self.cast.consoles[number as usize];
+    fn setup(&self, number: u32, niceness: i32) -> io::Result<ConsoleSetup> {
+        let console = &self.population.consoles[number as usize];
         let (name, object) = (console.name(&self.scenario), &self.scenario.objects[console.object]);
         let mut profile = self.profile.clone();
         profile.network = self.fabric.console_network(number as usize);
         let stalls = self.scenario.events.iter().any(|event| event.action == Action::StallReader);
-        Ok(Brief {
+        Ok(ConsoleSetup {
             profile,
             token: self.tokens.issue(&name, TOKEN_LIFE),
             object: object.name.clone(),
             multicast: self.multicast,
             niceness,
-            truth: match &object.file {
-                Some(file) => Truth::File(std::path::absolute(file)?),
-                None => Truth::Seeded { seed: self.scenario.seed, size: object.size },
+            expected: match &object.file {
+                Some(file) => ExpectedBytes::File(std::path::absolute(file)?),
+                None => ExpectedBytes::Seeded { seed: self.scenario.seed, size: object.size },
             },
             copy: self.copies.as_ref().map(|folder| folder.join(name.as_str())),
             stall_file: stalls.then(|| self.stall_file(number)),

@@ -1,14 +1,14 @@
 //! The lab console, and the lab's dealings with it.
 //!
-//! The two share only the console's diary, a file to which both append.
+//! The two share only the console's event log, a file to which both append.
 
 mod application;
+mod builder;
 mod crowd;
-mod diary;
 mod eavesdrop;
+mod event_log;
 mod launcher;
-mod story;
 
 pub(crate) use application::main;
 pub(crate) use crowd::Crowd;
-pub(crate) use launcher::{Briefing, Launched};
+pub(crate) use launcher::{LaunchSetup, Launched};

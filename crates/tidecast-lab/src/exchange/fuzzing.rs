@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::tally::Tally;
+use super::coordinator::Coordinator;
 use super::{Fact, Hello};
 use crate::clock::Clock;
 
@@ -12,15 +12,15 @@ const HOSTS: usize = 3;
 ///
 /// Whatever is told, there is at most one start and every conclusion can be passed on.
 pub fn tally_facts(told: &[(u8, &[u8])]) {
-    let (mut tally, mut starts) = (Tally::new(HOSTS, 2), 0);
+    let (mut coordinator, mut starts) = (Coordinator::new(HOSTS, 2), 0);
     for (now, &(host, bytes)) in (0..).map(Duration::from_secs).zip(told) {
         let _ = postcard::from_bytes::<Hello>(bytes);
         match postcard::from_bytes(bytes) {
             Ok(Fact::TimeZero(second)) => drop(Clock::starting_at(second, HOSTS)),
-            Ok(fact) => tally.add(host.into(), fact, now),
-            Err(_) => tally.lose(host.into()),
+            Ok(fact) => coordinator.add(host.into(), fact, now),
+            Err(_) => coordinator.lose(host.into()),
         }
-        for fact in tally.conclusions(now) {
+        for fact in coordinator.conclusions(now) {
             starts += usize::from(matches!(fact, Fact::TimeZero(_)));
             assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&fact).unwrap()), Ok(fact));
         }

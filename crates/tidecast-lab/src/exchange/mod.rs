@@ -2,9 +2,9 @@
 //!
 //! No host tells another what to do. Each works that out from the scenario and these facts.
 
+mod coordinator;
 #[cfg(any(fuzzing, test))]
 pub mod fuzzing;
-mod tally;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc as std_mpsc};
@@ -24,15 +24,15 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::{At, Error, cannot};
 use crate::hosts::Hosts;
-use crate::play::Happening;
-use tally::Tally;
+use crate::play::Input;
+use coordinator::Coordinator;
 
 const ALPN: &[u8] = b"tidecast-lab/1";
 /// A host that is silent for this long is lost.
 const SILENCE: Duration = Duration::from_secs(20);
 const REDIAL: Duration = Duration::from_secs(2);
 const DIAL_FOR: Duration = Duration::from_secs(180);
-const TALLY_TICK: Duration = Duration::from_millis(100);
+const COORDINATOR_TICK: Duration = Duration::from_millis(100);
 const QUEUE: usize = 4096;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
@@ -48,7 +48,7 @@ pub(crate) enum Fact {
     /// From any host: how many of its consoles an event could hit.
     Downloading { event: usize, count: u32 },
     /// Those counts, by host.
-    Census { event: usize, counts: Vec<u32> },
+    Counts { event: usize, counts: Vec<u32> },
     /// From host 0: who was the sender or the leader at an event.
     EdgeWas { event: usize, edge: Option<u16> },
     /// From any host: its consoles have all ended.
@@ -70,7 +70,7 @@ struct Hello {
     run: [u8; 32],
 }
 
-/// What reaches the tally: a host's fact, or `None` when the host is lost.
+/// What reaches the coordinator: a host's fact, or `None` when the host is lost.
 type Told = (usize, Option<Fact>);
 
 pub(crate) struct Exchange {
@@ -81,28 +81,28 @@ pub(crate) struct Exchange {
 }
 
 impl Exchange {
-    /// Every fact that concerns all hosts comes back as [`Happening::Heard`].
+    /// Every fact that concerns all hosts comes back as [`Input::Heard`].
     pub fn start(
         runtime: &Handle,
         hosts: &Hosts,
         fleet: &FleetDir,
         run: [u8; 32],
-        happenings: std_mpsc::Sender<Happening>,
+        inputs: std_mpsc::Sender<Input>,
     ) -> Result<Self, Error> {
         let _context = runtime.enter();
         let (told, inbox) = mpsc::channel(QUEUE);
         let (me, address) = (hosts.me, hosts.exchange_address());
         let task = if hosts.is_first() {
             let endpoint = listen(fleet, address)?;
-            let tally = Tally::new(hosts.count(), hosts.edge_hosts);
-            runtime.spawn(gather(endpoint, tally, run, told.clone(), inbox, happenings))
+            let coordinator = Coordinator::new(hosts.count(), hosts.edge_hosts);
+            runtime.spawn(gather(endpoint, coordinator, run, told.clone(), inbox, inputs))
         } else {
             let endpoint = dialler(fleet, (hosts.ips[me], 0).into())?;
             runtime.spawn(async move {
                 let hello = Hello { host: me, run };
-                if let Err(cause) = attend(&endpoint, address, hello, inbox, &happenings).await {
+                if let Err(cause) = attend(&endpoint, address, hello, inbox, &inputs).await {
                     let failed = Fact::Failed(format!("host 0 can't be reached: {cause}"));
-                    let _ = happenings.send(Happening::Heard(failed));
+                    let _ = inputs.send(Input::Heard(failed));
                 }
                 endpoint.wait_idle().await;
             })
@@ -153,28 +153,28 @@ fn dialler(fleet: &FleetDir, address: SocketAddr) -> Result<Endpoint, Error> {
 /// Host 0's side.
 async fn gather(
     endpoint: Endpoint,
-    mut tally: Tally,
+    mut coordinator: Coordinator,
     run: [u8; 32],
     told: mpsc::Sender<Told>,
     mut inbox: mpsc::Receiver<Told>,
-    happenings: std_mpsc::Sender<Happening>,
+    inputs: std_mpsc::Sender<Input>,
 ) {
     let (known, _) = watch::channel(Vec::new());
-    let (started, mut tick) = (Instant::now(), tokio::time::interval(TALLY_TICK));
+    let (started, mut tick) = (Instant::now(), tokio::time::interval(COORDINATOR_TICK));
     loop {
         tokio::select! {
             Some(incoming) = endpoint.accept() => {
                 tokio::spawn(serve(incoming, run, told.clone(), known.subscribe()));
             }
             Some((host, fact)) = inbox.recv() => match fact {
-                Some(fact) => tally.add(host, fact, started.elapsed()),
+                Some(fact) => coordinator.add(host, fact, started.elapsed()),
                 None if host == 0 => break,
-                None => tally.lose(host),
+                None => coordinator.lose(host),
             },
             _ = tick.tick() => {}
         }
-        for fact in tally.conclusions(started.elapsed()) {
-            let _ = happenings.send(Happening::Heard(fact.clone()));
+        for fact in coordinator.conclusions(started.elapsed()) {
+            let _ = inputs.send(Input::Heard(fact.clone()));
             known.send_modify(|known| known.push(fact));
         }
     }
@@ -228,7 +228,7 @@ async fn attend(
     first: SocketAddr,
     hello: Hello,
     mut inbox: mpsc::Receiver<Told>,
-    happenings: &std_mpsc::Sender<Happening>,
+    inputs: &std_mpsc::Sender<Input>,
 ) -> Result<(), Failure> {
     let (name, started) = (edge_server_name(EdgeId(0)).to_str().into_owned(), Instant::now());
     let connection = loop {
@@ -251,6 +251,6 @@ async fn attend(
     };
     tokio::select! {
         result = speak => result,
-        result = hear(&mut receive, async |fact| happenings.send(Happening::Heard(fact)).is_ok()) => result,
+        result = hear(&mut receive, async |fact| inputs.send(Input::Heard(fact)).is_ok()) => result,
     }
 }

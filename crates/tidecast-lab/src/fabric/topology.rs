@@ -2,11 +2,11 @@
 
 use tidecast_fabric::{Fabric, Line, LineKind, Link, Rival, Topology};
 use tidecast_report::scenario::{self, Copies, Crowd, LinkCopy};
-use tidecast_report::{Cast, Scenario};
+use tidecast_report::{Population, Scenario};
 
 use crate::hosts::Hosts;
 
-pub(crate) fn lay_out(scenario: &Scenario, cast: &Cast, hosts: &Hosts) -> Fabric {
+pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Hosts) -> Fabric {
     let link = |copy: LinkCopy| {
         let link = &scenario.links[copy.link];
         let parent = scenario.parent_of(copy).map(|parent| index_of(scenario, parent));
@@ -18,7 +18,7 @@ pub(crate) fn lay_out(scenario: &Scenario, cast: &Cast, hosts: &Hosts) -> Fabric
             buffer: link.buffer,
         }
     };
-    let lines = cast.consoles.iter().map(|console| Line {
+    let lines = population.consoles.iter().map(|console| Line {
         link: index_of(scenario, console.under) as u32,
         kind: console.crowd as u32,
         rate_bps: console.line_bps,

@@ -2,53 +2,53 @@
 
 use std::time::Duration;
 
-use tidecast_report::cast;
+use tidecast_report::population;
 use tidecast_report::record::{Confirmation, EventRecord};
 use tidecast_report::scenario::{Action, EdgeChoice, Target, share_of};
 
-use super::{Cue, Play};
+use super::{Player, Timer};
 use crate::error::Error;
 use crate::exchange::Fact;
 
-/// How long a host waits to hear of a census.
-const WAIT_FOR_CENSUS: Duration = Duration::from_secs(30);
+/// How long a host waits to hear of the hosts' counts.
+const WAIT_FOR_COUNTS: Duration = Duration::from_secs(30);
 
-impl Play {
+impl Player {
     pub(super) fn find_targets(&mut self, event: usize) -> Result<(), Error> {
-        let is_first = self.stage.record.host == 0;
-        match self.stage.scenario.events[event].target.clone() {
+        let is_first = self.host.record.host == 0;
+        match self.host.scenario.events[event].target.clone() {
             Target::Link(_) => self.begin(event, Vec::new(), Vec::new())?,
             Target::Edge(EdgeChoice::Listed(edges)) => self.begin(event, edges, Vec::new())?,
             Target::Edge(EdgeChoice::Sender) if is_first => {
-                let edge = self.stage.node.busiest_source()?;
-                self.stage.exchange.tell(Fact::EdgeWas { event, edge });
+                let edge = self.host.node.busiest_source()?;
+                self.host.exchange.tell(Fact::EdgeWas { event, edge });
             }
-            Target::Edge(EdgeChoice::Leader) if is_first => self.stage.operator.find_leader(event),
+            Target::Edge(EdgeChoice::Leader) if is_first => self.host.operator.find_leader(event),
             Target::Edge(_) => {}
             Target::Crowd { crowd, .. } => {
-                let downloading = self.crowd.downloading(self.stage.cast.crowd(crowd));
-                self.stage
+                let downloading = self.crowd.downloading(self.host.population.crowd(crowd));
+                self.host
                     .exchange
                     .tell(Fact::Downloading { event, count: downloading.len() as u32 });
                 self.candidates.insert(event, downloading);
-                self.cues.insert((self.clock.elapsed() + WAIT_FOR_CENSUS, Cue::GiveUp(event)));
-                if let Some(counts) = self.censuses.remove(&event) {
-                    self.census(event, counts)?;
+                self.timers.insert((self.clock.elapsed() + WAIT_FOR_COUNTS, Timer::GiveUp(event)));
+                if let Some(counts) = self.event_counts.remove(&event) {
+                    self.host_counts(event, counts)?;
                 }
             }
         }
         Ok(())
     }
 
-    pub(super) fn census(&mut self, event: usize, counts: Vec<u32>) -> Result<(), Error> {
+    pub(super) fn host_counts(&mut self, event: usize, counts: Vec<u32>) -> Result<(), Error> {
         let Some(candidates) = self.candidates.remove(&event) else {
-            self.censuses.insert(event, counts);
+            self.event_counts.insert(event, counts);
             return Ok(());
         };
-        let scenario = &self.stage.scenario;
+        let scenario = &self.host.scenario;
         let Target::Crowd { share, .. } = scenario.events[event].target else { return Ok(()) };
-        let mut hit = cast::pick(scenario, event, 1.0, candidates);
-        hit.truncate(quota(share, &counts, self.stage.record.host as usize));
+        let mut hit = population::pick(scenario, event, 1.0, candidates);
+        hit.truncate(quota(share, &counts, self.host.record.host as usize));
         self.begin(event, Vec::new(), hit)
     }
 
@@ -56,7 +56,7 @@ impl Play {
         if self.candidates.remove(&event).is_some() {
             self.void(format!(
                 "host {} never heard whom event {event} hits",
-                self.stage.record.host
+                self.host.record.host
             ));
         }
     }
@@ -67,31 +67,33 @@ impl Play {
         edges: Vec<u16>,
         consoles: Vec<u32>,
     ) -> Result<(), Error> {
-        let scenario = self.stage.scenario.clone();
+        let scenario = self.host.scenario.clone();
         let Some(event) = scenario.events.get(index) else { return Ok(()) };
         let from = self.clock.elapsed();
         let hit = EventRecord { event: index, from, edges, consoles, ..EventRecord::default() };
-        self.stage.record.events.push(hit.clone());
-        self.cues.extend(event.lasts.map(|lasts| (from.saturating_add(lasts), Cue::Undo(index))));
-        self.stage.node.begin(index, &hit.edges, &hit.consoles)?;
+        self.host.record.events.push(hit.clone());
+        self.timers
+            .extend(event.lasts.map(|lasts| (from.saturating_add(lasts), Timer::Undo(index))));
+        self.host.node.begin(index, &hit.edges, &hit.consoles)?;
         if let Target::Edge(_) = event.target {
-            return self.stage.edges.begin(index, event.action, &hit.edges);
+            return self.host.edges.begin(index, event.action, &hit.edges);
         }
         self.crowd.hit(&hit.consoles, event, false)?;
         if event.action == Action::Revoke && !hit.consoles.is_empty() {
-            let name = |&console: &u32| self.stage.cast.consoles[console as usize].name(&scenario);
-            self.stage.operator.revoke(index, hit.consoles.iter().map(name).collect());
+            let name =
+                |&console: &u32| self.host.population.consoles[console as usize].name(&scenario);
+            self.host.operator.revoke(index, hit.consoles.iter().map(name).collect());
         }
         Ok(())
     }
 
     pub(super) fn undo(&mut self, index: usize) -> Result<(), Error> {
-        let event = self.stage.scenario.events[index].clone();
+        let event = self.host.scenario.events[index].clone();
         if let Target::Edge(_) = event.target {
-            self.stage.edges.end(index)?;
+            self.host.edges.end(index)?;
         }
-        self.stage.node.end(index)?;
-        for hit in self.stage.record.events.iter_mut().filter(|hit| hit.event == index) {
+        self.host.node.end(index)?;
+        for hit in self.host.record.events.iter_mut().filter(|hit| hit.event == index) {
             self.crowd.hit(&hit.consoles, &event, true)?;
             hit.until = Some(self.clock.elapsed());
         }
@@ -99,7 +101,7 @@ impl Play {
     }
 
     pub(super) fn removal_confirmed(&mut self, event: usize, locked_out_from: u64) {
-        for hit in self.stage.record.events.iter_mut().filter(|hit| hit.event == event) {
+        for hit in self.host.record.events.iter_mut().filter(|hit| hit.event == event) {
             hit.confirmation = Some(Confirmation { at: self.clock.elapsed(), locked_out_from });
             for &console in &hit.consoles {
                 self.crowd.removal_confirmed(console, locked_out_from);

@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 use tidecast_edge::admin::Status;
 use tidecast_report::checker::Slots;
 use tidecast_report::scenario::{Action, Disk};
-use tidecast_report::{Cast, Record, Scenario};
+use tidecast_report::{Population, Record, Scenario};
 
 use crate::clock::Clock;
-use crate::console::{Briefing, Crowd, Launched};
+use crate::console::{Crowd, LaunchSetup, Launched};
 use crate::edges::Edges;
 use crate::error::Error;
 use crate::exchange::{Exchange, Fact};
@@ -28,7 +28,7 @@ const WAIT_FOR_SLOTS: Duration = Duration::from_secs(30);
 const MAX_VOID_REASONS: usize = 16;
 
 /// What the lab's other threads have to say to the one that plays.
-pub(crate) enum Happening {
+pub(crate) enum Input {
     Launched(Launched),
     Heard(Fact),
     FleetUp,
@@ -47,9 +47,9 @@ pub(crate) enum Happening {
 }
 
 /// All that is running before time 0.
-pub(crate) struct Stage {
+pub(crate) struct Host {
     pub scenario: Arc<Scenario>,
-    pub cast: Arc<Cast>,
+    pub population: Arc<Population>,
     pub record: Record,
     /// By object. Only host 0 publishes.
     pub sources: Vec<Source>,
@@ -58,12 +58,12 @@ pub(crate) struct Stage {
     pub edges: Edges,
     pub node: FabricNode,
     pub exchange: Exchange,
-    pub happenings: mpsc::Receiver<Happening>,
+    pub inputs: mpsc::Receiver<Input>,
 }
 
 /// Something that is due at a set time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Cue {
+enum Timer {
     // An event that ends as another begins ends first.
     Undo(usize),
     Publish(usize),
@@ -73,25 +73,25 @@ enum Cue {
     Check,
 }
 
-struct Play {
+struct Player {
     // Consoles end first: their log waits for them.
     crowd: Crowd,
-    stage: Stage,
+    host: Host,
     clock: Clock,
-    cues: std::collections::BTreeSet<(Duration, Cue)>,
-    /// Events that wait for a census, and this host's consoles that they could hit.
+    timers: std::collections::BTreeSet<(Duration, Timer)>,
+    /// Events that wait for the hosts' counts, and this host's consoles that they could hit.
     candidates: BTreeMap<usize, Vec<u32>>,
-    /// Censuses that came before this host's clock reached their event.
-    censuses: BTreeMap<usize, Vec<u32>>,
+    /// Counts that came before this host's clock reached their event.
+    event_counts: BTreeMap<usize, Vec<u32>>,
     told_finished: bool,
     over: bool,
 }
 
-impl Stage {
+impl Host {
     pub fn play(
         mut self,
-        briefing: Briefing,
-        happenings: &mpsc::Sender<Happening>,
+        launch: LaunchSetup,
+        inputs: &mpsc::Sender<Input>,
         mut progress: Option<&mut dyn FnMut(Progress)>,
     ) -> Result<Record, Error> {
         let clock = self.await_time_zero().inspect_err(|error| {
@@ -108,15 +108,23 @@ impl Stage {
             .events
             .iter()
             .enumerate()
-            .map(|(index, event)| (event.at, Cue::Event(index)));
+            .map(|(index, event)| (event.at, Timer::Event(index)));
         let objects = self.scenario.objects.iter().take(self.sources.len()).enumerate();
         let releases =
-            objects.filter_map(|(index, object)| Some((object.publish_at?, Cue::Publish(index))));
-        let cues = events.chain(releases).chain([(CHECK_INTERVAL, Cue::Check)]).collect();
-        let crowd = Crowd::new(briefing, clock, happenings);
-        let (candidates, censuses, told_finished, over) = Default::default();
-        let mut play =
-            Play { crowd, stage: self, clock, cues, candidates, censuses, told_finished, over };
+            objects.filter_map(|(index, object)| Some((object.publish_at?, Timer::Publish(index))));
+        let timers = events.chain(releases).chain([(CHECK_INTERVAL, Timer::Check)]).collect();
+        let crowd = Crowd::new(launch, clock, inputs);
+        let (candidates, event_counts, told_finished, over) = Default::default();
+        let mut play = Player {
+            crowd,
+            host: self,
+            clock,
+            timers,
+            candidates,
+            event_counts,
+            told_finished,
+            over,
+        };
         while !play.over {
             if let Err(error) = play.step(&mut progress) {
                 play.void(error.to_string());
@@ -133,22 +141,22 @@ impl Stage {
                 .bring_up(objects.filter(|(object, _)| object.publish_at.is_none()).collect());
         }
         loop {
-            match self.happenings.recv_timeout(CHECK_INTERVAL) {
-                Ok(Happening::FleetUp) => self.exchange.tell(Fact::FleetUp),
-                Ok(Happening::Heard(Fact::FleetUp)) => {
+            match self.inputs.recv_timeout(CHECK_INTERVAL) {
+                Ok(Input::FleetUp) => self.exchange.tell(Fact::FleetUp),
+                Ok(Input::Heard(Fact::FleetUp)) => {
                     let old = Action::Kill { disk: Disk::Old };
                     if self.scenario.events.iter().any(|event| event.action == old) {
                         self.edges.snapshot_disks()?;
                     }
                     self.exchange.tell(Fact::Ready);
                 }
-                Ok(Happening::Heard(Fact::TimeZero(second))) => {
+                Ok(Input::Heard(Fact::TimeZero(second))) => {
                     return Clock::starting_at(second, self.record.run.hosts as usize);
                 }
-                Ok(Happening::Trouble(problem) | Happening::Heard(Fact::Failed(problem))) => {
+                Ok(Input::Trouble(problem) | Input::Heard(Fact::Failed(problem))) => {
                     return Err(Error::Start(problem));
                 }
-                Ok(Happening::Interrupted) => return Err(Error::Interrupted),
+                Ok(Input::Interrupted) => return Err(Error::Interrupted),
                 _ => {}
             }
             if let Some(crash) = self.edges.find_crashes()?.pop() {
@@ -158,109 +166,109 @@ impl Stage {
     }
 }
 
-impl Play {
+impl Player {
     /// Does what is due, or waits for the next thing to happen.
     fn step(&mut self, progress: &mut Option<&mut dyn FnMut(Progress)>) -> Result<(), Error> {
-        let (now, limit) = (self.clock.elapsed(), self.stage.scenario.time_limit);
+        let (now, limit) = (self.clock.elapsed(), self.host.scenario.time_limit);
         if now >= limit {
             self.over = true;
             return Ok(());
         }
         self.crowd.start_arrivals(now);
-        let (due, cue) = *self.cues.first().expect("a check is always to come");
+        let (due, timer) = *self.timers.first().expect("a check is always to come");
         if due > now {
             let wake = self.crowd.next_arrival().unwrap_or(limit).min(due).min(limit);
-            let happening = self.stage.happenings.recv_timeout(wake.saturating_sub(now));
-            return happening.map_or(Ok(()), |happening| self.handle(happening));
+            let input = self.host.inputs.recv_timeout(wake.saturating_sub(now));
+            return input.map_or(Ok(()), |input| self.handle(input));
         }
-        self.cues.pop_first();
-        match cue {
-            Cue::Event(event) => self.find_targets(event)?,
-            Cue::Undo(event) => self.undo(event)?,
-            Cue::GiveUp(event) => self.give_up(event),
-            Cue::Publish(index) => {
-                let Stage { operator, scenario, sources, .. } = &self.stage;
+        self.timers.pop_first();
+        match timer {
+            Timer::Event(event) => self.find_targets(event)?,
+            Timer::Undo(event) => self.undo(event)?,
+            Timer::GiveUp(event) => self.give_up(event),
+            Timer::Publish(index) => {
+                let Host { operator, scenario, sources, .. } = &self.host;
                 operator.publish(scenario.objects[index].clone(), sources[index].clone());
             }
-            Cue::Check => {
+            Timer::Check => {
                 self.check(due)?;
                 if let Some(progress) = progress {
-                    let backbone_bytes = self.stage.node.backbone_bytes()?;
+                    let backbone_bytes = self.host.node.backbone_bytes()?;
                     progress(Progress { backbone_bytes, ..self.crowd.progress() });
                 }
                 let checks = self.clock.elapsed().div_duration_f64(CHECK_INTERVAL) as u32;
-                self.cues.insert((CHECK_INTERVAL * (checks + 1), Cue::Check));
+                self.timers.insert((CHECK_INTERVAL * (checks + 1), Timer::Check));
             }
         }
         Ok(())
     }
 
-    fn handle(&mut self, happening: Happening) -> Result<(), Error> {
-        match happening {
-            Happening::Launched(launched) => self.crowd.launched(launched)?,
-            Happening::Status(status) => self.stage.edges.note_status(&status),
-            Happening::Leader { event, edge } => {
-                self.stage.exchange.tell(Fact::EdgeWas { event, edge: Some(edge) })
+    fn handle(&mut self, input: Input) -> Result<(), Error> {
+        match input {
+            Input::Launched(launched) => self.crowd.launched(launched)?,
+            Input::Status(status) => self.host.edges.note_status(&status),
+            Input::Leader { event, edge } => {
+                self.host.exchange.tell(Fact::EdgeWas { event, edge: Some(edge) })
             }
-            Happening::RemovalConfirmed { event, locked_out_from } => {
+            Input::RemovalConfirmed { event, locked_out_from } => {
                 self.removal_confirmed(event, locked_out_from)
             }
-            Happening::Heard(Fact::Census { event, counts }) => self.census(event, counts)?,
-            Happening::Heard(Fact::EdgeWas { event, edge }) => {
+            Input::Heard(Fact::Counts { event, counts }) => self.host_counts(event, counts)?,
+            Input::Heard(Fact::EdgeWas { event, edge }) => {
                 self.begin(event, edge.into_iter().collect(), Vec::new())?
             }
-            Happening::Heard(Fact::Over) => self.over = true,
+            Input::Heard(Fact::Over) => self.over = true,
             // The others can play on without host 0, up to an event that needs it.
-            Happening::Heard(Fact::Failed(problem)) => tracing::warn!("{problem}"),
-            Happening::Heard(_) | Happening::FleetUp => {}
-            Happening::Trouble(problem) => self.void(problem),
-            Happening::Interrupted => return Err(Error::Interrupted),
+            Input::Heard(Fact::Failed(problem)) => tracing::warn!("{problem}"),
+            Input::Heard(_) | Input::FleetUp => {}
+            Input::Trouble(problem) => self.void(problem),
+            Input::Interrupted => return Err(Error::Interrupted),
         }
         Ok(())
     }
 
     fn check(&mut self, due: Duration) -> Result<(), Error> {
-        self.stage.edges.measure(Some(due.saturating_sub(CHECK_INTERVAL).as_secs() as usize));
-        for crash in self.stage.edges.find_crashes()? {
+        self.host.edges.measure(Some(due.saturating_sub(CHECK_INTERVAL).as_secs() as usize));
+        for crash in self.host.edges.find_crashes()? {
             self.void(crash);
         }
-        self.stage.node.check()?;
+        self.host.node.check()?;
         self.crowd.reap();
         if !self.told_finished && self.crowd.have_all_ended() {
             self.told_finished = true;
-            self.stage.exchange.tell(Fact::Finished);
+            self.host.exchange.tell(Fact::Finished);
         }
         Ok(())
     }
 
     fn void(&mut self, reason: String) {
         tracing::warn!("{reason}");
-        let reasons = &mut self.stage.record.void;
+        let reasons = &mut self.host.record.void;
         if reasons.len() < MAX_VOID_REASONS && !reasons.contains(&reason) {
             reasons.push(reason);
         }
     }
 
     fn finish(self) -> Result<Record, Error> {
-        let Self { crowd, mut stage, clock, .. } = self;
-        let mut record = stage.record;
+        let Self { crowd, mut host, clock, .. } = self;
+        let mut record = host.record;
         record.ended = clock.elapsed();
         crowd.kill_all();
-        stage.exchange.tell(Fact::Over);
-        drop(stage.operator);
-        stage.edges.measure(Some(record.ended.as_secs() as usize));
-        let sent = stage.node.stop();
-        record.edges = stage.edges.finish();
+        host.exchange.tell(Fact::Over);
+        drop(host.operator);
+        host.edges.measure(Some(record.ended.as_secs() as usize));
+        let sent = host.node.stop();
+        record.edges = host.edges.finish();
         let measured = sent.and_then(|sent| {
             let contested =
-                stage.runs_edges.then(|| find_contested(&stage.exchange, &stage.happenings, sent));
-            stage.node.finish(clock, contested.flatten().unwrap_or_default())
+                host.runs_edges.then(|| find_contested(&host.exchange, &host.inputs, sent));
+            host.node.finish(clock, contested.flatten().unwrap_or_default())
         });
         // A console whose start was under way is killed with its message.
-        drop(stage.happenings);
+        drop(host.inputs);
         record.consoles = crowd.finish(record.ended)?;
         match measured {
-            Ok(measured) => measured.add_to(&mut record, &stage.scenario, clock),
+            Ok(measured) => measured.add_to(&mut record, &host.scenario, clock),
             Err(error) => record.void.push(error.to_string()),
         }
         Ok(record)
@@ -270,14 +278,14 @@ impl Play {
 /// With no answer, the merge makes the run void if hosts did send the same numbers.
 fn find_contested(
     exchange: &Exchange,
-    happenings: &mpsc::Receiver<Happening>,
+    inputs: &mpsc::Receiver<Input>,
     sent: Slots,
 ) -> Option<Slots> {
     exchange.tell(Fact::Sent(sent));
     let deadline = Instant::now() + WAIT_FOR_SLOTS;
     loop {
-        if let Happening::Heard(Fact::Contested(slots)) =
-            happenings.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()?
+        if let Input::Heard(Fact::Contested(slots)) =
+            inputs.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()?
         {
             return Some(slots);
         }

@@ -6,17 +6,17 @@
 //! counted, and makes the run void.
 
 mod capture;
+mod digest_table;
 mod findings;
 mod key_log;
-mod ledger;
+mod shared;
 mod slots;
 mod streams;
 mod tap;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 
 use tidecast_wire::time::Time;
 
@@ -28,19 +28,10 @@ use crate::object_bytes::ObjectBytes;
 use crate::scenario::Scenario;
 use capture::Capture;
 pub use key_log::{KeyLogs, KeyRow};
-use ledger::Ledger;
+use shared::{Shared, lock};
 
 /// One host's checker.
 pub struct Checker(Arc<Shared>);
-
-struct Shared {
-    objects: Vec<ObjectBytes>,
-    keys: Mutex<KeyLogs>,
-    ledger: Mutex<Ledger>,
-    conflicts: Mutex<streams::Conflicts>,
-    unchecked: Mutex<BTreeMap<Unchecked, u64>>,
-    capture: Option<Mutex<Capture>>,
-}
 
 impl Checker {
     /// The key logs need not exist yet. With `capture`, that folder gets `channels.pcap` and
@@ -54,7 +45,7 @@ impl Checker {
         Ok(Self(Arc::new(Shared {
             objects: objects.collect::<io::Result<_>>()?,
             keys: Mutex::new(KeyLogs::new(key_logs)),
-            ledger: Mutex::default(),
+            digest_table: Mutex::default(),
             conflicts: Mutex::default(),
             unchecked: Mutex::default(),
             capture: capture.map(Capture::create).transpose()?.map(Mutex::new),
@@ -68,7 +59,7 @@ impl Checker {
 
     /// Where this host has sent. Call once every tap is dropped.
     pub fn slots(&self) -> Slots {
-        lock(&self.0.ledger).slots()
+        lock(&self.0.digest_table).slots()
     }
 
     /// Call once every tap is dropped. `untapped` packets entered the fabric but reached no tap.
@@ -81,21 +72,9 @@ impl Checker {
             keys.read_new_rows();
             lock(capture).finish(keys.rows())?;
         }
-        let mut findings = lock(&shared.ledger).findings(time_zero, contested);
+        let mut findings = lock(&shared.digest_table).findings(time_zero, contested);
         findings.offset_conflicts = lock(&shared.conflicts).offsets();
         findings.unchecked = lock(&shared.unchecked).clone();
         Ok(findings)
     }
-}
-
-impl Shared {
-    fn give_up(&self, why: Unchecked, packets: u64) {
-        if packets > 0 {
-            *lock(&self.unchecked).entry(why).or_default() += packets;
-        }
-    }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a tap panicked, so its findings can't be trusted")
 }

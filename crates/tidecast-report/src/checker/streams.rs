@@ -7,8 +7,8 @@ use std::collections::{HashMap, HashSet};
 
 use tidecast_wire::varint::{Reader, WireError};
 
+use super::digest_table::MAX_FAULTS_KEPT;
 use super::findings::Unchecked;
-use super::ledger::MAX_FAULTS_KEPT;
 use crate::object_bytes::ObjectBytes;
 
 const PADDING: u64 = 0x00;

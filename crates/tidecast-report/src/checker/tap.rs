@@ -13,13 +13,13 @@ use tidecast_wire::secret::Secret;
 use tidecast_wire::time::Time;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::digest_table::{KeyId, OpenedPacket};
 use super::findings::Unchecked;
 use super::key_log::KeyRow;
-use super::ledger::{KeyId, Sighting};
+use super::shared::{Shared, lock};
 use super::streams::Streams;
-use super::{Shared, lock};
 
-/// Sightings handed to the ledger under one lock.
+/// Opened packets handed to the digest table under one lock.
 const BATCH: usize = 512;
 /// The key logs are read at most this often.
 const KEY_POLL: Duration = Duration::from_millis(5);
@@ -38,7 +38,7 @@ pub struct Tap {
     next_poll: Time,
     waiting: VecDeque<Waiting>,
     streams: Streams,
-    sightings: Vec<Sighting>,
+    opened: Vec<OpenedPacket>,
     scratch: Vec<u8>,
 }
 
@@ -66,7 +66,7 @@ impl Tap {
             next_poll: Time::default(),
             waiting: VecDeque::new(),
             streams: Streams::default(),
-            sightings: Vec::with_capacity(BATCH),
+            opened: Vec::with_capacity(BATCH),
             scratch: Vec::new(),
         }
     }
@@ -97,7 +97,7 @@ impl Tap {
         };
         self.rows_taken += rows.len();
         for row in rows.iter().filter(|row| row.cipher_suite == CHANNEL_SUITE.tls_number()) {
-            let key = Key::new(row, lock(&self.shared.ledger).key_id(&row.secret));
+            let key = Key::new(row, lock(&self.shared.digest_table).key_id(&row.secret));
             self.keys.entry(ChannelId(row.channel_id)).or_default().push(key);
         }
         let mut waiting = mem::take(&mut self.waiting);
@@ -129,16 +129,16 @@ impl Tap {
             self.shared.give_up(why, 1);
         }
         let (header, payload) = (xxh3_64(&self.scratch[..NUMBER_AT]) as u32, xxh3_64(payload));
-        self.sightings.push(Sighting { key: id, sequence, number, header, payload, at });
-        if self.sightings.len() == BATCH {
+        self.opened.push(OpenedPacket { key: id, sequence, number, header, payload, at });
+        if self.opened.len() == BATCH {
             self.hand_over();
         }
         true
     }
 
     fn hand_over(&mut self) {
-        let mut ledger = lock(&self.shared.ledger);
-        self.sightings.drain(..).for_each(|sighting| ledger.add(&sighting));
+        let mut digest_table = lock(&self.shared.digest_table);
+        self.opened.drain(..).for_each(|opened_packet| digest_table.add(&opened_packet));
     }
 }
 

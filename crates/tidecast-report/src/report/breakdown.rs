@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::figures::rank;
-use super::row::{Row, to_micros};
+use super::row::{Row, rank, to_micros};
 use crate::record::Outcome;
 
 /// The console library's name for the time that is not above 1.

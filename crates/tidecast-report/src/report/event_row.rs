@@ -3,7 +3,7 @@
 use serde::Serialize;
 use tidecast_wire::ids::ConsoleId;
 
-use super::played::Hit;
+use super::played::PlayedEvent;
 use super::row::{Row, seconds, to_micros};
 use crate::scenario::Event;
 
@@ -29,8 +29,13 @@ struct ConfirmationRow<'a> {
 }
 
 impl<'a> EventRow<'a> {
-    pub fn new(index: usize, event: &Event, hit: Option<&Hit>, cast: &'a [Row]) -> Self {
-        let name = |&number: &u32| &cast[number as usize].console;
+    pub fn new(
+        index: usize,
+        event: &Event,
+        hit: Option<&PlayedEvent>,
+        population: &'a [Row],
+    ) -> Self {
+        let name = |&number: &u32| &population[number as usize].console;
         let confirmations = hit.iter().flat_map(|hit| &hit.confirmations);
         Self {
             event: index,

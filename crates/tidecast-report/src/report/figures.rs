@@ -8,7 +8,7 @@ use tidecast_wire::ids::Name;
 
 use super::breakdown::Breakdown;
 use super::merged::Merged;
-use super::row::{Row, seconds, to_micros};
+use super::row::{Row, rank, seconds, to_micros};
 use crate::record::{EdgeRecord, Outcome, Traffic};
 use crate::scenario::Scenario;
 
@@ -251,11 +251,6 @@ impl Promises {
             members_without_key_at_switch: sum(rows, |row| row.switches_without_key),
         }
     }
-}
-
-/// The index of a nearest-rank percentile among `count` sorted values.
-pub(super) fn rank(percent: usize, count: usize) -> usize {
-    (percent * count).div_ceil(100).saturating_sub(1)
 }
 
 fn unicast_share(rows: &[&Row]) -> f64 {

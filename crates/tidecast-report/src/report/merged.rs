@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::ops::AddAssign;
 use std::time::Duration;
 
-use super::played::Played;
+use super::played::PlayedEvents;
 use crate::checker::Findings;
 use crate::record::{ConsoleRecord, EdgeRecord, Record, Traffic};
 use crate::scenario::{LinkCopy, Scenario, ScenarioError};
@@ -47,7 +47,7 @@ pub(super) struct Merged {
     pub ended: Duration,
     pub consoles: BTreeMap<u32, ConsoleRecord>,
     pub edges: BTreeMap<u16, EdgeRecord>,
-    pub played: Played,
+    pub played: PlayedEvents,
     pub links: BTreeMap<LinkCopy, Vec<Traffic>>,
     pub members: BTreeMap<IpAddr, Vec<u32>>,
     pub longest_gap: Duration,
@@ -88,10 +88,13 @@ impl Merged {
         if !self.hosts_heard.insert(host) {
             return Err(MergeError::Twice(host));
         }
-        let cast: u32 = scenario.crowds.iter().map(|crowd| crowd.consoles).sum();
+        let population: u32 = scenario.crowds.iter().map(|crowd| crowd.consoles).sum();
         for console in record.consoles {
             let number = console.console;
-            belongs(number < cast && self.consoles.insert(number, console).is_none(), "a console")?;
+            belongs(
+                number < population && self.consoles.insert(number, console).is_none(),
+                "a console",
+            )?;
         }
         for edge in record.edges {
             let index = edge.edge;
@@ -102,7 +105,7 @@ impl Merged {
         }
         for event in &record.events {
             belongs(event.event < scenario.events.len(), "an event")?;
-            let hits_real_ones = event.consoles.iter().all(|&number| number < cast)
+            let hits_real_ones = event.consoles.iter().all(|&number| number < population)
                 && event.edges.iter().all(|&edge| edge < scenario.fleet.edges);
             belongs(hits_real_ones, "an event's target")?;
             self.played.add(scenario, event);

@@ -3,17 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crate::cast::Console;
+use crate::population::Console;
 use crate::record::{Confirmation, EventRecord};
 use crate::scenario::{Action, Scenario, Target};
 
 /// The events that found a target, by their place in the scenario.
 #[derive(Default)]
-pub(super) struct Played(pub BTreeMap<usize, Hit>);
+pub(super) struct PlayedEvents(pub BTreeMap<usize, PlayedEvent>);
 
 /// One event, over all hosts.
 #[derive(Default)]
-pub(super) struct Hit {
+pub(super) struct PlayedEvent {
     /// In seconds. It has no end if the event was never undone.
     pub span: Range<f64>,
     pub edges: BTreeSet<u16>,
@@ -22,7 +22,7 @@ pub(super) struct Hit {
     pub confirmations: Vec<(Confirmation, Vec<u32>)>,
 }
 
-impl Played {
+impl PlayedEvents {
     pub fn add(&mut self, scenario: &Scenario, record: &EventRecord) {
         let on_link = matches!(scenario.events[record.event].target, Target::Link(_));
         if !on_link && record.edges.is_empty() && record.consoles.is_empty() {
@@ -30,7 +30,7 @@ impl Played {
         }
         let from = record.from.as_secs_f64();
         let until = record.until.map_or(f64::INFINITY, |until| until.as_secs_f64());
-        let first = Hit { span: from..until, ..Hit::default() };
+        let first = PlayedEvent { span: from..until, ..PlayedEvent::default() };
         let hit = self.0.entry(record.event).or_insert(first);
         hit.span = hit.span.start.min(from)..hit.span.end.max(until);
         hit.edges.extend(&record.edges);
@@ -53,14 +53,14 @@ impl Played {
     }
 
     /// What the events did to the console with this number.
-    pub fn fate(
+    pub fn effects(
         &self,
         scenario: &Scenario,
         fleet_down: &[Range<f64>],
         number: u32,
         console: &Console,
-    ) -> Fate {
-        let mut fate = Fate { excused: fleet_down.to_vec(), ..Fate::default() };
+    ) -> EventEffects {
+        let mut effects = EventEffects { excused: fleet_down.to_vec(), ..EventEffects::default() };
         for (&index, hit) in &self.0 {
             let event = &scenario.events[index];
             let on_line = hit.consoles.contains(&number);
@@ -68,17 +68,19 @@ impl Played {
                 if scenario.path_up(console.under).any(|copy| copies.contains(copy)));
             match event.action {
                 Action::Cut | Action::BlockUnicast if on_line || on_path => {
-                    fate.excused.push(hit.span.clone());
+                    effects.excused.push(hit.span.clone());
                 }
-                Action::Rate { factor } if on_line => fate.rates.push((hit.span.clone(), factor)),
+                Action::Rate { factor } if on_line => {
+                    effects.rates.push((hit.span.clone(), factor))
+                }
                 action if on_line && stops(action) => {
-                    fate.excused.push(hit.span.clone());
-                    fate.stopped.push(hit.span.clone());
+                    effects.excused.push(hit.span.clone());
+                    effects.stopped.push(hit.span.clone());
                 }
                 _ => {}
             }
         }
-        fate
+        effects
     }
 }
 
@@ -96,14 +98,14 @@ fn pieces<'a>(spans: impl Iterator<Item = &'a Range<f64>>) -> Vec<Range<f64>> {
 
 /// What the scenario did to one console. Spans may overlap.
 #[derive(Default)]
-pub(super) struct Fate {
+pub(super) struct EventEffects {
     excused: Vec<Range<f64>>,
     stopped: Vec<Range<f64>>,
     /// In order of start, with their factors.
     rates: Vec<(Range<f64>, f64)>,
 }
 
-impl Fate {
+impl EventEffects {
     /// The seconds of `gap` in which it was paused, dead or cut off, or had no edge to ask.
     pub fn excused(&self, gap: Range<f64>) -> f64 {
         let excused = |piece: &Range<f64>| self.excused.iter().any(|s| s.contains(&piece.start));

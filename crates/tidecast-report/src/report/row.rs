@@ -8,8 +8,8 @@ use serde::Serialize;
 use tidecast_wire::ids::{ConsoleId, Name};
 
 use super::merged::Merged;
-use super::played::Fate;
-use crate::cast::{Cast, Console};
+use super::played::EventEffects;
+use crate::population::{Console, Population};
 use crate::record::{ConsoleRecord, Outcome, Revocation};
 use crate::scenario::Scenario;
 
@@ -86,24 +86,30 @@ pub(super) fn rows(scenario: &Scenario, merged: &mut Merged) -> Vec<Row> {
     let fleet_down = merged.played.fleet_down(scenario);
     let mut records = mem::take(&mut merged.consoles);
     let row = |(number, console): (u32, &Console)| {
-        let fate = merged.played.fate(scenario, &fleet_down, number, console);
+        let effects = merged.played.effects(scenario, &fleet_down, number, console);
         let recorded = records.contains_key(&number);
         let record = records.remove(&number).unwrap_or_else(|| ConsoleRecord {
             start: console.arrives,
             end: console.arrives.max(merged.ended),
             ..ConsoleRecord::default()
         });
-        Row { recorded, ..Row::new(scenario, console, record, &fate) }
+        Row { recorded, ..Row::new(scenario, console, record, &effects) }
     };
-    (0..).zip(&Cast::new(scenario).consoles).map(row).collect()
+    (0..).zip(&Population::new(scenario).consoles).map(row).collect()
 }
 
 impl Row {
-    fn new(scenario: &Scenario, console: &Console, record: ConsoleRecord, fate: &Fate) -> Self {
+    fn new(
+        scenario: &Scenario,
+        console: &Console,
+        record: ConsoleRecord,
+        effects: &EventEffects,
+    ) -> Self {
         let object = &scenario.objects[console.object];
         let (start_s, end_s) = (seconds(record.start), seconds(record.end));
-        let ideal_s = fate.line_needs(start_s, 8.0 * object.size as f64 / console.line_bps as f64);
-        let seen = &record.testimony;
+        let ideal_s =
+            effects.line_needs(start_s, 8.0 * object.size as f64 / console.line_bps as f64);
+        let seen = &record.observations;
         let outcome = match record.outcome {
             Outcome::Unfinished if seen.last_answer_was_refusal => Outcome::Refused,
             outcome => outcome,
@@ -129,15 +135,15 @@ impl Row {
             membership_changes: record.membership_changes,
             queue_delay_s: seconds(record.queue_delay),
             rival_share: record.rival_share,
-            longest_silence_s: to_micros(seen.longest_silence(|gap| fate.excused(gap))),
-            longest_wait_s: to_micros(seen.longest_wait(|gap| fate.excused(gap))),
+            longest_silence_s: to_micros(seen.longest_silence(|gap| effects.excused(gap))),
+            longest_wait_s: to_micros(seen.longest_wait(|gap| effects.excused(gap))),
             refusals: seen.refusals,
             peak_private_bytes: record.peak_private_bytes,
             revoked_s: revocation.map(|revocation| seconds(revocation.asked)),
             last_decrypt_s: revocation.and_then(|revocation| revocation.last_decrypt).map(seconds),
             last_locked_out_s: revocation.and_then(|it| it.last_locked_out).map(seconds),
             opened_after_lockout: revocation.map_or(0, opened_after_lockout),
-            switches_without_key: seen.keyless_switches(|at| fate.stopped(at)),
+            switches_without_key: seen.keyless_switches(|at| effects.stopped(at)),
             evictions: seen.evictions,
             delivered_bytes: record.delivered_bytes,
             cpu_s: seconds(record.cpu),
@@ -160,4 +166,9 @@ pub(super) fn seconds(time: Duration) -> f64 {
 /// Drops digits that mean nothing.
 pub(super) fn to_micros(seconds: f64) -> f64 {
     (seconds * 1e6).round() / 1e6
+}
+
+/// The index of a nearest-rank percentile among `count` sorted values.
+pub(super) fn rank(percent: usize, count: usize) -> usize {
+    (percent * count).div_ceil(100).saturating_sub(1)
 }

@@ -10,18 +10,18 @@ use crate::scenario::{Bounds, EdgeChoice, Scenario, Target};
 const MAX_UNPLANNED_DROPS: f64 = 0.001;
 
 /// Each promise, its limit, and whether an overloaded host could break it for the product.
-const PROMISES: [(&str, f64, Blame); 7] = [
-    ("promises.wrong_bytes", 0.0, Blame::Product),
-    ("promises.nonce_reuses", 0.0, Blame::Product),
-    ("promises.offset_conflicts", 0.0, Blame::Product),
-    ("promises.longest_silence_s", 10.0, Blame::ProductOrHost),
-    ("promises.longest_lockout_s", 30.0, Blame::ProductOrHost),
-    ("promises.opened_after_lockout", 0.0, Blame::Product),
-    ("promises.members_without_key_at_switch", 0.0, Blame::ProductOrHost),
+const PROMISES: [(&str, f64, Cause); 7] = [
+    ("promises.wrong_bytes", 0.0, Cause::Product),
+    ("promises.nonce_reuses", 0.0, Cause::Product),
+    ("promises.offset_conflicts", 0.0, Cause::Product),
+    ("promises.longest_silence_s", 10.0, Cause::ProductOrHost),
+    ("promises.longest_lockout_s", 30.0, Cause::ProductOrHost),
+    ("promises.opened_after_lockout", 0.0, Cause::Product),
+    ("promises.members_without_key_at_switch", 0.0, Cause::ProductOrHost),
 ];
 
 #[derive(Clone, Copy, PartialEq)]
-enum Blame {
+enum Cause {
     Product,
     ProductOrHost,
 }
@@ -69,8 +69,8 @@ impl Verdict {
         expectations.extend(scenario.expect.iter().map(|(path, bounds)| check(path, *bounds)));
 
         let void = why_void(scenario, merged);
-        let broke = |(check, (_, _, blame)): (&Check, (&str, f64, Blame))| {
-            !check.held && (void.is_empty() || blame == Blame::Product)
+        let broke = |(check, (_, _, cause)): (&Check, (&str, f64, Cause))| {
+            !check.held && (void.is_empty() || cause == Cause::Product)
         };
         let exit_code = if promises.iter().zip(PROMISES).any(broke) {
             1

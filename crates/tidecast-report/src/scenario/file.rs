@@ -7,7 +7,9 @@ use serde::Deserialize;
 use tidecast_trust::units::{Rate, Shift, Size, Span};
 use tidecast_wire::ids::Name;
 
-use super::{Bounds, Disk, Fleet, Rival, Shape};
+use super::crowd::{Rival, Shape};
+use super::event::Disk;
+use super::model::{Bounds, Fleet};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

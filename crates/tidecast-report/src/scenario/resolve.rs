@@ -1,7 +1,6 @@
 //! Checks a scenario file, and turns its names into indices.
 
 use std::collections::BTreeSet;
-use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -9,9 +8,13 @@ use tidecast_trust::units::Span;
 use tidecast_wire::ids::Name;
 use tidecast_wire::layout::MAX_OBJECT_BYTES;
 
+use super::check::{Names, at, burst, ensure, share};
+use super::crowd::Crowd;
+use super::error::ScenarioError;
 use super::file::{CrowdTable, File, LinkTable, ObjectTable};
-use super::{Bounds, Copies, Crowd, Fleet, Link, Object, Scenario, ScenarioError, event, share_of};
-use crate::report::{Figures, is_cause};
+use super::link::{Copies, Link};
+use super::model::{Fleet, Object, Scenario, share_of};
+use super::resolve_event;
 
 const MAX_EDGES: u16 = 250;
 const MAX_CONSOLES: u64 = 10_000_000;
@@ -26,9 +29,9 @@ const MAX_CROWD_NAME_BYTES: usize = Name::MAX_BYTES - 16;
 const WANTS_TOLERANCE: f64 = 0.02;
 
 /// Given an object's index and its `file`, finds its size and full path.
-type FindFile<'a> = dyn Fn(usize, &Path) -> Result<(u64, PathBuf), ScenarioError> + 'a;
+pub(crate) type FindFile<'a> = dyn Fn(usize, &Path) -> Result<(u64, PathBuf), ScenarioError> + 'a;
 
-pub(super) fn scenario(text: &str, find_file: &FindFile<'_>) -> Result<Scenario, ScenarioError> {
+pub(crate) fn scenario(text: &str, find_file: &FindFile<'_>) -> Result<Scenario, ScenarioError> {
     let file: File = toml::from_str(text)?;
     let time_limit = file.time_limit.0;
     let in_range = !time_limit.is_zero() && time_limit <= MAX_TIME_LIMIT;
@@ -57,7 +60,9 @@ pub(super) fn scenario(text: &str, find_file: &FindFile<'_>) -> Result<Scenario,
     names.crowds = &crowds;
     let mut events = Vec::new();
     for (index, table) in file.event.into_iter().enumerate() {
-        events.push(event::resolve(table, &names).map_err(at(format!("event {}", index + 1)))?);
+        events.push(
+            resolve_event::resolve(table, &names).map_err(at(format!("event {}", index + 1)))?,
+        );
     }
     events.sort_by_key(|event| event.at);
 
@@ -79,7 +84,6 @@ pub(super) fn scenario(text: &str, find_file: &FindFile<'_>) -> Result<Scenario,
         "the slowest line must be above 0, and no faster than the fastest",
     )
     .map_err(at("[fleet]"))?;
-    check_expectations(&scenario)?;
     Ok(scenario)
 }
 
@@ -246,66 +250,6 @@ fn wants(table: &CrowdTable, objects: &[Object]) -> Result<Vec<(usize, u32)>, St
     Ok(wants)
 }
 
-fn check_expectations(scenario: &Scenario) -> Result<(), ScenarioError> {
-    let numbers = Figures::blank(scenario).numbers();
-    for (path, Bounds { min, max }) in &scenario.expect {
-        let ordered = min.unwrap_or(f64::MIN) <= max.unwrap_or(f64::MAX);
-        ensure(numbers.contains_key(path) || is_cause(path), "report.json has no such number")
-            .and(ensure(min.is_some() || max.is_some(), "it needs `min` or `max`"))
-            .and(ensure(ordered, "no number lies between its `min` and `max`"))
-            .map_err(at(format!("[expect] {path:?}")))?;
-    }
-    Ok(())
-}
-
-/// What has been defined so far.
-pub(super) struct Names<'a> {
-    pub edges: u16,
-    links: &'a [Link],
-    crowds: &'a [Crowd],
-}
-
-impl Names<'_> {
-    /// Looks up `metro` or `metro.2`.
-    pub fn copies(&self, text: &str) -> Result<Copies, String> {
-        let find = |name: &str| self.links.iter().position(|link| link.name.as_str() == name);
-        if let Some(link) = find(text) {
-            return Ok(Copies { link, copies: 0..self.links[link].count });
-        }
-        let one = text.rsplit_once('.').and_then(|(name, copy)| find(name).zip(copy.parse().ok()));
-        let (link, copy): (usize, u32) = one.ok_or_else(|| format!("no link {text:?} is found"))?;
-        let Link { name, count, .. } = &self.links[link];
-        ensure(
-            copy < *count,
-            format_args!("{text:?} is past the last copy, {name}.{}", count - 1),
-        )?;
-        Ok(Copies { link, copies: copy..copy + 1 })
-    }
-
-    pub fn crowd(&self, name: &str) -> Result<usize, String> {
-        let found = self.crowds.iter().position(|crowd| crowd.name.as_str() == name);
-        found.ok_or_else(|| format!("there is no crowd {name:?}"))
-    }
-}
-
-fn at(place: impl Display) -> impl FnOnce(String) -> ScenarioError {
-    move |problem| ScenarioError::Invalid { place: place.to_string(), problem }
-}
-
 fn millis_unless(given: Option<Span>, default: u64) -> Duration {
     given.map_or(Duration::from_millis(default), |span| span.0)
-}
-
-pub(super) fn ensure(holds: bool, problem: impl Display) -> Result<(), String> {
-    if holds { Ok(()) } else { Err(problem.to_string()) }
-}
-
-pub(super) fn share(key: &str, value: f64) -> Result<f64, String> {
-    ensure((0.0..=1.0).contains(&value), format_args!("`{key}` runs from 0 to 1, not {value}"))?;
-    Ok(value)
-}
-
-pub(super) fn burst(value: f64) -> Result<f64, String> {
-    ensure(value >= 1.0 && value.is_finite(), format_args!("`burst` is 1 at least, not {value}"))?;
-    Ok(value)
 }

@@ -1,7 +1,7 @@
 //! What is left out of a console's silence and wait, and what its stretch allows for.
 
 use proptest::prelude::*;
-use tidecast_report::Witness;
+use tidecast_report::ConsoleMonitor;
 use tidecast_report::record::{EventRecord, Outcome};
 use tidecast_report::report::Row;
 
@@ -10,8 +10,8 @@ use crate::run::*;
 /// The silences of consoles 0 and 1, which both had no block from 1 s to 21 s.
 fn silences(events: &[&str], as_played: &[EventRecord]) -> [f64; 2] {
     let report = report(&events.iter().map(|keys| event(keys)).collect::<String>(), |run| {
-        run.consoles[0].testimony = blocks_at(&[1.0, 21.0]);
-        run.consoles[1].testimony = blocks_at(&[1.0, 21.0]);
+        run.consoles[0].observations = blocks_at(&[1.0, 21.0]);
+        run.consoles[1].observations = blocks_at(&[1.0, 21.0]);
         run.events = as_played.to_vec();
     });
     assert_eq!(report.rows[0].longest_wait_s, report.rows[0].longest_silence_s);
@@ -56,10 +56,10 @@ fn edges_excuse_only_while_all_are_dead_or_paused() {
 }
 
 fn refused_at_2s(retry_after: Option<f64>) -> Row {
-    let mut witness = Witness::new(s(0.0));
-    witness.refused(s(2.0), retry_after.map(s));
+    let mut monitor = ConsoleMonitor::new(s(0.0));
+    monitor.refused(s(2.0), retry_after.map(s));
     let mut report = report("", |run| {
-        run.consoles[0].testimony = witness.testimony(s(35.0));
+        run.consoles[0].observations = monitor.observations(s(35.0));
         run.consoles[0].outcome = Outcome::Unfinished;
     });
     report.rows.swap_remove(0)
@@ -92,26 +92,26 @@ proptest! {
     fn a_witness_in_bounded_space_never_hides_a_silence(
         gaps in prop::collection::vec((0..16_000u32, any::<bool>()), 1..200),
     ) {
-        let (mut witness, mut now_ms) = (Witness::new(s(0.0)), 0);
+        let (mut monitor, mut now_ms) = (ConsoleMonitor::new(s(0.0)), 0);
         let (mut excused, mut exact) = (Vec::new(), 0.0);
         for &(length_ms, is_excused) in &gaps {
             let start = f64::from(now_ms) / 1e3;
             now_ms += length_ms;
-            witness.verified(std::time::Duration::from_millis(now_ms.into()));
+            monitor.verified(std::time::Duration::from_millis(now_ms.into()));
             match is_excused {
                 true if length_ms > 0 => excused.push(start),
                 _ => exact = f64::max(exact, f64::from(length_ms) / 1e3),
             }
         }
-        let testimony = witness.testimony(std::time::Duration::from_millis(now_ms.into()));
+        let observations = monitor.observations(std::time::Duration::from_millis(now_ms.into()));
         let whole_gap = |gap: std::ops::Range<f64>| {
             if excused.contains(&gap.start) { gap.end - gap.start } else { 0.0 }
         };
-        let reported = testimony.longest_silence(whole_gap);
+        let reported = observations.longest_silence(whole_gap);
         prop_assert!(reported >= exact);
         if exact >= 5.0 && gaps.iter().filter(|(length, _)| *length >= 5000).count() <= 64 {
             prop_assert_eq!(reported, exact);
         }
-        prop_assert!(postcard::to_stdvec(&witness).unwrap().len() < 1000);
+        prop_assert!(postcard::to_stdvec(&monitor).unwrap().len() < 1000);
     }
 }

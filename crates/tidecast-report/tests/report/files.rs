@@ -232,7 +232,7 @@ fn a_record_of_2000_consoles_is_small_and_reads_back() {
         let noise = Seeded::new(console.console.into(), "noise", "");
         console.time_spent =
             (0..9).map(|n| (format!("some_cause_{n}"), noise.fraction(n) as f32)).collect();
-        console.testimony = blocks_at(
+        console.observations = blocks_at(
             &(1..30).map(|n| 9.0 * n as f64 + noise.fraction(n)).collect::<Vec<_>>()[..5],
         );
         [console.multicast_bytes, console.unicast_bytes, console.peak_private_bytes] =

@@ -1,10 +1,10 @@
 //! The scenario and report contract, through the crate's public interface.
 
-mod cast;
 mod excused_time;
 mod files;
 mod object_bytes;
 mod packets;
+mod population;
 mod run;
 mod scenarios;
 mod verdicts;

@@ -6,7 +6,7 @@ use tidecast_report::record::{
     ConsoleRecord, EdgeRecord, EventRecord, LinkRecord, Outcome, Traffic,
 };
 use tidecast_report::scenario::LinkCopy;
-use tidecast_report::{Cast, Record, Report, Scenario, Testimony, Witness};
+use tidecast_report::{ConsoleMonitor, Observations, Population, Record, Report, Scenario};
 
 /// Each console's line needs 20 s. Even-numbered ones are under `metro.0`.
 pub const BASE: &str = r#"
@@ -54,23 +54,23 @@ pub fn played(event: usize, from: f64, until: f64, edges: &[u16], consoles: &[u3
 }
 
 /// A console that starts at 0 and verifies a block at each of these times.
-pub fn blocks_at(times: &[f64]) -> Testimony {
-    let mut witness = Witness::new(Duration::ZERO);
-    times.iter().for_each(|&at| witness.verified(s(at)));
-    witness.testimony(s(*times.last().unwrap()))
+pub fn blocks_at(times: &[f64]) -> Observations {
+    let mut monitor = ConsoleMonitor::new(Duration::ZERO);
+    times.iter().for_each(|&at| monitor.verified(s(at)));
+    monitor.observations(s(*times.last().unwrap()))
 }
 
 /// Console `n` of 100 has a stretch of 1.01 + n / 100.
 pub fn clean_run(scenario: &Scenario) -> Record {
     let mut record = Record::new(scenario, false, 0, 1);
-    let cast = Cast::new(scenario).consoles;
-    for (number, console) in (0..).zip(&cast) {
+    let population = Population::new(scenario).consoles;
+    for (number, console) in (0..).zip(&population) {
         let size = scenario.objects[console.object].size;
-        let stretch = 1.0 + f64::from(number + 1) / cast.len() as f64;
+        let stretch = 1.0 + f64::from(number + 1) / population.len() as f64;
         let end = console.arrives + s(8.0 * size as f64 / console.line_bps as f64 * stretch);
-        let mut witness = Witness::new(console.arrives);
+        let mut monitor = ConsoleMonitor::new(console.arrives);
         (1..=200)
-            .for_each(|n| witness.verified(console.arrives + (end - console.arrives) * n / 200));
+            .for_each(|n| monitor.verified(console.arrives + (end - console.arrives) * n / 200));
         record.ended = record.ended.max(end);
         record.consoles.push(ConsoleRecord {
             console: number,
@@ -80,7 +80,7 @@ pub fn clean_run(scenario: &Scenario) -> Record {
             delivered_bytes: size,
             multicast_bytes: size,
             unicast_bytes: size / 100,
-            testimony: witness.testimony(end),
+            observations: monitor.observations(end),
             ..ConsoleRecord::default()
         });
     }

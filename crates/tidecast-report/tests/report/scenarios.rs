@@ -168,8 +168,8 @@ proptest! {
         let text = [&BASE[..at], &inserted, &BASE[BASE.len().min(at + removed)..]].concat();
         match Scenario::parse(&text, &[]) {
             Ok(scenario) => {
-                let cast = tidecast_report::Cast::new(&scenario);
-                prop_assert_eq!(cast.consoles.len(), scenario.crowds[0].consoles as usize);
+                let population = tidecast_report::Population::new(&scenario);
+                prop_assert_eq!(population.consoles.len(), scenario.crowds[0].consoles as usize);
             }
             Err(error) => prop_assert!(!error.to_string().is_empty()),
         }

@@ -1,7 +1,7 @@
 //! Planted faults, and the exit code that each must give.
 
 use tidecast_report::record::{Outcome, Revocation};
-use tidecast_report::{ObjectBytes, Record, Witness};
+use tidecast_report::{ConsoleMonitor, ObjectBytes, Record};
 use tidecast_wire::ids::ChannelId;
 
 use crate::run::*;
@@ -26,16 +26,16 @@ fn a_wrong_byte_is_caught() {
 
 #[test]
 fn a_stall_is_caught_just_past_ten_seconds() {
-    let stalled = |until| report("", |run| run.consoles[7].testimony = blocks_at(&[1.0, until]));
+    let stalled = |until| report("", |run| run.consoles[7].observations = blocks_at(&[1.0, until]));
     assert_eq!(stalled(11.0).exit_code(), 0);
     assert_caught(&stalled(11.01), "promises.longest_silence_s");
 }
 
 #[test]
 fn a_console_that_never_hears_anything_is_a_stall() {
-    let silent = Witness::new(s(3.0)).testimony(s(14.0));
+    let silent = ConsoleMonitor::new(s(3.0)).observations(s(14.0));
     assert_caught(
-        &report("", |run| run.consoles[0].testimony = silent),
+        &report("", |run| run.consoles[0].observations = silent),
         "promises.longest_silence_s",
     );
 }
@@ -65,13 +65,13 @@ fn a_packet_opened_in_the_lockout_epoch_is_caught() {
 }
 
 /// Joined from 1 s with a key until 10 s. `then` says what it does about the switch.
-fn member(then: impl FnOnce(&mut Witness)) -> impl FnOnce(&mut Record) {
-    let mut witness = Witness::new(s(0.0));
-    witness.key(s(1.0), CHANNEL, s(10.0));
-    witness.joined(s(1.0), CHANNEL);
-    witness.verified(s(8.0));
-    then(&mut witness);
-    move |run| run.consoles[0].testimony = witness.testimony(s(15.0))
+fn member(then: impl FnOnce(&mut ConsoleMonitor)) -> impl FnOnce(&mut Record) {
+    let mut monitor = ConsoleMonitor::new(s(0.0));
+    monitor.key(s(1.0), CHANNEL, s(10.0));
+    monitor.joined(s(1.0), CHANNEL);
+    monitor.verified(s(8.0));
+    then(&mut monitor);
+    move |run| run.consoles[0].observations = monitor.observations(s(15.0))
 }
 
 #[test]
@@ -86,7 +86,7 @@ fn a_member_without_a_key_at_a_switch_is_caught() {
 
 #[test]
 fn a_member_that_leaves_in_time_is_an_eviction() {
-    let report = report("", member(|witness| witness.left(s(9.9), CHANNEL, true)));
+    let report = report("", member(|monitor| monitor.left(s(9.9), CHANNEL, true)));
     assert_eq!((report.exit_code(), report.figures.channels.evictions), (0, 1));
 }
 
@@ -95,7 +95,7 @@ fn only_a_stopped_member_is_excused_a_key() {
     for (action, exit_code) in [("pause", 0), ("block-unicast", 1)] {
         let event = event(&format!("at='9s'; do='{action}'; crowd='homes'; for='3s'"));
         let report = report(&event, |run| {
-            member(|witness| witness.left(s(12.1), CHANNEL, true))(run);
+            member(|monitor| monitor.left(s(12.1), CHANNEL, true))(run);
             run.events.push(played(0, 9.0, 12.0, &[], &[0]));
         });
         assert_eq!(report.exit_code(), exit_code, "{action}");
@@ -133,7 +133,7 @@ fn a_void_run_excuses_a_stall_but_not_a_wrong_byte() {
     let void = |wrong_bytes| {
         report("", |run| {
             run.void.push("edge 1 could not start".to_owned());
-            run.consoles[0].testimony = blocks_at(&[15.0]);
+            run.consoles[0].observations = blocks_at(&[15.0]);
             run.consoles[0].wrong_bytes = wrong_bytes;
         })
     };

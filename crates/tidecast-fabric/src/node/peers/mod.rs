@@ -13,8 +13,8 @@ use tidecast_net::frame::{Header, Kind, Malformed, Party};
 use self::split::{branches, messages};
 use super::message::{Destination, Downstream, Message, Upstream};
 use crate::address::Flow;
+use crate::model::link_tree::{Demand, SHARE_INTERVAL};
 use crate::model::timers::Every;
-use crate::model::trunk::{Demand, SHARE_INTERVAL};
 use crate::model::{MILLISECOND, Nanos, SECOND};
 use crate::{Fabric, Health};
 
@@ -113,7 +113,7 @@ impl Peers {
 
     /// Queues a multicast packet for those of `hosts` that are not this one.
     pub fn multicast(&mut self, hosts: &[usize], mut packet: Downstream) {
-        packet.passages.iter_mut().for_each(|(_, moment)| moment.at += RELAY_ALLOWANCE);
+        packet.arrivals.iter_mut().for_each(|(_, moment)| moment.at += RELAY_ALLOWANCE);
         let others = || hosts.iter().copied().filter(|&host| host != self.host).collect();
         self.relaying
             .entry(Flow::of(packet.from, packet.to))

@@ -24,7 +24,7 @@ fn down(sequence: u64, at: Nanos) -> Vec<u8> {
         from: edge_address_v4(0),
         to: console_address(0, 0, 0),
         stamp: Some(at),
-        passages: vec![(0, Moment::on_time(at))],
+        arrivals: vec![(0, Moment::on_time(at))],
         payload: Bytes::from_static(b"packet"),
     };
     let hosts = vec![Destination { host: 1, can_relay: true, sequence }];
@@ -45,7 +45,7 @@ fn spacing_survives_unrelated_clocks_drift_and_jitter() {
             let transit = if index % 10 == 0 { 0 } else { random.random_range(0..9 * MILLISECOND) };
             let message = peers.receive(0, sent, &down(index, sent), sent_by_our_clock + transit);
             let Ok(Message::Down { packets, .. }) = message else { panic!("{message:?}") };
-            assert!(packets[0].passages[0].1.at.abs_diff(sent_by_our_clock) < MILLISECOND / 10);
+            assert!(packets[0].arrivals[0].1.at.abs_diff(sent_by_our_clock) < MILLISECOND / 10);
         }
     }
 }
@@ -70,9 +70,9 @@ fn a_damaged_message_is_refused_or_names_only_what_exists() {
         }
         match peers.receive(0, random.random_range(0..1 << 60), &body, SECOND) {
             Ok(Message::Down { packets, .. }) => {
-                let mut passages = packets.iter().flat_map(|packet| &packet.passages);
+                let mut arrivals = packets.iter().flat_map(|packet| &packet.arrivals);
                 assert!(
-                    passages.all(|&(link, moment)| link == 0 && moment.at <= SECOND + FURTHEST)
+                    arrivals.all(|&(link, moment)| link == 0 && moment.at <= SECOND + FURTHEST)
                 );
             }
             other => refused += u32::from(other.is_err()),

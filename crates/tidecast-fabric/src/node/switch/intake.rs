@@ -11,7 +11,7 @@ use tidecast_net::udp::MAX_DATAGRAM;
 use super::{INTEREST_LIFE, Switch};
 use crate::address::{Flow, edge_address_v4, edge_of};
 use crate::model::Nanos;
-use crate::node::batch::{Origin, Passage};
+use crate::node::batch::{Arrival, Origin};
 use crate::node::message::{Downstream, Message, Upstream};
 
 const FRAMES_PER_SOCKET: usize = 128;
@@ -133,7 +133,7 @@ impl Switch {
                         self.consoles.send_up(home, header.sent, payload.len())
                     {
                         let payload = Bytes::copy_from_slice(&frame[payload]);
-                        self.climbing.add(
+                        self.upstream.add(
                             moment.at,
                             Upstream { from, edge, link: Some(link), moment, payload },
                         );
@@ -148,15 +148,15 @@ impl Switch {
     fn take_message(&mut self, from: usize, message: Message, now: Nanos) {
         match message {
             Message::Down { packets, .. } => {
-                for Downstream { from, to, stamp, passages, payload } in packets {
+                for Downstream { from, to, stamp, arrivals, payload } in packets {
                     if let Some(stamp) = stamp.filter(|_| to.ip().is_multicast()) {
-                        self.consoles.census.packet(Flow::of(from, to), stamp);
+                        self.consoles.group_stats.packet(Flow::of(from, to), stamp);
                     }
-                    if let Some((_, first)) = passages.first() {
+                    if let Some((_, first)) = arrivals.first() {
                         self.health.note_lag(now.saturating_sub(first.at), 1);
                     }
                     let packet = self.batch.add([from, to], now, Origin::Peer, &payload);
-                    self.batch.passages.extend(passages.iter().map(|&(link, moment)| Passage {
+                    self.batch.arrivals.extend(arrivals.iter().map(|&(link, moment)| Arrival {
                         link,
                         packet,
                         moment,
@@ -164,15 +164,17 @@ impl Switch {
                 }
             }
             Message::Up { packets, .. } => {
-                packets.into_iter().for_each(|packet| self.climbing.add(packet.moment.at, packet));
+                packets.into_iter().for_each(|packet| self.upstream.add(packet.moment.at, packet));
             }
             Message::Interest { wanted: true, flows } => {
                 flows.into_iter().for_each(|(flow, link)| {
-                    self.audiences.add(flow, from, link, now + INTEREST_LIFE)
+                    self.subscriptions.add(flow, from, link, now + INTEREST_LIFE)
                 });
             }
             Message::Interest { wanted: false, flows } => {
-                flows.into_iter().for_each(|(flow, link)| self.audiences.remove(flow, from, link));
+                flows
+                    .into_iter()
+                    .for_each(|(flow, link)| self.subscriptions.remove(flow, from, link));
             }
             Message::Alive { .. } | Message::Demand(_) => {}
         }

@@ -12,16 +12,16 @@ use std::sync::mpsc::{Receiver, SyncSender};
 use bytes::Bytes;
 use tidecast_net::frame::nanos_now;
 
-use super::audience::Audiences;
-use super::batch::{Batch, Origin, Packet, Passage, Pool};
+use super::batch::{Arrival, Batch, Origin, Packet, Pool};
 use super::consoles::Consoles;
 use super::edges::Edges;
 use super::message::{Downstream, Message, Upstream};
 use super::peers::Peers;
+use super::subscribers::Subscriptions;
 use super::worker::Work;
 use crate::address::{Flow, edge_of, line_of};
+use crate::model::link_tree::{LinkTree, Route, SHARE_INTERVAL};
 use crate::model::timers::{Every, Timers};
-use crate::model::trunk::{Route, SHARE_INTERVAL, Trunk};
 use crate::model::{Calendar, MILLISECOND, Moment, Nanos, SECOND};
 use crate::tap::TapFeed;
 use crate::{Fabric, Health};
@@ -34,19 +34,19 @@ pub(super) struct Switch {
     fabric: Arc<Fabric>,
     host: usize,
     calendar: Calendar,
-    pub trunk: Trunk,
+    pub link_tree: LinkTree,
     pub edges: Edges,
     pub consoles: Consoles,
     pub peers: Peers,
-    audiences: Audiences,
+    subscriptions: Subscriptions,
     /// The way down to each link's lines.
     unicast_routes: Vec<Route>,
     /// Packets on their way up. The lines' and links' own queues bound how many.
-    climbing: Timers<Upstream>,
+    upstream: Timers<Upstream>,
     pub batch: Batch,
     pool: Pool,
     pub outputs: Outputs,
-    chores: Chores,
+    periodic: Periodic,
     pub health: Health,
 }
 
@@ -57,7 +57,7 @@ pub(super) struct Outputs {
     pub taps: Vec<TapFeed>,
 }
 
-struct Chores {
+struct Periodic {
     interest: Every,
     alive: Every,
     shares: Every,
@@ -73,8 +73,9 @@ impl Switch {
         peers: Peers,
         outputs: Outputs,
     ) -> Self {
-        let trunk = Trunk::new(&fabric.topology, host, fabric.placement.edge_hosts.len(), calendar);
-        let chores = Chores {
+        let link_tree =
+            LinkTree::new(&fabric.topology, host, fabric.placement.edge_hosts.len(), calendar);
+        let periodic = Periodic {
             interest: Every::new(INTEREST_INTERVAL),
             alive: Every::new(peers.alive_interval()),
             shares: Every::new(SHARE_INTERVAL),
@@ -82,20 +83,20 @@ impl Switch {
         };
         let links = 0..fabric.topology.links.len() as u32;
         Self {
-            unicast_routes: links.map(|link| trunk.route([link].into_iter())).collect(),
+            unicast_routes: links.map(|link| link_tree.route([link].into_iter())).collect(),
             fabric,
             host,
             calendar,
-            trunk,
+            link_tree,
             edges,
             consoles,
             peers,
-            audiences: Audiences::default(),
-            climbing: Timers::default(),
+            subscriptions: Subscriptions::default(),
+            upstream: Timers::default(),
             batch: Batch::default(),
             pool: Pool::default(),
             outputs,
-            chores,
+            periodic,
             health: Health::default(),
         }
     }
@@ -112,9 +113,9 @@ impl Switch {
         self.hand_on();
         self.edges.flush();
         self.peers.flush(now);
-        self.do_chores(now);
+        self.run_periodic(now);
         let peers = self.peers.has_waiting().then_some(now);
-        [self.climbing.next_due(), self.consoles.next_due(), peers].into_iter().flatten().min()
+        [self.upstream.next_due(), self.consoles.next_due(), peers].into_iter().flatten().min()
     }
 
     /// Tells each source's host which links have begun or ceased to need its flows.
@@ -124,8 +125,8 @@ impl Switch {
                 Some(host) if host != self.host => {
                     self.peers.send_interest(host, wanted, &[(flow, link)])
                 }
-                Some(host) if wanted => self.audiences.add(flow, host, link, Nanos::MAX),
-                Some(host) => self.audiences.remove(flow, host, link),
+                Some(host) if wanted => self.subscriptions.add(flow, host, link, Nanos::MAX),
+                Some(host) => self.subscriptions.remove(flow, host, link),
                 None => {}
             }
         }
@@ -144,17 +145,17 @@ impl Switch {
                 self.health.unroutable += 1;
             }
         }
-        self.batch.passages.sort_by_key(|passage| (passage.link, passage.moment.at));
+        self.batch.arrivals.sort_by_key(|arrival| (arrival.link, arrival.moment.at));
     }
 
     fn route_multicast(&mut self, index: u32, packet: &Packet) {
         let flow = Flow::of(packet.from, packet.to);
-        let Some(tree) = self.audiences.tree(flow, &self.trunk) else { return };
-        let first = self.batch.passages.len();
+        let Some(tree) = self.subscriptions.tree(flow, &self.link_tree) else { return };
+        let first = self.batch.arrivals.len();
         let entry = if let Origin::Injected(link) = packet.origin { link.into() } else { 0 };
         let reached =
-            |link, moment| self.batch.passages.push(Passage { link, packet: index, moment });
-        self.trunk.down(
+            |link, moment| self.batch.arrivals.push(Arrival { link, packet: index, moment });
+        self.link_tree.down(
             &tree.route,
             (entry, Moment::on_time(packet.stamp)),
             packet.len.into(),
@@ -166,19 +167,19 @@ impl Switch {
             self.peers.multicast(&tree.hosts, for_peers(&self.batch, packet, first));
         }
         if !wanted_here {
-            self.batch.passages.truncate(first);
+            self.batch.arrivals.truncate(first);
         } else if packet.origin == Origin::LocalEdge {
-            self.consoles.census.packet(flow, packet.stamp);
+            self.consoles.group_stats.packet(flow, packet.stamp);
         }
     }
 
     fn route_unicast(&mut self, index: u32, packet: &Packet) -> Option<()> {
         let line = line_of(*packet.to.ip())? as usize;
         let route = &self.unicast_routes[self.fabric.topology.lines.get(line)?.link as usize];
-        let first = self.batch.passages.len();
+        let first = self.batch.arrivals.len();
         let reached =
-            |link, moment| self.batch.passages.push(Passage { link, packet: index, moment });
-        self.trunk.down(
+            |link, moment| self.batch.arrivals.push(Arrival { link, packet: index, moment });
+        self.link_tree.down(
             route,
             (0, Moment::on_time(packet.stamp)),
             packet.len.into(),
@@ -186,26 +187,28 @@ impl Switch {
             reached,
         );
         let host = self.fabric.host_of_line(line);
-        if host != self.host && self.batch.passages.len() > first {
+        if host != self.host && self.batch.arrivals.len() > first {
             self.peers.unicast_down(host, for_peers(&self.batch, packet, first));
-            self.batch.passages.truncate(first);
+            self.batch.arrivals.truncate(first);
         }
         Some(())
     }
 
     /// Packets from many lines merge on the way up, so each waits for its time at every link.
     fn route_up(&mut self, now: Nanos) {
-        while let Some((_, packet)) = self.climbing.pop_due(now) {
+        while let Some((_, packet)) = self.upstream.pop_due(now) {
             match (self.fabric.host_of_edge(packet.edge), packet.link) {
                 (host, _) if host != self.host => self.peers.unicast_up(host, packet),
                 (_, None) => {
                     self.edges.deliver(packet.edge, packet.from, packet.moment.at, &packet.payload)
                 }
                 (_, Some(link)) => {
-                    if let Some(moment) = self.trunk.up(link, packet.moment, packet.payload.len()) {
-                        self.climbing.add(
+                    if let Some(moment) =
+                        self.link_tree.up(link, packet.moment, packet.payload.len())
+                    {
+                        self.upstream.add(
                             moment.at,
-                            Upstream { link: self.trunk.parent(link), moment, ..packet },
+                            Upstream { link: self.link_tree.parent(link), moment, ..packet },
                         );
                     }
                 }
@@ -222,7 +225,7 @@ impl Switch {
             self.health.untapped +=
                 self.outputs.taps.iter().map(|tap| tap.offer(batch)).sum::<u64>();
         }
-        let batch = batch.filter(|batch| !batch.passages.is_empty());
+        let batch = batch.filter(|batch| !batch.arrivals.is_empty());
         for (worker, orders) in self.outputs.workers.iter().zip(&mut self.consoles.orders) {
             if batch.is_some() || !orders.is_empty() {
                 // A worker that is far behind holds the switch up, whose sockets then overflow, and that is counted.
@@ -232,23 +235,23 @@ impl Switch {
         }
     }
 
-    fn do_chores(&mut self, now: Nanos) {
-        self.consoles.census.sample(self.calendar.second(now));
+    fn run_periodic(&mut self, now: Nanos) {
+        self.consoles.group_stats.sample(self.calendar.second(now));
         let placement = &self.fabric.placement;
-        if self.chores.interest.take(now).is_some() {
-            self.audiences.drop_lapsed(now);
+        if self.periodic.interest.take(now).is_some() {
+            self.subscriptions.drop_lapsed(now);
             if placement.hosts.len() > 1 {
-                self.chores.reach = self.consoles.reach(now);
+                self.periodic.reach = self.consoles.reach(now);
                 self.repeat_interest();
             }
         }
-        if placement.console_hosts.contains(&self.host) && self.chores.alive.take(now).is_some() {
-            self.peers.tell_edge_hosts(&Message::Alive { reach: self.chores.reach.clone() });
+        if placement.console_hosts.contains(&self.host) && self.periodic.alive.take(now).is_some() {
+            self.peers.tell_edge_hosts(&Message::Alive { reach: self.periodic.reach.clone() });
         }
         let sharded = placement.edge_hosts.len() > 1 && placement.edge_hosts.contains(&self.host);
-        if let Some(elapsed) = self.chores.shares.take(now).filter(|_| sharded) {
-            let demand = self.trunk.take_demand(elapsed);
-            self.trunk.share_out(&demand, self.peers.demands(now));
+        if let Some(elapsed) = self.periodic.shares.take(now).filter(|_| sharded) {
+            let demand = self.link_tree.take_demand(elapsed);
+            self.link_tree.share_out(&demand, self.peers.demands(now));
             self.peers.tell_edge_hosts(&Message::Demand(demand));
         }
     }
@@ -270,15 +273,15 @@ impl Switch {
     }
 }
 
-/// A packet with its passages, which are the batch's from `first` on.
+/// A packet with its arrivals, which are the batch's from `first` on.
 fn for_peers(batch: &Batch, packet: &Packet, first: usize) -> Downstream {
     Downstream {
         from: packet.from,
         to: packet.to,
         stamp: (packet.origin == Origin::LocalEdge).then_some(packet.stamp),
-        passages: batch.passages[first..]
+        arrivals: batch.arrivals[first..]
             .iter()
-            .map(|passage| (passage.link, passage.moment))
+            .map(|arrival| (arrival.link, arrival.moment))
             .collect(),
         payload: Bytes::copy_from_slice(batch.payload(packet)),
     }

@@ -1,17 +1,13 @@
 //! Backbone load, and stretch by line speed.
 
 use super::plot::{Axis, Plot, legend, peak};
-use super::timeline::{backbone_by_second, rows_by_second, time_axis};
+use super::series::{backbone_by_second, rows_by_second, time_axis};
 use crate::record::Outcome;
-use crate::report::row::INCOMPLETE_STRETCH;
-use crate::report::summary::{grouped, number, scaled};
-use crate::report::{Report, Row};
+use crate::report::results::Report;
+use crate::report::row::{INCOMPLETE_STRETCH, Row};
+use crate::report::spelling::{bits_per_second, grouped, number};
 
 const CROWD_COLOURS: [&str; 10] = ["c0", "c1", "c2", "c3", "c4", "c5", "c6", "c7", "c8", "c9"];
-
-pub(super) fn bits_per_second(value: f64) -> String {
-    scaled(value, "bit/s")
-}
 
 pub(super) fn backbone(report: &Report) -> String {
     let needed = rows_by_second(report, |row| {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use super::escape;
+use super::escape::escape;
 
 const WIDTH: f64 = 1000.0;
 /// The part of the width that holds data.

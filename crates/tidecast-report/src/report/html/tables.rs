@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use super::charts::bits_per_second;
-use super::escape;
-use crate::report::summary::{grouped, number, percent, scaled, stretch};
-use crate::report::{Breakdown, Check, Report, TimeAbove};
+use super::escape::escape;
+use crate::report::breakdown::{Breakdown, TimeAbove};
+use crate::report::results::Report;
+use crate::report::spelling::{bits_per_second, grouped, number, percent, scaled, stretch};
+use crate::report::verdict::Check;
 
 /// The first cell of each row is text, and is escaped here. The others are markup.
 fn table<const N: usize>(

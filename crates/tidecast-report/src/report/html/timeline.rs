@@ -2,12 +2,11 @@
 
 use std::ops::Range;
 
-use super::charts::bits_per_second;
 use super::plot::{ACROSS, Axis, Plot, peak};
-use crate::record::Traffic;
-use crate::report::played::Hit;
-use crate::report::summary::{grouped, number, scaled};
-use crate::report::{Report, Row};
+use super::series::{backbone_by_second, rows_by_second, time_axis};
+use crate::report::played::PlayedEvent;
+use crate::report::results::Report;
+use crate::report::spelling::{bits_per_second, grouped, number, scaled};
 use crate::scenario::{Action, Event, Scenario, Target};
 
 const LANE: f64 = 19.0;
@@ -63,17 +62,17 @@ fn lanes(report: &Report) -> String {
     plot.finish("Key epochs and events over time")
 }
 
-fn played(report: &Report) -> impl Iterator<Item = (&Event, &Hit)> {
+fn played(report: &Report) -> impl Iterator<Item = (&Event, &PlayedEvent)> {
     report.merged.played.0.iter().map(|(&event, hit)| (&report.scenario.events[event], hit))
 }
 
 /// An event that can't be undone is a moment. As a `band`, so is one that never was.
-fn shown_span(event: &Event, hit: &Hit, band: bool) -> Range<f64> {
+fn shown_span(event: &Event, hit: &PlayedEvent, band: bool) -> Range<f64> {
     let is_moment = !event.action.can_be_undone() || (band && hit.span.end.is_infinite());
     hit.span.start..if is_moment { hit.span.start } else { hit.span.end }
 }
 
-fn describe(scenario: &Scenario, event: &Event, hit: &Hit) -> String {
+fn describe(scenario: &Scenario, event: &Event, hit: &PlayedEvent) -> String {
     let percent = |share: f64| format!(" {}%", number(100.0 * share));
     let detail = match event.action {
         Action::Loss { loss: share, .. } | Action::Forge { share } | Action::Corrupt { share } => {
@@ -105,39 +104,4 @@ fn describe(scenario: &Scenario, event: &Event, hit: &Hit) -> String {
         }
     };
     format!("{}{detail}: {whom}", event.action.name())
-}
-
-fn seconds_shown(report: &Report) -> usize {
-    /// A run goes on a little past its limit while it stops. A record that claims more is cut.
-    const GRACE_S: f64 = 600.0;
-    report.figures.duration_s.min(report.scenario.time_limit.as_secs_f64() + GRACE_S).ceil()
-        as usize
-}
-
-pub(super) fn time_axis(report: &Report) -> Axis {
-    Axis::linear(0.0, seconds_shown(report) as f64, |seconds| format!("{} s", number(seconds)))
-}
-
-pub(super) fn backbone_by_second(report: &Report, of: fn(&Traffic) -> u64) -> Vec<f64> {
-    let seconds = report.merged.copies_of(0).flatten().take(seconds_shown(report));
-    seconds.map(|second| of(second) as f64).collect()
-}
-
-/// For each second, the mean of the sum of `level` over the consoles that were downloading.
-pub(super) fn rows_by_second(report: &Report, level: impl Fn(&Row) -> f64) -> Vec<f64> {
-    let mut steps = vec![0.0; seconds_shown(report)];
-    for row in report.rows.iter().filter(|row| row.recorded) {
-        for (at, change) in [(row.start_s, level(row)), (row.end_s, -level(row))] {
-            let shares = [1.0 - at.fract(), at.fract()];
-            for (step, share) in steps.iter_mut().skip(at as usize).zip(shares) {
-                *step += change * share;
-            }
-        }
-    }
-    let mut sum = 0.0;
-    for step in &mut steps {
-        sum += *step;
-        *step = sum.max(0.0);
-    }
-    steps
 }

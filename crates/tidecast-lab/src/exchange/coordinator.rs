@@ -22,31 +22,31 @@ enum Host {
 }
 
 /// When an event's first count came, and the counts by host.
-type Census = (Duration, Vec<Option<u32>>);
+type Counts = (Duration, Vec<Option<u32>>);
 
-pub(super) struct Tally {
+pub(super) struct Coordinator {
     hosts: Vec<Host>,
     edge_hosts: usize,
     fleet_up: Option<Duration>,
     started: bool,
     over: bool,
     /// By event. `None` once it is concluded.
-    censuses: BTreeMap<usize, Option<Census>>,
+    event_counts: BTreeMap<usize, Option<Counts>>,
     /// By host. `None` once it is concluded.
     sent: Option<BTreeMap<usize, Slots>>,
     to_pass_on: Vec<Fact>,
 }
 
-impl Tally {
+impl Coordinator {
     pub fn new(hosts: usize, edge_hosts: usize) -> Self {
-        let (fleet_up, started, over, censuses, to_pass_on) = Default::default();
+        let (fleet_up, started, over, event_counts, to_pass_on) = Default::default();
         Self {
             hosts: vec![Host::Absent; hosts],
             edge_hosts,
             fleet_up,
             started,
             over,
-            censuses,
+            event_counts,
             sent: Some(BTreeMap::new()),
             to_pass_on,
         }
@@ -60,7 +60,7 @@ impl Tally {
             Fact::Finished => *state = Host::Finished.max(*state),
             Fact::Downloading { event, count } => {
                 let open = || Some((now, vec![None; count_of_hosts]));
-                if let Some((_, counts)) = self.censuses.entry(event).or_insert_with(open) {
+                if let Some((_, counts)) = self.event_counts.entry(event).or_insert_with(open) {
                     counts[host] = Some(count);
                 }
             }
@@ -98,14 +98,14 @@ impl Tally {
                 .filter(|host| **host == Host::Absent)
                 .for_each(|host| *host = Host::Lost);
         }
-        for (&event, census) in &mut self.censuses {
-            let is_due = |(since, counts): &mut Census| {
+        for (&event, host_counts) in &mut self.event_counts {
+            let is_due = |(since, counts): &mut Counts| {
                 let mut answers = counts.iter().zip(&self.hosts);
                 now >= *since + WAIT_FOR_COUNTS
                     || answers.all(|(count, &host)| count.is_some() || host == Host::Lost)
             };
-            if let Some((_, counts)) = census.take_if(is_due) {
-                facts.push(Fact::Census {
+            if let Some((_, counts)) = host_counts.take_if(is_due) {
+                facts.push(Fact::Counts {
                     event,
                     counts: counts.into_iter().map(Option::unwrap_or_default).collect(),
                 });
@@ -134,31 +134,31 @@ mod tests {
     #[test]
     fn a_run_starts_without_a_host_of_consoles_but_not_without_one_of_edges() {
         for (edge_hosts, starts) in [(1, true), (2, false)] {
-            let mut tally = Tally::new(2, edge_hosts);
-            tally.add(0, Fact::FleetUp, NOW);
-            tally.add(0, Fact::Ready, NOW);
-            assert_eq!(tally.conclusions(NOW), [Fact::FleetUp]);
-            let facts = tally.conclusions(WAIT_FOR_HOSTS);
+            let mut coordinator = Coordinator::new(2, edge_hosts);
+            coordinator.add(0, Fact::FleetUp, NOW);
+            coordinator.add(0, Fact::Ready, NOW);
+            assert_eq!(coordinator.conclusions(NOW), [Fact::FleetUp]);
+            let facts = coordinator.conclusions(WAIT_FOR_HOSTS);
             assert_eq!(matches!(facts[..], [Fact::TimeZero(_)]), starts, "{facts:?}");
         }
     }
 
     #[test]
-    fn a_silent_host_holds_up_a_census_briefly_and_a_lost_one_nothing() {
-        let mut tally = Tally::new(3, 1);
-        tally.add(0, Fact::Downloading { event: 4, count: 0 }, NOW);
-        tally.add(1, Fact::Downloading { event: 4, count: 7 }, NOW);
-        assert_eq!(tally.conclusions(NOW), []);
+    fn a_silent_host_holds_up_the_counts_briefly_and_a_lost_one_nothing() {
+        let mut coordinator = Coordinator::new(3, 1);
+        coordinator.add(0, Fact::Downloading { event: 4, count: 0 }, NOW);
+        coordinator.add(1, Fact::Downloading { event: 4, count: 7 }, NOW);
+        assert_eq!(coordinator.conclusions(NOW), []);
         assert_eq!(
-            tally.conclusions(WAIT_FOR_COUNTS),
-            [Fact::Census { event: 4, counts: vec![0, 7, 0] }]
+            coordinator.conclusions(WAIT_FOR_COUNTS),
+            [Fact::Counts { event: 4, counts: vec![0, 7, 0] }]
         );
-        tally.add(2, Fact::Downloading { event: 4, count: 9 }, WAIT_FOR_COUNTS);
-        assert_eq!(tally.conclusions(WAIT_FOR_COUNTS * 3), []);
+        coordinator.add(2, Fact::Downloading { event: 4, count: 9 }, WAIT_FOR_COUNTS);
+        assert_eq!(coordinator.conclusions(WAIT_FOR_COUNTS * 3), []);
 
-        tally.add(0, Fact::Finished, NOW);
-        tally.add(1, Fact::Finished, NOW);
-        tally.lose(2);
-        assert!(tally.conclusions(NOW).contains(&Fact::Over));
+        coordinator.add(0, Fact::Finished, NOW);
+        coordinator.add(1, Fact::Finished, NOW);
+        coordinator.lose(2);
+        assert!(coordinator.conclusions(NOW).contains(&Fact::Over));
     }
 }

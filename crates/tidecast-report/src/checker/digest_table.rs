@@ -21,7 +21,7 @@ const MAX_EXPORTED: usize = 60_000;
 pub(super) struct KeyId(u32);
 
 /// An opened packet.
-pub(super) struct Sighting {
+pub(super) struct OpenedPacket {
     pub key: KeyId,
     pub sequence: u64,
     pub number: u64,
@@ -33,7 +33,7 @@ pub(super) struct Sighting {
 }
 
 #[derive(Default)]
-pub(super) struct Ledger {
+pub(super) struct DigestTable {
     ids: HashMap<[u8; 32], KeyId>,
     keys: Vec<KeyHistory>,
     /// Digests by place in the slot. 0 stands for none.
@@ -57,7 +57,7 @@ struct Slot {
     seen: Symbols,
 }
 
-impl Ledger {
+impl DigestTable {
     pub fn key_id(&mut self, secret: &[u8; 32]) -> KeyId {
         *self.ids.entry(*secret).or_insert_with(|| {
             let [a, b, c, d, e, f, g, h, ..] = blake3::derive_key("tidecast key name", secret);
@@ -67,7 +67,7 @@ impl Ledger {
         })
     }
 
-    pub fn add(&mut self, packet: &Sighting) {
+    pub fn add(&mut self, packet: &OpenedPacket) {
         self.packets += 1;
         let first_seen = self.epochs.entry(packet.sequence).or_insert(packet.at);
         *first_seen = packet.at.min(*first_seen);

@@ -14,7 +14,7 @@ const FRONT_LOADED_DECAY: f64 = 4.5511;
 
 /// Every console of a run. A console's place in the list is its number on every host.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Cast {
+pub struct Population {
     /// Crowd by crowd, in the scenario's order.
     pub consoles: Vec<Console>,
 }
@@ -36,7 +36,7 @@ pub struct Console {
     pub arrives: Duration,
 }
 
-impl Cast {
+impl Population {
     /// Draws the consoles. Each crowd has its own streams, so editing one changes no other.
     pub fn new(scenario: &Scenario) -> Self {
         let crowds = scenario.crowds.iter().enumerate();

@@ -25,10 +25,10 @@ const LARGE_BATCH: u64 = 1_500_000;
 #[allow(clippy::redundant_allocation)]
 pub(super) type Held = Rc<Arc<Batch>>;
 
-pub(super) struct Mailbox {
+pub(super) struct DeliveryQueue {
     /// In order of arrival.
-    letters: VecDeque<Letter>,
-    unicast_letters: usize,
+    packets: VecDeque<HeldPacket>,
+    unicast_packets: usize,
     hold: Nanos,
     pub outlet: Option<Outlet>,
     /// When to hand over next.
@@ -36,20 +36,20 @@ pub(super) struct Mailbox {
     pub last_sent: Nanos,
 }
 
-struct Letter {
+struct HeldPacket {
     arrives: Nanos,
     batch: Held,
     packet: u32,
     multicast: bool,
 }
 
-impl Mailbox {
+impl DeliveryQueue {
     pub fn new(rate_bps: u64) -> Self {
         let time_for = |bytes: u64| bytes * 8 * SECOND / rate_bps;
         let hold = time_for(SMALL_BATCH).clamp(USUAL_HOLD, LONGEST_HOLD).min(time_for(LARGE_BATCH));
         Self {
-            letters: VecDeque::new(),
-            unicast_letters: 0,
+            packets: VecDeque::new(),
+            unicast_packets: 0,
             hold,
             outlet: None,
             due: Nanos::MAX,
@@ -59,22 +59,22 @@ impl Mailbox {
 
     /// Gives the line to another socket, or to none. What was on its way to the last one is lost with it.
     pub fn attach(&mut self, outlet: Option<Outlet>) {
-        self.letters = VecDeque::new();
-        self.unicast_letters = 0;
+        self.packets = VecDeque::new();
+        self.unicast_packets = 0;
         self.outlet = outlet;
     }
 
     /// Returns the time by which the packet should be handed over.
     #[inline]
     pub fn post(&mut self, arrives: Nanos, batch: &Held, packet: u32, multicast: bool) -> Nanos {
-        let letter = Letter { arrives, batch: Rc::clone(batch), packet, multicast };
-        if self.letters.back().is_none_or(|last| last.arrives <= arrives) {
-            self.letters.push_back(letter);
+        let held = HeldPacket { arrives, batch: Rc::clone(batch), packet, multicast };
+        if self.packets.back().is_none_or(|last| last.arrives <= arrives) {
+            self.packets.push_back(held);
         } else {
-            self.letters
-                .insert(self.letters.partition_point(|earlier| earlier.arrives <= arrives), letter);
+            self.packets
+                .insert(self.packets.partition_point(|earlier| earlier.arrives <= arrives), held);
         }
-        self.unicast_letters += usize::from(!multicast);
+        self.unicast_packets += usize::from(!multicast);
         self.deadline(arrives, multicast)
     }
 
@@ -84,8 +84,8 @@ impl Mailbox {
 
     /// The console left a flow at `left`, and would not have been given what arrived later.
     pub fn forget(&mut self, flow: Flow, left: Nanos) {
-        self.letters.retain(|letter| {
-            letter.arrives <= left || Flow::of(letter.packet().from, letter.packet().to) != flow
+        self.packets.retain(|held| {
+            held.arrives <= left || Flow::of(held.packet().from, held.packet().to) != flow
         });
     }
 
@@ -94,32 +94,29 @@ impl Mailbox {
         let Some(outlet) = &mut self.outlet else { return Nanos::MAX };
         loop {
             table.clear();
-            let arrived = self.letters.iter().take_while(|letter| letter.arrives <= now);
-            let count = arrived.take_while(|letter| table.push(letter.entry())).count();
+            let arrived = self.packets.iter().take_while(|held| held.arrives <= now);
+            let count = arrived.take_while(|held| table.push(held.entry())).count();
             port.send(
                 outlet,
                 table,
-                self.letters.range(..count).map(|letter| letter.batch.payload(letter.packet())),
+                self.packets.range(..count).map(|held| held.batch.payload(held.packet())),
             );
             port.health.note_lag(now.saturating_sub(self.due), count);
-            self.unicast_letters -=
-                self.letters.drain(..count).filter(|letter| !letter.multicast).count();
-            if self.letters.front().is_none_or(|next| next.arrives > now) {
+            self.unicast_packets -=
+                self.packets.drain(..count).filter(|held| !held.multicast).count();
+            if self.packets.front().is_none_or(|next| next.arrives > now) {
                 break;
             }
         }
         self.last_sent = now;
-        let unicast = (self.unicast_letters > 0)
-            .then(|| self.letters.iter().find(|letter| !letter.multicast));
-        let urgent = self.letters.front().into_iter().chain(unicast.flatten());
-        urgent
-            .map(|letter| self.deadline(letter.arrives, letter.multicast))
-            .min()
-            .unwrap_or(Nanos::MAX)
+        let unicast =
+            (self.unicast_packets > 0).then(|| self.packets.iter().find(|held| !held.multicast));
+        let urgent = self.packets.front().into_iter().chain(unicast.flatten());
+        urgent.map(|held| self.deadline(held.arrives, held.multicast)).min().unwrap_or(Nanos::MAX)
     }
 }
 
-impl Letter {
+impl HeldPacket {
     fn packet(&self) -> &Packet {
         &self.batch.packets[self.packet as usize]
     }

@@ -15,7 +15,7 @@ pub(crate) const SHARE_INTERVAL: Nanos = 100 * MILLISECOND;
 const EVEN_PART: f64 = 0.02;
 
 #[derive(Debug)]
-pub(crate) struct Trunk {
+pub(crate) struct LinkTree {
     links: Vec<SharedLink>,
     /// When the packet in hand leaves each link.
     exits: Vec<Option<Moment>>,
@@ -56,7 +56,7 @@ struct Way {
     room_elsewhere: bool,
 }
 
-impl Trunk {
+impl LinkTree {
     pub fn new(topology: &Topology, shard: usize, shards: usize, calendar: Calendar) -> Self {
         let links = topology.links.iter().enumerate().map(|(link, settings)| {
             let ways =

@@ -16,7 +16,7 @@ const RECENT: Nanos = 500 * MILLISECOND;
 const MAX_GROUPS: usize = 1 << 16;
 
 #[derive(Debug, Default)]
-pub(crate) struct Census {
+pub(crate) struct GroupStats {
     groups: FxHashMap<Ipv4Addr, Group>,
     sampled_second: u64,
 }
@@ -32,7 +32,7 @@ struct Group {
     counters: GroupCounters,
 }
 
-impl Census {
+impl GroupStats {
     /// Adds to a group's members and watched members, or takes from them.
     pub fn change(&mut self, group: Ipv4Addr, members: i64, watched: i64, now: Nanos) {
         if self.groups.len() == MAX_GROUPS && !self.groups.contains_key(&group) {

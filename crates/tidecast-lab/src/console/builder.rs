@@ -1,21 +1,21 @@
-//! Turns a console's diary into its record.
+//! Turns a console's event log into its record.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidecast_console::TimeSpent;
-use tidecast_report::Witness;
+use tidecast_report::ConsoleMonitor;
 use tidecast_report::record::{ConsoleRecord, Outcome, Revocation};
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::time::Time;
 
-use super::diary::Note;
+use super::event_log::LogEntry;
 
-/// A diary, as far as it has been read.
-pub(super) struct Story {
+/// An event log, as far as it has been read.
+pub(super) struct RecordBuilder {
     zero: Time,
     record: ConsoleRecord,
-    witness: Option<Witness>,
+    monitor: Option<ConsoleMonitor>,
     /// When the download returned, or was killed and not yet started again.
     stopped: Option<Duration>,
     returned: bool,
@@ -24,11 +24,11 @@ pub(super) struct Story {
     epochs: BTreeMap<u64, Duration>,
 }
 
-impl Story {
+impl RecordBuilder {
     pub fn new(console: u32, zero: Time) -> Self {
         let record = ConsoleRecord { console, ..ConsoleRecord::default() };
-        let (witness, stopped, returned, joined, epochs) = Default::default();
-        Self { zero, record, witness, stopped, returned, joined, epochs }
+        let (monitor, stopped, returned, joined, epochs) = Default::default();
+        Self { zero, record, monitor, stopped, returned, joined, epochs }
     }
 
     pub fn delivered_bytes(&self) -> u64 {
@@ -43,28 +43,28 @@ impl Story {
         !self.joined.is_empty()
     }
 
-    pub fn add(&mut self, at: Time, note: Note) {
+    pub fn add(&mut self, at: Time, note: LogEntry) {
         let (at, record) = (at - self.zero, &mut self.record);
-        let witness = self.witness.get_or_insert_with(|| {
+        let monitor = self.monitor.get_or_insert_with(|| {
             record.start = at;
-            Witness::new(at)
+            ConsoleMonitor::new(at)
         });
         match note {
-            Note::Brief(_) => {}
-            Note::Started => self.stopped = self.stopped.filter(|_| self.returned),
-            Note::Killed => {
-                witness.restarted();
+            LogEntry::ConsoleSetup(_) => {}
+            LogEntry::Started => self.stopped = self.stopped.filter(|_| self.returned),
+            LogEntry::Killed => {
+                monitor.restarted();
                 self.joined.clear();
                 self.stopped.get_or_insert(at);
             }
             // It may have completed just as the lab picked it.
-            Note::Revoked if record.outcome == Outcome::Complete => {}
-            Note::Revoked => {
+            LogEntry::Revoked if record.outcome == Outcome::Complete => {}
+            LogEntry::Revoked => {
                 record.outcome = Outcome::Revoked;
                 record.revocation = Some(Revocation { asked: at, ..Revocation::default() });
             }
-            Note::Block { bytes, .. } => {
-                witness.verified(at);
+            LogEntry::Block { bytes, .. } => {
+                monitor.verified(at);
                 record.delivered_bytes += u64::from(bytes);
                 // Until its library lets go, a block on a channel stands for a packet that opened.
                 let in_use = self.epochs.iter().rev().find(|&(_, &starts)| starts <= at);
@@ -72,36 +72,36 @@ impl Story {
                     self.opened(at, sequence, 1);
                 }
             }
-            Note::WrongBytes(bytes) => record.wrong_bytes += bytes,
-            Note::Refused { retry_after } => witness.refused(at, retry_after),
-            Note::Joined(join) => {
-                witness.joined(at, ChannelId(join.channel));
+            LogEntry::WrongBytes(bytes) => record.wrong_bytes += bytes,
+            LogEntry::Refused { retry_after } => monitor.refused(at, retry_after),
+            LogEntry::Joined(join) => {
+                monitor.joined(at, ChannelId(join.channel));
                 self.joined.insert(join.channel);
             }
-            Note::Left { channel, for_want_of_key } => {
+            LogEntry::Left { channel, for_want_of_key } => {
                 // One that is being removed is meant to want for a key.
                 let evicted = for_want_of_key && record.revocation.is_none();
-                witness.left(at, ChannelId(channel), evicted);
+                monitor.left(at, ChannelId(channel), evicted);
                 self.joined.remove(&channel);
             }
-            Note::Key { key, starts, ends } => {
-                witness.key(at, key.channel, ends - self.zero);
+            LogEntry::Key { key, starts, ends } => {
+                monitor.key(at, key.channel, ends - self.zero);
                 self.epochs.insert(key.sequence, starts - self.zero);
                 self.epochs.retain(|&sequence, _| sequence + 2 >= key.sequence);
             }
-            Note::PrivateBytes(bytes) => {
+            LogEntry::PrivateBytes(bytes) => {
                 record.peak_private_bytes = record.peak_private_bytes.max(bytes);
             }
-            Note::Ended(_) if self.returned => {}
-            Note::Ended(time) => {
+            LogEntry::Ended(_) if self.returned => {}
+            LogEntry::Ended(time) => {
                 (self.stopped, self.returned) = (Some(at), true);
                 self.joined.clear();
                 if let Some(time) = time.filter(|_| record.revocation.is_none()) {
                     (record.outcome, record.time_spent) = (Outcome::Complete, causes(&time));
                 }
             }
-            Note::Opened { sequence, packets } => self.opened(at, sequence, packets),
-            Note::LockedOut => {
+            LogEntry::Opened { sequence, packets } => self.opened(at, sequence, packets),
+            LogEntry::LockedOut => {
                 if let Some(revocation) = &mut record.revocation {
                     revocation.last_locked_out = Some(at);
                 }
@@ -120,8 +120,8 @@ impl Story {
     pub fn finish(self, end: Duration, killed_for_good: bool) -> ConsoleRecord {
         let mut record = self.record;
         let download_end = self.stopped.filter(|_| self.returned || killed_for_good).unwrap_or(end);
-        record.testimony =
-            self.witness.map(|witness| witness.testimony(download_end)).unwrap_or_default();
+        record.observations =
+            self.monitor.map(|monitor| monitor.observations(download_end)).unwrap_or_default();
         record.end = if record.outcome == Outcome::Revoked { end } else { download_end };
         if killed_for_good && record.outcome == Outcome::Unfinished {
             record.outcome = Outcome::Killed;

@@ -1,4 +1,4 @@
-//! A console's diary: what happened to it, in order, kept where SIGKILL can't lose it.
+//! A console's event log: what happened to it, in order, kept where SIGKILL can't lose it.
 //!
 //! Each entry is one append, framed with COBS between zero bytes. An append that a kill cuts short
 //! therefore spoils only itself.
@@ -18,9 +18,9 @@ use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::time::Time;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Note {
+pub(super) enum LogEntry {
     /// The lab's first entry.
-    Brief(Box<Brief>),
+    ConsoleSetup(Box<ConsoleSetup>),
     /// The lab is starting a process.
     Started,
     /// The lab killed the process.
@@ -59,13 +59,13 @@ pub(super) enum Note {
 
 /// All that a console is told.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Brief {
+pub(super) struct ConsoleSetup {
     pub profile: ConsoleProfile,
     pub token: String,
     pub object: Name,
     pub multicast: bool,
     pub niceness: i32,
-    pub truth: Truth,
+    pub expected: ExpectedBytes,
     pub copy: Option<PathBuf>,
     /// The application takes no bytes while this file exists.
     pub stall_file: Option<PathBuf>,
@@ -73,7 +73,7 @@ pub(super) struct Brief {
 
 /// What the application compares its bytes with.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Truth {
+pub(super) enum ExpectedBytes {
     Seeded { seed: u64, size: u64 },
     File(PathBuf),
 }
@@ -85,25 +85,29 @@ pub(super) struct Join {
     pub sources: Vec<IpAddr>,
 }
 
-pub(super) struct Diary(File);
+pub(super) struct EventLog(File);
 
-impl Diary {
+impl EventLog {
     pub fn open(path: &Path) -> io::Result<Self> {
         fs::OpenOptions::new().append(true).create(true).mode(0o600).open(path).map(Self)
     }
 
-    pub fn write(&self, note: &Note) -> io::Result<()> {
+    pub fn write(&self, note: &LogEntry) -> io::Result<()> {
         self.write_at(tidecast_net::now(), note)
     }
 
-    pub fn write_at(&self, at: Time, note: &Note) -> io::Result<()> {
+    pub fn write_at(&self, at: Time, note: &LogEntry) -> io::Result<()> {
         let framed = postcard::to_stdvec_cobs(&(at, note)).map_err(io::Error::other)?;
         (&self.0).write_all(&[&[0], &framed[..]].concat())
     }
 }
 
 /// Hands over each whole entry from the offset `from`, and returns the offset to go on from.
-pub(super) fn read(path: &Path, from: u64, mut each: impl FnMut(Time, Note)) -> io::Result<u64> {
+pub(super) fn read(
+    path: &Path,
+    from: u64,
+    mut each: impl FnMut(Time, LogEntry),
+) -> io::Result<u64> {
     let mut file = BufReader::new(File::open(path)?);
     let mut offset = file.seek(SeekFrom::Start(from))?;
     let mut frame = Vec::new();
@@ -124,16 +128,16 @@ mod tests {
     #[test]
     fn an_entry_cut_short_spoils_no_other() {
         let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("diary");
-        let diary = Diary::open(&path).unwrap();
-        diary.write(&Note::WrongBytes(1)).unwrap();
-        diary.write(&Note::WrongBytes(u64::MAX)).unwrap();
-        diary.0.set_len(diary.0.metadata().unwrap().len() - 4).unwrap();
+        let path = folder.path().join("event_log");
+        let event_log = EventLog::open(&path).unwrap();
+        event_log.write(&LogEntry::WrongBytes(1)).unwrap();
+        event_log.write(&LogEntry::WrongBytes(u64::MAX)).unwrap();
+        event_log.0.set_len(event_log.0.metadata().unwrap().len() - 4).unwrap();
 
         let mut seen = Vec::new();
         let offset = read(&path, 0, |_, note| seen.push(note)).unwrap();
-        diary.write(&Note::WrongBytes(3)).unwrap();
+        event_log.write(&LogEntry::WrongBytes(3)).unwrap();
         read(&path, offset, |_, note| seen.push(note)).unwrap();
-        assert!(matches!(seen[..], [Note::WrongBytes(1), Note::WrongBytes(3)]), "{seen:?}");
+        assert!(matches!(seen[..], [LogEntry::WrongBytes(1), LogEntry::WrongBytes(3)]), "{seen:?}");
     }
 }

@@ -1,7 +1,7 @@
 //! The consoles that a seed draws.
 
-use tidecast_report::cast::{Console, pick};
-use tidecast_report::{Cast, Scenario};
+use tidecast_report::population::{Console, pick};
+use tidecast_report::{Population, Scenario};
 
 use crate::run::*;
 
@@ -19,15 +19,18 @@ fn spread(consoles: u32, shape: &str) -> Scenario {
 }
 
 fn count(scenario: &Scenario, which: impl Fn(&Console) -> bool) -> usize {
-    Cast::new(scenario).consoles.iter().filter(|console| which(console)).count()
+    Population::new(scenario).consoles.iter().filter(|console| which(console)).count()
 }
 
 #[test]
 fn the_seed_alone_decides_the_cast() {
     let scenario = spread(1000, "even");
-    assert_eq!(Cast::new(&scenario), Cast::new(&scenario));
-    assert_ne!(Cast::new(&scenario), Cast::new(&Scenario { seed: 2, ..scenario.clone() }));
-    assert_eq!(Cast::new(&scenario).crowd(0), 0..1000);
+    assert_eq!(Population::new(&scenario), Population::new(&scenario));
+    assert_ne!(
+        Population::new(&scenario),
+        Population::new(&Scenario { seed: 2, ..scenario.clone() })
+    );
+    assert_eq!(Population::new(&scenario).crowd(0), 0..1000);
 }
 
 #[test]
@@ -58,10 +61,10 @@ fn lines_are_log_uniform_and_unrelated_to_arrival() {
 fn consoles_are_spread_over_copies_and_every_object_gets_one_at_least() {
     let scenario = spread(1000, "even");
     assert_eq!(count(&scenario, |console| console.under.copy == 0), 500);
-    let takers =
+    let receivers =
         |scenario| [0, 1, 2].map(|object| count(scenario, |console| console.object == object));
-    assert_eq!(takers(&scenario), [599, 400, 1]);
-    assert_eq!(takers(&spread(3, "even")), [1, 1, 1]);
+    assert_eq!(receivers(&scenario), [599, 400, 1]);
+    assert_eq!(receivers(&spread(3, "even")), [1, 1, 1]);
 }
 
 #[test]

@@ -21,12 +21,12 @@ const MAX_KEPT: usize = 64;
 
 /// Watches one console's events. Every time is measured from time 0.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Witness {
+pub struct ConsoleMonitor {
     silent_since: Duration,
     waiting_since: Duration,
     evicted: Option<Duration>,
     channels: BTreeMap<[u8; 8], Membership>,
-    seen: Testimony,
+    seen: Observations,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,9 +36,9 @@ struct Membership {
     keyed_until: Duration,
 }
 
-/// What a [`Witness`] saw.
+/// What a [`ConsoleMonitor`] saw.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct Observations {
     silences: Gaps,
     waits: Gaps,
     pub(crate) refusals: u32,
@@ -48,7 +48,7 @@ pub struct Testimony {
     keyless_switches_not_kept: u32,
 }
 
-impl Witness {
+impl ConsoleMonitor {
     /// For a console whose process was first started at `start`.
     pub fn new(start: Duration) -> Self {
         let (channels, seen) = Default::default();
@@ -106,7 +106,7 @@ impl Witness {
     }
 
     /// What was seen, if the download ended at `end`.
-    pub fn testimony(&self, end: Duration) -> Testimony {
+    pub fn observations(&self, end: Duration) -> Observations {
         let mut ended = self.clone();
         ended.pass_switches(end);
         ended.end_silence(end);
@@ -130,7 +130,7 @@ impl Witness {
     }
 }
 
-impl Testimony {
+impl Observations {
     fn note_keyless_switch(&mut self, at_ms: u32) {
         // All channels switch together, though their keys' ends are estimated apart.
         let same_switch = |&noted: &u32| noted.abs_diff(at_ms) < millis(EPOCH_LENGTH) / 2;

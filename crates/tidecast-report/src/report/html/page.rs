@@ -1,0 +1,130 @@
+//! The page, from top to bottom.
+
+use super::escape::escape;
+use super::{charts, tables, timeline};
+use crate::report::results::Report;
+use crate::report::spelling::{grouped, percent, scaled, stretch};
+
+const STYLE: &str = include_str!("style.css");
+
+pub(crate) fn page(report: &Report) -> String {
+    let (scenario, verdict) = (&report.scenario, &report.verdict);
+    let name = escape(&scenario.name);
+    let mut about = format!(
+        "{} consoles · {} edges · seed {} · {:.0} s",
+        grouped(report.figures.consoles.total),
+        scenario.fleet.edges,
+        scenario.seed,
+        report.figures.duration_s,
+    );
+    if report.merged.hosts > 1 {
+        about +=
+            &format!(" · {} of {} hosts", report.merged.hosts_heard.len(), report.merged.hosts);
+    }
+    if report.merged.unicast_only {
+        about += " · unicast only";
+    }
+    let void: String = verdict.void.iter().map(|why| format!("<li>{}</li>", escape(why))).collect();
+    let sections = [
+        section(
+            "Backbone load",
+            "What crossed the backbone, against one unicast copy each at the same speeds. Log scale.",
+            &charts::backbone(report),
+        ),
+        section(
+            "Stretch by line speed",
+            "Each console's time to a verified copy, over the time its line needs for the bare bytes.",
+            &charts::stretch_by_line(report),
+        ),
+        section(
+            "Faults, repair and key epochs",
+            "Shaded spans are the scenario's events, as they were played.",
+            &timeline::timeline(report),
+        ),
+        format!(
+            "<div class=pair>{}{}</div>",
+            section("Promises", "", &tables::checks(&verdict.promises)),
+            section("Expectations", "", &tables::checks(&verdict.expectations)),
+        ),
+        section(
+            "Where the time above 1.0 goes",
+            "What each cause adds to the stretch of consoles that completed.",
+            &tables::breakdown(&report.figures.breakdown),
+        ),
+        section("Crowds", "", &tables::crowds(report)),
+        section(
+            "Links",
+            "Peaks are the busiest second of the busiest copy.",
+            &tables::links(report),
+        ),
+    ];
+    format!(
+        r#"<!doctype html>
+<html lang=en>
+<meta charset=utf-8>
+<meta name=viewport content="width=device-width, initial-scale=1">
+<meta http-equiv=Content-Security-Policy content="default-src 'none'; style-src 'unsafe-inline'">
+<title>{name} · Tidecast lab</title>
+<style>{STYLE}</style>
+<main>
+<header><div><h1>{name}</h1><p>{about}</p></div><p class="verdict exit{code}">{headline}</p></header>
+<ul class=void>{void}</ul>
+<dl class=tiles>{tiles}</dl>
+{sections}
+<details><summary>Every number</summary>{numbers}</details>
+<details><summary>The scenario</summary><pre>{text}</pre></details>
+</main>
+</html>
+"#,
+        code = verdict.exit_code,
+        headline = verdict.headline(),
+        tiles = tiles(report),
+        sections = sections.join("\n"),
+        numbers = tables::numbers(report),
+        text = escape(&scenario.text),
+    )
+}
+
+fn tiles(report: &Report) -> String {
+    let figures = &report.figures;
+    let tiles = [
+        (
+            "p99 stretch",
+            stretch(figures.stretch.p99),
+            format!(
+                "median {}, worst {}",
+                stretch(figures.stretch.p50),
+                stretch(figures.stretch.max)
+            ),
+        ),
+        (
+            "Complete",
+            grouped(figures.consoles.complete),
+            format!("of {} consoles", grouped(figures.consoles.total)),
+        ),
+        (
+            "Offload",
+            format!("{:.1}×", figures.offload),
+            format!("{} delivered", scaled(figures.delivered_bytes as f64, "B")),
+        ),
+        (
+            "Unicast share",
+            percent(figures.unicast_share_all),
+            format!("{} in homes with multicast", percent(figures.unicast_share)),
+        ),
+        (
+            "Longest wait for a block",
+            format!("{:.1} s", figures.consoles.longest_wait_s),
+            format!(
+                "silence {:.1} s, channel gap {:.2} s",
+                figures.promises.longest_silence_s, figures.channels.longest_gap_s
+            ),
+        ),
+    ];
+    let tile = |(label, value, note)| format!("<div><dt>{label}<dd><b>{value}</b>{note}</div>");
+    tiles.map(tile).concat()
+}
+
+fn section(title: &str, note: &str, body: &str) -> String {
+    format!("<section><h2>{title}</h2><p>{note}</p><div class=wide>{body}</div></section>")
+}

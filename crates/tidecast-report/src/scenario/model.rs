@@ -1,0 +1,112 @@
+//! A whole scenario.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidecast_trust::units::Rate;
+use tidecast_wire::catalogue::Provider;
+use tidecast_wire::ids::Name;
+
+use super::crowd::Crowd;
+use super::event::Event;
+use super::link::{Link, LinkCopy};
+
+/// A network, a fleet, a crowd of consoles and what goes wrong.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Scenario {
+    /// What the report is called.
+    pub name: String,
+    /// Decides object bytes, arrivals, lines, losses and who is hit. `--seed` overwrites it.
+    pub seed: u64,
+    /// When the run stops, from time 0.
+    pub time_limit: Duration,
+    /// The edges.
+    pub fleet: Fleet,
+    /// One or more.
+    pub objects: Vec<Object>,
+    /// The backbone first, and every link after its parent.
+    pub links: Vec<Link>,
+    /// One or more.
+    pub crowds: Vec<Crowd>,
+    /// In order of time, and of the file where times are equal.
+    pub events: Vec<Event>,
+    /// Bounds on numbers in the report, by path.
+    pub expect: BTreeMap<String, Bounds>,
+    /// The file as it was written.
+    pub text: String,
+}
+
+/// The `[fleet]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fleet {
+    /// How many edges.
+    pub edges: u16,
+    /// Past it, joins are refused and sent to unicast.
+    pub max_members_per_edge: Option<u32>,
+    /// Past it, consoles are refused.
+    pub max_connections_per_edge: Option<u32>,
+    /// The slowest line on sale, if not the slowest of any crowd.
+    pub slowest_line: Option<Rate>,
+    /// The fastest line on sale, if not the fastest of any crowd.
+    pub fastest_line: Option<Rate>,
+}
+
+/// Something to publish.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Object {
+    /// Safe as a file name.
+    pub name: Name,
+    /// In bytes.
+    pub size: u64,
+    /// Where its bytes come from, if not from the seed.
+    pub file: Option<PathBuf>,
+    /// When it is published, if not before time 0.
+    pub publish_at: Option<Duration>,
+    /// The operator's limit on its channels.
+    pub channels: Option<u32>,
+}
+
+/// What a number in the report is expected to lie within, ends included.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bounds {
+    /// The least.
+    pub min: Option<f64>,
+    /// The most.
+    pub max: Option<f64>,
+}
+
+impl Scenario {
+    /// The length of a line's or a link's queue by default.
+    pub const DEFAULT_BUFFER: Duration = Duration::from_millis(50);
+
+    /// What the operator knows, and may tell the fleet.
+    pub fn provider(&self) -> Provider {
+        let slowest = self.crowds.iter().map(|crowd| crowd.line_min_bps).min();
+        let fastest = self.crowds.iter().map(|crowd| crowd.line_max_bps).max();
+        Provider {
+            slowest_line_bps: self.fleet.slowest_line.map(|rate| rate.0).or(slowest).unwrap_or(0),
+            fastest_line_bps: self.fleet.fastest_line.map(|rate| rate.0).or(fastest).unwrap_or(0),
+            backbone_bps: self.links[0].rate_bps,
+            narrowest_link_bps: self.links.iter().map(|link| link.rate_bps).min().unwrap_or(0),
+        }
+    }
+
+    /// The copy that `copy` hangs from.
+    pub fn parent_of(&self, copy: LinkCopy) -> Option<LinkCopy> {
+        self.links[copy.link].parent.as_ref().map(|parent| parent.spread(copy.copy))
+    }
+
+    /// `copy`, then each copy above it, up to the backbone.
+    pub fn path_up(&self, copy: LinkCopy) -> impl Iterator<Item = LinkCopy> {
+        std::iter::successors(Some(copy), |&copy| self.parent_of(copy))
+    }
+}
+
+/// How many of `total` things a share is: the nearest number, and one at least unless either is 0.
+pub fn share_of(share: f64, total: usize) -> usize {
+    ((share * total as f64).round() as usize).max(usize::from(share > 0.0)).min(total)
+}

@@ -1,0 +1,112 @@
+//! Checks one `[[event]]` table.
+
+use std::time::Duration;
+
+use super::check::{Names, burst, ensure, share};
+use super::event::{Action, EdgeChoice, Event, Target};
+use super::file::{EdgeValue, EventTable, Verb};
+
+/// Each step takes the keys that it uses, so any that are left don't belong.
+pub(super) fn resolve(mut table: EventTable, names: &Names<'_>) -> Result<Event, String> {
+    let action = take_action(&mut table)?;
+    let target = take_target(&mut table, action, names)?;
+    let lasts = table.lasts.take_if(|_| action.can_be_undone()).map(|span| span.0);
+    ensure(lasts != Some(Duration::ZERO), "`for` must be above 0")?;
+    ensure(action != Action::StallReader || lasts.is_some(), "`stall-reader` needs `for`")?;
+    let left_over = [
+        ("for", table.lasts.is_some()),
+        ("share", table.share.is_some()),
+        ("loss", table.loss.is_some()),
+        ("burst", table.burst.is_some()),
+        ("factor", table.factor.is_some()),
+        ("disk", table.disk.is_some()),
+        ("by", table.by.is_some()),
+        ("packets_per_second", table.packets_per_second.is_some()),
+    ];
+    match left_over.into_iter().find(|(_, present)| *present) {
+        Some((key, _)) => Err(format!("`{key}` does not belong to this `{}` event", action.name())),
+        None => Ok(Event { at: table.at.0, lasts, target, action }),
+    }
+}
+
+fn take_action(table: &mut EventTable) -> Result<Action, String> {
+    fn need<T>(value: &mut Option<T>, key: &str) -> Result<T, String> {
+        value.take().ok_or_else(|| format!("this event needs `{key}`"))
+    }
+    Ok(match table.verb {
+        Verb::Loss => Action::Loss {
+            loss: share("loss", need(&mut table.loss, "loss")?)?,
+            burst: table.burst.take().map(burst).transpose()?,
+        },
+        Verb::Rate => {
+            let factor = need(&mut table.factor, "factor")?;
+            ensure(factor > 0.0 && factor.is_finite(), "`factor` must be above 0")?;
+            Action::Rate { factor }
+        }
+        Verb::Cut => Action::Cut,
+        Verb::BlockMulticast => Action::BlockMulticast,
+        Verb::BlockUnicast => Action::BlockUnicast,
+        Verb::Forge => Action::Forge { share: share("share", need(&mut table.share, "share")?)? },
+        Verb::Kill => {
+            Action::Kill { disk: table.disk.take_if(|_| table.edge.is_some()).unwrap_or_default() }
+        }
+        Verb::Pause => Action::Pause,
+        Verb::Isolate => Action::Isolate,
+        Verb::Throttle => {
+            let rate = need(&mut table.packets_per_second, "packets_per_second")?;
+            ensure(rate >= 0.0 && rate.is_finite(), "`packets_per_second` must be 0 or more")?;
+            Action::Throttle { packets_per_second: rate }
+        }
+        Verb::Skew => Action::Skew { by_s: need(&mut table.by, "by")?.0 },
+        Verb::Corrupt => {
+            Action::Corrupt { share: share("share", need(&mut table.share, "share")?)? }
+        }
+        Verb::Revoke => Action::Revoke,
+        Verb::StallReader => Action::StallReader,
+        Verb::ChangeAddress => Action::ChangeAddress,
+        Verb::ExpireMembership => Action::ExpireMembership,
+    })
+}
+
+fn take_target(
+    table: &mut EventTable,
+    action: Action,
+    names: &Names<'_>,
+) -> Result<Target, String> {
+    let (key, target) = match (&table.link, &table.edge, &table.crowd) {
+        (Some(link), None, None) => ("link", Target::Link(names.copies(link)?)),
+        (None, Some(edge), None) => ("edge", Target::Edge(edge_choice(edge, names.edges)?)),
+        (None, None, Some(crowd)) => {
+            let share = share("share", table.share.take().unwrap_or(1.0))?;
+            ("crowd", Target::Crowd { crowd: names.crowd(crowd)?, share })
+        }
+        _ => return Err("an event names exactly one of `link`, `edge` and `crowd`".to_owned()),
+    };
+    let allowed = action.target_keys();
+    if !allowed.contains(&key) {
+        return Err(format!("`{}` takes `{}`, not `{key}`", action.name(), allowed.join("` or `")));
+    }
+    Ok(target)
+}
+
+fn edge_choice(value: &EdgeValue, edges: u16) -> Result<EdgeChoice, String> {
+    let mut listed = match value {
+        EdgeValue::One(edge) => vec![*edge],
+        EdgeValue::Many(list) => list.clone(),
+        EdgeValue::Word(word) => match word.as_str() {
+            "all" => (0..edges).collect(),
+            "sender" => return Ok(EdgeChoice::Sender),
+            "leader" => return Ok(EdgeChoice::Leader),
+            _ => return Err(format!(r#"edge {word:?} is not "all", "sender" or "leader""#)),
+        },
+    };
+    listed.sort_unstable();
+    listed.dedup();
+    match listed.last() {
+        None => Err("the list of edges is empty".to_owned()),
+        Some(&last) if last >= edges => {
+            Err(format!("there is no edge {last}: the fleet has edges 0 to {}", edges - 1))
+        }
+        Some(_) => Ok(EdgeChoice::Listed(listed)),
+    }
+}
