@@ -11,10 +11,9 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
-use tidecast_trust::EdgeConfig;
 
-use crate::error::{At, Error, cannot};
-use crate::{console, fabric};
+use crate::error::{At, Error};
+use crate::{console, edges, fabric};
 
 /// What a child of the lab plays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,9 +56,7 @@ pub fn child_main(part: Part, parent: i32, file: &Path) -> Result<(), Error> {
     rustix::thread::set_name(part.title()).to("name the process")?;
     match part {
         Part::Console => console::main(file),
-        Part::Edge => {
-            tidecast_edge::run(EdgeConfig::load(file)?, || ()).map_err(cannot("run an edge"))
-        }
+        Part::Edge => edges::main(file),
         Part::Fabric => fabric::main(file),
     }
 }

@@ -16,8 +16,8 @@ pub(super) const MIN_RATE_BPS: f64 = 1000.0;
 const FRACTION_BITS: u32 = 16;
 /// The wire behind a token bucket.
 const FAST_WIRE_BPS: f64 = 2.5e9;
-/// No bucket is shallower than two full packets.
-const MIN_BUCKET_BYTES: u64 = 3000;
+const FULL_PACKET: u64 = 1500;
+const MIN_BUCKET_BYTES: u64 = 2 * FULL_PACKET;
 
 #[derive(Debug, Default)]
 pub(super) struct Queue {
@@ -117,9 +117,11 @@ impl Queue {
         self.grace = self.grace.max(held_up);
         let horizon = self.clock + self.grace;
         let oldest = self.departures[(self.newest + 1 + self.waived) % MIN_PACKETS];
-        let paid = self.busy_until.max(self.clock.saturating_sub(depth)) + self.time_for(bytes);
+        let from = self.busy_until.max(self.clock.saturating_sub(depth));
+        let paid = from + self.time_for(bytes);
         let is_full = if self.bucket.is_some() && self.buffer == 0 {
-            paid > horizon
+            // It asks every packet for the tokens of a full one, or smaller packets would win them all.
+            from + self.time_for(FULL_PACKET) > horizon
         } else {
             self.busy_until > horizon + self.buffer && oldest > horizon
         };

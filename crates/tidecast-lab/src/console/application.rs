@@ -57,8 +57,9 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
     };
 
     let (network, edge) = (profile.network.clone(), profile.edges[0]);
-    let download =
-        Download::new(Options { profile, token, name: object, multicast }).reveal_channel_keys();
+    let download = Download::new(Options { profile, token, name: object, multicast })
+        .reveal_channel_keys()
+        .on_one_thread();
     let result = download.run(&mut sink, &mut |event| recorder.borrow_mut().event(event));
 
     let mut recorder = recorder.borrow_mut();

@@ -20,13 +20,14 @@ use tidecast_wire::ids::EdgeId;
 use tokio::runtime::Handle;
 
 use crate::child::{self, Part, Process};
-use crate::error::{At, Error};
+use crate::error::{At, Error, cannot};
 use crate::log::Log;
 use crate::usage::{self, Memory};
 pub(crate) use disk::if_present;
 use relay::Relay;
 
 /// Where an edge keeps its objects, within its data folder.
+const KEY_LOG: &str = "keys.jsonl";
 const OBJECTS: &str = "objects";
 
 pub(crate) struct EdgeSetup<'a> {
@@ -71,7 +72,15 @@ struct Edge {
 
 /// Where an edge writes the keys that it seals with.
 pub(crate) fn key_log(fleet: &FleetDir, edge: u16) -> PathBuf {
-    fleet.edge_config_path(EdgeId(edge)).with_file_name("keys.jsonl")
+    fleet.edge_config_path(EdgeId(edge)).with_file_name(KEY_LOG)
+}
+
+/// An edge's process. It logs its keys and lets its clock be skewed, which no config file can ask for.
+pub(crate) fn main(config_file: &Path) -> Result<(), Error> {
+    let mut config = EdgeConfig::load(config_file)?;
+    config.key_log = Some(config_file.with_file_name(KEY_LOG));
+    config.wall_clock_offset_file = Some(skew_file(config_file));
+    tidecast_edge::run(config, || ()).map_err(cannot("run an edge"))
 }
 
 impl Edges {
@@ -216,8 +225,6 @@ impl Edge {
         config.max_members = scenario.fleet.max_members_per_edge;
         config.max_connections = scenario.fleet.max_connections_per_edge;
         config.shared_objects = setup.shared_objects.map(Path::to_owned);
-        config.key_log = Some(key_log(fleet, id));
-        config.wall_clock_offset_file = Some(skew_file(&path));
         if setup.own.len() > 1 {
             config.threads = Some(usage::cores().div_ceil(2 * setup.own.len()));
         }

@@ -28,7 +28,7 @@ const MIN_TIMEOUT: Nanos = 200 * MILLISECOND;
 const MAX_TIMEOUT: Nanos = 120 * SECOND;
 const DELAYED_ACK: Nanos = 40 * MILLISECOND;
 /// Hosts answer a little unevenly. Without that, a drop-tail queue locks onto the phase of one flow.
-const HOST_NOISE: Nanos = MILLISECOND / 4;
+const HOST_NOISE: Nanos = MILLISECOND / 2;
 
 #[derive(Debug)]
 pub(super) struct Download {

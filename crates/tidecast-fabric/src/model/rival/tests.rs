@@ -29,7 +29,7 @@ fn beside_steady_flow(rival: Rival, buffer_ms: u64, load: f64) -> (f64, f64, f64
 fn every_rival_takes_what_a_steady_flow_leaves() {
     for rival in [Rival::Reno, Rival::Cubic, Rival::Bbr] {
         for buffer_ms in [0, 20, 250] {
-            for load in [0.002, 0.3, 0.5, 0.8] {
+            for load in [0.01, 0.3, 0.5, 0.8] {
                 let (share, lost, queue) = beside_steady_flow(rival, buffer_ms, load);
                 println!("{rival:?} {buffer_ms} {load}: {share:.3} {lost:.4} {queue:.1}");
                 let used = share + load * (1.0 - lost);
