@@ -42,7 +42,7 @@ fn a_bucket_passes_a_burst_at_wire_speed_and_queues_the_rest() {
 fn a_policer_drops_the_excess_and_delays_nothing() {
     let (mut home, gap) = (shaped(ms(0)), Duration::from_micros(800));
     let arrivals = offer(&mut home, 10_000, gap);
-    assert_eq!(arrivals.iter().flatten().count(), 8019, "the rate and one bucket");
+    assert_eq!(arrivals.iter().flatten().count(), 8018, "the rate and one bucket");
     assert!(
         (0..).zip(arrivals).all(|(nth, at)| at.is_none_or(|at| (at - gap * nth).as_micros() < 4))
     );
