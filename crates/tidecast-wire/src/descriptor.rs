@@ -107,7 +107,7 @@ impl Descriptor {
 }
 
 /// BLAKE3's key derivation. Every context has parts of fixed lengths, so they need no framing.
-fn derive(context: &str, parts: &[&[u8]]) -> Secret {
+pub(crate) fn derive(context: &str, parts: &[&[u8]]) -> Secret {
     let mut hasher = blake3::Hasher::new_derive_key(context);
     for part in parts {
         hasher.update(part);

@@ -29,6 +29,8 @@ const SPARE_BUFFERS: usize = 2;
 pub enum Origin {
     /// A channel, where it may have been forged.
     Channel,
+    /// A companion's parity. Any symbol replaces it, and it is the first suspect if a proof fails.
+    Rebuilt,
     /// The console's own connection.
     Edge,
 }
@@ -48,7 +50,8 @@ pub enum Added {
     Invalid,
     /// It finished its block, which the assembler now forgets.
     Proven(ProvenBlock),
-    /// The block failed its proof. It stays open, and all that channels brought of it is in doubt.
+    /// The block failed its proof. It stays open. Its rebuilt symbols are dropped, or if it has none,
+    /// all that channels brought of it is in doubt.
     Spoiled,
 }
 
@@ -96,7 +99,11 @@ impl Assembler {
         origin: Origin,
     ) -> Added {
         let exists = block < self.layout.blocks() && usize::from(number) < USABLE_SYMBOLS;
-        if !exists || symbol.size() != self.layout.symbol_size() {
+        let is_source = || usize::from(number) < self.layout.source_symbols(block);
+        if !exists
+            || (origin == Origin::Rebuilt && !is_source())
+            || symbol.size() != self.layout.symbol_size()
+        {
             return Added::Invalid;
         }
         self.symbols_seen += 1;
@@ -124,6 +131,11 @@ impl Assembler {
         let unopened = partial.is_none() && block < self.layout.blocks();
         let all = if unopened { self.layout.source_symbols(block) as u8 } else { 0 };
         (0..all).chain(partial.into_iter().flat_map(Partial::missing))
+    }
+
+    /// A source symbol that is held of an open block.
+    pub fn source_symbol(&self, block: BlockIndex, number: u8) -> Option<&[u8]> {
+        self.partial(block)?.source_symbol(number)
     }
 
     /// Whether a block failed its proof, and no forged symbol has been found in it since.

@@ -32,9 +32,9 @@ enum Effect {
     Ignored,
     Filled,
     Contested,
-    /// It came from the edge, and agreed with a channel's symbol.
+    /// It agreed with a symbol that is trusted less.
     Confirmed,
-    /// It came from the edge, and replaced a channel's symbol.
+    /// It replaced a symbol that is trusted less.
     Corrected,
 }
 
@@ -75,7 +75,7 @@ impl Partial {
         }
     }
 
-    /// Takes in a symbol with a usable number and the right size. Once proven, the block is spent.
+    /// Takes in a symbol with a usable number and the right size. A rebuilt one is a source. Once proven, the block is spent.
     pub fn add(
         &mut self,
         number: u8,
@@ -103,6 +103,12 @@ impl Partial {
         self.sources_held + self.parity.len()
     }
 
+    pub fn source_symbol(&self, number: u8) -> Option<&[u8]> {
+        let (at, size) = (usize::from(number), self.layout.symbol_size());
+        let held = self.is_source(number) && matches!(self.slots[at], Slot::Held(_));
+        held.then(|| &self.coded[at * size..][..size])
+    }
+
     pub fn is_spoiled(&self) -> bool {
         self.spoiled
     }
@@ -122,7 +128,7 @@ impl Partial {
         let doubted =
             self.spoiled && (self.sources_held == self.sources || self.has_edge_symbols());
         (0..self.sources as u8).filter(move |&number| match self.slots[usize::from(number)] {
-            Slot::Held(origin) => doubted && origin == Origin::Channel,
+            Slot::Held(origin) => doubted && origin != Origin::Edge,
             Slot::Empty | Slot::Contested => true,
         })
     }
@@ -134,10 +140,11 @@ impl Partial {
     fn take_in(&mut self, number: u8, symbol: Symbol<'_>, origin: Origin) -> Effect {
         match (self.slots[usize::from(number)], origin) {
             (Slot::Held(Origin::Edge), _) | (Slot::Contested, Origin::Channel) => Effect::Ignored,
+            (Slot::Held(_), Origin::Rebuilt) => Effect::Ignored,
             (Slot::Empty | Slot::Contested, _) => self.fill(number, symbol, origin),
             (Slot::Held(Origin::Channel), Origin::Channel) => self.compare(number, symbol),
-            (Slot::Held(Origin::Channel), Origin::Edge) => {
-                self.slots[usize::from(number)] = Slot::Held(Origin::Edge);
+            (Slot::Held(_), _) => {
+                self.slots[usize::from(number)] = Slot::Held(origin);
                 let held = self.held_mut(number);
                 if symbol.matches(held) {
                     return Effect::Confirmed;
@@ -230,8 +237,14 @@ impl Partial {
     }
 
     fn spoil(&mut self) -> Added {
-        self.spoiled = true;
         self.failed_proofs = self.failed_proofs.saturating_add(1);
+        // One forgery anywhere in a window can be behind a rebuilt symbol, and must not cost a block.
+        let held = self.sources_held;
+        for slot in self.slots.iter_mut().filter(|slot| **slot == Slot::Held(Origin::Rebuilt)) {
+            *slot = Slot::Empty;
+            self.sources_held -= 1;
+        }
+        self.spoiled |= self.sources_held == held;
         if self.missing().next().is_none() {
             // The edge itself sent a wrong symbol. With nothing left to doubt, start over.
             *self = Self::new(self.layout, self.block, mem::take(&mut self.coded));

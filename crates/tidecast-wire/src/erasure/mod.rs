@@ -17,10 +17,16 @@ pub fn encode(coded: &[u8], symbol: u8, out: &mut [u8]) {
         return out.copy_from_slice(sources.nth(symbol.into()).expect("it is a source symbol"));
     };
     out.fill(0);
-    mul_add(
-        out,
-        sources.zip(0..=u8::MAX).map(|(source, column)| (source, coefficient(row, column))),
-    );
+    add_to_parity(out, row, sources.zip(0..=u8::MAX));
+}
+
+/// Adds what some sources, each with its column, contribute to parity symbol `row`, from 0.
+pub(crate) fn add_to_parity<'a>(
+    sum: &mut [u8],
+    row: u8,
+    sources: impl Iterator<Item = (&'a [u8], u8)>,
+) {
+    mul_add(sum, sources.map(|(source, column)| (source, coefficient(FIRST_ROW - row, column))));
 }
 
 /// Rebuilds lost source symbols. It keeps its working memory from block to block.
@@ -58,37 +64,55 @@ impl Decoder {
         for (&row, sum) in self.rows.iter().zip(self.remainders.chunks_exact_mut(symbol_size)) {
             let sources = coded.chunks_exact(symbol_size).zip(0..=u8::MAX);
             let held = sources.filter(|&(_, column)| !is_lost[usize::from(column)]);
-            mul_add(sum, held.map(|(source, column)| (source, coefficient(row, column))));
+            add_to_parity(sum, row, held);
         }
 
-        // A Cauchy matrix has an inverse in closed form, so there is no elimination to do.
-        let mut row_weights = [0; 256];
-        for (weight, &row) in row_weights.iter_mut().zip(&self.rows) {
-            *weight = div(distance(row, lost), distance(row, &self.rows));
-        }
+        let solver = Solver::new(&self.rows, lost);
         for &column in lost {
-            let scale = mul(distance(column, lost), FIRST_ROW ^ column);
-            let column_weight = div(distance(column, &self.rows), scale);
             let out = &mut coded[usize::from(column) * symbol_size..][..symbol_size];
-            out.fill(0);
-            let factor = |(&row, weight)| div(mul(weight, column_weight), row ^ column);
-            let factors = self.rows.iter().zip(row_weights).map(factor);
-            mul_add(out, self.remainders.chunks_exact(symbol_size).zip(factors));
+            solver.solve(column, &self.remainders, out);
         }
+    }
+}
+
+/// Finds lost sources from what they contribute to as many parity symbols. A Cauchy matrix has an
+/// inverse in closed form, so there is no elimination to do.
+pub(crate) struct Solver<'a> {
+    lost: &'a [u8],
+    /// The field element of each parity symbol.
+    points: Vec<u8>,
+    weights: Vec<u8>,
+}
+
+impl<'a> Solver<'a> {
+    pub fn new(rows: &[u8], lost: &'a [u8]) -> Self {
+        let points: Vec<u8> = rows.iter().map(|row| FIRST_ROW - row).collect();
+        let weight = |&point| div(distance(point, lost), distance(point, &points));
+        Self { lost, weights: points.iter().map(weight).collect(), points }
+    }
+
+    /// Writes one lost source. `remainders` has a symbol for each row, end to end.
+    pub fn solve(&self, column: u8, remainders: &[u8], out: &mut [u8]) {
+        let scale = mul(distance(column, self.lost), FIRST_ROW ^ column);
+        let column_weight = div(distance(column, &self.points), scale);
+        let factor = |(&point, &weight)| div(mul(weight, column_weight), point ^ column);
+        let factors = self.points.iter().zip(&self.weights).map(factor);
+        out.fill(0);
+        mul_add(out, remainders.chunks_exact(out.len()).zip(factors));
     }
 }
 
 /// Rows count down from the top of the field and columns up from zero, so they never meet.
 const FIRST_ROW: u8 = u8::MAX;
 
-/// The field element that stands for a parity symbol. A source symbol has none.
+/// A parity symbol's row, from 0. A source symbol has none.
 fn row_of(symbol: u8, sources: usize) -> Option<u8> {
-    usize::from(symbol).checked_sub(sources).map(|nth| FIRST_ROW - nth as u8)
+    usize::from(symbol).checked_sub(sources).map(|row| row as u8)
 }
 
 /// A Cauchy matrix, with each column scaled to make the first row all ones.
-fn coefficient(row: u8, column: u8) -> u8 {
-    div(FIRST_ROW ^ column, row ^ column)
+fn coefficient(point: u8, column: u8) -> u8 {
+    div(FIRST_ROW ^ column, point ^ column)
 }
 
 /// The product of the differences between `point` and each of `others` but itself.

@@ -2,11 +2,14 @@
 
 mod opener;
 mod payload;
+mod protector;
 mod ready;
 mod sealer;
 
 pub use opener::{OpenError, Opened, Opener};
+pub(crate) use payload::{DATAGRAM_TO_END, FRAMING_LEN};
 pub use payload::{Symbol, stream_id, symbol_of};
+pub(crate) use protector::Protector;
 pub use ready::ReadyBlock;
 pub use sealer::{Sealer, reference_digest};
 

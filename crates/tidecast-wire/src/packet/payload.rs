@@ -10,12 +10,12 @@ use crate::numbering::USABLE_SYMBOLS;
 use crate::varint::{self, WireError};
 
 /// Bytes of every payload that are not its symbol.
-const FRAMING_LEN: usize = PACKET_OVERHEAD - HEADER_LEN - TAG_LEN;
+pub(crate) const FRAMING_LEN: usize = PACKET_OVERHEAD - HEADER_LEN - TAG_LEN;
 
 const PADDING: u8 = 0x00;
 const STREAM_WITH_OFFSET_AND_LENGTH: u8 = 0x0e;
 const STREAM_FIN: u8 = 0x01;
-const DATAGRAM_TO_END: u8 = 0x30;
+pub(crate) const DATAGRAM_TO_END: u8 = 0x30;
 const DATAGRAM_WITH_LENGTH: u8 = 0x31;
 
 /// A symbol's bytes. The one in which a block's data ends lies in two frames.

@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use super::{HEADER_LEN, NUMBER_AT, ReadyBlock, first_byte, payload};
+use super::{HEADER_LEN, Protector, ReadyBlock, payload};
 use crate::catalogue::{Epoch, Stripe};
 use crate::descriptor::Descriptor;
 use crate::erasure;
 use crate::ids::ChannelId;
-use crate::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
+use crate::keys::{ChannelKey, TAG_LEN};
 use crate::layout::{BLOCK_LOG2, Layout};
 use crate::numbering::{Numbering, USABLE_SYMBOLS};
 use crate::prefetch::prefetch_next_symbol;
@@ -21,10 +21,7 @@ use crate::secret::Secret;
 pub struct Sealer {
     layout: Layout,
     numbering: Numbering,
-    channel: ChannelId,
-    sequence: u64,
-    header_key: HeaderKey,
-    packet_key: PacketKey,
+    protector: Protector,
 }
 
 impl Sealer {
@@ -33,21 +30,18 @@ impl Sealer {
         Self {
             layout: *descriptor.layout(),
             numbering: descriptor.numbering(),
-            channel: descriptor.channel_id(),
-            sequence: epoch.sequence,
-            header_key: HeaderKey::new(CHANNEL_SUITE, &descriptor.header_secret()),
-            packet_key: PacketKey::new(CHANNEL_SUITE, &descriptor.secret(epoch)),
+            protector: Protector::new(&descriptor.key(epoch)),
         }
     }
 
     /// The key's sequence number.
     pub fn sequence(&self) -> u64 {
-        self.sequence
+        self.protector.sequence()
     }
 
     /// The numbers that this key may seal.
     pub fn numbers(&self) -> Range<u64> {
-        self.numbering.numbers(self.sequence)
+        self.numbering.numbers(self.sequence())
     }
 
     /// Writes packet `number` into `out`, which has [`Layout::packet_len`] bytes.
@@ -76,9 +70,6 @@ impl Sealer {
     }
 
     fn seal_unproven(&self, number: u64, coded: &[u8], parity: &[u8], out: &mut [u8]) {
-        out[0] = first_byte(self.sequence);
-        out[1..NUMBER_AT].copy_from_slice(&self.channel.0);
-        out[NUMBER_AT..HEADER_LEN].copy_from_slice(&(number as u32).to_be_bytes());
         let (block, symbol) = self.numbering.locate(number);
         let tag_at = out.len() - TAG_LEN;
         payload::write(&self.layout, block, symbol, &mut out[HEADER_LEN..tag_at], |place| {
@@ -89,8 +80,7 @@ impl Sealer {
             }
         });
         prefetch_next_symbol(coded, self.layout.symbol_size(), symbol);
-        self.packet_key.seal(number, out, HEADER_LEN);
-        self.header_key.protect(out, NUMBER_AT);
+        self.protector.protect(number, out);
     }
 }
 
@@ -99,15 +89,15 @@ impl Sealer {
 pub fn reference_digest(layout: &Layout) -> [u8; 32] {
     let stripe = Stripe { first_block: 0, blocks: layout.blocks(), rate_bps: 1 << 24, tier: 0 };
     let public = Secret::new(layout.object().0);
-    let sealer = Sealer {
-        layout: *layout,
-        numbering: Numbering::new(layout, &stripe),
+    let protector = Protector::new(&ChannelKey {
         channel: ChannelId(*b"tidecast"),
+        header_secret: public.clone(),
+        secret: public,
         sequence: 1,
-        header_key: HeaderKey::new(CHANNEL_SUITE, &public),
-        packet_key: PacketKey::new(CHANNEL_SUITE, &public),
-    };
-    let lap = sealer.numbering.first_lap(sealer.sequence);
+        from_packet_number: 0,
+    });
+    let sealer = Sealer { layout: *layout, numbering: Numbering::new(layout, &stripe), protector };
+    let lap = sealer.numbering.first_lap(sealer.sequence());
     let mut filler = blake3::Hasher::new().finalize_xof();
     let mut digest = blake3::Hasher::new();
     let mut packet = vec![0; layout.packet_len()];

@@ -2,6 +2,7 @@
 
 mod assembler;
 mod block_set;
+mod companions;
 mod erasure;
 mod frames;
 mod numbering;
