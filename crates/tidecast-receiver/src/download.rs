@@ -389,15 +389,25 @@ impl Download {
             return Err(EdgeFault("offered channels that don't fit the object"));
         }
         check_channel_status(&offer.channel_status, offer.stripes.len())?;
-        match &self.transfer {
+        match &mut self.transfer {
             None if self.offer.is_none() => {
                 self.outbox.push(Output::Opened(offer.layout));
                 self.offer = Some((now, offer));
             }
-            Some(t) if t.layout == offer.layout && t.tuner.stripes() == offer.stripes => {
+            None => return Err(EdgeFault("sent a second offer")),
+            Some(transfer) if transfer.layout.stored() != offer.layout.stored() => {
+                self.refused(now, Refusal::Replaced, Duration::ZERO);
+            }
+            Some(transfer) => {
+                // A fleet that was restored may have published the same object on other channels.
+                if transfer.layout != offer.layout || transfer.tuner.stripes() != offer.stripes {
+                    transfer.tuner.release_all(now, &mut self.outbox);
+                    let fresh = Transfer::new(now, &offer, transfer.blocks.have.clone());
+                    let old = std::mem::replace(transfer, fresh);
+                    (transfer.account, transfer.last_proven) = (old.account, old.last_proven);
+                }
                 self.take_up(now, *offer);
             }
-            _ => return Err(EdgeFault("offered another object under the same name")),
         }
         Ok(())
     }

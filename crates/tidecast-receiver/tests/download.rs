@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidecast_receiver::{Command, Download, Output, Settings};
+use tidecast_receiver::{Command, Download, Failure, Output, Settings};
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::catalogue::Stripe;
 use tidecast_wire::ids::ObjectId;
@@ -15,6 +15,18 @@ fn at(millis: u64) -> Time {
     Time(Duration::from_millis(100_000 + millis))
 }
 
+fn offer() -> Offer {
+    Offer {
+        layout: Layout::new(ObjectId([0; 32]), 256 << 14, 14).unwrap(),
+        stripes: vec![Stripe { first_block: 0, blocks: 256, rate_bps: 900_000, tier: 0 }],
+        slowest_line_bps: 1_000_000,
+        fastest_line_bps: 1_000_000,
+        edges: Vec::new(),
+        now: Default::default(),
+        channel_status: ChannelStatus { positions: vec![0], ..ChannelStatus::default() },
+    }
+}
+
 /// A download that began at time 0 and has just been made an offer.
 fn offered(millis: u64) -> Download {
     let name = "patch".parse().unwrap();
@@ -24,16 +36,7 @@ fn offered(millis: u64) -> Download {
     );
     (0..=millis).step_by(100).for_each(|millis| _ = download.run(at(millis)));
     download.connected(at(millis));
-    let offer = Offer {
-        layout: Layout::new(ObjectId([0; 32]), 256 << 14, 14).unwrap(),
-        stripes: vec![Stripe { first_block: 0, blocks: 256, rate_bps: 900_000, tier: 0 }],
-        slowest_line_bps: 1_000_000,
-        fastest_line_bps: 1_000_000,
-        edges: Vec::new(),
-        now: Default::default(),
-        channel_status: ChannelStatus { positions: vec![0], ..ChannelStatus::default() },
-    };
-    download.hear_edge(at(millis), Message::Own(Notice::Offer(offer.into()))).unwrap();
+    download.hear_edge(at(millis), Message::Own(Notice::Offer(offer().into()))).unwrap();
     download
 }
 
@@ -136,4 +139,36 @@ fn a_console_that_has_had_no_offer_asks_ever_faster_until_its_time_is_up() {
     }
     assert!(each_second[1] <= 4 && each_second[11] <= 4, "{each_second:?}");
     assert!(each_second[6..10].iter().sum::<usize>() > 40, "{each_second:?}");
+}
+
+/// A download that holds one block and is made a second offer, as by a fleet that was restored.
+fn offered_again(again: Offer) -> Download {
+    let (mut download, mut have) = (offered(0), BlockSet::empty(256));
+    have.insert(7);
+    download.resume(have);
+    download.connected(at(100));
+    while download.poll().is_some() || download.poll_command().is_some() {}
+    download.hear_edge(at(100), Message::Own(Notice::Offer(again.into()))).unwrap();
+    download
+}
+
+#[test]
+fn the_same_object_on_other_channels_is_taken_up_with_the_blocks_so_far() {
+    let half = |first_block| Stripe { first_block, blocks: 128, rate_bps: 400_000, tier: 0 };
+    let channel_status = ChannelStatus { positions: vec![0, 0], ..ChannelStatus::default() };
+    let mut download =
+        offered_again(Offer { stripes: vec![half(0), half(128)], channel_status, ..offer() });
+    assert_eq!(download.progress().proven_bytes, 1 << 14);
+    let joins_the_new_one =
+        |command: &Command| matches!(command, Command::Send(Message::Own(Request::Join(1))));
+    assert!(first(&mut download, 100, joins_the_new_one).is_some());
+}
+
+#[test]
+fn other_bytes_under_the_same_name_end_the_download() {
+    let layout = Layout::new(ObjectId([1; 32]), 256 << 14, 14).unwrap();
+    let mut download = offered_again(Offer { layout, ..offer() });
+    let replaced = Err(Failure::Refused(Refusal::Replaced));
+    let mut outputs = std::iter::from_fn(|| download.poll());
+    assert!(outputs.any(|output| matches!(output, Output::Finished(end) if end == replaced)));
 }

@@ -72,11 +72,23 @@ pub enum Refusal {
     #[error("the edge gave a reason that this version does not know")]
     #[n(12)]
     Unknown,
+    /// A block that the console may need is on no edge.
+    #[error("no edge has a good copy of the title, so its operator must publish it again")]
+    #[n(13)]
+    Lost,
+    /// A fleet that was restored has published the name again, as other bytes or in other blocks.
+    /// The console finds this from an offer. A new download gets the new object.
+    #[error("the title was replaced after this download began, so it must be started again")]
+    #[n(14)]
+    Replaced,
 }
 
 impl Refusal {
     /// Whether asking again, here or at another edge, is pointless.
     pub fn is_final(self) -> bool {
-        matches!(self, Self::BadToken | Self::Revoked | Self::Withdrawn)
+        matches!(
+            self,
+            Self::BadToken | Self::Revoked | Self::Withdrawn | Self::Lost | Self::Replaced
+        )
     }
 }
