@@ -20,6 +20,7 @@ pub(super) struct LossBased {
     threshold: f64,
     /// The window when recovery began, and the packets delivered and sent since.
     reduction: (f64, u64, u64),
+    recoveries: u64,
 }
 
 #[derive(Debug, Default)]
@@ -43,6 +44,7 @@ impl LossBased {
             window: INITIAL_WINDOW as f64,
             threshold: f64::MAX,
             reduction: (0.0, 0, 0),
+            recoveries: 0,
         }
     }
 
@@ -122,15 +124,18 @@ impl Controller for LossBased {
         if let Some(cubic) = &mut self.cubic {
             cubic.min_rtt = Some(cubic.min_rtt.map_or(ack.rtt, |least| least.min(ack.rtt)));
         }
-        match (ack.prior_phase, path.phase) {
-            (Phase::Recovery, Phase::Recovery) => self.reduce(ack, path),
-            (_, Phase::Recovery) => {
-                self.lower_threshold();
-                self.reduction = (self.window, 0, 0);
-                self.reduce(ack, path);
-            }
-            (Phase::Recovery, _) => self.window = self.threshold,
-            _ => self.grow(ack, path),
+        let begins_recovery =
+            std::mem::replace(&mut self.recoveries, path.recoveries) != path.recoveries;
+        if ack.prior_phase == Phase::Recovery && (begins_recovery || path.phase == Phase::Open) {
+            self.window = self.threshold;
+        }
+        if begins_recovery {
+            self.lower_threshold();
+            self.reduction = (self.window, 0, 0);
+        }
+        match path.phase {
+            Phase::Recovery => self.reduce(ack, path),
+            Phase::Open | Phase::AfterTimeout => self.grow(ack, path),
         }
     }
 

@@ -85,6 +85,8 @@ struct Path {
     delivered: u64,
     lost: u64,
     smoothed_rtt: Nanos,
+    /// How many recoveries have begun.
+    recoveries: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -157,6 +159,7 @@ impl Download {
                 delivered: 0,
                 lost: 0,
                 smoothed_rtt: rtt,
+                recoveries: 0,
             },
             rtt_variation: rtt / 2,
             next_burst: now,
@@ -280,6 +283,7 @@ impl Download {
         (self.timer_started, self.timeouts) = (now, 0);
         self.path = Path {
             phase: self.next_phase(),
+            recoveries: self.path.recoveries,
             in_flight: self.in_flight.len() as u64,
             delivered: self.delivery.count,
             lost: self.path.lost + lost,
@@ -292,16 +296,17 @@ impl Download {
         self.controller.on_ack(&ack, &self.path, &mut self.random);
     }
 
+    /// One recovery can end and the next begin on the same acknowledgement, with no open phase between them.
     fn next_phase(&mut self) -> Phase {
         let first_missing = self.holes.first().copied().unwrap_or(self.highest_acked + 1);
-        match self.path.phase {
-            Phase::Open if self.holes.is_empty() => Phase::Open,
-            Phase::Open => {
-                self.recovery_ends = self.next_sequence;
-                Phase::Recovery
-            }
-            _ if first_missing >= self.recovery_ends => Phase::Open,
-            phase => phase,
+        if self.path.phase != Phase::Open && first_missing < self.recovery_ends {
+            self.path.phase
+        } else if self.holes.is_empty() {
+            Phase::Open
+        } else {
+            self.recovery_ends = self.next_sequence;
+            self.path.recoveries += 1;
+            Phase::Recovery
         }
     }
 
