@@ -1,9 +1,12 @@
 //! `tidecast check`.
 
+use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
+use rustix::net::netdevice::name_to_index;
+use tidecast_net::Network;
 use tidecast_trust::{ConsoleProfile, EdgeConfig, FleetDir, read_toml};
 
 use crate::say;
@@ -32,17 +35,40 @@ fn check(path: &Path) -> Result<()> {
         let edges = ConsoleProfile::load(path)?.edges;
         Ok(say!("{}: a console profile for the edges {edges:?}", path.display())?)
     } else {
-        let EdgeConfig { id, peers, console_address, peer_listen, .. } = EdgeConfig::load(path)?;
-        Ok(say!(
-            "{}: edge {id} in a fleet of {}, with consoles on {console_address} and peers on {peer_listen}",
-            path.display(),
-            peers.len()
-        )?)
+        check_edge(path, &EdgeConfig::load(path)?)
     }
 }
 
+fn check_edge(path: &Path, config: &EdgeConfig) -> Result<()> {
+    let EdgeConfig { id, peers, console_address, peer_listen, network, .. } = config;
+    let (path, mut unchecked) = (path.display(), String::new());
+    if let Network::Kernel { interface: Some(name), .. } = network {
+        // Only the edge's own host can bind its address, and only there does the name mean anything.
+        match UdpSocket::bind((console_address.ip(), 0)) {
+            Ok(socket) => {
+                name_to_index(socket, name)
+                    .with_context(|| format!("{path}: this host has no interface {name:?}"))?;
+            }
+            Err(_) => {
+                unchecked = format!(". The interface {name:?} can only be checked on that host")
+            }
+        }
+    }
+    Ok(say!(
+        "{path}: edge {id} in a fleet of {}, with consoles on {console_address} and peers on {peer_listen}{unchecked}",
+        peers.len()
+    )?)
+}
+
 fn check_fleet(fleet: &FleetDir) -> Result<()> {
-    fleet.admin_tls()?;
+    // A token issuer's folder has only the token key, and an operator's need not have that.
+    let has = |file| fleet.path().join(file).exists();
+    if has("token.key") {
+        fleet.token_issuer()?;
+    }
+    if has("admin.pem") || has("admin.key") || !has("token.key") {
+        fleet.admin_tls()?;
+    }
     say!("{}: a fleet of {} edges", fleet.path().display(), fleet.edges().len())?;
     let configs = fleet.edges().iter().map(|edge| fleet.edge_config_path(edge.id));
     // An edge's folder may have been moved to its host.

@@ -48,3 +48,26 @@ fn the_demo_delivers_a_file_with_an_awkward_name() {
     assert!(desk.run(&format!("demo {name}")).contains("50 of 50 complete"));
     desk.refuse("demo absent", "No such file");
 }
+
+#[test]
+fn check_knows_this_hosts_interfaces_and_a_token_issuers_folder() {
+    let desk = Desk::new();
+    desk.run("init --dir fleet --backbone 1Gbit --interface absent0 127.0.0.2");
+    desk.refuse("check fleet/edge-0/edge.toml", "no interface \"absent0\"");
+
+    fs::create_dir(desk.path("issuer")).unwrap();
+    let give = |file| fs::copy(desk.path("fleet").join(file), desk.path("issuer").join(file));
+    give("fleet.toml").unwrap();
+    desk.refuse("check issuer", "admin.pem");
+    give("token.key").unwrap();
+    desk.run("check issuer");
+}
+
+#[test]
+fn a_new_edge_serves_metrics_as_the_others_do() {
+    let desk = Desk::new();
+    desk.run("init --dir fleet --backbone 1Gbit --metrics-listen 0.0.0.0:9500 127.0.0.2");
+    desk.run("replace-edge --fleet fleet 0 127.0.0.2 --force");
+    let config = fs::read_to_string(desk.path("fleet/edge-0/edge.toml")).unwrap();
+    assert!(config.contains("metrics_listen = \"0.0.0.0:9500\""), "{config}");
+}
