@@ -38,9 +38,11 @@ pub struct EdgeConfig {
     pub threads: Option<usize>,
     /// How often every stored object is checked for rot, read or not. A day, if not given.
     pub scrub_every: Option<Span>,
-    /// For rehearsals: a file to which every channel key is appended.
+    /// A file to which every channel key is appended. Only the lab sets it: `edge.toml` can't.
+    #[serde(skip)]
     pub key_log: Option<PathBuf>,
-    /// For rehearsals: a file of signed seconds, which are added to the wall clock.
+    /// A file of signed seconds, which are added to the wall clock. Only the lab sets it.
+    #[serde(skip)]
     pub wall_clock_offset_file: Option<PathBuf>,
     /// A folder of objects that edges on one machine share.
     pub shared_objects: Option<PathBuf>,
@@ -127,11 +129,9 @@ impl EdgeConfig {
     }
 
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
-        let optional =
-            [&mut self.key_log, &mut self.wall_clock_offset_file, &mut self.shared_objects];
         [&mut self.data_dir, &mut self.certificate, &mut self.key]
             .into_iter()
-            .chain(optional.into_iter().flatten())
+            .chain(&mut self.shared_objects)
     }
 
     fn check(&self) -> Result<(), String> {

@@ -24,7 +24,7 @@ use crate::files::{folder_of, read_toml, write_toml};
 use crate::tls::{self, Identity};
 use crate::{
     Authority, ConsoleProfile, EdgeConfig, Error, Peer, Role, TokenIssuer, TokenVerifier, Version,
-    provider,
+    peer_lists, provider,
 };
 
 const MANIFEST: &str = "fleet.toml";
@@ -212,12 +212,15 @@ impl FleetDir {
         self.set_edges(edges)?;
         self.manifest.next_edge_id = self.manifest.next_edge_id.max(next);
         self.write_edge(&signer, id, edge)?;
+        self.update_peer_lists()?;
         self.save()
     }
 
-    /// Takes an edge out of `fleet.toml` and the console profile. The running fleet is not told.
+    /// Takes an edge out of `fleet.toml`, the console profile and the other edges' configs.
+    /// The running fleet is not told.
     pub fn remove_edge(&mut self, id: EdgeId) -> Result<(), Error> {
         self.set_edges(self.edges_but(id).collect())?;
+        self.update_peer_lists()?;
         self.save()
     }
 
@@ -236,6 +239,15 @@ impl FleetDir {
             .map_err(|cause| Error::invalid(&self.path, cause))?;
         self.manifest.edges = edges;
         Ok(())
+    }
+
+    /// Edges with empty disks found a fleet of the edges that their configs list, so those must be current.
+    fn update_peer_lists(&self) -> Result<(), Error> {
+        let configs = self.edges().iter().map(|edge| self.edge_config_path(edge.id));
+        // An edge's folder may have been moved to its host.
+        configs
+            .filter(|path| path.exists())
+            .try_for_each(|path| peer_lists::update(&path, self.edges()))
     }
 
     fn edge_folder(&self, id: EdgeId) -> PathBuf {

@@ -15,6 +15,7 @@ use tidecast_wire::ids::{ConsoleId, Name};
 
 use crate::Error;
 use crate::authority::load_key;
+use crate::identity::console_id;
 
 const VERSION: u8 = 1;
 const SIGNATURE_LEN: usize = 64;
@@ -70,7 +71,7 @@ impl TokenIssuer {
 pub struct TokenVerifier(#[serde(with = "hex")] [u8; 32]);
 
 impl TokenVerifier {
-    /// The identity that a token vouches for at `now`.
+    /// The identity that a token vouches for at `now`, as [`console_id`] spells it.
     pub fn verify(&self, token: &str, now: SystemTime) -> Result<ConsoleId, TokenError> {
         if token.len() > MAX_TOKEN_LEN {
             return Err(TokenError::Malformed);
@@ -91,7 +92,7 @@ impl TokenVerifier {
         }
         str::from_utf8(identity)
             .ok()
-            .and_then(|text| text.parse().ok())
+            .and_then(|text| console_id(text).ok())
             .ok_or(TokenError::Malformed)
     }
 }

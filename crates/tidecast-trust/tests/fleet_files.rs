@@ -108,6 +108,38 @@ fn a_new_edge_never_takes_a_removed_id() {
 }
 
 #[test]
+fn every_edges_config_follows_the_members_and_keeps_the_operators_edits() {
+    let (_scratch, mut fleet) = fleet();
+    let path = fleet.edge_config_path(EdgeId(1));
+    let edited = format!("# Rack 7\nthreads = 3\n{}", fs::read_to_string(&path).unwrap());
+    fs::write(&path, edited).unwrap();
+    fleet.put_edge(EdgeId(2), &edge(3)).unwrap();
+    fleet.put_edge(EdgeId(3), &edge(4)).unwrap();
+    fs::remove_dir_all(fleet.path().join("edge-3")).unwrap();
+    fleet.remove_edge(EdgeId(0)).unwrap();
+
+    for id in [1, 2] {
+        assert_eq!(
+            EdgeConfig::load(fleet.edge_config_path(EdgeId(id))).unwrap().peers,
+            fleet.edges()
+        );
+    }
+    assert!(fs::read_to_string(&path).unwrap().starts_with("# Rack 7\nthreads = 3\n"));
+}
+
+#[test]
+fn a_config_cant_turn_on_the_labs_hooks() {
+    let (_scratch, fleet) = fleet();
+    let path = fleet.edge_config_path(EdgeId(0));
+    let config = fs::read_to_string(&path).unwrap();
+    for key in ["key_log", "wall_clock_offset_file"] {
+        fs::write(&path, format!("{key} = \"file\"\n{config}")).unwrap();
+        let error = EdgeConfig::load(&path).unwrap_err().to_string();
+        assert!(error.contains(&format!("unknown field `{key}`")), "{error}");
+    }
+}
+
+#[test]
 fn the_offset_file_shifts_the_wall_clock() {
     let (scratch, fleet) = fleet();
     let mut config = EdgeConfig::load(fleet.edge_config_path(EdgeId(0))).unwrap();

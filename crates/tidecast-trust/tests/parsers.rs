@@ -13,7 +13,9 @@ use proptest::test_runner::RngSeed;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tidecast_trust::units::{Rate, Shift, Size, Span, UnitError};
-use tidecast_trust::{EdgeConfig, MAX_TOKEN_LEN, TokenError, TokenIssuer, parse_toml, role_of};
+use tidecast_trust::{
+    EdgeConfig, MAX_TOKEN_LEN, TokenError, TokenIssuer, console_id, parse_toml, role_of,
+};
 use tidecast_wire::ids::{ConsoleId, EdgeId};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -43,6 +45,21 @@ fn a_token_is_good_only_for_its_fleet_and_its_time() {
 }
 
 #[test]
+fn identities_that_look_the_same_are_the_same() {
+    let plain: ConsoleId = "caf\u{e9} 1".parse().unwrap();
+    let marks = ["\u{feff}", "\u{200b}", "\u{200e}", "\u{ad}", "\u{2060}", "\u{fe0f}", "\u{3164}"];
+    let marked = marks.map(|mark| format!("{mark}ca{mark}f\u{e9} 1{mark}"));
+    let others = [" caf\u{e9} 1 ", "caf\u{e9}\u{a0}1", "cafe\u{301} 1"].map(String::from);
+    for text in marked.iter().chain(&others) {
+        assert_eq!(console_id(text).as_ref(), Ok(&plain), "{text:?}");
+        assert_eq!(verify(&ISSUER.issue(&text.parse().unwrap(), HOUR)).as_ref(), Ok(&plain));
+    }
+    assert_eq!(console_id("caf\u{e9} 1\r\n").as_ref(), Ok(&plain));
+    assert_ne!(console_id("Caf\u{e9} 1").unwrap(), plain);
+    assert!(console_id("\u{feff} ").is_err() && console_id("a\nb").is_err());
+}
+
+#[test]
 fn units_mean_what_they_say() {
     assert_eq!("256MiB".parse(), Ok(Size(256 << 20)));
     assert_eq!("48 GB".parse(), Ok(Size(48_000_000_000)));
@@ -63,7 +80,11 @@ proptest! {
     #[test]
     fn a_token_carries_any_identity(name in "\\PC{1,32}") {
         let console: ConsoleId = name.parse().unwrap();
-        prop_assert_eq!(verify(&ISSUER.issue(&console, HOUR)), Ok(console));
+        let spelt = console_id(&name).map_err(|_| TokenError::Malformed);
+        prop_assert_eq!(&verify(&ISSUER.issue(&console, HOUR)), &spelt);
+        if let Ok(spelt) = spelt {
+            prop_assert_eq!(verify(&ISSUER.issue(&spelt, HOUR)), Ok(spelt));
+        }
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use clap::Args;
+use tidecast_trust::console_id;
 use tidecast_wire::ids::ConsoleId;
 
 use crate::{FleetOption, say};
@@ -11,7 +12,7 @@ pub struct Revoke {
     #[command(flatten)]
     fleet: FleetOption,
     /// The identities, as their tokens state them. This can't be undone
-    #[arg(required = true, value_name = "CONSOLE_ID")]
+    #[arg(required = true, value_name = "CONSOLE_ID", value_parser = console_id)]
     consoles: Vec<ConsoleId>,
 }
 

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use clap::Args;
+use tidecast_trust::console_id;
 use tidecast_trust::units::Span;
 use tidecast_wire::ids::ConsoleId;
 
@@ -12,7 +13,7 @@ pub struct Token {
     #[command(flatten)]
     fleet: FleetOption,
     /// The identities to vouch for. Their tokens are printed in order, one a line
-    #[arg(required = true, value_name = "CONSOLE_ID")]
+    #[arg(required = true, value_name = "CONSOLE_ID", value_parser = console_id)]
     consoles: Vec<ConsoleId>,
     /// How long the tokens last, such as 90m, 12h or 30d
     #[arg(long, value_name = "TIME", default_value = "30d")]
