@@ -3,14 +3,19 @@
 //! Fleet time runs unbroken through an era. A new era starts when a leader can find no edge that
 //! still keeps the time, and an anchor from one era is never used in another.
 
+use std::collections::BTreeSet;
 use std::sync::RwLock;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::{FleetTime, Time};
+use tokio::sync::Notify;
 
 /// Two machines' clocks drift apart by less than one part in this many.
 const DRIFT: u32 = 5000;
+/// Another edge's time must be this far ahead, beyond both anchors' errors, to show that this clock stood still.
+const MISSED_PAUSE: Duration = Duration::from_millis(500);
 
 /// A random name for an unbroken run of fleet time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,13 +46,18 @@ impl TimedReading {
 }
 
 #[derive(Default)]
-pub struct Clock(RwLock<Setting>);
+pub struct Clock {
+    setting: RwLock<Setting>,
+    voided: Notify,
+}
 
 #[derive(Default)]
 struct Setting {
     /// The era of the applied log.
     era: Era,
     anchor: Option<Anchor>,
+    /// The edges whose last datagram came from this edge's future.
+    ahead: BTreeSet<EdgeId>,
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +74,10 @@ impl Anchor {
         // One of the two differences saturates at zero.
         self.fleet + (now - self.local) - (self.local - now)
     }
+
+    fn error_at(&self, now: Time) -> Duration {
+        self.error + (now - self.local) / DRIFT
+    }
 }
 
 impl Setting {
@@ -74,23 +88,75 @@ impl Setting {
 
 impl Clock {
     pub fn at(&self, now: Time) -> Option<FleetTime> {
-        self.0.read().unwrap().anchor().map(|anchor| anchor.at(now))
+        self.setting.read().unwrap().anchor().map(|anchor| anchor.at(now))
     }
 
     /// Answers a question that arrived at `asked`.
     pub fn reading(&self, asked: Time, now: Time) -> Option<Reading> {
-        let anchor = self.0.read().unwrap().anchor()?;
+        let anchor = self.setting.read().unwrap().anchor()?;
         Some(Reading { era: anchor.era, time: anchor.at(now), held: now - asked })
+    }
+
+    /// A time that has certainly been reached.
+    pub fn at_least(&self, now: Time) -> Option<(Era, FleetTime)> {
+        let anchor = self.setting.read().unwrap().anchor()?;
+        Some((anchor.era, anchor.at(now) - anchor.error_at(now)))
+    }
+
+    /// Takes note of a time that another edge had reached, and voids the anchor once `witnesses` edges are ahead.
+    ///
+    /// When a hypervisor pauses a machine, it can stop all of its clocks, so only other edges can show
+    /// it. They may not show all of the pause, which is why the anchor is voided and not moved.
+    pub fn compare(
+        &self,
+        edge: EdgeId,
+        theirs: Option<(Era, FleetTime)>,
+        now: Time,
+        witnesses: usize,
+    ) {
+        let mut setting = self.setting.write().unwrap();
+        let is_ahead = setting.anchor().zip(theirs).is_some_and(|(anchor, (era, time))| {
+            era == anchor.era && time > anchor.at(now) + anchor.error_at(now) + MISSED_PAUSE
+        });
+        if !is_ahead {
+            setting.ahead.remove(&edge);
+            return;
+        }
+        setting.ahead.insert(edge);
+        if setting.ahead.len() >= witnesses {
+            tracing::warn!("this machine's clock has stood still; asking the fleet for the time");
+            (setting.anchor, setting.ahead) = (None, BTreeSet::new());
+            self.voided.notify_waiters();
+        }
+    }
+
+    /// Resolves once there is no anchor.
+    pub async fn unanchored(&self) {
+        loop {
+            let voided = self.voided.notified();
+            if self.setting.read().unwrap().anchor().is_none() {
+                return;
+            }
+            voided.await;
+        }
+    }
+
+    /// Imitates a pause of the machine that its clock did not count.
+    #[cfg(test)]
+    pub fn lose(&self, span: Duration) {
+        self.setting.write().unwrap().anchor.as_mut().unwrap().local += span;
     }
 
     /// Follows the log into an era.
     pub fn enter(&self, era: Era) {
-        self.0.write().unwrap().era = era;
+        if std::mem::replace(&mut self.setting.write().unwrap().era, era) != era {
+            self.voided.notify_waiters();
+        }
     }
 
     /// Sets the time of an era that this edge is about to propose. It counts once the log enters that era.
     pub fn propose(&self, era: Era, fleet: FleetTime, now: Time) {
-        self.0.write().unwrap().anchor =
+        self.setting.write().unwrap().anchor =
             Some(Anchor { era, local: now, fleet, error: Duration::ZERO });
     }
 
@@ -98,9 +164,9 @@ impl Clock {
     pub fn adjust(&self, timed: &TimedReading) {
         let (reading, answered, error) = (timed.reading, timed.answered, timed.round_trip() / 2);
         let new = Anchor { era: reading.era, local: answered, fleet: reading.time + error, error };
-        let mut setting = self.0.write().unwrap();
+        let mut setting = self.setting.write().unwrap();
         let improves = |old: Anchor| {
-            let old_error = old.error + (answered - old.local) / DRIFT;
+            let old_error = old.error_at(answered);
             error <= old_error || old.at(answered).0.abs_diff(new.fleet.0) > error + old_error
         };
         if new.era == setting.era && setting.anchor().is_none_or(improves) {
@@ -147,6 +213,24 @@ mod tests {
         let clock = anchored();
         clock.adjust(&timed(2100, (1, 52_000, 0), 2120));
         assert_eq!(clock.at(Time(ms(2120))), Some(FleetTime(ms(52_010))));
+    }
+
+    #[test]
+    fn enough_edges_from_the_future_void_the_anchor() {
+        let (clock, now) = (anchored(), Time(ms(1100)));
+        let hear = |edge, era, time| {
+            clock.compare(EdgeId(edge), Some((Era(era), FleetTime(ms(time)))), now, 2)
+        };
+        hear(1, 1, 62_000);
+        hear(1, 1, 62_100);
+        hear(2, 1, 50_400);
+        hear(3, 2, 62_000);
+        assert!(
+            clock.at(now).is_some(),
+            "one fast clock, a small error and another era show no pause"
+        );
+        hear(2, 1, 62_000);
+        assert_eq!(clock.at(now), None);
     }
 
     #[test]

@@ -20,6 +20,9 @@ pub enum Error {
     /// The fleet agreed that the change can't be made.
     #[error(transparent)]
     Rejected(#[from] Rejection),
+    /// The order to continue would change nothing.
+    #[error("no edge is waiting for only {}", edge_list(.0))]
+    NotWaitingFor(Vec<EdgeId>),
     /// There is no working connection to an edge.
     #[error("edge {0} does not answer")]
     Unreachable(EdgeId),

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use quinn::{RecvStream, SendStream};
-use tidecast_trust::{EdgeConfig, Peer};
+use tidecast_trust::{EdgeConfig, Peer, console_id};
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::time::{FleetTime, Time};
@@ -19,7 +19,7 @@ use crate::protocol::Change;
 use crate::start;
 use crate::status::FleetStatus;
 use crate::tasks::changes::{CHANGE_TIMEOUT, confirmed, submit};
-use crate::tasks::revocations;
+use crate::tasks::{rejoin, revocations};
 use crate::transport::listener::Inbox;
 use crate::transport::service::Service;
 
@@ -55,9 +55,9 @@ impl Fleet {
         self.node.clock.at(now)
     }
 
-    /// The median of the wall clocks of this edge and those that it has heard in the last minute.
+    /// The median of the wall clocks of this edge and those that it has heard.
     pub fn wall_clock(&self) -> SystemTime {
-        self.node.mesh.wall_clock.median(tidecast_net::now())
+        self.node.mesh.clocks.wall.median(tidecast_net::now())
     }
 
     /// Sends 1 to [`MAX_DATAGRAM`](crate::MAX_DATAGRAM) bytes to every other edge, unreliably. It never blocks.
@@ -97,6 +97,8 @@ impl Fleet {
     ///
     /// It returns once the epoch before that one is in use, which takes up to `EPOCH_LEAD`.
     pub async fn revoke(&self, consoles: Vec<ConsoleId>) -> Result<u64, Error> {
+        let consoles =
+            consoles.into_iter().map(|id| console_id(id.as_str()).unwrap_or(id)).collect();
         revocations::revoke(&self.node, consoles).await
     }
 
@@ -117,6 +119,13 @@ impl Fleet {
             confirmed(&self.node, async { Some(removal.await) }).await?;
         }
         Ok(())
+    }
+
+    /// Tells restarted edges to stop waiting for `edges`, and returns once the fleet has a leader.
+    ///
+    /// A change that only those edges hold is given up. If they return, they pass on their revocations.
+    pub async fn continue_without(&self, edges: Vec<EdgeId>) -> Result<(), Error> {
+        rejoin::continue_without(&self.node, edges).await
     }
 
     /// This edge's view of the fleet.

@@ -43,6 +43,15 @@ pub async fn confirm_leadership(node: &Node) -> Result<u64, Unavailable> {
     Ok(with_quorum(node.raft.ensure_linearizable(ReadPolicy::ReadIndex)).await?.index())
 }
 
+/// Hears from a quorum, and waits until the entries that are in the log already have been applied.
+///
+/// Without this, a leader that is cut off, or whose followers' disks are full, would add an entry for every retry.
+pub async fn prepare_to_append(node: &Node) -> Result<(), Unavailable> {
+    confirm_leadership(node).await?;
+    let last = node.store.last_log_id().map_or(0, |id| id.index);
+    timeout(QUORUM_TIMEOUT, node.applied.reach(last)).await.map_err(|_| Unavailable::NotLeading)
+}
+
 pub async fn commit(node: &Node, command: EncodedCommand) -> Result<Outcome, Unavailable> {
     Ok(with_quorum(node.raft.client_write(command)).await?.data)
 }

@@ -1,6 +1,7 @@
 //! One edge's part in the fleet: the state that its tasks share.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 
@@ -10,13 +11,13 @@ use tidecast_wire::ids::{ConsoleId, EdgeId};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::clock::Clock;
-use crate::error::edge_list;
 use crate::log::applied::Applied;
 use crate::log::command::Outcome;
 use crate::log::machine::StateMachine;
 use crate::log::store::LogStore;
 use crate::log::types::{Addresses, DiskId, Membership, NodeId, Types};
 use crate::recovery::gate::Gate;
+use crate::recovery::wait::Wait;
 use crate::transport::mesh::Mesh;
 
 pub struct Node {
@@ -25,6 +26,7 @@ pub struct Node {
     pub configured: BTreeMap<EdgeId, Addresses>,
     pub raft: Raft<Types, StateMachine>,
     pub store: LogStore,
+    pub log_file: PathBuf,
     /// Why writes to the log fail, while they do.
     pub disk_failure: watch::Receiver<Option<String>>,
     pub mesh: Arc<Mesh>,
@@ -36,7 +38,9 @@ pub struct Node {
     pub submitting_revocations: AtomicBool,
     /// Held by the leader while it changes the membership.
     pub changing_members: tokio::sync::Mutex<()>,
-    pub waiting_for: Mutex<Option<String>>,
+    pub waiting_for: Mutex<Option<Wait>>,
+    /// The absent edges that the operator has said to go on without.
+    pub given_up: Mutex<Vec<EdgeId>>,
     /// Through which tests freeze the thread.
     #[cfg(test)]
     pub runtime: tokio::runtime::Handle,
@@ -62,13 +66,16 @@ impl Node {
         self.raft.wait(None).state(ServerState::Leader, "").await.is_ok()
     }
 
-    /// Records for the operator which edges this one needs to hear from, if any.
-    pub fn wait_for(&self, why: &str, edges: Vec<EdgeId>) {
-        let reason = (!edges.is_empty()).then(|| format!("{} to answer, {why}", edge_list(&edges)));
+    /// What keeps this edge from taking part, if recovery knows.
+    pub fn wait(&self) -> Option<Wait> {
+        self.waiting_for.lock().unwrap().clone().filter(|_| !*self.applied.caught_up.borrow())
+    }
+
+    pub fn set_wait(&self, wait: Option<Wait>) {
         let mut waiting_for = self.waiting_for.lock().unwrap();
-        if let Some(reason) = reason.as_ref().filter(|_| *waiting_for != reason) {
-            tracing::info!("waiting for {reason}");
+        if let Some(wait) = wait.as_ref().filter(|_| *waiting_for != wait) {
+            tracing::info!("waiting for {wait}");
         }
-        *waiting_for = reason;
+        *waiting_for = wait;
     }
 }

@@ -35,6 +35,8 @@ pub enum Request {
     Revoking,
     /// Whether its build can read a command: `bool`.
     Understands(EncodedCommand),
+    /// The operator's order to stop waiting for these edges. Whether the edge goes on because of it: `bool`.
+    ContinueWithout(Vec<EdgeId>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -86,6 +88,8 @@ pub enum Unavailable {
     NoTime,
     #[error("the edge's log has stopped")]
     Stopped,
+    #[error("the edge holds changes that the fleet's log contradicts")]
+    Contradicted,
 }
 
 pub fn stopped<E>(_: E) -> Unavailable {

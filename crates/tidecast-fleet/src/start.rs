@@ -85,8 +85,8 @@ async fn start(
     store: LogStore,
 ) -> Result<(Arc<Node>, Inbox), Error> {
     let (id, fresh_disk) = (opened.id, opened.fresh);
-    let mesh = Arc::new(Mesh::bind(config, application)?);
     let clock = Arc::<Clock>::default();
+    let mesh = Arc::new(Mesh::bind(config, application, clock.clone())?);
     let network = Network {
         mesh,
         store: store.clone(),
@@ -107,6 +107,7 @@ async fn start(
         configured: config.peers.iter().map(|peer| (peer.id, peer.into())).collect(),
         raft,
         store,
+        log_file: config.data_dir.join(disk::FILE_NAME),
         disk_failure: opened.failure.clone(),
         mesh,
         gate,
@@ -116,6 +117,7 @@ async fn start(
         revocations,
         submitting_revocations: AtomicBool::default(),
         changing_members: tokio::sync::Mutex::default(),
+        given_up: Mutex::default(),
         waiting_for: Mutex::default(),
         #[cfg(test)]
         runtime: Handle::current(),

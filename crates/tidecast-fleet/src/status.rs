@@ -9,6 +9,9 @@ use tidecast_wire::ids::EdgeId;
 use crate::node::Node;
 use crate::raft_config::LEADER_LEASE;
 
+/// A wall clock that is further off than this is not being synchronised.
+const CLOCK_TOLERANCE_S: i64 = 10;
+
 /// One edge's view of the fleet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FleetStatus {
@@ -36,6 +39,8 @@ pub struct FleetStatus {
     pub applied: u64,
     /// Why it can't write its log, while that lasts. It acknowledges no change meanwhile.
     pub log_fault: Option<String>,
+    /// How its wall clock differs from the fleet's, if by much. It goes by the fleet's.
+    pub clock_fault: Option<String>,
 }
 
 impl FleetStatus {
@@ -61,23 +66,34 @@ impl FleetStatus {
         let applied = node.applied.state.borrow().position().index;
         Self {
             edge: node.id.edge,
-            leader: leader.map(|leader| leader.edge).filter(in_reach),
+            leader: leader
+                .map(|leader| leader.edge)
+                .filter(in_reach)
+                .filter(|_| !node.gate.is_shut()),
             term,
             joining: edges(membership.non_write_voter_ids().map(|learner| learner.edge)),
             caught_up,
             waiting_for: (fault.map(|fault| format!("a restart, as its log has stopped: {fault}")))
-                .or_else(|| node.waiting_for.lock().unwrap().clone().filter(|_| !caught_up))
+                .or_else(|| node.wait().map(|wait| wait.to_string()))
                 .or_else(|| {
                     (!caught_up).then(|| "a leader to take it in and send it the log".into())
                 }),
             epoch,
             applied,
             log_fault: node.disk_failure.borrow().clone(),
+            clock_fault: clock_fault(node.mesh.clocks.wall.seconds_ahead(tidecast_net::now())),
             voters,
             votes,
             reachable,
         }
     }
+}
+
+fn clock_fault(seconds_ahead: i64) -> Option<String> {
+    let (seconds, way) =
+        (seconds_ahead.abs(), if seconds_ahead > 0 { "ahead of" } else { "behind" });
+    (seconds > CLOCK_TOLERANCE_S)
+        .then(|| format!("its wall clock is {seconds} s {way} the fleet's"))
 }
 
 fn edges(edges: impl Iterator<Item = EdgeId>) -> Vec<EdgeId> {

@@ -1,4 +1,8 @@
 //! The time of day, for tokens and release times: the median of the edges' wall clocks.
+//!
+//! Of two middle values the earlier counts, because a clock that is ahead breaks an embargo and refuses
+//! good tokens, and one that is behind only delays. An edge that has gone silent still counts, with its
+//! last reading carried forward, so that it can settle a dispute between two that are left.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -10,8 +14,6 @@ use tidecast_wire::time::Time;
 
 /// How long a reading of this edge's own wall clock is carried forward by the boot clock.
 const OWN_READING_LASTS: Duration = Duration::from_millis(200);
-/// How long a silent edge's last reading counts.
-const PEER_READING_LASTS: Duration = Duration::from_secs(60);
 
 pub struct WallClock {
     config: EdgeConfig,
@@ -39,14 +41,27 @@ impl WallClock {
         self.readings.lock().unwrap().insert(edge, (wall, now));
     }
 
+    /// Forgets the other edges, but for those to keep.
+    pub fn retain(&self, keep: impl Fn(EdgeId) -> bool) {
+        self.readings.lock().unwrap().retain(|edge, _| *edge == self.config.id || keep(*edge));
+    }
+
+    pub fn has_heard_another(&self) -> bool {
+        self.readings.lock().unwrap().keys().any(|edge| *edge != self.config.id)
+    }
+
     pub fn median(&self, now: Time) -> SystemTime {
-        let own = self.own(now);
+        self.own(now);
         let mut walls: Vec<_> = (self.readings.lock().unwrap().values())
-            .filter(|(_, taken)| now - *taken < PEER_READING_LASTS)
             .map(|(wall, taken)| *wall + (now - *taken))
             .collect();
         walls.sort_unstable();
-        // Of an even number, anything between the middle two is a median.
-        UNIX_EPOCH + own.clamp(walls[(walls.len() - 1) / 2], walls[walls.len() / 2])
+        UNIX_EPOCH + walls[(walls.len() - 1) / 2]
+    }
+
+    /// How far this edge's own clock is ahead of the median, in whole seconds.
+    pub fn seconds_ahead(&self, now: Time) -> i64 {
+        let median = self.median(now).duration_since(UNIX_EPOCH).unwrap_or_default();
+        (self.own(now).as_secs_f64() - median.as_secs_f64()) as i64
     }
 }

@@ -25,6 +25,14 @@ impl Applied {
         self.caught_up.send_if_modified(|caught_up| !std::mem::replace(caught_up, true))
     }
 
+    /// Stops the application from serving, for as long as this edge runs. It keeps its titles and revocations.
+    pub fn end_lease(&self) {
+        // Held so that an entry being applied can't show its epochs afterwards.
+        let _state = self.state.borrow();
+        self.caught_up.send_replace(false);
+        self.catalogue.send_modify(|catalogue| Arc::make_mut(catalogue).epochs.clear());
+    }
+
     /// Resolves once the application can see the entry at `index`, or would if this edge had caught up.
     pub async fn reach(&self, index: u64) {
         self.state

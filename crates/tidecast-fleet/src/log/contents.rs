@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::types::{Entry, FleetId, LogId, Vote};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Contents {
     pub fleet: Option<FleetId>,
     pub vote: Option<Vote>,
@@ -30,6 +30,10 @@ pub enum Write {
 }
 
 impl Contents {
+    pub fn last_committed(&self) -> Option<LogId> {
+        self.committed.max(self.purged)
+    }
+
     pub fn apply(&mut self, write: Write) {
         match write {
             Write::Fleet(fleet) => self.fleet = Some(fleet),

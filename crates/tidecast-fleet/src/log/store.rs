@@ -46,6 +46,19 @@ impl LogStore {
         wait.await.map_err(|_| closed())
     }
 
+    /// Holds up every later write, as a full disk does, until the result is dropped.
+    #[cfg(test)]
+    pub async fn stall(&self) -> std::sync::mpsc::Sender<()> {
+        let (resume, resumed) = std::sync::mpsc::channel();
+        let (stalled, stalling) = oneshot::channel();
+        let unchanged = Write::Append(Vec::new());
+        self.start(unchanged, Box::new(move || _ = (stalled.send(()), resumed.recv())))
+            .await
+            .unwrap();
+        stalling.await.unwrap();
+        resume
+    }
+
     async fn start(&self, write: Write, synced: Synced) -> io::Result<()> {
         let slot = self
             .writes

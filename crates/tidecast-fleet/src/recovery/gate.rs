@@ -21,6 +21,8 @@ enum Memory {
     /// Whatever was forgotten is no higher than this.
     Bounded(Floor),
     Whole,
+    /// It holds another history than the fleet, and takes no further part.
+    Contradicted,
 }
 
 impl Gate {
@@ -33,9 +35,24 @@ impl Gate {
         matches!(*self.memory.lock().unwrap(), Memory::Whole)
     }
 
+    pub fn is_shut(&self) -> bool {
+        matches!(*self.memory.lock().unwrap(), Memory::Contradicted)
+    }
+
+    /// Refuses every call from now on. Returns whether that is new.
+    pub fn shut(&self) -> bool {
+        let before = std::mem::replace(&mut *self.memory.lock().unwrap(), Memory::Contradicted);
+        !matches!(before, Memory::Contradicted)
+    }
+
+    /// The fence of this edge's floor, until it has caught up.
+    pub fn fence(&self) -> Option<u64> {
+        self.floor().ok()?.fence
+    }
+
     pub fn set_floor(&self, floor: Floor) {
         let mut memory = self.memory.lock().unwrap();
-        if !matches!(*memory, Memory::Whole) {
+        if matches!(*memory, Memory::Unknown | Memory::Bounded(_)) {
             *memory = Memory::Bounded(floor);
         }
     }
@@ -58,7 +75,7 @@ impl Gate {
     /// Returns false if there is no floor yet.
     pub fn caught_up(&self) -> bool {
         let mut memory = self.memory.lock().unwrap();
-        let surveyed = !matches!(*memory, Memory::Unknown);
+        let surveyed = matches!(*memory, Memory::Bounded(_) | Memory::Whole);
         if surveyed {
             *memory = Memory::Whole;
         }
@@ -99,6 +116,7 @@ impl Gate {
             Memory::Unknown => Err(Unavailable::Recovering),
             Memory::Bounded(floor) => Ok(floor),
             Memory::Whole => Ok(Floor::default()),
+            Memory::Contradicted => Err(Unavailable::Contradicted),
         }
     }
 }

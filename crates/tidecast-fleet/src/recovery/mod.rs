@@ -4,5 +4,7 @@
 //! until it has surveyed enough others to find everything that it can have forgotten. The highest
 //! vote and log among them are its floor, and the gate makes it act as if it held them.
 
+pub mod contradiction;
 pub mod gate;
 pub mod survey;
+pub mod wait;

@@ -7,6 +7,9 @@ use tidecast_wire::ids::EdgeId;
 
 use crate::log::types::{DiskId, FleetId, LogId, Membership, NodeId, Vote};
 
+/// Terms between one fence and the next. No run of elections gets that far.
+const FENCE_EVERY: u64 = 1_000_000;
+
 /// What one edge holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -18,6 +21,8 @@ pub struct Report {
     pub last: Option<LogId>,
     pub committed: Option<LogId>,
     pub membership: Membership,
+    /// The fence of its floor, while it recovers.
+    pub fence: Option<u64>,
 }
 
 /// The highest vote and log that a survey found.
@@ -25,25 +30,43 @@ pub struct Report {
 pub struct Floor {
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
+    /// A term above any that an absent edge can have reached, which `vote` is then no lower than.
+    pub fence: Option<u64>,
 }
 
+impl Floor {
+    /// The floor of a survey, whose first report is the surveying edge's own.
+    ///
+    /// If absent edges may hold more, it gets a fence. Whatever they hold then loses every election, and
+    /// shares no entry ID with what the fleet writes next, so they can tell the two histories apart.
+    pub fn of(reports: &[Report], certain: bool) -> Self {
+        let found = own_fleet(reports).filter_map(|report| report.vote).max_by_key(|v| v.leader_id);
+        let term = found.map_or(0, |vote| vote.leader_id.term);
+        // Edges that recover together share a fence, or each would depose the leader of the last.
+        let shared = own_fleet(reports).filter_map(|report| report.fence).max();
+        let fence = shared.or((!certain).then(|| (term + 1).next_multiple_of(FENCE_EVERY)));
+        let nobody = NodeId { edge: EdgeId(0), disk: DiskId::default() };
+        let vote = fence.filter(|fence| *fence > term).map(|fence| Vote::new(fence, nobody));
+        Self { vote: vote.or(found), last: newest(reports).last, fence }
+    }
+}
+
+/// Whether the absent edges can hold a confirmed change that the survey did not find.
 #[derive(Debug, PartialEq)]
 pub enum Verdict {
-    /// Every voter answered, or every quorum includes one that answered and remembers.
-    Certain(Floor),
-    /// Every quorum includes more than `spare` that answered and whose disks show no sign of being old.
-    Likely { floor: Floor, spare: usize },
-    /// Some quorum is made of absent edges and disks that are behind.
-    Missing,
+    /// No: every voter answered, or every majority includes one that answered and remembers.
+    Certain,
+    /// Only if this many disks, two or more, are old and show no sign of it.
+    Likely { old_disks: usize },
+    /// Yes, if a single disk is old or lost.
+    Doubtful,
+    /// The voters that answered could not go on anyway.
+    NoMajority,
 }
 
 /// Judges a survey, whose first report is the surveying edge's own.
 pub fn judge(reports: &[Report], absent: &[EdgeId]) -> Verdict {
     let membership = &newest(reports).membership;
-    let floor = Floor {
-        vote: own_fleet(reports).filter_map(|report| report.vote).max_by_key(|vote| vote.leader_id),
-        last: newest(reports).last,
-    };
     let committed = own_fleet(reports).filter_map(|report| report.committed).max();
     // Some(n): every quorum has more than n witnesses.
     let spare = |witness: &dyn Fn(&Report) -> bool| {
@@ -54,12 +77,16 @@ pub fn judge(reports: &[Report], absent: &[EdgeId]) -> Verdict {
         };
         membership.get_joint_config().iter().map(spare_in).min().flatten()
     };
+    let outnumbered = |voters: &BTreeSet<NodeId>| {
+        voters.iter().filter(|voter| !absent.contains(&voter.edge)).count() <= voters.len() / 2
+    };
     if absent.is_empty() || spare(&|report| report.remembers).is_some() {
-        Verdict::Certain(floor)
-    } else if let Some(spare) = spare(&|report| report.remembers || report.last >= committed) {
-        Verdict::Likely { floor, spare }
-    } else {
-        Verdict::Missing
+        return Verdict::Certain;
+    }
+    match spare(&|report| report.remembers || report.last >= committed) {
+        Some(spare @ 1..) => Verdict::Likely { old_disks: spare + 1 },
+        _ if membership.get_joint_config().iter().any(outnumbered) => Verdict::NoMajority,
+        _ => Verdict::Doubtful,
     }
 }
 
@@ -75,12 +102,13 @@ pub fn absent(reports: &[Report], configured: impl Iterator<Item = EdgeId>) -> V
 }
 
 /// The lost disk that the surveying edge must answer for, if too few voters have theirs to elect a
-/// leader and replace it. Only a survey of every voter can show that.
-pub fn lost_disk(reports: &[Report]) -> Option<DiskId> {
+/// leader and replace it. Only a survey of every voter that is not given up can show that.
+pub fn lost_disk(reports: &[Report], given_up: &[EdgeId]) -> Option<DiskId> {
     let (own, membership) = (reports[0].id, &newest(reports).membership);
-    let all_answered = membership
-        .voter_ids()
-        .all(|voter| own_fleet(reports).any(|report| report.id.edge == voter.edge));
+    let all_answered = membership.voter_ids().all(|voter| {
+        given_up.contains(&voter.edge)
+            || own_fleet(reports).any(|report| report.id.edge == voter.edge)
+    });
     let intact: BTreeSet<_> = reports.iter().map(|report| report.id).collect();
     let stuck =
         |voters: &BTreeSet<NodeId>| voters.intersection(&intact).count() <= voters.len() / 2;
@@ -104,9 +132,9 @@ mod tests {
     use super::*;
     use crate::log::types::Addresses;
 
-    /// Judges a fleet of one character an edge: `-` is absent, `R` remembers, `L` has restarted level
+    /// Surveys a fleet of one character an edge: `-` is absent, `R` remembers, `L` has restarted level
     /// with the others, `B` has restarted behind them, and `E` has an empty disk.
-    fn verdict(fleet: &str) -> Verdict {
+    fn survey(fleet: &str) -> Vec<Report> {
         let node = |edge: usize| NodeId { edge: EdgeId(edge as u16), disk: DiskId(1) };
         let address = "127.0.0.1:1".parse().unwrap();
         let nodes = (0..fleet.len())
@@ -123,41 +151,58 @@ mod tests {
                 last,
                 committed: last,
                 membership: membership.clone(),
+                fence: None,
             }
         };
-        let reports: Vec<_> =
-            fleet.chars().enumerate().filter(|(_, kind)| *kind != '-').map(report).collect();
+        fleet.chars().enumerate().filter(|(_, kind)| *kind != '-').map(report).collect()
+    }
+
+    fn verdict(fleet: &str) -> Verdict {
+        let reports = survey(fleet);
         judge(&reports, &absent(&reports, std::iter::empty()))
     }
 
     #[test]
     fn everyone_or_enough_that_remember_is_certain() {
         for fleet in ["L", "BLE", "BRR", "BRRR-", "BRR-", "BBLEE"] {
-            let Verdict::Certain(floor) = verdict(fleet) else { panic!("{fleet} is not certain") };
+            assert_eq!(verdict(fleet), Verdict::Certain, "{fleet}");
+            let Floor { vote, last, fence } = Floor::of(&survey(fleet), true);
             assert_eq!(
-                (floor.vote.unwrap().leader_id.term, floor.last.unwrap().leader_id.term),
-                (2, 2)
+                (vote.unwrap().leader_id.term, last.unwrap().leader_id.term, fence),
+                (2, 2, None)
             );
         }
     }
 
     #[test]
-    fn disks_that_are_level_are_likely_with_some_to_spare() {
+    fn level_disks_are_likely_if_it_takes_two_old_ones_to_hide_a_change() {
         let four_of_24 = "L".repeat(20) + "----";
-        for (fleet, expected) in
-            [("LL-", 0), ("LR-", 0), ("LLL-", 1), ("LLL--", 0), ("BLLL-", 0), (&four_of_24, 8)]
-        {
-            assert!(
-                matches!(verdict(fleet), Verdict::Likely { spare, .. } if spare == expected),
-                "{fleet}"
-            );
+        for (fleet, old_disks) in [("LLL-", 2), ("LLLL-", 2), (&four_of_24, 9)] {
+            assert_eq!(verdict(fleet), Verdict::Likely { old_disks }, "{fleet}");
         }
     }
 
     #[test]
-    fn disks_that_are_behind_or_empty_are_no_witnesses() {
-        for fleet in ["L--", "BL-", "BR-", "LE-", "BBLL-", "BRR--", "LLE--"] {
-            assert_eq!(verdict(fleet), Verdict::Missing, "{fleet}");
+    fn where_one_disk_could_hide_a_change_no_wait_is_enough() {
+        for fleet in
+            ["LL-", "LR-", "LLL--", "BLLL-", "BL-", "BR-", "LE-", "BBLL-", "BRR--", "LLE--"]
+        {
+            assert_eq!(verdict(fleet), Verdict::Doubtful, "{fleet}");
         }
+        for fleet in ["L--", "L-", "LR--"] {
+            assert_eq!(verdict(fleet), Verdict::NoMajority, "{fleet}");
+        }
+    }
+
+    #[test]
+    fn edges_that_recover_together_share_one_fence() {
+        let mut reports = survey("LLL-");
+        let first = Floor::of(&reports, false);
+        assert_eq!(first.vote.unwrap().leader_id.term, FENCE_EVERY);
+        let elected = Vote::new_committed(FENCE_EVERY + 1, reports[1].id);
+        (reports[1].fence, reports[1].vote) = (first.fence, Some(elected));
+        assert_eq!(Floor::of(&reports, false).vote, Some(elected));
+        reports[1].fence = None;
+        assert_eq!(Floor::of(&reports, false).fence, Some(2 * FENCE_EVERY), "a later recovery");
     }
 }

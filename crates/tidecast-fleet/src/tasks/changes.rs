@@ -4,16 +4,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{sleep, timeout};
 
 use super::membership;
 use crate::error::{Error, Rejection};
-use crate::leader::{RETRY, ask_leader, commit, confirm_leadership};
-use crate::log::command::{EncodedCommand, Outcome, Position};
-use crate::log::types::Addresses;
+use crate::leader::{RETRY, ask_leader, commit, confirm_leadership, prepare_to_append};
+use crate::log::command::{Command, EncodedCommand, Outcome, Position};
+use crate::log::types::{Addresses, FleetId};
 use crate::node::Node;
-use crate::protocol::{Change, Request, Unavailable, poll};
+use crate::protocol::{Change, Request, Unavailable, ask, poll};
 
 /// How long a change waits for a leader. It outlasts an election, and leaves time to ask another edge.
 pub const CHANGE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -38,16 +39,35 @@ pub async fn confirmed(
 pub async fn submit(node: &Node, change: Change) -> Outcome {
     loop {
         let request = |fleet| Request::Change(fleet, change.clone());
-        if let Ok(outcome) = ask_leader(node, request, lead_change(node, change.clone())).await {
+        let answer = if node.gate.is_shut() {
+            ask_everyone(node, request).await
+        } else {
+            // Boxed, or callers would nest futures past the compiler's limit.
+            ask_leader(node, request, lead_change(node, change.clone()).boxed()).await
+        };
+        if let Ok(outcome) = answer {
             return outcome;
         }
         sleep(RETRY).await;
     }
 }
 
+/// An edge that takes no part in raft does not know which edge leads.
+async fn ask_everyone(
+    node: &Node,
+    request: impl FnOnce(FleetId) -> Request,
+) -> Result<Outcome, Unavailable> {
+    let request = request(node.store.fleet().ok_or(Unavailable::Stranger)?);
+    for edge in node.mesh.reachable() {
+        if let Ok(outcome) = ask(&node.mesh, edge, &request, CHANGE_TIMEOUT).await {
+            return Ok(outcome);
+        }
+    }
+    Err(Unavailable::NotLeading)
+}
+
 pub async fn lead_change(node: &Node, change: Change) -> Result<Outcome, Unavailable> {
-    // Without this, a leader that is cut off would pile up entries that can't be committed.
-    confirm_leadership(node).await?;
+    prepare_to_append(node).await?;
     match change {
         Change::AddEdge(edge, addresses) => membership::add(node, edge, addresses).await,
         Change::MoveEdge(edge, addresses) => membership::set_addresses(node, edge, addresses).await,
@@ -57,13 +77,26 @@ pub async fn lead_change(node: &Node, change: Change) -> Result<Outcome, Unavail
             if !outdated.is_empty() {
                 return Ok(Err(Rejection::NeedsUpgrade(outdated)));
             }
-            let outcome = commit(node, command).await?;
+            let outcome = match still_needed(node, command) {
+                Some(command) => commit(node, command).await?,
+                None => Ok(node.applied.state.borrow().position()),
+            };
             if let Ok(position) = &outcome {
                 await_replication(node, position.index).await?;
             }
             Ok(outcome)
         }
     }
+}
+
+/// Drops the consoles that are revoked already, so that a repeated call costs the log nothing.
+fn still_needed(node: &Node, command: EncodedCommand) -> Option<EncodedCommand> {
+    let Ok(Command::Revoke(mut consoles)) = command.decode() else { return Some(command) };
+    let revoked = node.applied.state.borrow().catalogue.revoked.clone();
+    consoles.sort_unstable();
+    consoles.dedup();
+    consoles.retain(|console| !revoked.contains(console));
+    (!consoles.is_empty()).then(|| Command::Revoke(consoles).encode())
 }
 
 /// The edges that are up and would have to stop at this command.

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::revocations;
 use crate::clock::{Era, TimedReading};
-use crate::leader::{RETRY, commit, confirm_leadership};
+use crate::leader::{RETRY, commit, prepare_to_append};
 use crate::log::command::Command;
 use crate::node::Node;
 use crate::protocol::{Request, Unavailable, poll};
@@ -55,7 +55,7 @@ fn until_due(node: &Node) -> Option<Duration> {
 }
 
 async fn commit_next(node: &Node) -> Result<(), Unavailable> {
-    confirm_leadership(node).await?;
+    prepare_to_append(node).await?;
     if let Some(end) = last_end(node) {
         if fleet_time(node).is_none() {
             fetch_time(node).await;

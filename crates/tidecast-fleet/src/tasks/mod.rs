@@ -1,6 +1,7 @@
 //! The tasks that run on the log's thread. Each works on the shared [`Node`](crate::node::Node).
 
 pub mod changes;
+pub mod contradicted;
 pub mod epochs;
 pub mod founding;
 pub mod membership;

@@ -37,7 +37,6 @@ pub async fn lead_read(node: &Node) -> Result<QuorumRead, Unavailable> {
 
 pub async fn synchronise(node: Arc<Node>) {
     let anchored = || node.clock.at(tidecast_net::now()).is_some();
-    let mut state = node.applied.state.subscribe();
     // The longest round trip that may set a first anchor. It grows until the network can meet it.
     let mut tolerance = QUICK;
     loop {
@@ -54,8 +53,7 @@ pub async fn synchronise(node: Arc<Node>) {
             Err(_) => Duration::ZERO,
         };
         sleep(RETRY).await;
-        // A new era voids the anchor, and ends the pause.
-        timeout(pause, state.wait_for(|_| !anchored())).await.ok();
+        timeout(pause, node.clock.unanchored()).await.ok();
     }
 }
 
@@ -64,6 +62,10 @@ async fn read(node: &Node) -> Result<TimedReading, Unavailable> {
     let asked = tidecast_net::now();
     let QuorumRead { index, reading } = ask_leader(node, Request::Read, lead_read(node)).await?;
     let answered = tidecast_net::now();
+    // Until then, one wrong wall clock would be believed.
+    if !node.mesh.clocks.wall.has_heard_another() && node.membership().voter_ids().count() > 1 {
+        return Err(Unavailable::NoTime);
+    }
     if timeout(APPLY_TIMEOUT, node.applied.reach(index)).await.is_err() || !node.gate.caught_up() {
         return Err(Unavailable::Recovering);
     }

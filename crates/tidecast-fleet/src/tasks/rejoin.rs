@@ -3,19 +3,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tidecast_wire::ids::EdgeId;
+use tokio::time::{Instant, sleep, timeout};
 
+use super::reads::lead_read;
+use crate::error::{Error, edge_list};
+use crate::leader::{RETRY, ask_leader};
 use crate::log::types::peer_addresses;
 use crate::node::Node;
 use crate::protocol::{Request, Unavailable, poll, stopped};
 use crate::raft_config::VOTE_TIMEOUT;
 use crate::recovery::survey::{self, Floor, Report, Verdict, absent, judge, lost_disk};
+use crate::recovery::wait::Wait;
 
 /// The pause between surveys.
 pub const SURVEY_EVERY: Duration = Duration::from_millis(100);
-/// How long a survey that one old disk could fool waits for the absent edges. One that it would take
-/// n old disks to fool waits an nth of this.
+/// A survey that it would take n old disks to fool waits an nth of this for the absent edges.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// How long the operator's order to continue waits for a leader.
+const CONTINUE_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Surveys the fleet until this edge has caught up with a leader. Each survey replaces the last, so a
 /// floor that was set by an uncommitted entry on an edge that has since died does not block for ever.
@@ -26,37 +32,68 @@ pub async fn rejoin(node: Arc<Node>) {
     // A survey that ends after this edge has caught up is out of date.
     while let Ok(reports) = survey(&node).await
         && !*node.applied.caught_up.borrow()
+        && !node.gate.is_shut()
     {
         let absent = absent(&reports, node.configured.keys().copied());
-        let floor = match judge(&reports, &absent) {
-            Verdict::Certain(floor) => Some(floor),
-            Verdict::Likely { floor, spare } => {
+        let given_up = node.given_up.lock().unwrap().clone();
+        let verdict = judge(&reports, &absent);
+        if !matches!(verdict, Verdict::Likely { .. }) {
+            likely_since = None;
+        }
+        let wait = match verdict {
+            Verdict::Certain => None,
+            _ if reports.iter().all(|report| report.last.is_none()) => Some(Wait::Founding(absent)),
+            Verdict::NoMajority => Some(Wait::Majority(absent)),
+            _ if absent.iter().all(|edge| given_up.contains(edge)) => None,
+            Verdict::Doubtful => Some(Wait::Operator(absent)),
+            Verdict::Likely { old_disks } => {
                 let waited = likely_since.get_or_insert_with(Instant::now).elapsed();
-                (waited * (spare as u32 + 1) >= PATIENCE).then_some(floor)
-            }
-            Verdict::Missing => {
-                likely_since = None;
-                None
+                (waited * (old_disks as u32) < PATIENCE).then_some(Wait::Briefly(absent))
             }
         };
-        match floor {
-            Some(floor) => take_part(&node, &reports, floor),
-            None if reports.iter().all(|report| report.last.is_none()) => {
-                node.wait_for("to found the fleet", absent)
+        if wait.is_none() {
+            let floor = Floor::of(&reports, verdict == Verdict::Certain);
+            match lost_disk(&reports, &given_up) {
+                Some(disk) => node.gate.stand_in(disk, floor),
+                None => node.gate.set_floor(floor),
             }
-            None => node.wait_for("in case a disk is old", absent),
+            node.raft.runtime_config().elect(true);
         }
+        node.set_wait(wait);
         sleep(SURVEY_EVERY).await;
     }
 }
 
-fn take_part(node: &Node, reports: &[Report], floor: Floor) {
-    node.wait_for("", Vec::new());
-    match lost_disk(reports) {
-        Some(disk) => node.gate.stand_in(disk, floor),
-        None => node.gate.set_floor(floor),
+/// Tells every edge that waits for no others than `edges` to go on, and waits for a leader.
+pub async fn continue_without(node: &Node, edges: Vec<EdgeId>) -> Result<(), Error> {
+    let here = give_up(node, &edges);
+    let elsewhere = poll::<bool>(&node.mesh, &Request::ContinueWithout(edges.clone())).await;
+    if !here && !elsewhere.iter().any(|(_, goes_on, _)| *goes_on) {
+        return Err(Error::NotWaitingFor(edges));
     }
-    node.raft.runtime_config().elect(true);
+    let has_leader = async {
+        while ask_leader(node, Request::Read, lead_read(node)).await.is_err() {
+            sleep(RETRY).await;
+        }
+    };
+    timeout(CONTINUE_TIMEOUT, has_leader).await.map_err(|_| Error::NoQuorum)
+}
+
+/// Returns whether this edge goes on because of it. The order is not kept for a later restart.
+pub fn give_up(node: &Node, edges: &[EdgeId]) -> bool {
+    let mut given_up = node.given_up.lock().unwrap();
+    match node.wait() {
+        Some(Wait::Operator(absent) | Wait::Briefly(absent))
+            if absent.iter().all(|edge| edges.contains(edge)) =>
+        {
+            tracing::warn!("going on without {}, as the operator says", edge_list(&absent));
+            *given_up = absent;
+            true
+        }
+        // The order is being repeated.
+        None => !given_up.is_empty() && !*node.applied.caught_up.borrow(),
+        Some(_) => false,
+    }
 }
 
 /// This edge's report, then those of the others that answer.
@@ -80,14 +117,18 @@ pub async fn report(node: &Node) -> Result<Report, Unavailable> {
         node.raft.with_raft_state(|state| state.membership_state.effective().membership().clone());
     let membership = effective.await.map_err(stopped)?;
     let (fleet, last) = (node.store.fleet(), node.store.last_log_id());
+    // No floor may rest on a log that will never be replicated.
+    let counts = !node.gate.is_shut();
+    let fence = node.gate.fence();
     let contents = node.store.contents();
     Ok(Report {
         id: node.id,
         remembers,
         fleet,
         vote: contents.vote,
-        last,
-        committed: contents.committed,
+        last: last.filter(|_| counts),
+        committed: contents.committed.filter(|_| counts),
         membership,
+        fence,
     })
 }

@@ -3,6 +3,7 @@
 //! A revocation stays queued after its caller has given up, so that it reaches the next leader
 //! before that leader's first epoch.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::changes::{confirmed, submit};
-use crate::error::Error;
+use crate::error::{Error, Rejection};
 use crate::leader::RETRY;
 use crate::log::command::{Command, Position};
 use crate::node::{Node, PendingRevocation};
@@ -46,6 +47,21 @@ async fn commit(node: &Node, consoles: Vec<ConsoleId>) -> Result<Position, Error
         outcome.await.ok()
     })
     .await
+}
+
+/// Revokes consoles in the background.
+pub fn queue(node: &Node, consoles: Vec<ConsoleId>) {
+    let queue = node.revocations.clone();
+    let pending = PendingRevocation { consoles, committed: oneshot::channel().0 };
+    tokio::spawn(async move { queue.send(pending).await.ok() });
+}
+
+/// Revokes consoles however long it takes, without waiting for this edge's own catalogue.
+pub async fn submit_all(node: &Node, consoles: &BTreeSet<ConsoleId>) -> Result<(), Rejection> {
+    for batch in Vec::from_iter(consoles.iter().cloned()).chunks(BATCH) {
+        submit(node, Change::Command(Command::Revoke(batch.to_vec()).encode())).await?;
+    }
+    Ok(())
 }
 
 async fn last_epoch_in_use(node: &Node, position: Position) {

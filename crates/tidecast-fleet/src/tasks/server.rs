@@ -8,7 +8,7 @@ use serde::Serialize;
 use tidecast_wire::ids::EdgeId;
 use tokio::sync::mpsc;
 
-use super::{changes, reads, rejoin, revocations};
+use super::{changes, contradicted, reads, rejoin, revocations};
 use crate::error::Error;
 use crate::log::contents::Write;
 use crate::log::snapshot;
@@ -37,7 +37,7 @@ pub async fn serve(node: Arc<Node>, mut calls: mpsc::Receiver<Call>) {
     }
 }
 
-async fn answer(node: &Node, Call { from, mut send, mut receive }: Call) -> Result<(), Error> {
+async fn answer(node: &Arc<Node>, Call { from, mut send, mut receive }: Call) -> Result<(), Error> {
     let request = rpc::receive_within(&mut receive, MAX_REQUEST).await?;
     receive.read_to_end(0).await.ok();
     let (send, now) = (&mut send, tidecast_net::now());
@@ -48,6 +48,7 @@ async fn answer(node: &Node, Call { from, mut send, mut receive }: Call) -> Resu
         }
         Request::Revoking => reply(send, Ok(revocations::any_queued(node))).await,
         Request::Understands(command) => reply(send, Ok(command.decode().is_ok())).await,
+        Request::ContinueWithout(edges) => reply(send, Ok(rejoin::give_up(node, &edges))).await,
         Request::Read(fleet) | Request::Change(fleet, _) if !is_member(node, fleet, from) => {
             reply::<()>(send, Err(Unavailable::Stranger)).await
         }
@@ -101,14 +102,15 @@ async fn admit(
     if addressed { Ok(()) } else { Err(Unavailable::OtherDisk(node.id.disk)) }
 }
 
-async fn answer_raft(node: &Node, call: RaftCall, send: &mut SendStream) -> Result<(), Error> {
-    let Node { raft, gate, .. } = node;
+async fn answer_raft(node: &Arc<Node>, call: RaftCall, send: &mut SendStream) -> Result<(), Error> {
+    let Node { raft, gate, .. } = &**node;
     match call {
         RaftCall::Append(request) => {
             let answer = async {
                 Ok::<StreamAppendResult<Types>, _>(match gate.check_leader(&request.vote)? {
                     Some(higher) => Err(StreamAppendError::HigherVote(higher)),
                     None => {
+                        contradicted::check_append(node, &request)?;
                         raft.append_entries(request).await.map_err(stopped)?.map_err(Into::into)
                     }
                 })
@@ -120,7 +122,11 @@ async fn answer_raft(node: &Node, call: RaftCall, send: &mut SendStream) -> Resu
             let answer = async {
                 match gate.check_leader(&vote)? {
                     Some(higher) => Ok(SnapshotResponse::new(higher)),
-                    None => raft.install_full_snapshot(vote, snapshot).await.map_err(stopped),
+                    None => {
+                        contradicted::check_snapshot(node, &vote, snapshot.snapshot.clone())
+                            .await?;
+                        raft.install_full_snapshot(vote, snapshot).await.map_err(stopped)
+                    }
                 }
             };
             reply_from(node, send, answer.await).await

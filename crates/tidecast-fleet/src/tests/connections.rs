@@ -1,6 +1,6 @@
 //! Datagrams, bulk streams and who may send them.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::raft::{VoteRequest, VoteResponse};
@@ -115,19 +115,4 @@ async fn an_edge_speaks_only_for_itself_and_its_own_fleet() {
         );
         assert_eq!(answer.await, Err(unavailable));
     }
-}
-
-#[tokio::test]
-async fn one_wrong_wall_clock_moves_nothing() {
-    let mut cluster = Cluster::prepare(3);
-    let offset_file = cluster.dir.path().join("offset");
-    std::fs::write(&offset_file, "-600").unwrap();
-    cluster.configs.get_mut(&0).unwrap().wall_clock_offset_file = Some(offset_file);
-    cluster.run(0..3).await;
-    let recent = || SystemTime::now() - Duration::from_secs(5);
-    assert!(cluster.configs[&0].wall_clock() < recent());
-    until("the wrong clock is outvoted", || {
-        (0..3).all(|edge| cluster.edge(edge).wall_clock() > recent())
-    })
-    .await;
 }

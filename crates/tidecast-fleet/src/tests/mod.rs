@@ -1,8 +1,10 @@
 //! Real fleets in one process, over loopback.
 
 mod chaos;
+mod clocks;
 mod cluster;
 mod connections;
+mod contradictions;
 mod disks;
 mod imports;
 mod members;

@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
+use openraft::EntryPayload;
 use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
 use tidecast_wire::ids::EdgeId;
 use tokio::time::sleep;
 
 use super::cluster::{Cluster, name, until};
+use super::contradictions::until_waiting_for;
 use crate::Error;
+use crate::log::command::Command;
+use crate::log::types::Entry;
 use crate::tasks::revocations;
 
 /// Checks that the edges' clocks agree, and returns how far they are ahead of the boot clock.
@@ -134,6 +139,28 @@ async fn a_leader_can_wait_for_the_revocations_of_an_edge_that_is_late_back() {
 }
 
 #[tokio::test]
+async fn retries_add_nothing_to_the_log() {
+    let cluster = Cluster::start(3).await;
+    let leader = cluster.settle().await;
+    let revocations = || {
+        let entries = cluster.edge(leader).node.store.contents().entries.clone();
+        let revokes = |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(command) if matches!(command.decode(), Ok(Command::Revoke(_))));
+        entries.into_values().filter(revokes).count()
+    };
+    // Heartbeats are still answered, but no entry is synced.
+    let full = cluster.all().into_iter().map(|edge| cluster.edge(edge).node.store.stall());
+    let full = join_all(full).await;
+    for edge in cluster.all() {
+        let refused = cluster.edge(edge).revoke(vec![name("thief")]).await;
+        assert!(matches!(refused, Err(Error::NoQuorum)));
+    }
+    drop(full);
+    cluster.settle().await;
+    cluster.edge(leader).revoke(vec![name("thief"); 2]).await.unwrap();
+    assert_eq!(revocations(), 1);
+}
+
+#[tokio::test]
 async fn a_whole_restart_skips_every_committed_epoch() {
     let mut cluster = Cluster::start(3).await;
     assert_eq!(
@@ -171,13 +198,19 @@ async fn a_leader_that_has_just_restarted_takes_the_time_from_the_others() {
 
 #[tokio::test]
 async fn a_whole_restart_does_not_need_every_edge() {
-    async fn restart(edges: u16, absent: u16) {
+    async fn restart(edges: u16, absent: u16, by_itself: bool) {
         let mut cluster = Cluster::prepare(edges);
         cluster.run(0..edges).await;
         cluster.settle().await;
         cluster.publish(0).await.unwrap();
         cluster.stop(0..edges).await;
         cluster.run(absent..edges).await;
+        if !by_itself {
+            for edge in absent..edges {
+                until_waiting_for(&cluster, edge, "continue-without").await;
+            }
+            cluster.edge(absent).continue_without((0..absent).map(EdgeId).collect()).await.unwrap();
+        }
         let leader = cluster.settle().await;
         assert_eq!(
             cluster.edge(leader).status().voters,
@@ -186,7 +219,13 @@ async fn a_whole_restart_does_not_need_every_edge() {
         cluster.run(0..absent).await;
         cluster.settle().await;
     }
-    tokio::join!(restart(24, 4), restart(3, 1), restart(4, 1), restart(5, 2), restart(1, 0));
+    tokio::join!(
+        restart(24, 4, true),
+        restart(3, 1, false),
+        restart(4, 1, true),
+        restart(5, 2, false),
+        restart(1, 0, true)
+    );
 }
 
 #[tokio::test]

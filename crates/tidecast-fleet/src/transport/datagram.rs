@@ -1,10 +1,12 @@
-//! Datagrams between edges: the sender's two clocks, then the payload. An empty payload is a ping.
+//! Datagrams between edges: the sender's clocks, then the payload. An empty payload is a ping.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use tidecast_wire::time::Time;
+use tidecast_wire::time::{FleetTime, Time};
 
+use crate::clock::{Clock, Era};
 use crate::wall_clock::WallClock;
 
 /// The largest payload of a broadcast.
@@ -20,14 +22,19 @@ pub struct Datagram {
     pub sent: Time,
     /// The sender's wall clock, since 1970.
     pub wall: Duration,
+    /// A fleet time that the sender had reached, if it knew the time. Zero stands for none.
+    pub fleet: Option<(Era, FleetTime)>,
     pub payload: Bytes,
 }
 
 impl Datagram {
     pub fn encode(&self) -> Bytes {
-        let mut bytes = Vec::with_capacity(16 + self.payload.len());
+        let mut bytes = Vec::with_capacity(32 + self.payload.len());
         bytes.put_u64(self.sent.0.as_micros() as u64);
         bytes.put_u64(self.wall.as_micros() as u64);
+        let (Era(era), FleetTime(time)) = self.fleet.unwrap_or_default();
+        bytes.put_u64(era);
+        bytes.put_u64(time.as_micros() as u64);
         bytes.put_slice(&self.payload);
         bytes.into()
     }
@@ -35,14 +42,25 @@ impl Datagram {
     pub fn decode(mut bytes: Bytes) -> Option<Self> {
         let sent = Time(Duration::from_micros(bytes.try_get_u64().ok()?));
         let wall = Duration::from_micros(bytes.try_get_u64().ok()?);
-        Some(Self { sent, wall, payload: bytes })
+        let era = Era(bytes.try_get_u64().ok()?);
+        let time = FleetTime(Duration::from_micros(bytes.try_get_u64().ok()?));
+        let fleet = Some((era, time)).filter(|fleet| *fleet != Default::default());
+        Some(Self { sent, wall, fleet, payload: bytes })
     }
 }
 
-/// Encodes a payload with this edge's clocks.
-pub fn stamp(wall_clock: &WallClock, payload: Bytes) -> Bytes {
-    let sent = tidecast_net::now();
-    Datagram { sent, wall: wall_clock.own(sent), payload }.encode()
+/// The clocks that edges show each other in every datagram.
+pub struct Clocks {
+    pub wall: WallClock,
+    pub fleet: Arc<Clock>,
+}
+
+impl Clocks {
+    pub fn stamp(&self, payload: Bytes) -> Bytes {
+        let sent = tidecast_net::now();
+        Datagram { sent, wall: self.wall.own(sent), fleet: self.fleet.at_least(sent), payload }
+            .encode()
+    }
 }
 
 /// Tells which of one connection's datagrams sat in a queue, as they do while an edge is paused.
@@ -100,7 +118,7 @@ mod tests {
         fn any_bytes_are_dropped_or_round_trip(bytes in prop::collection::vec(any::<u8>(), 0..40)) {
             match Datagram::decode(bytes.clone().into()) {
                 Some(datagram) => prop_assert_eq!(datagram.encode(), bytes),
-                None => prop_assert!(bytes.len() < 16),
+                None => prop_assert!(bytes.len() < 32),
             }
         }
     }

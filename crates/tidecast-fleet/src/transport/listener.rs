@@ -96,7 +96,8 @@ impl Listener {
             && staleness.admits(datagram.sent, now)
             && self.mesh.includes(from)
         {
-            self.mesh.wall_clock.hear(from, datagram.wall, now);
+            self.mesh.clocks.wall.hear(from, datagram.wall, now);
+            self.mesh.clocks.fleet.compare(from, datagram.fleet, now, self.mesh.witnesses());
             if !datagram.payload.is_empty() {
                 self.datagrams.try_send((from, datagram.payload)).ok();
             }

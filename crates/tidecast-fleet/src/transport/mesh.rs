@@ -14,10 +14,11 @@ use tidecast_wire::ids::EdgeId;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
-use super::datagram::{MAX_DATAGRAM, stamp};
+use super::datagram::{Clocks, MAX_DATAGRAM};
 use super::peer::PeerConnections;
 use super::quic::{Dialer, Kind, bind};
 use super::service::{Service, open_stream};
+use crate::clock::Clock;
 use crate::error::Error;
 use crate::rpc;
 use crate::wall_clock::WallClock;
@@ -38,12 +39,16 @@ pub struct Mesh {
     /// Where this edge's config says that the others are. It overrides the log.
     configured: BTreeMap<EdgeId, SocketAddr>,
     peers: RwLock<BTreeMap<EdgeId, Arc<PeerConnections>>>,
-    pub wall_clock: Arc<WallClock>,
+    pub clocks: Arc<Clocks>,
 }
 
 impl Mesh {
     /// Binds the peer address, for the current runtime to drive, and starts dialling the configured peers.
-    pub fn bind(config: &EdgeConfig, application: Handle) -> Result<Self, Error> {
+    pub fn bind(
+        config: &EdgeConfig,
+        application: Handle,
+        fleet_clock: Arc<Clock>,
+    ) -> Result<Self, Error> {
         let (server, client) = config.peer_tls()?;
         let listening = bind(config.peer_listen, Some(Kind::Control.server(server.clone())))?;
         let fetching = {
@@ -60,7 +65,7 @@ impl Mesh {
             bulk_client: Kind::Bulk.client(client),
             configured: config.peers.iter().map(|peer| (peer.id, peer.peer_address)).collect(),
             peers: RwLock::default(),
-            wall_clock: Arc::new(WallClock::new(config.clone())),
+            clocks: Arc::new(Clocks { wall: WallClock::new(config.clone()), fleet: fleet_clock }),
         };
         mesh.include(mesh.configured.clone());
         Ok(mesh)
@@ -82,16 +87,15 @@ impl Mesh {
             };
             let control = dialer(&self.listening, &self.control_client);
             let bulk = dialer(&self.fetching, &self.bulk_client);
-            peers.insert(
-                edge,
-                Arc::new(PeerConnections::start(control, bulk, self.wall_clock.clone())),
-            );
+            peers
+                .insert(edge, Arc::new(PeerConnections::start(control, bulk, self.clocks.clone())));
         }
     }
 
     /// Ends the connections to all other edges, whose datagrams and streams are then turned away.
     pub fn retain(&self, keep: impl Fn(EdgeId) -> bool) {
         self.peers.write().unwrap().retain(|edge, _| keep(*edge));
+        self.clocks.wall.retain(keep);
     }
 
     pub fn includes(&self, edge: EdgeId) -> bool {
@@ -109,6 +113,12 @@ impl Mesh {
             .collect()
     }
 
+    /// How many edges must be ahead of this one to show that its clock stood still: two, so that one
+    /// fast clock shows nothing, unless only one answers.
+    pub(super) fn witnesses(&self) -> usize {
+        self.peers.read().unwrap().values().filter_map(|peer| peer.control()).take(2).count()
+    }
+
     pub fn broadcast(&self, payload: Bytes) {
         if payload.len() > MAX_DATAGRAM {
             return tracing::error!(
@@ -117,7 +127,7 @@ impl Mesh {
                 "dropped a broadcast that is too long"
             );
         }
-        let datagram = stamp(&self.wall_clock, payload);
+        let datagram = self.clocks.stamp(payload);
         self.peers.read().unwrap().values().for_each(|peer| peer.send_datagram(datagram.clone()));
     }
 
@@ -154,7 +164,7 @@ impl Mesh {
     }
 
     pub async fn close(&self) {
-        self.retain(|_| false);
+        self.peers.write().unwrap().clear();
         for endpoint in [&self.fetching, &self.listening] {
             endpoint.close(0u8.into(), b"shutting down");
         }

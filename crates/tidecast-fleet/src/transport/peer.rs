@@ -11,13 +11,14 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use super::datagram::stamp;
+use super::datagram::Clocks;
 use super::quic::Dialer;
 use crate::error::Error;
-use crate::wall_clock::WallClock;
 
 /// How often a connection is checked, and pinged if nothing has come from it.
 const CHECK: Duration = Duration::from_millis(150);
+/// One check in this many pings even a busy connection, since pings carry the clocks.
+const PING_ANYWAY: u128 = 4;
 /// Unanswered pings that mark a peer as down. They are counted, not timed, so a stall of our own blames no one.
 const MISSED_PINGS: u32 = 3;
 /// The pause after a peer has closed or refused a connection.
@@ -45,9 +46,9 @@ struct Bulk {
 }
 
 impl PeerConnections {
-    pub fn start(control_dialer: Dialer, bulk_dialer: Dialer, wall_clock: Arc<WallClock>) -> Self {
+    pub fn start(control_dialer: Dialer, bulk_dialer: Dialer, clocks: Arc<Clocks>) -> Self {
         let (report, control) = watch::channel(Control::default());
-        let upkeep = tokio::spawn(maintain(control_dialer, report, wall_clock)).abort_handle();
+        let upkeep = tokio::spawn(maintain(control_dialer, report, clocks)).abort_handle();
         Self { control, upkeep, bulk_dialer, bulk: Mutex::default() }
     }
 
@@ -97,14 +98,15 @@ impl Drop for PeerConnections {
 
 /// Keeps a control connection up. One that falls silent races a new one, because a peer that was
 /// only slow answers on the old, and one that has restarted never will.
-async fn maintain(dialer: Dialer, report: watch::Sender<Control>, wall_clock: Arc<WallClock>) {
+async fn maintain(dialer: Dialer, report: watch::Sender<Control>, clocks: Arc<Clocks>) {
     let peer = dialer.edge;
     let mut connection = connect(&dialer).await;
     loop {
         tracing::debug!(%peer, "a peer is up");
+        connection.send_datagram(clocks.stamp(Bytes::new())).ok();
         report.send_replace(Control { latest: Some(connection.clone()), answering: true });
         tokio::select! {
-            () = silence(&connection, &wall_clock) => {}
+            () = silence(&connection, &clocks) => {}
             _ = connection.closed() => {}
         }
         report.send_modify(|control| control.answering = false);
@@ -114,7 +116,7 @@ async fn maintain(dialer: Dialer, report: watch::Sender<Control>, wall_clock: Ar
         }
         tokio::select! {
             fresh = connect(&dialer) => std::mem::replace(&mut connection, fresh).close(0u8.into(), b"replaced"),
-            () = revival(&connection, &wall_clock) => {}
+            () = revival(&connection, &clocks) => {}
         }
     }
 }
@@ -137,29 +139,30 @@ fn complain(peer: EdgeId, error: String, last: &mut Option<String>) {
     }
 }
 
-async fn silence(connection: &Connection, wall_clock: &WallClock) {
+async fn silence(connection: &Connection, clocks: &Clocks) {
     let mut missed = 0;
     while missed <= MISSED_PINGS {
-        missed = if check(connection, wall_clock).await { 0 } else { missed + 1 };
+        missed = if check(connection, clocks).await { 0 } else { missed + 1 };
     }
 }
 
-async fn revival(connection: &Connection, wall_clock: &WallClock) {
-    while !check(connection, wall_clock).await || connection.close_reason().is_some() {}
+async fn revival(connection: &Connection, clocks: &Clocks) {
+    while !check(connection, clocks).await || connection.close_reason().is_some() {}
 }
 
 /// Whether the peer acknowledges anything new during one check. If not, it is pinged.
 ///
 /// Only a new acknowledgement moves the estimate of the round trip. A count of ACK frames would also
 /// rise when a peer that no longer hears us repeats old ones.
-async fn check(connection: &Connection, wall_clock: &WallClock) -> bool {
+async fn check(connection: &Connection, clocks: &Clocks) -> bool {
     let before = connection.rtt();
     // All peers are checked at the same moments, so that the thread wakes once for them all.
-    let into_check = tidecast_net::now().0.as_nanos() % CHECK.as_nanos();
+    let now = tidecast_net::now().0.as_nanos();
+    let (number, into_check) = (now / CHECK.as_nanos(), now % CHECK.as_nanos());
     sleep(CHECK - Duration::from_nanos(into_check as u64)).await;
     let heard = connection.rtt() != before;
-    if !heard {
-        connection.send_datagram(stamp(wall_clock, Bytes::new())).ok();
+    if !heard || number.is_multiple_of(PING_ANYWAY) {
+        connection.send_datagram(clocks.stamp(Bytes::new())).ok();
     }
     heard
 }

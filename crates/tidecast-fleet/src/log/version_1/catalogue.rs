@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use tidecast_trust::console_id;
 use tidecast_wire::catalogue::{Catalogue, Epoch, Stripe, Title};
-use tidecast_wire::ids::{EdgeId, Name, ObjectId};
+use tidecast_wire::ids::{ConsoleId, EdgeId, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::FleetTime;
@@ -14,7 +15,7 @@ pub fn catalogue(state: old::State) -> Result<Catalogue, Failure> {
     let mut catalogue = Catalogue {
         edges: state.edges.into_iter().map(|(edge, address)| (EdgeId(edge), address)).collect(),
         epochs: state.epochs.into_iter().map(epoch).collect(),
-        revoked: Arc::new(names(state.revoked)?),
+        revoked: Arc::new(consoles(state.revoked)?),
         ..Catalogue::default()
     };
     for (name, old) in state.titles {
@@ -50,6 +51,7 @@ pub fn epoch(old::Epoch { sequence, start, end, secret }: old::Epoch) -> Epoch {
     Epoch { sequence, start: FleetTime(start), end: FleetTime(end), secret: Secret::new(secret) }
 }
 
-pub fn names<C: FromIterator<Name>>(names: Vec<String>) -> Result<C, Failure> {
-    Ok(names.into_iter().map(Name::try_from).collect::<Result<_, _>>()?)
+/// Version 1 kept invisible characters, which tokens now lose.
+pub fn consoles<C: FromIterator<ConsoleId>>(ids: Vec<String>) -> Result<C, Failure> {
+    Ok(ids.iter().map(|id| console_id(id).or_else(|_| id.parse())).collect::<Result<_, _>>()?)
 }

@@ -73,7 +73,7 @@ fn field<T: DeserializeOwned>(
 fn command(old: old::Command, titles: &mut Titles) -> Result<Option<Command>, Failure> {
     Ok(Some(match old {
         old::Command::Epoch(era, epoch) => Command::Epoch(Era(era), catalogue::epoch(epoch)),
-        old::Command::Revoke(consoles) => Command::Revoke(catalogue::names(consoles)?),
+        old::Command::Revoke(consoles) => Command::Revoke(catalogue::consoles(consoles)?),
         old::Command::Withdraw(name) => {
             titles.entry(name.clone()).and_modify(|title| title.withdrawn = true);
             Command::Withdraw(name.try_into()?)

@@ -1,0 +1,66 @@
+//! What a restarted edge is waiting for, in words for the operator.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use tidecast_wire::ids::EdgeId;
+
+use crate::error::edge_list;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Wait {
+    /// No edge that answers has a log, and these configured edges do not answer.
+    Founding(Vec<EdgeId>),
+    /// With these voters absent, the rest are no majority.
+    Majority(Vec<EdgeId>),
+    /// The edge will go on without these voters in a few seconds.
+    Briefly(Vec<EdgeId>),
+    /// These voters may be the only ones to hold a confirmed change.
+    Operator(Vec<EdgeId>),
+    /// The fleet has gone on without changes that this log holds as committed.
+    Contradicted { log: PathBuf, revocations_passed_on: bool },
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Founding(edges) => write!(
+                f,
+                "{} to answer, to found the fleet. If the edges have changed since this edge.toml \
+                 was installed, install the current one",
+                edge_list(edges)
+            ),
+            Self::Majority(edges) => {
+                write!(f, "{} to answer, to make a majority", edge_list(edges))
+            }
+            Self::Briefly(edges) => {
+                write!(f, "{} to answer, in case a disk is old", edge_list(edges))
+            }
+            Self::Operator(edges) => {
+                let numbers: Vec<_> = edges.iter().map(EdgeId::to_string).collect();
+                write!(
+                    f,
+                    "{} to answer, in case a disk is old. To go on, and give up any change that \
+                     the others lack, run `tidecast continue-without {}`",
+                    edge_list(edges),
+                    numbers.join(" ")
+                )
+            }
+            Self::Contradicted { log, revocations_passed_on } => {
+                f.write_str(
+                    "the operator: the fleet's log contradicts changes that this edge confirmed. ",
+                )?;
+                if *revocations_passed_on {
+                    write!(
+                        f,
+                        "The fleet now has its revocations. Check the titles and release times, \
+                         then delete {} and restart the edge",
+                        log.display()
+                    )
+                } else {
+                    f.write_str("Leave it running until it has passed its revocations to the fleet")
+                }
+            }
+        }
+    }
+}

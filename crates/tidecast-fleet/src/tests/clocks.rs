@@ -1,0 +1,86 @@
+//! Wall clocks that are wrong, and boot clocks that miss a pause.
+
+use std::time::{Duration, SystemTime};
+
+use tidecast_wire::ids::EdgeId;
+
+use super::cluster::{Cluster, until};
+use super::contradictions::until_waiting_for;
+
+const TWO_DAYS: i64 = 2 * 24 * 3600;
+
+async fn with_edge_0_ahead_by(seconds: i64) -> Cluster {
+    let mut cluster = Cluster::prepare(3);
+    let offset_file = cluster.dir.path().join("offset");
+    std::fs::write(&offset_file, seconds.to_string()).unwrap();
+    cluster.configs.get_mut(&0).unwrap().wall_clock_offset_file = Some(offset_file);
+    cluster.run(0..3).await;
+    cluster.settle().await;
+    cluster
+}
+
+fn all_know_the_time(cluster: &Cluster) -> bool {
+    let (now, margin) = (SystemTime::now(), Duration::from_secs(60));
+    let right = |edge| (now - margin..now + margin).contains(&cluster.edge(edge).wall_clock());
+    cluster.up().into_iter().all(right)
+}
+
+#[tokio::test]
+async fn a_wall_clock_that_is_ahead_never_counts_even_with_an_edge_down() {
+    let mut cluster = with_edge_0_ahead_by(TWO_DAYS).await;
+    assert!(all_know_the_time(&cluster));
+    assert!(cluster.edge(0).status().clock_fault.unwrap().contains("ahead"));
+    cluster.stop([0, 2]).await;
+    // It has now never heard the third clock.
+    cluster.run([0]).await;
+    until_waiting_for(&cluster, 0, "continue-without").await;
+    cluster.edge(0).continue_without(vec![EdgeId(2)]).await.unwrap();
+    cluster.settle().await;
+    assert!(all_know_the_time(&cluster));
+    assert_eq!(cluster.edge(1).status().clock_fault, None);
+}
+
+#[tokio::test]
+async fn a_wall_clock_that_is_behind_stays_outvoted_by_an_edge_that_has_gone() {
+    let mut cluster = with_edge_0_ahead_by(-TWO_DAYS).await;
+    until("the wrong clock is outvoted", || all_know_the_time(&cluster)).await;
+    assert!(cluster.edge(0).status().clock_fault.unwrap().contains("behind"));
+    cluster.stop([2]).await;
+    let hour = Duration::from_secs(3600);
+    for edge in [0, 1] {
+        let later = cluster.edge(edge).node.mesh.clocks.wall.median(tidecast_net::now() + hour);
+        assert!(later > SystemTime::now() - hour, "edge {edge} has forgotten the third clock");
+    }
+}
+
+#[tokio::test]
+async fn an_edge_whose_clock_missed_a_pause_drops_its_lease_when_it_hears_another() {
+    let cluster = Cluster::start(3).await;
+    let leader = cluster.settle().await;
+    let paused = cluster.all_but(&[leader])[0];
+    // With no leader in reach, no quorum read can set it right.
+    cluster.cut(&[paused], &[leader]);
+    cluster.cut(&[leader], &[paused]);
+    let edge = cluster.edge(paused);
+    until("the leader is missed", || edge.status().reachable.len() == 1).await;
+    edge.node.clock.lose(Duration::from_secs(12));
+    until("it knows no time", || edge.fleet_time(tidecast_net::now()).is_none()).await;
+    assert_eq!(edge.status().epoch, None);
+    cluster.heal();
+    cluster.settle().await;
+}
+
+#[tokio::test]
+async fn a_leader_whose_clock_missed_a_pause_takes_the_time_from_the_others() {
+    let cluster = Cluster::start(3).await;
+    let leader = cluster.settle().await;
+    let now = tidecast_net::now();
+    let minute = Duration::from_secs(60);
+    let before = cluster.edge(leader).fleet_time(now + minute).unwrap();
+    cluster.edge(leader).node.clock.lose(Duration::from_secs(12));
+    let is_right = |edge| {
+        let read = cluster.edge(edge).fleet_time(now + minute);
+        read.is_some_and(|read| read.0.abs_diff(before.0) < Duration::from_secs(1))
+    };
+    until("every clock is as it was", || (0..3).all(is_right)).await;
+}
