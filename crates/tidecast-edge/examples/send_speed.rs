@@ -19,7 +19,9 @@ use tidecast_edge::{BlockCache, Fingerprints, Stats};
 use tidecast_net::{Attachment, Network, Socket, udp};
 use tidecast_sender::heartbeat::{self, Item};
 use tidecast_sender::plan;
-use tidecast_sender::{Air, Blocks, ChannelSender, Limits, Moment, Read, SharedState};
+use tidecast_sender::{
+    Air, Blocks, ChannelSender, Limits, Moment, Read, SharedState, Transmitter, Unsent,
+};
 use tidecast_store::Store;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::{Catalogue, Epoch, Provider, Title};
@@ -46,8 +48,6 @@ const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 1));
 const SENDER: EdgeId = EdgeId(0);
 /// The edge that claims to have the members.
 const PEER: EdgeId = EdgeId(1);
-/// As in the edge's own sender.
-const TICK: Duration = Duration::from_millis(2);
 const CACHE_BYTES: usize = 4 << 20;
 const BEAT: Duration = Duration::from_millis(100);
 const RUNS: usize = 3;
@@ -67,7 +67,7 @@ fn main() -> Outcome<()> {
     let (heartbeats, catalogue) = (members_on_every_channel(&title), catalogue_of(title)?);
     let stats = Arc::new(Stats::default());
     let shared = SharedState::new(stats.clone(), Limits { members: 0, connections: 0 }, PROVIDER);
-    let mut channel_sender = ChannelSender::new(SENDER, SOURCE, shared);
+    let (mut channel_sender, mut transmitter) = ChannelSender::new(SENDER, SOURCE, shared);
     let mut block_cache = Inline(BlockCache::new(store, Fingerprints::default(), CACHE_BYTES));
     let mut air = CountingAir { socket: Socket::sender(&network, SOURCE)?, bits: 0 };
 
@@ -80,9 +80,10 @@ fn main() -> Outcome<()> {
             while now < next_beat {
                 let moment =
                     Moment { now, fleet_now: Some(FleetTime(now.0)), catalogue: &catalogue };
-                let due = channel_sender.run(moment, &mut block_cache, &mut air);
+                channel_sender.run(moment, &mut block_cache, &mut drop);
+                let due = transmitter.run(moment, &mut block_cache, &mut air);
                 air.socket.flush();
-                now = if due > now { due.max(now + TICK) } else { now };
+                now = Transmitter::wake_time(now, due);
             }
         }
         let gigabits = std::mem::take(&mut air.bits) as f64 / 1e9;
@@ -145,12 +146,11 @@ struct CountingAir {
 }
 
 impl Air for CountingAir {
-    fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) {
+    fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) -> Result<(), Unsent> {
         self.bits += 8 * (packets.len() / packet_len) * (packet_len + IP_UDP_OVERHEAD);
         self.socket.send(group, packets, packet_len);
+        Ok(())
     }
-
-    fn broadcast(&mut self, _: Vec<u8>) {}
 
     fn key_in_use(&mut self, _: ChannelKey) {}
 }
@@ -215,8 +215,17 @@ fn members_on_every_channel(title: &Title) -> Vec<Vec<u8>> {
     let mut items: Vec<_> =
         channels.map(|channel| Item::Members { title: 0, channel, count: 1000 }).collect();
     items.push(Item::Receivers { title: 0, count: 1000, losses: vec![25.0; 4] });
-    let (hears, lacks) = (vec![SENDER], Vec::new());
-    items.push(Item::Edge { ready: true, hears, lacks, unicast_demand_bps: 0 });
+    // It lacks the title, so every channel falls to the sender.
+    let (hears, lacks) = (vec![SENDER], vec![0]);
+    items.push(Item::Edge {
+        ready: true,
+        hears,
+        lacks,
+        unicast_demand_bps: 0,
+        vouches: Vec::new(),
+        impaired: false,
+        missed_percent: 0,
+    });
     heartbeat::encode(&items)
 }
 

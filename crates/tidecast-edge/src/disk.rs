@@ -51,10 +51,6 @@ impl Blocks for Disk {
         self.cache.holds(layout)
     }
 
-    fn block(&mut self, layout: &Layout, index: BlockIndex) -> Option<Arc<ProvenBlock>> {
-        self.cache.block(layout, index)
-    }
-
     fn read_block(&mut self, &layout: &Layout, index: BlockIndex) -> Read<Arc<ProvenBlock>> {
         match self.cache.cached(&layout, index) {
             Some(block) => Read::ready(Some(block)),

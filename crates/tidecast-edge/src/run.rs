@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use crate::context::Context;
 use crate::disk::Disk;
 use crate::key_log::KeyLog;
-use crate::sender::{self, Antenna};
+use crate::sender::{self, ChannelSocket};
 use crate::shard::{Shard, Tokens};
 use crate::{BlockCache, Stats, admin, metrics};
 
@@ -27,6 +27,11 @@ use crate::{BlockCache, Stats, admin, metrics};
 const MAX_CONNECTIONS: u32 = 130_000;
 /// A connection ID's first byte names its shard.
 const MAX_SHARDS: usize = 64;
+/// A core sends over 5 Gbit/s of channels, so more threads than this only wake more often.
+const MAX_TRANSMITTERS: usize = 8;
+/// Shards give way to an edge's other threads, so consoles can't crowd out channels, heartbeats
+/// or the log. This much niceness gives a shard a quarter of a core that it shares.
+const SHARD_NICENESS: i32 = 5;
 /// Datagrams that may wait to be passed from one shard to another.
 const STRAYS: usize = 1024;
 /// Blocks kept for unicast, for each shard. Consoles that lose the same packets ask for the same blocks.
@@ -85,7 +90,7 @@ async fn serve(config: &EdgeConfig, ready: impl FnOnce() + Send + 'static) -> Re
     let Context { fleet, store, stats, draining, shared, .. } = context.clone();
 
     let mut threads = start_shards(config, &context)?;
-    threads.push(start_sender(config, &context, inbox.datagrams)?);
+    threads.extend(start_senders(config, &context, inbox.datagrams)?);
     if let Some(address) = config.metrics_listen {
         let listener = TcpListener::bind(address)
             .await
@@ -99,6 +104,7 @@ async fn serve(config: &EdgeConfig, ready: impl FnOnce() + Send + 'static) -> Re
         ));
     }
     tokio::spawn(store.clone().keep_filled(fleet.clone()));
+    tokio::spawn(admin::watch_disk(fleet.clone(), store.clone(), stats.clone()));
     tokio::spawn(admin::serve(
         inbox.streams,
         fleet.clone(),
@@ -151,32 +157,46 @@ fn start_shards(config: &EdgeConfig, context: &Context) -> Result<Vec<Thread>, E
             disk: start_disk("unicast-disk", context, UNICAST_CACHE_BYTES)?,
             tokens: Tokens { verifier: config.token_verifier(), fleet: context.fleet.clone() },
         };
-        spawn(format!("shard-{index}"), move || shard.run(socket, &strays))
+        spawn(format!("shard-{index}"), move || {
+            // On Linux this applies to the calling thread alone.
+            rustix::process::nice(SHARD_NICENESS)?;
+            shard.run(socket, &strays)
+        })
     };
     sockets.into_iter().zip(strays).enumerate().map(start).collect()
 }
 
-fn start_sender(
+fn start_senders(
     config: &EdgeConfig,
     context: &Context,
     heartbeats: tokio::sync::mpsc::Receiver<(tidecast_wire::ids::EdgeId, bytes::Bytes)>,
-) -> Result<Thread, Error> {
+) -> Result<Vec<Thread>, Error> {
     let source = config.console_address.ip();
-    let socket = Socket::sender(&config.network, source)
-        .map_err(cannot(format!("send channels from {source}")))?;
+    let disk = start_disk("channel-disk", context, CHANNEL_CACHE_BYTES)?;
+    let (mut channel_sender, first) = ChannelSender::new(config.id, source, context.shared.clone());
+    let count = shards(config).div_ceil(2).min(MAX_TRANSMITTERS);
+    let transmitters =
+        [first].into_iter().chain((1..count).map(|_| channel_sender.add_transmitter()));
     let open = |path: &std::path::Path| {
         KeyLog::open(path).map_err(cannot(format!("open the key log {}", path.display())))
     };
-    let key_log = config.key_log.as_deref().map(open).transpose()?;
-    let antenna =
-        Antenna { socket, fleet: context.fleet.clone(), key_log, checked: tidecast_net::now() };
-    let disk = start_disk("channel-disk", context, CHANNEL_CACHE_BYTES)?;
-    let (channel_sender, context) =
-        (ChannelSender::new(config.id, source, context.shared.clone()), context.clone());
-    spawn("sender".to_owned(), move || {
-        sender::run(&context, channel_sender, disk, antenna, heartbeats);
+    let start = |(index, transmitter)| {
+        let socket = Socket::sender(&config.network, source)
+            .map_err(cannot(format!("send channels from {source}")))?;
+        let socket = ChannelSocket::new(socket, config.key_log.as_deref().map(open).transpose()?);
+        let (context, disk) = (context.clone(), disk.clone());
+        spawn(format!("transmitter-{index}"), move || {
+            sender::run_transmitter(&context, transmitter, disk, socket);
+            Ok(())
+        })
+    };
+    let mut threads = transmitters.enumerate().map(start).collect::<Result<Vec<_>, _>>()?;
+    let context = context.clone();
+    threads.push(spawn("channels".to_owned(), move || {
+        sender::run_channel_sender(&context, channel_sender, disk, heartbeats);
         Ok(())
-    })
+    })?);
+    Ok(threads)
 }
 
 fn start_disk(name: &str, context: &Context, cache_bytes: usize) -> Result<Disk, Error> {

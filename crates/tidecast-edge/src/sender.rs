@@ -1,13 +1,14 @@
-//! The thread that sends channels and heartbeats. It is one thread so that an edge whose sending
-//! hangs also falls silent, and its standbys take over.
+//! The threads that send channels: one decides which and exchanges heartbeats, and the others
+//! each send some of the packets.
 
+use std::io;
 use std::net::SocketAddr;
+use std::thread::sleep;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidecast_fleet::Fleet;
 use tidecast_net::{Socket, now};
-use tidecast_sender::{Air, ChannelSender};
+use tidecast_sender::{Air, ChannelSender, Transmitter, Unsent};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::time::Time;
@@ -17,34 +18,16 @@ use crate::context::{Context, View};
 use crate::disk::Disk;
 use crate::key_log::KeyLog;
 
-/// Packets are sent in bursts at least this far apart, which a line's buffer does not notice.
-const TICK: Duration = Duration::from_millis(2);
 /// Packets that were sealed longer ago than this are dropped.
 const STALE: Duration = Duration::from_millis(500);
 
-pub(crate) struct Antenna {
-    pub socket: Socket,
-    pub fleet: Fleet,
-    pub key_log: Option<KeyLog>,
-    /// When the lease was last checked.
-    pub checked: Time,
-}
-
-impl Antenna {
-    /// Whether the thread was frozen since then. Its keys may have gone out of use meanwhile.
-    fn is_stale(&self) -> bool {
-        now() - self.checked > STALE
-    }
-}
-
-pub(crate) fn run(
+pub(crate) fn run_channel_sender(
     context: &Context,
     mut channel_sender: ChannelSender,
     mut disk: Disk,
-    mut antenna: Antenna,
     mut heartbeats: mpsc::Receiver<(EdgeId, Bytes)>,
 ) {
-    let mut view = View::new(&context.fleet);
+    let (mut view, mut impaired) = (View::new(&context.fleet), false);
     while !context.is_stopping() {
         if *context.draining.borrow() {
             channel_sender.drain();
@@ -53,27 +36,78 @@ pub(crate) fn run(
         while let Ok((from, heartbeat)) = heartbeats.try_recv() {
             channel_sender.hear(moment.now, from, &heartbeat);
         }
-        antenna.checked = moment.now;
-        let due = channel_sender.run(moment, &mut disk, &mut antenna);
-        if antenna.is_stale() {
-            antenna.socket.discard();
+        let due =
+            channel_sender.run(moment, &mut disk, &mut |beat| context.fleet.broadcast(beat.into()));
+        match (std::mem::replace(&mut impaired, channel_sender.is_impaired()), impaired) {
+            (false, true) => {
+                let causes = context.stats.faults.causes();
+                tracing::warn!(
+                    ?causes,
+                    "can't keep up; channels go to any edge that is better off"
+                );
+            }
+            (true, false) => tracing::info!("offering to send channels again"),
+            _ => {}
         }
-        antenna.socket.flush();
-        if due > moment.now {
-            std::thread::sleep(due.max(moment.now + TICK) - now());
-        }
+        sleep(due - now());
     }
 }
 
-impl Air for Antenna {
-    fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) {
-        if !self.is_stale() {
-            self.socket.send(group, packets, packet_len);
+pub(crate) fn run_transmitter(
+    context: &Context,
+    mut transmitter: Transmitter,
+    mut disk: Disk,
+    mut socket: ChannelSocket,
+) {
+    let mut view = View::new(&context.fleet);
+    while !context.is_stopping() {
+        let moment = view.moment();
+        socket.lease_checked = moment.now;
+        let due = transmitter.run(moment, &mut disk, &mut socket);
+        if socket.is_stale() {
+            socket.socket.discard();
         }
+        socket.socket.flush();
+        sleep(Transmitter::wake_time(moment.now, due) - now());
+    }
+}
+
+/// Where one transmitter's packets and keys go.
+pub(crate) struct ChannelSocket {
+    socket: Socket,
+    key_log: Option<KeyLog>,
+    lease_checked: Time,
+    /// The socket's failures that the transmitter has been told of.
+    failures: u64,
+}
+
+impl ChannelSocket {
+    pub fn new(socket: Socket, key_log: Option<KeyLog>) -> Self {
+        Self { socket, key_log, lease_checked: now(), failures: 0 }
     }
 
-    fn broadcast(&mut self, heartbeat: Vec<u8>) {
-        self.fleet.broadcast(heartbeat.into());
+    /// Whether the thread was frozen since then. Its keys may have gone out of use meanwhile.
+    fn is_stale(&self) -> bool {
+        now() - self.lease_checked > STALE
+    }
+}
+
+impl Air for ChannelSocket {
+    fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) -> Result<(), Unsent> {
+        if self.is_stale() {
+            let cause = "they were sealed before a pause".to_owned();
+            return Err(Unsent { packets: packets.len() / packet_len, cause });
+        }
+        self.socket.send(group, packets, packet_len);
+        let counters = self.socket.counters();
+        let failed =
+            counters.send_failures - std::mem::replace(&mut self.failures, counters.send_failures);
+        if failed == 0 {
+            return Ok(());
+        }
+        let error = io::Error::from_raw_os_error(counters.last_send_error);
+        let cause = format!("{error}, for {packet_len} bytes of UDP to {group}");
+        Err(Unsent { packets: failed as usize, cause })
     }
 
     fn key_in_use(&mut self, key: ChannelKey) {

@@ -90,7 +90,7 @@ impl AttachedSocket {
     pub(crate) fn send(&mut self, to: SocketAddr, packets: &[u8], segment_size: usize) {
         for packet in packets.chunks(segment_size) {
             let (SocketAddr::V4(address), ..=MAX_PAYLOAD) = (to, packet.len()) else {
-                self.counters.send_failures += 1;
+                self.counters.count_failures(1, libc::EMSGSIZE);
                 continue;
             };
             let entry = Entry {
@@ -111,8 +111,8 @@ impl AttachedSocket {
         if count == 0 {
             return;
         }
-        if self.send_frame(Kind::Packets, self.table.as_bytes(), &self.payloads).is_err() {
-            self.counters.send_failures += count;
+        if let Err(error) = self.send_frame(Kind::Packets, self.table.as_bytes(), &self.payloads) {
+            self.counters.count_failures(count, error.raw_os_error());
         }
         self.header.sequence += count;
         self.discard();

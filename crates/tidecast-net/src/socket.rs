@@ -41,8 +41,17 @@ pub struct Datagram<'a> {
 pub struct SocketCounters {
     /// Packets that could not be sent.
     pub send_failures: u64,
+    /// The system's error number for the last of them.
+    pub last_send_error: i32,
     /// Datagrams that were malformed, or not meant for this socket.
     pub discarded: u64,
+}
+
+impl SocketCounters {
+    pub(crate) fn count_failures(&mut self, packets: u64, error: i32) {
+        self.send_failures += packets;
+        self.last_send_error = error;
+    }
 }
 
 impl Socket {

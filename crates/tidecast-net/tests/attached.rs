@@ -70,5 +70,8 @@ fn what_cannot_be_sent_or_read_is_counted() {
     node.send_to(b"not a frame", next_frame(&node).2).unwrap();
     receive_nothing(&mut console);
     console.send("198.18.0.1:4433".parse().unwrap(), &[0; 1473], 1473);
-    assert_eq!(console.counters(), SocketCounters { send_failures: 1, discarded: 1 });
+    assert_eq!(
+        console.counters(),
+        SocketCounters { send_failures: 1, last_send_error: libc::EMSGSIZE, discarded: 1 }
+    );
 }

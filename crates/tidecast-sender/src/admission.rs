@@ -8,10 +8,16 @@ use tidecast_wire::catalogue::Title;
 use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::refusal::Refusal;
 
+/// Whether the edge takes new consoles. One that is out of touch only keeps those that it has.
 pub(super) fn in_service(moment: Moment<'_>, fleet_view: &FleetView) -> Result<(), Refusal> {
-    if fleet_view.draining {
+    keeps_members(moment, fleet_view)?;
+    if fleet_view.in_touch { Ok(()) } else { Err(Refusal::NoQuorum) }
+}
+
+fn keeps_members(moment: Moment<'_>, fleet_view: &FleetView) -> Result<(), Refusal> {
+    if fleet_view.draining || fleet_view.unfit {
         Err(Refusal::Draining)
-    } else if !fleet_view.in_touch || moment.lease().is_none() {
+    } else if !fleet_view.keeps_members || moment.lease().is_none() {
         Err(Refusal::NoQuorum)
     } else {
         Ok(())
@@ -28,7 +34,7 @@ pub(super) fn standing<'a>(
     if moment.catalogue.revoked.contains(console) {
         return Err(Refusal::Revoked);
     }
-    in_service(moment, fleet_view)?;
+    keeps_members(moment, fleet_view)?;
     let title = moment.catalogue.titles.get(name).ok_or(Refusal::UnknownTitle)?;
     if title.withdrawn { Err(Refusal::Withdrawn) } else { Ok(title) }
 }

@@ -11,13 +11,6 @@ use tidecast_wire::proof::ProvenBlock;
 pub trait Blocks {
     /// Whether it has the whole object.
     fn holds(&mut self, layout: &Layout) -> bool;
-    /// A proven block, which may wait for the disk.
-    fn block(&mut self, layout: &Layout, block: BlockIndex) -> Option<Arc<ProvenBlock>> {
-        match self.read_block(layout, block).poll() {
-            Poll::Ready(block) => block.cloned(),
-            Poll::Pending => None,
-        }
-    }
     /// Starts to read a block and prove it.
     fn read_block(&mut self, layout: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>>;
     /// Starts to read these source symbols of a block, end to end. They are for unicast, so any

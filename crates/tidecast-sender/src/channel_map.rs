@@ -1,17 +1,14 @@
-//! A title's channels: their descriptors, groups and senders.
+//! A title's channels: their descriptors and groups.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
-use tidecast_wire::catalogue::{Catalogue, Title};
+use tidecast_wire::catalogue::Title;
 use tidecast_wire::descriptor::Descriptor;
-use tidecast_wire::ids::{ChannelIndex, EdgeId};
+use tidecast_wire::ids::ChannelIndex;
 
 /// The UDP port of every channel.
 pub const CHANNEL_PORT: u16 = 4434;
-/// A sender and its standbys, so that a channel outlives any seven edges: every minority of up
-/// to 16. Each is a source in a console's join, of which Linux allows ten.
-const CANDIDATES: usize = 8;
 
 /// What every edge derives from a title.
 pub(super) struct ChannelMap {
@@ -28,30 +25,6 @@ impl ChannelMap {
 
     pub fn descriptor(&self, channel: ChannelIndex) -> &Descriptor {
         &self.descriptors[usize::from(channel)]
-    }
-
-    /// The edges that may send a channel, first choice first. A dead edge's channels fall to
-    /// different standbys, because the stride varies with the channel.
-    pub fn candidates(&self, channel: ChannelIndex) -> impl Iterator<Item = EdgeId> + '_ {
-        let senders = &self.title.senders;
-        let edges = senders.len().max(1);
-        let place = self.title.number as usize + usize::from(channel);
-        let others = (edges - 1).max(1);
-        (0..senders.len().min(CANDIDATES)).map(move |rank| match rank {
-            0 => senders[place % edges],
-            _ => senders[(place + 1 + (place / edges + rank - 1) % others) % edges],
-        })
-    }
-
-    /// The addresses of those candidates that are still in the fleet.
-    pub fn sources(&self, channel: ChannelIndex, catalogue: &Catalogue) -> Vec<IpAddr> {
-        let mut sources = Vec::new();
-        for address in self.candidates(channel).filter_map(|edge| catalogue.edges.get(&edge)) {
-            if !sources.contains(&address.ip()) {
-                sources.push(address.ip());
-            }
-        }
-        sources
     }
 
     /// The channel's group in the SSM range of `source`'s family (RFC 4607, section 1).

@@ -37,6 +37,8 @@ faults! {
     SendsFailing = "sends_failing",
     /// The thread that sends channels keeps missing its deadlines.
     Stuttering = "stuttering",
+    /// Its channels keep waiting for blocks that are unread or bad.
+    BlocksLate = "blocks_late",
     /// Its disk has hardly any room left.
     DiskFull = "disk_full",
     /// It can't write the fleet's log, so its vote does not count.

@@ -4,11 +4,14 @@
 //! that the console is on. The caller has checked the same catalogue for a revocation.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::Moment;
 use super::channel_map::ChannelMap;
+use super::channels::{SourceTable, Urgency};
 use super::join_policer::JoinPolicer;
+use super::laggards::Laggards;
 use super::shared::SharedState;
 use tidecast_wire::catalogue::{EPOCH_LEAD, Epoch};
 use tidecast_wire::frame::{self, ChannelState, Frame};
@@ -47,6 +50,8 @@ struct Grant {
     channel: ChannelIndex,
     id: ChannelId,
     held: bool,
+    /// The sources that the console was last told.
+    sources: Arc<[IpAddr]>,
     state_sequence: u64,
     /// The slot of its last shortfall, so that each counts once.
     last_short: Option<u64>,
@@ -86,11 +91,11 @@ impl Grants {
     pub fn grant(
         &mut self,
         channel: ChannelIndex,
+        sources: &Arc<[IpAddr]>,
         (moment, shared, channel_map): (Moment<'_>, &SharedState, &ChannelMap),
         tell: Tell<'_>,
     ) -> bool {
         let Some((fleet_now, current)) = moment.lease() else { return false };
-        let sources = channel_map.sources(channel, moment.catalogue);
         let most = self.limit.map_or(MAX_GRANTS, |(_, most)| most.min(MAX_GRANTS));
         if sources.is_empty()
             || self.held().count() >= most
@@ -111,11 +116,13 @@ impl Grants {
                 channel,
                 id,
                 held: false,
+                sources: sources.clone(),
                 state_sequence: 0,
                 last_short: None,
             });
             self.channels.len() - 1
         });
+        self.channels[place].follow_sources(sources, Urgency::WithNextKey, tell);
         if !std::mem::replace(&mut self.channels[place].held, true) {
             let mut demand = shared.demand();
             let members = &mut demand.title(&channel_map.title).members[usize::from(channel)];
@@ -141,6 +148,13 @@ impl Grants {
             key_sequence: current.sequence,
         })));
         true
+    }
+
+    /// Tells the console of changes in its channels' sources that are this urgent at least.
+    pub fn follow_sources(&mut self, table: &SourceTable, least: Urgency, tell: Tell<'_>) {
+        for grant in self.channels.iter_mut().filter(|grant| grant.held) {
+            grant.follow_sources(table.of(grant.channel), least, tell);
+        }
     }
 
     pub fn note_state(
@@ -175,24 +189,27 @@ impl Grants {
     }
 
     /// Hands out the next key when this console's turn comes, `turn` of the way through the
-    /// handout, and takes it off its channels if it does not confirm.
+    /// handout, and takes it off its channels if it does not confirm. Returns whether it sent keys.
     pub fn rotate(
         &mut self,
         turn: f32,
+        laggards: &mut Laggards,
         (moment, shared, channel_map): (Moment<'_>, &SharedState, &ChannelMap),
         tell: Tell<'_>,
-    ) {
+    ) -> bool {
         let Some((fleet_now, current)) = moment.lease().filter(|_| self.is_member()) else {
-            return;
+            return false;
         };
         let next = moment.catalogue.epoch_after(fleet_now);
         let needed = next.filter(|next| next.start - CONFIRM_LEAD <= fleet_now).unwrap_or(current);
-        if self.confirmed < self.keyed.0.min(needed.sequence)
-            && moment.now - self.keyed.1 > CONFIRM_WAIT
-        {
+        let late = self.confirmed < self.keyed.0 && moment.now - self.keyed.1 > CONFIRM_WAIT;
+        laggards.count(late);
+        if late && self.confirmed < needed.sequence && !laggards.are_excused(moment.now) {
             shared.stats.evictions.add(1);
-            return self.dismiss(shared, channel_map, tell);
+            self.dismiss(shared, channel_map, tell);
+            return false;
         }
+        let keyed_before = self.keyed.0;
         let due = next.filter(|next| handout_time(next, turn) <= fleet_now);
         for epoch in [Some(current), due].into_iter().flatten() {
             if self.open_epoch(moment.now, epoch, tell) {
@@ -200,6 +217,7 @@ impl Grants {
                     .for_each(|grant| Self::send_key(channel_map, grant.channel, epoch, tell));
             }
         }
+        self.keyed.0 > keyed_before
     }
 
     /// How long after the handout began the console has confirmed, if it was given the key in it.
@@ -268,6 +286,16 @@ impl Grants {
             from_packet_number: descriptor.numbering().first_number(epoch.sequence),
             secret: descriptor.secret(epoch),
         })));
+    }
+}
+
+impl Grant {
+    fn follow_sources(&mut self, current: &Arc<[IpAddr]>, least: Urgency, tell: Tell<'_>) {
+        if Urgency::of(&self.sources, current) >= Some(least) {
+            self.sources = current.clone();
+            let (channel, sender, standbys) = (self.channel, current[0], current[1..].into());
+            tell(ToConsole::Own(Notice::Sources { channel, sender, standbys }));
+        }
     }
 }
 

@@ -33,6 +33,15 @@ pub enum Item {
         /// The sum of the rates of its consoles with fetches waiting.
         #[n(3)]
         unicast_demand_bps: u64,
+        /// The edges that it has heard very lately, and that are ready and not impaired.
+        #[cbor(n(4), default)]
+        vouches: Vec<EdgeId>,
+        /// Whether it has lately failed to keep its channels at their rates.
+        #[cbor(n(5), default)]
+        impaired: bool,
+        /// The share of its sending time that it has missed.
+        #[cbor(n(6), default)]
+        missed_percent: u8,
     },
     /// What it makes of the shared links.
     #[n(1)]
@@ -88,6 +97,12 @@ pub enum Item {
         /// The next packet number.
         #[n(3)]
         next: u64,
+        /// The edge that is to take over.
+        #[n(4)]
+        standby: Option<EdgeId>,
+        /// Whether it has stopped, so that the standby should take over now.
+        #[cbor(n(5), default)]
+        released: bool,
     },
     /// More of its members turned out to be short of a block.
     #[n(5)]
@@ -180,10 +195,10 @@ mod tests {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
         #[test]
-        fn items_survive_being_split_over_heartbeats(claims: Vec<(u32, u16, u32, u64)>) {
+        fn items_survive_being_split_over_heartbeats(claims: Vec<(u32, u16, u32, u64, Option<u16>, bool)>) {
             let items: Vec<_> = claims
                 .into_iter()
-                .map(|(title, channel, term, next)| Item::Sending { title, channel, term, next })
+                .map(|(title, channel, term, next, standby, released)| Item::Sending { title, channel, term, next, standby: standby.map(EdgeId), released })
                 .collect();
             let heartbeats = encode(&items);
             prop_assert!(heartbeats.iter().all(|heartbeat| heartbeat.len() <= MAX_LEN));

@@ -1,8 +1,8 @@
 //! The edge's side of the protocol.
 //!
-//! An edge runs one [`ChannelSender`], which sends its share of the channels and talks to the other
-//! edges, and any number of [`Server`]s, each of which serves some of its consoles. They meet in
-//! a [`SharedState`].
+//! An edge runs one [`ChannelSender`], which talks to the other edges and has [`Transmitter`]s
+//! send its share of the channels, and any number of [`Server`]s, each of which serves some of its
+//! consoles. They meet in a [`SharedState`].
 
 mod admission;
 mod blocks;
@@ -14,6 +14,7 @@ mod fetches;
 mod grants;
 pub mod heartbeat;
 mod join_policer;
+mod laggards;
 mod link_allocator;
 mod parity;
 mod places;
@@ -29,7 +30,7 @@ use std::sync::Arc;
 
 pub use blocks::{Blocks, Completion, Read};
 pub use channel_map::CHANNEL_PORT;
-pub use channels::ChannelSender;
+pub use channels::{Air, ChannelSender, Transmitter, Unsent};
 pub use places::CONNECTIONS_PER_IDENTITY;
 pub use server::{Activity, Host, Server, ServerConfig};
 pub use session_table::{SessionId, SessionTable};
@@ -38,7 +39,6 @@ pub use tidecast_quic::{Transmit, shard_of};
 
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::ConsoleId;
-use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::message::ToConsole;
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::{FleetTime, Time};
@@ -60,16 +60,6 @@ impl Moment<'_> {
         let now = self.fleet_now?;
         Some((now, self.catalogue.epoch_at(now)?))
     }
-}
-
-/// What a [`ChannelSender`] sends through.
-pub trait Air {
-    /// Sends channel packets of `packet_len` bytes each to a group.
-    fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize);
-    /// Sends a heartbeat to every other edge.
-    fn broadcast(&mut self, heartbeat: Vec<u8>);
-    /// Called before the first packet is sealed with a key.
-    fn key_in_use(&mut self, key: ChannelKey);
 }
 
 /// What a [`SessionTable`] reaches its consoles through.

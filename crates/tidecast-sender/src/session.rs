@@ -214,7 +214,14 @@ impl Session {
             .is_some_and(|b| stripe.tier <= b.open_tier && !b.shed.contains(&channel));
         let granted = open
             && self.joins.try_spend(moment.now, JOIN_COST, BURST)
-            && self.grants.grant(channel, (moment, shared, &self.channel_map), tell);
+            && fleet_view.sources.get(&title.number).is_some_and(|sources| {
+                self.grants.grant(
+                    channel,
+                    sources.of(channel),
+                    (moment, shared, &self.channel_map),
+                    tell,
+                )
+            });
         if !granted {
             shared.stats.joins_refused.add(1);
             if !open {

@@ -12,7 +12,9 @@ use rand::{Rng, SeedableRng};
 
 use super::admission::{in_service, standing};
 use super::channel_map::ChannelMap;
+use super::channels::Urgency;
 use super::grants::Tell;
+use super::laggards::Laggards;
 use super::session::{Session, Violation, answer_complaint};
 use super::shared::{FleetView, SharedState};
 use super::{Blocks, Connections, Moment};
@@ -23,6 +25,8 @@ use tidecast_wire::time::Time;
 
 /// Every console is looked at this often, a few of them at each tick.
 const SWEEP: Duration = Duration::from_millis(500);
+/// After a handover, members that are not joined for the new sender are told within this long.
+const SOURCE_SWEEP: Duration = Duration::from_millis(100);
 const TICK: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_millis(100);
 /// How long a console has to shake hands and say hello, and to read a refusal.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -50,6 +54,9 @@ pub struct SessionTable {
     paid_at: Time,
     sweep_from: SessionId,
     last_sweep: Time,
+    /// The last handover that it knows of, and how many consoles it has yet to check since.
+    handover: (u64, usize),
+    laggards: Laggards,
     strained: bool,
     rng: SmallRng,
 }
@@ -76,6 +83,8 @@ impl SessionTable {
             paid_at: Time::default(),
             sweep_from: 0,
             last_sweep: Time::default(),
+            handover: (0, 0),
+            laggards: Laggards::default(),
             strained: false,
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -203,6 +212,7 @@ impl SessionTable {
         let tick = (SWEEP / self.entries.len().max(1) as u32).clamp(*TICK.start(), *TICK.end());
         if moment.now >= self.last_sweep + tick {
             self.fleet_view = self.shared.fleet_view();
+            self.sweep_sources(moment.now - self.last_sweep, connections);
             self.sweep(moment, connections);
         }
         let next_turn = self.serve_fetches(moment.now, blocks, connections);
@@ -259,12 +269,33 @@ impl SessionTable {
         Ok(())
     }
 
+    fn sweep_sources(&mut self, elapsed: Duration, connections: &mut dyn Connections) {
+        let (handover, left) = &mut self.handover;
+        if std::mem::replace(handover, self.fleet_view.handovers) != *handover {
+            *left = self.entries.len();
+        }
+        let share = (self.entries.len() as f64 * elapsed.div_duration_f64(SOURCE_SWEEP)).ceil();
+        let end = std::mem::replace(left, left.saturating_sub(share as usize));
+        for session_id in *left..end {
+            if let Some(Entry::Admitted(session)) = &mut self.entries[session_id]
+                && let Some(sources) =
+                    self.fleet_view.sources.get(&session.channel_map.title.number)
+            {
+                let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
+                session.grants.follow_sources(sources, Urgency::AtOnce, tell);
+            }
+        }
+    }
+
     fn sweep(&mut self, moment: Moment<'_>, connections: &mut dyn Connections) {
         let elapsed = moment.now - std::mem::replace(&mut self.last_sweep, moment.now);
         let share = elapsed.div_duration_f64(SWEEP).min(1.0);
         for _ in 0..(self.entries.len() as f64 * share).ceil() as usize {
             let session_id = self.sweep_from % self.entries.len();
             self.sweep_from = session_id + 1;
+            if session_id == 0 {
+                self.laggards.end_sweep(moment.now);
+            }
             match &mut self.entries[session_id] {
                 Some(Entry::Unadmitted { until, .. }) if *until <= moment.now => {
                     self.disconnect(session_id);
@@ -279,7 +310,14 @@ impl SessionTable {
                             let tell: Tell<'_> =
                                 &mut |message| connections.tell(session_id, &message);
                             session.grants.curb(context, tell);
-                            session.grants.rotate(turn, context, tell);
+                            let keyed =
+                                session.grants.rotate(turn, &mut self.laggards, context, tell);
+                            let urgency = if keyed { Urgency::WithNextKey } else { Urgency::Soon };
+                            if let Some(sources) =
+                                self.fleet_view.sources.get(&context.2.title.number)
+                            {
+                                session.grants.follow_sources(sources, urgency, tell);
+                            }
                         }
                         Err(reason) => self.refuse(moment, session_id, reason, connections),
                     }

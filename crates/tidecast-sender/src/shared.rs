@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use super::channels::SourceTable;
 use super::heartbeat::Poll;
 use super::places::Places;
 use super::stats::Stats;
@@ -70,9 +71,16 @@ pub(super) struct TitleDemand {
 pub(super) struct FleetView {
     /// Whether a majority of the fleet has been in touch lately.
     pub in_touch: bool,
+    /// Whether its consoles stay, as they may after it has lost touch.
+    pub keeps_members: bool,
     pub draining: bool,
+    /// Whether it serves consoles badly, while other edges would serve them well.
+    pub unfit: bool,
     pub unicast_bps: u64,
     pub channel_statuses: BTreeMap<u32, Arc<ChannelStatus>>,
+    pub sources: BTreeMap<u32, Arc<SourceTable>>,
+    /// Rises when a running channel gets another sender.
+    pub handovers: u64,
 }
 
 impl SharedState {

@@ -108,6 +108,8 @@ stats! {
     Counter multicast_bytes,
     /// Bytes of those that were repair.
     Counter channel_repair_bytes,
+    /// Channel packets that the system refused to send.
+    Counter channel_send_failures,
     /// Bytes of symbols sent by unicast.
     Counter unicast_bytes,
     /// Bytes of those that completed a block begun on a channel.

@@ -9,7 +9,8 @@ use rand::rngs::SmallRng;
 use tidecast_fabric::edge_address;
 use tidecast_sender::stats::Stats;
 use tidecast_sender::{
-    Air, Blocks, ChannelSender, Limits, Moment, Read, SessionTable, SharedState,
+    Air, Blocks, ChannelSender, Limits, Moment, Read, SessionTable, SharedState, Transmitter,
+    Unsent,
 };
 use tidecast_wire::ids::{BlockIndex, EdgeId};
 use tidecast_wire::keys::ChannelKey;
@@ -55,6 +56,7 @@ pub(crate) struct Process {
     pub replica: Replica,
     channel_sender: ChannelSender,
     channel_sender_due: Time,
+    transmitter: Transmitter,
     shards: Vec<Shard>,
     filled_at: Time,
     drained: bool,
@@ -90,6 +92,7 @@ impl Edge {
             replica,
             channel_sender,
             channel_sender_due,
+            transmitter,
             shards,
             filled_at,
             drained,
@@ -110,9 +113,14 @@ impl Edge {
             while let Some((_, (from, heartbeat))) = around.network.heartbeats[index].take(now) {
                 channel_sender.hear(now, EdgeId(from as u16), &heartbeat);
             }
-            let mut antenna = Antenna { edge: index, log, forger, around };
-            *channel_sender_due = channel_sender.run(moment, &mut store, &mut antenna);
+            *channel_sender_due = channel_sender.run(moment, &mut store, &mut |heartbeat| {
+                around.checks.leftovers.heartbeat(now, &heartbeat);
+                around.network.broadcast(now, index, &heartbeat);
+            });
         }
+        let mut antenna = Antenna { edge: index, log, forger, around };
+        // A step of the clock is longer than a burst.
+        while transmitter.run(moment, &mut store, &mut antenna) <= now {}
         while let Some((_, (console, packet))) = around.network.at_edges[index].take(now) {
             shards[console % SHARDS].take(console, packet, around);
         }
@@ -132,15 +140,14 @@ impl Edge {
         self.stats.push(stats.clone());
         let shared = SharedState::new(stats, limits, scenario.provider);
         let disk = std::mem::replace(&mut self.disk, Disk::Kept);
+        let (me, source) = (EdgeId(index as u16), edge_address(index).ip());
+        let (channel_sender, transmitter) = ChannelSender::new(me, source, shared.clone());
         let mut shard = || Shard::new(index, SessionTable::new(shared.clone(), self.rng.random()));
         Process {
             replica: log.replica(disk == Disk::Old),
             shards: (0..SHARDS).map(|_| shard()).collect(),
-            channel_sender: ChannelSender::new(
-                EdgeId(index as u16),
-                edge_address(index).ip(),
-                shared,
-            ),
+            channel_sender,
+            transmitter,
             channel_sender_due: around.now,
             filled_at: around.now + if disk == Disk::Empty { FILLING } else { Duration::ZERO },
             drained: false,
@@ -183,7 +190,7 @@ struct Antenna<'a, 'b> {
 }
 
 impl Air for Antenna<'_, '_> {
-    fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) {
+    fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) -> Result<(), Unsent> {
         let Surroundings { now, network, checks, scenario, object } = self.around;
         for packet in packets.chunks(packet_len) {
             let Some(sealed) = checks.channel_packet(*now, packet) else { continue };
@@ -196,11 +203,7 @@ impl Air for Antenna<'_, '_> {
                 network.multicast(*now, self.edge, group, packet);
             }
         }
-    }
-
-    fn broadcast(&mut self, heartbeat: Vec<u8>) {
-        self.around.checks.leftovers.heartbeat(self.around.now, &heartbeat);
-        self.around.network.broadcast(self.around.now, self.edge, &heartbeat);
+        Ok(())
     }
 
     fn key_in_use(&mut self, key: ChannelKey) {

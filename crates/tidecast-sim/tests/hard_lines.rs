@@ -56,11 +56,15 @@ fn a_line_that_loses_packets_in_bursts_is_not_taken_for_congested() {
 
 #[test]
 fn consoles_stay_on_channels_with_one_packet_in_ten_forged() {
-    let scenario = Scenario { forged_share: 0.1, ..Scenario::steady(3, 3) };
-    let stretch = worst_stretch(&scenario);
-    assert!(stretch < 1.7, "{stretch}");
-    let unicast: u64 = run(&scenario, false).unwrap().stats.iter().map(|s| s.unicast_bytes).sum();
-    assert!(unicast < 3 * scenario.length / 12, "{unicast}");
+    // One run's unicast varies tenfold with which packets the forgeries happen to hit.
+    let scenario = |seed| Scenario { seed, forged_share: 0.1, ..Scenario::steady(3, 3) };
+    let unicast = |seed| -> u64 {
+        let stretch = worst_stretch(&scenario(seed));
+        assert!(stretch < 1.7, "{stretch} on seed {seed}");
+        run(&scenario(seed), false).unwrap().stats.iter().map(|s| s.unicast_bytes).sum()
+    };
+    let mean = (0..24).map(unicast).sum::<u64>() / 24;
+    assert!(mean < 3 * scenario(0).length / 12, "{mean}");
 }
 
 #[test]

@@ -47,6 +47,7 @@ impl KernelSocket {
     pub(crate) fn sender(interface: Option<&str>, ttl: u8, source: IpAddr) -> io::Result<Self> {
         let interface = interface_index(interface)?;
         let socket = udp::bind(SocketAddr::new(source, 0), SOCKET_BUFFER)?;
+        options::report_dropped_sends(&socket, source)?;
         options::send_multicast(&socket, source, interface, ttl)?;
         Self::new(socket, interface)
     }
@@ -70,12 +71,13 @@ impl KernelSocket {
                     }
                 }
             }
-            let failures = batch
-                .chunks(segment_size)
-                .filter(|packet| self.unicast.send_to(packet, to).is_err())
-                .count();
-            self.counters.send_failures += failures as u64;
-            if refused && failures == 0 {
+            let failures = self.counters.send_failures;
+            for packet in batch.chunks(segment_size) {
+                if let Err(error) = self.unicast.send_to(packet, to) {
+                    self.counters.count_failures(1, error.raw_os_error().unwrap_or(libc::EIO));
+                }
+            }
+            if refused && self.counters.send_failures == failures {
                 self.batching = false;
             }
         }

@@ -70,6 +70,12 @@ pub(super) fn send_multicast(
     options.set_multicast_ttl_v4(ttl.into())
 }
 
+/// Makes a send fail when the interface's queue drops it, which is otherwise silent.
+pub(super) fn report_dropped_sends(socket: &impl AsFd, family: IpAddr) -> io::Result<()> {
+    let name = if family.is_ipv4() { libc::IP_RECVERR } else { libc::IPV6_RECVERR };
+    set::<c_int>(socket, level(family), name, &1)
+}
+
 /// Asks for only this socket's own groups, and for each packet's destination.
 pub(super) fn receive_own_groups(socket: &impl AsFd, family: IpAddr) -> io::Result<()> {
     let (all_groups, destination) = match family {

@@ -3,84 +3,103 @@
 //! The packet rate never changes. Parity and repair take their turn within it, so a console
 //! that has filled its line with channels is never sent more than it planned for.
 
-use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
+use super::fitness::Missed;
+use super::read_ahead::ReadAhead;
+use super::repair_queue::RepairQueue;
+use super::transmitter::{Air, Transmitter};
 use crate::channel_map::ChannelMap;
-use crate::{Air, Blocks};
+use crate::{Blocks, Read};
 use tidecast_wire::catalogue::Epoch;
 use tidecast_wire::ids::{BlockIndex, ChannelIndex};
 use tidecast_wire::numbering::{Numbering, USABLE_SYMBOLS};
-use tidecast_wire::pacer::{Pacer, time_to_send};
+use tidecast_wire::pacer::time_to_send;
 use tidecast_wire::packet::{ReadyBlock, Sealer};
+use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
 
 /// Time lost to a late thread is made up to this much, which is half of a usual line's buffer.
-const CATCH_UP: Duration = Duration::from_millis(25);
+pub(super) const CATCH_UP: Duration = Duration::from_millis(25);
+/// The most of a channel that leaves at once. The extra quarter is for a thread that wakes late.
+const LONGEST_BURST: Duration = Transmitter::BURST.saturating_mul(5).checked_div(4).unwrap();
 /// Every so many packets, two go back to back, so that consoles can time their lines.
 const PAIR_EVERY: u64 = 8;
 /// At most one packet in this many is repair.
 const REPAIR_EVERY: u64 = 3;
-/// How long after a block has passed its members may still ask for parity.
-const REPAIR_WINDOW: Duration = Duration::from_secs(4);
 /// How long to wait for a bad block to be healed before passing over it.
 const HEAL_WAIT: Duration = Duration::from_millis(250);
 
 pub(super) struct Carousel {
+    channel_map: Arc<ChannelMap>,
     channel: ChannelIndex,
     numbering: Numbering,
-    interval: Duration,
-    pacer: Pacer,
+    /// Parity symbols to send with every block.
+    pub parity: u8,
+    /// Whether to send nothing for now.
+    pub muted: bool,
+    /// The time between packets.
+    pub interval: Duration,
+    /// When the next packet should leave, once the channel has begun.
+    scheduled: Option<Time>,
+    /// Whether the last burst ended for want of a block.
+    starved: bool,
     next: u64,
     /// Packets sent so far.
     count: u64,
     sealer: Option<(u64, Sealer)>,
     current: Option<ReadyBlock>,
+    read_ahead: ReadAhead,
     unreadable_since: Option<Time>,
-    passed: VecDeque<Passed>,
-    /// Slots with parity owed, oldest first.
-    owed: VecDeque<u64>,
+    pub repairs: RepairQueue,
+    /// The slot that is being repaired, and its block.
+    repairing: Option<(u64, Read<Arc<ProvenBlock>>)>,
 }
 
-/// A block that went by lately.
-struct Passed {
-    slot: u64,
-    at: Time,
-    /// The first symbol not sent.
-    sent: u8,
-    /// The first symbol that too few members need.
-    wanted: u8,
-    /// How many members need symbols up to each number.
-    needs: Vec<(u8, u32)>,
-}
-
-/// What one call to [`Carousel::transmit`] works with.
+/// What one call to [`Carousel::seal_burst`] works with.
 pub(super) struct Turn<'a> {
     pub now: Time,
-    pub channel_map: &'a ChannelMap,
     pub epoch: &'a Epoch,
-    pub parity: u8,
     pub blocks: &'a mut dyn Blocks,
     pub air: &'a mut dyn Air,
 }
 
+/// Packets that are sealed and ready to leave together.
+#[derive(Default)]
+pub(super) struct Burst {
+    pub packets: usize,
+    /// How many of them are repair.
+    pub repair: usize,
+    /// The part of the channel's schedule that was given up before them.
+    pub missed: Missed,
+}
+
 impl Carousel {
-    pub fn new(now: Time, channel_map: &ChannelMap, channel: ChannelIndex, next: u64) -> Self {
-        let rate_bps = channel_map.title.stripes[usize::from(channel)].rate_bps;
-        let mut pacer = Pacer::default();
-        pacer.spend(now, Duration::ZERO, Duration::ZERO);
+    pub fn new(channel_map: Arc<ChannelMap>, channel: ChannelIndex, next: u64, parity: u8) -> Self {
+        let descriptor = channel_map.descriptor(channel);
         Self {
+            numbering: descriptor.numbering(),
+            interval: time_to_send(
+                channel_map.title.layout.packet_bits(),
+                descriptor.stripe().rate_bps,
+            ),
+            read_ahead: ReadAhead::new(channel_map.title.layout, *descriptor.stripe()),
+            channel_map,
             channel,
-            numbering: channel_map.descriptor(channel).numbering(),
-            interval: time_to_send(channel_map.title.layout.packet_bits(), rate_bps),
-            pacer,
+            parity,
+            muted: false,
+            scheduled: None,
+            starved: false,
             next,
             count: 0,
             sealer: None,
             current: None,
             unreadable_since: None,
-            passed: VecDeque::new(),
-            owed: VecDeque::new(),
+            repairs: RepairQueue::default(),
+            repairing: None,
         }
     }
 
@@ -89,57 +108,58 @@ impl Carousel {
         self.next
     }
 
-    pub fn due(&self) -> Time {
-        self.pacer.free_at()
-    }
-
-    /// Notes that `count` more members need parity up to `number`, and owes them as much of it
-    /// as at least `threshold` members need.
-    pub fn note_shortfall(&mut self, number: u64, count: u32, threshold: u32) {
-        let (slot, symbol) = (Numbering::slot(number), Numbering::symbol(number));
-        let Some(passed) = self.passed.iter_mut().rev().find(|passed| passed.slot == slot) else {
-            return;
-        };
-        if symbol < passed.wanted || usize::from(symbol) >= USABLE_SYMBOLS {
-            return;
-        }
-        match passed.needs.binary_search_by_key(&symbol, |need| need.0) {
-            Ok(found) => passed.needs[found].1 = passed.needs[found].1.saturating_add(count),
-            Err(place) => passed.needs.insert(place, (symbol, count)),
-        }
-        let mut members = 0u32;
-        let enough = passed.needs.iter().rev().find(|(_, count)| {
-            members = members.saturating_add(*count);
-            members >= threshold
-        });
-        if let Some(&(last, _)) = enough.filter(|(last, _)| *last >= passed.wanted) {
-            if passed.wanted == passed.sent {
-                self.owed.push_back(slot);
-            }
-            passed.wanted = last + 1;
+    /// When it next has a burst, after one at `now`.
+    pub fn due(&self, now: Time) -> Time {
+        match self.scheduled {
+            Some(scheduled) if self.starved => scheduled.max(now + Transmitter::BURST),
+            Some(scheduled) => scheduled,
+            None => now + CATCH_UP,
         }
     }
 
-    /// Seals the packets that are due into `buffer`, and returns the bytes of all and of repair.
-    pub fn transmit(&mut self, turn: &mut Turn<'_>, buffer: &mut [u8]) -> (usize, usize) {
-        let packet_len = turn.channel_map.title.layout.packet_len();
-        let (mut sealed, mut repair) = (0, 0);
-        for packet in buffer.chunks_exact_mut(packet_len) {
-            let paired = sealed > 0 && self.count % PAIR_EVERY == 1;
-            if self.due() > turn.now && !paired {
+    pub fn rate_bps(&self) -> u64 {
+        self.channel_map.descriptor(self.channel).stripe().rate_bps
+    }
+
+    pub fn group(&self, source: IpAddr) -> SocketAddr {
+        self.channel_map.group(self.channel, source)
+    }
+
+    pub fn packet_len(&self) -> usize {
+        self.channel_map.title.layout.packet_len()
+    }
+
+    /// Seals the packets that are due into `buffer`, up to the longest burst.
+    pub fn seal_burst(&mut self, turn: &mut Turn<'_>, buffer: &mut [u8]) -> Burst {
+        let mut burst = Burst::default();
+        if self.muted {
+            self.scheduled = None;
+            return burst;
+        }
+        let planned = self.scheduled.unwrap_or(turn.now);
+        let first = planned.max(turn.now - CATCH_UP);
+        let missed = &mut burst.missed;
+        *(if self.starved { &mut missed.starved } else { &mut missed.stalled }) = first - planned;
+        let (mut scheduled, last) = (first, turn.now.min(first + LONGEST_BURST));
+        self.starved = false;
+        for packet in buffer.chunks_exact_mut(self.packet_len()) {
+            let paired = burst.packets > 0 && self.count % PAIR_EVERY == 1;
+            if scheduled > last && !paired {
                 break;
             }
             self.use_epoch(turn);
-            self.pacer.spend(turn.now, self.interval, CATCH_UP);
             if self.count.is_multiple_of(REPAIR_EVERY) && self.seal_repair(turn, packet).is_some() {
-                repair += packet_len;
+                burst.repair += 1;
             } else if self.seal_in_turn(turn, packet).is_none() {
+                self.starved = true;
                 break;
             }
+            scheduled += self.interval;
             self.count += 1;
-            sealed += packet_len;
+            burst.packets += 1;
         }
-        (sealed, repair)
+        self.scheduled = Some(scheduled);
+        burst
     }
 
     /// Switches to the epoch's key, and to its range of packet numbers.
@@ -148,7 +168,7 @@ impl Carousel {
         if self.sealer.as_ref().is_some_and(|(in_use, _)| *in_use == sequence) {
             return;
         }
-        let descriptor = turn.channel_map.descriptor(self.channel);
+        let descriptor = self.channel_map.descriptor(self.channel);
         turn.air.key_in_use(descriptor.key(turn.epoch));
         self.sealer = Some((sequence, Sealer::new(descriptor, turn.epoch)));
         self.next = self.within_epoch(self.next, sequence);
@@ -169,25 +189,25 @@ impl Carousel {
     }
 
     fn seal_repair(&mut self, turn: &mut Turn<'_>, packet: &mut [u8]) -> Option<()> {
-        let slot = self.owed.pop_front()?;
-        let passed = self.passed.iter_mut().find(|passed| passed.slot == slot)?;
-        let number = Numbering::in_slot(slot, passed.sent);
-        passed.sent += 1;
-        if passed.sent < passed.wanted {
-            self.owed.push_front(slot);
+        let slot = self.repairs.first_slot();
+        if self.repairing.as_ref().map(|(repairing, _)| *repairing) != slot {
+            let layout = &self.channel_map.title.layout;
+            self.repairing = slot
+                .map(|slot| (slot, turn.blocks.read_block(layout, self.numbering.block_in(slot))));
         }
-        let block = turn.blocks.block(&turn.channel_map.title.layout, self.block_of(number))?;
-        self.sealer().seal(self.within_epoch(number, turn.epoch.sequence), &block, packet);
+        let Poll::Ready(block) = self.repairing.as_ref()?.1.poll() else { return None };
+        let number = self.repairs.pop()?;
+        self.sealer().seal(self.within_epoch(number, turn.epoch.sequence), block?, packet);
         Some(())
     }
 
     fn seal_in_turn(&mut self, turn: &mut Turn<'_>, packet: &mut [u8]) -> Option<()> {
-        let layout = &turn.channel_map.title.layout;
+        let layout = &self.channel_map.title.layout;
         let index = self.block_of(self.next);
-        let symbols = (layout.source_symbols(index) + usize::from(turn.parity)).min(USABLE_SYMBOLS);
+        let symbols = (layout.source_symbols(index) + usize::from(self.parity)).min(USABLE_SYMBOLS);
         if self.current.is_none() {
-            self.current =
-                turn.blocks.block(layout, index).map(|block| ReadyBlock::new(block, turn.parity));
+            let Poll::Ready(block) = self.read_ahead.take(index, turn.blocks) else { return None };
+            self.current = block.map(|block| ReadyBlock::new(block, self.parity));
         }
         let Some(block) = &self.current else {
             if turn.now - *self.unreadable_since.get_or_insert(turn.now) > HEAL_WAIT {
@@ -206,11 +226,8 @@ impl Carousel {
 
     /// Moves to the next block. `sent` is the first symbol of this one that repair may use.
     fn pass(&mut self, turn: &Turn<'_>, sent: usize) {
-        while self.passed.front().is_some_and(|passed| turn.now - passed.at > REPAIR_WINDOW) {
-            self.passed.pop_front();
-        }
-        let (slot, sent) = (Numbering::slot(self.next), sent as u8);
-        self.passed.push_back(Passed { slot, at: turn.now, sent, wanted: sent, needs: Vec::new() });
+        let slot = Numbering::slot(self.next);
+        self.repairs.note_passed(turn.now, slot, sent as u8);
         self.next = self.within_epoch(Numbering::in_slot(slot + 1, 0), turn.epoch.sequence);
         self.current = None;
         self.unreadable_since = None;

@@ -1,22 +1,25 @@
 //! An edge's part in sending the channels.
 //!
-//! A channel sender sends only while it has a lease and is in touch, both ways, with a majority of the
-//! fleet. That is for the network's sake and not for safety: whatever it sends, and whenever, is
-//! the one packet that its key and number stand for.
+//! An edge takes on channels only while it is in touch, both ways, with a majority of the fleet,
+//! and keeps them while it has a lease. That is for the network's sake and not for safety:
+//! whatever it sends, and whenever, is the one packet that its key and number stand for.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::carousel::Turn;
-use super::election::SILENCE;
+use super::candidates::Candidate;
+use super::election::{Change, Review};
+use super::fitness::{Fitness, Standing};
 use super::link_review::LinkReview;
+use super::peers::{Peer, Peers, SILENCE};
 use super::title_state::TitleState;
+use super::transmitter::{Transmitter, Transmitters};
 use crate::heartbeat::{self, Item};
 use crate::shared::{FleetView, SharedState};
-use crate::{Air, Blocks, Moment};
-use tidecast_wire::ids::{ChannelIndex, EdgeId};
+use crate::{Blocks, Moment};
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::{FleetTime, Time};
 
 const BEAT: Duration = Duration::from_millis(100);
@@ -24,56 +27,57 @@ const BEAT: Duration = Duration::from_millis(100);
 const REVIEW: Duration = Duration::from_millis(10);
 /// How often counts of members are repeated.
 const REFRESH: Duration = Duration::from_millis(500);
-/// How long an edge goes on serving consoles once it has lost touch with the majority.
-const OUT_OF_TOUCH: Duration = Duration::from_millis(1500);
+/// An edge that is cut off and has no next key lets its members go this long before the switch,
+/// so that they can get one elsewhere.
+const LAST_CALL: Duration = Duration::from_secs(3);
 /// Titles that a heartbeat can name as lacking. An edge that lacks more is not ready.
 const MAX_LACKING: usize = 64;
-/// Packets sealed for one channel before they are handed over.
-const BATCH_BYTES: usize = 64_000;
 
-/// Sends the channels that fall to this edge, and keeps the session tables' fleet view current.
+/// Decides which channels this edge sends, and keeps the session tables' fleet view current.
 pub struct ChannelSender {
     me: EdgeId,
     source: IpAddr,
     shared: Arc<SharedState>,
-    peers: BTreeMap<EdgeId, Peer>,
+    peers: Peers,
+    transmitters: Transmitters,
+    fitness: Fitness,
     title_states: BTreeMap<u32, TitleState>,
     links: LinkReview,
+    unicast_bps: u64,
+    /// Counts the reviews in which a running channel had another sender.
+    handovers: u64,
     draining: bool,
-    ready: bool,
-    last_in_touch: Option<Time>,
     last_review: Time,
     next_beat: Time,
     next_refresh: Time,
-    buffer: Vec<u8>,
-}
-
-struct Peer {
-    heard: Time,
-    hears_me: bool,
-    ready: bool,
-    lacks: Vec<u32>,
-    unicast_demand_bps: u64,
 }
 
 impl ChannelSender {
-    /// A channel sender for edge `me`, whose channels come from `source`.
-    pub fn new(me: EdgeId, source: IpAddr, shared: Arc<SharedState>) -> Self {
-        Self {
+    /// A channel sender for edge `me`, whose channels come from `source`, and its first transmitter.
+    pub fn new(me: EdgeId, source: IpAddr, shared: Arc<SharedState>) -> (Self, Transmitter) {
+        let mut channel_sender = Self {
             me,
             source,
             links: LinkReview::new(&shared),
             shared,
-            peers: BTreeMap::new(),
+            peers: Peers::new(me),
+            transmitters: Transmitters::default(),
+            fitness: Fitness::default(),
             title_states: BTreeMap::new(),
+            unicast_bps: 0,
+            handovers: 0,
             draining: false,
-            ready: false,
-            last_in_touch: None,
             last_review: Time::default(),
             next_beat: Time::default(),
             next_refresh: Time::default(),
-            buffer: vec![0; BATCH_BYTES],
-        }
+        };
+        let transmitter = channel_sender.add_transmitter();
+        (channel_sender, transmitter)
+    }
+
+    /// Makes one more transmitter, which gets its share of the channels that start from now on.
+    pub fn add_transmitter(&mut self) -> Transmitter {
+        self.transmitters.add(self.source, self.shared.stats.clone())
     }
 
     /// Hands this edge's channels to their standbys, and has the session tables send consoles elsewhere.
@@ -84,6 +88,11 @@ impl ChannelSender {
         }
     }
 
+    /// Whether this edge has lately failed to keep its channels at their rates. Its faults say why.
+    pub fn is_impaired(&self) -> bool {
+        self.fitness.standing().impaired
+    }
+
     /// Takes in another edge's heartbeat.
     pub fn hear(&mut self, now: Time, from: EdgeId, heartbeat: &[u8]) {
         match heartbeat::decode(heartbeat) {
@@ -92,45 +101,46 @@ impl ChannelSender {
         }
     }
 
-    /// Does what is due, and returns when it next has something to do.
-    pub fn run(&mut self, moment: Moment<'_>, blocks: &mut dyn Blocks, air: &mut dyn Air) -> Time {
-        let now = moment.now;
-        if now >= self.last_review + REVIEW {
-            self.review(moment, blocks, air);
+    /// Does what is due, and returns when it next has something to do. `broadcast` sends a
+    /// heartbeat to every other edge.
+    pub fn run(
+        &mut self,
+        moment: Moment<'_>,
+        blocks: &mut dyn Blocks,
+        broadcast: &mut dyn FnMut(Vec<u8>),
+    ) -> Time {
+        if moment.now >= self.last_review + REVIEW {
+            let items = self.review(moment, blocks);
+            heartbeat::encode(&items).into_iter().for_each(broadcast);
         }
-        let mut due = self.last_review + REVIEW;
-        let Some((_, epoch)) = moment.lease().filter(|_| self.ready) else { return due };
-        for title_state in self.title_states.values_mut().filter(|p| !p.is_quiet(now)) {
-            let TitleState { channel_map, duties, parity, channel_status, .. } = title_state;
-            let mut turn = Turn { now, channel_map, epoch, parity: *parity, blocks, air };
-            for (channel, election) in (0..=ChannelIndex::MAX).zip(duties) {
-                let Some(carousel) = &mut election.carousel else { continue };
-                if self.links.muted && channel_status.shed.contains(&channel) {
-                    continue;
-                }
-                let (sealed, repair) = carousel.transmit(&mut turn, &mut self.buffer);
-                if sealed > 0 {
-                    let group = channel_map.group(channel, self.source);
-                    turn.air.send(
-                        group,
-                        &self.buffer[..sealed],
-                        channel_map.title.layout.packet_len(),
-                    );
-                    self.shared.stats.multicast_bytes.add(sealed as u64);
-                    self.shared.stats.channel_repair_bytes.add(repair as u64);
-                }
-                due = due.min(carousel.due());
-            }
-        }
-        due
+        self.last_review + REVIEW
     }
 
     fn hear_item(&mut self, now: Time, from: EdgeId, item: Item) {
         match item {
-            Item::Edge { ready, hears, lacks, unicast_demand_bps } => {
-                let hears_me = hears.contains(&self.me);
-                let peer = Peer { heard: now, hears_me, ready, lacks, unicast_demand_bps };
-                self.peers.insert(from, peer);
+            Item::Edge {
+                ready,
+                hears,
+                lacks,
+                unicast_demand_bps,
+                vouches,
+                impaired,
+                missed_percent,
+            } => {
+                let (hears_me, standing) =
+                    (hears.contains(&self.me), Standing { impaired, missed_percent });
+                self.peers.hear(
+                    from,
+                    Peer {
+                        heard: now,
+                        hears_me,
+                        ready,
+                        standing,
+                        lacks,
+                        vouches,
+                        unicast_demand_bps,
+                    },
+                );
             }
             Item::Links { poll, unicast_bits, capacity_bps } => {
                 self.links.hear(now, from, poll, unicast_bits, capacity_bps);
@@ -147,48 +157,62 @@ impl ChannelSender {
         }
     }
 
-    fn review(&mut self, moment: Moment<'_>, blocks: &mut dyn Blocks, air: &mut dyn Air) {
+    /// Returns the items to tell the other edges. The fleet's own come before the consoles'.
+    fn review(&mut self, moment: Moment<'_>, blocks: &mut dyn Blocks) -> Vec<Item> {
         let now = moment.now;
-        if now - self.last_review > SILENCE {
-            // This edge was frozen. What it has just heard may have waited in a queue all along.
-            self.peers.clear();
+        let elapsed = now - std::mem::replace(&mut self.last_review, now);
+        // After a freeze the standbys have this edge's channels, and what it has just heard may
+        // have waited in a queue all along.
+        let frozen = elapsed > SILENCE;
+        if frozen {
+            self.peers.forget_all();
+            self.title_states.values_mut().for_each(TitleState::stop_sending);
         }
-        self.last_review = now;
-        self.peers.retain(|_, peer| now - peer.heard < SILENCE);
-        let mutual = self
-            .peers
-            .iter()
-            .filter(|(edge, peer)| peer.hears_me && moment.catalogue.edges.contains_key(edge));
-        let in_touch = 2 * (1 + mutual.count()) > moment.catalogue.edges.len()
-            && moment.catalogue.edges.contains_key(&self.me);
-        if in_touch {
-            self.last_in_touch = Some(now);
-        }
+        self.peers.review(moment);
+        self.fitness.review(now, elapsed, self.transmitters.renew(now), &self.shared.stats.faults);
 
         let beat = now >= self.next_beat;
-        let mut items = Vec::new();
         if beat {
             self.next_beat = now + BEAT;
             self.follow_catalogue(moment, blocks);
         }
-        let unicast_demand_bps = self.gather_demand(now, beat, &mut items);
-        let lacks = self.title_states.iter().filter(|(_, p)| !(p.held && p.reproducible));
+        let mut demand_items = Vec::new();
+        let unicast_demand_bps = self.gather_demand(now, beat, &mut demand_items);
+        let lacks = self.title_states.iter().filter(|(_, title_state)| !title_state.is_sendable());
         let lacks: Vec<u32> = lacks.map(|(title, _)| *title).take(MAX_LACKING).collect();
-        self.ready =
-            in_touch && !self.draining && moment.lease().is_some() && lacks.len() < MAX_LACKING;
+        let can_send = moment.lease().is_some()
+            && moment.catalogue.edges.contains_key(&self.me)
+            && !self.draining
+            && !self.peers.is_left_out()
+            && (frozen || !self.transmitters.is_any_hung(now));
+        let ready = can_send && self.peers.is_in_touch() && lacks.len() < MAX_LACKING;
 
-        // Claims go out as they stood, so that a draining edge's standbys resume exactly.
-        let fleet_now = moment.fleet_now.unwrap_or_default();
+        let mut items = Vec::new();
+        let moved = self.review_titles(moment, (can_send, ready), beat, &mut items);
+        self.handovers += u64::from(moved);
         if beat {
-            self.title_states.values().for_each(|title_state| title_state.tell_claims(&mut items));
-            let hears = self.peers.keys().copied().collect();
-            items.push(Item::Edge { ready: self.ready, hears, lacks, unicast_demand_bps });
+            let Standing { impaired, missed_percent } = self.fitness.standing();
+            let (hears, vouches) = (self.peers.hears(), self.peers.vouches(now));
+            items.push(Item::Edge {
+                ready,
+                hears,
+                lacks,
+                unicast_demand_bps,
+                vouches,
+                impaired,
+                missed_percent,
+            });
+            items.push(self.review_links(
+                now,
+                moment.fleet_now.unwrap_or_default(),
+                unicast_demand_bps,
+            ));
         }
-        self.review_duties(now, fleet_now);
-        if beat {
-            items.push(self.review_links(now, fleet_now, unicast_demand_bps));
+        if beat || moved {
+            self.publish_fleet_view(moment);
         }
-        heartbeat::encode(&items).into_iter().for_each(|heartbeat| air.broadcast(heartbeat));
+        items.extend(demand_items);
+        items
     }
 
     fn follow_catalogue(&mut self, moment: Moment<'_>, blocks: &mut dyn Blocks) {
@@ -199,7 +223,7 @@ impl ChannelSender {
             }
             let title_state = self.title_states.entry(title.number);
             let title_state = title_state.or_insert_with(|| TitleState::new(moment.now, title));
-            title_state.held = title_state.held || blocks.holds(&title.layout);
+            title_state.held = blocks.holds(&title.layout);
         }
     }
 
@@ -225,44 +249,92 @@ impl ChannelSender {
         unicast_demand_bps
     }
 
-    fn review_duties(&mut self, now: Time, fleet_now: FleetTime) {
-        let mut sending = 0;
-        for (title, title_state) in self.title_states.iter_mut().filter(|(_, p)| !p.is_quiet(now)) {
-            let able_here = self.ready && title_state.held && title_state.reproducible;
-            let able = |edge| match self.peers.get(&edge) {
-                Some(peer) => peer.ready && !peer.lacks.contains(title),
-                None => edge == self.me && able_here,
+    /// Holds each busy title's elections and adds this edge's claims to `items`. Returns whether
+    /// a running channel has another sender.
+    fn review_titles(
+        &mut self,
+        moment: Moment<'_>,
+        (can_send, ready): (bool, bool),
+        beat: bool,
+        items: &mut Vec<Item>,
+    ) -> bool {
+        let (now, me, peers, own_standing) =
+            (moment.now, self.me, &self.peers, self.fitness.standing());
+        let (mut sending, mut moved) = (0, false);
+        for (&title, title_state) in
+            self.title_states.iter_mut().filter(|(_, t)| beat || !t.is_quiet(now))
+        {
+            let sendable = title_state.is_sendable();
+            let candidacy = |edge| match edge == me {
+                true => (ready && sendable).then_some(own_standing),
+                false => peers.standing(edge, title),
             };
-            self.shared.stats.takeovers.add(title_state.review((now, fleet_now), self.me, &able));
-            sending +=
-                title_state.duties.iter().filter(|election| election.carousel.is_some()).count();
+            if peers.is_certain() {
+                let candidates = moment.catalogue.edges.iter().filter_map(|(&edge, address)| {
+                    Some(Candidate {
+                        edge,
+                        source: address.ip(),
+                        impaired: candidacy(edge)?.impaired,
+                    })
+                });
+                title_state.set_candidates(candidates.collect());
+            }
+            let review = Review {
+                now,
+                fleet_now: moment.fleet_now.unwrap_or_default(),
+                me,
+                can_send: can_send && sendable,
+                peers,
+                candidacy: &candidacy,
+                own_standing,
+                channel_map: &title_state.channel_map.clone(),
+                parity: title_state.parity,
+                transmitters: &self.transmitters,
+            };
+            let changes = title_state.review(&review, self.links.muted);
+            let takeovers = changes.iter().filter(|change| **change == Change::TookOver).count();
+            self.shared.stats.takeovers.add(takeovers as u64);
+            if beat || !changes.is_empty() {
+                title_state.tell_claims(now, me, items);
+            }
+            moved |= title_state.review_sources(now, peers, moment.catalogue);
+            sending += title_state.channels_sending();
         }
         self.shared.stats.channels_sending.set(sending as u64);
+        moved
     }
 
-    /// Publishes a new fleet view, and returns this edge's word on the shared links.
+    /// Divides the shared links afresh, and returns this edge's word on them.
     fn review_links(&mut self, now: Time, fleet_now: FleetTime, own_demand_bps: u64) -> Item {
         let mut busy: Vec<_> =
             self.title_states.values_mut().filter(|p| !p.is_quiet(now)).collect();
-        let others =
-            self.peers.iter().map(|(edge, peer)| (*edge, peer.unicast_demand_bps)).collect();
-        let item = self.links.estimate((now, BEAT), (self.me, &self.shared), &busy, &others);
-        let unicast_bps = self.links.allocate(
+        let others = &self.peers.unicast_demands;
+        let item = self.links.estimate((now, BEAT), (self.me, &self.shared), &busy, others);
+        self.unicast_bps = self.links.allocate(
             (now, fleet_now),
             &self.shared,
             &mut busy,
-            (own_demand_bps, &others),
+            (own_demand_bps, others),
         );
-        self.shared.publish(FleetView {
-            in_touch: self.last_in_touch.is_some_and(|at| now - at < OUT_OF_TOUCH),
-            draining: self.draining,
-            unicast_bps,
-            channel_statuses: self
-                .title_states
-                .iter()
-                .map(|(title, p)| (*title, p.channel_status.clone()))
-                .collect(),
-        });
         item
+    }
+
+    fn publish_fleet_view(&self, moment: Moment<'_>) {
+        let cut_off = self.peers.is_cut_off(moment.now);
+        let keys_end = moment.catalogue.epochs.last().map(|epoch| epoch.end).unwrap_or_default();
+        let keys_run_out = moment.fleet_now.is_none_or(|now| now + LAST_CALL >= keys_end);
+        let titles = || self.title_states.iter();
+        self.shared.publish(FleetView {
+            in_touch: !cut_off,
+            keeps_members: !(cut_off && (self.peers.is_left_out() || keys_run_out)),
+            draining: self.draining,
+            unfit: self.fitness.is_unfit_to_serve() && self.peers.are_fit(),
+            unicast_bps: self.unicast_bps,
+            channel_statuses: titles()
+                .map(|(title, t)| (*title, t.channel_status.clone()))
+                .collect(),
+            sources: titles().map(|(title, t)| (*title, t.sources.clone())).collect(),
+            handovers: self.handovers,
+        });
     }
 }

@@ -1,36 +1,56 @@
 //! Decides whether this edge sends a channel.
 //!
-//! No election is needed, because two senders make the same packets: an overlap only wastes the
-//! network for a heartbeat or two. Whoever sends keeps the channel while it has members. When
-//! its claims stop, the first candidate that is able takes over from the last number claimed.
+//! No vote is needed, because two senders make the same packets: an overlap only wastes the
+//! network for a heartbeat or two. The sender claims the channel in every heartbeat and names its
+//! standby, the first of the other candidates. Members are joined for those two. The channel moves
+//! only when the sender releases it or its claims stop, and then to the standby if that is able.
+//!
+//! A sender releases a channel when it can't send, when it is impaired and the standby is better
+//! off, or when the standby outranks it, as an added or restarted edge does on its share.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use super::candidates::Candidate;
 use super::carousel::Carousel;
+use super::fitness::Standing;
+use super::peers::{Peers, SILENCE};
+use super::transmitter::Transmitters;
 use crate::channel_map::ChannelMap;
+use crate::shared::lock;
+use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
 use tidecast_wire::numbering::Numbering;
 use tidecast_wire::position;
 use tidecast_wire::time::{FleetTime, Time};
 
-/// How long an edge may be silent before it is taken for dead.
-pub(super) const SILENCE: Duration = Duration::from_millis(450);
 /// How long a silent edge's members still count. They are finding another edge meanwhile.
 pub(super) const ORPHAN_GRACE: Duration = Duration::from_secs(8);
 /// How long a channel runs on after its last member has left.
 const LINGER: Duration = Duration::from_millis(100);
-/// How long it does when that member lost its connection, and may be finding another edge.
-const ABANDONED_LINGER: Duration = Duration::from_millis(2500);
+/// How long it does when that member only lost its connection, and still has a key.
+const ABANDONED_LINGER: Duration = EPOCH_LENGTH;
+/// For this long after a claim, the channel is its standby's to take.
+const SUCCESSION: Duration = SILENCE.saturating_mul(2);
 /// A standby resumes exactly where a claim this recent left off.
 const RESUMABLE: Duration = Duration::from_secs(2);
+/// A standby that outranks the sender waits this long. By then it has shown itself steady, and
+/// every member has learnt of it along with a key.
+const SETTLE: Duration = EPOCH_LENGTH.saturating_add(Duration::from_secs(5));
+/// Another edge must look better off for this long, which is time for it to report the same trouble.
+const CONFIRM: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub(super) struct Election {
     members: BTreeMap<EdgeId, (u32, Time)>,
     wanted_until: Time,
     claim: Option<Claim>,
-    pub carousel: Option<Carousel>,
+    /// Since when this edge, as the sender, has had its present standby.
+    standby_since: Time,
+    /// Since when that standby has been better off.
+    worse_since: Option<Time>,
+    pub carousel: Option<Arc<Mutex<Carousel>>>,
 }
 
 /// The latest word from whoever sends the channel, this edge included.
@@ -39,18 +59,33 @@ pub(super) struct Claim {
     pub edge: EdgeId,
     pub term: u32,
     pub next: u64,
+    pub standby: Option<EdgeId>,
+    /// Whether the edge has stopped, for its standby to go on.
+    pub released: bool,
     pub heard: Time,
 }
 
-/// What a election is reviewed against.
+/// What a title's elections are reviewed against.
 pub(super) struct Review<'a> {
     pub now: Time,
     pub fleet_now: FleetTime,
     pub me: EdgeId,
-    pub channel_map: &'a ChannelMap,
+    /// Whether this edge may go on with a channel that it has.
+    pub can_send: bool,
+    pub peers: &'a Peers,
+    /// The standing of an edge, this one included, if it could take on a channel now.
+    pub candidacy: &'a dyn Fn(EdgeId) -> Option<Standing>,
+    pub own_standing: Standing,
+    pub channel_map: &'a Arc<ChannelMap>,
     pub parity: u8,
-    /// Whether an edge, this one included, could send the title now.
-    pub able: &'a dyn Fn(EdgeId) -> bool,
+    pub transmitters: &'a Transmitters,
+}
+
+/// A change of sender that the other edges should hear of at once.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Change {
+    TookOver,
+    Released,
 }
 
 impl Election {
@@ -81,50 +116,41 @@ impl Election {
         }
     }
 
-    /// This edge's claim, if it is sending.
-    pub fn own_claim(&self) -> Option<Claim> {
-        self.carousel.as_ref().and(self.claim)
+    /// This edge's claim, while it sends and until a successor answers its release.
+    pub fn own_claim(&self, now: Time, me: EdgeId) -> Option<Claim> {
+        let releasing = |claim: &Claim| claim.released && now - claim.heard < SILENCE;
+        self.claim.filter(|c| c.edge == me && (self.carousel.is_some() || releasing(c)))
     }
 
-    /// Starts or stops sending. Returns whether the channel was taken over from another edge.
-    pub fn review(&mut self, channel: ChannelIndex, review: &Review<'_>) -> bool {
-        let Review { now, me, channel_map, able, .. } = *review;
-        self.members.retain(|_, (_, heard)| now - *heard < ORPHAN_GRACE);
-        // Its members may all be on edges that fell with the sender, before this one heard of them.
-        if self.claim.is_some_and(|claim| !able(claim.edge) && now - claim.heard < 2 * SILENCE) {
-            self.wanted_until = now + ORPHAN_GRACE;
-        }
-        let was_wanted = now < self.wanted_until;
-        if !self.members.is_empty() {
-            self.wanted_until = self.wanted_until.max(now + LINGER);
-        }
-        if now >= self.wanted_until || !able(me) {
+    /// The edges that members of a running channel should be joined for. The last claimant stays
+    /// first until its successor is heard, as it may be only this edge that has lost it.
+    pub fn pair(&self, now: Time, peers: &Peers) -> Option<(EdgeId, Option<EdgeId>)> {
+        let running =
+            |claim: &Claim| now - claim.heard < SUCCESSION || peers.is_vouched_for(claim.edge);
+        self.claim.filter(running).map(|claim| (claim.edge, claim.standby))
+    }
+
+    /// Starts or stops sending. `ranked` gives the channel's candidates.
+    pub fn review<'a>(
+        &mut self,
+        channel: ChannelIndex,
+        ranked: impl Fn() -> &'a [Candidate],
+        review: &Review<'_>,
+    ) -> Option<Change> {
+        let was_wanted = self.review_demand(review);
+        if review.now >= self.wanted_until {
             self.carousel = None;
-            return false;
+            None
+        } else if self.carousel.is_some() {
+            self.keep_or_release(ranked(), review)
+        } else if review.peers.is_certain()
+            && (review.candidacy)(review.me).is_some()
+            && self.successor(ranked(), review) == Some(review.me)
+        {
+            self.start(channel, was_wanted, ranked(), review)
+        } else {
+            None
         }
-        if let (Some(carousel), Some(claim)) = (&self.carousel, &mut self.claim) {
-            (claim.next, claim.heard) = (carousel.next(), now);
-            return false;
-        }
-        let sender = match self.claim {
-            Some(claim) if now - claim.heard < SILENCE && able(claim.edge) => Some(claim.edge),
-            _ => channel_map.candidates(channel).find(|edge| able(*edge)),
-        };
-        if sender != Some(me) {
-            return false;
-        }
-        let resumed = self.claim.filter(|claim| was_wanted && now - claim.heard < RESUMABLE);
-        let next = match resumed {
-            Some(claim) => claim.next,
-            None => Numbering::in_slot(
-                self.position((now, review.fleet_now), channel_map, channel, review.parity) as u64,
-                0,
-            ),
-        };
-        let term = self.claim.map_or(0, |claim| claim.term.wrapping_add(1));
-        self.claim = Some(Claim { edge: me, term, next, heard: now });
-        self.carousel = Some(Carousel::new(now, channel_map, channel, next));
-        resumed.is_some_and(|claim| claim.edge != me)
     }
 
     /// Blocks into the stripe, now.
@@ -148,5 +174,93 @@ impl Election {
             }
         };
         position::advance(&title.layout, stripe, parity, from, elapsed)
+    }
+
+    /// Brings `wanted_until` up to date. Returns whether the channel was wanted before now.
+    fn review_demand(&mut self, review: &Review<'_>) -> bool {
+        let now = review.now;
+        if review.can_send && !review.peers.is_certain() {
+            // An edge that hears too little to count members keeps its last count.
+            self.members.values_mut().for_each(|(_, heard)| *heard = now);
+        }
+        self.members.retain(|_, (_, heard)| now - *heard < ORPHAN_GRACE);
+        // Its members may all be on edges that fell with the sender, before this one heard of them.
+        let fell = |claim: Claim| {
+            now - claim.heard < SUCCESSION
+                && claim.edge != review.me
+                && (review.candidacy)(claim.edge).is_none()
+        };
+        if self.claim.is_some_and(fell) {
+            self.wanted_until = self.wanted_until.max(now + ORPHAN_GRACE);
+        }
+        let was_wanted = now < self.wanted_until;
+        if !self.members.is_empty() {
+            self.wanted_until = self.wanted_until.max(now + LINGER);
+        }
+        was_wanted
+    }
+
+    fn keep_or_release(&mut self, ranked: &[Candidate], review: &Review<'_>) -> Option<Change> {
+        let Review { now, me, peers, own_standing, .. } = *review;
+        let (claim, carousel) = (self.claim.as_mut()?, self.carousel.as_ref()?);
+        (claim.next, claim.heard) = (lock(carousel).next(), now);
+        let is_better = |edge: &EdgeId| {
+            (review.candidacy)(*edge).is_some_and(|standing| standing.is_better_than(own_standing))
+        };
+        let mut others = ranked.iter().map(|candidate| candidate.edge).filter(|edge| *edge != me);
+        let better = others.clone().find(is_better);
+        let standby = better.or(others.next()).filter(|_| !peers.is_cut_off(now));
+        if std::mem::replace(&mut claim.standby, standby) != standby {
+            self.standby_since = now;
+        }
+        self.worse_since = better.map(|_| self.worse_since.unwrap_or(now));
+        let worse = self.worse_since.is_some_and(|since| now - since >= CONFIRM);
+        let outranked = ranked.first().is_some_and(|c| Some(c.edge) == standby && !c.impaired)
+            && now - self.standby_since >= SETTLE;
+        if review.can_send && !(peers.is_certain() && (worse || outranked)) {
+            return None;
+        }
+        (claim.released, self.carousel) = (true, None);
+        Some(Change::Released)
+    }
+
+    /// The edge that should be sending.
+    fn successor(&self, ranked: &[Candidate], review: &Review<'_>) -> Option<EdgeId> {
+        let first = ranked.first().map(|candidate| candidate.edge);
+        let Some(claim) = self.claim else { return first };
+        let (age, is_able) =
+            (review.now - claim.heard, |e: &EdgeId| (review.candidacy)(*e).is_some());
+        if !claim.released && (age < SILENCE || review.peers.is_vouched_for(claim.edge)) {
+            Some(claim.edge)
+        } else if age < SUCCESSION && (claim.released || !is_able(&claim.edge)) {
+            claim.standby.filter(is_able).or(first)
+        } else {
+            first
+        }
+    }
+
+    fn start(
+        &mut self,
+        channel: ChannelIndex,
+        was_wanted: bool,
+        ranked: &[Candidate],
+        review: &Review<'_>,
+    ) -> Option<Change> {
+        let Review { now, fleet_now, me, channel_map, parity, .. } = *review;
+        let resumed = self.claim.filter(|claim| was_wanted && now - claim.heard < RESUMABLE);
+        let next = match resumed {
+            Some(claim) => claim.next,
+            None => {
+                let position = self.position((now, fleet_now), channel_map, channel, parity);
+                Numbering::in_slot(position as u64, 0)
+            }
+        };
+        let term = self.claim.map_or(0, |claim| claim.term.wrapping_add(1));
+        let standby = ranked.iter().map(|candidate| candidate.edge).find(|edge| *edge != me);
+        self.claim = Some(Claim { edge: me, term, next, standby, released: false, heard: now });
+        (self.standby_since, self.worse_since) = (now, None);
+        let carousel = Carousel::new(channel_map.clone(), channel, next, parity);
+        self.carousel = Some(review.transmitters.start(carousel));
+        resumed.is_some_and(|claim| claim.edge != me).then_some(Change::TookOver)
     }
 }

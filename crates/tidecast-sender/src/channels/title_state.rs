@@ -5,13 +5,16 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::election::{Claim, Election, ORPHAN_GRACE, Review};
+use super::candidates::{Candidate, Candidates};
+use super::election::{Change, Claim, Election, ORPHAN_GRACE, Review};
+use super::peers::Peers;
+use super::sources::{Pair, SourceTable};
 use crate::channel_map::ChannelMap;
 use crate::heartbeat::Item;
 use crate::link_allocator::SpareUnicast;
 use crate::parity::{LossRecord, repair_threshold};
-use crate::shared::TitleDemand;
-use tidecast_wire::catalogue::Title;
+use crate::shared::{TitleDemand, lock};
+use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::descriptor::reference_digest;
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
 use tidecast_wire::message::ChannelStatus;
@@ -23,11 +26,13 @@ const MAX_SHORTFALLS_TOLD: usize = 256;
 const QUIET_AFTER: Duration = Duration::from_secs(12);
 
 pub(super) struct TitleState {
-    pub channel_map: ChannelMap,
+    pub channel_map: Arc<ChannelMap>,
     /// Whether this build makes the packets that the title was published with.
-    pub reproducible: bool,
+    reproducible: bool,
     pub held: bool,
-    pub duties: Vec<Election>,
+    elections: Vec<Election>,
+    candidates: Arc<Candidates>,
+    pub sources: Arc<SourceTable>,
     pub parity: u8,
     pub channel_status: Arc<ChannelStatus>,
     receivers: BTreeMap<EdgeId, (u32, Time)>,
@@ -39,11 +44,14 @@ pub(super) struct TitleState {
 
 impl TitleState {
     pub fn new(now: Time, title: &Arc<Title>) -> Self {
+        let candidates = Arc::new(Candidates::new(title, Vec::new()));
         Self {
-            channel_map: ChannelMap::new(title),
+            sources: SourceTable::new(candidates.clone(), vec![None; title.stripes.len()]).into(),
+            candidates,
+            channel_map: ChannelMap::new(title).into(),
             reproducible: reference_digest(&title.layout) == title.reference,
             held: false,
-            duties: title.stripes.iter().map(|_| Election::default()).collect(),
+            elections: title.stripes.iter().map(|_| Election::default()).collect(),
             parity: 0,
             channel_status: Arc::default(),
             receivers: BTreeMap::new(),
@@ -54,7 +62,22 @@ impl TitleState {
     }
 
     pub fn is_quiet(&self, now: Time) -> bool {
-        now - self.last_taken > QUIET_AFTER && !self.channel_status.positions.is_empty()
+        now - self.last_taken > QUIET_AFTER
+            && !self.channel_status.positions.is_empty()
+            && self.channels_sending() == 0
+    }
+
+    /// Whether this edge has the object, and makes the same packets of it as the others.
+    pub fn is_sendable(&self) -> bool {
+        self.held && self.reproducible
+    }
+
+    pub fn stop_sending(&mut self) {
+        self.elections.iter_mut().for_each(|election| election.carousel = None);
+    }
+
+    pub fn channels_sending(&self) -> usize {
+        self.elections.iter().filter(|election| election.carousel.is_some()).count()
     }
 
     pub fn receivers(&self) -> u32 {
@@ -63,7 +86,7 @@ impl TitleState {
 
     /// The sum of the rates of channels with members, less those that are shed if they are `muted`.
     pub fn active_bps(&self, muted: bool) -> u64 {
-        let active = (0..).zip(&self.duties).filter(|(channel, election)| {
+        let active = (0..).zip(&self.elections).filter(|(channel, election)| {
             election.members() > 0 && !(muted && self.channel_status.shed.contains(channel))
         });
         active
@@ -73,7 +96,7 @@ impl TitleState {
 
     /// Takes in an item about this title, from another edge or from this one.
     pub fn hear(&mut self, now: Time, from: EdgeId, item: &Item) {
-        let duties = &mut self.duties;
+        let elections = &mut self.elections;
         match *item {
             Item::Edge { .. } | Item::Links { .. } => {}
             Item::Receivers { count, ref losses, .. } => {
@@ -82,29 +105,33 @@ impl TitleState {
                 self.losses.add(losses);
             }
             Item::Members { channel, count, .. } => {
-                if let Some(election) = duties.get_mut(usize::from(channel)) {
+                if let Some(election) = elections.get_mut(usize::from(channel)) {
                     election.note_members(now, from, count);
                 }
             }
             Item::Abandoned { channel, .. } => {
-                if let Some(election) = duties.get_mut(usize::from(channel)) {
+                if let Some(election) = elections.get_mut(usize::from(channel)) {
                     election.note_abandoned(now);
                 }
             }
-            Item::Sending { channel, term, next, .. } => {
-                if let Some(election) = duties.get_mut(usize::from(channel)) {
-                    election.note_claim(Claim { edge: from, term, next, heard: now });
+            Item::Sending { channel, term, next, standby, released, .. } => {
+                if let Some(election) = elections.get_mut(usize::from(channel)) {
+                    election.note_claim(Claim {
+                        edge: from,
+                        term,
+                        next,
+                        standby,
+                        released,
+                        heard: now,
+                    });
                 }
             }
             Item::Short { channel, number, count, .. } => {
-                if let Some(election) = duties.get_mut(usize::from(channel))
-                    && election.carousel.is_some()
+                if let Some(election) = elections.get_mut(usize::from(channel))
+                    && let Some(carousel) = &election.carousel
                 {
                     let threshold = repair_threshold(election.members());
-                    election
-                        .carousel
-                        .iter_mut()
-                        .for_each(|c| c.note_shortfall(number, count, threshold));
+                    lock(carousel).repairs.note_shortfall(number, count, threshold);
                 }
             }
         }
@@ -136,32 +163,52 @@ impl TitleState {
         );
     }
 
-    pub fn tell_claims(&self, items: &mut Vec<Item>) {
+    pub fn tell_claims(&self, now: Time, me: EdgeId, items: &mut Vec<Item>) {
         let title = self.channel_map.title.number;
-        items.extend((0..).zip(&self.duties).filter_map(|(channel, election)| {
-            let Claim { term, next, .. } = election.own_claim()?;
-            Some(Item::Sending { title, channel, term, next })
+        items.extend((0..).zip(&self.elections).filter_map(|(channel, election)| {
+            let Claim { term, next, standby, released, .. } = election.own_claim(now, me)?;
+            Some(Item::Sending { title, channel, term, next, standby, released })
         }));
     }
 
-    /// Starts and stops channels. Returns how many were taken over from other edges.
-    pub fn review(
-        &mut self,
-        at: (Time, FleetTime),
-        me: EdgeId,
-        able: &dyn Fn(EdgeId) -> bool,
-    ) -> u64 {
-        let (now, fleet_now) = at;
-        let review = Review {
-            now,
-            fleet_now,
-            me,
-            channel_map: &self.channel_map,
-            parity: self.parity,
-            able,
+    pub fn set_candidates(&mut self, all: Vec<Candidate>) {
+        if all != self.candidates.all {
+            self.candidates = Candidates::new(&self.channel_map.title, all).into();
+        }
+    }
+
+    /// Starts and stops channels, and returns the changes of sender.
+    pub fn review(&mut self, review: &Review<'_>, muted: bool) -> Vec<Change> {
+        let mut changes = Vec::new();
+        for (channel, election) in (0..).zip(&mut self.elections) {
+            changes.extend(election.review(channel, || self.candidates.ranked(channel), review));
+            if let Some(carousel) = &election.carousel {
+                let mut carousel = lock(carousel);
+                carousel.parity = self.parity;
+                carousel.muted = muted && self.channel_status.shed.contains(&channel);
+            }
+        }
+        changes
+    }
+
+    /// Brings the sources that members are told up to date. Returns whether a running channel has
+    /// another sender.
+    pub fn review_sources(&mut self, now: Time, peers: &Peers, catalogue: &Catalogue) -> bool {
+        let source = |edge: EdgeId| Some(catalogue.edges.get(&edge)?.ip());
+        let pair = |(election, before): (&Election, &Option<Pair>)| {
+            let pair = election.pair(now, peers).and_then(|(sender, standby)| {
+                Some(Pair { sender: source(sender)?, standby: standby.and_then(source) })
+            });
+            pair.or(before.filter(|_| !peers.is_certain()))
         };
-        let duties = (0..=ChannelIndex::MAX).zip(&mut self.duties);
-        duties.map(|(channel, election)| u64::from(election.review(channel, &review))).sum()
+        let pairs: Vec<_> = self.elections.iter().zip(&self.sources.pairs).map(pair).collect();
+        let moved = pairs.iter().zip(&self.sources.pairs).any(|(pair, before)| {
+            pair.zip(*before).is_some_and(|(pair, before)| pair.sender != before.sender)
+        });
+        if pairs != self.sources.pairs || !Arc::ptr_eq(&self.candidates, &self.sources.candidates) {
+            self.sources = SourceTable::new(self.candidates.clone(), pairs).into();
+        }
+        moved
     }
 
     /// Forgets what is stale, sizes the parity and draws a new channel status.
@@ -178,7 +225,7 @@ impl TitleState {
         let title = &self.channel_map.title;
         let parity = self.losses.parity(title.layout.source_symbols(0));
         let positions =
-            (0..).zip(&self.duties).zip(&title.stripes).map(|((channel, election), stripe)| {
+            (0..).zip(&self.elections).zip(&title.stripes).map(|((channel, election), stripe)| {
                 (election.position(at, &self.channel_map, channel, parity)
                     / f64::from(stripe.blocks)
                     * 65536.0) as u16

@@ -10,11 +10,23 @@ fn hear(edge: &mut Edge, from: u16, items: &[Item]) {
     edge.channel_sender.hear(edge.now, EdgeId(from), &heartbeat::encode(items)[0]);
 }
 
-/// Runs for `ticks`, while edge 1 keeps saying that it has `members` and hears these edges.
+fn heartbeat_of(hears: &[u16], lacks: &[u32]) -> Item {
+    let (hears, lacks) = (hears.iter().copied().map(EdgeId).collect(), lacks.into());
+    Item::Edge {
+        ready: true,
+        hears,
+        lacks,
+        unicast_demand_bps: 0,
+        vouches: Vec::new(),
+        impaired: false,
+        missed_percent: 0,
+    }
+}
+
+/// Runs for `ticks`, while edge 1, which lacks the title, keeps saying that it has `members` and hears these edges.
 fn run_beside_peer(edge: &mut Edge, ticks: u32, members: u32, hears: &[u16]) {
-    let hears = hears.iter().copied().map(EdgeId).collect();
     let items = [
-        Item::Edge { ready: true, hears, lacks: Vec::new(), unicast_demand_bps: 0 },
+        heartbeat_of(hears, &[0]),
         Item::Receivers { title: 0, count: members, losses: Vec::new() },
         Item::Members { title: 0, channel: 0, count: members },
     ];
@@ -30,14 +42,23 @@ fn a_standby_resumes_at_the_number_last_claimed() {
     let title = edge.catalogue.titles.values().next().unwrap();
     let numbering = Numbering::new(&title.layout, &title.stripes[0]);
     let next = numbering.number(numbering.first_lap(1) + 1, 40, 5);
-    let alive = Item::Edge {
-        ready: true,
-        hears: vec![EdgeId(0)],
-        lacks: Vec::new(),
-        unicast_demand_bps: 0,
-    };
+    let alive = heartbeat_of(&[0], &[]);
     for _ in 0..100 {
-        hear(&mut edge, 2, &[alive.clone(), Item::Sending { title: 0, channel: 0, term: 1, next }]);
+        hear(
+            &mut edge,
+            2,
+            &[
+                alive.clone(),
+                Item::Sending {
+                    title: 0,
+                    channel: 0,
+                    term: 1,
+                    next,
+                    standby: None,
+                    released: false,
+                },
+            ],
+        );
         run_beside_peer(&mut edge, 1, 1, &[0]);
     }
     assert_eq!(edge.air.numbers, [], "it sent while the sender was alive");
@@ -49,9 +70,15 @@ fn a_standby_resumes_at_the_number_last_claimed() {
 fn a_standby_that_knows_of_no_members_carries_a_dead_senders_channel_for_a_while() {
     for sender_dies in [true, false] {
         let mut edge = Edge::new(3, room_for(1));
-        let hears = vec![EdgeId(0)];
-        let alive = Item::Edge { ready: true, hears, lacks: Vec::new(), unicast_demand_bps: 0 };
-        let claim = Item::Sending { title: 0, channel: 0, term: 1, next: 0 };
+        let alive = heartbeat_of(&[0], &[]);
+        let claim = Item::Sending {
+            title: 0,
+            channel: 0,
+            term: 1,
+            next: 0,
+            standby: None,
+            released: false,
+        };
         let mut sent_each_second = Vec::new();
         for tick in 0..1200 {
             if tick < 100 {

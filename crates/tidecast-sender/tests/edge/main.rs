@@ -1,20 +1,26 @@
 //! The edge's state machines, driven by hand.
 
 mod channel_sender;
+mod fleet;
+mod handover;
+mod office;
 mod session_table;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_sender::stats::Stats;
-use tidecast_sender::{Air, Blocks, ChannelSender, Completion, Limits, Moment, Read, SharedState};
+use tidecast_sender::{
+    Air, Blocks, ChannelSender, Completion, Limits, Moment, Read, SharedState, Transmitter, Unsent,
+};
 use tidecast_wire::catalogue::{Catalogue, EPOCH_LENGTH, Epoch, Provider, Stripe, Title};
 use tidecast_wire::descriptor::reference_digest;
-use tidecast_wire::ids::{BlockIndex, EdgeId};
+use tidecast_wire::ids::{BlockIndex, ChannelId, ChannelIndex, EdgeId};
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::packet::Opener;
+use tidecast_wire::packet::{Opener, channel_id_of};
 use tidecast_wire::proof::{ProvenBlock, lone_block_hash, prove_all};
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::{FleetTime, Time};
@@ -22,24 +28,35 @@ use tidecast_wire::time::{FleetTime, Time};
 const TICK: Duration = Duration::from_millis(10);
 const LINE_BPS: u64 = 2_000_000;
 
-/// Edge 0 of a fleet that has one title, on one channel, and keys for half a minute.
+/// One edge of a fleet that has one title, and keys for three minutes.
 struct Edge {
     now: Time,
     catalogue: Catalogue,
     shared: Arc<SharedState>,
+    stats: Arc<Stats>,
     channel_sender: ChannelSender,
+    transmitter: Transmitter,
+    heartbeats: Vec<Vec<u8>>,
     store: Store,
     air: Recorder,
 }
 
 impl Edge {
+    /// Edge 0, where the title has one channel.
     fn new(edges: u16, limits: Limits) -> Self {
+        Self::numbered(0, edges, 1, limits)
+    }
+
+    fn numbered(me: u16, edges: u16, channels: ChannelIndex, limits: Limits) -> Self {
         let object = vec![7; 64 << 14];
         let layout = Layout::new(lone_block_hash(&object), object.len() as u64, 14).unwrap();
         let title = Title {
             number: 0,
             layout,
-            stripes: vec![Stripe { first_block: 0, blocks: 64, rate_bps: LINE_BPS / 2, tier: 0 }],
+            stripes: vec![
+                Stripe { first_block: 0, blocks: 64, rate_bps: LINE_BPS / 2, tier: 0 };
+                channels.into()
+            ],
             incarnation: Secret::new([1; 32]),
             reference: reference_digest(&layout),
             senders: (0..edges).map(EdgeId).collect(),
@@ -51,36 +68,49 @@ impl Edge {
                 (FleetTime(EPOCH_LENGTH * index.into()), Secret::new([index; 32]));
             Epoch { sequence: u64::from(index) + 1, start, end: start + EPOCH_LENGTH, secret }
         };
-        let address = |edge: u16| SocketAddr::from(([192, 0, 2, edge as u8], 4433));
+        let line_bps = LINE_BPS * u64::from(channels);
         let provider = Provider {
             slowest_line_bps: LINE_BPS,
-            fastest_line_bps: LINE_BPS,
-            backbone_bps: LINE_BPS,
-            narrowest_link_bps: LINE_BPS,
+            fastest_line_bps: line_bps,
+            backbone_bps: line_bps,
+            narrowest_link_bps: line_bps,
         };
-        let shared = SharedState::new(Arc::<Stats>::default(), limits, provider);
+        let stats = Arc::<Stats>::default();
+        let shared = SharedState::new(stats.clone(), limits, provider);
+        let (channel_sender, transmitter) =
+            ChannelSender::new(EdgeId(me), address(me).ip(), shared.clone());
         Self {
             now: Time::default(),
             catalogue: Catalogue {
                 edges: (0..edges).map(|edge| (EdgeId(edge), address(edge))).collect(),
                 titles: [("patch".parse().unwrap(), title.into())].into(),
-                epochs: (0..3).map(epoch).collect(),
+                epochs: (0..18).map(epoch).collect(),
                 revoked: Arc::default(),
             },
-            channel_sender: ChannelSender::new(EdgeId(0), address(0).ip(), shared.clone()),
+            channel_sender,
+            transmitter,
+            heartbeats: Vec::new(),
+            stats,
             shared,
             store: Store(
                 prove_all(&layout, &object).unwrap().into_iter().map(Arc::new).collect(),
                 None,
             ),
-            air: Recorder::default(),
+            air: Recorder { last_sent: vec![None; channels.into()], ..Recorder::default() },
         }
     }
 
     fn tick(&mut self) {
         self.now += TICK;
-        self.channel_sender.run(moment(self.now, &self.catalogue), &mut self.store, &mut self.air);
+        let moment = moment(self.now, &self.catalogue);
+        self.channel_sender.run(moment, &mut self.store, &mut |beat| self.heartbeats.push(beat));
+        self.air.now = self.now;
+        while self.transmitter.run(moment, &mut self.store, &mut self.air) <= self.now {}
     }
+}
+
+fn address(edge: u16) -> SocketAddr {
+    SocketAddr::from(([192, 0, 2, edge as u8], 4433))
 }
 
 fn moment(now: Time, catalogue: &Catalogue) -> Moment<'_> {
@@ -133,24 +163,31 @@ impl Blocks for Store {
     }
 }
 
-/// Keeps the numbers of the packets sent.
+/// Keeps the numbers of the first channel's packets, and when each channel last sent any.
 #[derive(Default)]
 struct Recorder {
-    opener: Option<Opener>,
+    now: Time,
+    refuses: bool,
+    openers: BTreeMap<ChannelId, Opener>,
     numbers: Vec<u64>,
+    last_sent: Vec<Option<Time>>,
 }
 
 impl Air for Recorder {
-    fn send(&mut self, _: SocketAddr, packets: &[u8], packet_len: usize) {
-        let number = |packet: &[u8]| {
-            self.opener.as_ref().unwrap().open(&mut packet.to_vec()).unwrap().number
-        };
-        self.numbers.extend(packets.chunks(packet_len).map(number));
+    fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) -> Result<(), Unsent> {
+        if self.refuses {
+            return Err(Unsent { packets: packets.len() / packet_len, cause: "no route".into() });
+        }
+        let std::net::IpAddr::V4(group) = group.ip() else { unreachable!() };
+        let channel = usize::from(group.octets()[3]);
+        self.last_sent[channel] = Some(self.now);
+        let opener = &self.openers[&channel_id_of(packets).unwrap()];
+        let number = |packet: &[u8]| opener.open(&mut packet.to_vec()).unwrap().number;
+        self.numbers.extend(packets.chunks(packet_len).filter(|_| channel == 0).map(number));
+        Ok(())
     }
 
-    fn broadcast(&mut self, _: Vec<u8>) {}
-
     fn key_in_use(&mut self, key: ChannelKey) {
-        self.opener = Some(Opener::with_key(&key));
+        self.openers.insert(key.channel, Opener::with_key(&key));
     }
 }

@@ -1,146 +1,14 @@
 //! Admission, keys and unicast.
 
-use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_sender::{CONNECTIONS_PER_IDENTITY, Connections, Limits, SessionId, SessionTable};
-use tidecast_wire::catalogue::Title;
-use tidecast_wire::frame::Frame;
-use tidecast_wire::ids::ConsoleId;
-use tidecast_wire::message::{Fetch, Message, Notice, Report, Request, ToConsole};
+use tidecast_sender::{CONNECTIONS_PER_IDENTITY, Limits};
+use tidecast_wire::message::{Fetch, Report, Request};
 use tidecast_wire::numbering::Numbering;
-use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::refusal::Refusal;
-use tidecast_wire::time::Time;
 
-use crate::{Edge, moment, room_for};
-
-/// What a console was told.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Told {
-    Offer,
-    Refused(Refusal),
-    JoinRefused,
-    Key(u64),
-    Leave,
-    Symbols,
-}
-
-#[derive(Default)]
-struct Transcript(Vec<(SessionId, Told)>);
-
-impl Connections for Transcript {
-    fn tell(&mut self, session_id: SessionId, message: &ToConsole<'_>) {
-        let told = match message {
-            Message::Own(Notice::Offer(_)) => Told::Offer,
-            Message::Own(Notice::Refused { reason, .. }) => Told::Refused(*reason),
-            Message::Own(Notice::JoinRefused { .. }) => Told::JoinRefused,
-            Message::Draft(Frame::Key(key)) => Told::Key(key.sequence),
-            Message::Draft(Frame::Leave(_)) => Told::Leave,
-            _ => return,
-        };
-        self.0.push((session_id, told));
-    }
-
-    fn has_room(&mut self, _: SessionId) -> bool {
-        true
-    }
-
-    fn take_loss(&mut self, _: SessionId) -> u8 {
-        0
-    }
-
-    fn send_data(
-        &mut self,
-        session_id: SessionId,
-        _: &ToConsole<'_>,
-        _: Option<&Arc<ProvenBlock>>,
-    ) {
-        self.0.push((session_id, Told::Symbols));
-    }
-
-    fn address(&self, _: SessionId) -> Option<SocketAddr> {
-        None
-    }
-
-    fn close(&mut self, _: SessionId) {}
-
-    fn identify(&self, token: &str) -> Option<ConsoleId> {
-        token.parse().ok()
-    }
-
-    fn wall_clock(&self) -> u64 {
-        0
-    }
-}
-
-/// A lone edge with two session tables, of which the first has the even session IDs and always runs first.
-struct Office {
-    edge: Edge,
-    session_tables: [SessionTable; 2],
-    transcript: Transcript,
-}
-
-impl Office {
-    fn new(limits: Limits) -> Self {
-        let mut edge = Edge::new(1, limits);
-        edge.tick();
-        let session_tables = [0, 1].map(|seed| SessionTable::new(edge.shared.clone(), seed));
-        Self { edge, session_tables, transcript: Transcript::default() }
-    }
-
-    fn say(&mut self, session_id: SessionId, request: Request) -> Vec<Told> {
-        let Edge { now, catalogue, store, .. } = &mut self.edge;
-        let message = Message::Own(request);
-        self.session_tables[session_id % 2].hear(
-            moment(*now, catalogue),
-            session_id,
-            message,
-            store,
-            &mut self.transcript,
-        );
-        self.transcript.0.drain(..).map(|(_, told)| told).collect()
-    }
-
-    fn hello(&mut self, session_id: SessionId, token: &str) -> Told {
-        self.session_tables[session_id % 2].connect(self.edge.now, session_id);
-        self.say(
-            session_id,
-            Request::Hello {
-                token: token.into(),
-                name: "patch".parse().unwrap(),
-                wants_probe: true,
-            },
-        )[0]
-    }
-
-    /// Admits a console, puts it on the channel and has it confirm the first key.
-    fn enrol(&mut self, session_id: SessionId) {
-        assert_eq!(self.hello(session_id, &session_id.to_string()), Told::Offer);
-        assert_eq!(self.say(session_id, Request::Join(0)), [Told::Key(1)]);
-        self.say(session_id, Request::HasKeys(1));
-    }
-
-    fn run_until(&mut self, millis: u64) -> Vec<(SessionId, Told)> {
-        while self.edge.now < Time(Duration::from_millis(millis)) {
-            self.edge.tick();
-            let Edge { now, catalogue, store, .. } = &mut self.edge;
-            for session_table in &mut self.session_tables {
-                session_table.run(moment(*now, catalogue), store, &mut self.transcript);
-            }
-        }
-        std::mem::take(&mut self.transcript.0)
-    }
-
-    fn title(&mut self) -> &mut Title {
-        Arc::make_mut(self.edge.catalogue.titles.values_mut().next().unwrap())
-    }
-
-    fn revoke(&mut self, console: &str) {
-        Arc::make_mut(&mut self.edge.catalogue.revoked).insert(console.parse().unwrap());
-    }
-}
+use crate::office::{Office, Told};
+use crate::room_for;
 
 #[test]
 fn a_complaint_that_overtakes_its_hello_is_answered() {
@@ -203,6 +71,16 @@ fn only_the_member_that_does_not_confirm_is_taken_off_before_the_switch() {
     office.say(0, Request::HasKeys(2));
     assert_eq!(office.run_until(9900), [(1, Told::Leave)]);
     assert_eq!(office.run_until(18_000), [(0, Told::Key(3))]);
+}
+
+#[test]
+fn members_keep_their_channels_and_keys_while_most_confirmations_are_lost() {
+    let mut office = Office::new(room_for(20));
+    (0..20).for_each(|session_id| office.enrol(session_id));
+    let told = office.run_until(29_000);
+    assert!(told.iter().all(|(_, told)| matches!(told, Told::Key(_))), "{told:?}");
+    assert_eq!(told.iter().filter(|(_, told)| *told == Told::Key(4)).count(), 20);
+    assert_eq!(office.edge.stats.channels_sending.get(), 1);
 }
 
 #[test]

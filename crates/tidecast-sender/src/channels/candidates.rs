@@ -1,0 +1,50 @@
+//! The edges that could send a title's channels now, ranked for each channel.
+//!
+//! The ranking is rendezvous hashing over today's edges. Every edge works out the same one, a
+//! dead edge's channels scatter over all the others, and an added edge displaces only its share.
+
+use std::cmp::Reverse;
+use std::net::IpAddr;
+use std::sync::OnceLock;
+
+use tidecast_wire::catalogue::Title;
+use tidecast_wire::ids::{ChannelIndex, EdgeId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Candidate {
+    pub edge: EdgeId,
+    pub source: IpAddr,
+    /// An impaired edge ranks after all that are not.
+    pub impaired: bool,
+}
+
+pub(super) struct Candidates {
+    title: u32,
+    pub all: Vec<Candidate>,
+    /// Filled on demand, as most titles are idle when an edge fails.
+    rankings: Vec<OnceLock<Vec<Candidate>>>,
+}
+
+impl Candidates {
+    pub fn new(title: &Title, all: Vec<Candidate>) -> Self {
+        Self { title: title.number, all, rankings: vec![OnceLock::new(); title.stripes.len()] }
+    }
+
+    /// A channel's candidates, first choice first.
+    pub fn ranked(&self, channel: ChannelIndex) -> &[Candidate] {
+        self.rankings[usize::from(channel)].get_or_init(|| {
+            let mut ranked = self.all.clone();
+            ranked.sort_by_key(|c| (c.impaired, Reverse(weight(self.title, channel, c.edge))));
+            ranked
+        })
+    }
+}
+
+/// The finalizer of SplitMix64. Edges of different builds must agree on it, so it is spelt out.
+fn weight(title: u32, channel: ChannelIndex, edge: EdgeId) -> u64 {
+    let key = u64::from(title) << 32 | u64::from(channel) << 16 | u64::from(edge.0);
+    let mixed = key.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let mixed = (mixed ^ mixed >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    mixed ^ mixed >> 31
+}

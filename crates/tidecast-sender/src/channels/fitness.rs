@@ -1,0 +1,175 @@
+//! Judges whether an edge keeps its channels at their rates.
+//!
+//! Whatever the cause, a sender that falls short misses sending time. Each transmitter's missed
+//! time fills a leaky bucket, and the edge is impaired when one is full: after 0.4 s if nothing
+//! goes out, or after 5 s if a tenth does not. An impaired edge has little left to send, which
+//! hides whether it has recovered. So it stays impaired for a time that doubles with each relapse.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use crate::faults::{Fault, Faults};
+use tidecast_wire::time::Time;
+
+/// The share of its time that a sender may miss for ever.
+const TOLERATED: f32 = 0.02;
+/// The missed time, beyond that share, which makes an edge impaired.
+const BUCKET: Duration = Duration::from_millis(400);
+/// One stall counts for at most this, so that a single one never impairs an edge.
+const LONGEST_STALL: Duration = Duration::from_millis(300);
+/// The time over which the missed share is averaged.
+const MEMORY: Duration = Duration::from_secs(2);
+/// How long an edge stays impaired after it last fell short.
+const HOLD: RangeInclusive<Duration> = Duration::from_secs(15)..=Duration::from_secs(240);
+/// An edge that has been fit for this long starts again from the shortest hold.
+const FORGIVEN: Duration = Duration::from_secs(600);
+/// An edge that stalls or waits for its disk this much of the time serves consoles badly too.
+const UNFIT_TO_SERVE: f32 = 0.33;
+/// What an edge is taken to miss, at the least, while its store finds the disk slow or failing.
+const BAD_DISK_PERCENT: u8 = 50;
+
+/// Sending time that was missed, by cause.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Missed {
+    /// The thread ran too late.
+    pub stalled: Duration,
+    /// The system refused the packets.
+    pub refused: Duration,
+    /// The next block had not been read.
+    pub starved: Duration,
+    /// What the system last said when it refused.
+    pub error: Option<String>,
+}
+
+/// What an edge tells the others of its fitness.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Standing {
+    pub impaired: bool,
+    /// The share of its sending time that it has lately missed, or the worst while it is impaired.
+    pub missed_percent: u8,
+}
+
+#[derive(Default)]
+pub(super) struct Fitness {
+    meters: Vec<Meter>,
+    impairment: Option<Impairment>,
+    /// When the last impairment ended, and its hold.
+    recovered: Option<(Time, Duration)>,
+    error: String,
+    bad_disk: bool,
+}
+
+/// One transmitter's record.
+#[derive(Clone, Copy, Default)]
+struct Meter {
+    bucket: Duration,
+    stalled: f32,
+    refused: f32,
+    starved: f32,
+}
+
+struct Impairment {
+    fault: Fault,
+    worst: f32,
+    hold: Duration,
+    until: Time,
+}
+
+impl Missed {
+    /// Adds one of `parts` equal parts of another's time.
+    pub fn add_part(&mut self, other: Self, parts: u32) {
+        self.stalled += other.stalled / parts;
+        self.refused += other.refused / parts;
+        self.starved += other.starved / parts;
+        self.error = other.error.or(self.error.take());
+    }
+}
+
+impl Standing {
+    /// Whether a channel would gain by moving here from an edge of `other` standing. The margin
+    /// keeps edges that share one trouble from passing channels to and fro.
+    pub fn is_better_than(self, other: Self) -> bool {
+        other.impaired && self.missed_percent < other.missed_percent.div_ceil(2)
+    }
+}
+
+impl Fitness {
+    /// Takes in what each transmitter missed in the last `elapsed`, and raises or clears faults.
+    pub fn review(&mut self, now: Time, elapsed: Duration, missed: Vec<Missed>, faults: &Faults) {
+        self.bad_disk = faults.has(Fault::DiskSlow) || faults.has(Fault::DiskFailing);
+        self.meters.resize(missed.len(), Meter::default());
+        for (index, missed) in missed.into_iter().enumerate() {
+            let overflows = self.meters[index].add(elapsed, &missed);
+            self.error = missed.error.unwrap_or(std::mem::take(&mut self.error));
+            if overflows {
+                self.impair(now, self.meters[index], faults);
+            }
+        }
+        if let Some(ended) = self.impairment.take_if(|impairment| now >= impairment.until) {
+            faults.set(ended.fault, None);
+            self.recovered = Some((now, ended.hold));
+        }
+    }
+
+    pub fn standing(&self) -> Standing {
+        let held = self.impairment.as_ref().map_or(0.0, |impairment| impairment.worst);
+        let missed = percent(self.meters.iter().map(Meter::share).fold(held, f32::max));
+        Standing {
+            impaired: self.impairment.is_some() || self.bad_disk,
+            missed_percent: if self.bad_disk { missed.max(BAD_DISK_PERCENT) } else { missed },
+        }
+    }
+
+    /// Whether what ails its channels is hurting its consoles too. Refused multicast is not.
+    pub fn is_unfit_to_serve(&self) -> bool {
+        let slow = self.meters.iter().any(|meter| meter.stalled + meter.starved > UNFIT_TO_SERVE);
+        self.bad_disk || (slow && self.impairment.is_some())
+    }
+
+    fn impair(&mut self, now: Time, meter: Meter, faults: &Faults) {
+        let (worst, hold) = match (&self.impairment, self.recovered) {
+            (Some(going_on), _) => (going_on.worst.max(meter.share()), going_on.hold),
+            (None, Some((at, hold))) if now - at < FORGIVEN => (meter.share(), hold * 2),
+            (None, _) => (meter.share(), *HOLD.start()),
+        };
+        let hold = hold.min(*HOLD.end());
+        let missed = percent(worst);
+        let (fault, cause) = if meter.refused >= meter.stalled.max(meter.starved) {
+            (Fault::SendsFailing, format!("the system refuses its channel packets: {}", self.error))
+        } else if meter.starved >= meter.stalled {
+            (Fault::BlocksLate, format!("its channels waited for blocks {missed}% of the time"))
+        } else {
+            let cause = format!("it was paused or short of CPU for {missed}% of its sending time");
+            (Fault::Stuttering, cause)
+        };
+        faults.set(fault, Some(cause));
+        let earlier = self.impairment.replace(Impairment { fault, worst, hold, until: now + hold });
+        if let Some(earlier) = earlier.filter(|earlier| earlier.fault != fault) {
+            faults.set(earlier.fault, None);
+        }
+    }
+}
+
+impl Meter {
+    /// Returns whether the bucket overflows.
+    fn add(&mut self, elapsed: Duration, missed: &Missed) -> bool {
+        let stalled = missed.stalled.min(LONGEST_STALL);
+        let kept = (-elapsed.div_duration_f32(MEMORY)).exp();
+        let average = |share: f32, time: Duration| share * kept + time.div_duration_f32(MEMORY);
+        self.stalled = average(self.stalled, stalled);
+        self.refused = average(self.refused, missed.refused);
+        self.starved = average(self.starved, missed.starved);
+        let level = (self.bucket + stalled + missed.refused + missed.starved)
+            .saturating_sub(elapsed.mul_f32(TOLERATED));
+        self.bucket = level.min(BUCKET);
+        level > BUCKET
+    }
+
+    fn share(&self) -> f32 {
+        self.stalled + self.refused + self.starved
+    }
+}
+
+fn percent(share: f32) -> u8 {
+    (share.min(1.0) * 100.0).round() as u8
+}

@@ -1,0 +1,160 @@
+//! What an edge knows of the other edges from their heartbeats.
+//!
+//! An edge that hears few others can't tell whether they have failed or its own link has. So it
+//! draws conclusions from silence only while it is in touch with a majority. Otherwise it goes on
+//! as it was.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::fitness::Standing;
+use crate::Moment;
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
+
+/// How long an edge may be silent before it is taken for dead.
+pub(super) const SILENCE: Duration = Duration::from_millis(450);
+/// An edge that was heard within this long is certainly alive. It is over a heartbeat short of
+/// [`SILENCE`], so an edge whose link is cut doubts itself before it takes any other for dead.
+const RECENT: Duration = Duration::from_millis(320);
+/// After regaining touch or its lease, an edge waits this long for the rest to be ready. Otherwise
+/// the first one back from an outage would take every channel.
+const ROLL_CALL: Duration = Duration::from_millis(300);
+/// An edge that has been out of touch for this long counts as cut off.
+const CUT_OFF: Duration = Duration::from_millis(1500);
+
+pub(super) struct Peers {
+    me: EdgeId,
+    heard: BTreeMap<EdgeId, Peer>,
+    /// Edges that this one does not hear, but that most of its peers hear and find ready.
+    vouched: Vec<EdgeId>,
+    in_touch: bool,
+    /// Since when it has been in touch and had a lease.
+    ready_since: Option<Time>,
+    last_in_touch: Option<Time>,
+    certain: bool,
+    /// When it last heard no other edge at all.
+    last_alone: Time,
+    left_out: bool,
+    /// Each other edge's demand for unicast, as it last stood while this edge was certain.
+    pub unicast_demands: BTreeMap<EdgeId, u64>,
+}
+
+/// Another edge's last word on itself.
+pub(super) struct Peer {
+    pub heard: Time,
+    pub hears_me: bool,
+    pub ready: bool,
+    pub standing: Standing,
+    pub lacks: Vec<u32>,
+    pub vouches: Vec<EdgeId>,
+    pub unicast_demand_bps: u64,
+}
+
+impl Peers {
+    pub fn new(me: EdgeId) -> Self {
+        Self {
+            me,
+            heard: BTreeMap::new(),
+            vouched: Vec::new(),
+            in_touch: false,
+            ready_since: None,
+            last_in_touch: None,
+            certain: false,
+            last_alone: Time::default(),
+            left_out: false,
+            unicast_demands: BTreeMap::new(),
+        }
+    }
+
+    pub fn hear(&mut self, from: EdgeId, peer: Peer) {
+        self.heard.insert(from, peer);
+    }
+
+    pub fn forget_all(&mut self) {
+        self.heard.clear();
+    }
+
+    /// Forgets the silent, and works out whether this edge is in touch with a majority both ways.
+    pub fn review(&mut self, moment: Moment<'_>) {
+        let (now, edges) = (moment.now, &moment.catalogue.edges);
+        self.heard.retain(|edge, peer| now - peer.heard < SILENCE && edges.contains_key(edge));
+        let within = |window| {
+            1 + self.heard.values().filter(|p| p.hears_me && now - p.heard < window).count()
+        };
+        let (mutual, recent) = (within(SILENCE), within(RECENT));
+        self.in_touch = 2 * mutual > edges.len() && edges.contains_key(&self.me);
+        self.last_in_touch = self.in_touch.then_some(now).or(self.last_in_touch);
+        let ready = self.in_touch && moment.lease().is_some();
+        self.ready_since = ready.then(|| self.ready_since.unwrap_or(now));
+        let all_ready = mutual == edges.len() && self.heard.values().all(|peer| peer.ready);
+        let waited = self.ready_since.is_some_and(|since| all_ready || now - since >= ROLL_CALL);
+        self.certain = waited && 2 * recent > edges.len();
+        if self.heard.is_empty() {
+            self.last_alone = now;
+        }
+        self.left_out = !self.in_touch
+            && self.heard.values().any(|peer| peer.ready && now - peer.heard < RECENT)
+            && now - self.last_alone >= ROLL_CALL;
+
+        let is_vouched = |edge: &EdgeId| {
+            let vouchers = self.heard.values().filter(|peer| peer.vouches.contains(edge));
+            2 * vouchers.count() > self.heard.len()
+        };
+        let unheard = edges.keys().filter(|e| **e != self.me && !self.heard.contains_key(e));
+        self.vouched = unheard.copied().filter(is_vouched).collect();
+        if self.certain {
+            let demands = self.heard.iter().map(|(edge, peer)| (*edge, peer.unicast_demand_bps));
+            self.unicast_demands = demands.collect();
+        }
+    }
+
+    /// Whether this edge is in touch with a majority.
+    pub fn is_in_touch(&self) -> bool {
+        self.in_touch
+    }
+
+    /// Whether it also hears that majority so well, and for so long, that another edge's silence means something.
+    pub fn is_certain(&self) -> bool {
+        self.certain
+    }
+
+    pub fn is_cut_off(&self, now: Time) -> bool {
+        self.last_in_touch.is_none_or(|at| now - at >= CUT_OFF)
+    }
+
+    /// Whether this edge is out of touch while another says that it is in touch.
+    pub fn is_left_out(&self) -> bool {
+        self.left_out
+    }
+
+    /// Whether three in four of the others are fit, so that they can take this edge's consoles.
+    /// Any fewer suggests that the whole fleet is short of capacity.
+    pub fn are_fit(&self) -> bool {
+        let fit = self.heard.values().filter(|peer| peer.ready && !peer.standing.impaired).count();
+        fit > 0 && 4 * fit >= 3 * self.heard.len()
+    }
+
+    /// Whether another edge is alive by its peers' word, though this one does not hear it.
+    pub fn is_vouched_for(&self, edge: EdgeId) -> bool {
+        self.vouched.contains(&edge)
+    }
+
+    /// The standing of another edge, if it could take on a title's channels.
+    pub fn standing(&self, edge: EdgeId, title: u32) -> Option<Standing> {
+        match self.heard.get(&edge) {
+            Some(peer) => (peer.ready && !peer.lacks.contains(&title)).then_some(peer.standing),
+            None => self.is_vouched_for(edge).then(Standing::default),
+        }
+    }
+
+    pub fn hears(&self) -> Vec<EdgeId> {
+        self.heard.keys().copied().collect()
+    }
+
+    pub fn vouches(&self, now: Time) -> Vec<EdgeId> {
+        let sound =
+            |peer: &Peer| peer.ready && !peer.standing.impaired && now - peer.heard < RECENT;
+        self.heard.iter().filter(|(_, peer)| sound(peer)).map(|(edge, _)| *edge).collect()
+    }
+}

@@ -1,0 +1,172 @@
+//! Sends the packets of some of an edge's channels. Each transmitter may have a thread of its own.
+
+use std::mem;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use super::carousel::{CATCH_UP, Carousel, Turn};
+use super::fitness::Missed;
+use super::peers::SILENCE;
+use crate::shared::lock;
+use crate::stats::Stats;
+use crate::{Blocks, Moment};
+use tidecast_wire::catalogue::Epoch;
+use tidecast_wire::keys::ChannelKey;
+use tidecast_wire::time::Time;
+
+/// How soon a transmitter notices a new channel.
+const IDLE: Duration = Duration::from_millis(10);
+/// The most that is sealed for one channel before it is handed over.
+const BATCH_BYTES: usize = 64_000;
+
+/// What a [`Transmitter`] sends through.
+pub trait Air {
+    /// Sends channel packets of `packet_len` bytes each to a group.
+    fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) -> Result<(), Unsent>;
+    /// Called before the first packet is sealed with a key.
+    fn key_in_use(&mut self, key: ChannelKey);
+}
+
+/// Packets that the system would not send.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Unsent {
+    /// How many.
+    pub packets: usize,
+    /// Why, in words for the operator.
+    pub cause: String,
+}
+
+/// Sends the channels that its [`ChannelSender`](super::ChannelSender) gives it.
+///
+/// Neither outlasts a hang of the other. A transmitter stops when its channel sender has not run
+/// for as long as a standby waits, and an edge gives up its channels when a transmitter has not.
+pub struct Transmitter {
+    source: IpAddr,
+    stats: Arc<Stats>,
+    assignment: Arc<Mutex<Assignment>>,
+    /// When it last asked to be run.
+    due: Option<Time>,
+    buffer: Vec<u8>,
+}
+
+/// The channel sender's hold on its transmitters.
+#[derive(Default)]
+pub(super) struct Transmitters(Vec<Arc<Mutex<Assignment>>>);
+
+/// What a channel sender and one transmitter tell each other.
+#[derive(Default)]
+struct Assignment {
+    /// Each channel and its rate. A channel stops when its election drops the carousel.
+    carousels: Vec<(Weak<Mutex<Carousel>>, u64)>,
+    permitted_until: Time,
+    last_run: Option<Time>,
+    /// The mean over its channels, since the channel sender last looked.
+    missed: Missed,
+}
+
+impl Transmitter {
+    /// The time between a fast channel's bursts.
+    pub const BURST: Duration = Duration::from_millis(1);
+
+    /// Sends one burst of each channel that is due, and returns when the next is due. That is in
+    /// the past while a channel is behind its schedule.
+    pub fn run(&mut self, moment: Moment<'_>, blocks: &mut dyn Blocks, air: &mut dyn Air) -> Time {
+        let now = moment.now;
+        let carousels: Vec<_> = {
+            let assignment = lock(&self.assignment);
+            let permitted =
+                assignment.carousels.iter().filter(|_| now < assignment.permitted_until);
+            permitted.filter_map(|(carousel, _)| carousel.upgrade()).collect()
+        };
+        let (mut due, mut missed) = (now + IDLE, Missed::default());
+        match moment.lease().filter(|_| !carousels.is_empty()) {
+            Some((_, epoch)) => {
+                for carousel in &carousels {
+                    let (next, its) = self.send_burst(carousel, (now, epoch), blocks, air);
+                    due = due.min(next);
+                    missed.add_part(its, carousels.len() as u32);
+                }
+            }
+            // An edge with nothing to send still shows whether it would be on time.
+            None => missed.stalled = (now - self.due.unwrap_or(now)).saturating_sub(CATCH_UP),
+        }
+        self.due = Some(due);
+        let mut assignment = lock(&self.assignment);
+        assignment.last_run = Some(now);
+        assignment.missed.add_part(missed, 1);
+        due
+    }
+
+    /// When to run again, after a run at `now` that returned `due`. A channel that is behind gets
+    /// its bursts twice as often, and never in one lump.
+    pub fn wake_time(now: Time, due: Time) -> Time {
+        due.max(now + if due <= now { Self::BURST / 2 } else { Self::BURST })
+    }
+
+    fn send_burst(
+        &mut self,
+        carousel: &Mutex<Carousel>,
+        (now, epoch): (Time, &Epoch),
+        blocks: &mut dyn Blocks,
+        air: &mut dyn Air,
+    ) -> (Time, Missed) {
+        let mut carousel = lock(carousel);
+        let mut burst =
+            carousel.seal_burst(&mut Turn { now, epoch, blocks, air }, &mut self.buffer);
+        let (due, group) = (carousel.due(now), carousel.group(self.source));
+        let (interval, packet_len) = (carousel.interval, carousel.packet_len());
+        // A send may block, and the channel sender must still be able to hand the channel over.
+        drop(carousel);
+        if burst.packets > 0 {
+            let mut sent = burst.packets;
+            if let Err(unsent) = air.send(group, &self.buffer[..sent * packet_len], packet_len) {
+                let failed = unsent.packets.min(sent);
+                sent -= failed;
+                burst.missed.refused = interval * failed as u32;
+                burst.missed.error = Some(unsent.cause);
+                self.stats.channel_send_failures.add(failed as u64);
+            }
+            self.stats.multicast_bytes.add((sent * packet_len) as u64);
+            self.stats.channel_repair_bytes.add((burst.repair.min(sent) * packet_len) as u64);
+        }
+        (due, burst.missed)
+    }
+}
+
+impl Transmitters {
+    pub fn add(&mut self, source: IpAddr, stats: Arc<Stats>) -> Transmitter {
+        let assignment = Arc::<Mutex<Assignment>>::default();
+        self.0.push(assignment.clone());
+        Transmitter { source, stats, assignment, due: None, buffer: vec![0; BATCH_BYTES] }
+    }
+
+    /// Lets each transmitter go on for a while, and returns what each has missed.
+    pub fn renew(&self, now: Time) -> Vec<Missed> {
+        let renew = |assignment: &Arc<Mutex<Assignment>>| {
+            let mut assignment = lock(assignment);
+            assignment.permitted_until = now + SILENCE;
+            assignment.carousels.retain(|(carousel, _)| carousel.strong_count() > 0);
+            assignment.last_run.get_or_insert(now);
+            mem::take(&mut assignment.missed)
+        };
+        self.0.iter().map(renew).collect()
+    }
+
+    pub fn is_any_hung(&self, now: Time) -> bool {
+        self.0
+            .iter()
+            .any(|assignment| lock(assignment).last_run.is_some_and(|at| now - at > SILENCE))
+    }
+
+    /// Gives a channel to the transmitter that has the least to send.
+    pub fn start(&self, carousel: Carousel) -> Arc<Mutex<Carousel>> {
+        let (rate_bps, carousel) = (carousel.rate_bps(), Arc::new(Mutex::new(carousel)));
+        let load = |assignment: &&Arc<Mutex<Assignment>>| {
+            lock(assignment).carousels.iter().map(|(_, rate_bps)| rate_bps).sum::<u64>()
+        };
+        let least = self.0.iter().min_by_key(load).expect("a channel sender has a transmitter");
+        lock(least).carousels.push((Arc::downgrade(&carousel), rate_bps));
+        carousel
+    }
+}

@@ -1,0 +1,261 @@
+//! Which edge of a fleet sends each channel, through failures and changes of membership.
+
+use std::time::Duration;
+
+use tidecast_sender::faults::Fault;
+use tidecast_wire::message::Request;
+use tidecast_wire::refusal::Refusal;
+
+use crate::fleet::{CHANNELS, Fleet, edge_at};
+use crate::office::Told;
+
+const SEAMLESS: Duration = Duration::from_millis(40);
+
+fn assert_one_sender_each(fleet: &Fleet) {
+    assert!(fleet.senders().iter().all(|senders| senders.len() == 1), "{:?}", fleet.senders());
+}
+
+/// Puts a console of this edge on every channel.
+fn enrol(fleet: &mut Fleet, edge: usize) {
+    let office = &mut fleet.offices[edge];
+    office.confirms_keys = true;
+    assert_eq!(office.hello(0, "a"), Told::Offer);
+    (0..CHANNELS).for_each(|channel| _ = office.say(0, Request::Join(channel)));
+}
+
+/// The edges that this edge's console is joined for, on each channel.
+fn joined(fleet: &Fleet, edge: usize) -> Vec<Vec<usize>> {
+    let lists = fleet.offices[edge].transcript.sources.values();
+    lists.map(|list| list.iter().take(2).copied().map(edge_at).collect()).collect()
+}
+
+/// How many copies of each channel this edge's console gets.
+fn copies(fleet: &Fleet, edge: usize) -> Vec<usize> {
+    let channels = fleet.senders().into_iter().zip(joined(fleet, edge));
+    channels
+        .map(|(senders, joined)| senders.iter().filter(|s| joined.contains(s)).count())
+        .collect()
+}
+
+fn refusal(fleet: &Fleet, edge: usize) -> Option<Refusal> {
+    fleet.offices[edge].transcript.told.iter().find_map(|(_, told)| match told {
+        Told::Refused(reason) => Some(*reason),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_member_follows_its_channels_while_every_first_edge_is_replaced() {
+    let mut fleet = Fleet::new(6, 3);
+    fleet.set_members(0..4);
+    fleet.run(1000);
+    enrol(&mut fleet, 3);
+    for first in 1..=3 {
+        fleet.set_members(first - 1..first + 3);
+        fleet.run(1000);
+        fleet.set_members(first..first + 3);
+        fleet.run(1000);
+        assert_eq!(copies(&fleet, 3), [1; CHANNELS as usize]);
+    }
+    assert!(fleet.senders().concat().iter().all(|edge| *edge >= 3));
+    assert!(fleet.longest_gap() <= SEAMLESS, "{:?}", fleet.longest_gaps);
+}
+
+#[test]
+fn an_added_edge_gets_its_share_of_running_channels_without_a_member_missing_any() {
+    let mut fleet = Fleet::new(4, 3);
+    enrol(&mut fleet, 0);
+    let before = fleet.senders();
+    fleet.set_members(0..4);
+    for _ in 0..2000 {
+        fleet.run(10);
+        assert!(!copies(&fleet, 0).contains(&0));
+    }
+    assert_one_sender_each(&fleet);
+    assert!(fleet.channels_of(3) > 0);
+    assert!(fleet.senders().iter().zip(before).all(|(now, before)| *now == before || *now == [3]));
+    assert!(fleet.longest_gap() <= SEAMLESS, "{:?}", fleet.longest_gaps);
+}
+
+#[test]
+fn a_member_reaches_a_third_edge_within_a_second_when_sender_and_standby_die_together() {
+    let mut fleet = Fleet::new(5, 5);
+    enrol(&mut fleet, 0);
+    let pair = joined(&fleet, 0).into_iter().find(|pair| !pair.contains(&0)).unwrap();
+    fleet.stopped.extend(pair);
+    fleet.run(100);
+    assert!(copies(&fleet, 0).contains(&0));
+    fleet.run(650);
+    assert_eq!(copies(&fleet, 0), [1; CHANNELS as usize]);
+}
+
+#[test]
+fn a_new_standby_is_told_with_the_next_key_and_no_sooner() {
+    let mut fleet = Fleet::new(5, 5);
+    enrol(&mut fleet, 0);
+    fleet.run(5000);
+    let before = joined(&fleet, 0);
+    let channel = before.iter().position(|pair| pair[1] != 0).unwrap();
+    fleet.stopped.insert(before[channel][1]);
+    fleet.run(4000);
+    assert_eq!(joined(&fleet, 0)[channel], before[channel]);
+    fleet.run(5000);
+    assert_eq!(joined(&fleet, 0)[channel][0], before[channel][0]);
+    assert_ne!(joined(&fleet, 0)[channel][1], before[channel][1]);
+}
+
+#[test]
+fn channels_and_members_stay_put_while_every_heartbeat_is_lost() {
+    let mut fleet = Fleet::new(5, 5);
+    enrol(&mut fleet, 0);
+    let before = fleet.senders();
+    for reaches in [|_, _| false, |_, _| true] {
+        fleet.reaches = reaches;
+        for _ in 0..120 {
+            fleet.run(100);
+            assert_eq!(fleet.senders(), before);
+            assert_eq!(copies(&fleet, 0), [1; CHANNELS as usize]);
+        }
+    }
+    assert_eq!(refusal(&fleet, 0), None);
+}
+
+#[test]
+fn an_isolated_edge_sends_until_its_keys_end_and_no_member_gets_two_copies() {
+    let mut fleet = Fleet::new(5, 5);
+    [0, 1].into_iter().for_each(|edge| enrol(&mut fleet, edge));
+    let had = fleet.channels_of(0);
+    assert!(had > 0);
+    fleet.edge(0).catalogue.epochs.truncate(1);
+    fleet.reaches = |from, to| from != 0 && to != 0;
+    fleet.run(2500);
+    assert_eq!(fleet.channels_of(0), had);
+    assert_eq!([copies(&fleet, 0), copies(&fleet, 1)], [[1; CHANNELS as usize]; 2]);
+    assert_eq!(refusal(&fleet, 0), None);
+    // Its member is sent away in time to get the next key elsewhere.
+    fleet.run(4500);
+    assert_eq!(refusal(&fleet, 0), Some(Refusal::NoQuorum));
+    fleet.run(2100);
+    assert_eq!(fleet.channels_of(0), 0);
+}
+
+#[test]
+fn an_edge_that_hears_a_majority_that_cannot_hear_it_sends_its_members_there() {
+    let mut fleet = Fleet::new(3, 3);
+    enrol(&mut fleet, 0);
+    fleet.reaches = |from, _| from != 0;
+    fleet.run(3000);
+    assert_eq!((fleet.channels_of(0), refusal(&fleet, 0)), (0, Some(Refusal::NoQuorum)));
+    assert_one_sender_each(&fleet);
+}
+
+#[test]
+fn one_broken_link_between_two_edges_moves_no_channel() {
+    let mut fleet = Fleet::new(5, 5);
+    enrol(&mut fleet, 0);
+    let before = fleet.senders();
+    fleet.reaches = |from, to| from + to != 1;
+    fleet.run(3000);
+    assert_eq!(fleet.senders(), before);
+    assert_eq!(copies(&fleet, 0), [1; CHANNELS as usize]);
+}
+
+#[test]
+fn an_edge_whose_sends_fail_gives_up_its_channels_and_says_why_but_keeps_its_consoles() {
+    let mut fleet = Fleet::new(3, 3);
+    enrol(&mut fleet, 0);
+    let stats = fleet.edge(0).stats.clone();
+    let sent = stats.multicast_bytes.get();
+    fleet.edge(0).air.refuses = true;
+    fleet.run(1000);
+    assert_eq!(stats.channels_sending.get(), 0);
+    assert_eq!(copies(&fleet, 0), [1; CHANNELS as usize]);
+    assert!(fleet.longest_gap() < Duration::from_millis(600), "{:?}", fleet.longest_gaps);
+    assert!(stats.faults.causes()["sends_failing"].contains("no route"));
+    assert_eq!(stats.multicast_bytes.get(), sent);
+    assert_eq!(refusal(&fleet, 0), None);
+}
+
+#[test]
+fn an_edge_that_keeps_failing_is_tried_ever_more_rarely_and_one_that_recovers_sends_again() {
+    let mut fleet = Fleet::new(3, 3);
+    let (had, stats) = (fleet.channels_of(0), fleet.edge(0).stats.clone());
+    fleet.edge(0).air.refuses = true;
+    let mut tried = Vec::new();
+    for second in 0..100 {
+        let failures = stats.channel_send_failures.get();
+        fleet.run(1000);
+        tried.extend((stats.channel_send_failures.get() > failures).then_some(second));
+    }
+    tried.dedup_by(|later, earlier| *later == *earlier + 1);
+    // It is held for 15 s and then for 30 s, and each time is a standby for 15 s more.
+    assert_eq!(tried, [0, 30, 76]);
+    fleet.edge(0).air.refuses = false;
+    fleet.run(55_000);
+    assert_eq!(fleet.channels_of(0), had);
+    assert!(!stats.faults.has(Fault::SendsFailing));
+}
+
+fn stutter(fleet: &mut Fleet, edges: &[usize], times: usize) {
+    for _ in 0..times {
+        fleet.stopped.extend(edges);
+        fleet.run(300);
+        fleet.stopped.clear();
+        fleet.run(200);
+    }
+}
+
+#[test]
+fn one_stall_moves_nothing_but_stuttering_moves_channels_and_consoles() {
+    let mut fleet = Fleet::new(5, 5);
+    enrol(&mut fleet, 0);
+    let before = fleet.senders();
+    stutter(&mut fleet, &[0], 1);
+    assert_eq!(fleet.senders(), before);
+    assert!(fleet.edge(0).stats.faults.causes().is_empty());
+    stutter(&mut fleet, &[0], 7);
+    assert_eq!((fleet.channels_of(0), refusal(&fleet, 0)), (0, Some(Refusal::Draining)));
+    assert!(fleet.edge(0).stats.faults.has(Fault::Stuttering));
+    fleet.longest_gaps.fill(Duration::ZERO);
+    stutter(&mut fleet, &[0], 70);
+    assert!(fleet.longest_gap() <= SEAMLESS, "{:?}", fleet.longest_gaps);
+}
+
+#[test]
+fn when_every_edge_stutters_no_channel_or_console_moves() {
+    let mut fleet = Fleet::new(5, 5);
+    enrol(&mut fleet, 0);
+    let before = fleet.senders();
+    stutter(&mut fleet, &[0, 1, 2, 3, 4], 20);
+    assert!(fleet.edge(0).stats.faults.has(Fault::Stuttering));
+    assert_eq!((fleet.senders(), refusal(&fleet, 0)), (before, None));
+}
+
+#[test]
+fn an_edge_that_cannot_read_its_blocks_gives_up_its_channels() {
+    let mut fleet = Fleet::new(3, 3);
+    fleet.edge(0).store.hang();
+    fleet.run(1000);
+    assert_eq!(fleet.edge(0).stats.channels_sending.get(), 0);
+    assert!(fleet.edge(0).stats.faults.has(Fault::BlocksLate));
+    assert_one_sender_each(&fleet);
+}
+
+#[test]
+fn an_edge_with_a_slow_disk_gives_up_channels_and_consoles() {
+    let mut fleet = Fleet::new(3, 3);
+    enrol(&mut fleet, 0);
+    fleet.edge(0).stats.faults.set(Fault::DiskSlow, Some("slow".into()));
+    fleet.run(1000);
+    assert_eq!((fleet.channels_of(0), refusal(&fleet, 0)), (0, Some(Refusal::Draining)));
+    assert!(fleet.longest_gap() <= SEAMLESS, "{:?}", fleet.longest_gaps);
+}
+
+#[test]
+fn an_edge_gives_up_its_channels_when_one_of_its_transmitters_hangs() {
+    let mut fleet = Fleet::new(3, 3);
+    let _never_run = fleet.edge(0).channel_sender.add_transmitter();
+    fleet.run(600);
+    assert_eq!(fleet.channels_of(0), 0);
+    assert_one_sender_each(&fleet);
+}

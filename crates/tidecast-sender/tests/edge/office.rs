@@ -1,0 +1,178 @@
+//! An edge with session tables, and what they tell its consoles.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_sender::{Connections, Limits, SessionId, SessionTable};
+use tidecast_wire::catalogue::Title;
+use tidecast_wire::frame::Frame;
+use tidecast_wire::ids::{ChannelIndex, ConsoleId};
+use tidecast_wire::message::{Message, Notice, Request, ToConsole};
+use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
+
+use crate::{Edge, moment};
+
+/// What a console was told.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Told {
+    Offer,
+    Refused(Refusal),
+    JoinRefused,
+    Key(u64),
+    Leave,
+    Symbols,
+}
+
+#[derive(Default)]
+pub struct Transcript {
+    pub told: Vec<(SessionId, Told)>,
+    /// Each channel's sources, as last told to any console.
+    pub sources: BTreeMap<ChannelIndex, Vec<IpAddr>>,
+    announced: Option<IpAddr>,
+}
+
+impl Transcript {
+    fn note_sources(&mut self, channel: ChannelIndex, sender: IpAddr, standbys: &[IpAddr]) {
+        self.sources.insert(channel, [&[sender], standbys].concat());
+    }
+}
+
+impl Connections for Transcript {
+    fn tell(&mut self, session_id: SessionId, message: &ToConsole<'_>) {
+        let told = match message {
+            Message::Own(Notice::Offer(_)) => Told::Offer,
+            Message::Own(Notice::Refused { reason, .. }) => Told::Refused(*reason),
+            Message::Own(Notice::JoinRefused { .. }) => Told::JoinRefused,
+            Message::Draft(Frame::Key(key)) => Told::Key(key.sequence),
+            Message::Draft(Frame::Leave(_)) => Told::Leave,
+            Message::Draft(Frame::Announce(announce)) => {
+                return self.announced = Some(announce.source);
+            }
+            Message::Own(Notice::Announced { channel, standbys, .. }) => {
+                return self.note_sources(*channel, self.announced.unwrap(), standbys);
+            }
+            Message::Own(Notice::Sources { channel, sender, standbys }) => {
+                return self.note_sources(*channel, *sender, standbys);
+            }
+            _ => return,
+        };
+        self.told.push((session_id, told));
+    }
+
+    fn has_room(&mut self, _: SessionId) -> bool {
+        true
+    }
+
+    fn take_loss(&mut self, _: SessionId) -> u8 {
+        0
+    }
+
+    fn send_data(
+        &mut self,
+        session_id: SessionId,
+        _: &ToConsole<'_>,
+        _: Option<&Arc<ProvenBlock>>,
+    ) {
+        self.told.push((session_id, Told::Symbols));
+    }
+
+    fn address(&self, _: SessionId) -> Option<SocketAddr> {
+        None
+    }
+
+    fn close(&mut self, _: SessionId) {}
+
+    fn identify(&self, token: &str) -> Option<ConsoleId> {
+        token.parse().ok()
+    }
+
+    fn wall_clock(&self) -> u64 {
+        0
+    }
+}
+
+/// A lone edge with two session tables, of which the first has the even session IDs and always runs first.
+pub struct Office {
+    pub edge: Edge,
+    pub session_tables: [SessionTable; 2],
+    pub transcript: Transcript,
+    /// Whether console 0 confirms every key.
+    pub confirms_keys: bool,
+}
+
+impl Office {
+    pub fn new(limits: Limits) -> Self {
+        let mut edge = Edge::new(1, limits);
+        edge.tick();
+        Self::of(edge)
+    }
+
+    pub fn of(edge: Edge) -> Self {
+        let session_tables = [0, 1].map(|seed| SessionTable::new(edge.shared.clone(), seed));
+        Self { edge, session_tables, transcript: Transcript::default(), confirms_keys: false }
+    }
+
+    pub fn say(&mut self, session_id: SessionId, request: Request) -> Vec<Told> {
+        let Edge { now, catalogue, store, .. } = &mut self.edge;
+        let message = Message::Own(request);
+        self.session_tables[session_id % 2].hear(
+            moment(*now, catalogue),
+            session_id,
+            message,
+            store,
+            &mut self.transcript,
+        );
+        self.transcript.told.drain(..).map(|(_, told)| told).collect()
+    }
+
+    pub fn hello(&mut self, session_id: SessionId, token: &str) -> Told {
+        self.session_tables[session_id % 2].connect(self.edge.now, session_id);
+        self.say(
+            session_id,
+            Request::Hello {
+                token: token.into(),
+                name: "patch".parse().unwrap(),
+                wants_probe: true,
+            },
+        )[0]
+    }
+
+    /// Admits a console, puts it on the channel and has it confirm the first key.
+    pub fn enrol(&mut self, session_id: SessionId) {
+        assert_eq!(self.hello(session_id, &session_id.to_string()), Told::Offer);
+        assert_eq!(self.say(session_id, Request::Join(0)), [Told::Key(1)]);
+        self.say(session_id, Request::HasKeys(1));
+    }
+
+    pub fn tick(&mut self) {
+        self.edge.tick();
+        let Edge { now, catalogue, store, .. } = &mut self.edge;
+        let (moment, transcript) = (moment(*now, catalogue), &mut self.transcript);
+        for session_table in &mut self.session_tables {
+            session_table.run(moment, store, transcript);
+        }
+        if self.confirms_keys {
+            let confirmation = Message::Own(Request::HasKeys(u64::MAX));
+            self.session_tables[0].hear(moment, 0, confirmation, store, transcript);
+        }
+    }
+
+    pub fn run_until(&mut self, millis: u64) -> Vec<(SessionId, Told)> {
+        while self.edge.now < Time(Duration::from_millis(millis)) {
+            self.tick();
+        }
+        std::mem::take(&mut self.transcript.told)
+    }
+
+    pub fn title(&mut self) -> &mut Title {
+        Arc::make_mut(self.edge.catalogue.titles.values_mut().next().unwrap())
+    }
+
+    pub fn revoke(&mut self, console: &str) {
+        Arc::make_mut(&mut self.edge.catalogue.revoked).insert(console.parse().unwrap());
+    }
+}
