@@ -8,11 +8,8 @@ const FIRST_EDGE: u32 = Ipv4Addr::new(198, 18, 0, 1).to_bits();
 const EDGE_PORT: u16 = 4433;
 pub(crate) const MAX_EDGES: usize = 1024;
 
-/// A console is in 10.0.0.0/8: two bits that change when it moves, and then its line.
-const CONSOLE_NETWORK: u8 = 10;
-const LINE_BITS: u32 = 22;
-pub(crate) const MAX_LINES: usize = 1 << LINE_BITS;
-const FIRST_CONSOLE_PORT: u16 = 1024;
+/// Rounded up link by link and given two addresses each, this many fill 10.0.0.0/8.
+pub(crate) const MAX_LINES: usize = 1 << 22;
 
 /// Where consoles reach the edge with this index. Its IP address is also the source of that edge's channels.
 pub fn edge_address(edge: usize) -> SocketAddr {
@@ -26,16 +23,6 @@ pub(crate) fn edge_address_v4(edge: usize) -> SocketAddrV4 {
 /// The edge that an address would belong to. The caller checks that there is one.
 pub(crate) fn edge_of(address: Ipv4Addr) -> usize {
     address.to_bits().wrapping_sub(FIRST_EDGE) as usize
-}
-
-/// A console's address after it has moved `moves` times and opened `sockets` sockets.
-pub(crate) fn console_address(line: u32, moves: u8, sockets: u16) -> SocketAddrV4 {
-    let ip = u32::from(CONSOLE_NETWORK) << 24 | u32::from(moves % 4) << LINE_BITS | line;
-    SocketAddrV4::new(ip.into(), FIRST_CONSOLE_PORT + sockets.wrapping_add(moves.into()) % 60_000)
-}
-
-pub(crate) fn line_of(address: Ipv4Addr) -> Option<u32> {
-    (address.octets()[0] == CONSOLE_NETWORK).then_some(address.to_bits() % (1 << LINE_BITS))
 }
 
 /// One source's packets to one group: the (S,G) of RFC 4607.

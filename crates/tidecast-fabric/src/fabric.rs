@@ -2,14 +2,18 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use tidecast_net::{Attachment, Network};
 
+use crate::directory::Directory;
 use crate::{Error, Topology, require};
 
 /// A relay's list of the hosts below it must fit in a frame.
 const MAX_HOSTS: usize = 4096;
+/// So must one packet's times on every link, when there are several hosts.
+const MAX_LINKS_ACROSS_HOSTS: usize = 2048;
 
 /// Everything that a node needs to know.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,9 +24,12 @@ pub struct Fabric {
     pub topology: Topology,
     /// Where.
     pub placement: Placement,
+    /// Worked out on first use, after which the links, the lines and their hosts must not change.
+    #[serde(skip)]
+    directory: OnceLock<Arc<Directory>>,
 }
 
-/// Which host has what. Edges and lines are dealt to their hosts in turn.
+/// Which host has what. Edges are dealt to their hosts in turn, and lines fill theirs link by link.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     /// Where each host's node listens, as other hosts reach it.
@@ -47,17 +54,29 @@ impl Fabric {
             id: topology.seed as u32,
             topology,
             placement: Placement { hosts, edge_hosts, console_hosts },
+            directory: OnceLock::new(),
         }
     }
 
     /// The host on which this edge must run.
     pub fn host_of_edge(&self, edge: usize) -> usize {
-        deal(&self.placement.edge_hosts, edge)
+        let hosts = &self.placement.edge_hosts;
+        hosts.start + edge % hosts.len().max(1)
     }
 
     /// The host on which this line's console must run.
     pub fn host_of_line(&self, line: usize) -> usize {
-        deal(&self.placement.console_hosts, line)
+        self.directory().host(line)
+    }
+
+    /// The first address and the prefix length of the consoles directly under this link, if it has any.
+    pub fn prefix_of_link(&self, link: usize) -> Option<(Ipv4Addr, u8)> {
+        self.directory().prefix(link)
+    }
+
+    pub(crate) fn directory(&self) -> &Directory {
+        self.directory
+            .get_or_init(|| Arc::new(Directory::new(&self.topology, &self.placement.console_hosts)))
     }
 
     /// How this edge attaches, on its host.
@@ -72,7 +91,7 @@ impl Fabric {
 
     /// How any console on the first host with consoles attaches, to whichever line is free.
     pub fn any_console_network(&self) -> Network {
-        self.network(self.host_of_line(0), None)
+        self.network(self.placement.console_hosts.start, None)
     }
 
     fn network(&self, host: usize, line: Option<u32>) -> Network {
@@ -92,6 +111,8 @@ impl Fabric {
         self.topology.check()?;
         let Placement { hosts, edge_hosts, console_hosts } = &self.placement;
         require(hosts.len() <= MAX_HOSTS, || format!("there can be at most {MAX_HOSTS} hosts"))?;
+        let fits = hosts.len() == 1 || self.topology.links.len() <= MAX_LINKS_ACROSS_HOSTS;
+        require(fits, || format!("several hosts can have at most {MAX_LINKS_ACROSS_HOSTS} links"))?;
         require(host < hosts.len(), || format!("there is no host {host}"))?;
         require(hosts.iter().all(SocketAddr::is_ipv4), || "hosts must have IPv4 addresses".into())?;
         let reachable = hosts.len() == 1 || hosts.iter().all(|host| host.port() != 0);
@@ -101,8 +122,4 @@ impl Fabric {
             .all(|range| !range.is_empty() && range.end <= hosts.len());
         require(placed, || "edges and consoles must each have hosts".into())
     }
-}
-
-fn deal(hosts: &Range<usize>, index: usize) -> usize {
-    hosts.start + index % hosts.len().max(1)
 }

@@ -6,6 +6,7 @@
 mod address;
 mod change;
 mod counters;
+mod directory;
 mod fabric;
 mod model;
 mod node;

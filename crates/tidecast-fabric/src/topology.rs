@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::address::{MAX_EDGES, MAX_LINES};
 use crate::{Error, require};
 
-/// One packet's times on every link must fit in a frame between hosts.
-const MAX_LINKS: usize = 2048;
+const MAX_LINKS: usize = 1 << 14;
 const MAX_SPAN: Duration = Duration::from_secs(60);
 const SIMPLE_LINES: usize = 4096;
 

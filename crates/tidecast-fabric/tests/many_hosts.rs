@@ -57,7 +57,9 @@ fn everyone_below_a_link_loses_the_same_packets_whatever_their_host() {
 #[test]
 fn a_lost_relay_spoils_only_its_own_consoles() {
     let (fabric, mut nodes) = start_hosts(topology(1, 20), 21, 1);
-    let mut consoles: Vec<_> = (0..20).map(|line| member(&fabric, line)).collect();
+    let mut by_host = Vec::from_iter(0..20);
+    by_host.sort_by_key(|&line| fabric.host_of_line(line));
+    let mut consoles: Vec<_> = by_host.into_iter().map(|line| member(&fabric, line)).collect();
     let mut sender = sender(&fabric, 0);
     await_flow(&mut sender, &mut consoles);
     // Branches have three hosts, so half of all hosts includes relays.

@@ -182,6 +182,11 @@ impl LinkTree {
         }
     }
 
+    pub fn bytes_down(&self, link: usize) -> u64 {
+        let counters = &self.links[link].counters;
+        counters.multicast.total() + counters.unicast.total()
+    }
+
     pub fn counters(&self) -> Vec<LinkCounters> {
         let counters = |link: &SharedLink| LinkCounters {
             queue_drops: link.ways.iter().map(|way| way.pipe.queue_drops).sum(),

@@ -8,7 +8,7 @@ use tidecast_net::frame::{ANY_LINE, Header, Join, Malformed};
 
 use super::port::{Losses, Outlet};
 use super::worker::{Command, Order};
-use crate::address::{Flow, console_address, edge_of};
+use crate::address::{Flow, edge_of};
 use crate::change::Changes;
 use crate::model::gateway::{Carried, Gateway};
 use crate::model::group_stats::GroupStats;
@@ -121,7 +121,8 @@ impl Consoles {
     ) -> Option<(SocketAddrV4, u32, Moment)> {
         let home = &mut self.homes[index];
         let moment = home.uplink.carry(sent, payload)?;
-        Some((home.address(), self.fabric.topology.line(home.line).0.link, moment))
+        let link = self.fabric.topology.line(home.line).0.link;
+        Some((self.address(index), link, moment))
     }
 
     /// A socket has closed, so its memberships lapse.
@@ -172,7 +173,7 @@ impl Consoles {
     pub fn change_address(&mut self, line: usize, now: Nanos) {
         if let Some(index) = self.find(line) {
             self.homes[index].moves = self.homes[index].moves.wrapping_add(1);
-            self.order(index, now, Command::Address(self.homes[index].address()));
+            self.order(index, now, Command::Address(self.address(index)));
         }
     }
 
@@ -247,7 +248,7 @@ impl Consoles {
         self.by_session.insert(header.session, index);
         self.by_socket.insert(socket, index);
         self.order(index, header.sent, Command::Attach(Some(outlet)));
-        self.order(index, header.sent, Command::Address(self.homes[index].address()));
+        self.order(index, header.sent, Command::Address(self.address(index)));
         Ok(index)
     }
 
@@ -319,11 +320,10 @@ impl Consoles {
         let Home { worker, slot, .. } = self.homes[index];
         self.orders[worker].push(Order { at, slot, command });
     }
-}
 
-impl Home {
-    fn address(&self) -> SocketAddrV4 {
-        console_address(self.line, self.moves, self.sockets)
+    fn address(&self, index: usize) -> SocketAddrV4 {
+        let Home { line, moves, sockets, .. } = self.homes[index];
+        self.fabric.directory().address(line, moves, sockets)
     }
 }
 

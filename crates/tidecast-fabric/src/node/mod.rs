@@ -91,7 +91,7 @@ impl Node {
             let (port, fabric, closed) =
                 (Port::open(fabric.id, host)?, Arc::clone(&fabric), closed.clone());
             workers.push(spawn("fabric-worker", move || {
-                Worker::new(&fabric.topology, &lines, port, closed).run(&work)
+                Worker::new(fabric, &lines, port, closed).run(&work)
             })?);
             inboxes.push(inbox);
         }
@@ -188,6 +188,11 @@ impl Node {
     pub fn busiest_source(&self) -> Option<usize> {
         let busiest = self.reach().into_iter().enumerate().max_by_key(|&(_, consoles)| consoles);
         busiest.filter(|&(_, consoles)| consoles > 0).map(|(edge, _)| edge)
+    }
+
+    /// What has gone down the backbone so far, in bytes.
+    pub fn backbone_bytes(&self) -> u64 {
+        self.shared.lock().link_tree.bytes_down(0)
     }
 
     /// What this node has counted so far.
@@ -300,12 +305,7 @@ fn listen(fabric: &mut Fabric, host: usize) -> io::Result<Vec<UdpSocket>> {
 fn share_lines(fabric: &Fabric, host: usize, workers: Option<usize>) -> Vec<Vec<u32>> {
     let workers = workers
         .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, |cores| cores.get() / 3));
-    let lines = &fabric.topology.lines;
-    let mut here: Vec<u32> = (0..lines.len() as u32)
-        .filter(|&line| fabric.host_of_line(line as usize) == host)
-        .collect();
-    // Multiplying by the golden ratio scatters neighbours, which tend to be of one crowd and to start together.
-    here.sort_by_key(|&line| (lines[line as usize].link, line.wrapping_mul(0x9e37_79b9)));
+    let here = Vec::from_iter(fabric.directory().lines_on(host));
     here.chunks(here.len().div_ceil(workers.max(1)).max(1)).map(<[u32]>::to_vec).collect()
 }
 

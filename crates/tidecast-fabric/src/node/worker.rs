@@ -20,13 +20,13 @@ use tidecast_net::frame::{Table, nanos_now};
 use super::batch::{Arrival, Batch};
 use super::delivery::{DeliveryQueue, Held};
 use super::port::{Outlet, Port};
-use crate::address::{Flow, console_address, line_of};
+use crate::address::Flow;
 use crate::change::Conditions;
 use crate::model::gateway::Carried;
 use crate::model::line::Downlink;
 use crate::model::timers::Every;
 use crate::model::{MILLISECOND, Nanos, SECOND};
-use crate::{Health, LineCounters, Topology};
+use crate::{Fabric, Health, LineCounters};
 
 /// The shortest time from one round to the next, and so the longest that unicast waits.
 const TICK: Nanos = 2 * MILLISECOND;
@@ -55,6 +55,7 @@ pub(super) enum Command {
 }
 
 pub(super) struct Worker {
+    fabric: Arc<Fabric>,
     lines: Lines,
     slots: FxHashMap<u32, u32>,
     links: FxHashSet<u32>,
@@ -95,12 +96,13 @@ struct Run {
 }
 
 impl Worker {
-    pub fn new(topology: &Topology, lines: &[u32], port: Port, closed: SyncSender<u64>) -> Self {
+    pub fn new(fabric: Arc<Fabric>, lines: &[u32], port: Port, closed: SyncSender<u64>) -> Self {
+        let topology = &fabric.topology;
         let line = |&index: &u32| Line {
             downlink: Downlink::new(topology, index),
             delivery: DeliveryQueue::new(topology.line(index).0.rate_bps),
             link: topology.line(index).0.link,
-            address: console_address(index, 0, 0),
+            address: fabric.directory().address(index, 0, 0),
         };
         Self {
             lines: Lines { all: lines.iter().map(line).collect(), due: BinaryHeap::new() },
@@ -112,6 +114,7 @@ impl Worker {
             table: Table::default(),
             probes: Every::new(PROBE_INTERVAL),
             closed,
+            fabric,
         }
     }
 
@@ -225,8 +228,11 @@ impl Worker {
                 for member in members.into_iter().flatten() {
                     self.lines.carry(*member, &run.batch, &arrival, packet.len, true);
                 }
-            } else if let Some(&slot) =
-                line_of(*packet.to.ip()).and_then(|line| self.slots.get(&line))
+            } else if let Some(&slot) = self
+                .fabric
+                .directory()
+                .line_at(*packet.to.ip())
+                .and_then(|line| self.slots.get(&line))
             {
                 // What is sent to an address that the console no longer has is dropped at its gateway.
                 let wanted = self.lines.all[slot as usize].address == packet.to;

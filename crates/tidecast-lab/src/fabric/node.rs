@@ -112,13 +112,7 @@ fn serve(node: &Node, scenario: &Scenario, forgeries: &Forgeries) -> io::Result<
                 send(out, &())?;
             }
             Request::BusiestSource => send(out, &node.busiest_source().map(|edge| edge as u16))?,
-            Request::BackboneBytes => {
-                let backbone = node.counters().links.into_iter().next();
-                send(
-                    out,
-                    &backbone.map_or(0, |link| link.multicast.total() + link.unicast.total()),
-                )?;
-            }
+            Request::BackboneBytes => send(out, &node.backbone_bytes())?,
             Request::Stop | Request::Finish { .. } => return Ok(()),
         }
     }

@@ -10,7 +10,7 @@ use super::breakdown::Breakdown;
 use super::merged::Merged;
 use super::row::{Row, rank, seconds, to_micros};
 use crate::record::{EdgeRecord, Outcome, Traffic};
-use crate::scenario::Scenario;
+use crate::scenario::{LinkCopy, Scenario};
 
 /// `edges.peak_cores` is an average over this many seconds.
 const CORES_WINDOW_S: usize = 10;
@@ -61,6 +61,12 @@ tables! {
     Link {
         multicast_bytes: u64, unicast_bytes: u64, upstream_bytes: u64, queue_drops: u64,
         peak_bps: u64, peak_multicast_bps: u64, peak_upstream_pps: u64,
+        copies: BTreeMap<u32, CopyOfLink>,
+    }
+    /// One copy of a link, and all the consoles below it.
+    CopyOfLink {
+        multicast_bytes: u64, unicast_bytes: u64, queue_drops: u64, peak_bps: u64, mean_fill: f64,
+        consoles: u64, stretch: Stretch, unicast_share: f64, longest_wait_s: f64,
     }
     /// All edges.
     Edges {
@@ -93,9 +99,14 @@ impl Figures {
                 with_multicast.extend(rows);
             }
         }
+        let mut below = BTreeMap::<_, Vec<_>>::new();
+        for row in rows {
+            scenario.path_up(row.under).for_each(|copy| below.entry(copy).or_default().push(row));
+        }
         let links = scenario.links.iter().enumerate();
-        let links: BTreeMap<_, _> =
-            links.map(|(index, link)| (link.name.clone(), Link::new(merged, index))).collect();
+        let links: BTreeMap<_, _> = links
+            .map(|(index, link)| (link.name.clone(), Link::new(scenario, merged, index, &below)))
+            .collect();
         let backbone = &links[&scenario.links[0].name];
         let delivered_bytes = sum(&all, |row| row.delivered_bytes);
         Self {
@@ -199,7 +210,18 @@ impl Crowd {
 }
 
 impl Link {
-    fn new(merged: &Merged, link: usize) -> Self {
+    fn new(
+        scenario: &Scenario,
+        merged: &Merged,
+        link: usize,
+        below: &BTreeMap<LinkCopy, Vec<&Row>>,
+    ) -> Self {
+        let copy = |copy| {
+            let key = LinkCopy { link, copy };
+            let traffic = merged.links.get(&key).map_or(&[][..], Vec::as_slice);
+            let rows = below.get(&key).map_or(&[][..], Vec::as_slice);
+            (copy, CopyOfLink::new(scenario.links[link].rate_bps, traffic, rows))
+        };
         let seconds = || merged.copies_of(link).flatten();
         let total = |of: fn(&Traffic) -> u64| seconds().map(of).sum();
         let peak = |of: fn(&Traffic) -> u64| seconds().map(of).max().unwrap_or(0);
@@ -211,6 +233,27 @@ impl Link {
             peak_bps: 8 * peak(|second| second.multicast_bytes + second.unicast_bytes),
             peak_multicast_bps: 8 * peak(|second| second.multicast_bytes),
             peak_upstream_pps: peak(|second| second.upstream_packets),
+            copies: (0..scenario.links[link].count).map(copy).collect(),
+        }
+    }
+}
+
+impl CopyOfLink {
+    fn new(rate_bps: u64, traffic: &[Traffic], rows: &[&Row]) -> Self {
+        let total = |of: fn(&Traffic) -> u64| traffic.iter().map(of).sum();
+        let down = |second: &Traffic| 8 * (second.multicast_bytes + second.unicast_bytes);
+        let first = rows.iter().map(|row| row.start_s).fold(f64::INFINITY, f64::min);
+        let in_use = longest(rows.iter().map(|row| row.end_s - first));
+        Self {
+            multicast_bytes: total(|second| second.multicast_bytes),
+            unicast_bytes: total(|second| second.unicast_bytes),
+            queue_drops: total(|second| second.queue_drops),
+            peak_bps: traffic.iter().map(down).max().unwrap_or(0),
+            mean_fill: to_micros(ratio(total(down), (rate_bps as f64 * in_use) as u64).min(1.0)),
+            consoles: rows.len() as u64,
+            stretch: Stretch::new(rows),
+            unicast_share: unicast_share(rows),
+            longest_wait_s: longest(rows.iter().map(|row| row.longest_wait_s)),
         }
     }
 }

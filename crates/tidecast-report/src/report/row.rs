@@ -11,7 +11,7 @@ use super::merged::Merged;
 use super::played::EventEffects;
 use crate::population::{Console, Population};
 use crate::record::{ConsoleRecord, Outcome, Revocation};
-use crate::scenario::Scenario;
+use crate::scenario::{LinkCopy, Scenario};
 
 /// The stretch of a console that did not complete.
 pub(super) const INCOMPLETE_STRETCH: f64 = 1e9;
@@ -25,6 +25,11 @@ pub struct Row {
     pub crowd: Name,
     /// What it wanted.
     pub object: Name,
+    /// The link that its line hangs from, such as `metro.2`.
+    pub link: String,
+    /// The same, by number.
+    #[serde(skip)]
+    pub under: LinkCopy,
     /// Its downlink.
     pub line_bps: u64,
     /// When its process was first started, or was due to be.
@@ -119,6 +124,8 @@ impl Row {
             console: console.name(scenario),
             crowd: scenario.crowds[console.crowd].name.clone(),
             object: object.name.clone(),
+            link: scenario.name_of(console.under),
+            under: console.under,
             line_bps: console.line_bps,
             start_s,
             end_s,

@@ -95,6 +95,14 @@ impl Scenario {
         }
     }
 
+    /// `metro.2`, or plain `metro` if that link has one copy.
+    pub fn name_of(&self, copy: LinkCopy) -> String {
+        match &self.links[copy.link] {
+            Link { name, count: 1, .. } => name.to_string(),
+            Link { name, .. } => format!("{name}.{}", copy.copy),
+        }
+    }
+
     /// The copy that `copy` hangs from.
     pub fn parent_of(&self, copy: LinkCopy) -> Option<LinkCopy> {
         self.links[copy.link].parent.as_ref().map(|parent| parent.spread(copy.copy))

@@ -66,7 +66,15 @@ fn report_json_has_every_figure_of_the_contract() {
         "/unicast_share": 0.01,
         "/offload": 20.0,
         "/links/metro": { "multicast_bytes": 0, "unicast_bytes": 1050, "upstream_bytes": 0,
-            "queue_drops": 0, "peak_bps": 6000, "peak_multicast_bps": 0, "peak_upstream_pps": 8 },
+            "queue_drops": 0, "peak_bps": 6000, "peak_multicast_bps": 0, "peak_upstream_pps": 8,
+            "copies": {
+                "0": { "multicast_bytes": 0, "unicast_bytes": 1050, "queue_drops": 0, "peak_bps": 6000,
+                    "mean_fill": 4e-6, "consoles": 50, "unicast_share": 0.01, "longest_wait_s": 0.199,
+                    "stretch": { "p50": 1.49, "p99": 1.99, "max": 1.99 } },
+                "1": { "multicast_bytes": 0, "unicast_bytes": 0, "queue_drops": 0, "peak_bps": 0,
+                    "mean_fill": 0.0, "consoles": 50, "unicast_share": 0.01, "longest_wait_s": 0.2,
+                    "stretch": { "p50": 1.5, "p99": 2.0, "max": 2.0 } } } },
+        "/links/backbone/copies/0/consoles": 100,
         "/links/backbone/peak_multicast_bps": 800_000,
         "/edges": { "cpu_s": 16.0, "peak_cores": 1.5, "peak_rss_bytes": 0, "peak_connections": 60,
             "joins_refused": 5, "channel_repair_bytes": 7, "unicast_repair_bytes": 9,
@@ -118,12 +126,22 @@ fn figures_of_homes_are_medians_and_rates_over_download_time() {
 }
 
 #[test]
+fn the_page_puts_the_worst_copy_of_a_link_first_and_does_not_call_a_slow_run_good() {
+    let page = written(&report("", |_| {}), "report.html");
+    let places = ["<td>metro.1<", "<td>metro.0<"].map(|cell| page.find(cell).unwrap());
+    assert!(places.is_sorted());
+    assert!(page.contains("verdict warn\">The promises held, but p99 stretch is 1.990"));
+    let bounded = report("[expect]\n'links.metro.copies.1.stretch.max' = { max = 2 }", |_| {});
+    assert!(written(&bounded, "report.html").contains("verdict exit0"));
+}
+
+#[test]
 fn consoles_jsonl_has_every_field_of_the_contract() {
     let lines = written(&report("", |_| {}), "consoles.jsonl");
     assert_eq!(lines.lines().count(), 100);
     let row: Value = serde_json::from_str(lines.lines().last().unwrap()).unwrap();
     let expected = json!({
-        "console": "homes-99", "crowd": "homes", "object": "patch", "line_bps": 400_000,
+        "console": "homes-99", "crowd": "homes", "object": "patch", "link": "metro.1", "line_bps": 400_000,
         "start_s": 0.0, "end_s": 40.0, "outcome": "complete", "wrong_bytes": 0, "stretch": 2.0,
         "multicast_bytes": 1_000_000, "unicast_bytes": 10_000, "longest_silence_s": 0.2,
         "longest_wait_s": 0.2, "refusals": 0, "peak_private_bytes": 0, "revoked_s": null,

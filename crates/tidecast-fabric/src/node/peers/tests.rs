@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::Topology;
-use crate::address::{console_address, edge_address_v4};
+use crate::address::edge_address_v4;
 use crate::model::Moment;
 
 /// The second of two hosts. Whatever it sends goes to its own socket.
@@ -22,7 +22,7 @@ fn console_host() -> Peers {
 fn down(sequence: u64, at: Nanos) -> Vec<u8> {
     let packet = Downstream {
         from: edge_address_v4(0),
-        to: console_address(0, 0, 0),
+        to: "10.0.0.0:1024".parse().unwrap(),
         stamp: Some(at),
         arrivals: vec![(0, Moment::on_time(at))],
         payload: Bytes::from_static(b"packet"),

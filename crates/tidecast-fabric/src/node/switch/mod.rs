@@ -19,7 +19,7 @@ use super::message::{Downstream, Message, Upstream};
 use super::peers::Peers;
 use super::subscribers::Subscriptions;
 use super::worker::Work;
-use crate::address::{Flow, edge_of, line_of};
+use crate::address::{Flow, edge_of};
 use crate::model::link_tree::{LinkTree, Route, SHARE_INTERVAL};
 use crate::model::timers::{Every, Timers};
 use crate::model::{Calendar, MILLISECOND, Moment, Nanos, SECOND};
@@ -174,7 +174,7 @@ impl Switch {
     }
 
     fn route_unicast(&mut self, index: u32, packet: &Packet) -> Option<()> {
-        let line = line_of(*packet.to.ip())? as usize;
+        let line = self.fabric.directory().line_at(*packet.to.ip())? as usize;
         let route = &self.unicast_routes[self.fabric.topology.lines.get(line)?.link as usize];
         let first = self.batch.arrivals.len();
         let reached =

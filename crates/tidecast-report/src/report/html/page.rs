@@ -5,6 +5,8 @@ use super::{charts, tables, timeline};
 use crate::report::results::Report;
 use crate::report::spelling::{grouped, percent, scaled, stretch};
 
+/// The p99 stretch that Tidecast aims for.
+const STRETCH_GOAL: f64 = 1.15;
 const STYLE: &str = include_str!("style.css");
 
 pub(crate) fn page(report: &Report) -> String {
@@ -25,6 +27,7 @@ pub(crate) fn page(report: &Report) -> String {
         about += " · unicast only";
     }
     let void: String = verdict.void.iter().map(|why| format!("<li>{}</li>", escape(why))).collect();
+    let (colour, headline) = banner(report);
     let sections = [
         section(
             "Backbone load",
@@ -57,6 +60,11 @@ pub(crate) fn page(report: &Report) -> String {
             "Peaks are the busiest second of the busiest copy.",
             &tables::links(report),
         ),
+        section(
+            "Each copy of a link",
+            "With the stretch of all consoles below it, worst first.",
+            &tables::link_copies(report),
+        ),
     ];
     format!(
         r#"<!doctype html>
@@ -67,7 +75,7 @@ pub(crate) fn page(report: &Report) -> String {
 <title>{name} · Tidecast lab</title>
 <style>{STYLE}</style>
 <main>
-<header><div><h1>{name}</h1><p>{about}</p></div><p class="verdict exit{code}">{headline}</p></header>
+<header><div><h1>{name}</h1><p>{about}</p></div><p class="verdict {colour}">{headline}</p></header>
 <ul class=void>{void}</ul>
 <dl class=tiles>{tiles}</dl>
 {sections}
@@ -76,13 +84,27 @@ pub(crate) fn page(report: &Report) -> String {
 </main>
 </html>
 "#,
-        code = verdict.exit_code,
-        headline = verdict.headline(),
         tiles = tiles(report),
         sections = sections.join("\n"),
         numbers = tables::numbers(report),
         text = escape(&scenario.text),
     )
+}
+
+/// A run that passed only because its scenario expects nothing of the stretch is not shown as good.
+fn banner(report: &Report) -> (String, String) {
+    let (verdict, p99) = (&report.verdict, report.figures.stretch.p99);
+    let is_bounded =
+        report.scenario.expect.keys().any(|path| path.split('.').any(|part| part == "stretch"));
+    if verdict.exit_code == 0 && !is_bounded && p99 > STRETCH_GOAL {
+        let text = format!(
+            "The promises held, but p99 stretch is {}, and nothing bounds it",
+            stretch(p99)
+        );
+        ("warn".to_owned(), text)
+    } else {
+        (format!("exit{}", verdict.exit_code), verdict.headline().to_owned())
+    }
 }
 
 fn tiles(report: &Report) -> String {

@@ -7,6 +7,7 @@ use crate::report::breakdown::{Breakdown, TimeAbove};
 use crate::report::results::Report;
 use crate::report::spelling::{bits_per_second, grouped, number, percent, scaled, stretch};
 use crate::report::verdict::Check;
+use crate::scenario::LinkCopy;
 
 /// The first cell of each row is text, and is escaped here. The others are markup.
 fn table<const N: usize>(
@@ -103,7 +104,48 @@ pub(super) fn links(report: &Report) -> String {
     table("", ["", "Copies", "Peak", "Multicast", "Unicast", "Upstream", "Queue drops"], rows)
 }
 
+/// Every copy of every link, those whose consoles fared worst first.
+pub(super) fn link_copies(report: &Report) -> String {
+    let mut copies = Vec::new();
+    for (link, settings) in report.scenario.links.iter().enumerate() {
+        let figures = &report.figures.links[&settings.name].copies;
+        copies.extend(figures.iter().map(|(&copy, figures)| (LinkCopy { link, copy }, figures)));
+    }
+    // Of links with one worst stretch, the lowest is nearest to its cause.
+    copies.sort_by(|(_, a), (_, b)| {
+        b.stretch.p99.total_cmp(&a.stretch.p99).then(a.consoles.cmp(&b.consoles))
+    });
+    let rows = copies.into_iter().map(|(copy, figures)| {
+        [
+            report.scenario.name_of(copy),
+            grouped(figures.consoles),
+            stretch(figures.stretch.p50),
+            stretch(figures.stretch.p99),
+            percent(figures.unicast_share),
+            format!("{:.1} s", figures.longest_wait_s),
+            bits_per_second(figures.peak_bps as f64),
+            percent(figures.mean_fill),
+            grouped(figures.queue_drops),
+        ]
+    });
+    let heads = [
+        "",
+        "Consoles",
+        "Median",
+        "p99",
+        "Unicast",
+        "Longest wait",
+        "Peak",
+        "Mean fill",
+        "Queue drops",
+    ];
+    format!("<div class=tall>{}</div>", table("", heads, rows))
+}
+
+/// All but those of links' copies, which have a table of their own.
 pub(super) fn numbers(report: &Report) -> String {
-    let rows = report.figures.numbers().into_iter().map(|(path, value)| [path, number(value)]);
+    let mut figures = report.figures.clone();
+    figures.links.values_mut().for_each(|link| link.copies.clear());
+    let rows = figures.numbers().into_iter().map(|(path, value)| [path, number(value)]);
     table("", ["Path in report.json", "Value"], rows)
 }

@@ -86,15 +86,8 @@ fn describe(scenario: &Scenario, event: &Event, hit: &PlayedEvent) -> String {
         _ => String::new(),
     };
     let whom = match &event.target {
-        Target::Link(copies) => {
-            let link = &scenario.links[copies.link];
-            let is_all = copies.copies.len() == link.count as usize;
-            if is_all {
-                link.name.to_string()
-            } else {
-                format!("{}.{}", link.name, copies.copies.start)
-            }
-        }
+        Target::Link(copies) if copies.copies.len() == 1 => scenario.name_of(copies.spread(0)),
+        Target::Link(copies) => scenario.links[copies.link].name.to_string(),
         Target::Edge(_) => match hit.edges.first() {
             Some(edge) if hit.edges.len() == 1 => format!("edge {edge}"),
             _ => format!("{} edges", hit.edges.len()),
