@@ -16,6 +16,7 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
+use crate::admin::EdgeReport;
 use crate::context::Context;
 use crate::disk::Disk;
 use crate::key_log::KeyLog;
@@ -64,7 +65,7 @@ pub enum Error {
 }
 
 /// Runs an edge until SIGTERM, SIGINT or `drain`, and then sends its consoles and channels to
-/// other edges. `ready` is called once, when the edge can first serve.
+/// other edges. `ready` is called once, when the edge first serves, votes and has every title.
 pub fn run(config: EdgeConfig, ready: impl FnOnce() + Send + 'static) -> Result<(), Error> {
     let workers = shards(&config).min(8);
     let runtime =
@@ -108,15 +109,18 @@ async fn serve(config: &EdgeConfig, ready: impl FnOnce() + Send + 'static) -> Re
     tokio::spawn(admin::serve(
         inbox.streams,
         fleet.clone(),
-        store,
+        store.clone(),
         stats.clone(),
         config.provider,
         drain.clone(),
     ));
     let (edge, address) = (config.id, config.console_address);
+    let (own_fleet, own_stats) = (fleet.clone(), stats.clone());
     tokio::spawn(async move {
         until(|| shared.is_in_service()).await;
         tracing::info!(%edge, %address, "serving consoles");
+        until(|| EdgeReport::gather(&own_fleet, &store, &own_stats, false).health.is_ready()).await;
+        tracing::info!(%edge, "ready, with every title");
         ready();
     });
 
