@@ -311,8 +311,8 @@ fn a_link_is_written_through_and_permissions_are_kept_and_obeyed() {
 }
 
 #[test]
-fn a_lost_record_costs_a_few_blocks_and_each_damaged_block_a_few_more() {
-    for (damaged, most) in [(&[][..], 2 * 8), (&[77, 700], 2 * 8 + 2 * 16)] {
+fn a_lost_record_costs_no_block_and_each_damaged_block_a_few() {
+    for (damaged, most) in [(&[][..], 0), (&[77, 700], 2 * 16 + 2 * 8)] {
         let fixture = Fixture::new(1000 * BLOCK + 7);
         let held: Vec<_> = (0..400).chain(500..900).collect();
         fixture.write(&mut fixture.open().0, &held).unwrap();
@@ -331,7 +331,9 @@ fn a_lost_record_costs_a_few_blocks_and_each_damaged_block_a_few_more() {
 fn a_partial_file_of_unknown_bytes_is_given_up_after_one_round() {
     let fixture = Fixture::new(500 * BLOCK);
     fs::write(fixture.path("game.bin.partial"), vec![7; 600 * BLOCK]).unwrap();
-    let (mut sink, samples) = fixture.open();
+    let (mut sink, _) = fixture.open();
+    assert!(!sink.confirm().unwrap());
+    let samples: Vec<_> = sink.open(&fixture.layout).unwrap().complement().iter().collect();
     fixture.write(&mut sink, &samples).unwrap();
     assert!(!sink.confirm().unwrap());
     let rest: Vec<_> = sink.open(&fixture.layout).unwrap().complement().iter().collect();

@@ -138,7 +138,7 @@ impl FileSink {
             self.unproven = Unproven::default();
             self.resize(0)?;
         }
-        self.unproven.choose_samples();
+        self.unproven.drop_short_runs();
         self.check_room(layout)?;
         self.resize(layout.length())?;
         self.record.prepare(layout).map_err(naming("can't write", self.record.0.path()))?;

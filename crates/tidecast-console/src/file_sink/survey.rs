@@ -121,8 +121,18 @@ impl Unproven {
         if mem::replace(&mut self.fruitless, true) {
             *self = Self::default();
         }
+        self.drop_from_runs(|length| Some(length.div_ceil(SAMPLES)));
+    }
+
+    /// Gives up on the runs that are too short to be worth waiting for.
+    pub fn drop_short_runs(&mut self) {
+        self.drop_from_runs(|length| (length <= SAMPLES).then_some(1));
+    }
+
+    /// Gives up on every so many blocks of each run, which `step` says from the run's length.
+    fn drop_from_runs(&mut self, step: impl Fn(u32) -> Option<u32>) {
         for run in self.blocks.ranges().collect::<Vec<_>>() {
-            let step = (run.end - run.start).div_ceil(SAMPLES);
+            let Some(step) = step(run.end - run.start) else { continue };
             for block in run.step_by(step as usize) {
                 self.blocks.remove(block);
             }
