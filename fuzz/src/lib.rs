@@ -6,10 +6,10 @@ use std::sync::LazyLock;
 
 use arbitrary::Arbitrary;
 use tidecast_net::Network;
+use tidecast_trust::{EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::{ProvenBlock, lone_block_hash, prove_all};
-use tidecast_trust::{EdgeSpec, FleetDir, FleetSpec};
 
 /// A change to valid bytes.
 #[derive(Arbitrary, Debug)]

@@ -4,6 +4,7 @@ use std::fmt::Debug;
 use std::fs;
 use std::path::Path;
 use std::sync::mpsc;
+use std::time::Duration;
 
 use openraft::EntryPayload;
 use openraft::raft::{SnapshotResponse, StreamAppendResult, VoteResponse};
@@ -23,6 +24,19 @@ use crate::log::types::{DiskId, Entry, LogId, NodeId, Types, Vote};
 use crate::protocol::{Change, RaftCall, Request, Unavailable};
 use crate::recovery::survey::Report;
 use crate::tasks::reads::QuorumRead;
+use crate::transport::datagram::{Datagram, StalenessFilter};
+
+/// Datagrams, each so many microseconds after the last, round-trip whatever their clocks say.
+pub fn datagrams(arrivals: Vec<(u32, Vec<u8>)>) {
+    let (mut staleness, mut now) = (StalenessFilter::default(), Time::default());
+    for (gap, bytes) in arrivals {
+        now += Duration::from_micros(gap.into());
+        if let Some(datagram) = Datagram::decode(bytes.clone().into()) {
+            assert_eq!(datagram.encode(), bytes);
+            staleness.admits(datagram.sent, now);
+        }
+    }
+}
 
 /// Reads bytes as each message between edges, and as the log's records, and acts on what they hold.
 pub fn messages(bytes: &[u8]) {

@@ -7,8 +7,8 @@ use std::sync::LazyLock;
 
 use tempfile::TempDir;
 use tidecast_fuzz::{Edit, edited, fleet_in};
-use tidecast_wire::ids::EdgeId;
 use tidecast_trust::{ConsoleProfile, EdgeConfig, FleetDir};
+use tidecast_wire::ids::EdgeId;
 
 static FLEET: LazyLock<(FleetDir, TempDir)> = LazyLock::new(|| {
     let folder = tempfile::tempdir().unwrap();

@@ -7,8 +7,9 @@ use std::sync::LazyLock;
 use tidecast_fabric::{Fabric, Topology, recode_peer_message};
 
 /// Nothing is sent, so the hosts' addresses are never used.
-static FABRIC: LazyLock<Fabric> =
-    LazyLock::new(|| Fabric::across(Topology::simple(2, 1_000_000), vec![([127, 0, 0, 1], 1).into(); 4], 2));
+static FABRIC: LazyLock<Fabric> = LazyLock::new(|| {
+    Fabric::across(Topology::simple(2, 1_000_000), vec![([127, 0, 0, 1], 1).into(); 4], 2)
+});
 
 libfuzzer_sys::fuzz_target!(|body: &[u8]| {
     if let Some(recoded) = recode_peer_message(body, &FABRIC, 0) {

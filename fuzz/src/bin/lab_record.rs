@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidecast_fuzz::{Edit, edited};
 use tidecast_report::record::*;
 use tidecast_report::scenario::LinkCopy;
-use tidecast_report::{Record, Report, Scenario, ConsoleMonitor};
+use tidecast_report::{ConsoleMonitor, Record, Report, Scenario};
 
 const SCENARIO: &str = r#"
 name = "fuzz"

@@ -5,8 +5,8 @@
 use std::fmt::{Debug, Display};
 use std::str::FromStr;
 
-use tidecast_wire::ids::Name;
 use tidecast_trust::units::{Rate, Shift, Size, Span};
+use tidecast_wire::ids::Name;
 
 fn round_trip<T: FromStr + Display + PartialEq + Debug>(text: &str) {
     if let Ok(value) = text.parse::<T>() {
