@@ -37,7 +37,7 @@ impl BlockCache {
 
     /// Whether the store has the whole object.
     pub fn holds(&self, layout: &Layout) -> bool {
-        self.store.object(layout).is_some()
+        self.store.object(&layout.stored()).is_some()
     }
 
     /// A block that is in memory.
@@ -52,7 +52,8 @@ impl BlockCache {
         }
         let buffer = self.recent().make_room();
         // The store logs a bad block and heals it.
-        let block = Arc::new(self.store.object(layout)?.read(index, buffer).ok()?);
+        let block = self.store.object(&layout.stored())?.read(index, buffer).ok()?;
+        let block = Arc::new(block.with_mtu(layout.mtu()));
         let mut recent = self.recent();
         if recent.blocks.put((*layout, index), block.clone()).is_none() {
             recent.bytes += block.coded().len();
@@ -85,7 +86,7 @@ impl BlockCache {
         symbols: &[u8],
         prints: &Prints,
     ) -> Option<Vec<u8>> {
-        let object = self.store.object(layout)?;
+        let object = self.store.object(&layout.stored())?;
         let mut bytes = vec![0; symbols.len() * layout.symbol_size()];
         let mut places = symbols.iter().zip(bytes.chunks_exact_mut(layout.symbol_size()));
         let sound = places.all(|(&symbol, place)| {

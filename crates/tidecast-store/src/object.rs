@@ -56,9 +56,10 @@ impl StoredObject {
         files::prove(&self.layout, block, read).inspect_err(|error| self.note_bad(block, error))
     }
 
-    /// Reads one source symbol of a block that exists. It may be wrong: the caller must check it.
+    /// Reads one source symbol, of the size of `out`, of a block that exists.
+    /// It may be wrong: the caller must check it.
     pub fn read_unchecked(&self, block: BlockIndex, symbol: u8, out: &mut [u8]) -> io::Result<()> {
-        let at = usize::from(symbol) * self.layout.symbol_size();
+        let at = usize::from(symbol) * out.len();
         self.disk.read_times.time(|| self.files()?.read_part(block, at, out))
     }
 
