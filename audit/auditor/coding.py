@@ -47,8 +47,9 @@ class Coder:
         return np.frombuffer(coded + bytes(-len(coded) % self.symbol_size), np.uint8).reshape(-1, self.symbol_size)
 
 
+def parity_symbol(sources: Bytes, row: int) -> bytes:
+    return bytes(np.bitwise_xor.reduce(products()[parity_weights(len(sources), row)[:, None], sources]))
+
+
 def symbol_of(sources: Bytes, symbol: int) -> bytes:
-    count = len(sources)
-    if symbol < count:
-        return bytes(sources[symbol])
-    return bytes(np.bitwise_xor.reduce(products()[parity_weights(count, symbol - count)[:, None], sources]))
+    return bytes(sources[symbol]) if symbol < len(sources) else parity_symbol(sources, symbol - len(sources))

@@ -7,6 +7,7 @@ from blake3 import blake3
 
 from . import frames
 from .coding import BLOCK_SIZES, USABLE_SYMBOLS, Coder, symbol_of
+from .companions import Companions, is_companion
 from .findings import Findings
 from .keys import Key, Opened
 
@@ -46,6 +47,7 @@ class Contents:
         self._streams: dict[int, StreamSeen] = defaultdict(StreamSeen)
         self._places: dict[tuple[bytes, int], Place] = {}
         self._coded: list[tuple[Key, int, bytes]] = []
+        self._companions = Companions(findings)
         self.repeats = 0
 
     def add(self, opened: Opened, packet: bytes, at: float) -> None:
@@ -57,8 +59,12 @@ class Contents:
                 return
             self._findings.breach("nonce-reuse", f"{key} number {number} has a second content at {at:.3f}")
         sealed[number] = content
+        is_in_phase = opened.first_byte == 0x43 + key.sequence % 2 * 4
+        if is_in_phase and is_companion(opened.frames):
+            self._companions.add(opened.frames, f"{key} number {number}")
+            return
         symbol = frames.parse(opened.frames)
-        if symbol is None or opened.first_byte != 0x43 + key.sequence % 2 * 4 or number % 256 >= USABLE_SYMBOLS:
+        if symbol is None or not is_in_phase or number % 256 >= USABLE_SYMBOLS:
             self._findings.breach("malformed-packet", f"{key} number {number} at {at:.3f}")
             return
         if symbol.stream:
@@ -96,6 +102,7 @@ class Contents:
                 fitting = (size for size in BLOCK_SIZES if size >= stream.reach_in_block)
                 coders[stream_id] = Coder(data, next(fitting, BLOCK_SIZES[-1]), stream.symbol_size)
         self._check_coded(coders)
+        self._companions.finish({stream_id: coder.data for stream_id, coder in coders.items()})
 
     def _compare(self, stream_id: int, stream: StreamSeen, data: bytes) -> None:
         for offset, piece in stream.pieces.items():

@@ -7,6 +7,7 @@ from itertools import groupby, pairwise
 from statistics import median
 from typing import NamedTuple
 
+from .companions import is_companion
 from .events import Events, Outage
 from .findings import Findings
 from .keys import Key, Opened
@@ -46,6 +47,7 @@ class Track:
     times: "array[float]" = field(default_factory=lambda: array("d"))
     numbers: "array[int]" = field(default_factory=lambda: array("q"))
     senders: list[int] = field(default_factory=list)
+    is_companion: bool = False
 
     def takeover_gaps(self, channel: str) -> list[Gap]:
         """Pauses after which another edge went on from the same block, as a standby does."""
@@ -76,6 +78,7 @@ class Timeline:
 
     def add(self, opened: Opened, datagram: Datagram, at: float) -> None:
         key, track = opened.key, self._tracks[opened.key.channel]
+        track.is_companion = is_companion(opened.frames)
         track.times.append(at)
         track.numbers.append(opened.number)
         track.senders.append(edge_of(datagram.source))
@@ -133,6 +136,7 @@ class Timeline:
         gaps = [
             gap._replace(seconds=min(gap.seconds, longest_with_members))
             for channel, track in self._tracks.items()
+            if not track.is_companion
             for gap in track.takeover_gaps(channel.hex())
             if any(map(gap.follows, failovers))
         ]

@@ -6,6 +6,8 @@ import struct
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import numpy as np
+
 from auditor.coding import Coder, symbol_of
 from auditor.contents import stream_id_of
 from auditor.findings import Json
@@ -40,6 +42,13 @@ def frames_of(block: int, symbol: int) -> bytes:
     kind = 0x0F if offset + length == SIZE else 0x0E
     header = struct.pack(">BIQH", kind, 2 << 30 | stream_id_of(DATA), 3 << 62 | offset, 0x4000 | length)
     return header + data[:length] + (b"\0" if length == size else b"\x30") + data[length:]
+
+
+def companion_frames(index: int) -> bytes:
+    """A parity symbol of a window of all the blocks, which make one codeword."""
+    sources = np.concatenate([CODER.sources(block) for block in range(BLOCKS)])
+    header = struct.pack(">BIBIHI", 0x30, stream_id_of(DATA), 14, 0, BLOCKS, index)
+    return header + symbol_of(sources, len(sources) + index)
 
 
 @dataclass

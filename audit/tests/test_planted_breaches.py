@@ -5,7 +5,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from made_up_run import BLOCKS, DATA, Run, make_key
+from made_up_run import BLOCKS, DATA, Packet, Run, companion_frames, make_key
 
 from auditor.findings import BadRecordError
 from auditor.pcap import datagrams
@@ -224,3 +224,12 @@ def test_a_cut_capture_is_an_error(run: Run, tmp_path: Path) -> None:
     capture.write_bytes(capture.read_bytes()[:-1])
     with pytest.raises(BadRecordError):
         list(datagrams(capture))
+
+
+@pytest.mark.parametrize(("index", "checks"), [(None, set()), (100, {"wrong-symbol"}), (6, {"malformed-packet"})])
+def test_a_companions_parity(run: Run, tmp_path: Path, index: int | None, checks: set[str]) -> None:
+    run.keys.append(key := make_key(1, b"parity00"))
+    run.packets.append(Packet(1, key, key.first_number + 250, companion_frames(1)))
+    if index is not None:
+        run.packets[-1].flip(index)
+    assert run.breaches(tmp_path) == checks
