@@ -9,7 +9,7 @@ use crate::catalogue::{EPOCH_LENGTH, Stripe};
 use crate::ids::BlockIndex;
 use crate::layout::{Layout, SYMBOLS_PER_SLOT};
 
-/// Symbol numbers below this are source or parity. The rest of a slot is kept for `MC_INTEGRITY`.
+/// Symbol numbers below this are source or parity. The rest of a slot is kept for packet hashes.
 pub const USABLE_SYMBOLS: usize = 240;
 
 /// The most packet numbers that one epoch owns. Two keys of one phase then lie within 2^31 of each

@@ -28,6 +28,9 @@ use crate::packet::{DATAGRAM_TO_END, FRAMING_LEN, stream_id};
 use crate::secret::Secret;
 use crate::varint::WireError;
 
+/// Parity is worth its time on the line if one symbol in this many saves one by unicast.
+pub const UNICAST_COST: u32 = 16;
+
 /// The version of companions' windows, code, numbers and frames.
 const VERSION: u64 = 1;
 
@@ -76,6 +79,11 @@ impl Companion {
     pub fn rate_bps(&self) -> u64 {
         let window = self.window(0);
         self.stripe.rate_bps / u64::from(window.symbols()) * u64::from(window.parity_symbols())
+    }
+
+    /// Whether a block is in its stripe.
+    pub fn covers(&self, block: BlockIndex) -> bool {
+        self.stripe.range().contains(&block)
     }
 
     /// The window that a block of the stripe is in.
@@ -136,7 +144,7 @@ impl Companion {
     }
 
     fn window_number(&self, block: BlockIndex) -> u32 {
-        assert!(self.stripe.range().contains(&block), "block {block} is not in the stripe");
+        assert!(self.covers(block), "block {block} is not in the stripe");
         let in_stripe = u64::from(block - self.stripe.first_block);
         (in_stripe * u64::from(self.windows) / u64::from(self.stripe.blocks)) as u32
     }

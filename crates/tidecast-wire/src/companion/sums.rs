@@ -18,7 +18,7 @@ pub struct ParitySums {
 impl ParitySums {
     /// The sums of no blocks.
     pub fn new(window: Window) -> Self {
-        let sums = vec![0; window.parity_symbols() as usize * window.layout.symbol_size()];
+        let sums = vec![0; window.parity_bytes()];
         Self { window, sums, added: BlockSet::empty(window.block_count) }
     }
 

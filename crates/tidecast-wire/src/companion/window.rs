@@ -38,6 +38,11 @@ impl Window {
         ((self.symbols() * self.protection.percent() + 50) / 100).max(1)
     }
 
+    /// Bytes in all its parity symbols.
+    pub fn parity_bytes(&self) -> usize {
+        self.parity_symbols() as usize * self.layout.symbol_size()
+    }
+
     /// How many of the window's source symbols come before this one.
     pub fn place(&self, block: BlockIndex, symbol: u8) -> u32 {
         (block - self.first_block) * self.layout.source_symbols(0) as u32 + u32::from(symbol)
