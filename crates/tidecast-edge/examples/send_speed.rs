@@ -205,7 +205,7 @@ fn catalogue_of(title: Title) -> Outcome<Catalogue> {
         edges: [SENDER, PEER].map(|edge| (edge, (SOURCE, 1).into())).into(),
         titles: [("bench".parse()?, Arc::new(title))].into(),
         epochs: vec![Epoch { sequence: 1, start, end, secret: Secret::new(rand::random()) }],
-        revoked: Arc::default(),
+        ..Catalogue::default()
     })
 }
 
@@ -218,10 +218,11 @@ fn members_on_every_channel(title: &Title) -> Vec<Vec<u8>> {
     // It lacks the title, so every channel falls to the sender.
     let (hears, lacks) = (vec![SENDER], vec![0]);
     items.push(Item::Edge {
+        unicast_demand_bps: 0,
         ready: true,
         hears,
         lacks,
-        unicast_demand_bps: 0,
+        connections: 0,
         vouches: Vec::new(),
         impaired: false,
         missed_percent: 0,

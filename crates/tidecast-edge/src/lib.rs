@@ -9,6 +9,7 @@ mod context;
 mod disk;
 mod fingerprints;
 mod key_log;
+mod link_metrics;
 pub mod metrics;
 mod run;
 mod sender;

@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::Stats;
-use crate::admin::{EdgeReport, Health, TitleStatus};
+use crate::admin::{EdgeReport, Health, LinkStatus, TitleStatus};
 use crate::stats::Kind::{self, Counter, Gauge};
 
 /// Connections served at once. More wait in the kernel's backlog.
@@ -83,7 +83,11 @@ impl Edge {
             ("/health", Health::Serving) => (StatusCode::OK, report.condition() + "\n"),
             ("/health", _) => (StatusCode::SERVICE_UNAVAILABLE, report.condition() + "\n"),
             ("/metrics", _) => {
-                match render(&report, &TitleStatus::gather(&self.fleet, &self.store)) {
+                match render(
+                    &report,
+                    &TitleStatus::gather(&self.fleet, &self.store),
+                    &self.stats.links.statuses(),
+                ) {
                     Ok(text) => (StatusCode::OK, text),
                     Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, format!("{error}\n")),
                 }
@@ -93,7 +97,11 @@ impl Edge {
     }
 }
 
-fn render(report: &EdgeReport, titles: &[TitleStatus]) -> prometheus::Result<String> {
+fn render(
+    report: &EdgeReport,
+    titles: &[TitleStatus],
+    links: &[LinkStatus],
+) -> prometheus::Result<String> {
     let registry = Registry::new_custom(Some("tidecast".into()), None)?;
     for (name, help, kind, value) in figures(report) {
         match kind {
@@ -123,6 +131,7 @@ fn render(report: &EdgeReport, titles: &[TitleStatus]) -> prometheus::Result<Str
     }
     let build = labelled("build_info", "Always 1. The label is this edge's version.", "version")?;
     build.with_label_values(&[&report.version]).set(1);
+    crate::link_metrics::register(&registry, links)?;
     TextEncoder::new().encode_to_string(&registry.gather())
 }
 

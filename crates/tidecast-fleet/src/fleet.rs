@@ -8,6 +8,7 @@ use quinn::{RecvStream, SendStream};
 use tidecast_trust::{EdgeConfig, Peer, console_id};
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
+use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::time::{FleetTime, Time};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -91,6 +92,16 @@ impl Fleet {
     /// Sets a title's release time, in seconds since 1970. A withdrawn title stays withdrawn.
     pub async fn reschedule(&self, name: Name, release_at: u64) -> Result<(), Error> {
         self.command(Command::Reschedule(name, release_at)).await
+    }
+
+    /// Replaces the map of the provider's network.
+    pub async fn set_network(&self, map: Arc<NetworkMap>) -> Result<(), Error> {
+        self.command(Command::SetNetwork(map)).await
+    }
+
+    /// Sets the map, unless the fleet has one.
+    pub async fn seed_network(&self, map: Arc<NetworkMap>) -> Result<(), Error> {
+        self.command(Command::SeedNetwork(map)).await
     }
 
     /// Revokes consoles for good, and returns the first epoch that locks them out.

@@ -66,8 +66,6 @@ enum Source {
 pub(super) struct Served {
     pub symbols: u64,
     pub repair_symbols: u64,
-    /// Whether it finished a fetch.
-    pub finished: bool,
 }
 
 impl Fetches {
@@ -113,18 +111,25 @@ impl Fetches {
         true
     }
 
-    /// Sends one quantum, or as much of it as has been read.
+    /// The symbols of its next turn, if its links give each console no more than `fair_bps`.
+    pub fn quantum(&self, layout: &Layout, fair_bps: u64) -> u64 {
+        let bits = (self.rate_bps(layout).min(fair_bps) as f64 * QUANTUM.as_secs_f64()) as u64;
+        let most =
+            (bits / layout.packet_bits()).clamp(*QUANTUM_SYMBOLS.start(), *QUANTUM_SYMBOLS.end());
+        let sizes = self.queue.iter().take(most as usize).map(|queued| queued.symbols(layout));
+        most.min((sizes.sum::<usize>() - self.progress) as u64)
+    }
+
+    /// Sends `quantum` symbols, or as many of them as have been read.
     pub fn serve(
         &mut self,
         now: Time,
+        quantum: u64,
         layout: &Layout,
         blocks: &mut dyn Blocks,
         send: &mut dyn FnMut(ToConsole<'_>, Option<&Arc<ProvenBlock>>),
     ) -> Served {
         let rate_bps = self.rate_bps(layout);
-        let bits = (rate_bps as f64 * QUANTUM.as_secs_f64()) as u64;
-        let quantum =
-            (bits / layout.packet_bits()).clamp(*QUANTUM_SYMBOLS.start(), *QUANTUM_SYMBOLS.end());
         self.recent =
             (self.recent.0 * (-(now - self.recent.1).div_duration_f64(READ_AHEAD)).exp(), now);
         self.start_reads(now, quantum as usize + self.recent.0 as usize, layout, blocks);
@@ -162,7 +167,6 @@ impl Fetches {
             self.progress = (sent + count) % total;
             if self.progress == 0 {
                 self.queue.pop_front();
-                served.finished = true;
             }
         }
         let cost = time_to_send(served.symbols * layout.packet_bits(), rate_bps);
@@ -178,20 +182,26 @@ impl Fetches {
     /// Starts to read the fetches that the next `symbols` belong to.
     fn start_reads(&mut self, now: Time, symbols: usize, layout: &Layout, blocks: &mut dyn Blocks) {
         let mut left = self.progress + symbols;
-        for Queued { fetch: Fetch { block, symbols }, read } in &mut self.queue {
+        for queued in &mut self.queue {
+            left = left.saturating_sub(queued.symbols(layout));
+            let Queued { fetch: Fetch { block, symbols }, read } = queued;
             let whole = symbols.is_empty();
             read.get_or_insert_with(|| match whole {
                 true => (Source::Whole(blocks.read_block(layout, *block)), now),
                 false => (Source::Repair(blocks.read_symbols(layout, *block, symbols)), now),
             });
-            left = left.saturating_sub(if whole {
-                layout.source_symbols(*block)
-            } else {
-                symbols.len()
-            });
             if left == 0 {
                 break;
             }
+        }
+    }
+}
+
+impl Queued {
+    fn symbols(&self, layout: &Layout) -> usize {
+        match self.fetch.symbols.len() {
+            0 => layout.source_symbols(self.fetch.block),
+            listed => listed,
         }
     }
 }

@@ -12,6 +12,7 @@ use super::channel_map::ChannelMap;
 use super::channels::{SourceTable, Urgency};
 use super::join_policer::JoinPolicer;
 use super::laggards::Laggards;
+use super::links::ChannelSet;
 use super::shared::SharedState;
 use tidecast_wire::catalogue::{EPOCH_LEAD, Epoch};
 use tidecast_wire::frame::{self, ChannelState, Frame};
@@ -60,6 +61,10 @@ struct Grant {
 impl Grants {
     fn held(&self) -> impl Iterator<Item = &Grant> {
         self.channels.iter().filter(|grant| grant.held)
+    }
+
+    pub fn channels(&self) -> ChannelSet {
+        self.held().map(|grant| grant.channel).collect()
     }
 
     pub fn is_member(&self) -> bool {
@@ -178,11 +183,12 @@ impl Grants {
     pub fn curb(
         &mut self,
         (moment, shared, channel_map): (Moment<'_>, &SharedState, &ChannelMap),
+        fastest_line_bps: u64,
         tell: Tell<'_>,
     ) {
         let rates =
             self.held().map(|grant| channel_map.descriptor(grant.channel).stripe().rate_bps);
-        let lines = rates.sum::<u64>() as f64 / shared.provider.fastest_line_bps as f64;
+        let lines = rates.sum::<u64>() as f64 / fastest_line_bps as f64;
         if self.join_policer.review(moment.now, lines) {
             self.dismiss(shared, channel_map, tell);
         }

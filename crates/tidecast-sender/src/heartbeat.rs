@@ -5,7 +5,9 @@
 
 use minicbor::{Decode, Encode};
 
+use crate::links::{LinkUsage, TitleUsage};
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
+use tidecast_wire::network_map::LinkIndex;
 use tidecast_wire::tagged;
 use tidecast_wire::varint::{Reader, WireError};
 
@@ -33,6 +35,9 @@ pub enum Item {
         /// The sum of the rates of its consoles with fetches waiting.
         #[n(3)]
         unicast_demand_bps: u64,
+        /// How many consoles it has.
+        #[cbor(n(7), default)]
+        connections: u64,
         /// The edges that it has heard very lately, and that are ready and not impaired.
         #[cbor(n(4), default)]
         vouches: Vec<EdgeId>,
@@ -43,18 +48,18 @@ pub enum Item {
         #[cbor(n(6), default)]
         missed_percent: u8,
     },
-    /// What it makes of the shared links.
+    /// Its consoles below a link.
     #[n(1)]
-    Links {
-        /// What its consoles have said since the last heartbeat.
+    Link {
+        /// The digest of the map that the link is in.
         #[n(0)]
-        poll: Poll,
-        /// The unicast that it has sent since then, in bits.
+        map: u32,
+        /// The link.
         #[n(1)]
-        unicast_bits: u64,
-        /// What it takes the narrowest link to carry.
+        link: LinkIndex,
+        /// What they ask of it.
         #[n(2)]
-        capacity_bps: u64,
+        usage: LinkUsage,
     },
     /// Its consoles of a title.
     #[n(2)]
@@ -130,29 +135,22 @@ pub enum Item {
         #[n(1)]
         channel: ChannelIndex,
     },
-}
-
-/// Consoles' word on whether a shared link is crowded.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
-#[cbor(map)]
-pub struct Poll {
-    /// How many reported.
-    #[n(0)]
-    pub reports: u32,
-    /// How many lose packets to a queue beyond their own lines.
-    #[n(1)]
-    pub crowded: u32,
-    /// The sum of the percentages that those lose.
-    #[n(2)]
-    pub lost_percent: u32,
-}
-
-impl Poll {
-    pub(super) fn add(&mut self, other: Self) {
-        self.reports = self.reports.saturating_add(other.reports);
-        self.crowded = self.crowded.saturating_add(other.crowded);
-        self.lost_percent = self.lost_percent.saturating_add(other.lost_percent);
-    }
+    /// Its consoles of one title below a link.
+    #[n(7)]
+    LinkTitle {
+        /// The digest of the map that the link is in.
+        #[n(0)]
+        map: u32,
+        /// The link.
+        #[n(1)]
+        link: LinkIndex,
+        /// The title.
+        #[n(2)]
+        title: u32,
+        /// What they ask of it.
+        #[n(3)]
+        usage: TitleUsage,
+    },
 }
 
 /// Packs items into as few heartbeats as hold them.

@@ -6,7 +6,6 @@
 
 mod admission;
 mod blocks;
-mod capacity;
 mod channel_map;
 mod channels;
 pub mod faults;
@@ -15,7 +14,7 @@ mod grants;
 pub mod heartbeat;
 mod join_policer;
 mod laggards;
-mod link_allocator;
+pub mod links;
 mod parity;
 mod places;
 pub mod plan;

@@ -3,22 +3,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Moment;
 use super::admission::standing;
 use super::channel_map::ChannelMap;
-use super::fetches::Fetches;
+use super::fetches::{Fetches, Served};
 use super::grants::{Grants, Tell};
-use super::heartbeat::Poll;
+use super::links::ConsoleLinks;
 use super::places::Place;
 use super::shared::{FleetView, SharedState};
+use super::{Blocks, Moment};
 use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::{ChannelIndex, ConsoleId, Name};
 use tidecast_wire::message::{
-    CROWDED_PERCENT, LOSS_BUCKETS, MAX_SHORTFALLS, Message, Notice, Report, Request, TOO_LONG,
+    LOSS_BUCKETS, MAX_SHORTFALLS, Measurements, Message, Notice, Report, Request, TOO_LONG,
     ToConsole, ToEdge,
 };
 use tidecast_wire::numbering::Numbering;
 use tidecast_wire::pacer::Pacer;
+use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
@@ -30,14 +31,10 @@ const BURST: Duration = Duration::from_secs(2);
 const JOIN_RETRY: Duration = Duration::from_secs(3);
 /// One report speaks for at most this long, so no member outweighs another.
 const LONGEST_REPORT: Duration = Duration::from_secs(3);
-const BOARD_INTERVAL: Duration = Duration::from_secs(1);
+const CHANNEL_STATUS_INTERVAL: Duration = Duration::from_secs(1);
 const BUSY_RETRY: Duration = Duration::from_secs(2);
-/// A console is put first no more often than this.
-const URGENT_INTERVAL: Duration = Duration::from_secs(2);
 /// However little a console allows, this much keeps its queue from hanging for ever.
 const LEAST_ALLOWANCE_BPS: u64 = 16_000;
-/// A console counts in the poll on shared links once in this long, however often it speaks.
-const POLL_INTERVAL: Duration = Duration::from_millis(1500);
 
 pub(super) struct Session {
     console: ConsoleId,
@@ -46,19 +43,13 @@ pub(super) struct Session {
     pub channel_map: Arc<ChannelMap>,
     pub grants: Grants,
     pub fetches: Fetches,
-    /// Whether its first fetch goes ahead of every other console's.
-    pub urgent: bool,
-    /// What it now adds to the edge's demand for unicast.
-    demand_bps: u64,
+    pub links: ConsoleLinks,
+    /// Symbols that its links have been booked for, and when they may go.
+    booked: (u64, Time),
     last_report: Time,
-    /// How many channels were shed in its last channel status.
-    told_shed: usize,
     joins: Pacer,
     messages: Pacer,
     channel_statuses: Pacer,
-    urgencies: Pacer,
-    polls: Pacer,
-    votes: Pacer,
 }
 
 /// The console broke the protocol or a limit.
@@ -79,15 +70,13 @@ impl Session {
         (console, name): (ConsoleId, Name),
         place: Arc<Place>,
         channel_map: Arc<ChannelMap>,
+        links: ConsoleLinks,
         shared: &SharedState,
     ) -> Self {
         shared.demand().title(&channel_map.title).receivers += 1;
         let mut fetches = Fetches::default();
-        fetches.allowed_bps = shared.provider.slowest_line_bps;
-        let (grants, joins, messages, channel_statuses, urgencies) = Default::default();
-        // Otherwise one console could vote as often as it can connect.
-        let mut polls = Pacer::default();
-        polls.spend(now, POLL_INTERVAL, Duration::ZERO);
+        fetches.allowed_bps = links.attachment.table().map.description().slowest_line_bps;
+        let (grants, joins, messages, channel_statuses) = Default::default();
         Self {
             console,
             name,
@@ -95,26 +84,21 @@ impl Session {
             channel_map,
             grants,
             fetches,
-            urgent: false,
-            demand_bps: 0,
+            links,
+            booked: (0, now),
             last_report: now,
-            told_shed: 0,
             joins,
             messages,
             channel_statuses,
-            urgencies,
-            polls,
-            votes: polls,
         }
     }
 
     /// Gives back all that the console counted for.
-    pub fn depart(mut self, shared: &SharedState) {
+    pub fn depart(mut self, shared: &SharedState, refusal: Option<Refusal>) {
+        self.links.finish((&self.console, &self.name), refusal);
         self.grants.abandon(shared, &self.channel_map);
         shared.places.give_back(self.console, &self.place, &shared.stats.connections);
-        let mut demand = shared.demand();
-        demand.title(&self.channel_map.title).receivers -= 1;
-        demand.unicast_demand_bps -= self.demand_bps;
+        shared.demand().title(&self.channel_map.title).receivers -= 1;
     }
 
     /// Whether the console may still be served on this connection.
@@ -123,18 +107,44 @@ impl Session {
         if self.place.is_lost() { Err(Refusal::Superseded) } else { Ok(()) }
     }
 
-    /// Brings the edge's demand for unicast up to date with this console's fetches.
-    pub fn count_demand(&mut self, shared: &SharedState) {
-        let demand_bps = if self.fetches.is_empty() {
-            0
-        } else {
-            self.fetches.rate_bps(&self.channel_map.title.layout)
-        };
-        if demand_bps != self.demand_bps {
-            let total = &mut shared.demand().unicast_demand_bps;
-            *total = *total - self.demand_bps + demand_bps;
-            self.demand_bps = demand_bps;
+    /// When it can next be sent symbols, if it has fetches waiting.
+    pub fn due(&self) -> Option<Time> {
+        (!self.fetches.is_empty()).then(|| self.fetches.due().max(self.booked.1))
+    }
+
+    /// Books its next turn on its links, or takes that turn if it has come.
+    pub fn serve(
+        &mut self,
+        now: Time,
+        blocks: &mut dyn Blocks,
+        send: &mut dyn FnMut(ToConsole<'_>, Option<&Arc<ProvenBlock>>),
+    ) -> Served {
+        let (layout, links) = (&self.channel_map.title.layout, &self.links.attachment);
+        if self.booked.0 == 0 {
+            let symbols = self.fetches.quantum(layout, links.fair_rate_bps());
+            self.booked = (symbols, links.book(now, symbols * layout.packet_bits()));
         }
+        if self.booked.1 > now {
+            return Served::default();
+        }
+        let served = self.fetches.serve(now, self.booked.0, layout, blocks, send);
+        self.booked.0 -= served.symbols;
+        self.count_demand();
+        served
+    }
+
+    /// Brings its links up to date, and tells the console if it must leave a channel.
+    pub fn follow_links(&mut self, now: Time, fleet_view: &FleetView, tell: Tell<'_>) {
+        let channels = self.grants.channels();
+        self.links.attachment.update(channels);
+        if self.links.must_leave_any(channels) {
+            self.send_channel_status(now, fleet_view, tell);
+        }
+    }
+
+    fn count_demand(&mut self) {
+        let rate_bps = self.fetches.rate_bps(&self.channel_map.title.layout);
+        self.links.attachment.set_demand(if self.fetches.is_empty() { 0 } else { rate_bps });
     }
 
     pub fn hear(
@@ -163,7 +173,7 @@ impl Session {
             }
             Message::Own(Request::Report(report)) => {
                 self.demand(moment.now, &report, shared)?;
-                if report.wants_channel_status {
+                if report.wants_channel_status || self.links.has_news() {
                     self.send_channel_status(moment.now, fleet_view, tell);
                 }
             }
@@ -174,30 +184,18 @@ impl Session {
                 }
             }
             Message::Own(Request::Allow(bps)) => {
-                let most = shared.provider.fastest_line_bps;
+                let most = fleet_view.links.map.description().fastest_line_bps;
                 self.fetches.allowed_bps = bps.min(most).max(LEAST_ALLOWANCE_BPS);
             }
-            Message::Own(Request::Stalled(waited)) => {
-                self.urgent |= !self.fetches.is_empty()
-                    && self.urgencies.try_spend(moment.now, URGENT_INTERVAL, Duration::ZERO);
-                answer_complaint(waited, shared, tell);
+            Message::Own(Request::Stalled(waited)) => answer_complaint(waited, shared, tell),
+            Message::Own(Request::Measured(measured)) => {
+                self.measure(measured, (moment, shared, fleet_view), tell);
             }
-            Message::Own(Request::Crowded(percent)) => {
-                if percent >= CROWDED_PERCENT
-                    && self.place.speaks()
-                    && self.votes.try_spend(moment.now, POLL_INTERVAL, Duration::ZERO)
-                {
-                    let lost_percent = percent.min(100).into();
-                    shared.demand().poll.add(Poll { reports: 0, crowded: 1, lost_percent });
-                }
-            }
-            Message::Own(Request::Measured(_)) => {}
+            Message::Own(Request::Crowded(_)) => {}
             _ => return Err(Violation),
         }
-        if self.missed_link_allocator(fleet_view) {
-            self.send_channel_status(moment.now, fleet_view, tell);
-        }
-        self.count_demand(shared);
+        self.count_demand();
+        self.follow_links(moment.now, fleet_view, tell);
         Ok(())
     }
 
@@ -209,9 +207,8 @@ impl Session {
     ) -> Result<(), Violation> {
         let title = &self.channel_map.title;
         let stripe = title.stripes.get(usize::from(channel)).ok_or(Violation)?;
-        let channel_status = fleet_view.channel_statuses.get(&title.number);
-        let open = channel_status
-            .is_some_and(|b| stripe.tier <= b.open_tier && !b.shed.contains(&channel));
+        let opening = self.links.attachment.opening();
+        let open = stripe.tier <= opening.tier && !opening.shed.contains(channel);
         let granted = open
             && self.joins.try_spend(moment.now, JOIN_COST, BURST)
             && fleet_view.sources.get(&title.number).is_some_and(|sources| {
@@ -233,19 +230,26 @@ impl Session {
         Ok(())
     }
 
-    /// Whether channels have been shed or restored since its last channel status.
-    fn missed_link_allocator(&self, fleet_view: &FleetView) -> bool {
-        let channel_status = fleet_view.channel_statuses.get(&self.channel_map.title.number);
-        channel_status.is_some_and(|channel_status| channel_status.shed.len() != self.told_shed)
+    fn measure(
+        &mut self,
+        measured: Measurements,
+        (moment, shared, fleet_view): (Moment<'_>, &SharedState, &FleetView),
+        tell: Tell<'_>,
+    ) {
+        self.links.measure(moment.now, measured, self.place.speaks());
+        let home = self.links.invite_home(moment.now, &fleet_view.loads);
+        if let Some(address) = home.and_then(|home| moment.catalogue.edges.get(&home)) {
+            shared.stats.invitations.add(1);
+            tell(ToConsole::Own(Notice::HomeEdge(*address)));
+        }
     }
 
     fn send_channel_status(&mut self, now: Time, fleet_view: &FleetView, tell: Tell<'_>) {
         if let Some(channel_status) =
             fleet_view.channel_statuses.get(&self.channel_map.title.number)
-            && self.channel_statuses.try_spend(now, BOARD_INTERVAL, BURST)
+            && self.channel_statuses.try_spend(now, CHANNEL_STATUS_INTERVAL, BURST)
         {
-            self.told_shed = channel_status.shed.len();
-            tell(ToConsole::Own(Notice::ChannelStatus(channel_status.as_ref().clone())));
+            tell(ToConsole::Own(Notice::ChannelStatus(self.links.channel_status(channel_status))));
         }
     }
 
@@ -274,9 +278,6 @@ impl Session {
         shared.stats.reports.add(1);
         if !self.place.speaks() {
             return Ok(());
-        }
-        if self.polls.try_spend(now, POLL_INTERVAL, Duration::ZERO) {
-            shared.demand().poll.add(Poll { reports: 1, ..Poll::default() });
         }
         let elapsed = (now - std::mem::replace(&mut self.last_report, now)).min(LONGEST_REPORT);
         let blocks: f32 = report.losses.iter().map(|count| *count as f32).sum();

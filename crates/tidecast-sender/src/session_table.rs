@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +15,7 @@ use super::channel_map::ChannelMap;
 use super::channels::Urgency;
 use super::grants::Tell;
 use super::laggards::Laggards;
+use super::links::ConsoleLinks;
 use super::session::{Session, Violation, answer_complaint};
 use super::shared::{FleetView, SharedState};
 use super::{Blocks, Connections, Moment};
@@ -50,8 +51,6 @@ pub struct SessionTable {
     /// Consoles with fetches, by when their turn is. Entries that `turns` disowns are stale.
     waiting: BinaryHeap<Reverse<(Time, SessionId)>>,
     turns: BTreeMap<SessionId, Time>,
-    /// When the edge's budget has covered all that this session table has sent.
-    paid_at: Time,
     sweep_from: SessionId,
     last_sweep: Time,
     /// The last handover that it knows of, and how many consoles it has yet to check since.
@@ -80,7 +79,6 @@ impl SessionTable {
             channel_maps: BTreeMap::new(),
             waiting: BinaryHeap::new(),
             turns: BTreeMap::new(),
-            paid_at: Time::default(),
             sweep_from: 0,
             last_sweep: Time::default(),
             handover: (0, 0),
@@ -100,12 +98,9 @@ impl SessionTable {
         self.strained || self.shared.stats.connections.get() >= self.shared.limits.connections
     }
 
-    /// Counts keys, channel statuses and other control messages against the edge's unicast budget. They
-    /// never wait for it, and can put it only a little in debt.
-    pub fn charge_control(&mut self, now: Time, bytes: usize) {
-        if bytes > 0 {
-            self.shared.charge_control(now, 8 * bytes as u64, self.fleet_view.unicast_bps);
-        }
+    /// Counts keys, channel statuses and other control messages, which never wait for a link.
+    pub fn charge_control(&mut self, _: Time, bytes: usize) {
+        self.shared.stats.control_bytes.add(bytes as u64);
     }
 
     /// Notes a new connection.
@@ -120,11 +115,15 @@ impl SessionTable {
 
     /// Forgets a connection.
     pub fn disconnect(&mut self, session_id: SessionId) {
+        self.remove(session_id, None);
+    }
+
+    fn remove(&mut self, session_id: SessionId, refusal: Option<Refusal>) {
         self.turns.remove(&session_id);
         if let Some(Entry::Admitted(session)) =
             self.entries.get_mut(session_id).and_then(Option::take)
         {
-            session.depart(&self.shared);
+            session.depart(&self.shared, refusal);
         }
     }
 
@@ -150,11 +149,11 @@ impl SessionTable {
                 });
             }
             (Some(Entry::Unadmitted { .. }), _) => Err(Refusal::Misbehaved),
-            (Some(Entry::Admitted(session)), mut message) => {
+            (Some(Entry::Admitted(session)), message) => {
                 // A console can't see what unicast loses, and may be on no channel.
-                if let Message::Own(Request::Crowded(percent)) = &mut message {
-                    let unicast = connections.take_loss(session_id);
-                    *percent = if *percent == 0 { unicast } else { *percent };
+                if let Message::Own(Request::Measured(_)) = message {
+                    session.links.unicast_loss =
+                        f32::from(connections.take_loss(session_id)) / 100.0;
                 }
                 session.standing(moment, &self.fleet_view).and_then(|()| {
                     let context = (moment, &*self.shared, &*self.fleet_view);
@@ -185,7 +184,7 @@ impl SessionTable {
             }
             _ => {}
         }
-        self.disconnect(session_id);
+        self.remove(session_id, Some(reason));
         self.entries[session_id] =
             Some(Entry::Unadmitted { until: moment.now + PATIENCE, refused: true });
         self.shared.stats.refusals.add(1);
@@ -240,14 +239,16 @@ impl SessionTable {
             .channel_statuses
             .get(&title.number)
             .filter(|_| blocks.holds(&title.layout));
-        let channel_status = channel_status.ok_or(Refusal::Filling)?.as_ref().clone();
+        let channel_status = channel_status.ok_or(Refusal::Filling)?;
         if self.strained {
             return Err(Refusal::Overloaded);
         }
         let room = (&self.shared.stats.connections, self.shared.limits.connections);
         let place =
             self.shared.places.take(&console, title.number, room).ok_or(Refusal::Overloaded)?;
-        let provider = &self.shared.provider;
+        let (table, address) = (&self.fleet_view.links, address_of(session_id, connections));
+        let mut links = ConsoleLinks::new(moment.now, table.clone(), address, title);
+        let provider = table.map.description();
         if wants_probe && provider.slowest_line_bps < provider.fastest_line_bps {
             connections.tell(session_id, &ToConsole::Padding(PROBE_BYTES));
         }
@@ -258,13 +259,19 @@ impl SessionTable {
             fastest_line_bps: provider.fastest_line_bps,
             edges: edges(moment),
             now: moment.fleet_now.unwrap_or_default(),
-            channel_status,
+            channel_status: links.channel_status(channel_status),
         };
         connections.tell(session_id, &ToConsole::Own(Notice::Offer(Box::new(offer))));
         let channel_map =
             self.channel_maps.entry(title.number).or_insert_with(|| ChannelMap::new(title).into());
-        let session =
-            Session::new(moment.now, (console, name), place, channel_map.clone(), &self.shared);
+        let session = Session::new(
+            moment.now,
+            (console, name),
+            place,
+            channel_map.clone(),
+            links,
+            &self.shared,
+        );
         self.entries[session_id] = Some(Entry::Admitted(Box::new(session)));
         Ok(())
     }
@@ -306,10 +313,16 @@ impl SessionTable {
                         Ok(()) => {
                             // Multiples of the golden ratio spread evenly, however many there are.
                             let turn = (session_id as f64 * 0.618_033_988_749_895).fract() as f32;
+                            let links = &self.fleet_view.links;
+                            session.links.follow(links, address_of(session_id, connections));
                             let context = (moment, &*self.shared, &*session.channel_map);
                             let tell: Tell<'_> =
                                 &mut |message| connections.tell(session_id, &message);
-                            session.grants.curb(context, tell);
+                            session.grants.curb(
+                                context,
+                                links.map.description().fastest_line_bps,
+                                tell,
+                            );
                             let keyed =
                                 session.grants.rotate(turn, &mut self.laggards, context, tell);
                             let urgency = if keyed { Urgency::WithNextKey } else { Urgency::Soon };
@@ -318,6 +331,7 @@ impl SessionTable {
                             {
                                 session.grants.follow_sources(sources, urgency, tell);
                             }
+                            session.follow_links(moment.now, &self.fleet_view, tell);
                         }
                         Err(reason) => self.refuse(moment, session_id, reason, connections),
                     }
@@ -330,10 +344,7 @@ impl SessionTable {
     /// Gives a console a turn, if it has fetches and no earlier one.
     fn queue(&mut self, earliest: Time, session_id: SessionId) {
         let Some(Entry::Admitted(session)) = &self.entries[session_id] else { return };
-        let due = session.fetches.due();
-        let turn =
-            if session.urgent && due <= earliest { Time::default() } else { due.max(earliest) };
-        if !session.fetches.is_empty()
+        if let Some(turn) = session.due().map(|due| due.max(earliest))
             && self.turns.get(&session_id).is_none_or(|queued| turn < *queued)
         {
             self.turns.insert(session_id, turn);
@@ -341,7 +352,7 @@ impl SessionTable {
         }
     }
 
-    /// Serves consoles in turn while the edge's budget lasts. A console that wants little is
+    /// Serves consoles in turn as their links allow. A console that wants little is
     /// never kept waiting for more than a round by those that want much.
     fn serve_fetches(
         &mut self,
@@ -351,9 +362,8 @@ impl SessionTable {
     ) -> Option<Time> {
         for _ in 0..TURNS_AT_ONCE {
             let &Reverse((turn, session_id)) = self.waiting.peek()?;
-            let due = turn.max(self.paid_at);
-            if due > now {
-                return Some(due);
+            if turn > now {
+                return Some(turn);
             }
             self.waiting.pop();
             if self.turns.get(&session_id) != Some(&turn) {
@@ -362,26 +372,26 @@ impl SessionTable {
             self.turns.remove(&session_id);
             let Some(Entry::Admitted(session)) = &mut self.entries[session_id] else { continue };
             if !connections.has_room(session_id) {
-                session.urgent = false;
                 self.queue(now + FULL_STREAM_WAIT, session_id);
                 continue;
             }
             let layout = session.channel_map.title.layout;
-            let served = session.fetches.serve(now, &layout, blocks, &mut |data, whole| {
+            let served = session.serve(now, blocks, &mut |data, whole| {
                 connections.send_data(session_id, &data, whole)
             });
-            session.urgent &= !served.finished;
-            session.count_demand(&self.shared);
             let (stats, symbol) = (&self.shared.stats, layout.symbol_size() as u64);
             stats.unicast_bytes.add(served.symbols * symbol);
             stats.unicast_repair_bytes.add(served.repair_symbols * symbol);
             stats.delivered_bytes.add(served.symbols * symbol);
-            let bits = served.symbols * layout.packet_bits();
-            self.paid_at = self.shared.spend_unicast(now, bits, self.fleet_view.unicast_bps);
             self.queue(now, session_id);
         }
         Some(now)
     }
+}
+
+fn address_of(session_id: SessionId, connections: &dyn Connections) -> IpAddr {
+    let address = connections.address(session_id);
+    address.map_or(Ipv6Addr::UNSPECIFIED.into(), |address| address.ip().to_canonical())
 }
 
 fn edges(moment: Moment<'_>) -> Vec<SocketAddr> {

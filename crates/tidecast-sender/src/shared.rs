@@ -2,35 +2,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use super::channels::SourceTable;
-use super::heartbeat::Poll;
+use super::links::{EdgeLoads, LinkTable};
 use super::places::Places;
 use super::stats::Stats;
 use tidecast_wire::catalogue::{Provider, Title};
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::message::{ChannelStatus, LOSS_BUCKETS};
-use tidecast_wire::pacer::{Pacer, time_to_send};
-use tidecast_wire::time::Time;
+use tidecast_wire::network_map::NetworkMap;
 
 /// Distinct shortfalls of one title that wait for the next heartbeat.
 const MAX_TALLIED_SHORTFALLS: usize = 4096;
-/// Unicast that an edge may send at once after a lull.
-const UNICAST_BURST: Duration = Duration::from_millis(10);
-
-/// How long control messages can hold up the next repair.
-const CONTROL_DEBT: Duration = Duration::from_millis(20);
 
 /// One edge's common ground.
 pub struct SharedState {
     pub(super) stats: Arc<Stats>,
     pub(super) limits: Limits,
-    pub(super) provider: Provider,
     pub(super) places: Places,
     demand: Mutex<Demand>,
     fleet_view: Mutex<Arc<FleetView>>,
-    unicast: Mutex<Pacer>,
 }
 
 /// How many consoles an edge takes.
@@ -46,12 +37,8 @@ pub struct Limits {
 #[derive(Default)]
 pub(super) struct Demand {
     pub titles: BTreeMap<u32, TitleDemand>,
-    /// The sum of the rates of consoles with fetches waiting.
-    pub unicast_demand_bps: u64,
     /// Set when a channel gains its first member here, so that its sender hears at once.
     pub news: bool,
-    /// What consoles have said of the shared links since the last heartbeat.
-    pub poll: Poll,
 }
 
 #[derive(Default)]
@@ -67,7 +54,6 @@ pub(super) struct TitleDemand {
 }
 
 /// What the channel sender has made of the fleet's heartbeats. Session tables read it.
-#[derive(Default)]
 pub(super) struct FleetView {
     /// Whether a majority of the fleet has been in touch lately.
     pub in_touch: bool,
@@ -76,7 +62,9 @@ pub(super) struct FleetView {
     pub draining: bool,
     /// Whether it serves consoles badly, while other edges would serve them well.
     pub unfit: bool,
-    pub unicast_bps: u64,
+    pub links: Arc<LinkTable>,
+    pub loads: EdgeLoads,
+    /// Each title's parity and positions. What is open depends on a console's links.
     pub channel_statuses: BTreeMap<u32, Arc<ChannelStatus>>,
     pub sources: BTreeMap<u32, Arc<SourceTable>>,
     /// Rises when a running channel gets another sender.
@@ -84,10 +72,26 @@ pub(super) struct FleetView {
 }
 
 impl SharedState {
-    /// A shared state with no consoles.
+    /// A shared state with no consoles. Until the log has a map, it goes by `provider`.
+    ///
+    /// # Panics
+    ///
+    /// If one of the provider's rates is 0, or its slowest line is faster than its fastest.
     pub fn new(stats: Arc<Stats>, limits: Limits, provider: Provider) -> Arc<Self> {
-        let (places, demand, fleet_view, unicast) = Default::default();
-        Arc::new(Self { stats, limits, provider, places, demand, fleet_view, unicast })
+        let map = NetworkMap::simplest(&provider).expect("a config's rates are checked");
+        let fleet_view = FleetView {
+            in_touch: false,
+            keeps_members: false,
+            draining: false,
+            unfit: false,
+            links: Arc::new(LinkTable::new(map.into())),
+            loads: EdgeLoads::default(),
+            channel_statuses: BTreeMap::new(),
+            sources: BTreeMap::new(),
+            handovers: 0,
+        };
+        let (places, demand) = Default::default();
+        Arc::new(Self { stats, limits, places, demand, fleet_view: Arc::new(fleet_view).into() })
     }
 
     /// Whether the edge is in touch with its fleet and not draining.
@@ -105,23 +109,7 @@ impl SharedState {
     }
 
     pub(super) fn publish(&self, fleet_view: FleetView) {
-        self.stats.unicast_budget_bps.set(fleet_view.unicast_bps);
         *lock(&self.fleet_view) = Arc::new(fleet_view);
-    }
-
-    /// Charges the edge's unicast budget, and returns when the caller may send again. Each session table
-    /// waits out its own place in the queue, so one that wakes first can't take it all.
-    pub(super) fn spend_unicast(&self, now: Time, bits: u64, budget_bps: u64) -> Time {
-        let mut budget = lock(&self.unicast);
-        budget.spend(now, time_to_send(bits, budget_bps), UNICAST_BURST);
-        budget.free_at()
-    }
-
-    /// Charges for what has been sent regardless, up to a small debt.
-    pub(super) fn charge_control(&self, now: Time, bits: u64, budget_bps: u64) {
-        let mut budget = lock(&self.unicast);
-        let room = now + CONTROL_DEBT - budget.free_at().max(now);
-        budget.spend(now, time_to_send(bits, budget_bps).min(room), UNICAST_BURST);
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use serde::{Deserialize, Serialize};
 
 use crate::faults::Faults;
+use crate::links::LiveLinks;
 
 /// A number that any thread can change.
 #[derive(Debug, Default)]
@@ -54,6 +55,8 @@ macro_rules! stats {
             $(#[doc = $help] pub $name: Count,)*
             /// What keeps it from doing all of its work.
             pub faults: Faults,
+            /// How its consoles' links fare.
+            pub links: LiveLinks,
         }
 
         /// [`Stats`] at one moment.
@@ -86,10 +89,6 @@ stats! {
     Gauge members,
     /// Channels that this edge is sending.
     Gauge channels_sending,
-    /// Bits a second that this edge may now send by unicast.
-    Gauge unicast_budget_bps,
-    /// Bits a second that the narrowest link is taken to carry. It falls while the link is crowded.
-    Gauge link_estimate_bps,
     /// Milliseconds from the last epoch's first key handed out to its last scheduled confirmation.
     Gauge key_handout_ms,
     /// Join requests that were refused and sent to unicast.
@@ -114,6 +113,10 @@ stats! {
     Counter unicast_bytes,
     /// Bytes of those that completed a block begun on a channel.
     Counter unicast_repair_bytes,
+    /// Bytes of keys, channel statuses and other messages to consoles.
+    Counter control_bytes,
+    /// Consoles that were invited to move to their links' home edges.
+    Counter invitations,
     /// Bytes that this edge's consoles received, by their acknowledgements and its own unicast.
     Counter delivered_bytes,
     /// Datagrams from consoles that belonged to no connection or could not be read.

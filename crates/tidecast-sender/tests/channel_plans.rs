@@ -1,8 +1,8 @@
-//! Channel plans stay within their limits, and tiers within the links'.
+//! Channel plans stay within their limits.
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use tidecast_sender::plan::{derive, multicast_budget_bps, open_tiers};
+use tidecast_sender::plan::{derive, multicast_budget_bps};
 use tidecast_wire::catalogue::{MAX_CHANNELS, Provider, Stripe};
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::{Layout, MAX_OBJECT_BYTES};
@@ -71,32 +71,6 @@ fn absurd_networks_still_give_a_plan() {
             assert!(!derive(length, &provider, None).stripes.is_empty());
         }
     }
-}
-
-#[test]
-fn a_dozen_titles_share_the_link_and_the_busy_ones_get_more() {
-    let provider = provider(9 * MBIT, 60 * MBIT, 1200 * MBIT);
-    let stripes = derive(256 << 20, &provider, None).stripes;
-    let receivers = [3000, 1500, 200, 40, 40, 30, 20, 10, 5, 2, 1, 0];
-    let tiers_of = |receivers: [u32; 12]| {
-        open_tiers(&receivers.map(|receivers| (&stripes[..], receivers)), &provider)
-    };
-    let tiers = tiers_of(receivers);
-
-    let cost = |title: usize| {
-        open_rate(&stripes, tiers[title]).min(u64::from(receivers[title]) * 60 * MBIT)
-    };
-    assert!((0..12).map(cost).sum::<u64>() <= multicast_budget_bps(&provider));
-    assert!(tiers[0] > tiers[2] && tiers[2] >= tiers[3], "{tiers:?}");
-    assert_eq!(tiers_of(receivers.map(|receivers| receivers + receivers / 10)), tiers);
-}
-
-#[test]
-fn a_lone_title_is_wholly_open() {
-    let provider = provider(10 * MBIT, 16 * MBIT, 200 * MBIT);
-    let stripes = derive(24 << 20, &provider, None).stripes;
-    let tiers = open_tiers(&[(&stripes, 1_000_000)], &provider);
-    assert_eq!(open_rate(&stripes, tiers[0]), open_rate(&stripes, u8::MAX));
 }
 
 #[test]

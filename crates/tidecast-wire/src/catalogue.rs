@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{BlockIndex, ConsoleId, EdgeId, Name};
 use crate::layout::Layout;
+use crate::network_map::NetworkMap;
 use crate::packet::reference_digest;
 use crate::secret::Secret;
 use crate::time::FleetTime;
@@ -33,6 +34,9 @@ pub struct Catalogue {
     pub epochs: Vec<Epoch>,
     /// Consoles that get no further key.
     pub revoked: Arc<BTreeSet<ConsoleId>>,
+    /// The provider's network. A fleet has none until its first leader has given it one.
+    #[serde(default)]
+    pub network: Option<Arc<NetworkMap>>,
 }
 
 impl Catalogue {

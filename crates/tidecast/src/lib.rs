@@ -13,6 +13,7 @@ mod lab;
 mod logging;
 mod membership;
 mod meter;
+mod network;
 mod output;
 mod revoke;
 mod status;
@@ -51,6 +52,8 @@ enum Command {
     Reschedule(titles::Reschedule),
     /// Take a title down
     Withdraw(titles::Withdraw),
+    /// Set or show the map of the provider's links
+    Network(network::Network),
     /// Make the authority, certificates and configs for a list of hosts
     Init(init::Init),
     /// Check an edge's config, a console profile or a fleet's folder
@@ -99,6 +102,7 @@ impl Command {
             Self::List(command) => command.run()?,
             Self::Reschedule(command) => command.run()?,
             Self::Withdraw(command) => command.run()?,
+            Self::Network(command) => command.run()?,
             Self::Init(command) => command.run()?,
             Self::Check(command) => command.run()?,
             Self::Edge(command) => command.run()?,

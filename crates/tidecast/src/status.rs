@@ -10,6 +10,7 @@ use indicatif::DecimalBytes;
 use tidecast_edge::admin::{self, EdgeReport, EdgeStatus};
 use tidecast_trust::units::Span;
 
+use crate::network::print_links;
 use crate::titles::print_titles;
 use crate::{FleetOption, print_json, print_table, say};
 
@@ -23,6 +24,9 @@ pub struct Status {
     /// Print JSON, with every edge's counters
     #[arg(long)]
     json: bool,
+    /// Also show each link that has consoles, worst first
+    #[arg(long)]
+    links: bool,
     /// Wait up to this long for the fleet to be ready, and exit 0 only if it is: it can serve, no
     /// edge is catching up or filling, and a majority of the edges have every title
     #[arg(long, value_name = "TIME")]
@@ -36,10 +40,11 @@ impl Status {
             let all_answer = status.edges.iter().all(|edge| edge.report.is_some());
             status.ready && (all_answer || started.elapsed() >= STARTING)
         };
-        let mut status = client.status();
+        let ask = || if self.links { client.status_with_links() } else { client.status() };
+        let mut status = ask();
         while !is_settled(&status) && self.wait.is_some_and(|wait| started.elapsed() < wait.0) {
             sleep(Duration::from_millis(100));
-            status = client.status();
+            status = ask();
         }
         if self.json { print_json(&status) } else { print_status(&status) }?;
         let is_well = if self.wait.is_some() { status.ready } else { status.can_serve };
@@ -81,6 +86,10 @@ fn print_status(status: &admin::Status) -> Result<()> {
     if status.edges.iter().any(|edge| edge.report.is_some()) {
         say!("")?;
         print_titles(&status.titles)?;
+    }
+    if let Some(links) = &status.links {
+        say!("")?;
+        print_links(links)?;
     }
     if !status.waiting_for.is_empty() {
         say!("\nThe fleet is not ready. It is waiting for:")?;

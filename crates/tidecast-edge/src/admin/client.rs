@@ -1,18 +1,20 @@
 //! The operator's side.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use futures_util::future::try_join_all;
 use serde::de::DeserializeOwned;
 use tidecast_trust::{FleetDir, Peer};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::layout::Layout;
+use tidecast_wire::network_map::NetworkMap;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{sleep, timeout};
 
 use super::link::{FLEET_WAIT, RETRY, ask_all, ask_edge, ask_fleet};
 use super::maintenance::Locks;
-use super::protocol::{Done, Failure, Report, Request, Revoked};
+use super::protocol::{Done, Failure, Network, Report, Request, Revoked};
 use super::{
     Error, Health, Progress, PublishOptions, Published, Status, Step, TitleStatus, publish, status,
 };
@@ -61,7 +63,22 @@ impl Client {
 
     /// Asks every edge at once. Dead or frozen edges hold it up by 0.4 s, or 3 s if all are.
     pub fn status(&self) -> Status {
-        self.runtime.block_on(status::gather(&self.fleet))
+        self.runtime.block_on(status::gather(&self.fleet, false))
+    }
+
+    /// The same, with [`Status::links`].
+    pub fn status_with_links(&self) -> Status {
+        self.runtime.block_on(status::gather(&self.fleet, true))
+    }
+
+    /// The map of the provider's network that is in effect.
+    pub fn network(&self) -> Result<Arc<NetworkMap>, Error> {
+        self.ask(Request::Network {}).map(|Network { map }| map)
+    }
+
+    /// Replaces the map. Downloads in progress follow it within a second.
+    pub fn set_network(&self, map: NetworkMap) -> Result<(), Error> {
+        self.change(Request::SetNetwork { map: Arc::new(map) })
     }
 
     /// Every title, withdrawn ones too, by name.
@@ -125,7 +142,10 @@ impl Client {
         let drain = async {
             let Done {} = ask_edge(&self.fleet, edge, &Request::Drain {}).await?;
             let serves = |report: Report| report.edge.health != Health::Draining;
-            while ask_edge(&self.fleet, edge, &Request::Report {}).await.is_ok_and(serves) {
+            while ask_edge(&self.fleet, edge, &Request::Report { links: false })
+                .await
+                .is_ok_and(serves)
+            {
                 sleep(RETRY / 10).await;
             }
             Ok::<_, Failure>(())

@@ -37,7 +37,7 @@ impl Locks {
     /// Takes the locks, unless the fleet can't do without the edge.
     pub async fn for_step(fleet: &FleetDir, edge: EdgeId, step: Step) -> Result<Self, Error> {
         let (locks, deadline) = (Self::take(fleet, edge).await?, Instant::now() + SETTLE);
-        while let Some(cause) = objection(&status::gather(fleet).await, edge, step) {
+        while let Some(cause) = objection(&status::gather(fleet, false).await, edge, step) {
             if Instant::now() >= deadline {
                 locks.release().await;
                 return Err(Error::EdgeNeeded { edge, cause });

@@ -21,6 +21,7 @@ pub use publish::{Progress, Published, Stage};
 pub use report::{EdgeReport, Health, TitleStatus};
 pub use server::serve;
 pub use status::{EdgeStatus, Status};
+pub use tidecast_sender::links::LinkStatus;
 use tidecast_wire::ids::{EdgeId, Name};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -5,13 +5,15 @@
 //! `docs/admin-calls.md` has the layouts.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidecast_trust::Peer;
 use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name};
 use tidecast_wire::layout::Layout;
+use tidecast_wire::network_map::NetworkMap;
 
-use super::{EdgeReport, TitleStatus};
+use super::{EdgeReport, LinkStatus, TitleStatus};
 
 /// Every call is safe to repeat. Each comment names the `T` of its [`Answer`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -19,7 +21,11 @@ pub(super) enum Request {
     /// [`Done`], if the edge is in touch with a leader.
     Ready {},
     /// [`Report`].
-    Report {},
+    Report {
+        /// Whether to list the links too.
+        #[serde(default)]
+        links: bool,
+    },
     /// [`Prepared`].
     Prepare { name: Name, length: u64, channels: Option<u32> },
     /// `CopyState`, again at each change. The edge fills or checks the object, and keeps it until
@@ -43,6 +49,10 @@ pub(super) enum Request {
     AddEdge { peer: Peer },
     /// [`Done`].
     RemoveEdge { edge: EdgeId },
+    /// [`Network`].
+    Network {},
+    /// [`Done`].
+    SetNetwork { map: Arc<NetworkMap> },
 }
 
 pub(super) type Answer<T> = Result<T, Failure>;
@@ -70,6 +80,13 @@ pub(super) struct Done {}
 pub(super) struct Report {
     pub edge: EdgeReport,
     pub titles: Vec<TitleStatus>,
+    #[serde(default)]
+    pub links: Vec<LinkStatus>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Network {
+    pub map: Arc<NetworkMap>,
 }
 
 /// What a publish needs to know before it reads the file.

@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::link::{EDGE_WAIT, ask_edge};
 use super::protocol::{Answer, Report, Request};
-use super::{EdgeReport, Health, TitleStatus, majority};
+use super::{EdgeReport, Health, LinkStatus, TitleStatus, majority};
 use crate::StatsSnapshot;
 
 /// How much longer than the first edge to answer the others may take.
@@ -51,6 +51,9 @@ pub struct Status {
     pub edges: Vec<EdgeStatus>,
     /// Every title, by name.
     pub titles: Vec<TitleStatus>,
+    /// If they were asked for, the links that have had consoles, worst first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub links: Option<Vec<LinkStatus>>,
 }
 
 /// One edge, as the operator finds it.
@@ -106,8 +109,8 @@ impl Status {
     }
 }
 
-pub(super) async fn gather(fleet: &FleetDir) -> Status {
-    let ask = |edge| async move { (edge, ask_edge(fleet, edge, &Request::Report {}).await) };
+pub(super) async fn gather(fleet: &FleetDir, links: bool) -> Status {
+    let ask = |edge| async move { (edge, ask_edge(fleet, edge, &Request::Report { links }).await) };
     let mut asked: FuturesUnordered<_> = fleet.edges().iter().map(|edge| ask(edge.id)).collect();
     let mut replies = BTreeMap::<EdgeId, Answer<Report>>::new();
     let mut deadline = Instant::now() + EDGE_WAIT;
@@ -119,6 +122,8 @@ pub(super) async fn gather(fleet: &FleetDir) -> Status {
     }
 
     let titles = merge_titles(replies.values().flatten().collect());
+    let lists = replies.values_mut().flatten().map(|report| std::mem::take(&mut report.links));
+    let links = links.then(|| LinkStatus::merge(lists));
     let edges = fleet.admin_addresses().into_iter().map(|(id, address)| {
         let (report, error) = match replies.remove(&id) {
             Some(Ok(report)) => (Some(report.edge), None),
@@ -127,7 +132,7 @@ pub(super) async fn gather(fleet: &FleetDir) -> Status {
         };
         EdgeStatus { id, address, report, error }
     });
-    summarise(edges.collect(), titles)
+    Status { links, ..summarise(edges.collect(), titles) }
 }
 
 /// The titles as the edge with the most of the log has them, with every edge's copies.
@@ -181,6 +186,7 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
         backbone_saved_bytes: delivered_bytes.saturating_sub(sent_bytes),
         edges,
         titles,
+        links: None,
     };
     let waiting_for = status.shortcomings();
     Status { ready: can_serve && waiting_for.is_empty(), waiting_for, ..status }

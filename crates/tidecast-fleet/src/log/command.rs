@@ -5,11 +5,13 @@
 //! To keep that rare, the leader refuses a command that an edge which is up says it can't read.
 
 use std::fmt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::{Epoch, Title};
 use tidecast_wire::ids::{ConsoleId, Name};
+use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::time::FleetTime;
 
 use crate::clock::Era;
@@ -25,6 +27,9 @@ pub enum Command {
     Revoke(Vec<ConsoleId>),
     /// Sets a title's release time, in seconds since 1970.
     Reschedule(Name, u64),
+    SetNetwork(Arc<NetworkMap>),
+    /// Sets the map only if there is none, so that it can't undo an operator's.
+    SeedNetwork(Arc<NetworkMap>),
 }
 
 impl Command {

@@ -54,6 +54,8 @@ impl State {
             Command::Publish(name, title) => self.publish(name, title)?,
             Command::Withdraw(name) => self.edit_title(name)?.withdrawn = true,
             Command::Reschedule(name, at) => self.edit_title(name)?.release_at = Some(at),
+            Command::SetNetwork(map) => self.edit().network = Some(map),
+            Command::SeedNetwork(map) => _ = self.edit().network.get_or_insert(map),
             Command::Revoke(consoles) => self.revoke(consoles)?,
         }
         Ok(())

@@ -39,8 +39,6 @@ pub(super) struct Carousel {
     numbering: Numbering,
     /// Parity symbols to send with every block.
     pub parity: u8,
-    /// Whether to send nothing for now.
-    pub muted: bool,
     /// The time between packets.
     pub interval: Duration,
     /// When the next packet should leave, once the channel has begun.
@@ -90,7 +88,6 @@ impl Carousel {
             channel_map,
             channel,
             parity,
-            muted: false,
             scheduled: None,
             starved: false,
             next,
@@ -132,10 +129,6 @@ impl Carousel {
     /// Seals the packets that are due into `buffer`, up to the longest burst.
     pub fn seal_burst(&mut self, turn: &mut Turn<'_>, buffer: &mut [u8]) -> Burst {
         let mut burst = Burst::default();
-        if self.muted {
-            self.scheduled = None;
-            return burst;
-        }
         let planned = self.scheduled.unwrap_or(turn.now);
         let first = planned.max(turn.now - CATCH_UP);
         let missed = &mut burst.missed;

@@ -12,15 +12,15 @@ use std::time::Duration;
 use super::candidates::Candidate;
 use super::election::{Change, Review};
 use super::fitness::{Fitness, Standing};
-use super::link_review::LinkReview;
 use super::peers::{Peer, Peers, SILENCE};
 use super::title_state::TitleState;
 use super::transmitter::{Transmitter, Transmitters};
 use crate::heartbeat::{self, Item};
+use crate::links::{EdgeLoads, LinkReview};
 use crate::shared::{FleetView, SharedState};
 use crate::{Blocks, Moment};
 use tidecast_wire::ids::EdgeId;
-use tidecast_wire::time::{FleetTime, Time};
+use tidecast_wire::time::Time;
 
 const BEAT: Duration = Duration::from_millis(100);
 /// The least time between heartbeats, and between reviews of who sends what.
@@ -43,7 +43,6 @@ pub struct ChannelSender {
     fitness: Fitness,
     title_states: BTreeMap<u32, TitleState>,
     links: LinkReview,
-    unicast_bps: u64,
     /// Counts the reviews in which a running channel had another sender.
     handovers: u64,
     draining: bool,
@@ -58,13 +57,12 @@ impl ChannelSender {
         let mut channel_sender = Self {
             me,
             source,
-            links: LinkReview::new(&shared),
+            links: LinkReview::new(me, &shared),
             shared,
             peers: Peers::new(me),
             transmitters: Transmitters::default(),
             fitness: Fitness::default(),
             title_states: BTreeMap::new(),
-            unicast_bps: 0,
             handovers: 0,
             draining: false,
             last_review: Time::default(),
@@ -122,29 +120,20 @@ impl ChannelSender {
                 ready,
                 hears,
                 lacks,
-                unicast_demand_bps,
+                connections,
                 vouches,
                 impaired,
                 missed_percent,
+                ..
             } => {
                 let (hears_me, standing) =
                     (hears.contains(&self.me), Standing { impaired, missed_percent });
                 self.peers.hear(
                     from,
-                    Peer {
-                        heard: now,
-                        hears_me,
-                        ready,
-                        standing,
-                        lacks,
-                        vouches,
-                        unicast_demand_bps,
-                    },
+                    Peer { heard: now, hears_me, ready, standing, lacks, vouches, connections },
                 );
             }
-            Item::Links { poll, unicast_bits, capacity_bps } => {
-                self.links.hear(now, from, poll, unicast_bits, capacity_bps);
-            }
+            Item::Link { .. } | Item::LinkTitle { .. } => self.links.hear(now, from, &item),
             Item::Receivers { title, .. }
             | Item::Members { title, .. }
             | Item::Abandoned { title, .. }
@@ -177,7 +166,7 @@ impl ChannelSender {
             self.follow_catalogue(moment, blocks);
         }
         let mut demand_items = Vec::new();
-        let unicast_demand_bps = self.gather_demand(now, beat, &mut demand_items);
+        self.gather_demand(now, beat, &mut demand_items);
         let lacks = self.title_states.iter().filter(|(_, title_state)| !title_state.is_sendable());
         let lacks: Vec<u32> = lacks.map(|(title, _)| *title).take(MAX_LACKING).collect();
         let can_send = moment.lease().is_some()
@@ -193,20 +182,20 @@ impl ChannelSender {
         if beat {
             let Standing { impaired, missed_percent } = self.fitness.standing();
             let (hears, vouches) = (self.peers.hears(), self.peers.vouches(now));
+            let connections = self.shared.stats.connections.get();
             items.push(Item::Edge {
+                unicast_demand_bps: self.links.table().unicast_demand_bps(),
                 ready,
                 hears,
                 lacks,
-                unicast_demand_bps,
+                connections,
                 vouches,
                 impaired,
                 missed_percent,
             });
-            items.push(self.review_links(
-                now,
-                moment.fleet_now.unwrap_or_default(),
-                unicast_demand_bps,
-            ));
+            let busy = self.title_states.values_mut().filter(|title| !title.is_quiet(now));
+            busy.for_each(|title| title.take_stock((now, moment.fleet_now.unwrap_or_default())));
+            self.links.run(moment, self.peers.is_certain(), &self.shared, &mut demand_items);
         }
         if beat || moved {
             self.publish_fleet_view(moment);
@@ -227,12 +216,11 @@ impl ChannelSender {
         }
     }
 
-    /// Adds items for what this edge's consoles want, and returns their demand for unicast.
-    fn gather_demand(&mut self, now: Time, beat: bool, items: &mut Vec<Item>) -> u64 {
+    /// Adds items for what this edge's consoles want.
+    fn gather_demand(&mut self, now: Time, beat: bool, items: &mut Vec<Item>) {
         let mut demand = self.shared.demand();
-        let unicast_demand_bps = demand.unicast_demand_bps;
         if !(std::mem::take(&mut demand.news) || beat) {
-            return unicast_demand_bps;
+            return;
         }
         let refresh = now >= self.next_refresh;
         if refresh {
@@ -246,7 +234,6 @@ impl ChannelSender {
             }
             demand.receivers > 0
         });
-        unicast_demand_bps
     }
 
     /// Holds each busy title's elections and adds this edge's claims to `items`. Returns whether
@@ -291,7 +278,7 @@ impl ChannelSender {
                 parity: title_state.parity,
                 transmitters: &self.transmitters,
             };
-            let changes = title_state.review(&review, self.links.muted);
+            let changes = title_state.review(&review);
             let takeovers = changes.iter().filter(|change| **change == Change::TookOver).count();
             self.shared.stats.takeovers.add(takeovers as u64);
             if beat || !changes.is_empty() {
@@ -304,32 +291,22 @@ impl ChannelSender {
         moved
     }
 
-    /// Divides the shared links afresh, and returns this edge's word on them.
-    fn review_links(&mut self, now: Time, fleet_now: FleetTime, own_demand_bps: u64) -> Item {
-        let mut busy: Vec<_> =
-            self.title_states.values_mut().filter(|p| !p.is_quiet(now)).collect();
-        let others = &self.peers.unicast_demands;
-        let item = self.links.estimate((now, BEAT), (self.me, &self.shared), &busy, others);
-        self.unicast_bps = self.links.allocate(
-            (now, fleet_now),
-            &self.shared,
-            &mut busy,
-            (own_demand_bps, others),
-        );
-        item
-    }
-
     fn publish_fleet_view(&self, moment: Moment<'_>) {
         let cut_off = self.peers.is_cut_off(moment.now);
         let keys_end = moment.catalogue.epochs.last().map(|epoch| epoch.end).unwrap_or_default();
         let keys_run_out = moment.fleet_now.is_none_or(|now| now + LAST_CALL >= keys_end);
+        let own_load = (self.me, self.shared.stats.connections.get());
         let titles = || self.title_states.iter();
         self.shared.publish(FleetView {
             in_touch: !cut_off,
             keeps_members: !(cut_off && (self.peers.is_left_out() || keys_run_out)),
             draining: self.draining,
             unfit: self.fitness.is_unfit_to_serve() && self.peers.are_fit(),
-            unicast_bps: self.unicast_bps,
+            links: self.links.table(),
+            loads: EdgeLoads {
+                me: Some(self.me),
+                connections: self.peers.loads().chain([own_load]).collect(),
+            },
             channel_statuses: titles()
                 .map(|(title, t)| (*title, t.channel_status.clone()))
                 .collect(),

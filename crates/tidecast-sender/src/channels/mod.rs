@@ -10,7 +10,6 @@ mod carousel;
 mod channel_sender;
 mod election;
 mod fitness;
-mod link_review;
 mod peers;
 mod read_ahead;
 mod repair_queue;

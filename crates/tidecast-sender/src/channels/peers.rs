@@ -36,8 +36,6 @@ pub(super) struct Peers {
     /// When it last heard no other edge at all.
     last_alone: Time,
     left_out: bool,
-    /// Each other edge's demand for unicast, as it last stood while this edge was certain.
-    pub unicast_demands: BTreeMap<EdgeId, u64>,
 }
 
 /// Another edge's last word on itself.
@@ -48,7 +46,7 @@ pub(super) struct Peer {
     pub standing: Standing,
     pub lacks: Vec<u32>,
     pub vouches: Vec<EdgeId>,
-    pub unicast_demand_bps: u64,
+    pub connections: u64,
 }
 
 impl Peers {
@@ -63,7 +61,6 @@ impl Peers {
             certain: false,
             last_alone: Time::default(),
             left_out: false,
-            unicast_demands: BTreeMap::new(),
         }
     }
 
@@ -103,10 +100,6 @@ impl Peers {
         };
         let unheard = edges.keys().filter(|e| **e != self.me && !self.heard.contains_key(e));
         self.vouched = unheard.copied().filter(is_vouched).collect();
-        if self.certain {
-            let demands = self.heard.iter().map(|(edge, peer)| (*edge, peer.unicast_demand_bps));
-            self.unicast_demands = demands.collect();
-        }
     }
 
     /// Whether this edge is in touch with a majority.
@@ -146,6 +139,13 @@ impl Peers {
             Some(peer) => (peer.ready && !peer.lacks.contains(&title)).then_some(peer.standing),
             None => self.is_vouched_for(edge).then(Standing::default),
         }
+    }
+
+    /// How many consoles each other edge has, of those that are fit to take any console.
+    pub fn loads(&self) -> impl Iterator<Item = (EdgeId, u64)> {
+        let fit = |peer: &Peer| peer.ready && !peer.standing.impaired && peer.lacks.is_empty();
+        let fit = self.heard.iter().filter(move |(_, peer)| fit(peer));
+        fit.map(|(edge, peer)| (*edge, peer.connections))
     }
 
     pub fn hears(&self) -> Vec<EdgeId> {

@@ -1,22 +1,20 @@
 //! One title as a channel sender sees it: who wants its channels, who sends them and how they fare.
 
-use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::candidates::{Candidate, Candidates};
-use super::election::{Change, Claim, Election, ORPHAN_GRACE, Review};
+use super::election::{Change, Claim, Election, Review};
 use super::peers::Peers;
 use super::sources::{Pair, SourceTable};
 use crate::channel_map::ChannelMap;
 use crate::heartbeat::Item;
-use crate::link_allocator::SpareUnicast;
 use crate::parity::{LossRecord, repair_threshold};
 use crate::shared::{TitleDemand, lock};
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::descriptor::reference_digest;
-use tidecast_wire::ids::{ChannelIndex, EdgeId};
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::message::ChannelStatus;
 use tidecast_wire::time::{FleetTime, Time};
 
@@ -35,7 +33,6 @@ pub(super) struct TitleState {
     pub sources: Arc<SourceTable>,
     pub parity: u8,
     pub channel_status: Arc<ChannelStatus>,
-    receivers: BTreeMap<EdgeId, (u32, Time)>,
     last_taken: Time,
     losses: LossRecord,
     /// Whether each channel had members here at the last heartbeat.
@@ -54,7 +51,6 @@ impl TitleState {
             elections: title.stripes.iter().map(|_| Election::default()).collect(),
             parity: 0,
             channel_status: Arc::default(),
-            receivers: BTreeMap::new(),
             last_taken: now,
             losses: LossRecord::default(),
             told: vec![false; title.stripes.len()],
@@ -80,27 +76,12 @@ impl TitleState {
         self.elections.iter().filter(|election| election.carousel.is_some()).count()
     }
 
-    pub fn receivers(&self) -> u32 {
-        self.receivers.values().fold(0, |sum, (count, _)| sum.saturating_add(*count))
-    }
-
-    /// The sum of the rates of channels with members, less those that are shed if they are `muted`.
-    pub fn active_bps(&self, muted: bool) -> u64 {
-        let active = (0..).zip(&self.elections).filter(|(channel, election)| {
-            election.members() > 0 && !(muted && self.channel_status.shed.contains(channel))
-        });
-        active
-            .map(|(channel, _)| self.channel_map.title.stripes[usize::from(channel)].rate_bps)
-            .sum()
-    }
-
     /// Takes in an item about this title, from another edge or from this one.
     pub fn hear(&mut self, now: Time, from: EdgeId, item: &Item) {
         let elections = &mut self.elections;
         match *item {
-            Item::Edge { .. } | Item::Links { .. } => {}
-            Item::Receivers { count, ref losses, .. } => {
-                self.receivers.insert(from, (count, now));
+            Item::Edge { .. } | Item::Link { .. } | Item::LinkTitle { .. } => {}
+            Item::Receivers { ref losses, .. } => {
                 self.last_taken = now;
                 self.losses.add(losses);
             }
@@ -178,14 +159,12 @@ impl TitleState {
     }
 
     /// Starts and stops channels, and returns the changes of sender.
-    pub fn review(&mut self, review: &Review<'_>, muted: bool) -> Vec<Change> {
+    pub fn review(&mut self, review: &Review<'_>) -> Vec<Change> {
         let mut changes = Vec::new();
         for (channel, election) in (0..).zip(&mut self.elections) {
             changes.extend(election.review(channel, || self.candidates.ranked(channel), review));
             if let Some(carousel) = &election.carousel {
-                let mut carousel = lock(carousel);
-                carousel.parity = self.parity;
-                carousel.muted = muted && self.channel_status.shed.contains(&channel);
+                lock(carousel).parity = self.parity;
             }
         }
         changes
@@ -211,16 +190,9 @@ impl TitleState {
         moved
     }
 
-    /// Forgets what is stale, sizes the parity and draws a new channel status.
-    pub fn take_stock(
-        &mut self,
-        at: (Time, FleetTime),
-        open_tier: u8,
-        spare_unicast: SpareUnicast,
-        shed: Vec<ChannelIndex>,
-    ) {
-        let (now, fleet_now) = at;
-        self.receivers.retain(|_, (_, heard)| now - *heard < ORPHAN_GRACE);
+    /// Sizes the parity and draws a new channel status.
+    pub fn take_stock(&mut self, at: (Time, FleetTime)) {
+        let fleet_now = at.1;
         self.losses.age(fleet_now - self.channel_status.at);
         let title = &self.channel_map.title;
         let parity = self.losses.parity(title.layout.source_symbols(0));
@@ -230,15 +202,12 @@ impl TitleState {
                     / f64::from(stripe.blocks)
                     * 65536.0) as u16
             });
-        let unicast_price = spare_unicast.price(self.receivers());
         let positions = positions.collect();
         self.channel_status = Arc::new(ChannelStatus {
             at: fleet_now,
             parity,
-            open_tier,
-            unicast_price,
-            shed,
             positions,
+            ..ChannelStatus::default()
         });
         self.parity = parity;
     }

@@ -85,7 +85,7 @@ impl Edge {
                 edges: (0..edges).map(|edge| (EdgeId(edge), address(edge))).collect(),
                 titles: [("patch".parse().unwrap(), title.into())].into(),
                 epochs: (0..18).map(epoch).collect(),
-                revoked: Arc::default(),
+                ..Catalogue::default()
             },
             channel_sender,
             transmitter,

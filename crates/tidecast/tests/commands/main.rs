@@ -1,5 +1,7 @@
 //! The commands as an operator runs them, on real processes.
 
+#[expect(dead_code)]
+mod bridge;
 mod downloads;
 mod edges;
 mod harness;

@@ -14,10 +14,11 @@ use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::protocol::{Answer, Done, Failure, Locked, Report, Request, Revoked};
+use super::protocol::{Answer, Done, Failure, Locked, Network, Report, Request, Revoked};
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
 
+mod network;
 mod titles;
 
 /// Streams served at once. More are closed unanswered, and their askers try another edge.
@@ -39,6 +40,7 @@ pub async fn serve(
     let maintenance = Mutex::default();
     let server = Arc::new(Server { fleet, store, stats, provider, drain, maintenance });
     let mut tasks = JoinSet::new();
+    tasks.spawn(server.clone().seed_network());
     while let Some((role, service, send, receive)) = streams.recv().await {
         while tasks.try_join_next().is_some() {}
         if tasks.len() < MAX_STREAMS {
@@ -91,12 +93,15 @@ impl Server {
         let fleet = &self.fleet;
         match request {
             Request::Ready {} => reply(send, self.ready()).await,
-            Request::Report {} => {
+            Request::Report { links } => {
                 let draining = *self.drain.borrow();
                 let edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
                 let titles = TitleStatus::gather(fleet, &self.store);
-                reply(send, Ok(Report { edge, titles })).await;
+                let links = if links { self.stats.links.statuses() } else { Vec::new() };
+                reply(send, Ok(Report { edge, titles, links })).await;
             }
+            Request::Network {} => reply(send, self.network().map(|map| Network { map })).await,
+            Request::SetNetwork { map } => confirm(send, fleet.set_network(map).boxed()).await,
             Request::Prepare { name, length, channels } => {
                 reply(send, self.prepare(name, length, channels).await).await;
             }

@@ -106,7 +106,7 @@ impl Server {
         if block_log2 != layout.block_log2() {
             return Err(refused(format_args!(
                 "the object is stored in blocks of 2^{} bytes, and this edge plans for 2^{block_log2}; \
-                 do all edges have the same [provider]?",
+                 did the network map change meanwhile?",
                 layout.block_log2()
             )));
         }
@@ -120,7 +120,7 @@ impl Server {
         if channels == Some(0) {
             return Err(refused("a title needs one channel at least"));
         }
-        let provider = self.provider;
+        let provider = self.planned_for()?;
         let plan = tokio::task::spawn_blocking(move || plan::derive(length, &provider, channels));
         plan.await.map_err(|error| Failure::NotNow(error.to_string()))
     }

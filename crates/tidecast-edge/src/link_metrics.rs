@@ -1,0 +1,60 @@
+//! Metrics for the worst of the links that have had consoles on this edge.
+
+use prometheus::{GaugeVec, IntCounterVec, Opts, Registry};
+use tidecast_sender::links::LinkStatus;
+
+/// The most links that get series, however large the map.
+const WORST_LINKS: usize = 50;
+
+type Figure<T> = (&'static str, &'static str, fn(&LinkStatus) -> T);
+
+const GAUGES: [Figure<f64>; 8] = [
+    ("consoles", "Consoles below the link, on any edge.", |link| link.consoles.into()),
+    ("consoles_receiving_multicast", "Those that get channel packets.", |link| {
+        link.receiving_multicast.into()
+    }),
+    ("consoles_missing_multicast", "Those that get none, with channels open.", |link| {
+        link.missing_multicast.into()
+    }),
+    ("rate_bps", "The link's rate in the map.", |link| link.rate_bps as f64),
+    ("estimate_bps", "What the link is taken to carry now.", |link| link.estimate_bps as f64),
+    ("multicast_bps", "The channels with members below it.", |link| link.multicast_bps as f64),
+    ("unicast_bps", "Unicast sent down it, by any edge.", |link| link.unicast_bps as f64),
+    ("loss_ratio", "The share of packets that its consoles lose.", |link| link.loss.into()),
+];
+const COUNTERS: [Figure<u64>; 2] = [
+    ("completed_total", "Downloads below it that finished on this edge.", |link| link.completed),
+    ("failed_total", "Those that left this edge unfinished.", |link| link.failed),
+];
+
+/// Registers the first of `links`, which are sorted worst first.
+pub(crate) fn register(registry: &Registry, links: &[LinkStatus]) -> prometheus::Result<()> {
+    let options = |name, help| Opts::new(format!("link_{name}"), help);
+    let worst = || links.iter().take(WORST_LINKS).map(|link| ([link.name.as_str()], link));
+    for (name, help, figure) in GAUGES {
+        let gauges = GaugeVec::new(options(name, help), &["link"])?;
+        worst().for_each(|(label, link)| gauges.with_label_values(&label).set(figure(link)));
+        registry.register(Box::new(gauges))?;
+    }
+    for (name, help, figure) in COUNTERS {
+        let counters = IntCounterVec::new(options(name, help), &["link"])?;
+        worst().for_each(|(label, link)| counters.with_label_values(&label).inc_by(figure(link)));
+        registry.register(Box::new(counters))?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ten_thousand_links_make_five_hundred_series() {
+        let link = |n: u32| LinkStatus::idle(format!("\"{n}\\").parse().unwrap(), 1, 1, 0);
+        let registry = Registry::new();
+        register(&registry, &(0..10_000).map(link).collect::<Vec<_>>()).unwrap();
+        let text = prometheus::TextEncoder::new().encode_to_string(&registry.gather()).unwrap();
+        assert_eq!(text.lines().filter(|line| line.starts_with("link_")).count(), 500);
+        assert!(text.contains(r#"link_completed_total{link="\"49\\"} 1"#), "{text}");
+    }
+}

@@ -1,0 +1,243 @@
+//! Shares one link between titles' channels and unicast.
+//!
+//! The *level* is the speed that the link can afford for a console on unicast. At any level, each
+//! title is served in the cheaper of two ways: by unicast, or by the lowest tier that is as fast.
+//! The allocator finds the highest level at which all of that fits. It keeps no state, so edges
+//! that know the same usage decide the same.
+
+use std::sync::Arc;
+
+use tidecast_wire::message::UnicastPrice;
+
+use super::channel_set::ChannelSet;
+use super::title_cost::{Loads, TitleCost};
+use super::usage::{Crowd, TitleUsage};
+
+/// The share of a link that is planned for. The rest drains the queues that bursts leave.
+const FILL: f64 = 0.97;
+/// The share of a link that channels never take, so that repair never stops.
+const REPAIR_RESERVE: f64 = 0.03;
+/// What keys, channel statuses and acknowledgements take for each console.
+const CONTROL_BPS: f64 = 2_000.0;
+/// A title with n consoles gets n to this power times the level, because one more channel speeds
+/// up all n. At 0 every console would get one speed, and at 0.5 the mean time would be least.
+const CROWD_WEIGHT: f64 = 0.25;
+/// From this many consoles, a title that can't have all of tier 0 is still better off taking its
+/// channels in turn than on unicast.
+const TAKE_TURNS_FROM: u32 = 8;
+/// Channels that already flow are kept until unicast is this much cheaper, as leaving them wastes
+/// the blocks under way.
+const SWITCHING_MARGIN: f64 = 1.25;
+/// So few consoles are seldom on one channel together, so unicast costs the link little more.
+const FEW_CONSOLES: u32 = 16;
+/// A last block or two is this share of a small object. Unless a title's whole crowd could have
+/// that much by unicast, none may, since they all reach their last blocks together.
+const LAST_BLOCKS_SHARE: f64 = 0.006;
+
+/// All that is asked of a link.
+pub(super) struct Demand<'a> {
+    pub capacity_bps: u64,
+    pub multicast: bool,
+    pub consoles: u32,
+    pub unicast_only: Crowd,
+    pub titles: &'a [(Arc<TitleCost>, TitleUsage)],
+}
+
+#[derive(Debug)]
+pub(super) struct Allocation {
+    /// One for each title.
+    pub titles: Vec<Opening>,
+    /// What the channels that flow take.
+    pub multicast_bps: u64,
+    /// What they leave for unicast.
+    pub unicast_bps: u64,
+    /// What the link is expected to carry.
+    pub planned_bps: u64,
+}
+
+/// Which of a title's channels a console may be on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Opening {
+    /// Channels of higher tiers can be finished, and not joined.
+    pub tier: u8,
+    /// Channels that there is no room for. They can't be joined, and must be left.
+    pub shed: ChannelSet,
+    /// Whether the title has channels at all. If not, they are all shed.
+    pub multicast: bool,
+    /// Whether none of tier 0 is shed, so that channels can bring the whole object.
+    pub covers_object: bool,
+    pub unicast_price: UnicastPrice,
+}
+
+/// How a title is served at some level.
+#[derive(Clone, Copy)]
+struct Service {
+    /// Its highest open tier, or none if it goes by unicast.
+    tier: Option<usize>,
+    cost_bps: f64,
+}
+
+struct Title<'a> {
+    cost: &'a TitleCost,
+    usage: TitleUsage,
+    loads_bps: Loads,
+    flowing_bps: f64,
+}
+
+pub(super) fn allocate(demand: &Demand<'_>) -> Allocation {
+    let capacity = demand.capacity_bps as f64;
+    let control = (f64::from(demand.consoles) * CONTROL_BPS).min(capacity / 2.0);
+    let (usable, reserve) = (capacity * FILL - control, capacity * REPAIR_RESERVE);
+    let titles: Vec<_> = demand.titles.iter().map(Title::new).collect();
+    let serve = |title: &Title<'_>, level| title.service(level, demand.multicast);
+    let cost_at = |level: f64| {
+        let titles = titles.iter().map(|title| serve(title, level).cost_bps);
+        titles.sum::<f64>() + demand.unicast_only.unicast_bps(level)
+    };
+    let level = highest_level(|level| cost_at(level) <= usable - reserve);
+    let mut services: Vec<_> = titles.iter().map(|title| serve(title, level)).collect();
+    let unspent = spend_remainder(&titles, &mut services, usable - reserve - cost_at(level));
+
+    let on_channels = services.iter().filter(|service| service.tier.is_some());
+    let channels_bps: f64 = on_channels.map(|service| service.cost_bps).sum();
+    let flowing: f64 = titles.iter().map(|title| title.flowing_bps).sum();
+    let link = Room {
+        for_joins: channels_bps + unspent - flowing,
+        before_overflow: usable - flowing,
+        for_unicast: usable - channels_bps,
+        roomy: level.is_infinite(),
+    };
+    Allocation {
+        titles: titles.iter().zip(services).map(|(title, how)| title.open(how, &link)).collect(),
+        multicast_bps: flowing as u64,
+        unicast_bps: (usable - flowing).max(reserve) as u64,
+        planned_bps: (usable - reserve - unspent) as u64,
+    }
+}
+
+/// What a link has left. Each may be negative.
+struct Room {
+    for_joins: f64,
+    before_overflow: f64,
+    for_unicast: f64,
+    /// Whether every console can have its whole line.
+    roomy: bool,
+}
+
+/// Bisects between 1 bit and 1 Tbit a second, to within a thousandth.
+fn highest_level(fits: impl Fn(f64) -> bool) -> f64 {
+    if fits(f64::INFINITY) {
+        return f64::INFINITY;
+    }
+    let (mut low, mut high) = (1.0_f64, 1e12_f64);
+    while high > low * 1.001 {
+        let middle = (low * high).sqrt();
+        *if fits(middle) { &mut low } else { &mut high } = middle;
+    }
+    low
+}
+
+/// Tiers open in steps, so the level leaves some room over. It buys one more tier for each title
+/// that it can, largest crowds first. Returns what is still left.
+fn spend_remainder(titles: &[Title<'_>], services: &mut [Service], mut remainder: f64) -> f64 {
+    let mut order: Vec<_> = titles.iter().zip(services).collect();
+    order.sort_by_key(|(title, _)| std::cmp::Reverse(title.usage.crowd.consoles));
+    for (title, service) in order {
+        if let Some(next) = service.tier.map(|tier| tier + 1)
+            && let Some(&cost_bps) = title.loads_bps.get(next)
+            && cost_bps - service.cost_bps <= remainder
+        {
+            remainder -= cost_bps - service.cost_bps;
+            *service = Service { tier: Some(next), cost_bps };
+        }
+    }
+    remainder.max(0.0)
+}
+
+impl<'a> Title<'a> {
+    fn new((cost, usage): &'a (Arc<TitleCost>, TitleUsage)) -> Self {
+        let (loads_bps, flowing_bps) = (cost.loads_bps(usage.crowd), cost.rate_bps(usage.flowing));
+        Self { cost, usage: *usage, loads_bps, flowing_bps }
+    }
+
+    fn service(&self, level: f64, multicast: bool) -> Service {
+        let Self { cost, usage: TitleUsage { crowd, flowing }, loads_bps, .. } = self;
+        let consoles = f64::from(crowd.consoles.max(1));
+        // The crowd's shares of the link, pooled. Its channels never get much more than that.
+        let pooled_bps = consoles * level;
+        let margin = if flowing.is_empty() { 1.0 } else { SWITCHING_MARGIN };
+        let as_fast = cost.tier_for(level);
+        if multicast && loads_bps[as_fast] <= pooled_bps * margin {
+            let affordable = loads_bps.partition_point(|load| *load <= pooled_bps).max(1) - 1;
+            let weighted = cost.tier_for(level * consoles.powf(CROWD_WEIGHT));
+            let tier = weighted.min(affordable).max(as_fast);
+            Service { tier: Some(tier), cost_bps: loads_bps[tier] }
+        } else if multicast && crowd.consoles >= TAKE_TURNS_FROM {
+            Service { tier: Some(as_fast), cost_bps: pooled_bps }
+        } else {
+            Service { tier: None, cost_bps: crowd.unicast_bps(level) }
+        }
+    }
+
+    /// Costs are only expectations, so this holds the title to what really fits. It may take its
+    /// own part of the link, or more while other titles leave theirs unused.
+    fn open(&self, service: Service, link: &Room) -> Opening {
+        let unicast_price = self.unicast_price(link);
+        let Some(tier) = service.tier.map(|tier| tier as u8) else {
+            let shed = self.cost.ranked().map(|(channel, _)| channel).collect();
+            return Opening {
+                tier: 0,
+                shed,
+                multicast: false,
+                covers_object: false,
+                unicast_price,
+            };
+        };
+        let mut to_keep = service.cost_bps.max(self.flowing_bps + link.before_overflow);
+        let to_join = (service.cost_bps - self.flowing_bps).max(link.for_joins);
+        let (mut shed, mut covers_object) = (ChannelSet::default(), true);
+        for (channel, stripe) in self.cost.ranked() {
+            let (flows, rate) = (self.usage.flowing.contains(channel), stripe.rate_bps as f64);
+            let fits = if flows { rate <= to_keep } else { rate <= to_join || stripe.tier > tier };
+            if !fits {
+                shed.insert(channel);
+                covers_object &= stripe.tier > 0;
+            } else if flows {
+                to_keep -= rate;
+            }
+        }
+        Opening { tier, shed, multicast: true, covers_object, unicast_price }
+    }
+
+    fn unicast_price(&self, link: &Room) -> UnicastPrice {
+        let Crowd { consoles, lines_bps } = self.usage.crowd;
+        if lines_bps as f64 * LAST_BLOCKS_SHARE > link.for_unicast {
+            UnicastPrice::Dear
+        } else if consoles <= FEW_CONSOLES && (link.roomy || link.for_joins > 0.0) {
+            UnicastPrice::Cheap
+        } else {
+            UnicastPrice::Usual
+        }
+    }
+}
+
+impl Opening {
+    /// What a path of no links allows.
+    pub(super) fn unlimited() -> Self {
+        let (shed, unicast_price) = (ChannelSet::default(), UnicastPrice::Cheap);
+        Self { tier: u8::MAX, shed, multicast: true, covers_object: true, unicast_price }
+    }
+
+    /// What two links allow between them.
+    pub(super) fn and(self, other: Self) -> Self {
+        Self {
+            tier: self.tier.min(other.tier),
+            shed: self.shed.union(other.shed),
+            multicast: self.multicast && other.multicast,
+            covers_object: self.covers_object && other.covers_object,
+            unicast_price: std::cmp::max_by_key(self.unicast_price, other.unicast_price, |price| {
+                *price as u8
+            }),
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! One console's place on the links between it and the edges.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_wire::catalogue::Title;
+use tidecast_wire::message::Measurements;
+use tidecast_wire::network_map::LinkIndex;
+use tidecast_wire::time::Time;
+
+use super::allocator::Opening;
+use super::capacity::{Sample, Samples};
+use super::channel_set::ChannelSet;
+use super::link_state::{LinkState, count_down};
+use super::table::LinkTable;
+use super::title_cost::TitleCost;
+use super::usage::Crowd;
+
+/// With fewer channel packets between two reports, the loss is taken from unicast.
+const FEWEST_PACKETS: u64 = 16;
+
+/// Counts a console on each of its links for as long as it lives.
+pub(crate) struct Attachment {
+    table: Arc<LinkTable>,
+    title: Arc<TitleCost>,
+    /// From the console's own link up to the root, with what it now adds to each.
+    hops: Vec<(LinkIndex, Option<Part>)>,
+    line_bps: u64,
+    reception: Reception,
+    demand_bps: u64,
+    /// The channels that it is counted on.
+    channels: ChannelSet,
+    opening: Opening,
+    /// Whether channels could have brought the whole object, all the time since its last report.
+    was_covered: bool,
+    last_loss: f32,
+}
+
+/// How a console got its packets between its last two reports.
+#[derive(Clone, Copy, Default)]
+struct Reception {
+    receiving: bool,
+    unreached: bool,
+    mostly_unicast: bool,
+}
+
+/// What a console adds to one link's usage.
+#[derive(Clone, Copy)]
+struct Part {
+    line: Crowd,
+    unicast_only: bool,
+    reception: Reception,
+    demand_bps: u64,
+}
+
+impl Attachment {
+    pub fn new(table: Arc<LinkTable>, address: IpAddr, title: &Title) -> Self {
+        let lines = table.map.description();
+        let mut attachment = Self {
+            title: table.cost_of(title),
+            hops: table.map.path(table.map.link_of(address)).map(|link| (link, None)).collect(),
+            // Until the console has measured its line, the middle of those on sale.
+            line_bps: (lines.slowest_line_bps as f64 * lines.fastest_line_bps as f64).sqrt() as u64,
+            table,
+            reception: Reception::default(),
+            demand_bps: 0,
+            channels: ChannelSet::default(),
+            opening: Opening::unlimited(),
+            was_covered: true,
+            last_loss: 0.0,
+        };
+        attachment.update(ChannelSet::default());
+        attachment
+    }
+
+    /// The same console on another map, or at another address.
+    pub fn moved_to(&self, table: Arc<LinkTable>, address: IpAddr, title: &Title) -> Self {
+        let mut moved = Self::new(table, address, title);
+        (moved.line_bps, moved.reception) = (self.line_bps, self.reception);
+        moved.demand_bps = self.demand_bps;
+        moved.update(self.channels);
+        moved
+    }
+
+    pub fn table(&self) -> &Arc<LinkTable> {
+        &self.table
+    }
+
+    /// The console's own link.
+    pub fn link(&self) -> LinkIndex {
+        self.hops[0].0
+    }
+
+    /// What its links allowed at the last [`Self::update`].
+    pub fn opening(&self) -> Opening {
+        self.opening
+    }
+
+    /// Counts the console on these channels, and finds out what its links now allow.
+    pub fn update(&mut self, channels: ChannelSet) {
+        let before = std::mem::replace(&mut self.channels, channels);
+        let mut part = Part {
+            line: Crowd { consoles: 1, lines_bps: self.line_bps },
+            unicast_only: self.reception.mostly_unicast,
+            reception: self.reception,
+            demand_bps: self.demand_bps,
+        };
+        let (mut opening, mut child) = (Opening::unlimited(), None);
+        for (link, counted) in &mut self.hops {
+            let mut state = self.table.state(*link);
+            if let Some(old) = counted.replace(part) {
+                old.uncount(&mut state, &self.title, child);
+            }
+            part.count(&mut state, &self.title, child);
+            let title = state.title(&self.title);
+            title.move_member(before, channels);
+            if title.opening.is_none() {
+                state.allocate();
+            }
+            let allowed = state.title(&self.title).opening;
+            opening = opening.and(allowed.expect("the title has a console here"));
+            // Links above see only what this one lets through.
+            part.unicast_only |= !opening.multicast;
+            let met = state.unicast.met(state.own.unicast_demand_bps);
+            part.demand_bps = (part.demand_bps as f64 * met).ceil() as u64;
+            child = Some(*link);
+        }
+        self.opening = opening;
+        self.was_covered &= opening.covers_object;
+    }
+
+    /// Sets the rate at which the console could take the fetches that it has waiting.
+    pub fn set_demand(&mut self, demand_bps: u64) {
+        if std::mem::replace(&mut self.demand_bps, demand_bps) != demand_bps {
+            self.update(self.channels);
+        }
+    }
+
+    /// Takes in what the console measured between two reports. Only the edge knows `unicast_loss`.
+    pub fn measure(&mut self, before: &Measurements, now: &Measurements, unicast_loss: f32) {
+        let packets = now.channel_packets.saturating_sub(before.channel_packets);
+        let lost = now.lost_packets.saturating_sub(before.lost_packets);
+        let symbols = now.unicast_symbols.saturating_sub(before.unicast_symbols);
+        let covered = std::mem::replace(&mut self.was_covered, true);
+        let lines = self.table.map.description();
+        self.line_bps = now.line_bps.clamp(lines.slowest_line_bps, lines.fastest_line_bps);
+        self.reception = Reception {
+            receiving: packets > 0,
+            unreached: covered && packets == 0 && symbols > 0,
+            mostly_unicast: covered && symbols > packets,
+        };
+        self.update(self.channels);
+        let due = packets.saturating_add(lost);
+        if due > 0 || symbols > 0 {
+            let loss = if due >= FEWEST_PACKETS { lost as f32 / due as f32 } else { unicast_loss };
+            let earlier_loss = std::mem::replace(&mut self.last_loss, loss);
+            let queue = Duration::from_millis(now.queue_delay_ms.into());
+            self.add_sample(Sample { loss, earlier_loss, queue });
+        }
+    }
+
+    /// The most that an even turn gives each waiting console of this edge, on any of its links.
+    pub fn fair_rate_bps(&self) -> u64 {
+        let share = |(link, _): &(LinkIndex, _)| {
+            let LinkState { unicast, own, .. } = &*self.table.state(*link);
+            unicast.rate_bps(own.unicast_demand_bps) / u64::from(unicast.waiting.max(1))
+        };
+        self.hops.iter().map(share).fold(u64::MAX, u64::min)
+    }
+
+    /// Books so many bits of unicast on each of its links, and returns when they may go.
+    pub fn book(&self, now: Time, bits: u64) -> Time {
+        let turn = |(link, _): &(LinkIndex, _)| {
+            let LinkState { unicast, own, .. } = &mut *self.table.state(*link);
+            unicast.book(now, bits, own.unicast_demand_bps)
+        };
+        self.hops.iter().map(turn).fold(now, Time::max)
+    }
+
+    /// Counts a download that has ended on each of its links.
+    pub fn count_outcome(&self, completed: bool) {
+        for (link, _) in &self.hops {
+            let state = &mut *self.table.state(*link);
+            *if completed { &mut state.completed } else { &mut state.failed } += 1;
+        }
+    }
+
+    fn add_sample(&self, sample: Sample) {
+        let mut weight = 1.0;
+        for (link, _) in &self.hops {
+            let mut state = self.table.state(*link);
+            state.own.samples.add(Samples::of(sample, weight));
+            weight = 1.0 / state.total.consoles.max(1) as f32;
+        }
+    }
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        let mut child = None;
+        for (link, counted) in &self.hops {
+            let mut state = self.table.state(*link);
+            counted.inspect(|part| part.uncount(&mut state, &self.title, child));
+            state.title(&self.title).move_member(self.channels, Default::default());
+            child = Some(*link);
+        }
+    }
+}
+
+impl Part {
+    fn count(&self, state: &mut LinkState, title: &Arc<TitleCost>, child: Option<LinkIndex>) {
+        state.own.consoles += 1;
+        state.own.receiving += u32::from(self.reception.receiving);
+        state.own.unreached += u32::from(self.reception.unreached);
+        state.own.unicast_demand_bps += self.demand_bps;
+        state.unicast.waiting += u32::from(self.demand_bps > 0);
+        *state.by_child.entry(child).or_default() += 1;
+        state.title(title).consoles += 1;
+        self.crowd(state, title).add(self.line);
+    }
+
+    fn uncount(&self, state: &mut LinkState, title: &Arc<TitleCost>, child: Option<LinkIndex>) {
+        state.own.consoles -= 1;
+        state.own.receiving -= u32::from(self.reception.receiving);
+        state.own.unreached -= u32::from(self.reception.unreached);
+        state.own.unicast_demand_bps -= self.demand_bps;
+        state.unicast.waiting -= u32::from(self.demand_bps > 0);
+        count_down(&mut state.by_child, child);
+        state.title(title).consoles -= 1;
+        self.crowd(state, title).remove(self.line);
+    }
+
+    fn crowd<'a>(&self, state: &'a mut LinkState, title: &Arc<TitleCost>) -> &'a mut Crowd {
+        if self.unicast_only {
+            &mut state.own.unicast_only
+        } else {
+            &mut state.title(title).own.crowd
+        }
+    }
+}

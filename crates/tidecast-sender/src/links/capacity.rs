@@ -1,0 +1,242 @@
+//! What a link really carries, which may be less than the map says.
+//!
+//! Consoles that back off alone don't relieve a shared link, since it carries every channel that
+//! any of them is on. So when nearly all the consoles below a link are congested, the link is
+//! blamed, and its estimate is cut to what got through. The estimate then grows back, to find out
+//! whether the link has recovered. If cuts don't end the trouble, it was never the link's.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use minicbor::{Decode, Encode};
+use tidecast_wire::time::Time;
+
+/// A console is congested if it sees a standing queue this long,
+const LONG_QUEUE: Duration = Duration::from_millis(30);
+/// or loses this share with a queue that even a shallow buffer shows,
+const LOSS_IN_QUEUE: (f32, Duration) = (0.03, Duration::from_millis(4));
+/// or loses this share in two reports running, as it would behind a policer.
+const LASTING_LOSS: f32 = 0.1;
+/// A round of samples lasts this long, and ends early once it has this many.
+const ROUND: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(5);
+const ENOUGH_SAMPLES: u32 = 8;
+/// The link is blamed if more than this share of a round's weight is congested.
+const NEARLY_ALL: f32 = 0.75;
+/// The estimate is cut to this share of what got through, so that the queue drains.
+const MARGIN: f64 = 0.95;
+/// Until consoles have heard of a cut, left channels and reported once, samples predate it.
+const SETTLE: Duration = Duration::from_secs(3);
+/// The first cut may fall short, as its round began before the trouble did. If the link has
+/// obeyed this many in a row and is no better, the trouble is in the homes.
+const FUTILE_CUTS: u8 = 2;
+/// Trouble in the homes is not blamed on the link until the loss is this many times as heavy,
+const WORSE: f32 = 1.5;
+/// or this long has passed.
+const ACQUITTAL: Duration = Duration::from_secs(300);
+/// The estimate grows e-fold in this long after a cut: slowly at first, and then ever faster.
+const REGROWTH: Duration = Duration::from_secs(12);
+/// The least that is believed, as a share of the map's rate.
+const LEAST: f64 = 0.01;
+/// The load is averaged over about as long as a report covers.
+const LOAD_MEMORY: Duration = Duration::from_secs(2);
+
+/// What one console measured between two reports.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sample {
+    pub loss: f32,
+    /// The loss in its report before.
+    pub earlier_loss: f32,
+    pub queue: Duration,
+}
+
+/// A sum of samples. Those from below one child link share a weight of 1, so that a large child
+/// in trouble can't outvote the healthy ones beside it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
+pub struct Samples {
+    #[n(0)]
+    count: u32,
+    #[n(1)]
+    weight: f32,
+    #[n(2)]
+    congested_weight: f32,
+    /// Each sample's loss, times its weight.
+    #[n(3)]
+    weighted_loss: f32,
+}
+
+#[derive(Default)]
+pub(super) struct CapacityEstimator {
+    state: State,
+    round: Samples,
+    round_from: Time,
+    load_bps: f64,
+    last_review: Time,
+    /// The share of packets lost in the last round.
+    pub loss: f32,
+}
+
+#[derive(Clone, Copy, Default)]
+enum State {
+    /// The map is believed.
+    #[default]
+    AsMapped,
+    /// The estimate was cut at this time, to this rate, with so many cuts in a row obeyed in vain.
+    Cut { at: Time, bps: f64, loss: f32, in_vain: u8 },
+    /// The map is believed, though consoles have been losing this much since this time.
+    Acquitted { at: Time, loss: f32 },
+}
+
+impl Samples {
+    pub(super) fn of(sample: Sample, weight: f32) -> Self {
+        let Sample { loss, earlier_loss, queue } = sample;
+        let congested = queue >= LONG_QUEUE
+            || (loss >= LOSS_IN_QUEUE.0 && queue >= LOSS_IN_QUEUE.1)
+            || loss.min(earlier_loss) >= LASTING_LOSS;
+        let congested_weight = if congested { weight } else { 0.0 };
+        Self { count: 1, weight, congested_weight, weighted_loss: loss * weight }
+    }
+
+    pub(super) fn add(&mut self, other: Self) {
+        self.count = self.count.saturating_add(other.count);
+        self.weight += other.weight;
+        self.congested_weight += other.congested_weight;
+        self.weighted_loss += other.weighted_loss;
+    }
+}
+
+impl CapacityEstimator {
+    pub fn hear(&mut self, now: Time, samples: Samples) {
+        if now >= self.round_from {
+            self.round.add(samples);
+        }
+    }
+
+    /// The link's rate if it is below `mapped_bps`, now that it is being sent `load_bps`. A link
+    /// whose consoles are all below one child is not `answerable`: that child answers for them.
+    pub fn review(
+        &mut self,
+        now: Time,
+        load_bps: u64,
+        mapped_bps: u64,
+        answerable: bool,
+    ) -> Option<u64> {
+        let elapsed = now - std::mem::replace(&mut self.last_review, now);
+        let kept = (-elapsed.div_duration_f64(LOAD_MEMORY)).exp();
+        self.load_bps = self.load_bps * kept + load_bps as f64 * (1.0 - kept);
+        let enough = self.round.count >= ENOUGH_SAMPLES;
+        if now >= self.round_from + *if enough { ROUND.start() } else { ROUND.end() } {
+            let round = std::mem::take(&mut self.round);
+            self.round_from = now;
+            self.loss = (round.weighted_loss / round.weight.max(f32::MIN_POSITIVE)).clamp(0.0, 1.0);
+            if enough && answerable && round.congested_weight > round.weight * NEARLY_ALL {
+                self.blame(now, load_bps as f64, mapped_bps as f64);
+            } else if let State::Cut { in_vain, loss, .. } = &mut self.state {
+                (*in_vain, *loss) = (0, f32::INFINITY);
+            }
+        }
+        let estimate = self.estimate_bps(now).filter(|bps| *bps < mapped_bps as f64);
+        if estimate.is_none() && matches!(self.state, State::Cut { .. }) {
+            self.state = State::AsMapped;
+        }
+        estimate.map(|bps| bps as u64)
+    }
+
+    fn estimate_bps(&self, now: Time) -> Option<f64> {
+        let State::Cut { at, bps, .. } = self.state else { return None };
+        Some(bps * (now - at).div_duration_f64(REGROWTH).powi(3).exp())
+    }
+
+    fn blame(&mut self, now: Time, load_bps: f64, mapped_bps: f64) {
+        let estimate_bps = self.estimate_bps(now).unwrap_or(mapped_bps);
+        let in_vain = match self.state {
+            State::Acquitted { at, loss }
+                if now - at < ACQUITTAL && self.loss < loss * WORSE + LOSS_IN_QUEUE.0 =>
+            {
+                return;
+            }
+            State::Cut { in_vain, loss, .. }
+                if load_bps <= estimate_bps && self.loss * WORSE >= loss =>
+            {
+                in_vain + 1
+            }
+            _ => 0,
+        };
+        self.state = if in_vain >= FUTILE_CUTS {
+            State::Acquitted { at: now, loss: self.loss }
+        } else {
+            let through_bps = self.load_bps * f64::from(1.0 - self.loss);
+            let bps = (through_bps.min(estimate_bps) * MARGIN).max(mapped_bps * LEAST);
+            self.round_from = now + SETTLE;
+            State::Cut { at: now, bps, loss: self.loss, in_vain }
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAPPED: u64 = 100_000;
+
+    /// The estimate in each second, as a percentage of the map's rate, when the fleet fills the
+    /// link. `sample` gives one of ten consoles' samples, from the second and the load.
+    fn estimates(sample: impl Fn(u64, u32, u64) -> Sample) -> Vec<u64> {
+        let (mut estimator, mut estimate) = (CapacityEstimator::default(), MAPPED);
+        let seconds = (1..80).map(|second| {
+            let now = Time(Duration::from_secs(second));
+            for console in 0..10 {
+                estimator.hear(now, Samples::of(sample(second, console, estimate), 1.0));
+            }
+            estimate = estimator.review(now, estimate, MAPPED, true).unwrap_or(MAPPED);
+            100 * estimate / MAPPED
+        });
+        seconds.collect()
+    }
+
+    fn behind(real_bps: u64, load_bps: u64, buffer_ms: u64) -> Sample {
+        let loss = 1.0 - (real_bps as f32 / load_bps as f32).min(1.0);
+        let queue = Duration::from_millis(if loss > 0.0 { buffer_ms } else { 0 });
+        Sample { loss, earlier_loss: loss, queue }
+    }
+
+    #[test]
+    fn it_follows_a_link_down_and_up_again_whatever_its_buffer() {
+        for buffer_ms in [0, 8, 200] {
+            let real = |second| if (10..50).contains(&second) { MAPPED / 5 } else { MAPPED };
+            let estimates = estimates(|second, _, load| behind(real(second), load, buffer_ms));
+            assert!(estimates[10..49].iter().all(|e| (17..=25).contains(e)), "{estimates:?}");
+            assert_eq!(estimates[70], 100);
+        }
+    }
+
+    #[test]
+    fn trouble_in_seven_homes_of_ten_moves_nothing() {
+        let estimates = estimates(|_, console, _| behind(if console < 7 { 1 } else { 2 }, 2, 200));
+        assert!(estimates.iter().all(|estimate| *estimate == 100));
+    }
+
+    #[test]
+    fn trouble_that_cuts_do_not_end_is_not_held_against_the_link() {
+        let lossy = Sample { loss: 0.2, earlier_loss: 0.2, queue: Duration::ZERO };
+        let bloated = Sample { queue: Duration::from_millis(200), ..Sample::default() };
+        for sample in [lossy, bloated] {
+            let estimates = estimates(|_, _, _| sample);
+            assert!(estimates[10..].iter().all(|estimate| *estimate == 100), "{estimates:?}");
+        }
+    }
+
+    #[test]
+    fn a_link_under_lossy_homes_is_still_found_when_it_slows() {
+        let estimates = estimates(|second, _, load| {
+            let real = if second < 30 { MAPPED } else { MAPPED / 5 };
+            behind(real.min(load) * 8 / 10, load, 0)
+        });
+        assert!(estimates[31] < 25, "{estimates:?}");
+    }
+
+    #[test]
+    fn an_outage_is_not_congestion() {
+        let outage = |second| Sample { loss: f32::from(second == 9) / 2.0, ..Sample::default() };
+        assert!(estimates(|second, _, _| outage(second)).iter().all(|estimate| *estimate == 100));
+    }
+}

@@ -1,0 +1,235 @@
+//! One link as one edge sees it: its own consoles, the other edges', and what they may all have.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_wire::ids::{ChannelIndex, EdgeId, Name};
+use tidecast_wire::network_map::LinkIndex;
+use tidecast_wire::time::Time;
+
+use super::allocator::{Demand, Opening, allocate};
+use super::capacity::CapacityEstimator;
+use super::channel_set::ChannelSet;
+use super::status::LinkStatus;
+use super::title_cost::TitleCost;
+use super::unicast_share::UnicastShare;
+use super::usage::{LinkUsage, TitleUsage};
+
+/// How often a link is reviewed while more than half of it is planned for, and otherwise.
+const BUSY_INTERVAL: Duration = Duration::from_millis(200);
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// What another edge said is believed for this long, which outlasts two lost heartbeats.
+const MEMORY: Duration = Duration::from_millis(3500);
+
+pub(super) struct LinkState {
+    rate_bps: u64,
+    multicast: bool,
+    /// This edge's consoles.
+    pub own: LinkUsage,
+    /// How many of them are below each child link. `None` stands for this link itself.
+    pub by_child: BTreeMap<Option<LinkIndex>, u32>,
+    /// By title number, for this edge's consoles or any other's.
+    titles: BTreeMap<u32, LinkTitle>,
+    others: BTreeMap<EdgeId, (Time, LinkUsage)>,
+    /// Every edge's consoles, as of the last allocation.
+    pub total: LinkUsage,
+    estimator: CapacityEstimator,
+    pub unicast: UnicastShare,
+    multicast_bps: u64,
+    busy: bool,
+    /// When it was last reviewed, and how many consoles this edge had then.
+    reviewed: (Time, u32),
+    pub completed: u64,
+    pub failed: u64,
+}
+
+pub(super) struct LinkTitle {
+    cost: Arc<TitleCost>,
+    pub own: TitleUsage,
+    /// This edge's members of each channel.
+    members: BTreeMap<ChannelIndex, u32>,
+    /// This edge's consoles of the title, whether or not they can use channels.
+    pub consoles: u32,
+    /// Whether other edges were last told of any.
+    told: bool,
+    others: BTreeMap<EdgeId, (Time, TitleUsage)>,
+    /// It is set while this edge has consoles of the title.
+    pub opening: Option<Opening>,
+}
+
+/// What an edge tells the others of a link.
+pub(super) struct Word {
+    pub link: LinkUsage,
+    pub titles: Vec<(u32, TitleUsage)>,
+}
+
+impl LinkState {
+    pub fn new(rate_bps: u64, multicast: bool) -> Self {
+        let (own, by_child, titles, others, total, estimator, unicast) = Default::default();
+        Self {
+            rate_bps,
+            multicast,
+            own,
+            by_child,
+            titles,
+            others,
+            total,
+            estimator,
+            unicast,
+            multicast_bps: 0,
+            busy: false,
+            reviewed: Default::default(),
+            completed: 0,
+            failed: 0,
+        }
+    }
+
+    pub fn title(&mut self, cost: &Arc<TitleCost>) -> &mut LinkTitle {
+        self.titles.entry(cost.number).or_insert_with(|| LinkTitle {
+            cost: cost.clone(),
+            own: TitleUsage::default(),
+            members: BTreeMap::new(),
+            consoles: 0,
+            told: false,
+            others: BTreeMap::new(),
+            opening: None,
+        })
+    }
+
+    pub fn hear_link(&mut self, now: Time, from: EdgeId, usage: LinkUsage) {
+        if self.own.consoles > 0 {
+            self.estimator.hear(now, usage.samples);
+        }
+        self.others.insert(from, (now, usage));
+    }
+
+    /// Whether another edge has consoles below it too.
+    pub fn is_shared(&self) -> bool {
+        !self.others.is_empty()
+    }
+
+    /// Reviews the link if that is due. Returns this edge's word on it, if it has or had consoles.
+    pub fn review(&mut self, now: Time, may_forget: bool) -> Option<Word> {
+        let (then, consoles_then) = self.reviewed;
+        // A crowd that grows this fast could fill an idle link before its next review.
+        let surging = self.own.consoles > consoles_then + consoles_then / 4;
+        let interval = if self.busy { BUSY_INTERVAL } else { IDLE_INTERVAL };
+        if now - then < interval && !surging {
+            return None;
+        }
+        self.reviewed = (now, self.own.consoles);
+        if may_forget {
+            self.forget(now);
+        }
+        if self.own.consoles == 0 && consoles_then == 0 {
+            return None;
+        }
+        self.own.unicast_bps = self.unicast.take_rate_bps(now - then);
+        let only_child = self.by_child.keys().next().filter(|_| self.by_child.len() == 1);
+        self.own.only_child = only_child.copied().flatten();
+        self.estimator.hear(now, self.own.samples);
+        let load_bps = self.multicast_bps.saturating_add(self.total.unicast_bps);
+        let answerable = self.total.only_child.is_none();
+        self.own.estimate_bps = self.estimator.review(now, load_bps, self.rate_bps, answerable);
+        self.allocate();
+
+        let titles = self.titles.iter_mut().filter_map(|(number, title)| {
+            let told = std::mem::replace(&mut title.told, title.consoles > 0);
+            (told || title.told).then_some((*number, title.own))
+        });
+        let word = Word { link: self.own, titles: titles.collect() };
+        self.own.samples = Default::default();
+        Some(word)
+    }
+
+    /// Shares the link out afresh.
+    pub fn allocate(&mut self) {
+        let mut others = LinkUsage::default();
+        let sharing = self.others.values().filter(|(_, usage)| usage.consoles > 0);
+        let other_edges = sharing.inspect(|(_, usage)| others.add(usage)).count();
+        self.total = self.own;
+        self.total.add(&others);
+        let titles: Vec<_> = self.titles.values().map(|t| (t.cost.clone(), t.total())).collect();
+        let capacity_bps = self.capacity_bps();
+        let allocation = allocate(&Demand {
+            capacity_bps,
+            multicast: self.multicast,
+            consoles: self.total.consoles,
+            unicast_only: self.total.unicast_only,
+            titles: &titles,
+        });
+        for (title, opening) in self.titles.values_mut().zip(allocation.titles) {
+            title.opening = (title.consoles > 0).then_some(opening);
+        }
+        self.unicast.divide(allocation.unicast_bps, others.unicast_demand_bps, other_edges);
+        self.multicast_bps = allocation.multicast_bps;
+        self.busy = self.own.consoles > 0
+            && allocation.planned_bps.max(self.multicast_bps + self.total.unicast_bps)
+                > capacity_bps / 2;
+    }
+
+    /// How the link fares, unless this edge has never had a console below it.
+    pub fn status(&self, name: &Name) -> Option<LinkStatus> {
+        let Self { rate_bps, completed, failed, total, .. } = *self;
+        let idle = LinkStatus::idle(name.clone(), rate_bps, completed, failed);
+        if self.own.consoles == 0 {
+            return (completed + failed > 0).then_some(idle);
+        }
+        Some(LinkStatus {
+            estimate_bps: self.capacity_bps(),
+            consoles: total.consoles,
+            receiving_multicast: total.receiving,
+            missing_multicast: total.unreached,
+            multicast_bps: self.multicast_bps,
+            unicast_bps: total.unicast_bps,
+            loss: self.estimator.loss,
+            ..idle
+        })
+    }
+
+    /// The lowest of the edges' estimates, so that all go by the same.
+    fn capacity_bps(&self) -> u64 {
+        self.total.estimate_bps.map_or(self.rate_bps, |bps| bps.min(self.rate_bps))
+    }
+
+    fn forget(&mut self, now: Time) {
+        self.others.retain(|_, (heard, _)| now - *heard < MEMORY);
+        self.titles.retain(|_, title| {
+            title.others.retain(|_, (heard, _)| now - *heard < MEMORY);
+            title.consoles > 0 || title.told || !title.others.is_empty()
+        });
+    }
+}
+
+impl LinkTitle {
+    pub fn hear(&mut self, now: Time, from: EdgeId, usage: TitleUsage) {
+        self.others.insert(from, (now, usage));
+    }
+
+    /// Notes that a console has gone from one set of channels to another.
+    pub fn move_member(&mut self, from: ChannelSet, to: ChannelSet) {
+        if from != to {
+            from.without(to).iter().for_each(|channel| count_down(&mut self.members, channel));
+            to.without(from).iter().for_each(|c| *self.members.entry(c).or_default() += 1);
+            self.own.flowing = self.members.keys().copied().collect();
+        }
+    }
+
+    fn total(&self) -> TitleUsage {
+        let mut total = self.own;
+        self.others.values().for_each(|(_, usage)| total.add(usage));
+        total
+    }
+}
+
+/// Takes one off a count, and drops the count at zero.
+pub(super) fn count_down<K: Ord>(counts: &mut BTreeMap<K, u32>, key: K) {
+    if let Entry::Occupied(mut count) = counts.entry(key) {
+        *count.get_mut() -= 1;
+        if *count.get() == 0 {
+            count.remove();
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! An edge's state for every link of one map.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tidecast_wire::catalogue::Title;
+use tidecast_wire::network_map::{LinkIndex, NetworkMap};
+
+use super::home::Homes;
+use super::link_state::LinkState;
+use super::status::LinkStatus;
+use super::title_cost::TitleCost;
+use crate::shared::lock;
+
+/// Session tables and the channel sender share it. A new map gets a new table.
+pub(crate) struct LinkTable {
+    pub map: Arc<NetworkMap>,
+    pub homes: Homes,
+    /// No thread holds two of these at once.
+    states: Vec<Mutex<LinkState>>,
+    /// By title number.
+    costs: Mutex<BTreeMap<u32, Arc<TitleCost>>>,
+}
+
+impl LinkTable {
+    pub fn new(map: Arc<NetworkMap>) -> Self {
+        let states = map.indices().map(|index| {
+            let multicast = map.path(index).all(|above| map.link(above).multicast);
+            Mutex::new(LinkState::new(map.link(index).rate_bps, multicast))
+        });
+        Self { homes: Homes::new(&map), states: states.collect(), costs: Mutex::default(), map }
+    }
+
+    /// Every link that has had consoles on this edge, worst first.
+    pub fn statuses(&self) -> Vec<LinkStatus> {
+        let status = |index| self.state(index).status(&self.map.link(index).name);
+        let mut statuses: Vec<_> = self.map.indices().filter_map(status).collect();
+        LinkStatus::sort_worst_first(&mut statuses);
+        statuses
+    }
+
+    /// What this edge's consoles ask of the root by unicast.
+    pub fn unicast_demand_bps(&self) -> u64 {
+        self.map.path(0).last().map_or(0, |root| self.state(root).own.unicast_demand_bps)
+    }
+
+    pub(super) fn state(&self, index: LinkIndex) -> MutexGuard<'_, LinkState> {
+        lock(&self.states[usize::from(index)])
+    }
+
+    pub(super) fn has(&self, index: LinkIndex) -> bool {
+        usize::from(index) < self.states.len()
+    }
+
+    pub(super) fn cost_of(&self, title: &Title) -> Arc<TitleCost> {
+        let mut costs = lock(&self.costs);
+        costs
+            .entry(title.number)
+            .or_insert_with(|| TitleCost::new(title.number, &title.stripes).into())
+            .clone()
+    }
+
+    /// Forgets the titles that no link has any more.
+    pub(super) fn drop_unused_costs(&self) {
+        lock(&self.costs).retain(|_, cost| Arc::strong_count(cost) > 1);
+    }
+}

@@ -1,0 +1,74 @@
+//! One edge's part of the unicast that a link has room for, and the queue for it.
+
+use std::time::Duration;
+
+use tidecast_wire::pacer::{Pacer, time_to_send};
+use tidecast_wire::time::Time;
+
+/// Unicast that may go at once after a lull.
+const BURST: Duration = Duration::from_millis(10);
+/// However small an edge's demand beside the others', it gets this much of an even share.
+const LEAST_SHARE: f64 = 0.25;
+
+#[derive(Default)]
+pub(super) struct UnicastShare {
+    /// What the link has room for, from all edges.
+    room_bps: f64,
+    others_demand_bps: f64,
+    /// Edges with consoles below the link, this one included.
+    edges: f64,
+    /// This edge's consoles with fetches waiting.
+    pub waiting: u32,
+    queue: Pacer,
+    booked_bits: u64,
+}
+
+impl UnicastShare {
+    pub fn divide(&mut self, room_bps: u64, others_demand_bps: u64, other_edges: usize) {
+        self.room_bps = room_bps as f64;
+        self.others_demand_bps = others_demand_bps as f64;
+        self.edges = (other_edges + 1) as f64;
+    }
+
+    /// This edge's rate. Room is divided by demand, and any that is over is divided evenly.
+    pub fn rate_bps(&self, own_demand_bps: u64) -> u64 {
+        let own = own_demand_bps as f64;
+        let over = (self.room_bps - own - self.others_demand_bps).max(0.0);
+        let by_demand = own * self.met(own_demand_bps) + over / self.edges;
+        by_demand.max(self.room_bps * LEAST_SHARE / self.edges) as u64
+    }
+
+    /// The share of all demand that there is room for.
+    pub fn met(&self, own_demand_bps: u64) -> f64 {
+        (self.room_bps / (own_demand_bps as f64 + self.others_demand_bps).max(1.0)).min(1.0)
+    }
+
+    /// Books the next place in the queue for so many bits, and returns when they may go.
+    pub fn book(&mut self, now: Time, bits: u64, own_demand_bps: u64) -> Time {
+        let turn = self.queue.free_at();
+        self.queue.spend(now, time_to_send(bits, self.rate_bps(own_demand_bps)), BURST);
+        self.booked_bits += bits;
+        turn
+    }
+
+    /// The rate of the bookings since the last call, which was `elapsed` ago.
+    pub fn take_rate_bps(&mut self, elapsed: Duration) -> u64 {
+        (std::mem::take(&mut self.booked_bits) as f64 / elapsed.as_secs_f64().max(1e-3)) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_edges_together_take_the_whole_room_and_no_more() {
+        let rate = |own, other| {
+            let mut share = UnicastShare::default();
+            share.divide(1000, other, 1);
+            share.rate_bps(own)
+        };
+        assert_eq!([rate(3000, 1000), rate(1000, 3000)], [750, 250]);
+        assert_eq!([rate(300, 100), rate(100, 300)], [600, 400]);
+    }
+}

@@ -1,0 +1,95 @@
+//! `tidecast network`, and the table of `tidecast status --links`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use tidecast_edge::admin::LinkStatus;
+use tidecast_trust::{parse_map, read_text, spell_map};
+
+use crate::{FleetOption, print_table, say};
+
+#[derive(Args)]
+pub struct Network {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Check a map of the links, and put it into effect on every edge
+    Set {
+        #[command(flatten)]
+        fleet: FleetOption,
+        /// The map, in TOML
+        file: PathBuf,
+    },
+    /// Print the map that is in effect, in the form that `set` reads
+    Show {
+        #[command(flatten)]
+        fleet: FleetOption,
+    },
+}
+
+impl Network {
+    pub fn run(self) -> Result<()> {
+        match self.command {
+            Command::Show { fleet } => {
+                say!("{}", spell_map(fleet.client()?.network()?.as_ref()).trim_end())?
+            }
+            Command::Set { fleet, file } => {
+                let text = read_text(&file)?;
+                // Its own mistakes are named first, with any lines, so that they need no fleet.
+                parse_map(&file, &text, (1, u64::MAX))?;
+                let client = fleet.client()?;
+                let present = client.network()?;
+                let lines = present.description();
+                let map =
+                    parse_map(&file, &text, (lines.slowest_line_bps, lines.fastest_line_bps))?;
+                let links = &map.description().links;
+                let prefixes: usize = links.iter().map(|link| link.prefixes.len()).sum();
+                let links = links.len();
+                client.set_network(map)?;
+                say!("The map is in effect. Links: {links}. Prefixes: {prefixes}.")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn print_links(links: &[LinkStatus]) -> Result<()> {
+    if links.is_empty() {
+        return Ok(say!("No link has had a console since the map was set")?);
+    }
+    say!("Links with consoles, worst first. Rates are in Mbit/s.")?;
+    let mbit = |bps: u64| format!("{:.1}", bps as f64 / 1e6);
+    let rows = links.iter().map(|link| {
+        [
+            link.name.to_string(),
+            link.consoles.to_string(),
+            link.receiving_multicast.to_string(),
+            link.missing_multicast.to_string(),
+            mbit(link.multicast_bps),
+            mbit(link.unicast_bps),
+            mbit(link.estimate_bps),
+            mbit(link.rate_bps),
+            format!("{:.1}%", 100.0 * link.loss),
+            link.completed.to_string(),
+            link.failed.to_string(),
+        ]
+    });
+    let headings = [
+        "LINK",
+        "CONSOLES",
+        "RECEIVING",
+        "MISSING",
+        "MULTICAST",
+        "UNICAST",
+        "ESTIMATE",
+        "RATE",
+        "LOSS",
+        "COMPLETED",
+        "FAILED",
+    ];
+    print_table(headings, rows)
+}
