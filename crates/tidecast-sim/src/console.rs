@@ -1,18 +1,19 @@
-//! An honest console: the real download, driven as the console library drives it.
+//! An honest console: the real client, on the simulated network.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use tidecast_receiver::{Command, Download, Event, Failure, Output, Settings};
+use tidecast_fabric::edge_address;
+use tidecast_receiver::{Client, Config, Event, Failure, Output};
+use tidecast_trust::FLEET_SERVER_NAME;
 use tidecast_wire::block_set::BlockSet;
-use tidecast_wire::message::{MAX_NOTICE_LEN, Message, Notice};
 use tidecast_wire::refusal::Refusal;
-use tidecast_wire::time::Time;
 
-use crate::edge_link::{EdgeLink, News};
-use crate::network::{Arrival, v4};
+use crate::network::{Arrival, console_address, v4};
 use crate::object::title_name;
+use crate::tls;
 use crate::world::{START, Surroundings};
 use crate::{Breach, Sabotage, Scenario};
 
@@ -20,7 +21,9 @@ pub(crate) struct Console {
     index: usize,
     pub fate: Option<Fate>,
     pub restraints: Restraints,
-    process: Option<Box<Process>>,
+    process: Option<Box<Client>>,
+    /// Processes started so far.
+    starts: u16,
     /// The blocks that outlive a kill.
     stored: Option<BlockSet>,
     rng: SmallRng,
@@ -44,12 +47,6 @@ pub(crate) struct Restraints {
     pub cap_bps: Option<u64>,
 }
 
-struct Process {
-    download: Download,
-    link: EdgeLink,
-    due: Time,
-}
-
 impl Console {
     pub fn new(scenario: &Scenario, index: usize) -> Self {
         let rng = scenario.generator(&format!("console {index}"));
@@ -58,6 +55,7 @@ impl Console {
             fate: None,
             restraints: Restraints::default(),
             process: None,
+            starts: 0,
             stored: None,
             rng,
         }
@@ -81,138 +79,103 @@ impl Console {
         if self.restraints.frozen {
             return;
         }
-        let mut process = self.process.take().unwrap_or_else(|| {
-            let (token, name, seed) = (index.to_string(), title_name(), self.rng.random());
-            let settings = Settings {
-                token,
-                name,
-                multicast: customer.multicast,
-                reveal_channel_keys: false,
-                seed,
-            };
-            let link = EdgeLink::new(index, around.scenario.edges, self.rng.random());
-            Box::new(Process { download: Download::new(now, settings), link, due: now })
-        });
-        process.download.restrain(self.restraints.cap_bps, self.restraints.paused);
-        if self.listen(&mut process, around) || now >= process.due {
-            self.obey(&mut process, around);
-            process.download.finish_if_complete(now);
-            if process.download.is_finished() && self.fate.is_none() {
-                let spent = process.download.time_spent();
-                around.checks.trace(now, format_args!("console {index} ends: {spent:.2?}"));
-                around.checks.finished(index);
-                self.fate = Some(Fate::Complete(now - (START + customer.arrives)));
-            } else if self.fate.is_none() {
-                process.due = process.download.run(now);
-                self.obey(&mut process, around);
-            }
-        }
-        if self.fate.is_some() {
-            process.link.close();
-        }
-        process.link.dialer.press(process.download.is_pressed(now));
-        process.link.transmit(now, &mut around.network);
-        self.process = Some(process);
-    }
-
-    /// Passes on what has arrived, and returns whether anything had.
-    fn listen(&self, process: &mut Process, around: &mut Surroundings<'_>) -> bool {
-        let (Process { download, link, .. }, now, index) = (process, around.now, self.index);
-        let (checks, mut woken) = (&mut around.checks, false);
+        let mut client = self.process.take().unwrap_or_else(|| self.start(around));
+        let address = console_address(index, self.starts);
+        client.restrain(self.restraints.cap_bps, self.restraints.paused);
+        let mut woken = false;
         while let Some((arrived, arrival)) = around.network.at_consoles[index].take(now) {
             woken = true;
             match arrival {
                 Arrival::Channel(arrived, packet) => {
-                    download.hear_channel(arrived, &mut packet.to_vec())
+                    client.handle_multicast(arrived, &mut packet.to_vec())
                 }
-                Arrival::Unicast(packet) => {
-                    download.note_unicast(arrived, packet.len());
-                    match link.take(now, packet) {
-                        Some(News::Connected) => download.connected(now),
-                        Some(News::Refused) => checks.silence.answered(index, now),
-                        Some(News::Lost) => download.disconnected(),
-                        None => {}
-                    }
+                Arrival::Unicast(from, to, datagram) if to == address => {
+                    client.handle_unicast(arrived, from, &datagram)
                 }
+                Arrival::Unicast(..) => {}
             }
         }
-        if let Some((_, connection)) = link.current.as_mut().filter(|_| woken) {
-            if let Some((latest, least)) = connection.round_trip {
-                download.note_round_trip(latest, least);
+        if woken || now >= client.poll_timeout() {
+            client.handle_timeout(now);
+            while let Some(output) = client.poll_output() {
+                self.obey(output, &mut client, around);
             }
-            let mut fault = None;
-            let read = connection.read::<Notice>(MAX_NOTICE_LEN, &mut |message| {
-                if let Message::Own(notice) = &message {
-                    checks.trace(now, format_args!("console {index} hears {notice:?}"));
-                }
-                fault =
-                    fault.take().or(download.hear_edge(now, message).err().map(|e| e.to_string()));
-            });
-            if let Some(why) = fault.or(read.err().map(|error| error.to_string())) {
-                checks.record(Err(Breach::Misunderstood { console: index, why }));
+            transmit(&mut client, address, around);
+            if self.fate.is_some() {
+                client.close(now);
+                transmit(&mut client, address, around);
             }
         }
-        if link.has_failed(now) {
-            checks.trace(now, format_args!("console {index} gives up on its edge"));
-            link.lose(now);
-            download.disconnected();
-        }
-        woken
+        self.process = Some(client);
     }
 
-    fn obey(&mut self, process: &mut Process, around: &mut Surroundings<'_>) {
-        let (Process { download, link, .. }, now, index) = (process, around.now, self.index);
+    fn start(&mut self, around: &Surroundings<'_>) -> Box<Client> {
+        self.starts += 1;
+        let config = Config {
+            edges: (0..around.scenario.edges).map(edge_address).collect(),
+            tls: tls::console(),
+            server_name: FLEET_SERVER_NAME.to_owned(),
+            token: self.index.to_string(),
+            name: title_name(),
+            multicast: around.scenario.customers[self.index].multicast,
+            reveal_channel_keys: false,
+            seed: self.rng.random(),
+        };
+        Box::new(Client::new(around.now, config))
+    }
+
+    fn obey(&mut self, output: Output, client: &mut Client, around: &mut Surroundings<'_>) {
+        let (now, index) = (around.now, self.index);
         let (checks, line) = (&mut around.checks, &mut around.network.lines[index]);
-        while let Some(output) = download.poll() {
-            if !matches!(output, Output::Event(Event::Progress(_) | Event::Key { .. })) {
-                checks.trace(now, format_args!("console {index} {output:?}"));
-            }
-            match output {
-                Output::Join(group, sources) => {
-                    line.join(now, v4(group.ip()), sources.into_iter().map(v4).collect());
-                }
-                Output::Leave(group) => line.leave(now, |joined| joined == group.ip()),
-                Output::Opened(layout) => {
-                    let empty = BlockSet::empty(layout.blocks());
-                    download.resume(self.stored.get_or_insert(empty).clone());
-                }
-                Output::Block(block) => {
-                    let mut bytes = block.data().to_vec();
-                    bytes[0] ^= u8::from(around.scenario.sabotage == Some(Sabotage::WrongByte));
-                    checks.delivered(
-                        now,
-                        index,
-                        block.layout().block_range(block.index()).start,
-                        &bytes,
-                    );
-                    self.stored.as_mut().expect("the object was opened").insert(block.index());
-                    download.recycle(block);
-                }
-                Output::Event(Event::Progress(_)) => link.dialer.served(),
-                Output::Event(Event::Refused { retry_after, .. }) => {
-                    checks.silence.answered(index, now + retry_after.unwrap_or_default());
-                }
-                Output::Event(_) => {}
-                Output::Finished(Ok(_)) => {}
-                Output::Finished(Err(Failure::Refused(Refusal::Revoked)))
-                    if checks.lockout.is_revoked(index) =>
-                {
-                    self.fate = Some(Fate::Revoked);
-                }
-                Output::Finished(Err(reason)) => {
-                    checks.record(Err(Breach::Misunderstood {
-                        console: index,
-                        why: format!("{reason:?}"),
-                    }));
-                }
-            }
+        if !matches!(output, Output::Event(Event::Progress(_))) {
+            checks.trace(now, format_args!("console {index} {output:?}"));
         }
-        while let Some(command) = download.poll_command() {
-            match command {
-                Command::Send(message) => link.tell(now, &message),
-                Command::LearnEdges(edges) => link.dialer.learn(&edges),
-                Command::HangUp(retry_after) => link.hang_up(now, retry_after),
+        let misunderstood = |why| Err(Breach::Misunderstood { console: index, why });
+        match output {
+            Output::Join(group, sources) => {
+                line.join(now, v4(group.ip()), sources.into_iter().map(v4).collect());
             }
+            Output::Leave(group) => line.leave(now, |joined| joined == group.ip()),
+            Output::Opened(layout) => {
+                client.resume(self.stored.get_or_insert(BlockSet::empty(layout.blocks())).clone());
+            }
+            Output::Block(block) => {
+                let mut bytes = block.data().to_vec();
+                bytes[0] ^= u8::from(around.scenario.sabotage == Some(Sabotage::WrongByte));
+                let offset = block.layout().block_range(block.index()).start;
+                checks.delivered(now, index, offset, &bytes);
+                self.stored.as_mut().expect("the object was opened").insert(block.index());
+                client.recycle(block);
+            }
+            Output::Event(Event::Refused { retry_after, .. }) => {
+                checks.silence.answered(index, now + retry_after.unwrap_or_default());
+            }
+            Output::Event(Event::EdgeMisbehaved(why)) => checks.record(misunderstood(why)),
+            Output::Event(Event::Key { .. }) => {
+                checks.record(Err(Breach::UnaskedSecret { console: index }))
+            }
+            Output::Event(_) => {}
+            Output::Finished(Ok(_)) => {
+                checks.trace(now, format_args!("console {index}: {:.2?}", client.time_spent()));
+                checks.finished(index);
+                let arrived = START + around.scenario.customers[index].arrives;
+                self.fate = Some(Fate::Complete(now - arrived));
+            }
+            Output::Finished(Err(Failure::Refused(Refusal::Revoked)))
+                if checks.lockout.is_revoked(index) =>
+            {
+                self.fate = Some(Fate::Revoked);
+            }
+            Output::Finished(Err(failure)) => checks.record(misunderstood(format!("{failure:?}"))),
+        }
+    }
+}
+
+fn transmit(client: &mut Client, from: SocketAddr, around: &mut Surroundings<'_>) {
+    let mut buffer = Vec::new();
+    while let Some(transmit) = client.poll_transmit(around.now, &mut buffer) {
+        for datagram in buffer.chunks(transmit.segment_size) {
+            around.network.send_up(around.now, from, transmit.to, datagram);
         }
     }
 }

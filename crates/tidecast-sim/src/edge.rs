@@ -1,31 +1,24 @@
-//! An edge: the real channel sender and session tables, driven as the edge's threads drive them.
+//! An edge: the real channel sender, transmitter and servers, on the simulated network.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_fabric::edge_address;
 use tidecast_sender::stats::Stats;
-use tidecast_sender::{
-    Air, Blocks, ChannelSender, Limits, Moment, Read, SessionTable, SharedState, Transmitter,
-    Unsent,
-};
-use tidecast_wire::ids::{BlockIndex, EdgeId};
+use tidecast_sender::{Air, ChannelSender, Limits, Moment, SharedState, Transmitter, Unsent};
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::keys::ChannelKey;
-use tidecast_wire::layout::Layout;
-use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
 
 use crate::forger::Forger;
 use crate::log::{Log, Replica};
-use crate::object::Object;
-use crate::shard::Shard;
+use crate::servers::Servers;
+use crate::storage::{Reads, Storage};
 use crate::world::Surroundings;
 use crate::{Disk, Sabotage, Scenario};
 
-const SHARDS: usize = 2;
 /// How long an edge with an empty disk takes to get the object.
 const FILLING: Duration = Duration::from_secs(4);
 
@@ -48,6 +41,7 @@ pub(crate) struct Ailments {
     pub draining: bool,
     pub strained: bool,
     pub lag: Duration,
+    pub read_latency: Duration,
     /// One block in this many is unreadable.
     pub rot: Option<u32>,
 }
@@ -57,7 +51,8 @@ pub(crate) struct Process {
     channel_sender: ChannelSender,
     channel_sender_due: Time,
     transmitter: Transmitter,
-    shards: Vec<Shard>,
+    servers: Servers,
+    reads: Reads,
     filled_at: Time,
     drained: bool,
 }
@@ -93,7 +88,8 @@ impl Edge {
             channel_sender,
             channel_sender_due,
             transmitter,
-            shards,
+            servers,
+            reads,
             filled_at,
             drained,
         }) = &mut self.process
@@ -103,7 +99,9 @@ impl Edge {
         let moment =
             Moment { now, fleet_now: replica.fleet_time(now), catalogue: &replica.catalogue };
         let filled = now >= *filled_at && around.scenario.sabotage != Some(Sabotage::NeverFill);
-        let mut store = Store { object: around.object, filled, rot: self.ailments.rot };
+        reads.finish(now, self.ailments.read_latency);
+        let mut store =
+            Storage { now, object: around.object, filled, rot: self.ailments.rot, reads };
 
         if self.ailments.draining {
             *drained = true;
@@ -118,16 +116,10 @@ impl Edge {
                 around.network.broadcast(now, index, &heartbeat);
             });
         }
-        let mut antenna = Antenna { edge: index, log, forger, around };
+        let mut socket = ChannelSocket { edge: index, log, forger, around };
         // A step of the clock is longer than a burst.
-        while transmitter.run(moment, &mut store, &mut antenna) <= now {}
-        while let Some((_, (console, packet))) = around.network.at_edges[index].take(now) {
-            shards[console % SHARDS].take(console, packet, around);
-        }
-        for shard in shards {
-            shard.session_table.set_strained(self.ailments.strained);
-            shard.step(moment, &mut store, around);
-        }
+        while transmitter.run(moment, &mut store, &mut socket) <= now {}
+        servers.step(moment, self.ailments.strained, &mut store, around);
     }
 
     fn start(&mut self, log: &mut Log, around: &Surroundings<'_>) -> Process {
@@ -138,14 +130,14 @@ impl Edge {
         };
         let stats = Arc::<Stats>::default();
         self.stats.push(stats.clone());
-        let shared = SharedState::new(stats, limits, scenario.provider);
+        let shared = SharedState::new(stats.clone(), limits, scenario.provider);
         let disk = std::mem::replace(&mut self.disk, Disk::Kept);
         let (me, source) = (EdgeId(index as u16), edge_address(index).ip());
         let (channel_sender, transmitter) = ChannelSender::new(me, source, shared.clone());
-        let mut shard = || Shard::new(index, SessionTable::new(shared.clone(), self.rng.random()));
         Process {
             replica: log.replica(disk == Disk::Old),
-            shards: (0..SHARDS).map(|_| shard()).collect(),
+            servers: Servers::new(index, &shared, stats, &mut self.rng),
+            reads: Reads::default(),
             channel_sender,
             transmitter,
             channel_sender_due: around.now,
@@ -155,41 +147,14 @@ impl Edge {
     }
 }
 
-struct Store<'a> {
-    object: &'a Object,
-    filled: bool,
-    rot: Option<u32>,
-}
-
-impl Blocks for Store<'_> {
-    fn holds(&mut self, _: &Layout) -> bool {
-        self.filled
-    }
-
-    fn read_block(&mut self, _: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
-        Read::ready(self.stored(block))
-    }
-
-    fn read_symbols(&mut self, _: &Layout, block: BlockIndex, symbols: &[u8]) -> Read<Vec<u8>> {
-        Read::ready(self.stored(block).map(|block| block.copy_of(symbols)))
-    }
-}
-
-impl Store<'_> {
-    fn stored(&self, block: BlockIndex) -> Option<Arc<ProvenBlock>> {
-        let readable = self.filled && self.rot.is_none_or(|one_in| !block.is_multiple_of(one_in));
-        readable.then(|| self.object.blocks[block as usize].clone())
-    }
-}
-
-struct Antenna<'a, 'b> {
+struct ChannelSocket<'a, 'b> {
     edge: usize,
     log: &'a Log,
     forger: &'a mut Forger,
     around: &'a mut Surroundings<'b>,
 }
 
-impl Air for Antenna<'_, '_> {
+impl Air for ChannelSocket<'_, '_> {
     fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) -> Result<(), Unsent> {
         let Surroundings { now, network, checks, scenario, object } = self.around;
         for packet in packets.chunks(packet_len) {

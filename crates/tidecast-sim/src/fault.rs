@@ -51,6 +51,8 @@ pub enum Trouble {
     StrandEdge(usize),
     /// An edge applies the log this much late.
     LagEdge(usize, Duration),
+    /// Each read of an edge's disk takes this long.
+    SlowDisk(usize, Duration),
     /// One block in this many is unreadable at an edge.
     RotBlocks(usize, u32),
     /// These edges can't reach the others, and unless it is one way, can't be reached either.
@@ -82,17 +84,17 @@ pub enum Sabotage {
     WrongByte,
     /// Edges seal a second, different packet under a number.
     ReuseNonce,
-    /// Edges acknowledge what consoles say, and then ignore it.
+    /// Edges ignore what consoles send.
     IgnoreConsoles,
     /// Revocations never reach the edges' copies of the log.
     ForgetRevocations,
-    /// Edges take no notice when a console leaves a channel.
+    /// Consoles leave their channels, and their edges never hear of it.
     ForgetLeaves,
     /// Edges run with no limits.
     IgnoreLimits,
     /// Edges never get the object, so they refuse for ever.
     NeverFill,
-    /// Edges never tell their session tables that a connection has ended.
+    /// Edges go on counting a connection that has ended.
     ForgetDisconnects,
 }
 
@@ -132,6 +134,16 @@ impl Fault {
             23 | 24 => Trouble::Partition { side: some, one_way: rng.random() },
             _ => Trouble::LoseHeartbeats(pick(rng, &[0.1, 0.5])),
         };
+        Self::at_random(rng, trouble)
+    }
+
+    pub(crate) fn slow_disk(rng: &mut SmallRng, scenario: &Scenario) -> Self {
+        let latency = Duration::from_millis(pick(rng, &[30, 300, 60_000]));
+        let edge = rng.random_range(0..scenario.edges);
+        Self::at_random(rng, Trouble::SlowDisk(edge, latency))
+    }
+
+    fn at_random(rng: &mut SmallRng, trouble: Trouble) -> Self {
         let longest = Duration::from_secs(pick(rng, &[1, 5, 15, 40]));
         let lasts = Duration::from_millis(20) + longest.mul_f64(rng.random());
         Self { at: BUSY.mul_f64(rng.random()), lasts, trouble }

@@ -5,24 +5,30 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
+use tidecast_fabric::edge_address;
+use tidecast_quic::{self as quic, Connection, ConnectionEvent, Endpoint};
+use tidecast_trust::FLEET_SERVER_NAME;
 use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::message::{
-    Fetch, LOSS_BUCKETS, MAX_FETCHES, MAX_NOTICE_LEN, Message, Notice, Offer, Report, Request,
-    ToEdge,
+    Fetch, LOSS_BUCKETS, MAX_FETCHES, Message, Notice, Offer, Report, Request, ToEdge,
 };
 use tidecast_wire::numbering::Numbering;
+use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
 use crate::Scenario;
-use crate::connection::Lane;
-use crate::edge_link::{EdgeLink, News};
-use crate::network::Arrival;
+use crate::network::{Arrival, console_address};
 use crate::object::title_name;
 use crate::scenario::pick;
+use crate::tls;
 use crate::world::Surroundings;
 
 const PACE: Duration = Duration::from_millis(20);
+/// It dials another edge within this long of losing one.
+const REDIAL: Duration = Duration::from_millis(400);
+/// It gives up an edge that has been silent for this long.
+const PATIENCE: Duration = Duration::from_secs(2);
 /// The largest number that a frame can carry.
 const MAX_VARINT: u64 = (1 << 62) - 1;
 
@@ -50,7 +56,9 @@ impl Vice {
 pub(crate) struct Hostile {
     index: usize,
     vice: Vice,
-    link: EdgeLink,
+    endpoint: Endpoint,
+    /// Its connection, and when that last brought a packet.
+    connection: Option<(Connection, Time)>,
     session: Option<Session>,
     next_act: Time,
     rng: SmallRng,
@@ -68,76 +76,108 @@ struct Session {
 impl Hostile {
     pub fn new(scenario: &Scenario, index: usize, vice: Vice) -> Self {
         let mut rng = scenario.generator(&format!("hostile {index}"));
-        let link = EdgeLink::new(index, scenario.edges, rng.random());
-        Self { index, vice, link, session: None, next_act: Time::default(), rng }
+        let endpoint = Endpoint::console(tls::console(), FLEET_SERVER_NAME, rng.random());
+        Self {
+            index,
+            vice,
+            endpoint,
+            connection: None,
+            session: None,
+            next_act: Time::default(),
+            rng,
+        }
     }
 
     pub fn step(&mut self, around: &mut Surroundings<'_>) {
         let now = around.now;
-        while let Some((_, arrival)) = around.network.at_consoles[self.index].take(now) {
-            if let Arrival::Unicast(packet) = arrival
-                && let Some(News::Connected) = self.link.take(now, packet)
+        while let Some((arrived, arrival)) = around.network.at_consoles[self.index].take(now) {
+            if let Arrival::Unicast(from, _, datagram) = arrival
+                && let Some((connection, heard)) = &mut self.connection
+                && let quic::Arrival::ForConnection(_, event) =
+                    self.endpoint.handle(arrived, from, &datagram)
             {
-                let hello = Request::Hello {
-                    token: self.index.to_string(),
-                    name: title_name(),
-                    wants_probe: true,
-                };
-                self.link.tell(now, &Message::Own(hello));
-                self.session = None;
+                *heard = now;
+                self.endpoint.deliver(connection, event);
             }
         }
-        if self.listen() || self.link.has_failed(now) {
-            self.link.lose(now);
+        if !self.listen(now)
+            && let Some((connection, _)) = self.connection.take()
+        {
+            self.endpoint.close(now, connection);
+            (self.session, self.next_act) = (None, now + REDIAL.mul_f32(self.rng.random()));
         }
-        let room = self.link.current.as_ref().is_some_and(|(_, c)| c.has_room(Lane::Control));
-        if let Some(session) = self.session.as_mut().filter(|_| room && now >= self.next_act) {
+        if now >= self.next_act {
             self.next_act = now + PACE;
-            let rng = &mut self.rng;
-            let messages = match self.vice {
-                Vice::Lies => session.lie(rng, &around.checks.nonces.latest),
-                Vice::EndlessFetches => session.fetch(rng),
-                Vice::Churn => session.churn(rng),
-                Vice::Extremes | Vice::Garbage => vec![session.extreme(rng)],
-            };
-            messages.iter().for_each(|message| self.link.tell(now, message));
-            if let Some((_, connection)) =
-                self.link.current.as_mut().filter(|_| self.vice == Vice::Garbage)
-            {
-                let lane = if messages[0].is_urgent() { Lane::Datagrams } else { Lane::Control };
-                let bytes = connection.stream(lane);
-                let place = rng.random_range(0..bytes.len());
-                bytes[place] = rng.random();
+            self.act(around);
+        }
+        let mut buffer = Vec::new();
+        while let Some(transmit) = (self.connection.as_mut())
+            .and_then(|(connection, _)| self.endpoint.transmit(now, connection, &mut buffer))
+            .or_else(|| self.endpoint.poll_transmit(&mut buffer))
+        {
+            for datagram in buffer.chunks(transmit.segment_size) {
+                around.network.send_up(now, console_address(self.index, 0), transmit.to, datagram);
             }
         }
-        self.link.transmit(now, &mut around.network);
     }
 
-    /// Returns whether the edge has turned it away.
-    fn listen(&mut self) -> bool {
-        let Some((_, connection)) = &mut self.link.current else { return false };
-        let mut refused = false;
-        let read =
-            connection.read(MAX_NOTICE_LEN, &mut |message| match (message, &mut self.session) {
-                (Message::Own(Notice::Offer(offer)), session) => {
-                    let (channels, sequence, states, fetches) = Default::default();
-                    *session = Some(Session { offer, channels, sequence, states, fetches });
+    fn act(&mut self, around: &Surroundings<'_>) {
+        let rng = &mut self.rng;
+        let Some((connection, _)) = &mut self.connection else {
+            let edge = edge_address(rng.random_range(0..around.scenario.edges));
+            let mut connection = self.endpoint.connect(around.now, edge).expect("it is an address");
+            let (token, name) = (self.index.to_string(), title_name());
+            connection.send(&Message::Own(Request::Hello { token, name, wants_probe: true }));
+            self.connection = Some((connection, around.now));
+            return;
+        };
+        let Some(session) = &mut self.session else { return };
+        let messages = match self.vice {
+            Vice::Lies => session.lie(rng, &around.checks.nonces.latest),
+            Vice::EndlessFetches => session.fetch(rng),
+            Vice::Churn => session.churn(rng),
+            Vice::Extremes | Vice::Garbage => vec![session.extreme(rng)],
+        };
+        for message in messages {
+            connection.send_encoded(message.is_urgent(), |out| {
+                message.encode(out);
+                if self.vice == Vice::Garbage {
+                    let place = rng.random_range(0..out.len());
+                    out[place] = rng.random();
                 }
-                (Message::Own(Notice::Refused { reason, .. }), _) => {
-                    refused |= reason != tidecast_wire::refusal::Refusal::Busy;
-                }
-                (Message::Own(Notice::Announced { id, channel, .. }), Some(session)) => {
-                    session.channels.insert(channel, id);
-                }
-                (Message::Own(Notice::Epoch { sequence, .. }), Some(session)) => {
-                    session.sequence = sequence
-                }
-                (Message::Symbols { first: 0, .. }, Some(session)) => {
-                    session.fetches = session.fetches.saturating_sub(1);
-                }
-                _ => {}
             });
-        refused || read.is_err()
+        }
+    }
+
+    /// Returns whether its connection is still of use.
+    fn listen(&mut self, now: Time) -> bool {
+        let Some((connection, heard)) = &mut self.connection else { return false };
+        let mut refused = false;
+        let mut hear = |message: Message<'_, Notice>| match (message, &mut self.session) {
+            (Message::Own(Notice::Offer(offer)), session) => {
+                let (channels, sequence, states, fetches) = Default::default();
+                *session = Some(Session { offer, channels, sequence, states, fetches });
+            }
+            (Message::Own(Notice::Refused { reason, .. }), _) => refused |= reason != Refusal::Busy,
+            (Message::Own(Notice::Announced { id, channel, .. }), Some(session)) => {
+                session.channels.insert(channel, id);
+            }
+            (Message::Own(Notice::Epoch { sequence, .. }), Some(session)) => {
+                session.sequence = sequence
+            }
+            (Message::Symbols { first: 0, .. }, Some(session)) => {
+                session.fetches = session.fetches.saturating_sub(1);
+            }
+            _ => {}
+        };
+        while let Some(event) = connection.poll() {
+            match event {
+                ConnectionEvent::Connected => {}
+                ConnectionEvent::Readable if connection.receive(&mut hear).is_ok() => {}
+                _ => return false,
+            }
+        }
+        !refused && now - *heard < PATIENCE
     }
 }
 

@@ -1,13 +1,11 @@
-//! Runs the real console and edge state machines on a virtual clock, under random faults, and
-//! checks the five promises. See `docs/simulation.md`.
+//! Runs the real `Client`, `Server` and `ChannelSender`, QUIC included, on a virtual clock, under
+//! random faults, and checks the five promises. See `docs/simulation.md`.
 //!
-//! Nothing here reads a clock or draws from the system, so a seed and a commit replay any run.
+//! A seed and a commit replay any run.
 
 mod check;
-mod connection;
 mod console;
 mod edge;
-mod edge_link;
 mod fault;
 mod forger;
 mod hostile;
@@ -15,8 +13,10 @@ mod log;
 mod network;
 mod object;
 mod scenario;
-mod shard;
+mod servers;
+mod storage;
 mod sweep;
+mod tls;
 mod world;
 
 pub use check::Breach;

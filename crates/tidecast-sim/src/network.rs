@@ -11,21 +11,21 @@ use tidecast_fabric::{Household, LineKind, edge_address};
 use tidecast_wire::time::Time;
 
 use crate::Scenario;
-use crate::connection::Packet;
 use crate::scenario::pick;
 
 /// Packets that a socket holds for a process that is not reading.
 const SOCKET_PACKETS: usize = 8192;
 /// Sockets hand multicast over in batches, to save wake-ups.
 const HANDOVER_MS: [u64; 3] = [1, 20, 160];
+const FIRST_CONSOLE: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
 const PEER_DELAY: Duration = Duration::from_millis(2);
 
 pub(crate) struct Network {
     pub backbone: Household,
     pub lines: Vec<Household>,
     pub at_consoles: Vec<Mailbox<Arrival>>,
-    /// Packets, by the console that sent them.
-    pub at_edges: Vec<Mailbox<(usize, Packet)>>,
+    /// Datagrams, and where they are from.
+    pub at_edges: Vec<Mailbox<(SocketAddr, Vec<u8>)>>,
     /// Heartbeats, by the edge that sent them.
     pub heartbeats: Vec<Mailbox<(usize, Vec<u8>)>>,
     /// Pairs of edges, where the first can't reach the second.
@@ -41,7 +41,8 @@ pub(crate) struct Network {
 pub(crate) enum Arrival {
     /// A packet, and when it came off the line.
     Channel(Time, Rc<[u8]>),
-    Unicast(Packet),
+    /// A datagram, where it is from, and where it is to.
+    Unicast(SocketAddr, SocketAddr, Vec<u8>),
 }
 
 /// What is on its way to one socket, or waiting in it.
@@ -99,22 +100,27 @@ impl Network {
         }
     }
 
-    pub fn send_down(&mut self, now: Time, edge: usize, console: usize, packet: Packet) {
+    pub fn send_down(&mut self, now: Time, edge: usize, to: SocketAddr, packet: &[u8]) {
+        let console = console_at(to);
         if !self.stranded.contains(&edge)
             && let Some(below) = self.backbone.down(now, packet.len(), false)
             && let Some(arrives) = self.lines[console].down(below, packet.len(), false)
         {
-            self.at_consoles[console].put(arrives, Arrival::Unicast(packet));
+            self.at_consoles[console]
+                .put(arrives, Arrival::Unicast(edge_address(edge), to, packet.into()));
         }
     }
 
-    pub fn send_up(&mut self, now: Time, console: usize, edge: usize, packet: Packet) {
+    pub fn send_up(&mut self, now: Time, from: SocketAddr, to: SocketAddr, packet: &[u8]) {
+        let console = console_at(from);
+        let edge = (0..self.at_edges.len()).find(|edge| edge_address(*edge) == to);
+        let edge = edge.expect("consoles know only real edges");
         // The shared link takes packets in order, so it goes first.
         if !self.stranded.contains(&edge)
             && let Some(crossed) = self.backbone.up(now, packet.len())
             && let Some(arrives) = self.lines[console].up(crossed, packet.len())
         {
-            self.at_edges[edge].put(arrives, (console, packet));
+            self.at_edges[edge].put(arrives, (from, packet.into()));
         }
     }
 
@@ -154,6 +160,15 @@ impl<T> Mailbox<T> {
     pub fn clear(&mut self) {
         self.items.clear();
     }
+}
+
+/// A console's address. Each of its processes has another port.
+pub(crate) fn console_address(console: usize, process: u16) -> SocketAddr {
+    (Ipv4Addr::from_bits(FIRST_CONSOLE + console as u32), 1024 + process).into()
+}
+
+pub(crate) fn console_at(address: SocketAddr) -> usize {
+    (v4(address.ip()).to_bits() - FIRST_CONSOLE) as usize
 }
 
 pub(crate) fn v4(address: IpAddr) -> Ipv4Addr {

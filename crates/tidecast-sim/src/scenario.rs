@@ -103,7 +103,7 @@ impl Scenario {
         Self { edges, provider, length: LONG[2], channels: None, customers, ..Self::calm(0) }
     }
 
-    /// Adds up to eight faults, and sometimes limits and hostile members.
+    /// Adds up to eight faults, and sometimes a slow disk, limits and hostile members.
     pub fn with_faults(mut self) -> Self {
         let rng = &mut self.generator("faults");
         if rng.random_bool(0.25) {
@@ -117,6 +117,9 @@ impl Scenario {
             self.limits.connections = rng.random_range(1..=3);
         }
         self.faults = (0..rng.random_range(1..=8)).map(|_| Fault::draw(rng, &self)).collect();
+        if rng.random_bool(0.15) {
+            self.faults.push(Fault::slow_disk(rng, &self));
+        }
         self
     }
 

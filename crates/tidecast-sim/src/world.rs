@@ -35,7 +35,7 @@ pub struct Outcome {
     pub lasted: Duration,
     /// The last figures of each edge process.
     pub stats: Vec<StatsSnapshot>,
-    /// A hash of every channel packet and delivered block, and their times.
+    /// A hash of every channel packet, QUIC datagram's length and delivered block, and their times.
     pub digest: u64,
 }
 
@@ -215,6 +215,7 @@ impl<'a> World<'a> {
                 Trouble::StrainEdge(edge) => edges[*edge].ailments.strained = true,
                 Trouble::StrandEdge(edge) => network.stranded.push(*edge),
                 Trouble::LagEdge(edge, lag) => edges[*edge].ailments.lag = *lag,
+                Trouble::SlowDisk(edge, latency) => edges[*edge].ailments.read_latency = *latency,
                 Trouble::RotBlocks(edge, one_in) => edges[*edge].ailments.rot = Some(*one_in),
                 Trouble::Partition { side, one_way } => {
                     for other in (0..edges.len()).filter(|edge| !side.contains(edge)) {

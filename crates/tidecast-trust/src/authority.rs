@@ -103,6 +103,11 @@ fn authority_params() -> CertificateParams {
 fn params_named(name: &str) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, name);
+    // Serial numbers of one length give every handshake the same length.
+    let mut serial = [0; 16];
+    aws_lc_rs::rand::fill(&mut serial).expect("the system has random numbers");
+    serial[0] = 1;
+    params.serial_number = Some(serial.to_vec().into());
     params.not_before = date_time_ymd(1970, 1, 1);
     params.not_after = date_time_ymd(9999, 12, 31);
     params

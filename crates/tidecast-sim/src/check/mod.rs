@@ -16,7 +16,7 @@ pub(crate) use overload::Party;
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::frame::Frame;
 use tidecast_wire::keys::TAG_LEN;
-use tidecast_wire::message::{Message, Notice, ToConsole};
+use tidecast_wire::message::{Message, Notice, ToConsole, ToEdge};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
@@ -46,6 +46,10 @@ pub enum Breach {
     LateLockout { console: usize, after: Duration },
     #[error("promise 4: console {console} was given a key to a channel that it was not on")]
     KeyAfterLeaving { console: usize },
+    #[error(
+        "promise 4: console {console}'s application was given a secret that it had not asked for"
+    )]
+    UnaskedSecret { console: usize },
     #[error("promise 5: edge {edge} went past its limit on {what}")]
     OverLimit { edge: usize, what: &'static str },
     #[error("promise 5: edge {edge} did not answer a request to join")]
@@ -131,9 +135,24 @@ impl<'a> Checks<'a> {
         Some(sealed)
     }
 
+    /// An edge sent a QUIC datagram.
+    pub fn unicast_packet(&mut self, now: Time, datagram: &[u8]) {
+        (now, datagram.len()).hash(&mut self.digest);
+    }
+
+    /// An edge read a console's message.
+    pub fn heard(&mut self, now: Time, party: Party, message: &ToEdge<'_>) {
+        let Party { edge, console, .. } = party;
+        self.trace(now, format_args!("edge {edge} hears console {console}: {message:?}"));
+        self.overload.heard(party, message);
+    }
+
     /// An edge sent a console a message.
     pub fn told(&mut self, now: Time, party: Party, message: &ToConsole<'_>) {
-        let console = party.console;
+        let Party { edge, console, .. } = party;
+        if let Message::Own(notice) = message {
+            self.trace(now, format_args!("edge {edge} tells console {console}: {notice:?}"));
+        }
         let result = match message {
             Message::Draft(Frame::Key(key)) if !self.overload.is_on(party, key.channel) => {
                 Err(Breach::KeyAfterLeaving { console })
@@ -143,10 +162,6 @@ impl<'a> Checks<'a> {
                 if console < self.honest =>
             {
                 Err(Breach::Misunderstood { console, why: reason.to_string() })
-            }
-            Message::Own(Notice::Offer(_)) => {
-                self.trace(now, format_args!("edge {} admits console {console}", party.edge));
-                Ok(())
             }
             _ => Ok(()),
         };

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidecast_sender::Limits;
+use tidecast_sender::{Limits, SessionId};
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::frame::{ChannelState, Frame};
@@ -19,7 +19,8 @@ use super::Breach;
 pub(crate) struct Party {
     pub edge: usize,
     pub console: usize,
-    pub id: u64,
+    /// Its shard, and its ID there.
+    pub session: (usize, SessionId),
 }
 
 pub(crate) struct Overload {

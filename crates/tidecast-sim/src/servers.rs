@@ -1,0 +1,126 @@
+//! An edge's real servers on the simulated network, with the checks watching their sessions.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use tidecast_sender::stats::Stats;
+use tidecast_sender::{
+    Activity, Blocks, Host, Moment, Server, ServerConfig, SessionId, SharedState, shard_of,
+};
+use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
+use tidecast_wire::ids::ConsoleId;
+use tidecast_wire::message::Message;
+
+use crate::Sabotage;
+use crate::check::Party;
+use crate::network::console_at;
+use crate::tls;
+use crate::world::Surroundings;
+
+const SHARDS: usize = 2;
+
+pub(crate) struct Servers {
+    edge: usize,
+    servers: Vec<Server>,
+    /// The console of each shard's sessions.
+    consoles: BTreeMap<(usize, SessionId), usize>,
+    stats: Arc<Stats>,
+}
+
+impl Servers {
+    pub fn new(
+        edge: usize,
+        shared: &Arc<SharedState>,
+        stats: Arc<Stats>,
+        rng: &mut SmallRng,
+    ) -> Self {
+        let server = |shard| {
+            let config =
+                ServerConfig { tls: tls::edge(), shard, shards: SHARDS, seed: rng.random() };
+            Server::new(shared.clone(), config)
+        };
+        Self { edge, servers: (0..SHARDS).map(server).collect(), consoles: BTreeMap::new(), stats }
+    }
+
+    pub fn step(
+        &mut self,
+        moment: Moment<'_>,
+        strained: bool,
+        blocks: &mut dyn Blocks,
+        around: &mut Surroundings<'_>,
+    ) {
+        let Self { edge, servers, consoles, stats } = self;
+        let mut host = Watcher { edge: *edge, shard: 0, consoles, stats, around };
+        while let Some((arrived, (from, datagram))) =
+            host.around.network.at_edges[*edge].take(moment.now)
+        {
+            host.shard = shard_of(&datagram, SHARDS).unwrap_or(console_at(from) % SHARDS);
+            if host.around.scenario.sabotage != Some(Sabotage::IgnoreConsoles) {
+                servers[host.shard].handle_datagram(arrived, from, &datagram, &mut host);
+            }
+        }
+        let mut buffer = Vec::new();
+        for (shard, server) in servers.iter_mut().enumerate() {
+            host.shard = shard;
+            server.set_strained(strained);
+            if server.poll_timeout() > moment.now {
+                continue;
+            }
+            server.handle_timeout(moment, blocks, &mut host);
+            while let Some(transmit) = server.poll_transmit(moment.now, &mut buffer) {
+                for datagram in buffer.chunks(transmit.segment_size) {
+                    host.around.checks.unicast_packet(moment.now, datagram);
+                    host.around.network.send_down(moment.now, *edge, transmit.to, datagram);
+                }
+            }
+        }
+    }
+}
+
+struct Watcher<'a, 'b> {
+    edge: usize,
+    shard: usize,
+    consoles: &'a mut BTreeMap<(usize, SessionId), usize>,
+    stats: &'a Stats,
+    around: &'a mut Surroundings<'b>,
+}
+
+impl Host for Watcher<'_, '_> {
+    fn identify(&self, token: &str) -> Option<ConsoleId> {
+        token.parse().ok()
+    }
+
+    fn wall_clock(&self) -> u64 {
+        self.around.now.0.as_secs()
+    }
+
+    fn observe(&mut self, session_id: SessionId, activity: Activity<'_>) {
+        let Surroundings { now, checks, scenario, .. } = self.around;
+        let session = (self.shard, session_id);
+        if let Activity::Opened(address) = activity {
+            self.consoles.insert(session, console_at(address));
+        }
+        let party = Party { edge: self.edge, console: self.consoles[&session], session };
+        match activity {
+            Activity::Opened(_) => {}
+            Activity::Received(message) => checks.heard(*now, party, message),
+            Activity::Sent(message) => {
+                checks.told(*now, party, message);
+                if let Message::Draft(Frame::Join(join)) = message
+                    && scenario.sabotage == Some(Sabotage::ForgetLeaves)
+                {
+                    let state = ChannelState::Left(Reason::Unspecified);
+                    let left = frame::State { channel: join.channel, sequence: u64::MAX, state };
+                    checks.heard(*now, party, &Message::Draft(Frame::State(left)));
+                }
+            }
+            Activity::Closed => {
+                checks.overload.closed(party);
+                let forgotten = scenario.sabotage == Some(Sabotage::ForgetDisconnects);
+                self.stats.connections.add(forgotten.into());
+            }
+        }
+    }
+}

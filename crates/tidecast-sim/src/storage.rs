@@ -1,0 +1,63 @@
+//! An edge's stored object, whose reads take time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_sender::{Blocks, Read};
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::time::Time;
+
+use crate::object::Object;
+
+type Finish = Box<dyn FnOnce()>;
+
+/// Reads under way, and when each began.
+#[derive(Default)]
+pub(crate) struct Reads(Vec<(Time, Finish)>);
+
+impl Reads {
+    /// Finishes those that have taken `latency`.
+    pub fn finish(&mut self, now: Time, latency: Duration) {
+        let due = self.0.partition_point(|(began, _)| *began + latency <= now);
+        self.0.drain(..due).for_each(|(_, finish)| finish());
+    }
+}
+
+pub(crate) struct Storage<'a> {
+    pub now: Time,
+    pub object: &'a Object,
+    pub filled: bool,
+    /// One block in this many is unreadable.
+    pub rot: Option<u32>,
+    pub reads: &'a mut Reads,
+}
+
+impl Storage<'_> {
+    fn read<T: 'static>(
+        &mut self,
+        block: BlockIndex,
+        take: impl FnOnce(&Arc<ProvenBlock>) -> T,
+    ) -> Read<T> {
+        let readable = self.filled && self.rot.is_none_or(|one_in| !block.is_multiple_of(one_in));
+        let result = readable.then(|| take(&self.object.blocks[block as usize]));
+        let (read, completion) = Read::pending();
+        self.reads.0.push((self.now, Box::new(|| completion.complete_with(|| result))));
+        read
+    }
+}
+
+impl Blocks for Storage<'_> {
+    fn holds(&mut self, _: &Layout) -> bool {
+        self.filled
+    }
+
+    fn read_block(&mut self, _: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
+        self.read(block, Arc::clone)
+    }
+
+    fn read_symbols(&mut self, _: &Layout, block: BlockIndex, symbols: &[u8]) -> Read<Vec<u8>> {
+        self.read(block, |block| block.copy_of(symbols))
+    }
+}
