@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::time::Time;
 
 pub use ports::FreePorts;
-pub use socket::{Datagram, Socket, SocketCounters};
+pub use socket::{Datagram, MulticastPath, Socket, SocketCounters};
 pub use wait::Waker;
 
 /// Reads `CLOCK_BOOTTIME`, which never goes back and counts through pauses.
@@ -33,7 +33,8 @@ pub fn now() -> Time {
 pub enum Network {
     /// The kernel's UDP and source-specific multicast.
     Kernel {
-        /// Where groups are joined and sent to. Without one, the routing table decides.
+        /// Where groups are joined and sent to. Without one, a console joins on the interface that
+        /// leads to the edges, and an edge leaves the choice to the routing table.
         interface: Option<String>,
         /// The hop limit of multicast packets.
         ttl: u8,

@@ -36,6 +36,17 @@ pub struct Datagram<'a> {
     pub bytes: &'a mut [u8],
 }
 
+/// What the system says of the way that multicast takes to a console. A simulated one says nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MulticastPath {
+    /// The interface on which groups are joined.
+    pub interface: Option<String>,
+    /// The interface that leads to their sources.
+    pub toward_edges: Option<String>,
+    /// All the multicast that has reached this machine, whether or not its firewall let it in.
+    pub multicast_bytes: u64,
+}
+
 /// What a socket has had to throw away.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SocketCounters {
@@ -158,6 +169,14 @@ impl Socket {
         match &mut self.backend {
             Backend::Kernel(socket) => socket.leave(group),
             Backend::Fabric(socket) => socket.leave(group),
+        }
+    }
+
+    /// Asks the system about the way that multicast takes here.
+    pub fn multicast_path(&self) -> MulticastPath {
+        match &self.backend {
+            Backend::Kernel(socket) => socket.multicast_path(),
+            Backend::Fabric(_) => MulticastPath::default(),
         }
     }
 

@@ -221,3 +221,31 @@ fn a_wake_ends_the_wait_and_an_unknown_interface_is_named() {
     let error = Socket::console(&network("absent0"), toward).err().unwrap();
     assert_eq!(error.to_string(), "no network interface is named \"absent0\"");
 }
+
+#[test]
+fn memberships_follow_the_route_to_their_source() {
+    in_namespaces(|family, senders| {
+        ip("link add spare type veth peer name nowhere");
+        ["spare", "nowhere"].iter().for_each(|name| ip(&format!("link set {name} up")));
+        ip(&format!("address add {} dev spare nodad", family.host(77)));
+        let detour = format!("{} dev spare src {}", family.host(1), family.host(77));
+        ip(&format!("route add {detour}"));
+        let mut console =
+            Socket::console(&Network::default(), (family.host(1), 4433).into()).unwrap();
+        console.join(family.group(1), &[family.host(1)]).unwrap();
+        assert_eq!(console.multicast_path().interface.unwrap(), "spare");
+        senders[0].send(family.group(1), &[1], 1);
+
+        ip(&format!("route delete {detour}"));
+        let (mut heard, deadline) = (None, now() + PATIENCE);
+        while heard.is_none() && now() < deadline {
+            console
+                .receive(now() + Duration::from_millis(20), &mut |packet| {
+                    heard = Some(packet.bytes[0])
+                })
+                .unwrap();
+            senders[0].send(family.group(1), &[2], 1);
+        }
+        assert_eq!(heard, Some(2));
+    });
+}

@@ -3,16 +3,27 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::time::Duration;
 
-use super::{SOCKET_BUFFER, options, wildcard};
-use crate::udp;
+use tidecast_wire::time::Time;
+
+use super::{SOCKET_BUFFER, interface, options, wildcard};
 use crate::wait::MAX_WATCHED;
+use crate::{MulticastPath, now, udp};
 
 /// One place in a wait is for the unicast socket.
 const MAX_SOCKETS: usize = MAX_WATCHED - 1;
+/// How often it looks whether another interface now leads to the sources.
+const ROUTE_CHECK: Duration = Duration::from_secs(1);
 
 pub(super) struct Groups {
+    /// The interface that the user chose.
+    chosen: Option<String>,
+    /// The source whose route is followed otherwise: the first of the latest join.
+    source: Option<IpAddr>,
+    /// The index of the interface that groups are joined on, and when to check that next.
     interface: u32,
+    next_check: Time,
     pub(super) sockets: Vec<GroupSocket>,
 }
 
@@ -24,11 +35,49 @@ pub(super) struct GroupSocket {
 }
 
 impl Groups {
-    pub(super) fn new(interface: u32) -> Self {
-        Self { interface, sockets: Vec::new() }
+    pub(super) fn new(chosen: Option<&str>) -> Self {
+        let (source, interface, next_check, sockets) = Default::default();
+        Self { chosen: chosen.map(str::to_owned), source, interface, next_check, sockets }
+    }
+
+    /// Moves every membership if the interface has changed, as when a cable replaces Wi-Fi.
+    pub(super) fn follow_route(&mut self, now: Time) {
+        if now >= self.next_check && !self.sockets.is_empty() {
+            self.check_route(now);
+        }
+    }
+
+    pub(super) fn path(&self) -> MulticastPath {
+        let toward_edges = self.source.and_then(interface::toward);
+        MulticastPath {
+            interface: self.chosen.clone().or(toward_edges.clone()),
+            toward_edges,
+            multicast_bytes: self.source.and_then(interface::multicast_bytes).unwrap_or(0),
+        }
+    }
+
+    fn check_route(&mut self, now: Time) {
+        self.next_check = now + ROUTE_CHECK;
+        let name = self.chosen.clone().or_else(|| interface::toward(self.source?));
+        // While no interface leads there, the memberships wait where they are.
+        let Some(index) = name.and_then(|name| interface::index(Some(&name)).ok()) else { return };
+        if std::mem::replace(&mut self.interface, index) == index {
+            return;
+        }
+        // Closing a socket leaves its groups.
+        for GroupSocket { joined, bound, .. } in std::mem::take(&mut self.sockets) {
+            for (group, sources) in joined {
+                let _as_if_the_network_ignored_it =
+                    self.join(SocketAddr::new(group, bound.port()), &sources);
+            }
+        }
     }
 
     pub(super) fn join(&mut self, group: SocketAddr, sources: &[IpAddr]) -> io::Result<()> {
+        self.source = sources.first().copied();
+        if now() >= self.next_check {
+            self.check_route(now());
+        }
         let bound = wildcard(group, group.port());
         let holder = self
             .sockets

@@ -1,6 +1,7 @@
 //! A socket on the kernel's UDP and source-specific multicast (RFC 4607), for IPv4 and IPv6.
 
 mod groups;
+mod interface;
 mod options;
 mod reader;
 
@@ -15,7 +16,7 @@ use tidecast_wire::time::Time;
 use self::groups::Groups;
 use self::reader::Reader;
 use crate::wait::Waker;
-use crate::{Datagram, SocketCounters, now, udp};
+use crate::{Datagram, MulticastPath, SocketCounters, now, udp};
 
 const SOCKET_BUFFER: usize = 8 << 20;
 const READS_PER_SOCKET: usize = 64;
@@ -34,25 +35,26 @@ pub(crate) struct KernelSocket {
 
 impl KernelSocket {
     pub(crate) fn console(interface: Option<&str>, toward: SocketAddr) -> io::Result<Self> {
-        Self::new(udp::bind(wildcard(toward, 0), SOCKET_BUFFER)?, interface_index(interface)?)
+        interface::index(interface)?;
+        Self::new(udp::bind(wildcard(toward, 0), SOCKET_BUFFER)?, interface)
     }
 
     pub(crate) fn edge(address: SocketAddr, shards: u8) -> io::Result<Vec<Self>> {
         udp::bind_shared(address, shards.into(), SOCKET_BUFFER)?
             .into_iter()
-            .map(|socket| Self::new(socket, 0))
+            .map(|socket| Self::new(socket, None))
             .collect()
     }
 
     pub(crate) fn sender(interface: Option<&str>, ttl: u8, source: IpAddr) -> io::Result<Self> {
-        let interface = interface_index(interface)?;
+        let interface = interface::index(interface)?;
         let socket = udp::bind(SocketAddr::new(source, 0), SOCKET_BUFFER)?;
         options::report_dropped_sends(&socket, source)?;
         options::send_multicast(&socket, source, interface, ttl)?;
-        Self::new(socket, interface)
+        Self::new(socket, None)
     }
 
-    fn new(unicast: UdpSocket, interface: u32) -> io::Result<Self> {
+    fn new(unicast: UdpSocket, interface: Option<&str>) -> io::Result<Self> {
         options::forbid_fragments(&unicast, unicast.local_addr()?.ip())?;
         options::receive_stamped_batches(&unicast)?;
         let (groups, reader) = (Groups::new(interface), Reader::new());
@@ -103,6 +105,10 @@ impl KernelSocket {
         self.groups.leave(group);
     }
 
+    pub(crate) fn multicast_path(&self) -> MulticastPath {
+        self.groups.path()
+    }
+
     /// Returns whether it stopped for its bound.
     pub(crate) fn receive(
         &mut self,
@@ -110,6 +116,7 @@ impl KernelSocket {
         deadline: Time,
         each: &mut dyn FnMut(Datagram<'_>),
     ) -> io::Result<bool> {
+        self.groups.follow_route(now());
         let group_sockets =
             self.groups.sockets.iter().map(|group| (&group.socket, Some(&group.joined)));
         let sockets = std::iter::once((&self.unicast, None)).chain(group_sockets);
@@ -147,18 +154,6 @@ fn wildcard(family: SocketAddr, port: u16) -> SocketAddr {
     } else {
         (Ipv6Addr::UNSPECIFIED, port).into()
     }
-}
-
-/// Zero leaves the choice to the routing table.
-fn interface_index(name: Option<&str>) -> io::Result<u32> {
-    name.map_or(Ok(0), |name| {
-        nix::net::if_::if_nametoindex(name).map_err(|_| {
-            io::Error::new(
-                io::ErrorKind::NotFound,
-                format!("no network interface is named {name:?}"),
-            )
-        })
-    })
 }
 
 #[cfg(test)]

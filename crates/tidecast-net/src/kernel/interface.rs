@@ -1,0 +1,48 @@
+//! Which interface leads to an address, and what the system knows of it.
+
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::{fs, io};
+
+use nix::ifaddrs::getifaddrs;
+use nix::net::if_::if_nametoindex;
+
+use super::wildcard;
+
+/// The interface whose address the system would use to reach `host`.
+pub(super) fn toward(host: IpAddr) -> Option<String> {
+    let host = SocketAddr::new(host, 9);
+    // Connecting a UDP socket looks the route up, and sends nothing.
+    let socket = UdpSocket::bind(wildcard(host, 0)).ok()?;
+    socket.connect(host).ok()?;
+    let own = socket.local_addr().ok()?.ip();
+    let found = getifaddrs().ok()?.find(|entry| {
+        let v4 = entry.address.and_then(|address| Some(address.as_sockaddr_in()?.ip().into()));
+        let v6 = entry.address.and_then(|address| Some(address.as_sockaddr_in6()?.ip().into()));
+        v4.or(v6) == Some(own)
+    })?;
+    // An IPv4 address may carry a label, as in `eth0:1`.
+    found.interface_name.split(':').next().map(str::to_owned)
+}
+
+/// Zero leaves the choice to the routing table.
+pub(super) fn index(name: Option<&str>) -> io::Result<u32> {
+    let missing = |name| {
+        io::Error::new(io::ErrorKind::NotFound, format!("no network interface is named {name:?}"))
+    };
+    name.map_or(Ok(0), |name| if_nametoindex(name).map_err(|_| missing(name)))
+}
+
+/// Bytes of multicast that have reached this machine, counted ahead of its firewall's input rules.
+pub(super) fn multicast_bytes(family: IpAddr) -> Option<u64> {
+    if family.is_ipv6() {
+        let table = fs::read_to_string("/proc/thread-self/net/snmp6").ok()?;
+        return table
+            .lines()
+            .find_map(|line| line.strip_prefix("Ip6InMcastOctets")?.trim().parse().ok());
+    }
+    let table = fs::read_to_string("/proc/thread-self/net/netstat").ok()?;
+    let mut rows =
+        table.lines().filter(|line| line.starts_with("IpExt:")).map(str::split_whitespace);
+    let (names, values) = (rows.next()?, rows.next()?);
+    names.zip(values).find(|(name, _)| *name == "InMcastOctets")?.1.parse().ok()
+}
