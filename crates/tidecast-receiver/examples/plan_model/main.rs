@@ -19,7 +19,7 @@ use world::{Home, Outcome, Title, Trouble};
 const MIB: u64 = 1 << 20;
 
 /// Name, object bytes, then the slowest line, fastest line and narrowest link in Mbit/s.
-const NETWORKS: [(&str, u64, f64, f64, f64); 14] = [
+const NETWORKS: [(&str, u64, f64, f64, f64); 19] = [
     ("256M 9-60", 256 * MIB, 9.0, 60.0, 1200.0),
     ("48G 700-1000", 48_000_000_000, 700.0, 1000.0, 14_000.0),
     ("48G 25-1000", 48_000_000_000, 25.0, 1000.0, 100_000.0),
@@ -34,10 +34,15 @@ const NETWORKS: [(&str, u64, f64, f64, f64); 14] = [
     ("64M 8-24", 64 * MIB, 8.0, 24.0, 900.0),
     ("16M 8-24", 16 * MIB, 8.0, 24.0, 900.0),
     ("64M 6-20 x2", 64 * MIB, 6.0, 20.0, 60.0),
+    ("192M 25-200", 192 * MIB, 25.0, 200.0, 100_000.0),
+    ("192M 25-1000", 192 * MIB, 25.0, 1000.0, 100_000.0),
+    ("2G 25-1000", 2048 * MIB, 25.0, 1000.0, 100_000.0),
+    ("192M 4-24", 192 * MIB, 4.0, 24.0, 2000.0),
+    ("10M 0.3-0.5", 10 * MIB, 0.3, 0.5, 2000.0),
 ];
 
 /// Name, groups (0: a mix of 8, 16 and 25), leave delay and trouble.
-const HOMES: [(&str, usize, f64, Trouble); 9] = [
+const HOMES: [(&str, usize, f64, Trouble); 11] = [
     ("plain", 0, 0.02, Trouble::None),
     ("4 groups", 4, 0.02, Trouble::None),
     ("slow leave", 0, 2.0, Trouble::None),
@@ -47,6 +52,8 @@ const HOMES: [(&str, usize, f64, Trouble); 9] = [
     ("kill", 0, 0.02, Trouble::Kill),
     ("blackout", 0, 0.02, Trouble::Blackout),
     ("halving", 0, 0.02, Trouble::Halving),
+    ("5 groups", 5, 0.02, Trouble::None),
+    ("8, slow leave", 8, 2.0, Trouble::None),
 ];
 
 /// Prints p50/p99/worst of time over the wire-rate ideal, for each network and kind of home.
@@ -63,8 +70,11 @@ struct Options {
     /// Only these columns, counted from 0.
     #[arg(long, value_delimiter = ',')]
     homes: Vec<usize>,
+    /// The slowest and fastest line to draw, in Mbit/s, in place of those on sale.
+    #[arg(long, value_delimiter = ',')]
+    lines: Vec<f64>,
     /// The packet loss that parity is sized for. The model itself loses no single packets.
-    #[arg(long, default_value_t = 0.002)]
+    #[arg(long, default_value_t = 0.0)]
     loss: f64,
     /// Measure against the bare bytes, so that headers, proofs and parity count too.
     #[arg(long)]
@@ -88,11 +98,11 @@ struct Options {
     #[arg(long)]
     cells: Option<usize>,
     /// That shape's taper.
-    #[arg(long, default_value_t = 60.0)]
+    #[arg(long, default_value_t = 40.0)]
     taper: f64,
-    /// That shape's step.
-    #[arg(long, default_value_t = 3.0)]
-    step: f64,
+    /// That shape's fastest channel, as a share of the fastest line.
+    #[arg(long, default_value_t = 0.42)]
+    top: f64,
     /// That shape's block size.
     #[arg(long)]
     block_log2: Option<u8>,
@@ -104,7 +114,7 @@ impl Options {
         let block_log2 = self.block_log2.unwrap_or(limits.block_log2());
         match self.cells {
             Some(cells) => {
-                Shape { block_log2, cells, taper: self.taper, step: self.step }.plan(&limits)
+                Shape { block_log2, cells, taper: self.taper, top: self.top }.plan(&limits)
             }
             None if self.ladder => Some(limits.ladder()),
             None => Some(plan::derive(length, provider, self.channels)),
@@ -119,7 +129,11 @@ impl Options {
     ) -> Vec<Outcome> {
         let console = |index: u64| {
             let mut rng = SmallRng::seed_from_u64(self.seed << 32 | index);
-            let line = title.slowest_line * (fastest / title.slowest_line).powf(rng.random());
+            let (least, most) = match self.lines[..] {
+                [least, most] => (least * 1e6, most * 1e6),
+                _ => (title.slowest_line, fastest),
+            };
+            let line = least * (most / least).powf(rng.random());
             let groups = if groups == 0 { [8, 16, 25][rng.random_range(0..3)] } else { groups };
             world::download(title, Home { line, groups, leave_delay, trouble }, rng.random())
         };

@@ -13,7 +13,7 @@ use tidecast_wire::message::UnicastPrice;
 use tidecast_wire::time::Time;
 
 /// The share of its line that a console's budget settles at.
-const BUDGET_SHARE: f64 = 0.985;
+const BUDGET_SHARE: f64 = 0.99;
 /// The line's queue, in seconds.
 const BUFFER: f64 = 0.05;
 
@@ -212,11 +212,9 @@ impl<'a> World<'a> {
         }
     }
 
-    /// It climbs from the slowest line in three steps of 0.1 s, and follows a halving 0.3 s late.
+    /// It follows a halving 0.3 s late.
     fn budget(&self) -> f64 {
-        let line = self.line_at(self.now - 0.3);
-        let found = ((self.now * 10.0 + 1e-6).floor() / 3.0).min(1.0);
-        BUDGET_SHARE * line * (self.title.slowest_line / line).min(1.0).powf(1.0 - found)
+        BUDGET_SHARE * self.line_at(self.now - 0.3)
     }
 
     /// Packets that a channel has sent by this time.
@@ -268,14 +266,7 @@ impl<'a> World<'a> {
             .channels
             .iter()
             .flat_map(|c| [c.granted_at, c.flows_at.unwrap_or(0.0), c.stops_at]);
-        let fixed = [
-            0.1,
-            0.2,
-            0.3,
-            self.trouble_at,
-            self.trouble_at + 0.301,
-            self.trouble_at + self.outage,
-        ];
+        let fixed = [self.trouble_at, self.trouble_at + 0.301, self.trouble_at + self.outage];
         changes.chain(fixed).filter(|&time| time > self.now).fold(self.now + step, f64::min)
     }
 

@@ -16,8 +16,8 @@ use tidecast_wire::layout::{BLOCK_LOG2, MAX_BLOCKS};
 
 /// The share of its line that a console can be counted on to fill.
 const LINE_SHARE: f64 = 0.965;
-/// One title's channels together, in fastest lines.
-const FASTEST_LINES: f64 = 11.7;
+/// One title's channels together, in fastest lines. Parity for lossy lines brings it to about 12.
+const FASTEST_LINES: f64 = 11.2;
 /// The share of the narrowest link that is for channels. The rest is for unicast.
 const LINK_SHARE: f64 = 0.75;
 /// The longest that a block may take on any channel, in seconds.

@@ -1,10 +1,13 @@
 //! Cells of shrinking size, each with its own ladder of rates.
 //!
-//! Every channel's lap time is a whole power of one step times every other's. Channels that are
-//! joined together therefore end together, and a console can refill its line from scratch instead
-//! of hunting for one channel to fit the hole that another left.
+//! Every channel's lap time is a whole power of one step times every other's, so channels that are
+//! joined together can end together. The step is as small as the title's total rate allows. Then some
+//! lap is nearly as long as any line's whole download, which takes about two rounds of channels.
+//! That matters where each round costs a gateway's 2 s leave.
 
-use super::{BLOCK_SECONDS, Limits, Plan, tiers};
+use std::ops::RangeInclusive;
+
+use super::{BLOCK_SECONDS, FASTEST_LINES, Limits, Plan, tiers};
 use tidecast_wire::catalogue::Stripe;
 
 /// The slowest line over the slowest channel that is worth having.
@@ -13,6 +16,10 @@ const MOST_LANES: f64 = 12.0;
 const BYTES_PER_JOIN: u64 = 1 << 20;
 /// With fewer, whole-object carousels do better.
 const FEWEST_CELLS: usize = 8;
+/// The steps that are tried. Closer laps gain nothing, and wider ones leave too little to choose from.
+const STEPS: RangeInclusive<f64> = 1.05..=4.0;
+/// A cell's fastest channel goes with this power of its size, as small cells come round soon anyway.
+const TILT: f64 = 0.1;
 
 /// The proportions of a plan.
 #[derive(Clone, Copy, Debug)]
@@ -23,40 +30,53 @@ pub struct Shape {
     pub cells: usize,
     /// The first cell's size over the last one's.
     pub taper: f64,
-    /// The ratio between one rate of a cell and the next: a whole number, two at least.
-    pub step: f64,
+    /// The fastest channel, as a share of the fastest line.
+    pub top: f64,
 }
 
 impl Shape {
-    /// The best shape, then ones with fewer and fewer cells for when that has too many channels.
+    /// The best shape, then ones with fewer cells or slower channels for when that is past a limit.
+    ///
+    /// The numbers did best in `plan_model`, over networks of every size. The journal has the search.
     pub(super) fn candidates(limits: &Limits) -> impl Iterator<Item = Self> {
         let block_log2 = limits.block_log2();
         let blocks = u64::from(limits.blocks(block_log2));
-        let fastest_lines = limits.total / limits.fastest;
-        let cells = ((6.0 + 2.0 * fastest_lines) as u64)
-            .min((limits.length / BYTES_PER_JOIN).max(8))
-            // Cells of a block or two square nothing off, and each costs a slow gateway a leave.
-            .min((blocks + blocks / 4).isqrt().max(8))
+        let room = limits.total / limits.fastest / FASTEST_LINES;
+        // Each round of channels costs a slow gateway 2 s, which a short download can't spare. In a
+        // long one it matters more that a gap, left by a pause, comes round soon.
+        let seconds = 8.0 * limits.length as f64 / limits.fastest;
+        let cells = (2.2 * seconds.sqrt()).clamp(12.0, 26.0) * (0.6 + 0.4 * room);
+        let cells = (cells.round() as u64)
+            .min(limits.length / BYTES_PER_JOIN)
+            .max(FEWEST_CELLS as u64)
             .min(blocks / 4);
-        (FEWEST_CELLS..=cells as usize).rev().map(move |cells| {
-            // Small cells cost as much rate as large ones, so the taper is what spare rate buys.
-            let taper = (cells as f64 * fastest_lines / 6.0).max(8.0);
-            Self { block_log2, cells, taper, step: 3.0 }
+        // Small cells cost as much rate as large ones, so the taper is what spare rate buys.
+        let taper = (40.0 * room).clamp(6.0, (blocks as f64 / 8.0).max(6.0));
+        let tops =
+            std::iter::successors(Some(0.42 * room.powf(0.3)), |top| Some(top * 0.9)).take(12);
+        tops.flat_map(move |top| {
+            (FEWEST_CELLS..=cells as usize).rev().map(move |cells| Self {
+                block_log2,
+                cells,
+                taper,
+                top,
+            })
         })
     }
 
-    /// The fastest plan of this shape, if any is within the limits.
+    /// The plan of this shape with the closest laps, if any is within the limits.
     pub fn plan(&self, limits: &Limits) -> Option<Plan> {
         let sizes = self.sizes(limits.blocks(self.block_log2))?;
-        let tops = std::iter::successors(Some(limits.fastest), |top| Some(top * 0.99));
-        let stripes = tops
-            .take_while(|&top| top / self.step >= self.slowest_channel())
-            .map(|top| self.stripes(&sizes, top, limits))
-            .find(|stripes| {
-                stripes.iter().map(|stripe| stripe.rate_bps as f64).sum::<f64>() <= limits.total
-            })?;
-        (stripes.len() <= limits.channels)
-            .then(|| Plan { block_log2: self.block_log2, stripes: tiers::ranked(stripes, limits) })
+        let steps = std::iter::successors(Some(*STEPS.start()), |step| Some(step.powf(1.03)));
+        let fits = |stripes: &Vec<Stripe>| {
+            let total: f64 = stripes.iter().map(|stripe| stripe.rate_bps as f64).sum();
+            stripes.len() <= limits.channels && total <= limits.total
+        };
+        let stripes = steps
+            .take_while(|step| STEPS.contains(step))
+            .map(|step| self.stripes(&sizes, step, limits))
+            .find(fits)?;
+        Some(Plan { block_log2: self.block_log2, stripes: tiers::ranked(stripes, limits) })
     }
 
     fn slowest_channel(&self) -> f64 {
@@ -65,7 +85,7 @@ impl Shape {
 
     /// Blocks in each cell, largest first.
     fn sizes(&self, blocks: u32) -> Option<Vec<u32>> {
-        if self.cells < 2 || self.cells > blocks as usize || self.step < 2.0 || self.taper < 1.0 {
+        if self.cells < 2 || self.cells > blocks as usize || self.taper < 1.0 {
             return None;
         }
         let weight = |cell: usize| self.taper.powf(-(cell as f64) / (self.cells - 1) as f64);
@@ -79,9 +99,10 @@ impl Shape {
         Some(sizes)
     }
 
-    /// The channels of cells of these sizes, none faster than `top`.
-    fn stripes(&self, sizes: &[u32], top: f64, limits: &Limits) -> Vec<Stripe> {
+    /// The channels of cells of these sizes, whose laps are powers of `step` apart.
+    fn stripes(&self, sizes: &[u32], step: f64, limits: &Limits) -> Vec<Stripe> {
         let object: u32 = sizes.iter().sum();
+        let top = limits.fastest * self.top;
         let mut stripes = Vec::new();
         let mut first_block = 0;
         for &blocks in sizes {
@@ -90,13 +111,14 @@ impl Shape {
                 limits.slowest * (f64::from(blocks) / f64::from(object)).max(1.0 / MOST_LANES);
             let floor = useful.max(self.slowest_channel()).min(limits.slowest);
             let share = f64::from(blocks) / f64::from(sizes[0]);
-            let mut rate = top * share * self.step.powf((1e-9 - share.log(self.step)).floor());
+            let most = (top * share.powf(TILT)).max(floor * step).min(limits.fastest);
+            let mut rate = top * share * step.powf((1e-9 + (most / top / share).log(step)).floor());
             loop {
                 stripes.push(Stripe { first_block, blocks, rate_bps: rate as u64, tier: 0 });
-                if rate / self.step < floor && rate <= limits.slowest {
+                if rate / step < floor && rate <= limits.slowest {
                     break;
                 }
-                rate = (rate / self.step).max(floor);
+                rate = (rate / step).max(floor);
             }
             first_block += blocks;
         }
