@@ -10,6 +10,8 @@ const FULL: f64 = 0.9;
 /// Packets by what became of them, and time with the line part empty.
 #[derive(Default)]
 pub(super) struct Account {
+    /// Bits of all packets that have come down the line.
+    pub bits: u64,
     pub channel_packets: u64,
     pub unicast_symbols: u64,
     pub spare_parity: u64,
@@ -25,8 +27,9 @@ pub(super) struct Account {
 }
 
 impl Account {
-    /// Notes that `bits` in all have arrived by `now`, and whether the line is planned to be full.
-    pub fn review(&mut self, now: Time, bits: u64, line_bps: f64, taken_bps: f64) {
+    /// Notes what has arrived by `now`, and whether the line is planned to be full.
+    pub fn review(&mut self, now: Time, line_bps: f64, taken_bps: f64) {
+        let bits = self.bits;
         let Some((then, bits_then)) = self.last.replace((now, bits)) else { return };
         let unused = (now - then).as_secs_f64() - (bits - bits_then) as f64 / line_bps;
         self.unused[if self.was_full { 2 } else { 0 }] += unused;

@@ -67,8 +67,9 @@ impl Client {
     /// Takes in a datagram that was sent to the console's own address. `arrived` is when it came
     /// off the line, which may be well before it was read.
     pub fn handle_unicast(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
-        self.download.note_unicast(arrived, datagram.len());
-        self.connections.handle_datagram(arrived, from, datagram);
+        if !self.download.hear_unicast(arrived, datagram) {
+            self.connections.handle_datagram(arrived, from, datagram);
+        }
     }
 
     /// Takes in a datagram from a joined group, and overwrites it.

@@ -20,8 +20,6 @@ pub(crate) struct Connections {
     current: Option<Connection>,
     /// The home edge that it last dialled, and when. It keeps its connection until that answers.
     moving: Option<(SocketAddr, Time)>,
-    /// Whether it has had packets since its round trip was passed on.
-    heard: bool,
     /// Handshakes in a row that failed for the edge's certificate or version.
     rejections: usize,
     /// So many of those end the download.
@@ -30,8 +28,8 @@ pub(crate) struct Connections {
 
 impl Connections {
     pub fn new(endpoint: Endpoint, dialer: Dialer, most_rejections: usize) -> Self {
-        let (attempts, current, moving, heard, rejections) = Default::default();
-        Self { endpoint, dialer, attempts, current, moving, heard, rejections, most_rejections }
+        let (attempts, current, moving, rejections) = Default::default();
+        Self { endpoint, dialer, attempts, current, moving, rejections, most_rejections }
     }
 
     pub fn handle_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
@@ -43,7 +41,6 @@ impl Connections {
         let mut attempts = self.attempts.iter_mut().map(|(attempt, _)| attempt);
         if let Some(current) = self.current.as_mut().filter(|current| current.handle() == handle) {
             self.dialer.heard();
-            self.heard = true;
             self.endpoint.deliver(current, event);
         } else if let Some(attempt) = attempts.find(|attempt| attempt.handle() == handle) {
             self.endpoint.deliver(attempt, event);
@@ -83,11 +80,6 @@ impl Connections {
                 | ConnectionEvent::Refused
                 | ConnectionEvent::Incompatible => {}
             }
-        }
-        if std::mem::take(&mut self.heard)
-            && let Some((latest, least)) = connection.round_trip()
-        {
-            download.note_round_trip(latest, least);
         }
         if let Some(fault) = fault {
             tracing::debug!(fault, "moving to another edge");

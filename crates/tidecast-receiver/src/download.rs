@@ -7,7 +7,6 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::line::Line;
 use super::outbox::{Command, Failure, Outbox, Output};
 use super::reporter::Reporter;
 use super::stall::{Complaints, STALL};
@@ -46,7 +45,7 @@ pub struct Settings {
     pub multicast: bool,
     /// Whether it puts out [`Event::Key`].
     pub reveal_channel_keys: bool,
-    /// Spreads reports. It need not be secret.
+    /// Spreads reports, and marks probes. It must be hard to guess.
     pub seed: u64,
 }
 
@@ -62,7 +61,6 @@ pub struct Download {
     paused: bool,
     finished: bool,
     outbox: Outbox,
-    line: Line,
     /// The first offer, until the application has said what it holds.
     offer: Option<(Time, Box<Offer>)>,
     transfer: Option<Transfer>,
@@ -94,7 +92,6 @@ impl Download {
             paused: false,
             finished: false,
             outbox,
-            line: Line::new(),
             offer: None,
             transfer: None,
             connection: None,
@@ -130,6 +127,7 @@ impl Download {
     pub fn finish_if_complete(&mut self, now: Time) {
         if let Some(transfer) = self.transfer.as_mut().filter(|t| t.blocks.have.is_full()) {
             transfer.tuner.release_all(now, &mut self.outbox);
+            self.outbox.send(Request::Measured(transfer.measurements(now)));
             self.outbox.flush();
             let layout = transfer.layout;
             self.finish(Ok(layout));
@@ -159,7 +157,7 @@ impl Download {
     /// Where its time has gone.
     pub fn time_spent(&self) -> TimeSpent {
         let transfer = self.transfer.as_ref();
-        transfer.map(|t| t.account.time_spent(&t.layout, t.budget.line_bps)).unwrap_or_default()
+        transfer.map(|t| t.account.time_spent(&t.layout, t.rate.line_bps())).unwrap_or_default()
     }
 
     /// Multicast packets that were malformed, or of a channel or key that it does not hold.
@@ -183,9 +181,10 @@ impl Download {
     pub fn resume(&mut self, have: BlockSet) {
         let (now, offer) = self.offer.take().expect("resume answers Output::Opened");
         assert_eq!(have.capacity(), offer.layout.blocks(), "the blocks are another object's");
-        let transfer = self.transfer.insert(Transfer::new(now, &offer, have));
+        let transfer = self.transfer.insert(Transfer::new(now, &offer, have, self.settings.seed));
         transfer.last_proven = self.complaints.waiting_since.min(now);
         transfer.account.waiting = (now - self.started).as_secs_f64();
+        transfer.started = self.started;
         self.outbox.event(Event::Progress(transfer.progress()));
         self.take_up(now, *offer);
     }
@@ -195,11 +194,7 @@ impl Download {
         self.disconnected();
         self.connection = Some((now, false));
         let Settings { token, name, .. } = &self.settings;
-        let hello = Request::Hello {
-            token: token.clone(),
-            name: name.clone(),
-            wants_probe: self.transfer.is_none(),
-        };
+        let hello = Request::Hello { token: token.clone(), name: name.clone(), wants_probe: false };
         self.outbox.commands.push_back(Command::Send(Message::Own(hello)));
     }
 
@@ -214,21 +209,13 @@ impl Download {
         }
     }
 
-    /// Notes that a unicast datagram of `len` bytes came off the line.
-    pub fn note_unicast(&mut self, arrived: Time, len: usize) {
-        self.line.note(arrived, len);
-    }
-
-    /// Notes the connection's latest round trip, and its least.
-    pub fn note_round_trip(&mut self, latest: Duration, least: Duration) {
-        if let Some(transfer) = &mut self.transfer {
-            transfer.budget.path.note_round_trip(latest, least);
-        }
+    /// Takes in a unicast datagram, and returns whether it was a probe's rather than QUIC's.
+    pub fn hear_unicast(&mut self, arrived: Time, datagram: &[u8]) -> bool {
+        self.transfer.as_mut().is_some_and(|transfer| transfer.hear_unicast(arrived, datagram))
     }
 
     /// Takes in a multicast datagram, which it overwrites.
     pub fn hear_channel(&mut self, arrived: Time, packet: &mut [u8]) {
-        self.line.note(arrived, packet.len());
         self.batch_began.get_or_insert(arrived);
         let transfer = self.transfer.as_mut();
         if transfer.and_then(|t| t.hear_channel(arrived, packet, &mut self.outbox)).is_none() {
@@ -339,9 +326,7 @@ impl Download {
         if watch {
             transfer.tuner.watch(now, self.awake_since, outbox);
         }
-        if watch || transfer.account.channel_packets == 0 {
-            transfer.measure(now, &mut self.line, allowed);
-        }
+        transfer.measure(now, allowed, outbox);
         let mut due = now + LONGEST_SLEEP;
         if self.paused {
             transfer.tuner.release_all(now, outbox);
@@ -349,7 +334,10 @@ impl Download {
             transfer.steer(now, allowed, outbox);
             due = due.min(transfer.tuner.plan_at);
         }
-        due = due.min(transfer.tuner.deadline().unwrap_or(due));
+        due = [transfer.tuner.deadline(), transfer.rate.deadline()]
+            .into_iter()
+            .flatten()
+            .fold(due, Time::min);
         if outbox.connected {
             self.reporter.run(now, transfer, outbox);
             if self.complaints.is_due(now, waited) {
@@ -370,7 +358,7 @@ impl Download {
         if complaints.complain(now, waited) || (!offered && complaints.insist(now, since, waited)) {
             self.outbox.commands.push_back(Command::Send(Message::Own(Request::Stalled(waited))));
         }
-        let path_is_bad = self.transfer.as_ref().is_some_and(|t| t.budget.path.is_bad(now));
+        let path_is_bad = self.transfer.as_ref().is_some_and(|t| now < t.lossy_until);
         let mute = complaints.edge_is_mute(now, waited) && !path_is_bad;
         if mute || (waited.min(now - since) > HOPELESS && self.cap_bps.is_none()) {
             self.hang_up(Duration::ZERO);
@@ -402,7 +390,12 @@ impl Download {
                 // A fleet that was restored may have published the same object on other channels.
                 if transfer.layout != offer.layout || transfer.tuner.stripes() != offer.stripes {
                     transfer.tuner.release_all(now, &mut self.outbox);
-                    let fresh = Transfer::new(now, &offer, transfer.blocks.have.clone());
+                    let fresh = Transfer::new(
+                        now,
+                        &offer,
+                        transfer.blocks.have.clone(),
+                        self.settings.seed,
+                    );
                     let old = std::mem::replace(transfer, fresh);
                     (transfer.account, transfer.last_proven) = (old.account, old.last_proven);
                 }

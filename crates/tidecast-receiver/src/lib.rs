@@ -6,21 +6,17 @@
 
 mod account;
 mod blocks;
-mod budget;
-mod ceiling;
 mod client;
 mod connections;
 mod dialer;
 mod download;
 mod event;
-mod flood;
 mod gateway;
 mod keyring;
 mod lag;
-mod line;
 mod outbox;
-mod path;
 pub mod planner;
+mod rate;
 mod reporter;
 mod stall;
 mod transfer;

@@ -26,7 +26,6 @@ pub(super) struct Reporter {
     last_report: Time,
     next_report: Time,
     next_channel_status: Time,
-    next_crowded: Time,
     /// The end of the keys about which the edge was last checked on.
     nudged_for: Time,
     rng: SmallRng,
@@ -39,7 +38,6 @@ impl Reporter {
             last_report: now,
             next_report: now,
             next_channel_status: now,
-            next_crowded: now,
             nudged_for: now,
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -71,21 +69,18 @@ impl Reporter {
         if now >= self.next_report {
             self.report(now, transfer, outbox);
         }
-        if let Some(loss) = transfer.crowding(now).filter(|_| now >= self.next_crowded) {
-            outbox.send(Request::Crowded(loss));
-            self.next_crowded = now + INTERVAL;
-        }
     }
 
     fn report(&mut self, now: Time, transfer: &mut Transfer, outbox: &mut Outbox) {
         let mut report = transfer.report(now, now - self.last_report, outbox);
         report.wants_channel_status = now >= self.next_channel_status;
         if report.wants_channel_status {
-            let spacing = time_to_send(8 * BOARD_BYTES, transfer.budget.line_bps as u64);
+            let spacing = time_to_send(8 * BOARD_BYTES, transfer.rate.line_bps() as u64);
             self.next_channel_status = now + BOARD_INTERVAL.max(spacing);
         }
         outbox.send(Request::Report(report));
-        let interval = INTERVAL.as_secs_f64().min(8.0 * REPORT_BYTES / transfer.budget.line_bps);
+        outbox.send(Request::Measured(transfer.measurements(now)));
+        let interval = INTERVAL.as_secs_f64().min(8.0 * REPORT_BYTES / transfer.rate.line_bps());
         let interval = Duration::from_secs_f64(interval * self.rng.random_range(0.8..1.2));
         (self.last_report, self.next_report) = (now, now + interval);
     }

@@ -3,21 +3,21 @@
 use std::time::Duration;
 
 use super::account::Account;
-use super::budget::Budget;
-use super::line::Line;
 use super::outbox::{Outbox, Output};
 use super::trust::Trust;
 use super::tuner::Tuner;
 use super::{Event, Findings, Progress};
 use crate::blocks::BlockTracker;
+use crate::rate::{Arrival, Lines, RateController};
 use tidecast_wire::assembler::Added;
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::ids::BlockIndex;
-use tidecast_wire::layout::Layout;
+use tidecast_wire::layout::{IP_UDP_OVERHEAD, Layout};
 use tidecast_wire::message::{
-    CROWDED_PERCENT, ChannelStatus, LOSS_BUCKETS, MAX_FETCHES, Offer, Report, Request,
+    ChannelStatus, LOSS_BUCKETS, MAX_FETCHES, Measurements, Offer, Report, Request,
 };
 use tidecast_wire::packet::{channel_id_of, symbol_of};
+use tidecast_wire::probe::ProbePacket;
 use tidecast_wire::time::Time;
 
 /// While joins are refused, unicast fills the line if channels are held to less than this share of it.
@@ -34,13 +34,20 @@ const LAST_MOMENT: Duration = Duration::from_millis(500);
 /// Each stall orders twice as many blocks as the last, up to this many, so that a console whose
 /// channels keep missing its last blocks does not crawl at one block a stall.
 const LARGEST_RESCUE: usize = 32;
+/// Past this share lost, another edge would answer no sooner for a while.
+const HEAVY_LOSS: f64 = 0.2;
+const LOSSY_FOR: Duration = Duration::from_secs(10);
 
 pub(super) struct Transfer {
     pub layout: Layout,
     pub blocks: BlockTracker,
     pub tuner: Tuner,
     pub account: Account,
-    pub budget: Budget,
+    pub rate: RateController,
+    fastest_line_bps: u64,
+    falling_back: bool,
+    /// Until when heavy loss on channels explains a slow answer from the edge.
+    pub lossy_until: Time,
     /// What the present edge has been told it may send.
     pub allowed_bps: Option<f64>,
     /// Symbols that had been ordered as repair at the last report.
@@ -50,6 +57,7 @@ pub(super) struct Transfer {
     /// Blocks to order at the next stall.
     rescue: usize,
     findings: Findings,
+    pub started: Time,
     pub last_proven: Time,
 }
 
@@ -61,19 +69,30 @@ pub(super) struct Allowed {
 }
 
 impl Transfer {
-    pub fn new(now: Time, offer: &Offer, have: BlockSet) -> Self {
+    pub fn new(now: Time, offer: &Offer, have: BlockSet, probe_token: u64) -> Self {
+        let missing = f64::from(offer.layout.blocks() - have.len());
+        let lines = Lines {
+            slowest_bps: offer.slowest_line_bps.max(1) as f64,
+            fastest_bps: offer.fastest_line_bps.max(offer.slowest_line_bps).max(1) as f64,
+            packet_bits: offer.layout.packet_bits() as f64,
+            object_bits: missing * 8.0 * offer.layout.block_size() as f64,
+        };
         Self {
             layout: offer.layout,
             blocks: BlockTracker::new(offer.layout, have),
             tuner: Tuner::new(offer.layout, offer.stripes.clone(), offer.channel_status.clone()),
             account: Account::default(),
-            budget: Budget::new(offer.slowest_line_bps, offer.fastest_line_bps),
+            rate: RateController::new(lines, probe_token),
+            fastest_line_bps: offer.fastest_line_bps,
+            falling_back: false,
+            lossy_until: Time::default(),
             allowed_bps: None,
             repair_reported: 0,
             losses: [0; LOSS_BUCKETS],
             trust: Trust::default(),
             rescue: 1,
             findings: Findings::default(),
+            started: now,
             last_proven: now,
         }
     }
@@ -85,7 +104,19 @@ impl Transfer {
             total_bytes: self.layout.length(),
             multicast_bytes: self.account.channel_packets * symbol,
             unicast_bytes: self.account.unicast_symbols * symbol,
-            channels: self.tuner.roster.joined().count(),
+            channels: self.tuner.flowing().count(),
+        }
+    }
+
+    pub fn measurements(&self, now: Time) -> Measurements {
+        Measurements {
+            elapsed_ms: (now - self.started).as_millis() as u64,
+            missing_blocks: self.layout.blocks() - self.blocks.have.len(),
+            channel_packets: self.account.channel_packets,
+            lost_packets: self.account.lost,
+            unicast_symbols: self.account.unicast_symbols,
+            queue_delay_ms: self.rate.queue().as_millis().min(u16::MAX.into()) as u16,
+            line_bps: self.rate.line_bps() as u64,
         }
     }
 
@@ -96,6 +127,7 @@ impl Transfer {
         packet: &mut [u8],
         outbox: &mut Outbox,
     ) -> Option<()> {
+        self.account.bits += wire_bits(packet);
         self.tuner.handover.latest = arrived;
         let (channel, grant) = self.tuner.roster.reader(channel_id_of(packet)?, arrived)?;
         let reception = grant.reception.as_mut()?;
@@ -105,12 +137,15 @@ impl Transfer {
 
         let first = reception.last_heard.is_none();
         let step = reception.note(arrived, opened.number, &self.layout);
-        self.budget.path.note_packet(arrived, &step, self.budget.channels_bps);
+        if let Some(sent) = step.sent() {
+            let (at, spacing) =
+                (arrived.0.as_secs_f64(), reception.packet_interval().as_secs_f64());
+            self.rate.on_channel_packet(Arrival { channel, at, spacing, sent });
+        }
         self.trust.note_packet(arrived);
         self.account.channel_packets += 1;
         self.account.lost += step.missed;
         let added = self.blocks.add_from_channel((block, number), symbol, step.in_place);
-        self.budget.flood.note(step.surplus || added == Added::Contested);
 
         let needed_before = self.blocks.needed.len();
         if let Some((first_slot, count)) = step.passed {
@@ -147,6 +182,17 @@ impl Transfer {
         Some(())
     }
 
+    /// Takes in a unicast datagram, and returns whether it was a probe's rather than QUIC's.
+    pub fn hear_unicast(&mut self, arrived: Time, datagram: &[u8]) -> bool {
+        self.account.bits += wire_bits(datagram);
+        let packet = ProbePacket::decode(datagram);
+        let is_probe = packet.is_some_and(|packet| self.rate.on_probe_packet(arrived, &packet));
+        if !is_probe {
+            self.rate.on_unicast(arrived, wire_bits(datagram) as f64);
+        }
+        is_probe
+    }
+
     /// Takes in symbols from the edge, and returns whether they were well formed.
     pub fn hear_edge(
         &mut self,
@@ -176,46 +222,50 @@ impl Transfer {
         let old = std::mem::replace(&mut self.tuner.channel_status, channel_status);
         if old.shed != self.tuner.channel_status.shed {
             self.tuner.plan_at = now;
-            self.tuner.gateway.acquit(now);
-            self.budget.note_rationing(now);
         }
     }
 
-    /// Brings the line's rate and the budget for channels up to date.
-    pub fn measure(&mut self, now: Time, line: &mut Line, allowed: Allowed) {
-        let flowing = self.tuner.flowing_bps() as f64;
-        self.budget.cap_bps = allowed.cap_bps;
-        if self.budget.review(now, line, flowing, &mut self.tuner.gateway) {
+    /// Brings the rate up to date, and asks for the probes that it needs.
+    pub fn measure(&mut self, now: Time, allowed: Allowed, outbox: &mut Outbox) {
+        let load = self.tuner.load(now);
+        self.rate.cap_bps = allowed.cap_bps;
+        self.falling_back = self.is_falling_back(now, allowed);
+        if self.falling_back && !self.rate.is_multicast_capped() {
+            self.rate.stand_by(now);
+        }
+        if self.rate.update(now, load) {
             self.tuner.plan_at = now;
         }
-        let taken = if self.is_falling_back(now, allowed) && !self.blocks.needed.is_empty() {
-            self.budget.line_bps
-        } else {
-            flowing
-        };
-        self.account.review(now, line.bits, self.budget.line_bps, taken);
+        if let Some(probe) = self.rate.poll_probe().filter(|_| outbox.connected) {
+            outbox.send(Request::Probe(probe));
+        }
+        if self.rate.loss > HEAVY_LOSS && load.flowing_bps > 0.0 {
+            self.lossy_until = now + LOSSY_FOR;
+        }
+        let is_filled = self.falling_back && !self.blocks.needed.is_empty();
+        let line_bps = self.rate.line_bps();
+        self.account.review(now, line_bps, if is_filled { line_bps } else { load.flowing_bps });
     }
 
     /// Joins and leaves channels, and orders what they won't bring.
     pub fn steer(&mut self, now: Time, allowed: Allowed, outbox: &mut Outbox) {
         self.trust.review(now, self.last_proven, || self.blocks.symbols_awaiting_repair());
-        let falling_back = self.is_falling_back(now, allowed);
+        let falling_back = self.falling_back;
         let findings = Findings {
-            line_bps: self.budget.line_bps as u64,
-            budget_bps: self.budget.channels_bps as u64,
+            line_bps: self.rate.line_bps() as u64,
+            budget_bps: self.rate.channels_bps() as u64,
             max_groups: self.tuner.gateway.max_groups,
-            leave_delay: self.tuner.gateway.leave_delay(now),
+            leave_delay: self.rate.leave_delay(),
             falling_back,
         };
         if std::mem::replace(&mut self.findings, findings) != findings {
             outbox.event(Event::Adapted(findings));
         }
-        if !allowed.multicast || self.trust.is_resting(now) {
+        if !allowed.multicast || !self.rate.is_ready() || self.trust.is_resting(now) {
             self.tuner.release_all(now, outbox);
             self.tuner.plan_at = now + Duration::from_secs(1);
         } else if now >= self.tuner.plan_at {
-            let unicast =
-                self.tuner.plan(now, self.budget.channels_bps as u64, &mut self.blocks, outbox);
+            let unicast = self.tuner.plan(now, &self.rate, &mut self.blocks, outbox);
             if outbox.connected && !falling_back {
                 // Orders can't be taken back, and shed channels will return.
                 let room = FEWEST_ON_ORDER.saturating_sub(self.blocks.on_order());
@@ -229,7 +279,7 @@ impl Transfer {
         }
         self.blocks.order_gaps();
         let left_bits = 8.0 * f64::from(self.blocks.needed.len()) * self.layout.block_size() as f64;
-        let seconds_left = left_bits / self.budget.line_bps;
+        let seconds_left = left_bits / self.rate.line_bps();
         if seconds_left < LAST_STRETCH.as_secs_f64() {
             self.blocks.resolve_shorts(now, seconds_left < LAST_MOMENT.as_secs_f64());
         }
@@ -251,10 +301,18 @@ impl Transfer {
     /// Sends the orders that have built up, and the pace at which to answer them.
     pub fn send_orders(&mut self, now: Time, stalled: bool, outbox: &mut Outbox) {
         let taken_bps = self.tuner.planned_bps.max(self.tuner.flowing_bps()) as f64;
-        let allowance = self.budget.unicast_bps(now, taken_bps, stalled);
-        let usable = self.budget.usable_bps();
+        let usable = self.rate.total_bps();
+        let allowance = match self.rate.unicast_bps(taken_bps) {
+            // The connection's own congestion control finds what the line takes.
+            _ if self.falling_back && taken_bps == 0.0 => {
+                self.rate.cap_bps.unwrap_or(u64::MAX).min(self.fastest_line_bps) as f64
+            }
+            spare if stalled => spare.max(usable / 2.0),
+            spare => spare,
+        };
         let bits = self.account.unicast_symbols * self.layout.packet_bits();
-        let awaited = self.allowed_bps.filter(|_| self.blocks.on_order() > 0);
+        let awaited =
+            self.allowed_bps.filter(|_| self.blocks.on_order() > 0).map(|bps| bps.min(usable));
         self.blocks.lag.review(now, bits, awaited);
         let moved = self.allowed_bps.is_none_or(|told| (allowance - told).abs() > usable * 0.01);
         if moved && self.blocks.on_order() > 0 {
@@ -272,7 +330,7 @@ impl Transfer {
         self.blocks.resolve_shorts(now, false);
         let ordered = self.blocks.repair_symbols - self.repair_reported;
         self.repair_reported = self.blocks.repair_symbols;
-        self.budget.note_repair(ordered * self.layout.packet_bits(), elapsed);
+        self.rate.on_repair(ordered * self.layout.packet_bits(), elapsed);
 
         let in_use: Vec<_> = self
             .tuner
@@ -290,13 +348,6 @@ impl Transfer {
         Report { losses, shortfalls, wants_channel_status: false }
     }
 
-    /// What to tell the edge of a crowded shared link: the percentage that channels lose, or 0 if
-    /// it is unicast that waits, as only the edge knows what that loses.
-    pub fn crowding(&self, now: Time) -> Option<u8> {
-        let loss = self.budget.crowding(now)?;
-        if loss >= CROWDED_PERCENT { Some(loss) } else { (self.blocks.on_order() > 0).then_some(0) }
-    }
-
     fn deliver(&mut self, now: Time, added: Added, outbox: &mut Outbox) {
         if let Added::Proven(block) = added {
             self.last_proven = self.last_proven.max(now);
@@ -311,18 +362,20 @@ impl Transfer {
 
     /// Whether unicast should fill the line, because channels can't.
     fn is_falling_back(&self, now: Time, allowed: Allowed) -> bool {
-        let starved = self.budget.usable_bps() * STARVED;
+        let starved = self.rate.total_bps() * STARVED;
         let never_heard = self.account.channel_packets == 0;
         !allowed.multicast
             || self.trust.is_resting(now)
             || self.tuner.down_since.is_some_and(|since| never_heard || now - since > FALLBACK_WAIT)
-            || self.budget.is_multicast_capped(now)
+            || self.tuner.is_shut_out()
+            || self.rate.is_multicast_capped()
             || (now < self.tuner.refused_until && (self.tuner.planned_bps as f64) < starved)
     }
 
     /// Keeps whole blocks on order, those that no joined channel is bringing first.
     fn order_ahead(&mut self) {
-        let bytes = self.budget.usable_bps() / 8.0 * ORDER_AHEAD.as_secs_f64();
+        let bytes = self.rate.line_bps().min(self.allowed_bps.unwrap_or(f64::MAX)) / 8.0
+            * ORDER_AHEAD.as_secs_f64();
         let window =
             (bytes as usize / self.layout.block_size()).clamp(FEWEST_ON_ORDER, MAX_FETCHES / 2);
         if self.blocks.on_order() > window * 2 / 3 {
@@ -336,4 +389,9 @@ impl Transfer {
             self.blocks.order(block);
         }
     }
+}
+
+/// What a datagram takes of a line.
+fn wire_bits(datagram: &[u8]) -> u64 {
+    8 * (datagram.len() + IP_UDP_OVERHEAD) as u64
 }

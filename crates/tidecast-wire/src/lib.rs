@@ -19,6 +19,7 @@ pub mod pacer;
 pub mod packet;
 pub mod position;
 mod prefetch;
+pub mod probe;
 pub mod proof;
 pub mod refusal;
 pub mod secret;

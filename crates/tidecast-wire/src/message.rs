@@ -12,6 +12,7 @@ use crate::catalogue::Stripe;
 use crate::frame::Frame;
 use crate::ids::{BlockIndex, ChannelId, ChannelIndex, Name};
 use crate::layout::Layout;
+use crate::probe::Probe;
 use crate::refusal::Refusal;
 use crate::tagged;
 use crate::time::FleetTime;
@@ -112,6 +113,9 @@ pub enum Request {
     /// Goes with each report, and once more when the download is complete.
     #[n(8)]
     Measured(#[n(0)] Measurements),
+    /// Asks for a train of packets to measure the line with.
+    #[n(9)]
+    Probe(#[n(0)] Probe),
 }
 
 /// What a console has seen since its last report.

@@ -4,5 +4,5 @@ mod gaps;
 mod reception;
 mod tracker;
 
-pub(crate) use reception::{Reception, Step};
+pub(crate) use reception::Reception;
 pub(crate) use tracker::BlockTracker;

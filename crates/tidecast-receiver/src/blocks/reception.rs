@@ -70,6 +70,15 @@ pub(crate) struct Step {
     pub lost_in_first: Option<u64>,
 }
 
+impl Step {
+    /// Packets that the sender has sent since the last one that came, this one included. It is zero
+    /// for one that was overtaken, and `None` for one that the sender's pace has no place for.
+    pub fn sent(&self) -> Option<u64> {
+        let overtaken = self.received > self.expected;
+        (!self.surplus).then_some(if overtaken { 0 } else { 1 + self.missed })
+    }
+}
+
 impl Reception {
     pub fn new(now: Time, layout: &Layout, stripe: &Stripe, groups: usize) -> Self {
         let per_block = layout.source_symbols(0) as u64;

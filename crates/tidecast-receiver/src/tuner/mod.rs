@@ -15,6 +15,7 @@ use self::roster::Roster;
 use super::gateway::Gateway;
 use super::outbox::Outbox;
 use crate::planner::Planner;
+use crate::rate::{Load, SLOW_LEAVE};
 use tidecast_wire::catalogue::Stripe;
 use tidecast_wire::frame::{self, Reason};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
@@ -35,6 +36,8 @@ pub(super) struct Tuner {
     pub roster: Roster,
     pub handover: Handover,
     avoided: BTreeMap<ChannelIndex, Time>,
+    /// The latest leaves, which a slow gateway may not have acted on yet.
+    left: Vec<(Time, ChannelIndex)>,
     /// When the groups were last joined afresh.
     renewed: Time,
     /// Until when the edge refuses joins.
@@ -58,6 +61,7 @@ impl Tuner {
             roster: Roster::new(),
             handover: Handover::new(),
             avoided: BTreeMap::new(),
+            left: Vec::new(),
             renewed: Time::default(),
             refused_until: Time::default(),
             down_since: None,
@@ -82,6 +86,26 @@ impl Tuner {
 
     pub fn flowing_bps(&self) -> u64 {
         self.flowing().map(|stripe| stripe.rate_bps).sum()
+    }
+
+    /// What channels put on the line.
+    pub fn load(&self, now: Time) -> Load {
+        let rate = |index: ChannelIndex| self.stripe(index).rate_bps as f64;
+        let is_joined =
+            |index: ChannelIndex| self.roster.joined().any(|(joined, _)| joined == index);
+        let leaving =
+            self.left.iter().filter(|(at, index)| now - *at < SLOW_LEAVE && !is_joined(*index));
+        Load {
+            joined_bps: self.roster.joined().map(|(index, _)| rate(index)).sum(),
+            flowing_bps: self.flowing_bps() as f64,
+            leaving_bps: leaving.map(|(_, index)| rate(*index)).sum(),
+            last_leave: self.left.last().map_or(Time::default(), |(at, _)| *at),
+        }
+    }
+
+    /// Whether the edge has closed every channel to this console.
+    pub fn is_shut_out(&self) -> bool {
+        self.channel_status.shed.len() >= self.stripes.len()
     }
 
     pub fn reconnected(&mut self, now: Time, outbox: &mut Outbox) {
@@ -137,7 +161,8 @@ impl Tuner {
         self.correct_channel_status(index);
         // A silent channel takes nothing of the line, however slowly it is left.
         if self.roster.release(now, index, reason, outbox) && reason != Reason::HighLoss {
-            self.gateway.left(now);
+            self.left.retain(|(at, _)| now - *at < SLOW_LEAVE);
+            self.left.push((now, index));
         }
         self.plan_at = now;
     }

@@ -7,6 +7,7 @@ use crate::blocks::BlockTracker;
 use crate::blocks::Reception;
 use crate::outbox::Outbox;
 use crate::planner::{ChannelView, Decision, Situation};
+use crate::rate::RateController;
 use tidecast_wire::frame::Reason;
 use tidecast_wire::ids::{BlockIndex, ChannelIndex};
 use tidecast_wire::message::UnicastPrice;
@@ -18,18 +19,19 @@ use tidecast_wire::time::Time;
 const UNUSED_GRANT: Duration = Duration::from_millis(300);
 
 impl Tuner {
-    /// Joins and leaves channels for `budget_bps`, and returns the blocks to fetch by unicast.
+    /// Joins and leaves channels within what `rate` allows, and returns the blocks to fetch by unicast.
     pub fn plan(
         &mut self,
         now: Time,
-        budget_bps: u64,
+        rate: &RateController,
         blocks: &mut BlockTracker,
         outbox: &mut Outbox,
     ) -> Vec<BlockIndex> {
+        let budget_bps = rate.channels_bps() as u64;
         let views: Vec<_> = (0..self.stripes.len() as ChannelIndex)
             .map(|index| self.view(now, index, outbox.connected))
             .collect();
-        let mut decision = self.decide(now, budget_bps, &views, blocks);
+        let mut decision = self.decide(now, rate, &views, blocks);
         let rates = decision.join.iter().map(|index| self.stripe(*index).rate_bps);
         self.planned_bps = rates.sum::<u64>() + decision.lingering_bps;
         if self.down_since.is_some() {
@@ -55,7 +57,7 @@ impl Tuner {
     fn decide(
         &mut self,
         now: Time,
-        budget_bps: u64,
+        rate: &RateController,
         channels: &[ChannelView],
         blocks: &mut BlockTracker,
     ) -> Decision {
@@ -78,14 +80,14 @@ impl Tuner {
             needed: &blocks.needed,
             held: &held.collect::<Vec<_>>(),
             channels,
-            budget_bps,
+            budget_bps: rate.channels_bps() as u64,
             max_groups: self.gateway.max_groups,
             parity: self.channel_status.parity,
             unicast: if late { UnicastPrice::Dear } else { self.channel_status.unicast_price },
             fetching: blocks.whole_orders().next().is_some(),
             grant_delay: self.roster.grant_delay,
             join_delay: self.gateway.join_delay,
-            leave_delay: self.gateway.leave_delay(now),
+            leave_delay: rate.leave_delay(),
         });
         for block in unseen {
             blocks.needed.insert(block);

@@ -71,14 +71,12 @@ impl Tuner {
                 continue;
             }
             self.release(now, index, Reason::HighLoss, outbox);
-            // Groups that it has just left may hold all the gateway's places.
-            let may_be_full = self.down_since.is_none() && self.gateway.may_be_full(joined);
-            let at_gateway = last_heard.is_none() && (delivering > 0 || may_be_full);
-            if delivering == 0 && !at_gateway {
+            let at_gateway = last_heard.is_none() && delivering > 0;
+            if delivering == 0 {
                 self.down_since.get_or_insert(now);
             }
-            let excused = last_heard.is_some()
-                || (at_gateway && self.gateway.join_failed(now, joined, groups));
+            let excused =
+                last_heard.is_some() || (at_gateway && self.gateway.join_failed(now, groups));
             if !excused && self.stripes.len() > 1 {
                 self.avoided.insert(index, now + AVOID);
             }

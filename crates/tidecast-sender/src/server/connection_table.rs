@@ -6,6 +6,7 @@ use std::collections::BinaryHeap;
 use tidecast_quic::Connection;
 use tidecast_wire::time::Time;
 
+use super::trains::TrainAllowance;
 use crate::SessionId;
 
 #[derive(Default)]
@@ -23,6 +24,8 @@ pub(super) struct Entry {
     pub connection: Connection,
     pub handshaking: bool,
     pub closing: bool,
+    /// Set once the console has been offered a title.
+    pub trains: Option<Box<TrainAllowance>>,
     unread: bool,
     unsent: bool,
     timer: Option<Time>,
@@ -37,9 +40,17 @@ impl ConnectionTable {
         if self.entries.len() <= session_id {
             self.entries.resize_with(session_id + 1, || None);
         }
-        let (closing, unread, unsent, timer, later_timer) = Default::default();
-        let entry =
-            Entry { connection, handshaking: true, closing, unread, unsent, timer, later_timer };
+        let (closing, trains, unread, unsent, timer, later_timer) = Default::default();
+        let entry = Entry {
+            connection,
+            handshaking: true,
+            closing,
+            trains,
+            unread,
+            unsent,
+            timer,
+            later_timer,
+        };
         self.entries[session_id] = Some(Box::new(entry));
         self.mark_unread(session_id);
         session_id

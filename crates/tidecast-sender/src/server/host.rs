@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use tidecast_wire::ids::ConsoleId;
-use tidecast_wire::message::{ToConsole, ToEdge};
+use tidecast_wire::message::{Notice, ToConsole, ToEdge};
 use tidecast_wire::proof::ProvenBlock;
 
 use super::connection_table::ConnectionTable;
+use super::trains::TrainAllowance;
 use crate::{Connections, SessionId};
 
 /// The program that runs a [`super::Server`].
@@ -45,6 +46,11 @@ impl Connections for Hosted<'_> {
         if let Some(entry) = self.table.mark_unsent(session_id) {
             self.host.observe(session_id, Activity::Sent(message));
             *self.control_bytes += entry.connection.send(message);
+            if let ToConsole::Own(Notice::Offer(offer)) = message {
+                let address = entry.connection.remote_address();
+                entry.trains =
+                    Some(TrainAllowance::new(address, offer.layout, offer.fastest_line_bps).into());
+            }
         }
     }
 

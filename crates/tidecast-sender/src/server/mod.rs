@@ -2,6 +2,7 @@
 
 mod connection_table;
 mod host;
+mod trains;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tidecast_wire::time::Time;
 use self::connection_table::ConnectionTable;
 use self::host::Hosted;
 pub use self::host::{Activity, Host};
+use self::trains::Trains;
 use crate::{Blocks, Moment, SessionId, SessionTable, SharedState};
 
 /// A full shard spends a handshake on 200 reasoned refusals a second. The rest are bare.
@@ -52,6 +54,7 @@ pub struct Server {
     connections: ConnectionTable,
     sessions: SessionTable,
     sessions_due: Time,
+    trains: Trains,
     control_bytes: usize,
     handshakes: usize,
     refusals: Pacer,
@@ -67,6 +70,7 @@ impl Server {
             connections: ConnectionTable::default(),
             sessions: SessionTable::new(shared.clone(), rng.random()),
             sessions_due: Time::default(),
+            trains: Trains::default(),
             shared,
             control_bytes: 0,
             handshakes: 0,
@@ -123,6 +127,9 @@ impl Server {
 
     /// Puts the next datagrams to send in `buffer`.
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        if let Some(transmit) = self.trains.poll_transmit(now, buffer) {
+            return Some(transmit);
+        }
         while let Some(session_id) = self.connections.peek_unsent() {
             if let Some(entry) = self.connections.get_mut(session_id)
                 && let Some(transmit) = self.endpoint.transmit(now, &mut entry.connection, buffer)
@@ -137,7 +144,10 @@ impl Server {
     /// When [`Self::handle_timeout`] is due if nothing arrives first.
     pub fn poll_timeout(&self) -> Time {
         let unread = self.connections.has_unread().then(Time::default);
-        unread.into_iter().chain(self.connections.next_timer()).fold(self.sessions_due, Time::min)
+        [unread, self.connections.next_timer(), self.trains.due()]
+            .into_iter()
+            .flatten()
+            .fold(self.sessions_due, Time::min)
     }
 
     /// Whether it had more unicast to send than one [`Self::handle_timeout`] at `now` could queue.
@@ -174,7 +184,7 @@ impl Server {
         blocks: &mut dyn Blocks,
         host: &mut dyn Host,
     ) -> bool {
-        let Self { connections: table, sessions, control_bytes, handshakes, .. } = self;
+        let Self { connections: table, sessions, control_bytes, handshakes, trains, .. } = self;
         let mut hosted = Hosted { table, host, control_bytes };
         while let Some(entry) = hosted.table.get_mut(session_id).filter(|entry| !entry.closing) {
             match entry.connection.poll() {
@@ -191,7 +201,18 @@ impl Server {
                     });
                     for message in messages {
                         hosted.host.observe(session_id, Activity::Received(&message));
-                        sessions.hear(moment, session_id, message, blocks, &mut hosted);
+                        if let Message::Own(Request::Probe(probe)) = message {
+                            let train = hosted.table.get_mut(session_id).and_then(|entry| {
+                                let from = entry.connection.remote_address();
+                                entry.trains.as_mut()?.admit(probe, from, |bits| {
+                                    *hosted.control_bytes += bits as usize / 8;
+                                    true
+                                })
+                            });
+                            train.into_iter().for_each(|train| trains.start(session_id, train));
+                        } else {
+                            sessions.hear(moment, session_id, message, blocks, &mut hosted);
+                        }
                     }
                     if read.is_err() || !proper {
                         sessions.refuse(moment, session_id, Refusal::Misbehaved, &mut hosted);
@@ -207,6 +228,7 @@ impl Server {
         if let Some(entry) = self.connections.remove(session_id) {
             self.handshakes -= usize::from(entry.handshaking);
             self.sessions.disconnect(session_id);
+            self.trains.stop(session_id);
             self.endpoint.close(now, entry.connection);
             host.observe(session_id, Activity::Closed);
         }

@@ -1,0 +1,327 @@
+//! How fast a console may receive.
+//!
+//! [`prober`] measures the line's capacity with short trains of unicast packets, and [`monitor`]
+//! watches channel packets for a queue or loss. [`controller`] turns both into one rate, which this
+//! file divides between channels and unicast. [`parameters`] has every number that they depend on.
+
+mod controller;
+mod monitor;
+mod parameters;
+mod prober;
+mod train;
+
+use std::time::Duration;
+
+use tidecast_wire::probe::{Probe, ProbePacket};
+use tidecast_wire::time::Time;
+
+use self::controller::{Congestion, Controller, State};
+pub(crate) use self::monitor::Arrival;
+use self::monitor::{PathMonitor, Sample};
+use self::parameters::P;
+use self::prober::{Outcome, Prober};
+
+/// A leave that a gateway acts on at once, and plain IGMP's (RFC 3376, section 8.14).
+const FAST_LEAVE: Duration = Duration::from_millis(20);
+pub(crate) const SLOW_LEAVE: Duration = Duration::from_millis(2050);
+/// A queue that has been confirmed is believed for this many seconds.
+const CHECKS_APART: f64 = 4.0;
+/// Repair is averaged over about this many seconds, and may take this share of the rate.
+const REPAIR_MEMORY: f64 = 10.0;
+const MOST_REPAIR: f64 = 0.25;
+
+/// What a console knows before it has measured anything.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Lines {
+    pub slowest_bps: f64,
+    pub fastest_bps: f64,
+    pub packet_bits: f64,
+    /// What is left to download.
+    pub object_bits: f64,
+}
+
+/// What is on its way down the line.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Load {
+    /// The joined channels, and those of them that have begun to arrive.
+    pub joined_bps: f64,
+    pub flowing_bps: f64,
+    /// Channels that were left too lately to be sure that they have stopped, and the last leave.
+    pub leaving_bps: f64,
+    pub last_leave: Time,
+}
+
+/// What is known of the gateway's leaves. They are taken for slow until they are shown to be fast.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Leaves {
+    /// No test has been made of a leave after this time.
+    Untested(Time),
+    Fast,
+    Slow,
+}
+
+pub(crate) struct RateController {
+    controller: Controller,
+    monitor: PathMonitor,
+    prober: Prober,
+    leaves: Leaves,
+    load: Load,
+    /// The application's limit on channels and unicast together.
+    pub cap_bps: Option<u64>,
+    /// What the planner was last given.
+    channels_bps: f64,
+    planned_leave_delay: Duration,
+    repair_bps: f64,
+    /// A sample that shows a queue, while a round trip is timed to confirm it.
+    suspect: Option<Sample>,
+    next_check: f64,
+    /// What may be spent on measuring the capacity again.
+    probe_credit_bits: f64,
+    packet_bits: f64,
+    /// Unicast bits that have come since this time.
+    unicast: (f64, f64),
+    /// The share that channels lost in the last sample.
+    pub loss: f64,
+}
+
+impl RateController {
+    /// `token` marks its probes, and must be hard to guess.
+    pub fn new(lines: Lines, token: u64) -> Self {
+        Self {
+            controller: Controller::new(lines),
+            monitor: PathMonitor::default(),
+            prober: Prober::new(lines, token),
+            leaves: Leaves::Untested(Time::default()),
+            load: Load::default(),
+            cap_bps: None,
+            channels_bps: 0.0,
+            planned_leave_delay: SLOW_LEAVE,
+            repair_bps: 0.0,
+            suspect: None,
+            next_check: 0.0,
+            probe_credit_bits: 0.0,
+            packet_bits: lines.packet_bits,
+            unicast: (0.0, 0.0),
+            loss: 0.0,
+        }
+    }
+
+    /// Whether it has a rate to plan with.
+    pub fn is_ready(&self) -> bool {
+        self.controller.state != State::Startup
+    }
+
+    /// The line's rate, as far as it is known.
+    pub fn line_bps(&self) -> f64 {
+        self.controller.capacity
+    }
+
+    /// What channels and unicast may take together.
+    pub fn total_bps(&self) -> f64 {
+        self.capped(self.controller.rate_bps())
+    }
+
+    /// What channels may take.
+    pub fn channels_bps(&self) -> f64 {
+        self.channels_bps
+    }
+
+    /// What unicast may take, while channels take `taken_bps`.
+    pub fn unicast_bps(&self, taken_bps: f64) -> f64 {
+        let total = if self.is_multicast_capped() {
+            self.capped(self.line_bps())
+        } else {
+            self.total_bps()
+        };
+        (total - taken_bps).max(self.total_bps() * self.reserve())
+    }
+
+    /// Whether channels are held back by something that unicast is not.
+    pub fn is_multicast_capped(&self) -> bool {
+        self.controller.is_multicast_capped()
+    }
+
+    /// How long a channel that was left may keep another off the line.
+    pub fn leave_delay(&self) -> Duration {
+        let has_room_for_both = 2.0 * self.total_bps() < self.controller.available;
+        if self.leaves == Leaves::Fast || has_room_for_both { FAST_LEAVE } else { SLOW_LEAVE }
+    }
+
+    /// The standing queue lately.
+    pub fn queue(&self) -> Duration {
+        Duration::from_secs_f64(self.monitor.queue())
+    }
+
+    /// Takes in a channel's packet.
+    pub fn on_channel_packet(&mut self, arrival: Arrival) {
+        self.probe_credit_bits += self.packet_bits * P.reprobe_share;
+        let leaving_bps = if self.leaves == Leaves::Fast { 0.0 } else { self.load.leaving_bps };
+        let offered_bps = self.load.flowing_bps + leaving_bps;
+        let Some(sample) = self.monitor.on_packet(arrival, offered_bps) else { return };
+        self.loss = sample.loss;
+        match self.controller.judge(&sample).filter(|_| self.suspect.is_none()) {
+            None => {}
+            Some(Congestion::None) => {
+                let is_in_doubt = self.controller.on_calm(arrival.at, &sample);
+                if is_in_doubt {
+                    self.measure_again(arrival.at);
+                }
+            }
+            // A sender that has fallen behind looks like a queue too, but neither grows nor drops.
+            Some(Congestion::Queue)
+                if sample.loss + sample.gradient < 2.0 * P.margin
+                    && arrival.at > self.next_check
+                    && !self.prober.is_busy() =>
+            {
+                (self.suspect, self.next_check) = (Some(sample), arrival.at + CHECKS_APART);
+                self.prober.time_round_trip(arrival.at);
+            }
+            Some(cause) => self.on_congestion(arrival.at, &sample, cause),
+        }
+    }
+
+    /// Takes in a packet of the connection.
+    pub fn on_unicast(&mut self, arrived: Time, bits: f64) {
+        self.monitor.on_unicast(bits);
+        let (elapsed, sum) = (seconds(arrived) - self.unicast.1, self.unicast.0 + bits);
+        self.unicast.0 = sum;
+        // A second outlasts any bucket, so the line has about this rate at least.
+        if elapsed > 1.0 {
+            let least = sum / elapsed * (1.0 - P.same_rate);
+            self.controller.capacity = self.controller.capacity.max(least);
+            self.unicast = (0.0, seconds(arrived));
+        }
+    }
+
+    /// Takes in a probe's packet, and returns whether it was expected.
+    pub fn on_probe_packet(&mut self, arrived: Time, packet: &ProbePacket) -> bool {
+        self.prober.on_packet(seconds(arrived), packet)
+    }
+
+    /// Notes the repair that was ordered in the last `elapsed`.
+    pub fn on_repair(&mut self, bits: u64, elapsed: Duration) {
+        let elapsed = elapsed.as_secs_f64().max(P.interval);
+        // One burst of loss is mended within the margin, and should not cost a change of channels.
+        let bps =
+            (bits as f64 / elapsed).min(self.repair_bps * 2.0 + self.total_bps() * 4.0 * P.margin);
+        self.repair_bps += (bps - self.repair_bps) * (elapsed / REPAIR_MEMORY).min(0.5);
+    }
+
+    /// The probe to ask the edge for, if there is one.
+    pub fn poll_probe(&mut self) -> Option<Probe> {
+        self.prober.poll_request()
+    }
+
+    /// Passes over what channels show for now, as unicast has the line and does its own control.
+    pub fn stand_by(&mut self, now: Time) {
+        self.controller.settle(seconds(now));
+    }
+
+    /// Does what is due, and returns whether the planner has to decide again.
+    pub fn update(&mut self, now: Time, load: Load) -> bool {
+        let (leave_delay, at) = (self.planned_leave_delay, seconds(now));
+        self.load = load;
+        if let Some(outcome) = self.prober.poll_outcome(at) {
+            self.on_outcome(at, outcome);
+        }
+        if self.prober.is_busy() {
+            // One train at a time.
+        } else if !self.is_ready() {
+            self.prober.measure_capacity(at, 0.0);
+        } else if self.leave_test_due().is_some_and(|due| now >= due) {
+            self.leaves = Leaves::Untested(load.last_leave);
+            let within = (SLOW_LEAVE / 2).as_secs_f64();
+            self.prober.test_room(
+                at,
+                self.controller.available,
+                (load.joined_bps, load.leaving_bps),
+                within,
+            );
+        } else if self.probe_credit_bits > self.prober.cost_bits() {
+            self.measure_again(at);
+        }
+        // A new rate costs a change of channels, so small ones are passed over.
+        let bps = if self.is_ready() { self.total_bps() * (1.0 - self.reserve()) } else { 0.0 };
+        let moved = (bps - self.channels_bps).abs() > self.channels_bps * 1.5 * P.margin;
+        if moved {
+            self.channels_bps = bps;
+        }
+        self.planned_leave_delay = self.leave_delay();
+        moved || self.planned_leave_delay != leave_delay
+    }
+
+    /// When [`Self::update`] must not be late.
+    pub fn deadline(&self) -> Option<Time> {
+        let probe = self.prober.deadline().map(|at| Time(Duration::from_secs_f64(at)));
+        probe.or(self.leave_test_due())
+    }
+
+    fn on_outcome(&mut self, now: f64, outcome: Outcome) {
+        tracing::debug!(?outcome, "probed");
+        match outcome {
+            Outcome::Capacity(capacity) => {
+                self.controller.on_capacity(now, capacity, self.leave_delay().as_secs_f64())
+            }
+            Outcome::Room(free) => self.leaves = if free { Leaves::Fast } else { Leaves::Slow },
+            Outcome::Queue(most) if self.monitor.limit_queue(most) => {
+                (self.suspect, self.next_check) = (None, now)
+            }
+            Outcome::Queue(_) | Outcome::Unanswered => self.controller.start_blind(now),
+        }
+        match self.suspect.take() {
+            Some(sample) => self.on_congestion(now, &sample, Congestion::Queue),
+            // The train made a queue of its own.
+            None if self.is_ready() => self.controller.settle(now),
+            None => {}
+        }
+    }
+
+    fn on_congestion(&mut self, now: f64, sample: &Sample, cause: Congestion) {
+        let Load { leaving_bps, last_leave, .. } = self.load;
+        let excess_bps = sample.offered_bps * (sample.loss + sample.gradient);
+        if self.leaves == Leaves::Fast && leaving_bps > excess_bps.max(0.0) {
+            // A leave that was lost or slow after all would explain it.
+            self.leaves = Leaves::Untested(last_leave);
+            return self.controller.settle(seconds(last_leave + SLOW_LEAVE));
+        }
+        let leave_delay = self.leave_delay().as_secs_f64();
+        if self.controller.on_congestion(now, sample, cause, leave_delay)
+            && cause == Congestion::Queue
+        {
+            self.measure_again(now);
+        }
+        tracing::debug!(?cause, ?sample, state = ?self.controller.state, bps = self.total_bps(), "congested");
+    }
+
+    fn measure_again(&mut self, now: f64) {
+        if !self.prober.is_busy() {
+            self.probe_credit_bits = 0.0;
+            self.prober.measure_capacity(now, self.load.flowing_bps.max(1.0));
+        }
+    }
+
+    /// When to test the last leave, if it has not been tested and the line is the console's own.
+    fn leave_test_due(&self) -> Option<Time> {
+        let Load { leaving_bps, last_leave, .. } = self.load;
+        let is_new = matches!(self.leaves, Leaves::Untested(after) if after < last_leave);
+        let is_alone = matches!(self.controller.state, State::Steady | State::Increase { .. });
+        (is_new && is_alone && leaving_bps > 0.0 && self.leave_delay() == SLOW_LEAVE)
+            .then(|| last_leave + 2 * FAST_LEAVE)
+    }
+
+    /// The share of the rate that channels leave for repair.
+    fn reserve(&self) -> f64 {
+        (1.2 * self.repair_bps / self.total_bps()).clamp(P.margin, MOST_REPAIR)
+    }
+
+    fn capped(&self, bps: f64) -> f64 {
+        bps.min(self.cap_bps.map_or(f64::MAX, |cap| cap.max(1) as f64))
+    }
+}
+
+fn seconds(time: Time) -> f64 {
+    time.0.as_secs_f64()
+}
+
+#[cfg(test)]
+mod tests;

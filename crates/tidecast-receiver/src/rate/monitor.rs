@@ -1,0 +1,223 @@
+//! Measures queueing delay and loss from channel packets, at no cost in feedback.
+//!
+//! A channel's packets leave at an exact interval, so a packet's lateness against that schedule is
+//! the time that it spent in queues. All channels share the line's queue, and the least lateness in
+//! an interval is taken for it. That passes over batching, jitter and any one sender that is late.
+
+use std::collections::VecDeque;
+
+use tidecast_wire::ids::ChannelIndex;
+
+use super::parameters::P;
+
+/// Intervals in a sample.
+const INTERVALS: usize = 4;
+/// Two clocks may differ in speed by this share.
+const CLOCK_SKEW: f64 = 2e-4;
+/// A channel that is silent for this many seconds, and eight packets, has had an outage or a
+/// change of sender. That says nothing of the line.
+const OUTAGE: f64 = 0.25;
+
+#[derive(Default)]
+pub(super) struct PathMonitor {
+    schedules: Vec<Schedule>,
+    open: Option<Interval>,
+    closed: VecDeque<Interval>,
+    /// The standing queue in the last interval, and the latest packet's delay.
+    queue: f64,
+    latest: f64,
+}
+
+/// One packet of a joined channel. Times are in seconds.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub channel: ChannelIndex,
+    pub at: f64,
+    /// The time between the channel's packets.
+    pub spacing: f64,
+    /// Packets that its sender has sent since the last one that arrived, this one included. It is
+    /// zero for a packet that was overtaken.
+    pub sent: u64,
+}
+
+/// What the last few intervals showed.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Sample {
+    /// When its first interval began.
+    pub since: f64,
+    /// The mean rate of all that the console had coming.
+    pub offered_bps: f64,
+    /// The delay that the queue never fell below.
+    pub queue: f64,
+    /// The standing queue in the last interval.
+    pub last_queue: f64,
+    /// Seconds of delay gained in a second. It is the share by which the line is overfilled.
+    pub gradient: f64,
+    /// The share lost, without the worst interval, which may have been one spell of interference.
+    pub loss: f64,
+    /// Whether every interval lost about its share of that, so that it did not begin part way.
+    pub is_loss_steady: bool,
+}
+
+struct Schedule {
+    channel: ChannelIndex,
+    /// When the channel's last packet would have come through empty queues, and when it did.
+    due: f64,
+    came: f64,
+}
+
+#[derive(Clone, Copy)]
+struct Interval {
+    began: f64,
+    sent: u64,
+    received: u64,
+    /// The least delay, and when it was seen.
+    delay: f64,
+    delay_at: f64,
+    /// The sum of the offered rate over its packets.
+    offered: f64,
+    unicast_bits: f64,
+}
+
+impl PathMonitor {
+    /// Takes in a packet that came while channels were sending `offered_bps`, and returns a sample
+    /// if that ends an interval.
+    pub fn on_packet(&mut self, arrival: Arrival, offered_bps: f64) -> Option<Sample> {
+        let Arrival { at, .. } = arrival;
+        let (sent, delay) = self.follow(arrival)?;
+        let fresh = Interval {
+            began: at,
+            sent: 0,
+            received: 0,
+            delay,
+            delay_at: at,
+            offered: 0.0,
+            unicast_bits: 0.0,
+        };
+        let open = self.open.get_or_insert(fresh);
+        (open.sent, open.received) = (open.sent + sent, open.received + 1);
+        open.offered += offered_bps;
+        if sent > 0 && delay < open.delay {
+            (open.delay, open.delay_at) = (delay, at);
+        }
+        if at - open.began < P.interval || open.sent < P.interval_packets {
+            return None;
+        }
+        self.queue = open.delay;
+        self.closed.extend(self.open.take());
+        if self.closed.len() > INTERVALS {
+            self.closed.pop_front();
+        }
+        (self.closed.len() == INTERVALS).then(|| self.sample(at))
+    }
+
+    /// Takes in a unicast packet, which shares the line.
+    pub fn on_unicast(&mut self, bits: f64) {
+        self.open.iter_mut().for_each(|open| open.unicast_bits += bits);
+    }
+
+    /// The standing queue lately.
+    pub fn queue(&self) -> f64 {
+        self.queue
+    }
+
+    /// Takes in a round trip that spent at most `delay` in queues, and returns whether that is so
+    /// much less than channels show that their senders must have fallen behind.
+    pub fn limit_queue(&mut self, delay: f64) -> bool {
+        for schedule in &mut self.schedules {
+            schedule.due = schedule.due.max(schedule.came - delay);
+        }
+        let misled = delay < self.queue / 2.0;
+        if misled {
+            (self.open, self.queue, self.latest) = (None, delay, delay);
+            self.closed.clear();
+        }
+        misled
+    }
+
+    /// The packets to count as sent, and this one's delay, unless it starts a channel's schedule.
+    fn follow(&mut self, Arrival { channel, at, spacing, sent }: Arrival) -> Option<(u64, f64)> {
+        let is_running = |schedule: &Schedule| at - schedule.came < OUTAGE + 8.0 * spacing;
+        let known = self.schedules.iter_mut().find(|schedule| schedule.channel == channel);
+        let Some(schedule) = known.filter(|schedule| is_running(schedule)) else {
+            self.schedules.retain(|other| other.channel != channel && at - other.came < 5.0);
+            // Too long a delay is passed over, but too short a one would hide the queue.
+            let due = at - self.queue.max(self.latest);
+            self.schedules.push(Schedule { channel, due, came: at });
+            return None;
+        };
+        if sent == 0 {
+            return Some((0, self.latest));
+        }
+        schedule.due = at.min(schedule.due + sent as f64 * spacing * (1.0 + CLOCK_SKEW));
+        (schedule.came, self.latest) = (at, at - schedule.due);
+        Some((sent, self.latest))
+    }
+
+    fn sample(&self, now: f64) -> Sample {
+        let intervals = || self.closed.iter();
+        let (first, last) = (self.closed[0], self.closed[INTERVALS - 1]);
+        let sum = |part: fn(&Interval) -> f64| intervals().map(part).sum::<f64>();
+        let lost = |interval: &Interval| interval.sent as f64 - interval.received as f64;
+        let worst = intervals().max_by(|a, b| lost(a).total_cmp(&lost(b))).unwrap_or(&last);
+        let sent = sum(|interval| interval.sent as f64) - worst.sent as f64;
+        let loss = ((sum(lost) - lost(worst)) / sent).max(0.0);
+        Sample {
+            since: first.began,
+            offered_bps: sum(|interval| interval.offered)
+                / sum(|interval| interval.received as f64)
+                + sum(|interval| interval.unicast_bits) / (now - first.began),
+            queue: intervals().map(|interval| interval.delay).fold(f64::MAX, f64::min),
+            last_queue: last.delay,
+            gradient: (last.delay - first.delay) / (last.delay_at - first.delay_at),
+            loss,
+            is_loss_steady: intervals()
+                .all(|interval| lost(interval) + 2.0 > loss * interval.sent as f64 / 2.0),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The last sample of 2 s of two channels, each of 1,000 packets a second. `delay` gives a
+    /// packet's delay from its channel and time, or `None` if it is lost.
+    fn sample_of(delay: impl Fn(ChannelIndex, f64) -> Option<f64>) -> Sample {
+        let (mut arrivals, mut unseen) = (Vec::new(), [0; 2]);
+        for (packet, channel) in (0..2000).flat_map(|packet| [(packet, 0), (packet, 1)]) {
+            let (sent_at, unseen) = (f64::from(packet) / 1e3, &mut unseen[usize::from(channel)]);
+            *unseen += 1;
+            if let Some(delay) = delay(channel, sent_at) {
+                let sent = std::mem::take(unseen);
+                arrivals.push(Arrival { channel, at: sent_at + delay, spacing: 1e-3, sent });
+            }
+        }
+        arrivals.sort_by(|a, b| a.at.total_cmp(&b.at));
+        let mut monitor = PathMonitor::default();
+        arrivals.into_iter().filter_map(|arrival| monitor.on_packet(arrival, 1e6)).last().unwrap()
+    }
+
+    #[test]
+    fn a_growing_queue_shows_through_batching() {
+        let batched = |at: f64| (at / 0.004).ceil() * 0.004;
+        let sample = sample_of(|_, sent| Some(batched(sent * 1.03) - sent));
+        assert!((0.027..0.032).contains(&sample.gradient), "{sample:?}");
+        assert!((0.04..0.06).contains(&sample.queue), "{sample:?}");
+    }
+
+    #[test]
+    fn one_late_sender_is_no_queue() {
+        let sample =
+            sample_of(|channel, sent| Some(if channel == 0 && sent > 1.0 { 0.1 } else { 0.0 }));
+        assert!(sample.queue < 1e-3, "{sample:?}");
+    }
+
+    #[test]
+    fn steady_loss_counts_and_one_spell_does_not() {
+        let steady = sample_of(|_, sent| ((sent * 1e3).round() % 5.0 > 0.0).then_some(0.0));
+        assert!((0.19..0.21).contains(&steady.loss) && steady.queue < 1e-3, "{steady:?}");
+        let spell = sample_of(|_, sent| (!(1.74..1.77).contains(&sent)).then_some(0.0));
+        assert_eq!(spell.loss, 0.0);
+    }
+}

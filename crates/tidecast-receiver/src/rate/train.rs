@@ -1,0 +1,154 @@
+//! Reads a line's rate from one train: packets that an edge sent faster than the line may carry.
+//!
+//! A token bucket lets the head of a train through at the wire's speed. Only what follows is spread
+//! out to the line's rate, by a queue or by a policer's drops, so only the tail is measured.
+
+/// A packet of a train that arrived. Times are in seconds, each by its own end's clock.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Stamp {
+    pub index: u32,
+    pub sent: f64,
+    pub arrived: f64,
+}
+
+/// What a train showed.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Reading {
+    /// The rate at which its tail came out, in packets a second.
+    pub rate: f64,
+    /// The rate at which that went in.
+    pub sent_rate: f64,
+    /// How far off `rate` may be, as a share.
+    pub error: f64,
+    /// Whether the line dropped the excess without queueing it first.
+    pub policed: bool,
+}
+
+/// A tail that comes out at under this share of the rate at which it went in has met a bottleneck.
+const SLOWED: f64 = 0.85;
+
+/// The reading, unless the train passed as fast as it was sent.
+pub(super) fn read(stamps: &[Stamp]) -> Option<Reading> {
+    let (first, last) = (stamps.first()?, stamps.last()?);
+    let from = first.arrived + (last.arrived - first.arrived) / 3.0;
+    let tail = &stamps[stamps
+        .partition_point(|stamp| stamp.arrived < from)
+        .min(stamps.len().saturating_sub(3))..];
+    let runs = || tail.chunk_by(|a, b| a.index + 1 == b.index);
+    // A packet that is lost beyond the bottleneck leaves a gap in time, and one that the bottleneck
+    // drops does not. Unbroken runs are right either way, if there are enough of them.
+    let unbroken = 2 * runs().count() <= tail.len();
+    let sent_rate =
+        f64::from(last.index.checked_sub(tail[0].index)?) / (last.sent - tail[0].sent).max(1e-9);
+    let is_slowed = |fit: &(f64, f64)| fit.0 < SLOWED * sent_rate;
+    let queued = Some(runs()).filter(|_| unbroken).and_then(fit).filter(is_slowed);
+    let (rate, error) = queued.or_else(|| fit([tail].into_iter()).filter(is_slowed))?;
+    let waited = (last.arrived - last.sent) - (first.arrived - first.sent);
+    Some(Reading { rate, sent_rate, error, policed: queued.is_none() && waited * rate < 4.0 })
+}
+
+/// One slope for all runs, by least squares: packets a second, and its relative error.
+fn fit<'a>(runs: impl Iterator<Item = &'a [Stamp]>) -> Option<(f64, f64)> {
+    let (mut xx, mut xy, mut yy, mut gaps) = (0.0, 0.0, 0.0, 0.0);
+    for run in runs {
+        let count = run.len() as f64;
+        let time = |stamp: &Stamp| stamp.arrived - run[0].arrived;
+        let mean = run.iter().map(time).sum::<f64>() / count;
+        for (place, stamp) in run.iter().enumerate() {
+            let (x, y) = (place as f64 - (count - 1.0) / 2.0, time(stamp) - mean);
+            (xx, xy, yy) = (xx + x * x, xy + x * y, yy + y * y);
+        }
+        gaps += count - 1.0;
+    }
+    if gaps < 2.0 || xy <= 0.0 {
+        return None;
+    }
+    let spacing = xy / xx;
+    // The scatter in packets. Those of one batch err together, so they count as one.
+    let scatter = ((yy - spacing * xy).max(0.0) / (gaps - 1.0)).sqrt() / spacing;
+    let batch = (scatter * 12_f64.sqrt()).max(1.0);
+    Some((spacing.recip(), scatter * (batch / xx).sqrt()))
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+
+    /// A token bucket with a queue behind it. Sizes are in packets.
+    #[derive(Clone, Copy)]
+    pub struct Line {
+        pub rate: f64,
+        pub bucket: f64,
+        pub queue: f64,
+        pub batch: f64,
+        /// When the bucket would be full again.
+        pub full_at: f64,
+    }
+
+    impl Line {
+        /// When a packet that is offered at `at` arrives, unless it is dropped.
+        pub fn carry(&mut self, at: f64) -> Option<f64> {
+            let leaves = at.max(self.full_at - self.bucket / self.rate);
+            if (leaves - at) * self.rate > self.queue {
+                return None;
+            }
+            self.full_at = self.full_at.max(at) + self.rate.recip();
+            Some((leaves / self.batch).ceil() * self.batch)
+        }
+    }
+
+    pub const WIRE: Line =
+        Line { rate: 4000.0, bucket: 0.0, queue: 200.0, batch: 1e-6, full_at: 0.0 };
+
+    fn reading(
+        mut line: Line,
+        packets: u32,
+        rate: f64,
+        lost: impl Fn(u32) -> bool,
+    ) -> Option<Reading> {
+        let stamp = |index: u32| {
+            let sent = f64::from(index) / rate;
+            line.carry(sent).filter(|_| !lost(index)).map(|arrived| Stamp { index, sent, arrived })
+        };
+        read(&(0..packets).filter_map(stamp).collect::<Vec<_>>())
+    }
+
+    fn assert_near(reading: Option<Reading>, within: f64) -> Reading {
+        let reading = reading.unwrap();
+        let off = (reading.rate / WIRE.rate - 1.0).abs();
+        assert!(off < within && off < 3.0 * reading.error + 0.002, "{reading:?}");
+        reading
+    }
+
+    #[test]
+    fn a_train_that_fits_in_the_bucket_shows_nothing() {
+        assert!(reading(Line { bucket: 80.0, ..WIRE }, 64, 64e3, |_| false).is_none());
+    }
+
+    #[test]
+    fn the_tail_gives_the_rate_behind_a_bucket() {
+        let found =
+            assert_near(reading(Line { bucket: 80.0, ..WIRE }, 128, 64e3, |_| false), 0.002);
+        assert!(!found.policed);
+    }
+
+    #[test]
+    fn loss_beyond_the_queue_does_not_lower_the_rate() {
+        assert_near(
+            reading(WIRE, 64, 64e3, |index| index % 7 == 0 || (40..48).contains(&index)),
+            0.002,
+        );
+    }
+
+    #[test]
+    fn batching_widens_the_error() {
+        let found = assert_near(reading(Line { batch: 0.004, ..WIRE }, 190, 64e3, |_| false), 0.03);
+        assert!(found.error > 0.01, "{found:?}");
+    }
+
+    #[test]
+    fn a_policer_is_told_from_a_queue() {
+        let policer = Line { bucket: 20.0, queue: 0.0, ..WIRE };
+        assert!(assert_near(reading(policer, 512, 9e3, |_| false), 0.005).policed);
+    }
+}
