@@ -20,7 +20,10 @@ use crate::recovery::wait::Wait;
 pub const SURVEY_EVERY: Duration = Duration::from_millis(100);
 /// A survey that it would take n old disks to fool waits an nth of this for the absent edges.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// How long the operator's order to continue waits for a leader.
+/// How long the operator's order to continue looks for a waiting edge. One that has just started takes
+/// a moment to be reached, and to begin waiting.
+const FIND_WAITING: Duration = Duration::from_secs(3);
+/// How long that order then waits for a leader.
 const CONTINUE_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Surveys the fleet until this edge has caught up with a leader. Each survey replaces the last, so a
@@ -66,10 +69,18 @@ pub async fn rejoin(node: Arc<Node>) {
 
 /// Tells every edge that waits for no others than `edges` to go on, and waits for a leader.
 pub async fn continue_without(node: &Node, edges: Vec<EdgeId>) -> Result<(), Error> {
-    let here = give_up(node, &edges);
-    let elsewhere = poll::<bool>(&node.mesh, &Request::ContinueWithout(edges.clone())).await;
-    if !here && !elsewhere.iter().any(|(_, goes_on, _)| *goes_on) {
-        return Err(Error::NotWaitingFor(edges));
+    let request = Request::ContinueWithout(edges.clone());
+    let deadline = Instant::now() + FIND_WAITING;
+    loop {
+        let here = give_up(node, &edges);
+        let elsewhere = poll::<bool>(&node.mesh, &request).await;
+        if here || elsewhere.iter().any(|(_, goes_on, _)| *goes_on) {
+            break;
+        }
+        if Instant::now() > deadline {
+            return Err(Error::NotWaitingFor(edges));
+        }
+        sleep(SURVEY_EVERY).await;
     }
     let has_leader = async {
         while ask_leader(node, Request::Read, lead_read(node)).await.is_err() {
