@@ -36,3 +36,27 @@ whether it has revocations queued, for up to 1 s more. An ordinary election cost
 then still lands after that first epoch, which is why the operator's client sends it to every edge and keeps dialling.
 
 Calls that overlap share an entry: the test revokes 22,000 consoles in 2,001 calls with under 100 entries.
+
+## A pause that the boot clock misses
+
+QEMU puts a guest's clocks back after a pause. A sender that was stopped for 12 s, with that time hidden from it, woke up and sent under an
+expired key, and said for a second that it was serving. Nothing on the machine can show such a pause, so the evidence has to come from peers.
+
+| Option, weighed on paper | Why or why not |
+|---|---|
+| Send only within a moment of hearing a peer | "A moment" is measured by the clock that stood still |
+| Watch the wall clock for a step | The hypervisor stops that too, and it is put right seconds later or never |
+| Move the anchor forward to any peer's time | The datagrams that wait in the socket cover only the start of the pause, since the peers' congestion windows fill. And one fast clock would drag the whole fleet |
+| Void the anchor when two peers are ahead | Kept. It costs 16 bytes in each datagram |
+
+It can't close the gap between waking and reading the first datagram, and `docs/fleet.md` says so. The tests set an anchor back by 12 s. It has not been tried under a real hypervisor.
+
+## Two wall clocks that disagree
+
+With three edges, one down and one two days ahead, the median of two was "whichever is my own", so the wrong edge broke an embargo and refused good
+tokens. Two clocks can't outvote each other, which leaves a choice of which error to make. Being late is the lesser harm, so the earlier one counts.
+Forgetting a silent edge after 60 s threw away the one reading that settles the dispute. It is now carried forward for as long as the edge is a member.
+Its drift does not matter, as the median of three never lies outside the two live clocks.
+
+Taking the latest time that a majority of all voters have passed is safer against two fast clocks. It was set aside because, with 4 edges and one never
+heard, a single slow clock then decides for all. An edge also does not serve until it has heard one other clock, since its own might be the wrong one.

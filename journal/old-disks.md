@@ -54,3 +54,45 @@ edges cut off from three founded a second fleet. Founding on a majority was set 
 revocations when two of three disks were lost and the third edge was slow. The price is that a new fleet waits for all its edges.
 
 The switched-off variants were one-line edits, run once against the tests, and are not in the history.
+
+## The timer goes, where one disk is enough
+
+The wait of 20 s for 1 of 3 was shown to do worse than lose a title. With A cut off rather than stopped, B and C went on after
+the wait. When A came back, it served from another catalogue, and gave keys to a console that was revoked later. From reading, its
+state machine had already applied the indexes that the leader overwrote, and so skipped the new entries. Raft never checks for this,
+because it can't happen when disks are honest.
+
+| Option | Why or why not |
+|---|---|
+| A longer wait | Any timer gives up the change in the end |
+| Always wait for every voter | 20 of 24 would never come back by themselves |
+| Tell an old disk by its inode, ctime or the machine's boot ID | Set aside on paper. A snapshot that is rolled back below the file system keeps all three, and a reboot changes one with no restore |
+| No timer where one old disk is enough, and a command for the operator | Kept |
+
+The price is real: in a fleet of 3 with one edge down, restarting a second now stops the fleet until someone acts. No rule avoids that, as
+the restarted edge and the running one hold exactly what they would hold after the triple fault.
+
+### The fence
+
+The first plan was only to compare entry IDs when A returns. On paper that fails twice. B has forgotten the term that it shared with A, so it
+can be elected in that term again and write other entries under the same IDs. And A may have the higher term, win the next election, and
+overwrite what B and C have confirmed since. So a fleet that goes on without certainty jumps its term to the next multiple of a million.
+Edges that recover together take the fence from each other's reports. Otherwise each of 20 would see the last one's term, jump again, and depose its leader.
+
+### What the contradicted edge does
+
+It could set its log aside and rejoin by itself. That would hide from the operator that titles were lost, and so it stays stopped. Its revocations
+go to the leader without anyone asking, because they can only be added to, and a lost one is a leak. Its titles do not: the name may have been given
+other bytes since.
+
+A snapshot has no entries to compare. Recording each fence in the state would make that check exact, and was left out to keep the state small. The
+check is instead that the snapshot has every title and revocation, so a lost withdrawal is missed there.
+
+An edge may also hold a confirmed revocation without having heard that it was committed. So whenever a new leader is about to overwrite its
+uncommitted entries, it submits the revocations among them again.
+
+### Checks
+
+`tests/contradictions.rs` plays the triple fault with the edge cut off, restarted, and behind a snapshot. 32 seeds of the chaos test lost
+nothing. One wrong guess showed on 2 cores shared with 16 busy loops: the command asked the other edges once, missed one that had only just
+started, and told the operator that no edge was waiting. It now looks for 3 s.
