@@ -45,7 +45,7 @@ async fn judge_reads(store: &Store, idle: &Notify) {
         if sample.is_empty() {
             idle.notify_waiters();
         } else {
-            slow.note(now, sample.slowness());
+            slow.note(now, sample.slowness(slow.cause(now).is_some()));
             failing.note(now, sample.failure());
         }
         let mut health = lock(&store.0.disk_health);

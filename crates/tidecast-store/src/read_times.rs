@@ -8,6 +8,8 @@ use crate::lock;
 
 /// Reads this long on average would starve even one slow channel.
 const STALLED_READ: Duration = Duration::from_millis(250);
+/// A disk that has been slow is still so while its reads take this long, even if it is idle now.
+const UNRECOVERED_READ: Duration = Duration::from_millis(50);
 /// Reads this long are too slow once a reader spends `SATURATED` of its time waiting for them.
 const SLOW_READ: Duration = Duration::from_millis(5);
 const SATURATED: f64 = 0.8;
@@ -84,10 +86,11 @@ impl Sample {
         self.finished == 0 && self.waited.is_zero()
     }
 
-    pub fn slowness(&self) -> Option<String> {
+    pub fn slowness(&self, was_slow: bool) -> Option<String> {
         let mean = self.waited / self.finished.max(1);
         let saturated = self.waited >= self.span.mul_f64(SATURATED);
-        (mean >= STALLED_READ || (saturated && mean >= SLOW_READ)).then(|| match self.finished {
+        let limit = if was_slow { UNRECOVERED_READ } else { STALLED_READ };
+        (mean >= limit || (saturated && mean >= SLOW_READ)).then(|| match self.finished {
             0 => "its disk is slow: reads do not return".into(),
             _ => format!("its disk is slow: a read takes {} ms", mean.as_millis()),
         })
@@ -135,7 +138,7 @@ mod tests {
 
     fn is_slow(finished: u32, waited_ms: u64) -> bool {
         let (span, waited) = (Duration::from_millis(500), Duration::from_millis(waited_ms));
-        Sample { span, waited, finished, ..Sample::default() }.slowness().is_some()
+        Sample { span, waited, finished, ..Sample::default() }.slowness(false).is_some()
     }
 
     #[test]
@@ -143,6 +146,13 @@ mod tests {
         assert!(is_slow(0, 500) && is_slow(1, 300) && is_slow(40, 480));
         // A fast disk that is busy, and a spinning one that has time to spare.
         assert!(!is_slow(4000, 2000) && !is_slow(20, 200));
+    }
+
+    #[test]
+    fn a_slow_disk_does_not_recover_by_being_idle() {
+        let (span, waited) = (Duration::from_millis(500), Duration::from_millis(70));
+        let probe = Sample { span, waited, finished: 1, ..Sample::default() };
+        assert!(probe.slowness(true).is_some() && probe.slowness(false).is_none());
     }
 
     #[test]
