@@ -9,7 +9,9 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use prometheus::{IntCounter, IntGauge, IntGaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
+use prometheus::{
+    IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder,
+};
 use tidecast_fleet::Fleet;
 use tidecast_sender::faults::Fault;
 use tidecast_store::Store;
@@ -105,10 +107,24 @@ fn render(
     let registry = Registry::new_custom(Some("tidecast".into()), None)?;
     for (name, help, kind, value) in figures(report) {
         match kind {
+            Counter if name == "refusals" => {
+                let counters = IntCounterVec::new(Opts::new("refusals_total", help), &["reason"])?;
+                for (reason, count) in &report.stats.refusals_by_reason {
+                    counters.with_label_values(&[reason]).inc_by(*count);
+                }
+                registry.register(Box::new(counters))?;
+            }
             Counter => {
                 let counter = IntCounter::new(format!("{name}_total"), help)?;
                 counter.inc_by(value);
                 registry.register(Box::new(counter))?;
+            }
+            // Prometheus wants times in seconds.
+            Gauge if let Some(name) = name.strip_suffix("_ms") => {
+                let help = help.replace("Milliseconds", "Seconds");
+                let gauge = prometheus::Gauge::new(format!("{name}_seconds"), help)?;
+                gauge.set(value as f64 / 1e3);
+                registry.register(Box::new(gauge))?;
             }
             Gauge => {
                 let gauge = IntGauge::new(name, help)?;

@@ -1,11 +1,15 @@
 //! What an edge counts about itself.
 
+use std::collections::BTreeMap;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
+use tidecast_wire::refusal::Refusal;
 
 use crate::faults::Faults;
 use crate::links::LiveLinks;
+use crate::shared::lock;
 
 /// A number that any thread can change.
 #[derive(Debug, Default)]
@@ -55,6 +59,7 @@ macro_rules! stats {
             $(#[doc = $help] pub $name: Count,)*
             /// What keeps it from doing all of its work.
             pub faults: Faults,
+            refusals_by_reason: Mutex<BTreeMap<String, u64>>,
             /// How its consoles' links fare.
             pub links: LiveLinks,
         }
@@ -64,12 +69,21 @@ macro_rules! stats {
         #[serde(default)]
         pub struct StatsSnapshot {
             $(#[doc = $help] pub $name: u64,)*
+            /// How many of its refusals had each reason.
+            pub refusals_by_reason: BTreeMap<String, u64>,
         }
 
         impl Stats {
             /// Reads every figure.
             pub fn snapshot(&self) -> StatsSnapshot {
-                StatsSnapshot { $($name: self.$name.get(),)* }
+                let refusals_by_reason = lock(&self.refusals_by_reason).clone();
+                StatsSnapshot { $($name: self.$name.get(),)* refusals_by_reason }
+            }
+
+            /// Counts a refusal, in all and by its reason.
+            pub fn count_refusal(&self, reason: Refusal) {
+                self.refusals.add(1);
+                *lock(&self.refusals_by_reason).entry(format!("{reason:?}")).or_default() += 1;
             }
         }
 
