@@ -38,3 +38,12 @@ pub(super) fn standing<'a>(
     let title = moment.catalogue.titles.get(name).ok_or(Refusal::UnknownTitle)?;
     if title.withdrawn { Err(Refusal::Withdrawn) } else { Ok(title) }
 }
+
+/// Whether a title's release time has come, by the fleet's wall clock in seconds since 1970.
+pub(super) fn released(title: &Title, wall_clock: impl FnOnce() -> u64) -> Result<(), Refusal> {
+    if title.release_at.is_some_and(|at| wall_clock() < at) {
+        Err(Refusal::NotReleased)
+    } else {
+        Ok(())
+    }
+}

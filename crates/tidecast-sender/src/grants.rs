@@ -259,7 +259,7 @@ impl Grants {
         self.release_all(shared, channel_map);
     }
 
-    fn release_all(&mut self, shared: &SharedState, channel_map: &ChannelMap) {
+    pub fn release_all(&mut self, shared: &SharedState, channel_map: &ChannelMap) {
         (0..self.channels.len()).for_each(|place| self.release(place, shared, channel_map));
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::admission::standing;
+use super::admission::{released, standing};
 use super::channel_map::ChannelMap;
 use super::fetches::{Fetches, Served};
 use super::grants::{Grants, Tell};
@@ -39,6 +39,8 @@ const LEAST_ALLOWANCE_BPS: u64 = 16_000;
 pub(super) struct Session {
     console: ConsoleId,
     name: Name,
+    /// The release time that is known to have come.
+    release_at: Option<u64>,
     place: Arc<Place>,
     pub channel_map: Arc<ChannelMap>,
     pub grants: Grants,
@@ -58,7 +60,7 @@ pub(super) struct Violation;
 /// Tells a console that has waited too long when to ask again.
 pub(super) fn answer_complaint(waited: Duration, shared: &SharedState, tell: Tell<'_>) {
     if waited >= TOO_LONG {
-        shared.stats.refusals.add(1);
+        shared.stats.count_refusal(Refusal::Busy);
         let (reason, retry_after) = (Refusal::Busy, BUSY_RETRY);
         tell(ToConsole::Own(Notice::Refused { reason, retry_after, edges: Vec::new() }));
     }
@@ -67,7 +69,7 @@ pub(super) fn answer_complaint(waited: Duration, shared: &SharedState, tell: Tel
 impl Session {
     pub fn new(
         now: Time,
-        (console, name): (ConsoleId, Name),
+        (console, name, release_at): (ConsoleId, Name, Option<u64>),
         place: Arc<Place>,
         channel_map: Arc<ChannelMap>,
         links: ConsoleLinks,
@@ -80,6 +82,7 @@ impl Session {
         Self {
             console,
             name,
+            release_at,
             place,
             channel_map,
             grants,
@@ -102,9 +105,23 @@ impl Session {
     }
 
     /// Whether the console may still be served on this connection.
-    pub fn standing(&self, moment: Moment<'_>, fleet_view: &FleetView) -> Result<(), Refusal> {
-        standing(moment, fleet_view, &self.console, &self.name)?;
+    pub fn standing(
+        &mut self,
+        moment: Moment<'_>,
+        fleet_view: &FleetView,
+        wall_clock: impl FnOnce() -> u64,
+    ) -> Result<(), Refusal> {
+        let title = standing(moment, fleet_view, &self.console, &self.name)?;
+        if title.release_at != self.release_at {
+            released(title, wall_clock)?;
+            self.release_at = title.release_at;
+        }
         if self.place.is_lost() { Err(Refusal::Superseded) } else { Ok(()) }
+    }
+
+    /// Whether the title lacks a block that no edge has. A console that is stalled may need it.
+    pub fn title_is_lost(&self, shared: &SharedState) -> bool {
+        shared.stats.faults.is_lost(&self.name)
     }
 
     /// When it can next be sent symbols, if it has fetches waiting.

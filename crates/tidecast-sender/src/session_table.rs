@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::admission::{in_service, standing};
+use super::admission::{in_service, released, standing};
 use super::channel_map::ChannelMap;
 use super::channels::Urgency;
 use super::grants::Tell;
@@ -149,18 +149,26 @@ impl SessionTable {
                 });
             }
             (Some(Entry::Unadmitted { .. }), _) => Err(Refusal::Misbehaved),
+            (Some(Entry::Admitted(session)), Message::Own(Request::Stalled(_)))
+                if session.title_is_lost(&self.shared) =>
+            {
+                Err(Refusal::Lost)
+            }
             (Some(Entry::Admitted(session)), message) => {
                 // A console can't see what unicast loses, and may be on no channel.
                 if let Message::Own(Request::Measured(_)) = message {
                     session.links.unicast_loss =
                         f32::from(connections.take_loss(session_id)) / 100.0;
                 }
-                session.standing(moment, &self.fleet_view).and_then(|()| {
-                    let context = (moment, &*self.shared, &*self.fleet_view);
-                    let heard = session
-                        .hear(message, context, &mut |reply| connections.tell(session_id, &reply));
-                    heard.map_err(|Violation| Refusal::Misbehaved)
-                })
+                session.standing(moment, &self.fleet_view, || connections.wall_clock()).and_then(
+                    |()| {
+                        let context = (moment, &*self.shared, &*self.fleet_view);
+                        let heard = session.hear(message, context, &mut |reply| {
+                            connections.tell(session_id, &reply)
+                        });
+                        heard.map_err(|Violation| Refusal::Misbehaved)
+                    },
+                )
             }
         };
         match outcome {
@@ -177,17 +185,21 @@ impl SessionTable {
         reason: Refusal,
         connections: &mut dyn Connections,
     ) {
-        match self.entries.get(session_id) {
+        match self.entries.get_mut(session_id) {
             None | Some(None | Some(Entry::Unadmitted { refused: true, .. })) => return,
-            Some(Some(Entry::Admitted(session))) if reason == Refusal::Withdrawn => {
+            // Its keys last a while yet, so its channels must not be kept up for it.
+            Some(Some(Entry::Admitted(session)))
+                if matches!(reason, Refusal::Withdrawn | Refusal::NotReleased) =>
+            {
                 session.grants.retire_all(&mut |retire| connections.tell(session_id, &retire));
+                session.grants.release_all(&self.shared, &session.channel_map);
             }
             _ => {}
         }
         self.remove(session_id, Some(reason));
         self.entries[session_id] =
             Some(Entry::Unadmitted { until: moment.now + PATIENCE, refused: true });
-        self.shared.stats.refusals.add(1);
+        self.shared.stats.count_refusal(reason);
         self.shared.stats.dropped_messages.add((reason == Refusal::Misbehaved).into());
         let millis = match reason {
             // Another edge can probably serve at once.
@@ -231,15 +243,17 @@ impl SessionTable {
         in_service(moment, &self.fleet_view)?;
         let console = connections.identify(token).ok_or(Refusal::BadToken)?;
         let title = standing(moment, &self.fleet_view, &console, &name)?;
-        if title.release_at.is_some_and(|at| connections.wall_clock() < at) {
-            return Err(Refusal::NotReleased);
-        }
+        released(title, || connections.wall_clock())?;
+        let lacking = || match self.shared.stats.faults.is_lost(&name) {
+            true => Refusal::Lost,
+            false => Refusal::Filling,
+        };
         let channel_status = self
             .fleet_view
             .channel_statuses
             .get(&title.number)
             .filter(|_| blocks.holds(&title.layout));
-        let channel_status = channel_status.ok_or(Refusal::Filling)?;
+        let channel_status = channel_status.ok_or_else(lacking)?;
         if self.strained {
             return Err(Refusal::Overloaded);
         }
@@ -266,7 +280,7 @@ impl SessionTable {
             self.channel_maps.entry(title.number).or_insert_with(|| ChannelMap::new(title).into());
         let session = Session::new(
             moment.now,
-            (console, name),
+            (console, name, title.release_at),
             place,
             channel_map.clone(),
             links,
@@ -309,7 +323,7 @@ impl SessionTable {
                     connections.close(session_id);
                 }
                 Some(Entry::Admitted(session)) => {
-                    match session.standing(moment, &self.fleet_view) {
+                    match session.standing(moment, &self.fleet_view, || connections.wall_clock()) {
                         Ok(()) => {
                             // Multiples of the golden ratio spread evenly, however many there are.
                             let turn = (session_id as f64 * 0.618_033_988_749_895).fract() as f32;

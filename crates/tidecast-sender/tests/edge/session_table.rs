@@ -188,3 +188,27 @@ fn a_console_that_has_had_the_object_is_slowed_and_after_a_second_copy_gets_a_tr
     let later = office.run_until(29_000).len();
     assert!((1..at_first / 20).contains(&later), "{later} after {at_first}");
 }
+
+#[test]
+fn a_release_that_is_put_off_ends_its_sessions_and_their_channels() {
+    let mut office = Office::new(room_for(1));
+    office.enrol(0);
+    office.title().release_at = Some(0);
+    assert_eq!(office.run_until(1000), []);
+    assert_eq!(office.edge.stats.channels_sending.get(), 1);
+    office.title().release_at = Some(1);
+    assert_eq!(office.run_until(4000), [(0, Told::Refused(Refusal::NotReleased))]);
+    assert_eq!(office.edge.stats.channels_sending.get(), 0);
+}
+
+#[test]
+fn a_lost_title_is_served_until_a_console_stalls_and_is_never_said_to_be_filling() {
+    let mut office = Office::new(room_for(1));
+    office.edge.stats.faults.set_lost_titles(["patch".parse().unwrap()].into());
+    office.enrol(0);
+    let answer = office.say(0, Request::Stalled(Duration::from_secs(6)));
+    assert_eq!(answer, [Told::Refused(Refusal::Lost)]);
+    office.edge.store.0.clear();
+    assert_eq!(office.hello(0, "a"), Told::Refused(Refusal::Lost));
+    assert_eq!(office.edge.stats.snapshot().refusals_by_reason["Lost"], 2);
+}

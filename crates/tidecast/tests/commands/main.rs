@@ -2,6 +2,7 @@
 
 #[expect(dead_code)]
 mod bridge;
+mod disks;
 mod downloads;
 mod edges;
 mod harness;

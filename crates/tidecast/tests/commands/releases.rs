@@ -57,3 +57,33 @@ fn a_file_that_cannot_be_published_leaves_no_title() {
     desk.refuse("publish --fleet fleet absent --name patch", "No such file");
     assert_eq!(desk.run("list --fleet fleet --json"), "[]\n");
 }
+
+#[test]
+fn a_release_that_is_put_off_stops_its_downloads() {
+    let (desk, _up) = Desk::with_fleet();
+    let object = desk.publish("patch", 20_000_000);
+    let put_off: [&[&str]; 3] = [
+        &["reschedule --fleet fleet patch --release-in 7d"],
+        &["publish --fleet fleet patch --name patch --release-in 7d"],
+        &[
+            "withdraw --fleet fleet patch",
+            "publish --fleet fleet patch --name patch --release-in 7d",
+        ],
+    ];
+    for (round, commands) in put_off.into_iter().enumerate() {
+        let mut get =
+            desk.start(&format!("get --fleet fleet patch -o copy{round} --max-rate 6Mbit"));
+        desk.wait_for_partial(&format!("copy{round}"), 1);
+        commands.iter().for_each(|command| _ = desk.run(command));
+        assert_eq!(get.end().code(), Some(1), "{commands:?}");
+        assert!(desk.run("list --fleet fleet").contains("held until"));
+        desk.refuse("reschedule --fleet fleet patch --release-at 2001-01-01T00:00Z", "has passed");
+        desk.refuse("get --fleet fleet patch -o copy", "not released");
+        assert_eq!(
+            desk.run("reschedule --fleet fleet patch --release-in 0s"),
+            "patch is released\n"
+        );
+    }
+    desk.run("get --fleet fleet patch -o copy0");
+    assert_eq!(desk.hash("copy0"), object);
+}
