@@ -25,7 +25,6 @@ use tidecast_sender::{
 use tidecast_store::Store;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::{Catalogue, Epoch, Provider, Title};
-use tidecast_wire::descriptor::reference_digest;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::layout::IP_UDP_OVERHEAD;
@@ -186,16 +185,7 @@ fn stored_title(scratch: &std::path::Path) -> Outcome<(Store, Title)> {
     // The disk's speed is not what is measured, so the object starts in the page cache.
     let object = store.object(&layout).ok_or("the import left no object")?;
     (0..layout.blocks()).try_for_each(|block| object.read(block, Vec::new()).map(drop))?;
-    let title = Title {
-        number: 0,
-        layout,
-        stripes: plan.stripes,
-        incarnation: Secret::new(rand::random()),
-        reference: reference_digest(&layout),
-        senders: vec![SENDER],
-        release_at: None,
-        withdrawn: false,
-    };
+    let title = Title::new(layout, plan.stripes, Secret::new(rand::random()));
     Ok((store, title))
 }
 

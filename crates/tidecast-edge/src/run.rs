@@ -111,7 +111,7 @@ async fn serve(config: &EdgeConfig, ready: impl FnOnce() + Send + 'static) -> Re
         fleet.clone(),
         store.clone(),
         stats.clone(),
-        config.provider,
+        config.clone(),
         drain.clone(),
     ));
     let (edge, address) = (config.id, config.console_address);
@@ -186,6 +186,7 @@ fn start_senders(
     };
     let start = |(index, transmitter)| {
         let socket = Socket::sender(&config.network, source)
+            .and_then(|socket| socket.set_dscp(config.channels.dscp).map(|()| socket))
             .map_err(cannot(format!("send channels from {source}")))?;
         let socket = ChannelSocket::new(socket, config.key_log.as_deref().map(open).transpose()?);
         let (context, disk) = (context.clone(), disk.clone());

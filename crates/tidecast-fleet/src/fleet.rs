@@ -75,7 +75,7 @@ impl Fleet {
         self.node.mesh.open(edge, service).await
     }
 
-    /// Adds a title to the catalogue, which sets its number and senders.
+    /// Adds a title to the catalogue, which sets its number.
     ///
     /// If the name already has this object, the title that is there stands, and comes back if it was withdrawn.
     pub async fn publish(&self, name: Name, title: Title) -> Result<Arc<Title>, Error> {

@@ -109,6 +109,14 @@ impl Socket {
         })
     }
 
+    /// Marks what it sends with a Differentiated Services code point. The fabric has no classes.
+    pub fn set_dscp(&self, dscp: u8) -> io::Result<()> {
+        match &self.backend {
+            Backend::Kernel(socket) => socket.set_dscp(dscp),
+            Backend::Fabric(_) => Ok(()),
+        }
+    }
+
     fn new(backend: Backend) -> io::Result<Self> {
         Ok(Self { backend, waker: Waker::new()?, behind: false })
     }

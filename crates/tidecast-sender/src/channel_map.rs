@@ -1,6 +1,6 @@
 //! A title's channels: their descriptors and groups.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use tidecast_wire::catalogue::Title;
@@ -27,16 +27,8 @@ impl ChannelMap {
         &self.descriptors[usize::from(channel)]
     }
 
-    /// The channel's group in the SSM range of `source`'s family (RFC 4607, section 1).
+    /// Where the channel goes, when it comes from an address like `source`.
     pub fn group(&self, channel: ChannelIndex, source: IpAddr) -> SocketAddr {
-        // 232.0.0.x is reserved. Titles that share groups are told apart by channel ID.
-        let low = ((1 + self.title.number % 0xffff) << 8) | u32::from(channel);
-        let group: IpAddr = match source {
-            IpAddr::V4(_) => Ipv4Addr::from_bits((232 << 24) | low).into(),
-            IpAddr::V6(_) => {
-                Ipv6Addr::from_bits((0xff3e << 112) | 0x8000_0000 | u128::from(low)).into()
-            }
-        };
-        SocketAddr::new(group, CHANNEL_PORT)
+        SocketAddr::new(self.title.group(channel, source), CHANNEL_PORT)
     }
 }

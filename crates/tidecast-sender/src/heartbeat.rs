@@ -6,6 +6,7 @@
 use minicbor::{Decode, Encode};
 
 use crate::links::{LinkUsage, TitleUsage};
+use tidecast_wire::companion::Protection;
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
 use tidecast_wire::network_map::LinkIndex;
 use tidecast_wire::tagged;
@@ -151,6 +152,16 @@ pub enum Item {
         #[n(3)]
         usage: TitleUsage,
     },
+    /// Some of its members of a title want these companions of their channels.
+    #[n(8)]
+    Protected {
+        /// The title.
+        #[n(0)]
+        title: u32,
+        /// The companions.
+        #[n(1)]
+        protection: Protection,
+    },
 }
 
 /// Packs items into as few heartbeats as hold them.
@@ -188,6 +199,23 @@ mod tests {
     use proptest::test_runner::RngSeed;
 
     use super::*;
+
+    #[test]
+    fn a_later_builds_kinds_and_fields_are_skipped() {
+        #[derive(Encode)]
+        #[cbor(map)]
+        enum Later {
+            #[n(3)]
+            Members(#[n(0)] u32, #[n(1)] u16, #[n(2)] u32, #[n(900)] String),
+            #[n(900)]
+            Relay(#[n(0)] Vec<f64>),
+        }
+        let mut heartbeat = vec![VERSION];
+        tagged::put(&mut heartbeat, &Later::Relay(vec![0.5]));
+        tagged::put(&mut heartbeat, &Later::Members(1, 2, 3, "north".into()));
+        let items = decode(&heartbeat).unwrap();
+        assert!(matches!(items[..], [Item::Members { title: 1, channel: 2, count: 3, .. }]));
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]

@@ -8,6 +8,7 @@ use super::links::{EdgeLoads, LinkTable};
 use super::places::Places;
 use super::stats::Stats;
 use tidecast_wire::catalogue::{Provider, Title};
+use tidecast_wire::companion::Protection;
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::message::{ChannelStatus, LOSS_BUCKETS};
 use tidecast_wire::network_map::NetworkMap;
@@ -49,6 +50,8 @@ pub(super) struct TitleDemand {
     pub abandoned: BTreeSet<ChannelIndex>,
     /// Member-seconds since the last heartbeat, by source symbols lost in a block.
     pub losses: [f32; LOSS_BUCKETS],
+    /// The companions that members have asked for since the last heartbeat.
+    pub protections: BTreeSet<Protection>,
     /// Members short since the last heartbeat, by channel and the packet number that they need.
     pub shortfalls: BTreeMap<(ChannelIndex, u64), u32>,
 }

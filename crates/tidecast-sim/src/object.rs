@@ -7,8 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use tidecast_sender::plan;
 use tidecast_wire::catalogue::Title;
-use tidecast_wire::descriptor::reference_digest;
-use tidecast_wire::ids::{EdgeId, Name};
+use tidecast_wire::ids::Name;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::{ProvenBlock, lone_block_hash, prove_all};
 use tidecast_wire::secret::Secret;
@@ -36,7 +35,6 @@ impl Object {
     pub fn title(&self, scenario: &Scenario) -> Arc<Title> {
         Arc::new(Title {
             incarnation: Secret::new(scenario.generator("incarnation").random()),
-            senders: (0..scenario.edges as u16).map(EdgeId).collect(),
             ..self.title.clone()
         })
     }
@@ -48,16 +46,7 @@ impl Object {
         let layout = Layout::new(lone_block_hash(&bytes), scenario.length, plan.block_log2)
             .expect("the plan suits the object");
         let blocks = prove_all(&layout, &bytes).expect("the layout is of these bytes");
-        let title = Title {
-            number: 0,
-            layout,
-            stripes: plan.stripes,
-            incarnation: Secret::new([0; 32]),
-            reference: reference_digest(&layout),
-            senders: Vec::new(),
-            release_at: None,
-            withdrawn: false,
-        };
+        let title = Title::new(layout, plan.stripes, Secret::new([0; 32]));
         Self { bytes, blocks: blocks.into_iter().map(Arc::new).collect(), title }
     }
 }

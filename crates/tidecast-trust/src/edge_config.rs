@@ -13,7 +13,7 @@ use tidecast_wire::ids::EdgeId;
 use crate::files::{folder_of, read_toml, write_toml};
 use crate::tls::{self, Identity};
 use crate::units::Span;
-use crate::{Authority, Error, Role, TokenVerifier, Version, provider};
+use crate::{Authority, ChannelSettings, Error, Role, TokenVerifier, Version, provider};
 
 /// One edge's `edge.toml`. Paths in the file are relative to it, and here they are absolute.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +55,9 @@ pub struct EdgeConfig {
     /// What the operator knows of the network.
     #[serde(with = "provider")]
     pub provider: Provider,
+    /// What channel packets look like.
+    #[serde(default)]
+    pub channels: ChannelSettings,
     /// Every edge, this one too.
     pub peers: Vec<Peer>,
 }
@@ -137,6 +140,7 @@ impl EdgeConfig {
     fn check(&self) -> Result<(), String> {
         provider::check(&self.provider)?;
         check_peers(&self.peers)?;
+        self.channels.check(self.console_address.ip())?;
         if !self.peers.iter().any(|peer| peer.id == self.id) {
             return Err(format!("`peers` must list this edge, {}, too", self.id));
         }

@@ -23,8 +23,8 @@ use crate::edge_config::check_peers;
 use crate::files::{folder_of, read_toml, write_toml};
 use crate::tls::{self, Identity};
 use crate::{
-    Authority, ConsoleProfile, EdgeConfig, Error, Peer, Role, TokenIssuer, TokenVerifier, Version,
-    peer_lists, provider,
+    Authority, ChannelSettings, ConsoleProfile, EdgeConfig, Error, Peer, Role, TokenIssuer,
+    TokenVerifier, Version, peer_lists, provider,
 };
 
 const MANIFEST: &str = "fleet.toml";
@@ -81,12 +81,23 @@ struct Manifest {
     network: Network,
     #[serde(with = "provider")]
     provider: Provider,
+    #[serde(default)]
+    channels: ChannelSettings,
     edges: Vec<Peer>,
 }
 
 impl FleetDir {
     /// Makes a new fleet in `dir`, which must not hold one already.
     pub fn create(dir: impl AsRef<Path>, spec: &FleetSpec) -> Result<Self, Error> {
+        Self::create_with(dir, spec, ChannelSettings::default())
+    }
+
+    /// The same, with settings for its channels.
+    pub fn create_with(
+        dir: impl AsRef<Path>,
+        spec: &FleetSpec,
+        channels: ChannelSettings,
+    ) -> Result<Self, Error> {
         let manifest_path = dir.as_ref().join(MANIFEST);
         let path = folder_of(&manifest_path)?;
         if Self::exists(&path) {
@@ -101,7 +112,7 @@ impl FleetDir {
         }
         let count = u16::try_from(spec.edges.len()).map_err(|_| too_many_edges(&path))?;
         let edges: Vec<_> = (0..count).zip(&spec.edges).map(|(id, e)| e.peer(EdgeId(id))).collect();
-        check(&edges, &spec.provider).map_err(|cause| Error::invalid(&path, cause))?;
+        check(&edges, &spec.provider, &channels).map_err(|cause| Error::invalid(&path, cause))?;
 
         create_private_folder(&path)?;
         let authority = Signer::create(&path.join(AUTHORITY_KEY))?;
@@ -115,6 +126,7 @@ impl FleetDir {
             authority,
             network: spec.network.clone(),
             provider: spec.provider,
+            channels,
             edges,
         };
         let fleet = Self { path, manifest };
@@ -134,7 +146,7 @@ impl FleetDir {
     pub fn open(dir: impl AsRef<Path>) -> Result<Self, Error> {
         let manifest_path = dir.as_ref().join(MANIFEST);
         let manifest: Manifest = read_toml(&manifest_path)?;
-        check(&manifest.edges, &manifest.provider)
+        check(&manifest.edges, &manifest.provider, &manifest.channels)
             .map_err(|cause| Error::invalid(&manifest_path, cause))?;
         Ok(Self { path: folder_of(&manifest_path)?, manifest })
     }
@@ -235,7 +247,7 @@ impl FleetDir {
     }
 
     fn set_edges(&mut self, edges: Vec<Peer>) -> Result<(), Error> {
-        check(&edges, &self.manifest.provider)
+        check(&edges, &self.manifest.provider, &self.manifest.channels)
             .map_err(|cause| Error::invalid(&self.path, cause))?;
         self.manifest.edges = edges;
         Ok(())
@@ -277,6 +289,7 @@ impl FleetDir {
             authority: self.manifest.authority.clone(),
             network: self.manifest.network.clone(),
             provider: self.manifest.provider,
+            channels: self.manifest.channels,
             peers: self.edges().to_vec(),
         };
         signer.issue(Role::Edge(id), &config.certificate, &config.key)?;
@@ -290,11 +303,12 @@ impl FleetDir {
     }
 }
 
-fn check(edges: &[Peer], provider: &Provider) -> Result<(), String> {
+fn check(edges: &[Peer], provider: &Provider, channels: &ChannelSettings) -> Result<(), String> {
     if edges.is_empty() {
         return Err("a fleet needs one edge at least".into());
     }
     check_peers(edges)?;
+    channels.check(edges[0].console_address.ip())?;
     provider::check(provider)
 }
 

@@ -5,6 +5,7 @@
 //! secret, and a token.
 
 mod authority;
+mod channel_settings;
 mod edge_config;
 mod error;
 mod files;
@@ -20,6 +21,7 @@ mod token;
 pub mod units;
 
 pub use authority::Authority;
+pub use channel_settings::ChannelSettings;
 pub use edge_config::{EdgeConfig, Peer};
 pub use error::Error;
 pub use files::{Version, parse_toml, read_text, read_toml, write_private};

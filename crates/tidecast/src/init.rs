@@ -7,8 +7,10 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use tidecast_net::Network;
 use tidecast_trust::units::Rate;
-use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
+use tidecast_trust::{ChannelSettings, EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::Provider;
+use tidecast_wire::catalogue::groups::GroupRange;
+use tidecast_wire::mtu::Mtu;
 
 use crate::say;
 
@@ -40,6 +42,15 @@ pub struct Init {
     /// The hop limit of multicast packets
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u8).range(1..))]
     ttl: u8,
+    /// The largest multicast IP packet that reaches every home, from 1280 to 9000
+    #[arg(long, value_name = "BYTES", default_value_t = Mtu::DEFAULT.into())]
+    mtu: i64,
+    /// The prefix from which titles get their multicast groups [default: 232.0.0.0/8 or ff3e::8000:0/97]
+    #[arg(long, value_name = "PREFIX")]
+    groups: Option<GroupRange>,
+    /// The DSCP of multicast packets, from 0 to 63
+    #[arg(long, default_value_t = 0)]
+    dscp: u8,
     #[command(flatten)]
     ports: Ports,
 }
@@ -72,7 +83,9 @@ impl Init {
                 narrowest_link_bps: self.narrowest_link.unwrap_or(self.backbone).0,
             },
         };
-        let fleet = FleetDir::create(&self.dir, &spec)?;
+        let channels =
+            ChannelSettings { mtu: self.mtu.try_into()?, groups: self.groups, dscp: self.dscp };
+        let fleet = FleetDir::create_with(&self.dir, &spec, channels)?;
         say!("Made a fleet in {}. Keep its *.key files secret.", fleet.path().display())?;
         for edge in fleet.edges() {
             say!("  Copy edge-{} to {}", edge.id, edge.console_address.ip())?;

@@ -194,7 +194,7 @@ impl Edge {
             fleet.clone(),
             store.clone(),
             stats.clone(),
-            config.provider,
+            config.clone(),
             drain,
         ));
         Self { fleet, store, stats, metrics, runtime }

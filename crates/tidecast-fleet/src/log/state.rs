@@ -96,7 +96,7 @@ impl State {
     }
 
     fn publish(&mut self, name: Name, title: Title) -> Result<(), Rejection> {
-        let Catalogue { titles, edges, .. } = &*self.catalogue;
+        let Catalogue { titles, .. } = &*self.catalogue;
         let title = match titles.get(&name) {
             Some(old) if old.layout.object() != title.layout.object() => {
                 return Err(Rejection::NameTaken { name, object: old.layout.object() });
@@ -109,12 +109,7 @@ impl State {
             None if title.stripes.len() > MAX_CHANNELS => {
                 return Err(Rejection::TooManyChannels(title.stripes.len()));
             }
-            None => Title {
-                number: titles.len() as u32,
-                senders: edges.keys().copied().collect(),
-                withdrawn: false,
-                ..title
-            },
+            None => Title { number: titles.len() as u32, withdrawn: false, ..title },
         };
         self.edit().titles.insert(name, Arc::new(title));
         Ok(())

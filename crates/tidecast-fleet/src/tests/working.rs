@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
-use tidecast_wire::ids::{EdgeId, ObjectId};
+use tidecast_wire::ids::ObjectId;
 
 use super::cluster::{Cluster, name, title_of, until};
 use crate::{Error, Rejection};
@@ -34,7 +34,6 @@ async fn a_name_never_changes_its_bytes() {
     let first = cluster.edge(0).publish(name("a"), title_of(1)).await.unwrap();
     let second = cluster.edge(1).publish(name("b"), title_of(2)).await.unwrap();
     assert_eq!((first.number, second.number), (0, 1));
-    assert_eq!(first.senders, [0, 1, 2].map(EdgeId));
     assert_eq!(cluster.edge(2).publish(name("a"), title_of(1)).await.unwrap(), first);
 
     cluster.edge(1).withdraw(name("a")).await.unwrap();

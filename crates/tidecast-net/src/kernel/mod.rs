@@ -54,6 +54,15 @@ impl KernelSocket {
         Self::new(socket, None)
     }
 
+    pub(crate) fn set_dscp(&self, dscp: u8) -> io::Result<()> {
+        // The two bits below it are for ECN.
+        let (socket, class) = (socket2::SockRef::from(&self.unicast), u32::from(dscp) << 2);
+        match self.unicast.local_addr()? {
+            SocketAddr::V4(_) => socket.set_tos_v4(class),
+            SocketAddr::V6(_) => socket.set_tclass_v6(class),
+        }
+    }
+
     fn new(unicast: UdpSocket, interface: Option<&str>) -> io::Result<Self> {
         options::forbid_fragments(&unicast, unicast.local_addr()?.ip())?;
         options::receive_stamped_batches(&unicast)?;

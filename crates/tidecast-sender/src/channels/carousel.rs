@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use super::companion_sender::CompanionSender;
 use super::fitness::Missed;
 use super::read_ahead::ReadAhead;
 use super::repair_queue::RepairQueue;
@@ -15,6 +16,7 @@ use super::transmitter::{Air, Transmitter};
 use crate::channel_map::ChannelMap;
 use crate::{Blocks, Read};
 use tidecast_wire::catalogue::Epoch;
+use tidecast_wire::companion::Protection;
 use tidecast_wire::ids::{BlockIndex, ChannelIndex};
 use tidecast_wire::numbering::{Numbering, USABLE_SYMBOLS};
 use tidecast_wire::pacer::time_to_send;
@@ -55,6 +57,8 @@ pub(super) struct Carousel {
     pub repairs: RepairQueue,
     /// The slot that is being repaired, and its block.
     repairing: Option<(u64, Read<Arc<ProvenBlock>>)>,
+    /// Those that are wanted, in the order of [`Protection::ALL`].
+    companions: [Option<CompanionSender>; Protection::ALL.len()],
 }
 
 /// What one call to [`Carousel::seal_burst`] works with.
@@ -78,12 +82,11 @@ pub(super) struct Burst {
 impl Carousel {
     pub fn new(channel_map: Arc<ChannelMap>, channel: ChannelIndex, next: u64, parity: u8) -> Self {
         let descriptor = channel_map.descriptor(channel);
+        let interval =
+            time_to_send(descriptor.layout().packet_bits(), descriptor.stripe().rate_bps);
         Self {
             numbering: descriptor.numbering(),
-            interval: time_to_send(
-                channel_map.title.layout.packet_bits(),
-                descriptor.stripe().rate_bps,
-            ),
+            interval,
             read_ahead: ReadAhead::new(channel_map.title.layout, *descriptor.stripe()),
             channel_map,
             channel,
@@ -95,8 +98,9 @@ impl Carousel {
             sealer: None,
             current: None,
             unreadable_since: None,
-            repairs: RepairQueue::default(),
+            repairs: RepairQueue::new(interval),
             repairing: None,
+            companions: Default::default(),
         }
     }
 
@@ -124,6 +128,34 @@ impl Carousel {
 
     pub fn packet_len(&self) -> usize {
         self.channel_map.title.layout.packet_len()
+    }
+
+    /// Starts and stops companions.
+    pub fn protect(&mut self, is_wanted: impl Fn(Protection) -> bool) {
+        let descriptor = self.channel_map.descriptor(self.channel);
+        for (companion, protection) in self.companions.iter_mut().zip(Protection::ALL) {
+            if is_wanted(protection) != companion.is_some() {
+                *companion = is_wanted(protection)
+                    .then(|| CompanionSender::new(descriptor, protection, self.next));
+            }
+        }
+    }
+
+    /// The companions that it is sending.
+    pub fn protections(&self) -> impl Iterator<Item = Protection> + use<> {
+        let sending = self.companions.each_ref().map(Option::is_some);
+        Protection::ALL.into_iter().filter(move |protection| sending[protection.index()])
+    }
+
+    /// Seals what a companion owes for the channel's packets so far, and returns how many that is.
+    pub fn seal_companion(
+        &mut self,
+        protection: Protection,
+        turn: &mut Turn<'_>,
+        buffer: &mut [u8],
+    ) -> usize {
+        let companion = self.companions[protection.index()].as_mut();
+        companion.map_or(0, |companion| companion.seal_burst(self.next, turn, buffer))
     }
 
     /// Seals the packets that are due into `buffer`, up to the longest burst.

@@ -135,6 +135,7 @@ impl ChannelSender {
             }
             Item::Link { .. } | Item::LinkTitle { .. } => self.links.hear(now, from, &item),
             Item::Receivers { title, .. }
+            | Item::Protected { title, .. }
             | Item::Members { title, .. }
             | Item::Abandoned { title, .. }
             | Item::Sending { title, .. }

@@ -8,18 +8,24 @@ use tidecast_wire::time::Time;
 
 /// How long after a block has passed its members may still ask for parity.
 const REPAIR_WINDOW: Duration = Duration::from_secs(4);
+/// Repair slows the channel for all its members, so it is held to one packet for this many of those
+/// within that window.
+const PACKETS_PER_REPAIR: f64 = 40.0;
 
-#[derive(Default)]
 pub(super) struct RepairQueue {
     passed: VecDeque<Passed>,
     /// Slots with parity owed, oldest first.
     owed: VecDeque<u64>,
+    /// How many more symbols may be granted before some of `passed` are forgotten.
+    room: usize,
 }
 
 /// A block that went by lately.
 struct Passed {
     slot: u64,
     at: Time,
+    /// The first symbol that repair may use.
+    first: u8,
     /// The first symbol not sent.
     sent: u8,
     /// The first symbol that too few members need.
@@ -29,12 +35,19 @@ struct Passed {
 }
 
 impl RepairQueue {
+    /// For a channel whose packets are `interval` apart.
+    pub fn new(interval: Duration) -> Self {
+        let room = (REPAIR_WINDOW.div_duration_f64(interval) / PACKETS_PER_REPAIR).ceil() as usize;
+        Self { passed: VecDeque::new(), owed: VecDeque::new(), room }
+    }
+
     /// Notes that a block has gone by. `sent` is its first symbol that repair may use.
     pub fn note_passed(&mut self, now: Time, slot: u64, sent: u8) {
-        while self.passed.front().is_some_and(|passed| now - passed.at > REPAIR_WINDOW) {
-            self.passed.pop_front();
+        while let Some(old) = self.passed.pop_front_if(|passed| now - passed.at > REPAIR_WINDOW) {
+            self.room += usize::from(old.wanted - old.first);
         }
-        self.passed.push_back(Passed { slot, at: now, sent, wanted: sent, needs: Vec::new() });
+        let needs = Vec::new();
+        self.passed.push_back(Passed { slot, at: now, first: sent, sent, wanted: sent, needs });
     }
 
     /// Notes that `count` more members need parity up to `number`, and owes them as much of it
@@ -56,12 +69,13 @@ impl RepairQueue {
             members = members.saturating_add(*count);
             members >= threshold
         });
-        if let Some(&(last, _)) = enough.filter(|(last, _)| *last >= passed.wanted) {
-            if passed.wanted == passed.sent {
-                self.owed.push_back(slot);
-            }
-            passed.wanted = last + 1;
+        let more = enough.map_or(0, |(last, _)| (last + 1).saturating_sub(passed.wanted));
+        let more = self.room.min(more.into());
+        if more > 0 && passed.wanted == passed.sent {
+            self.owed.push_back(slot);
         }
+        passed.wanted += more as u8;
+        self.room -= more;
     }
 
     /// The slot that has been owed parity longest.
@@ -79,5 +93,29 @@ impl RepairQueue {
             self.owed.push_front(slot);
         }
         Some(number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The repair packets sent over 1,000 blocks of 200 symbols, at 50 a second, when a crowd lacks
+    /// `short` symbols of each.
+    fn repairs(short: impl Fn(u64) -> u8) -> usize {
+        let mut queue = RepairQueue::new(Duration::from_micros(100));
+        let mend = |slot: u64| {
+            queue.note_passed(Time(Duration::from_millis(20 * slot)), slot, 200);
+            queue.note_shortfall(Numbering::in_slot(slot, 199 + short(slot)), 100, 3);
+            std::iter::from_fn(|| queue.pop()).count()
+        };
+        (0..1000).map(mend).sum()
+    }
+
+    #[test]
+    fn a_shared_burst_is_mended_in_full_and_lasting_loss_only_up_to_the_limit() {
+        assert_eq!(repairs(|slot| if (500..520).contains(&slot) { 30 } else { 0 }), 600);
+        assert_eq!(repairs(|_| 4), 4000);
+        assert_eq!(repairs(|_| 40), 5000);
     }
 }

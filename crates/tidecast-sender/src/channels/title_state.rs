@@ -13,6 +13,7 @@ use crate::heartbeat::Item;
 use crate::parity::{LossRecord, repair_threshold};
 use crate::shared::{TitleDemand, lock};
 use tidecast_wire::catalogue::{Catalogue, Title};
+use tidecast_wire::companion::Protection;
 use tidecast_wire::descriptor::reference_digest;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::message::ChannelStatus;
@@ -22,6 +23,8 @@ use tidecast_wire::time::{FleetTime, Time};
 const MAX_SHORTFALLS_TOLD: usize = 256;
 /// A title with no receivers for this long costs no more work until one comes.
 const QUIET_AFTER: Duration = Duration::from_secs(12);
+/// A companion is sent for this long after a console last asked for it. That outlasts several reports.
+const COMPANION_LINGER: Duration = Duration::from_secs(15);
 
 pub(super) struct TitleState {
     pub channel_map: Arc<ChannelMap>,
@@ -35,6 +38,8 @@ pub(super) struct TitleState {
     pub channel_status: Arc<ChannelStatus>,
     last_taken: Time,
     losses: LossRecord,
+    /// Until when each of [`Protection::ALL`] is wanted.
+    protected_until: [Time; Protection::ALL.len()],
     /// Whether each channel had members here at the last heartbeat.
     told: Vec<bool>,
 }
@@ -53,6 +58,7 @@ impl TitleState {
             channel_status: Arc::default(),
             last_taken: now,
             losses: LossRecord::default(),
+            protected_until: Default::default(),
             told: vec![false; title.stripes.len()],
         }
     }
@@ -84,6 +90,9 @@ impl TitleState {
             Item::Receivers { ref losses, .. } => {
                 self.last_taken = now;
                 self.losses.add(losses);
+            }
+            Item::Protected { protection, .. } => {
+                self.protected_until[protection.index()] = now + COMPANION_LINGER;
             }
             Item::Members { channel, count, .. } => {
                 if let Some(election) = elections.get_mut(usize::from(channel)) {
@@ -127,6 +136,8 @@ impl TitleState {
             losses.pop();
         }
         items.push(Item::Receivers { title, count: demand.receivers, losses });
+        let protections = mem::take(&mut demand.protections).into_iter();
+        items.extend(protections.map(|protection| Item::Protected { title, protection }));
         let abandoned = mem::take(&mut demand.abandoned).into_iter();
         items.extend(abandoned.map(|channel| Item::Abandoned { title, channel }));
         for ((channel, &count), told) in (0..).zip(&demand.members).zip(&mut self.told) {
@@ -164,7 +175,10 @@ impl TitleState {
         for (channel, election) in (0..).zip(&mut self.elections) {
             changes.extend(election.review(channel, || self.candidates.ranked(channel), review));
             if let Some(carousel) = &election.carousel {
-                lock(carousel).parity = self.parity;
+                let mut carousel = lock(carousel);
+                carousel.parity = self.parity;
+                carousel
+                    .protect(|protection| review.now < self.protected_until[protection.index()]);
             }
         }
         changes

@@ -12,6 +12,7 @@ use crate::shared::lock;
 use crate::stats::Stats;
 use crate::{Blocks, Moment};
 use tidecast_wire::catalogue::Epoch;
+use tidecast_wire::catalogue::groups::companion_group;
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::time::Time;
 
@@ -111,26 +112,47 @@ impl Transmitter {
         blocks: &mut dyn Blocks,
         air: &mut dyn Air,
     ) -> (Time, Missed) {
-        let mut carousel = lock(carousel);
-        let mut burst =
-            carousel.seal_burst(&mut Turn { now, epoch, blocks, air }, &mut self.buffer);
-        let (due, group) = (carousel.due(now), carousel.group(self.source));
-        let (interval, packet_len) = (carousel.interval, carousel.packet_len());
+        let turn = &mut Turn { now, epoch, blocks, air };
         // A send may block, and the channel sender must still be able to hand the channel over.
-        drop(carousel);
-        if burst.packets > 0 {
-            let mut sent = burst.packets;
-            if let Err(unsent) = air.send(group, &self.buffer[..sent * packet_len], packet_len) {
-                let failed = unsent.packets.min(sent);
-                sent -= failed;
-                burst.missed.refused = interval * failed as u32;
-                burst.missed.error = Some(unsent.cause);
-                self.stats.channel_send_failures.add(failed as u64);
-            }
-            self.stats.multicast_bytes.add((sent * packet_len) as u64);
-            self.stats.channel_repair_bytes.add((burst.repair.min(sent) * packet_len) as u64);
+        let mut locked = lock(carousel);
+        let mut burst = locked.seal_burst(turn, &mut self.buffer);
+        let (due, group) = (locked.due(now), locked.group(self.source));
+        let (interval, packet_len) = (locked.interval, locked.packet_len());
+        let protections = locked.protections();
+        drop(locked);
+        let mut sent = burst.packets;
+        if let Err(unsent) = self.send(group, sent, packet_len, turn.air) {
+            sent -= unsent.packets;
+            burst.missed.refused = interval * unsent.packets as u32;
+            burst.missed.error = Some(unsent.cause);
+        }
+        self.stats.channel_repair_bytes.add((burst.repair.min(sent) * packet_len) as u64);
+        for protection in protections {
+            let packets = lock(carousel).seal_companion(protection, turn, &mut self.buffer);
+            // Failures are counted, and the channel's own decide whether the edge is fit to send.
+            let _ = self.send(companion_group(group, protection), packets, packet_len, turn.air);
         }
         (due, burst.missed)
+    }
+
+    /// Sends the first `packets` of the buffer.
+    fn send(
+        &self,
+        group: SocketAddr,
+        packets: usize,
+        packet_len: usize,
+        air: &mut dyn Air,
+    ) -> Result<(), Unsent> {
+        if packets == 0 {
+            return Ok(());
+        }
+        let outcome = air.send(group, &self.buffer[..packets * packet_len], packet_len);
+        let outcome =
+            outcome.map_err(|unsent| Unsent { packets: unsent.packets.min(packets), ..unsent });
+        let failed = outcome.as_ref().err().map_or(0, |unsent| unsent.packets);
+        self.stats.channel_send_failures.add(failed as u64);
+        self.stats.multicast_bytes.add(((packets - failed) * packet_len) as u64);
+        outcome
     }
 }
 

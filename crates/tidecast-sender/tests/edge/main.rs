@@ -16,7 +16,6 @@ use tidecast_sender::{
     Air, Blocks, ChannelSender, Completion, Limits, Moment, Read, SharedState, Transmitter, Unsent,
 };
 use tidecast_wire::catalogue::{Catalogue, EPOCH_LENGTH, Epoch, Provider, Stripe, Title};
-use tidecast_wire::descriptor::reference_digest;
 use tidecast_wire::ids::{BlockIndex, ChannelId, ChannelIndex, EdgeId};
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::layout::Layout;
@@ -50,19 +49,8 @@ impl Edge {
     fn numbered(me: u16, edges: u16, channels: ChannelIndex, limits: Limits) -> Self {
         let object = vec![7; 64 << 14];
         let layout = Layout::new(lone_block_hash(&object), object.len() as u64, 14).unwrap();
-        let title = Title {
-            number: 0,
-            layout,
-            stripes: vec![
-                Stripe { first_block: 0, blocks: 64, rate_bps: LINE_BPS / 2, tier: 0 };
-                channels.into()
-            ],
-            incarnation: Secret::new([1; 32]),
-            reference: reference_digest(&layout),
-            senders: (0..edges).map(EdgeId).collect(),
-            release_at: None,
-            withdrawn: false,
-        };
+        let stripe = Stripe { first_block: 0, blocks: 64, rate_bps: LINE_BPS / 2, tier: 0 };
+        let title = Title::new(layout, vec![stripe; channels.into()], Secret::new([1; 32]));
         let epoch = |index: u8| {
             let (start, secret) =
                 (FleetTime(EPOCH_LENGTH * index.into()), Secret::new([index; 32]));
@@ -179,7 +167,7 @@ impl Air for Recorder {
             return Err(Unsent { packets: packets.len() / packet_len, cause: "no route".into() });
         }
         let std::net::IpAddr::V4(group) = group.ip() else { unreachable!() };
-        let channel = usize::from(group.octets()[3]);
+        let channel = usize::from(group.octets()[3] / 4);
         self.last_sent[channel] = Some(self.now);
         let opener = &self.openers[&channel_id_of(packets).unwrap()];
         let number = |packet: &[u8]| opener.open(&mut packet.to_vec()).unwrap().number;

@@ -5,6 +5,7 @@ use super::{
     ANNOUNCE_IPV4, ANNOUNCE_IPV6, micros, put_kind_and_channel, put_varints, read_channel,
     read_secret,
 };
+use crate::catalogue::groups::is_source_specific;
 use crate::ids::ChannelId;
 use crate::secret::Secret;
 use crate::varint::{self, Reader, WireError};
@@ -92,13 +93,5 @@ fn to_ipv6(address: IpAddr) -> Ipv6Addr {
     match address {
         IpAddr::V4(address) => address.to_ipv6_mapped(),
         IpAddr::V6(address) => address,
-    }
-}
-
-/// 232.0.0.0/8 and ff3x::/32 (RFC 4607).
-fn is_source_specific(group: IpAddr) -> bool {
-    match group {
-        IpAddr::V4(group) => group.octets()[0] == 232,
-        IpAddr::V6(group) => matches!(group.segments(), [0xff30..=0xff3f, 0, ..]),
     }
 }

@@ -5,6 +5,7 @@ mod block_set;
 mod companions;
 mod erasure;
 mod frames;
+mod groups;
 mod numbering;
 mod other_builds;
 mod packets;

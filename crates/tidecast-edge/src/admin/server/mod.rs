@@ -8,8 +8,10 @@ use quinn::{RecvStream, SendStream};
 use serde::Serialize;
 use tidecast_fleet::{Fleet, Service, rpc};
 use tidecast_store::Store;
-use tidecast_trust::Role;
+use tidecast_trust::{EdgeConfig, Role};
 use tidecast_wire::catalogue::Provider;
+use tidecast_wire::catalogue::groups::GroupRange;
+use tidecast_wire::mtu::Mtu;
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -34,11 +36,14 @@ pub async fn serve(
     fleet: Fleet,
     store: Store,
     stats: Arc<Stats>,
-    provider: Provider,
+    config: EdgeConfig,
     drain: watch::Sender<bool>,
 ) {
     let maintenance = Mutex::default();
-    let server = Arc::new(Server { fleet, store, stats, provider, drain, maintenance });
+    let EdgeConfig { provider, channels, console_address, .. } = config;
+    let (mtu, groups) = (channels.mtu, channels.group_range(console_address.ip()));
+    let server =
+        Arc::new(Server { fleet, store, stats, provider, mtu, groups, drain, maintenance });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().seed_network());
     while let Some((role, service, send, receive)) = streams.recv().await {
@@ -54,6 +59,9 @@ struct Server {
     store: Store,
     stats: Arc<Stats>,
     provider: Provider,
+    /// What new titles get.
+    mtu: Mtu,
+    groups: GroupRange,
     drain: watch::Sender<bool>,
     maintenance: Mutex<()>,
 }

@@ -110,8 +110,12 @@ impl Server {
                 layout.block_log2()
             )));
         }
-        let title = Title::new(layout, stripes, Secret::new(rand::random()));
-        Ok(Title { release_at: options.release_at, ..title })
+        let catalogue = self.fleet.catalogue().borrow().clone();
+        let others = catalogue.titles.values().map(|title| &**title);
+        let first_group =
+            self.groups.place(stripes.len(), others, rand::random()).map_err(refused)?;
+        let title = Title::new(layout.with_mtu(self.mtu), stripes, Secret::new(rand::random()));
+        Ok(Title { first_group: Some(first_group), release_at: options.release_at, ..title })
     }
 
     async fn plan(&self, length: u64, channels: Option<u32>) -> Answer<Plan> {

@@ -36,7 +36,6 @@ pub fn title(old: old::Title) -> Result<Title, Failure> {
     let layout = Layout::new(ObjectId(old.object), old.length, old.block_log2)?;
     Ok(Title {
         number: old.number,
-        senders: old.senders.into_iter().map(EdgeId).collect(),
         release_at: old.release_at,
         withdrawn: old.withdrawn,
         ..Title::new(

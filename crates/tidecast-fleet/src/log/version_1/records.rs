@@ -89,8 +89,6 @@ fn command(old: old::Command, titles: &mut Titles) -> Result<Option<Command>, Fa
                 _ => return Ok(None),
             };
             titles.insert(name.clone(), title.clone());
-            // Version 1 chose the senders as it applied the command.
-            let title = old::Title { senders: Vec::new(), ..title };
             Command::Publish(name.try_into()?, catalogue::title(title)?)
         }
     }))

@@ -64,7 +64,7 @@ pub struct Title {
     pub stripes: Vec<Stripe>,
     pub incarnation: [u8; 32],
     pub _reference: [u8; 32],
-    pub senders: Vec<u16>,
+    pub _senders: Vec<u16>,
     pub release_at: Option<u64>,
     pub withdrawn: bool,
 }

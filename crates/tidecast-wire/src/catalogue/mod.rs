@@ -1,7 +1,9 @@
 //! What the fleet agrees on. Every edge holds a copy, fed by the replicated log.
 
+pub mod groups;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,7 +56,7 @@ impl Catalogue {
 /// A published object and its channels.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Title {
-    /// Counts titles from 0 in the order of publishing, and picks their multicast groups.
+    /// Counts titles from 0 in the order of publishing.
     pub number: u32,
     /// The object.
     pub layout: Layout,
@@ -64,8 +66,9 @@ pub struct Title {
     pub incarnation: Secret,
     /// A digest of reference packets. A build that can't reproduce it must not send.
     pub reference: [u8; 32],
-    /// The edges at the time of publishing. Each channel's sender and standbys are among them.
-    pub senders: Vec<EdgeId>,
+    /// The first of its [`groups`]. Without one, its number picks them.
+    #[serde(default)]
+    pub first_group: Option<IpAddr>,
     /// Seconds since 1970 before which consoles are told to come back.
     pub release_at: Option<u64>,
     /// Whether the operator has taken it down.
@@ -73,8 +76,7 @@ pub struct Title {
 }
 
 impl Title {
-    /// A title as it is proposed, with this build's reference digest. The log fills in its number
-    /// and its senders.
+    /// A title as it is proposed, with this build's reference digest. The log fills in its number.
     pub fn new(layout: Layout, stripes: Vec<Stripe>, incarnation: Secret) -> Self {
         Self {
             number: 0,
@@ -82,7 +84,7 @@ impl Title {
             stripes,
             incarnation,
             reference: reference_digest(&layout),
-            senders: Vec::new(),
+            first_group: None,
             release_at: None,
             withdrawn: false,
         }
