@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tidecast_report::scenario::{Action, Disk};
 use tidecast_report::{ObjectBytes, Scenario};
 use tidecast_sender::plan;
+use tidecast_wire::catalogue::Provider;
 use tidecast_wire::layout::Layout;
 
 use crate::error::{At, Error, cannot};
@@ -45,12 +46,13 @@ pub(crate) fn write_files(scenario: &Scenario, folder: &Path) -> Result<Vec<Sour
 /// Generates each object straight into the edges' shared folder, so that it is on disk only once.
 pub(crate) fn import(
     scenario: &Scenario,
+    provider: &Provider,
     folder: &Path,
     interrupted: &AtomicBool,
 ) -> Result<Vec<Source>, Error> {
     let import = |index: usize| {
         let (object, bytes) = (&scenario.objects[index], open(scenario, index)?);
-        let plan = plan::derive(object.size, &scenario.provider(), object.channels);
+        let plan = plan::derive(object.size, provider, object.channels);
         let read = |offset, buffer: &mut [u8]| match interrupted.load(Ordering::Relaxed) {
             true => Err(io::Error::other(Error::Interrupted)),
             false => bytes.fill(offset, buffer),

@@ -8,6 +8,7 @@ use tidecast_edge::admin::{self, Client, Health, PublishOptions, Status};
 use tidecast_report::scenario::Object;
 use tidecast_trust::FleetDir;
 use tidecast_wire::ids::ConsoleId;
+use tidecast_wire::network_map::NetworkMap;
 
 use crate::error::{Error, cannot};
 use crate::objects::Source;
@@ -39,8 +40,8 @@ impl Operator {
         Ok(Self { client: Arc::new(client), alive: Arc::new(()), inputs })
     }
 
-    /// Waits for every edge, publishes `objects`, and waits until every edge holds them.
-    pub fn bring_up(&self, objects: Vec<(Object, Source)>) {
+    /// Waits for every edge, sets the map, publishes `objects`, and waits until every edge holds them.
+    pub fn bring_up(&self, map: NetworkMap, objects: Vec<(Object, Source)>) {
         self.command(move |session| {
             let all_serve = |status: &Status| {
                 let mut reports = status.edges.iter().map(|edge| edge.report.as_ref());
@@ -53,6 +54,7 @@ impl Operator {
             };
             let steps = || {
                 session.wait_until("not every edge came up", all_serve)?;
+                session.client.set_network(map).map_err(|error| error.to_string())?;
                 for (object, source) in &objects {
                     session.publish(object, source).map_err(|error| error.to_string())?;
                 }

@@ -123,6 +123,8 @@ pub fn run(
 
     let population = Arc::new(Population::new(&scenario));
     let mut fabric = fabric::lay_out(&scenario, &population, &hosts);
+    let map = fabric::network_map(&scenario, &fabric)?;
+    let provider = map.provider(scenario.provider());
     let own_edges: Vec<u16> = (0..scenario.fleet.edges)
         .filter(|&edge| fabric.host_of_edge(edge.into()) == hosts.me)
         .collect();
@@ -158,7 +160,7 @@ pub fn run(
         sources = objects::write_files(&scenario, &parent.join("objects"))?;
     }
     if let Some(shared) = shared_objects.as_ref().filter(|_| !own_edges.is_empty()) {
-        let held = objects::import(&scenario, shared, &interrupted)?;
+        let held = objects::import(&scenario, &provider, shared, &interrupted)?;
         sources = if hosts.is_first() { held } else { Vec::new() };
     }
 
@@ -166,6 +168,7 @@ pub fn run(
         run: record.run.clone(),
         object_files: scenario.objects.iter().map(|object| object.file.clone()).collect(),
         fabric: fabric.clone(),
+        provider,
         host: hosts.me,
         key_logs: own_edges.iter().map(|&edge| edges::key_log(&fleet, edge)).collect(),
         capture: options.capture.then(|| out.clone()),
@@ -201,6 +204,7 @@ pub fn run(
     let host = Host {
         scenario,
         population,
+        map,
         record,
         sources,
         runs_edges,

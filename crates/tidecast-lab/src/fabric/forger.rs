@@ -10,6 +10,7 @@ use std::sync::{Arc, RwLock};
 use tidecast_report::Scenario;
 use tidecast_report::checker::{KeyLogs, KeyRow};
 use tidecast_sender::plan;
+use tidecast_wire::catalogue::Provider;
 use tidecast_wire::ids::{ChannelId, ObjectId};
 use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey};
 use tidecast_wire::layout::Layout;
@@ -55,9 +56,14 @@ pub(super) struct Forger {
 }
 
 impl Forger {
-    pub fn new(scenario: &Scenario, key_logs: Vec<PathBuf>, forgeries: Arc<Forgeries>) -> Self {
+    pub fn new(
+        scenario: &Scenario,
+        provider: &Provider,
+        key_logs: Vec<PathBuf>,
+        forgeries: Arc<Forgeries>,
+    ) -> Self {
         let layouts = scenario.objects.iter().filter_map(|object| {
-            let plan = plan::derive(object.size, &scenario.provider(), object.channels);
+            let plan = plan::derive(object.size, provider, object.channels);
             Layout::new(ObjectId([0; 32]), object.size, plan.block_log2).ok()
         });
         let block_sizes =

@@ -1,6 +1,7 @@
 //! This host's fabric node, as the lab sees it: a child process at the end of two pipes.
 
 mod forger;
+mod map;
 mod measured;
 mod node;
 mod topology;
@@ -16,12 +17,14 @@ use serde::{Deserialize, Serialize};
 use tidecast_fabric::Fabric;
 use tidecast_report::checker::Slots;
 use tidecast_report::record::Run;
+use tidecast_wire::catalogue::Provider;
 use tidecast_wire::time::Time;
 
 use crate::child::{self, Part, Process};
 use crate::clock::Clock;
 use crate::error::{At, Error};
 use crate::log::Log;
+pub(crate) use map::network_map;
 pub(crate) use measured::Measured;
 pub(crate) use node::main;
 pub(crate) use topology::lay_out;
@@ -33,6 +36,8 @@ pub(crate) struct NodeSetup {
     /// By object, where it has one.
     pub object_files: Vec<Option<PathBuf>>,
     pub fabric: Arc<Fabric>,
+    /// What the edges plan their channels for.
+    pub provider: Provider,
     pub host: usize,
     /// Those of this host's edges.
     pub key_logs: Vec<PathBuf>,

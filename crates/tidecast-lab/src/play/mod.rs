@@ -10,6 +10,7 @@ use tidecast_edge::admin::Status;
 use tidecast_report::checker::Slots;
 use tidecast_report::scenario::{Action, Disk};
 use tidecast_report::{Population, Record, Scenario};
+use tidecast_wire::network_map::NetworkMap;
 
 use crate::clock::Clock;
 use crate::console::{Crowd, LaunchSetup, Launched};
@@ -50,6 +51,7 @@ pub(crate) enum Input {
 pub(crate) struct Host {
     pub scenario: Arc<Scenario>,
     pub population: Arc<Population>,
+    pub map: NetworkMap,
     pub record: Record,
     /// By object. Only host 0 publishes.
     pub sources: Vec<Source>,
@@ -137,8 +139,10 @@ impl Host {
     fn await_time_zero(&mut self) -> Result<Clock, Error> {
         if self.record.host == 0 {
             let objects = self.scenario.objects.iter().cloned().zip(self.sources.iter().cloned());
-            self.operator
-                .bring_up(objects.filter(|(object, _)| object.publish_at.is_none()).collect());
+            self.operator.bring_up(
+                self.map.clone(),
+                objects.filter(|(object, _)| object.publish_at.is_none()).collect(),
+            );
         }
         loop {
             match self.inputs.recv_timeout(CHECK_INTERVAL) {
