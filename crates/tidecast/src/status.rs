@@ -91,6 +91,7 @@ fn print_status(status: &admin::Status) -> Result<()> {
         say!("")?;
         print_links(links)?;
     }
+    status.warnings.iter().try_for_each(|warning| say!("\nWarning: {warning}"))?;
     if !status.waiting_for.is_empty() {
         say!("\nThe fleet is not ready. It is waiting for:")?;
         status.waiting_for.iter().try_for_each(|what| say!("  {what}"))?;

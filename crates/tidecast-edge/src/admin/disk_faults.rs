@@ -21,11 +21,7 @@ pub async fn watch_disk(fleet: Fleet, store: Store, stats: Arc<Stats>) {
         faults.set(Fault::NotStoring, not_storing);
         faults.set(Fault::DiskSlow, slow);
         faults.set(Fault::DiskFailing, failing);
-        let log_fault = fleet.status().log_fault;
-        faults.set(
-            Fault::LogFailing,
-            log_fault.map(|cause| format!("it can't write its log: {cause}")),
-        );
+        faults.set(Fault::LogFailing, fleet.status().log_fault.map(|cause| format!("it {cause}")));
 
         let (objects, catalogue) =
             (changes.borrow_and_update().clone(), fleet.catalogue().borrow().clone());

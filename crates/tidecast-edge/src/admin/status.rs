@@ -29,6 +29,8 @@ pub struct Status {
     pub ready: bool,
     /// The edges that are catching up or filling, and the titles with too few copies, in words.
     pub waiting_for: Vec<String>,
+    /// What the operator should know, though the fleet does not wait for it.
+    pub warnings: Vec<String>,
     /// The edges that vote.
     pub voters: Vec<EdgeId>,
     /// The edge that coordinates the fleet, if it answered.
@@ -107,6 +109,16 @@ impl Status {
         });
         edges.chain(titles).collect()
     }
+
+    fn risks(&self) -> Vec<String> {
+        let unlisted = self.voters.iter().filter(|&&id| self.edges.iter().all(|e| e.id != id));
+        let unlisted = unlisted.map(|id| format!("edge {id} votes, but this fleet.toml lacks it"));
+        let dependable = self.voters.iter().filter(|&&id| self.is_dependable(id)).count();
+        let no_spare = (dependable < self.voters.len()
+            && dependable == majority(self.voters.len()))
+        .then(|| "stop no other edge: those that still serve are a bare majority".to_owned());
+        unlisted.chain(no_spare).collect()
+    }
 }
 
 pub(super) async fn gather(fleet: &FleetDir, links: bool) -> Status {
@@ -175,6 +187,7 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
         can_serve,
         ready: false,
         waiting_for: Vec::new(),
+        warnings: Vec::new(),
         voters,
         leader: newest.and_then(|view| view.leader.filter(|&leader| leader == view.edge)),
         key_epoch: views().filter_map(|view| view.epoch).max(),
@@ -188,6 +201,6 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
         titles,
         links: None,
     };
-    let waiting_for = status.shortcomings();
-    Status { ready: can_serve && waiting_for.is_empty(), waiting_for, ..status }
+    let (waiting_for, warnings) = (status.shortcomings(), status.risks());
+    Status { ready: can_serve && waiting_for.is_empty(), waiting_for, warnings, ..status }
 }

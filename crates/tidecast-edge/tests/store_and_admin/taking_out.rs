@@ -16,7 +16,9 @@ fn assert_needed(fleet: &TestFleet, edge: usize, step: Step, because: &str) {
 #[test]
 fn an_edge_that_the_majority_needs_is_not_taken_out() {
     let mut fleet = TestFleet::start(3);
+    assert!(fleet.full_status().warnings.is_empty());
     fleet.stop(2);
+    assert!(fleet.full_status().warnings[0].starts_with("stop no other edge"));
     assert_needed(&fleet, 0, Step::Stop, "edge 2 does not answer");
     assert_needed(&fleet, 0, Step::Remove, "edge 2 does not answer");
     fleet.client.if_spare(id(2), Step::Remove, || ()).unwrap();
@@ -53,13 +55,15 @@ fn nothing_is_ready_or_spare_while_a_new_disk_lacks_a_title() {
 fn an_edge_that_is_down_with_the_last_copy_is_not_removed() {
     let mut fleet = TestFleet::start(3);
     fleet.publish_to_all("patch", &random(100_000, 31));
-    (0..3).for_each(|edge| fleet.stop(edge));
     for edge in [1, 2] {
-        std::fs::remove_dir_all(&fleet.copies(edge)[0]).unwrap();
+        fleet.stop(edge);
+        fleet.block_copy(edge);
+        fleet.restart(edge);
+        eventually("it is back", || {
+            fleet.report(edge).is_some_and(|r| r.health == Health::Filling)
+        });
     }
-    fleet.restart(1);
-    fleet.restart(2);
-    eventually("the others serve", || fleet.client.status().can_serve);
+    fleet.stop(0);
     assert!(!fleet.full_status().ready);
     assert_needed(&fleet, 0, Step::Remove, "copy of \"patch\"");
 }
