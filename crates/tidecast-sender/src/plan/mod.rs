@@ -9,7 +9,6 @@ mod shape;
 mod tiers;
 
 pub use shape::Shape;
-pub use tiers::open_tiers;
 
 use tidecast_wire::catalogue::{MAX_CHANNELS, Provider, Stripe};
 use tidecast_wire::layout::{BLOCK_LOG2, MAX_BLOCKS};
@@ -18,8 +17,8 @@ use tidecast_wire::layout::{BLOCK_LOG2, MAX_BLOCKS};
 const LINE_SHARE: f64 = 0.965;
 /// One title's channels together, in fastest lines. Parity for lossy lines brings it to about 12.
 const FASTEST_LINES: f64 = 11.2;
-/// The share of the narrowest link that is for channels. The rest is for unicast.
-const LINK_SHARE: f64 = 0.75;
+/// The share of a link that one title's channels may take. The rest is for repair.
+const LINK_SHARE: f64 = 0.93;
 /// The longest that a block may take on any channel, in seconds.
 const BLOCK_SECONDS: f64 = 2.0;
 
@@ -32,7 +31,7 @@ pub struct Plan {
     pub stripes: Vec<Stripe>,
 }
 
-/// What the channels of all titles together may send.
+/// The most that a title's channels may add up to.
 pub fn multicast_budget_bps(provider: &Provider) -> u64 {
     (provider.narrowest_link_bps.min(provider.backbone_bps) as f64 * LINK_SHARE) as u64
 }
