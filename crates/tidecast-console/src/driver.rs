@@ -8,6 +8,7 @@ use tidecast_receiver::{Client, Output};
 
 use crate::application::{Done, Job, Jobs};
 use crate::backlog::Backlog;
+use crate::diagnosis::Diagnosis;
 use crate::intake::Intake;
 use crate::{Control, Error, Event, Layout, Progress, ProvenBlock, Summary};
 
@@ -22,6 +23,7 @@ pub(crate) struct Driver<'a> {
     client: Client,
     jobs: &'a mut dyn Jobs,
     backlog: Backlog,
+    diagnosis: Diagnosis,
     opening: bool,
     events_waiting: usize,
     spare: Vec<ProvenBlock>,
@@ -33,9 +35,20 @@ pub(crate) struct Driver<'a> {
 
 impl<'a> Driver<'a> {
     pub fn new(client: Client, jobs: &'a mut dyn Jobs) -> Self {
-        let (backlog, opening, events_waiting, spare, memberships, buffer, outcome) =
+        let (backlog, diagnosis, opening, events_waiting, spare, memberships, buffer, outcome) =
             Default::default();
-        Self { client, jobs, backlog, opening, events_waiting, spare, memberships, buffer, outcome }
+        Self {
+            client,
+            jobs,
+            backlog,
+            diagnosis,
+            opening,
+            events_waiting,
+            spare,
+            memberships,
+            buffer,
+            outcome,
+        }
     }
 
     /// Runs until every block that the sink lacked is on its way there.
@@ -52,7 +65,7 @@ impl<'a> Driver<'a> {
     }
 
     fn until_finished(&mut self, socket: &mut Socket, control: &Control) -> Result<Layout, Error> {
-        let mut intake = Intake::default();
+        let mut intake = Intake::new(socket.receive_buffer());
         loop {
             self.exchange_jobs();
             let waiting = self.opening || self.backlog.is_paused();
@@ -64,8 +77,11 @@ impl<'a> Driver<'a> {
             self.client.restrain(cap_bps, wishes.paused || waiting);
             self.client.handle_timeout(now());
             self.take_outputs();
-            self.exchange_jobs();
             self.change_memberships(socket);
+            if let Some(cause) = self.diagnosis.review(now(), || socket.multicast_path()) {
+                self.tell(Event::NoMulticast(cause));
+            }
+            self.exchange_jobs();
             self.transmit(socket);
             if let Some(outcome) = self.outcome.take() {
                 return outcome;
@@ -83,10 +99,12 @@ impl<'a> Driver<'a> {
             socket.receive(deadline, &mut |datagram| {
                 intake.note(datagram.bytes.len());
                 if datagram.multicast {
+                    self.diagnosis.heard_channel();
                     self.client.handle_multicast(datagram.arrived, datagram.bytes);
                     // A finished block makes way for a spare buffer before the next one begins.
                     self.take_outputs();
                 } else {
+                    self.diagnosis.heard_unicast(datagram.bytes.len());
                     self.client.handle_unicast(datagram.arrived, datagram.from, datagram.bytes);
                 }
             })?;
@@ -101,7 +119,7 @@ impl<'a> Driver<'a> {
                 Output::Join(group, sources) => self.memberships.push((group, Some(sources))),
                 Output::Leave(group) => self.memberships.push((group, None)),
                 Output::Opened(layout) => {
-                    self.opening = true;
+                    (self.opening, self.diagnosis.packet_len) = (true, layout.packet_len());
                     self.submit(Job::Open(layout));
                 }
                 Output::Block(block) => {
@@ -155,12 +173,11 @@ impl<'a> Driver<'a> {
         for (group, sources) in self.memberships.drain(..) {
             let Some(sources) = sources else {
                 socket.leave(group);
+                self.diagnosis.left(group);
                 continue;
             };
-            // To the client, this is a join that delivers nothing, so unicast takes over.
-            if let Err(error) = socket.join(group, &sources) {
-                tracing::debug!(%group, %error, "can't join a group");
-            }
+            // To the client, a join that fails is one that delivers nothing, so unicast takes over.
+            self.diagnosis.joined(group, socket.join(group, &sources));
         }
     }
 

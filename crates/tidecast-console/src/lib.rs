@@ -3,6 +3,7 @@
 mod application;
 mod backlog;
 mod control;
+mod diagnosis;
 mod download;
 mod driver;
 mod file_sink;
@@ -13,7 +14,7 @@ pub use control::Control;
 pub use download::{Download, Error, Options, Summary};
 pub use file_sink::{FileSink, ProvenReader};
 pub use sink::{Sink, SinkError};
-pub use tidecast_receiver::{Event, Findings, Progress, TimeSpent};
+pub use tidecast_receiver::{Event, Findings, NoMulticast, Progress, TimeSpent, Wait};
 pub use tidecast_trust::ConsoleProfile;
 pub use tidecast_wire::block_set::BlockSet;
 pub use tidecast_wire::ids::Name;

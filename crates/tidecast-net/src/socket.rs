@@ -180,6 +180,14 @@ impl Socket {
         }
     }
 
+    /// How much memory the kernel lets waiting packets take, if it has such a limit for this socket.
+    pub fn receive_buffer(&self) -> Option<usize> {
+        match &self.backend {
+            Backend::Kernel(socket) => socket.receive_buffer(),
+            Backend::Fabric(_) => None,
+        }
+    }
+
     /// Asks the system about the way that multicast takes here.
     pub fn multicast_path(&self) -> MulticastPath {
         match &self.backend {

@@ -13,8 +13,8 @@ use tidecast_wire::message::ALPN;
 
 use crate::congestion::SideChannel;
 
-/// Several reports must go missing before an edge gives a console's place to another.
-const IDLE: Duration = Duration::from_secs(12);
+/// A connection outlives an outage of a minute. An edge closes a silent one sooner when there is none.
+const IDLE: Duration = Duration::from_secs(90);
 /// Edges are close, and a lost handshake packet should not cost a second.
 const INITIAL_RTT: Duration = Duration::from_millis(80);
 /// Enough for a gigabit line 100 ms away. A console reads at once, so it is never held.

@@ -118,6 +118,11 @@ impl Connection {
         self.blocked || self.quic.is_closed()
     }
 
+    /// How many acknowledgements the peer has sent. It rises only while the peer hears this end.
+    pub fn acks_received(&self) -> u64 {
+        self.quic.stats().frame_rx.acks
+    }
+
     /// Where the peer is now.
     pub fn remote_address(&self) -> SocketAddr {
         self.quic.remote_address()

@@ -25,6 +25,8 @@ const ARENA_BYTES: usize = 16 << 10;
 /// every version, so that a console gets far enough to learn that its edge speaks another.
 const PROBE: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1?";
 const PROBE_ANSWER: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1!";
+/// The answer of an edge that is no place to move to.
+const OVERLOADED_ANSWER: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1~";
 /// Answers to strangers that may wait to be sent.
 const MAX_ANSWERS: usize = 1024;
 
@@ -35,6 +37,7 @@ pub struct Endpoint {
     client: Option<(ClientConfig, String)>,
     side_channel: Arc<SideChannel>,
     rng: StdRng,
+    overloaded: bool,
     arena: BytesMut,
     buffer: Vec<u8>,
     /// Datagrams that belong to no open connection.
@@ -52,7 +55,10 @@ pub enum Arrival {
     /// A console that wants to connect.
     Incoming(Box<Incoming>),
     /// A probe, which has been answered, or the answer to one.
-    Probe,
+    Probe {
+        /// Whether the answer says that the edge is overloaded.
+        overloaded: bool,
+    },
     /// Nothing that any connection needs.
     Dropped,
 }
@@ -86,7 +92,7 @@ impl Endpoint {
         config.cid_generator(move || Box::new(ids.clone())).rng_seed(Some(rng.random()));
         let quic = quinn_proto::Endpoint::new(config.into(), server.map(Arc::new), true, None);
         let (arena, buffer, queued) = Default::default();
-        Self { quic, client: None, side_channel, rng, arena, buffer, queued }
+        Self { quic, client: None, overloaded: false, side_channel, rng, arena, buffer, queued }
     }
 
     /// Starts a console's handshake.
@@ -103,15 +109,24 @@ impl Endpoint {
         self.queued.push_back((edge, PROBE.to_vec()));
     }
 
+    /// Sets what an edge says in answer to probes.
+    pub fn set_overloaded(&mut self, overloaded: bool) {
+        self.overloaded = overloaded;
+    }
+
     /// Finds out what a datagram is. `arrived` may be earlier than times already passed in:
     /// acknowledgements then tell the peer how long it waited, which keeps that out of round trips.
     pub fn handle(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) -> Arrival {
         let at_edge = self.client.is_none();
-        if datagram == if at_edge { PROBE } else { PROBE_ANSWER } {
-            if at_edge && self.queued.len() < MAX_ANSWERS {
-                self.queued.push_back((from, PROBE_ANSWER.to_vec()));
+        if at_edge && datagram == PROBE {
+            let answer = if self.overloaded { OVERLOADED_ANSWER } else { PROBE_ANSWER };
+            if self.queued.len() < MAX_ANSWERS {
+                self.queued.push_back((from, answer.to_vec()));
             }
-            return Arrival::Probe;
+            return Arrival::Probe { overloaded: self.overloaded };
+        }
+        if !at_edge && matches!(datagram, PROBE_ANSWER | OVERLOADED_ANSWER) {
+            return Arrival::Probe { overloaded: datagram == OVERLOADED_ANSWER };
         }
         if self.arena.capacity() < datagram.len() {
             self.arena.reserve(ARENA_BYTES);

@@ -53,7 +53,7 @@ impl End {
                 Arrival::ForConnection(_, event) => {
                     self.endpoint.deliver(self.connection.as_mut().unwrap(), event)
                 }
-                Arrival::Probe | Arrival::Dropped => {}
+                Arrival::Probe { .. } | Arrival::Dropped => {}
             }
         }
         let (connection, mut heard) = (self.connection.as_mut().unwrap(), Vec::new());

@@ -11,7 +11,7 @@ use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
 
 use crate::connections::Connections;
-use crate::{Dialer, Download, Event, Output, Progress, Settings, TimeSpent};
+use crate::{Download, Event, Output, Progress, Settings, TimeSpent};
 
 /// What a [`Client`] downloads, from where, and as whom.
 pub struct Config {
@@ -59,7 +59,7 @@ impl Client {
         let settings = Settings { token, name, multicast, reveal_channel_keys, seed: rng.random() };
         Self {
             download: Download::new(now, settings),
-            connections: Connections::new(endpoint, Dialer::new(&edges, rng.random()), edges.len()),
+            connections: Connections::new(now, endpoint, &edges, &mut rng),
             due: now,
         }
     }
@@ -88,7 +88,7 @@ impl Client {
         if !download.is_finished() {
             *due = download.run(now);
             connections.obey(now, download);
-            connections.dial(now, download.is_pressed(now));
+            connections.dial(now, download);
         }
     }
 
@@ -96,7 +96,7 @@ impl Client {
     pub fn poll_output(&mut self) -> Option<Output> {
         let output = self.download.poll()?;
         if let Output::Event(Event::Progress(_)) = output {
-            self.connections.dialer.served();
+            self.connections.served();
         }
         Some(output)
     }

@@ -11,7 +11,7 @@ use super::outbox::{Command, Failure, Outbox, Output};
 use super::reporter::Reporter;
 use super::stall::{Complaints, STALL};
 use super::transfer::{Allowed, Transfer};
-use super::{Event, Progress, TimeSpent};
+use super::{Event, Progress, TimeSpent, Wait};
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::catalogue::MAX_CHANNELS;
 use tidecast_wire::frame::{self, Frame};
@@ -33,6 +33,12 @@ const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 const ASLEEP: Duration = Duration::from_millis(1000);
 /// An edge that has sent no block for this long is left for another.
 const HOPELESS: Duration = Duration::from_secs(20);
+/// An edge that makes no offer in this long is treated like one that does not answer.
+const OFFER_PATIENCE: Duration = Duration::from_secs(2);
+/// The application hears why it waits once it has had no block for this long.
+const WORTH_TELLING: Duration = Duration::from_secs(2);
+/// After an outage, channels have this long to come back before blocks are fetched in their place.
+const RECOVERY: Duration = Duration::from_millis(1500);
 const LONGEST_RETRY: Duration = Duration::from_secs(60);
 
 /// What a download is for.
@@ -77,6 +83,10 @@ pub struct Download {
     next_watch: Time,
     reporter: Reporter,
     complaints: Complaints,
+    /// Until when no fetch is sent, because the whole way to the fleet seems to be down.
+    suspended_until: Option<Time>,
+    /// What the application was last told of its wait, and when it last had a block or a refusal then.
+    told: Option<(Wait, Time)>,
     dropped_packets: u64,
 }
 
@@ -103,6 +113,8 @@ impl Download {
             awake_since: now,
             next_watch: now,
             complaints: Complaints::new(now),
+            suspended_until: None,
+            told: None,
             dropped_packets: 0,
         }
     }
@@ -186,7 +198,10 @@ impl Download {
         transfer.account.waiting = (now - self.started).as_secs_f64();
         transfer.started = self.started;
         self.outbox.event(Event::Progress(transfer.progress()));
-        self.take_up(now, *offer);
+        // If the application took long, the offer may be an earlier edge's.
+        if self.connection.is_some_and(|(since, _)| since <= now) {
+            self.take_up(now, *offer);
+        }
     }
 
     /// A connection to an edge is ready.
@@ -201,6 +216,7 @@ impl Download {
     /// The connection has ended.
     pub fn disconnected(&mut self) {
         (self.connection, self.announce, self.reporter.unconfirmed) = (None, None, None);
+        self.suspended_until = None;
         self.complaints.disconnected();
         self.outbox.disconnect();
         if let Some(transfer) = &mut self.transfer {
@@ -308,6 +324,48 @@ impl Download {
         self.complaints.is_pressed(now, self.waited(now))
     }
 
+    /// Whether its edge has had long enough to send a block, or to answer a complaint.
+    pub fn wants_another_edge(&self, now: Time) -> bool {
+        let Some((since, offered)) = self.connection else { return false };
+        let waited = self.waited(now);
+        let no_offer = !offered && self.offer.is_none() && now - since > OFFER_PATIENCE;
+        let hopeless = waited.min(now - since) > HOPELESS && self.cap_bps.is_none();
+        no_offer || hopeless || self.complaints.edge_is_mute(now, waited)
+    }
+
+    pub(crate) fn is_stalled(&self, now: Time) -> bool {
+        self.waited(now) >= STALL
+    }
+
+    /// How many channel packets have arrived, and how many were lost.
+    pub(crate) fn channel_packets(&self) -> (u64, u64) {
+        self.transfer.as_ref().map_or((0, 0), |t| (t.account.channel_packets, t.account.lost))
+    }
+
+    /// Tells the application why it waits, if it does, and has not been told since its last news.
+    pub(crate) fn note_wait(&mut self, now: Time, wait: Option<Wait>) {
+        let news = self.last_news();
+        if let Some(wait) = wait.filter(|_| now - news >= WORTH_TELLING)
+            && self.told.replace((wait, news)) != Some((wait, news))
+        {
+            self.outbox.event(Event::Waiting(wait));
+        }
+    }
+
+    /// When the application last had a block, woke, or came to the end of a refusal's retry time.
+    fn last_news(&self) -> Time {
+        let last_proven = self.transfer.as_ref().map_or(self.started, |t| t.last_proven);
+        last_proven.max(self.complaints.waiting_since).max(self.awake_since)
+    }
+
+    /// Takes back its fetches, and sends none until a moment after the last such call. Channels
+    /// that fell silent with unicast come back with it, and a crowd's fetches would only crowd them.
+    pub(crate) fn suspend_fetches(&mut self, now: Time) {
+        if self.channel_packets().0 > 0 && self.suspended_until.replace(now + RECOVERY).is_none() {
+            self.outbox.send(Request::CancelFetches);
+        }
+    }
+
     /// How long it has been awake with no new block.
     fn waited(&self, now: Time) -> Duration {
         let since = self.transfer.as_ref().map_or(self.complaints.waiting_since, |t| t.last_proven);
@@ -319,6 +377,9 @@ impl Download {
         let waited = self.waited(now);
         let transfer = self.transfer.as_mut()?;
         let outbox = &mut self.outbox;
+        if self.suspended_until.take_if(|until| now >= *until).is_some() {
+            transfer.blocks.recall_orders();
+        }
         if let Some(began) = self.batch_began.take() {
             transfer.tuner.handover.note_batch(now - began);
         }
@@ -343,7 +404,9 @@ impl Download {
             if self.complaints.is_due(now, waited) {
                 transfer.order_anything(now);
             }
-            transfer.send_orders(now, waited >= STALL, outbox);
+            if self.suspended_until.is_none() {
+                transfer.send_orders(now, waited >= STALL, outbox);
+            }
             if outbox.flush_at.is_some_and(|at| now >= at) {
                 outbox.flush();
             }
@@ -357,11 +420,6 @@ impl Download {
         let complaints = &mut self.complaints;
         if complaints.complain(now, waited) || (!offered && complaints.insist(now, since, waited)) {
             self.outbox.commands.push_back(Command::Send(Message::Own(Request::Stalled(waited))));
-        }
-        let path_is_bad = self.transfer.as_ref().is_some_and(|t| now < t.lossy_until);
-        let mute = complaints.edge_is_mute(now, waited) && !path_is_bad;
-        if mute || (waited.min(now - since) > HOPELESS && self.cap_bps.is_none()) {
-            self.hang_up(Duration::ZERO);
         }
         (!offered || self.is_pressed(now)).then(|| now + self.complaints.pace(now, waited))
     }
@@ -382,7 +440,14 @@ impl Download {
                 self.outbox.push(Output::Opened(offer.layout));
                 self.offer = Some((now, offer));
             }
-            None => return Err(EdgeFault("sent a second offer")),
+            None if self
+                .offer
+                .as_ref()
+                .is_some_and(|(_, first)| first.layout.stored() == offer.layout.stored()) =>
+            {
+                self.offer = Some((now, offer))
+            }
+            None => self.refused(now, Refusal::Replaced, Duration::ZERO),
             Some(transfer) if transfer.layout.stored() != offer.layout.stored() => {
                 self.refused(now, Refusal::Replaced, Duration::ZERO);
             }
@@ -429,10 +494,15 @@ impl Download {
 
     fn refused(&mut self, now: Time, reason: Refusal, retry_after: Duration) {
         let named = (!reason.is_final()).then_some(retry_after);
-        self.outbox.event(Event::Refused { reason: Some(reason), retry_after: named });
-        self.complaints.refused(now, retry_after);
+        // An edge sends some refusals unasked, and they are no news to a console that is getting blocks.
+        let unasked = matches!(reason, Refusal::Unheard | Refusal::Congested);
+        if !unasked || now - self.last_news() >= WORTH_TELLING {
+            self.outbox.event(Event::Refused { reason: Some(reason), retry_after: named });
+            self.complaints.refused(now, retry_after);
+        }
         match reason {
-            Refusal::Busy => {}
+            Refusal::Congested => self.outbox.commands.push_back(Command::HoldOff(retry_after)),
+            _ if reason.keeps_connection() => {}
             _ if reason.is_final() => self.fail(Failure::Refused(reason)),
             _ => self.hang_up(retry_after),
         }

@@ -23,6 +23,11 @@ pub enum Event {
         /// How long the edge told the console to wait.
         retry_after: Option<Duration>,
     },
+    /// No block has come for a few seconds, for this reason. It holds until the next event of this
+    /// kind, the next refusal or the next progress.
+    Waiting(Wait),
+    /// Channels bring nothing, so everything comes by unicast. It comes once in each such spell.
+    NoMulticast(NoMulticast),
     /// An edge sent what no correct edge would, so the console is moving to another.
     EdgeMisbehaved(String),
     /// The console changed its mind about its line or its gateway.
@@ -55,6 +60,64 @@ pub enum Event {
     },
 }
 
+/// Why a download is getting no blocks, when no edge has said why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Wait {
+    /// The fleet is down, or the way to it is.
+    #[error("no edge answers{}", if *foreign > 0 { ", except some of another fleet or version" } else { "" })]
+    NoAnswer {
+        /// Edges that did answer, with a certificate or a version that the console can't accept.
+        foreign: usize,
+    },
+    /// Small packets get through, and handshakes don't.
+    #[error(
+        "edges answer, but no handshake ends: they are overloaded, or large packets are dropped"
+    )]
+    NoHandshake,
+    /// The console is looking for another edge.
+    #[error("the edge answers, but sends no blocks")]
+    NoBlocks,
+}
+
+/// The likeliest reason that multicast does not arrive while unicast does.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum NoMulticast {
+    /// The console's own system failed the join, with this error.
+    #[error("this system refuses to join a multicast group: {0}")]
+    JoinRefused(String),
+    /// The application chose an interface that does not lead to the edges.
+    #[error("groups are joined on {joined_on}, but {toward_edges} leads to the edges")]
+    WrongInterface {
+        /// The chosen interface.
+        joined_on: String,
+        /// The one that the routing table has for the edges.
+        toward_edges: String,
+    },
+    /// No unicast packet as large as a channel's has arrived either.
+    #[error(
+        "channel packets of {channel} bytes seem too large for this line, which has carried {largest} at most"
+    )]
+    PacketSize {
+        /// A channel packet's UDP payload.
+        channel: usize,
+        /// The largest UDP payload that has arrived.
+        largest: usize,
+    },
+    /// Multicast reaches the machine, and not the console's sockets.
+    #[error(
+        "packets reach this machine, and its firewall seems to drop them: allow UDP port {port}"
+    )]
+    Firewall {
+        /// The channels' port.
+        port: u16,
+    },
+    /// Nothing reaches the machine.
+    #[error("the gateway or the provider does not deliver it, or a firewall blocks IGMP or MLD")]
+    NotDelivered,
+}
+
 /// What a console has found out about its way to the fleet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Findings {
@@ -81,7 +144,7 @@ pub struct Progress {
     pub multicast_bytes: u64,
     /// Bytes of symbols received from an edge since this download started.
     pub unicast_bytes: u64,
-    /// Channels now joined.
+    /// Channels now joined that have brought something.
     pub channels: usize,
 }
 

@@ -1,14 +1,12 @@
 //! The console's side of the protocol.
 //!
 //! A [`Client`] is one console's download of one title, with no socket, clock or storage. Inside it,
-//! a [`Download`] deals in messages and channel packets, across any number of connections, and a
-//! [`Dialer`] says which edge to connect to.
+//! a [`Download`] deals in messages and channel packets, across any number of connections.
 
 mod account;
 mod blocks;
 mod client;
 mod connections;
-mod dialer;
 mod download;
 mod event;
 mod gateway;
@@ -24,8 +22,7 @@ mod trust;
 mod tuner;
 
 pub use client::{Client, Config};
-pub use dialer::{Call, Dialer, HANDSHAKE_PATIENCE};
 pub use download::{Download, EdgeFault, Settings};
-pub use event::{Event, Findings, Progress, TimeSpent};
+pub use event::{Event, Findings, NoMulticast, Progress, TimeSpent, Wait};
 pub use outbox::{Command, Failure, Output};
 pub use tidecast_quic::Transmit;

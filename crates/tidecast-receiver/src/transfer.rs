@@ -34,9 +34,6 @@ const LAST_MOMENT: Duration = Duration::from_millis(500);
 /// Each stall orders twice as many blocks as the last, up to this many, so that a console whose
 /// channels keep missing its last blocks does not crawl at one block a stall.
 const LARGEST_RESCUE: usize = 32;
-/// Past this share lost, another edge would answer no sooner for a while.
-const HEAVY_LOSS: f64 = 0.2;
-const LOSSY_FOR: Duration = Duration::from_secs(10);
 
 pub(super) struct Transfer {
     pub layout: Layout,
@@ -46,8 +43,6 @@ pub(super) struct Transfer {
     pub rate: RateController,
     fastest_line_bps: u64,
     falling_back: bool,
-    /// Until when heavy loss on channels explains a slow answer from the edge.
-    pub lossy_until: Time,
     /// What the present edge has been told it may send.
     pub allowed_bps: Option<f64>,
     /// Symbols that had been ordered as repair at the last report.
@@ -85,7 +80,6 @@ impl Transfer {
             rate: RateController::new(lines, probe_token),
             fastest_line_bps: offer.fastest_line_bps,
             falling_back: false,
-            lossy_until: Time::default(),
             allowed_bps: None,
             repair_reported: 0,
             losses: [0; LOSS_BUCKETS],
@@ -238,9 +232,6 @@ impl Transfer {
         }
         if let Some(probe) = self.rate.poll_probe().filter(|_| outbox.connected) {
             outbox.send(Request::Probe(probe));
-        }
-        if self.rate.loss > HEAVY_LOSS && load.flowing_bps > 0.0 {
-            self.lossy_until = now + LOSSY_FOR;
         }
         let is_filled = self.falling_back && !self.blocks.needed.is_empty();
         let line_bps = self.rate.line_bps();

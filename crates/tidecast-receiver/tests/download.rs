@@ -80,7 +80,13 @@ fn a_refusal_may_come_in_the_same_packet_as_the_first_offer() {
 
 #[test]
 fn an_edge_that_answers_no_complaint_is_left_in_time_to_ask_another() {
-    let left = first(&mut offered(0), 0, hangs_up).unwrap();
+    let mut download = offered(0);
+    first(&mut download, 0, |output| matches!(output, Command::LearnEdges(_)));
+    let wants_another = |millis: &u64| {
+        download.run(at(*millis));
+        download.wants_another_edge(at(*millis))
+    };
+    let left = (100..15_000).step_by(100).find(wants_another).unwrap();
     assert!((6000..8000).contains(&left), "{left}");
 }
 
@@ -89,6 +95,7 @@ fn a_busy_edge_is_not_left() {
     let (mut download, mut now) = (offered(0), 0);
     while now < 15_000 {
         now = first(&mut download, now, |output| complains(output) || hangs_up(output)).unwrap();
+        assert!(!download.wants_another_edge(at(now)));
         refuse(&mut download, now, Refusal::Busy);
     }
     assert!(first(&mut download, now, complains).is_some(), "it had hung up");
@@ -131,7 +138,7 @@ fn a_console_that_has_had_no_offer_asks_ever_faster_until_its_time_is_up() {
         let outputs: Vec<_> = std::iter::from_fn(|| download.poll_command()).collect();
         let second = (now - at(0)).as_secs() as usize;
         each_second[second] += outputs.iter().filter(|output| complains(output)).count();
-        if now == at(0) || outputs.iter().any(hangs_up) {
+        if now == at(0) || download.wants_another_edge(now) {
             download.connected(now);
         }
         assert_eq!(download.is_pressed(now), (at(4500)..at(10_000)).contains(&now));

@@ -73,6 +73,11 @@ impl Fetches {
         self.queue.is_empty()
     }
 
+    pub fn cancel(&mut self) {
+        self.queue.clear();
+        self.progress = 0;
+    }
+
     pub fn due(&self) -> Time {
         self.pacer.free_at().max(self.recheck_at)
     }

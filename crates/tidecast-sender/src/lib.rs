@@ -22,6 +22,7 @@ mod server;
 mod session;
 mod session_table;
 mod shared;
+mod silence;
 pub mod stats;
 
 use std::net::SocketAddr;

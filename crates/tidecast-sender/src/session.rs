@@ -10,6 +10,7 @@ use super::grants::{Grants, Tell};
 use super::links::ConsoleLinks;
 use super::places::Place;
 use super::shared::{FleetView, SharedState};
+use super::silence::Contact;
 use super::{Blocks, Moment};
 use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::{ChannelIndex, ConsoleId, Name};
@@ -48,6 +49,7 @@ pub(super) struct Session {
     pub links: ConsoleLinks,
     /// Symbols that its links have been booked for, and when they may go.
     booked: (u64, Time),
+    pub contact: Contact,
     last_report: Time,
     joins: Pacer,
     messages: Pacer,
@@ -89,6 +91,7 @@ impl Session {
             fetches,
             links,
             booked: (0, now),
+            contact: Contact::new(now),
             last_report: now,
             joins,
             messages,
@@ -170,6 +173,7 @@ impl Session {
         (moment, shared, fleet_view): (Moment<'_>, &SharedState, &FleetView),
         tell: Tell<'_>,
     ) -> Result<(), Violation> {
+        self.contact.heard = moment.now;
         if !self.messages.try_spend(moment.now, MESSAGE_COST, BURST) {
             return Err(Violation);
         }
@@ -204,6 +208,7 @@ impl Session {
                 let most = fleet_view.links.map.description().fastest_line_bps;
                 self.fetches.allowed_bps = bps.min(most).max(LEAST_ALLOWANCE_BPS);
             }
+            Message::Own(Request::CancelFetches) => self.fetches.cancel(),
             Message::Own(Request::Stalled(waited)) => answer_complaint(waited, shared, tell),
             Message::Own(Request::Measured(measured)) => {
                 self.measure(measured, (moment, shared, fleet_view), tell);

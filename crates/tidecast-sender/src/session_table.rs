@@ -18,6 +18,7 @@ use super::laggards::Laggards;
 use super::links::ConsoleLinks;
 use super::session::{Session, Violation, answer_complaint};
 use super::shared::{FleetView, SharedState};
+use super::silence::{Silence, Verdict};
 use super::{Blocks, Connections, Moment};
 use tidecast_wire::ids::Name;
 use tidecast_wire::message::{Message, Notice, Offer, Request, ToConsole, ToEdge};
@@ -56,6 +57,7 @@ pub struct SessionTable {
     /// The last handover that it knows of, and how many consoles it has yet to check since.
     handover: (u64, usize),
     laggards: Laggards,
+    silence: Silence,
     strained: bool,
     rng: SmallRng,
 }
@@ -83,6 +85,7 @@ impl SessionTable {
             last_sweep: Time::default(),
             handover: (0, 0),
             laggards: Laggards::default(),
+            silence: Silence::default(),
             strained: false,
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -91,6 +94,11 @@ impl SessionTable {
     /// Says whether this session table's thread is out of CPU. While it is, new consoles are refused.
     pub fn set_strained(&mut self, strained: bool) {
         self.strained = strained;
+    }
+
+    /// Whether it has stopped hearing many of its consoles.
+    pub fn is_congested(&self, now: Time) -> bool {
+        self.silence.is_outage(now)
     }
 
     /// Whether a new console would be refused for want of room.
@@ -226,8 +234,9 @@ impl SessionTable {
             self.sweep_sources(moment.now - self.last_sweep, connections);
             self.sweep(moment, connections);
         }
+        self.call_silent(moment.now, connections);
         let next_turn = self.serve_fetches(moment.now, blocks, connections);
-        next_turn.into_iter().fold(self.last_sweep + tick, Time::min)
+        next_turn.into_iter().chain(self.silence.deadline()).fold(self.last_sweep + tick, Time::min)
     }
 
     fn admit(
@@ -308,6 +317,33 @@ impl SessionTable {
         }
     }
 
+    fn review_contact(
+        &mut self,
+        now: Time,
+        session_id: SessionId,
+        connections: &mut dyn Connections,
+    ) {
+        let Some(Entry::Admitted(session)) = &mut self.entries[session_id] else { return };
+        match self.silence.review(now, session_id, &mut session.contact) {
+            Verdict::Nothing => {}
+            Verdict::Tell(notice) => connections.tell(session_id, &ToConsole::Own(notice)),
+            Verdict::Close => {
+                self.disconnect(session_id);
+                connections.close(session_id);
+            }
+        }
+    }
+
+    fn call_silent(&mut self, now: Time, connections: &mut dyn Connections) {
+        for session_id in self.silence.take_turns(now, self.entries.len()) {
+            if let Some(Entry::Admitted(session)) = &mut self.entries[session_id]
+                && let Some(notice) = self.silence.call(now, session_id, &mut session.contact)
+            {
+                connections.tell(session_id, &ToConsole::Own(notice));
+            }
+        }
+    }
+
     fn sweep(&mut self, moment: Moment<'_>, connections: &mut dyn Connections) {
         let elapsed = moment.now - std::mem::replace(&mut self.last_sweep, moment.now);
         let share = elapsed.div_duration_f64(SWEEP).min(1.0);
@@ -316,7 +352,9 @@ impl SessionTable {
             self.sweep_from = session_id + 1;
             if session_id == 0 {
                 self.laggards.end_sweep(moment.now);
+                self.silence.end_sweep(moment.now);
             }
+            self.review_contact(moment.now, session_id, connections);
             match &mut self.entries[session_id] {
                 Some(Entry::Unadmitted { until, .. }) if *until <= moment.now => {
                     self.disconnect(session_id);

@@ -14,7 +14,6 @@ use tidecast_wire::message::{
     Fetch, LOSS_BUCKETS, MAX_FETCHES, Message, Notice, Offer, Report, Request, ToEdge,
 };
 use tidecast_wire::numbering::Numbering;
-use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
 use crate::Scenario;
@@ -158,7 +157,9 @@ impl Hostile {
                 let (channels, sequence, states, fetches) = Default::default();
                 *session = Some(Session { offer, channels, sequence, states, fetches });
             }
-            (Message::Own(Notice::Refused { reason, .. }), _) => refused |= reason != Refusal::Busy,
+            (Message::Own(Notice::Refused { reason, .. }), _) => {
+                refused |= !reason.keeps_connection()
+            }
             (Message::Own(Notice::Announced { id, channel, .. }), Some(session)) => {
                 session.channels.insert(channel, id);
             }

@@ -116,6 +116,9 @@ pub enum Request {
     /// Asks for a train of packets to measure the line with.
     #[n(9)]
     Probe(#[n(0)] Probe),
+    /// Takes back every fetch that has not been answered yet.
+    #[n(10)]
+    CancelFetches,
 }
 
 /// What a console has seen since its last report.
@@ -223,7 +226,7 @@ pub enum Notice {
     /// The edge dropped a fetch of this block, because it can't read it just now.
     #[n(5)]
     Unavailable(#[n(0)] BlockIndex),
-    /// Ends the connection, unless the reason is [`Refusal::Busy`].
+    /// Ends the connection, unless the reason [keeps it](Refusal::keeps_connection).
     #[n(6)]
     Refused {
         /// Why.
@@ -335,7 +338,7 @@ impl Addition for Request {
 
 impl Addition for Notice {
     fn is_urgent(&self) -> bool {
-        matches!(self, Self::Refused { reason: Refusal::Busy, .. })
+        matches!(self, Self::Refused { reason, .. } if reason.keeps_connection())
     }
 }
 

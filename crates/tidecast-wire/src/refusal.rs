@@ -81,9 +81,23 @@ pub enum Refusal {
     #[error("the title was replaced after this download began, so it must be started again")]
     #[n(14)]
     Replaced,
+    /// The edge has stopped hearing this console. The connection stays open.
+    #[error("the edge hears nothing from this console")]
+    #[n(15)]
+    Unheard,
+    /// The edge has stopped hearing many consoles. The connection stays open, and the console
+    /// must send little until the time to retry.
+    #[error("the edge is congested, and has asked its consoles to hold off")]
+    #[n(16)]
+    Congested,
 }
 
 impl Refusal {
+    /// Whether the console is still being served, and only has to wait.
+    pub fn keeps_connection(self) -> bool {
+        matches!(self, Self::Busy | Self::Unheard | Self::Congested)
+    }
+
     /// Whether asking again, here or at another edge, is pointless.
     pub fn is_final(self) -> bool {
         matches!(

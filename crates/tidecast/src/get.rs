@@ -9,7 +9,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use indicatif::DecimalBytes;
 use tidecast_console::{
-    Control, Download, Error, Event, FileSink, Name, Options, Progress, Refusal, SinkError, Summary,
+    Control, Download, Error, Event, FileSink, Name, Options, Progress, Refusal, SinkError,
+    Summary, Wait,
 };
 use tidecast_net::Network;
 use tidecast_trust::units::{Rate, Span};
@@ -51,7 +52,7 @@ pub struct Get {
     /// The most to take from the line, multicast included, such as 50Mbit
     #[arg(long, value_name = "RATE")]
     max_rate: Option<Rate>,
-    /// The interface on which to join channels [default: the routing table's choice]
+    /// The interface on which to join channels [default: the one that leads to the edges]
     #[arg(long)]
     interface: Option<String>,
     /// Join no channel
@@ -131,7 +132,7 @@ impl Get {
         news: &Receiver<News>,
         interrupt: &Interrupt,
     ) -> Result<(Summary, Duration)> {
-        let mut meter = Meter::new();
+        let (mut meter, mut wait) = (Meter::new(), None);
         let (mut started, mut proven, mut advanced, mut refusal) = (None, 0, Instant::now(), None);
         loop {
             match news.recv_timeout(TICK) {
@@ -147,6 +148,10 @@ impl Get {
                 Ok(News::Event(Event::Refused { reason, .. })) => {
                     refusal = Some(reason.unwrap_or(Refusal::Overloaded))
                 }
+                Ok(News::Event(Event::Waiting(why))) => (wait, refusal) = (Some(why), None),
+                Ok(News::Event(Event::NoMulticast(cause))) => {
+                    meter.say(&format!("No multicast, so this comes by unicast: {cause}"))
+                }
                 Ok(News::Ended(outcome)) => {
                     return Ok((outcome?, started.map(|at| at.elapsed()).unwrap_or_default()));
                 }
@@ -157,12 +162,13 @@ impl Get {
             let progress = control.progress();
             let on_disk = started.is_none() || control.is_waiting_for_sink();
             if progress.proven_bytes != proven || on_disk {
-                (proven, advanced, refusal) = (progress.proven_bytes, Instant::now(), None);
+                (proven, advanced) = (progress.proven_bytes, Instant::now());
+                (refusal, wait) = (None, None);
             }
             let state = match on_disk {
                 true if proven == progress.total_bytes => "checking what is on disk".into(),
                 true => "waiting for the disk".into(),
-                false => describe(&progress, refusal),
+                false => describe(&progress, refusal, wait),
             };
             let patience = match refusal {
                 Some(Refusal::UnknownTitle) => UNKNOWN_TITLE_GRACE,
@@ -205,9 +211,10 @@ fn download_to(output: &Path, download: Download, tell: &Sender<News>) -> Result
     })
 }
 
-fn describe(progress: &Progress, refusal: Option<Refusal>) -> String {
-    match (refusal, progress.total_bytes, progress.channels) {
-        (Some(refusal), ..) => refusal.to_string(),
+fn describe(progress: &Progress, refusal: Option<Refusal>, wait: Option<Wait>) -> String {
+    let hindrance = refusal.map(|why| why.to_string()).or(wait.map(|why| why.to_string()));
+    match (hindrance, progress.total_bytes, progress.channels) {
+        (Some(why), ..) => why,
         (None, 0, _) => "no edge has answered".into(),
         (None, _, 0) => "on no channel".into(),
         (None, _, 1) => "on 1 channel".into(),

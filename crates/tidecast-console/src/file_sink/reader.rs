@@ -11,11 +11,11 @@ use tidecast_wire::ids::BlockIndex;
 use crate::{BlockSet, Layout, ProvenBlock};
 
 /// Stands for a block's bytes once they are proven, to tell if they change on disk. It guards
-/// against accidents, at a tenth of the cost of proving them again.
+/// against accidents, at a fraction of the cost of proving them again.
 pub(super) type Checksum = u64;
 
 pub(super) fn checksum(bytes: &[u8]) -> Checksum {
-    xxhash_rust::xxh3::xxh3_64(bytes)
+    twox_hash::XxHash3_64::oneshot(bytes)
 }
 
 /// Reads the proven parts of a [`FileSink`](crate::FileSink)'s object. Clones share one view.

@@ -114,6 +114,11 @@ impl KernelSocket {
         self.groups.leave(group);
     }
 
+    /// The group sockets ask for as much, and so have as much.
+    pub(crate) fn receive_buffer(&self) -> Option<usize> {
+        socket2::SockRef::from(&self.unicast).recv_buffer_size().ok()
+    }
+
     pub(crate) fn multicast_path(&self) -> MulticastPath {
         self.groups.path()
     }

@@ -98,7 +98,7 @@ impl Server {
                 entry.map(|entry| self.endpoint.deliver(&mut entry.connection, event)).is_some()
             }
             Arrival::Incoming(incoming) => self.answer(arrived, *incoming, host),
-            Arrival::Probe => true,
+            Arrival::Probe { .. } => true,
             Arrival::Dropped => false,
         };
         if !used {
@@ -113,6 +113,8 @@ impl Server {
         blocks: &mut dyn Blocks,
         host: &mut dyn Host,
     ) {
+        self.endpoint
+            .set_overloaded(self.sessions.is_full() || self.sessions.is_congested(moment.now));
         self.connections.expire_timers(moment.now);
         while let Some(session_id) = self.connections.pop_unread() {
             if !self.read(moment, session_id, blocks, host) {

@@ -102,6 +102,8 @@ pub struct Office {
     pub transcript: Transcript,
     /// Whether console 0 confirms every key.
     pub confirms_keys: bool,
+    /// Consoles below this say something harmless every second, as real ones report.
+    consoles: SessionId,
 }
 
 impl Office {
@@ -113,7 +115,13 @@ impl Office {
 
     pub fn of(edge: Edge) -> Self {
         let session_tables = [0, 1].map(|seed| SessionTable::new(edge.shared.clone(), seed));
-        Self { edge, session_tables, transcript: Transcript::default(), confirms_keys: false }
+        Self {
+            edge,
+            session_tables,
+            transcript: Transcript::default(),
+            confirms_keys: false,
+            consoles: 0,
+        }
     }
 
     pub fn say(&mut self, session_id: SessionId, request: Request) -> Vec<Told> {
@@ -130,6 +138,7 @@ impl Office {
     }
 
     pub fn hello(&mut self, session_id: SessionId, token: &str) -> Told {
+        self.consoles = self.consoles.max(session_id + 1);
         self.session_tables[session_id % 2].connect(self.edge.now, session_id);
         self.say(
             session_id,
@@ -154,6 +163,16 @@ impl Office {
         let (moment, transcript) = (moment(*now, catalogue), &mut self.transcript);
         for session_table in &mut self.session_tables {
             session_table.run(moment, store, transcript);
+        }
+        for session_id in (0..self.consoles).filter(|_| now.0.subsec_millis() == 0) {
+            let sign_of_life = Message::Own(Request::Stalled(Duration::ZERO));
+            self.session_tables[session_id % 2].hear(
+                moment,
+                session_id,
+                sign_of_life,
+                store,
+                transcript,
+            );
         }
         if self.confirms_keys {
             let confirmation = Message::Own(Request::HasKeys(u64::MAX));

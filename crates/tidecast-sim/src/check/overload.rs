@@ -10,7 +10,6 @@ use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::frame::{ChannelState, Frame};
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge};
-use tidecast_wire::refusal::Refusal;
 
 use super::Breach;
 
@@ -91,7 +90,7 @@ impl Overload {
             (Message::Draft(Frame::Leave(leave)), Some(admitted)) => {
                 admitted.on.remove(&leave.channel);
             }
-            (Message::Own(Notice::Refused { reason, .. }), _) if *reason != Refusal::Busy => {
+            (Message::Own(Notice::Refused { reason, .. }), _) if !reason.keeps_connection() => {
                 self.closed(party)
             }
             _ => {}

@@ -1,0 +1,260 @@
+//! Which edge to connect to.
+//!
+//! A handshake costs both ends a millisecond and the line 3 kB, so a crowd that tried many at once
+//! would keep a struggling fleet down. A console that needs an edge goes round the fleet with
+//! probes, which cost next to nothing, and shakes hands with one that answers. Each handshake goes
+//! to the edge that was dialled longest ago, so an edge that answers probes and is no use gets one
+//! turn, like a dead one. As probes may be filtered, some handshakes don't wait for an answer.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use tidecast_wire::time::Time;
+
+use crate::{Failure, Wait};
+
+/// Probes go round the whole fleet in this long, so one live edge is found within promise 3's time.
+const ROUND: Duration = Duration::from_secs(4);
+/// The first gaps between probes, and those between handshakes, double from this.
+const FIRST_GAP: Duration = Duration::from_millis(300);
+const LONGEST_HANDSHAKE_GAP: Duration = Duration::from_millis(2400);
+/// The gap between probes on a lossy line, and for a console whose own edge is only overloaded.
+const HURRIED_GAP: Duration = Duration::from_millis(80);
+const IDLE_GAP: Duration = Duration::from_secs(3);
+/// Once probes are known to pass, a handshake with an edge that has not answered is this rare.
+const BLIND_GAP: Duration = Duration::from_secs(20);
+/// Consoles that lose one edge come back spread over this long.
+const JITTER: Duration = Duration::from_millis(400);
+/// The longest that a console holds off by its own choice, which keeps its silence short.
+const LONGEST_BACKOFF: Duration = Duration::from_secs(3);
+const MAX_EDGES: usize = 256;
+
+/// Why a console wants a new connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// It has none.
+    Connection,
+    /// Its edge is silent, or no use. It keeps that connection until it has another.
+    Replacement,
+    /// Its edge is overloaded, so only one that is not would be better.
+    IdlerEdge,
+}
+
+/// Something to send to an edge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Call {
+    Handshake(SocketAddr),
+    /// Ask whether it is there, and pass its answer to [`Dialer::answered`].
+    Probe(SocketAddr),
+}
+
+/// Takes a console through the fleet's edges in an order of its own.
+pub(crate) struct Dialer {
+    edges: Vec<Edge>,
+    next_probed: usize,
+    search: Option<Search>,
+    /// No search begins before this.
+    resting_until: Time,
+    /// Times turned away since the console was last served.
+    rebuffs: u32,
+    probes_pass: bool,
+    rng: SmallRng,
+}
+
+struct Edge {
+    address: SocketAddr,
+    dialled: Option<Time>,
+    /// When a handshake may follow its answer to a probe of this search.
+    answered: Option<Time>,
+    /// What was wrong with its certificate or version. It gets no further turn.
+    rejected: Option<Failure>,
+}
+
+struct Search {
+    need: Need,
+    probes: u32,
+    next_probe: Time,
+    handshakes: u32,
+    /// The last handshake, or else the search's start.
+    last_handshake: Time,
+    any_answered: bool,
+}
+
+impl Dialer {
+    pub fn new(edges: &[SocketAddr], seed: u64) -> Self {
+        let (known, next_probed, search, resting_until, rebuffs, probes_pass) = Default::default();
+        let rng = SmallRng::seed_from_u64(seed);
+        let mut dialer =
+            Self { edges: known, next_probed, search, resting_until, rebuffs, probes_pass, rng };
+        dialer.learn(edges);
+        dialer
+    }
+
+    /// Adds edges that the console did not know of.
+    pub fn learn(&mut self, addresses: &[SocketAddr]) {
+        let known = self.edges.len();
+        for &address in addresses {
+            if self.edge(address).is_none() && self.edges.len() < MAX_EDGES {
+                self.edges.push(Edge { address, dialled: None, answered: None, rejected: None });
+            }
+        }
+        self.edges[known..].shuffle(&mut self.rng);
+    }
+
+    /// Starts, goes on with or ends the search for an edge.
+    pub fn set_need(&mut self, now: Time, need: Option<Need>) {
+        if self.search.as_ref().map(|search| search.need) == need {
+            return;
+        }
+        self.edges.iter_mut().for_each(|edge| edge.answered = None);
+        // Consoles that met one fault together don't start together.
+        let spread = if need == Some(Need::Connection) { Duration::ZERO } else { JITTER };
+        let start = self.resting_until.max(now + spread.mul_f32(self.rng.random()));
+        self.search = need.map(|need| Search {
+            need,
+            probes: 0,
+            next_probe: start,
+            handshakes: 0,
+            last_handshake: start,
+            any_answered: false,
+        });
+    }
+
+    pub fn need(&self) -> Option<Need> {
+        self.search.as_ref().map(|search| search.need)
+    }
+
+    /// The next call that is due. In a `hurry`, probes follow each other closely.
+    pub fn dial(&mut self, now: Time, hurry: bool) -> Option<Call> {
+        if let Some((index, _)) = self.next_handshake().filter(|(_, due)| now >= *due) {
+            let (search, edge) = (self.search.as_mut()?, &mut self.edges[index]);
+            if search.handshakes == 0 && search.need == Need::Connection {
+                // Until probes are known to pass, one goes along, to find out.
+                (self.next_probed, search.next_probe) =
+                    if self.probes_pass { (index + 1, now + 2 * FIRST_GAP) } else { (index, now) };
+            }
+            (search.handshakes, search.last_handshake) = (search.handshakes + 1, now);
+            (edge.dialled, edge.answered) = (Some(now), None);
+            return Some(Call::Handshake(edge.address));
+        }
+        let search = self.search.as_mut().filter(|search| now >= search.next_probe)?;
+        let count = self.edges.len();
+        let index = (self.next_probed..)
+            .take(count)
+            .map(|index| index % count)
+            .find(|&index| self.edges[index].rejected.is_none())?;
+        let gap = match search.need {
+            Need::IdlerEdge => IDLE_GAP,
+            _ if self.edges[index].dialled == Some(now) => 2 * FIRST_GAP,
+            _ if hurry => HURRIED_GAP,
+            _ => doubled(search.probes).min(ROUND / count.max(3) as u32),
+        };
+        search.next_probe = now + gap.mul_f32(self.rng.random_range(0.8..1.2));
+        (search.probes, self.next_probed) = (search.probes + 1, index + 1);
+        Some(Call::Probe(self.edges[index].address))
+    }
+
+    /// When [`Self::dial`] next has a call.
+    pub fn deadline(&self) -> Option<Time> {
+        let probe = self.search.as_ref().filter(|_| self.usable().next().is_some())?.next_probe;
+        Some(self.next_handshake().map_or(probe, |(_, due)| due.min(probe)))
+    }
+
+    /// An edge answered a probe.
+    pub fn answered(&mut self, now: Time, address: SocketAddr, overloaded: bool) {
+        let Some(index) = self.edge(address) else { return };
+        self.probes_pass = true;
+        let Some(search) = &mut self.search else { return };
+        search.any_answered = true;
+        // If it was the path that failed, the old connection answers first, and saves a handshake.
+        let grace = if search.need == Need::Connection { Duration::ZERO } else { FIRST_GAP };
+        let edge = &mut self.edges[index];
+        let is_being_dialled = edge.dialled.is_some_and(|at| now - at < 4 * FIRST_GAP);
+        if !(is_being_dialled || overloaded && search.need == Need::IdlerEdge) {
+            edge.answered.get_or_insert(now + grace);
+        }
+    }
+
+    /// An edge's certificate or version was not acceptable. Returns that once it is true of all.
+    pub fn rejected(&mut self, address: SocketAddr, failure: Failure) -> Option<Failure> {
+        let index = self.edge(address)?;
+        self.edges[index].rejected = Some(failure.clone());
+        // It has cost the fleet nothing, so the next handshake need not wait.
+        if let Some(search) = &mut self.search {
+            search.handshakes = search.handshakes.saturating_sub(1);
+        }
+        self.usable().next().is_none().then_some(failure)
+    }
+
+    /// An edge made an offer.
+    pub fn served(&mut self) {
+        self.rebuffs = 0;
+    }
+
+    /// The connection was lost.
+    pub fn lost(&mut self, now: Time) {
+        let jitter = JITTER.mul_f32(self.rng.random());
+        self.restart(now + jitter);
+    }
+
+    /// An edge turned the console away, for `retry_after` if it said.
+    pub fn rebuffed(&mut self, now: Time, retry_after: Option<Duration>) {
+        self.rebuffs = self.rebuffs.saturating_add(1);
+        let least = if retry_after.is_some() { 25 } else { 250 };
+        let backoff = Duration::from_millis(least << self.rebuffs.min(8)).min(LONGEST_BACKOFF);
+        let backoff = backoff.mul_f32(self.rng.random_range(0.5..1.0));
+        self.restart(now + backoff.max(retry_after.unwrap_or_default()));
+    }
+
+    /// What the search has found so far, unless the console is resting after a refusal.
+    pub fn finding(&self, now: Time) -> Option<Wait> {
+        let search = self.search.as_ref().filter(|_| now >= self.resting_until)?;
+        let foreign = self.edges.len() - self.usable().count();
+        Some(if search.any_answered && search.handshakes > 1 {
+            Wait::NoHandshake
+        } else {
+            Wait::NoAnswer { foreign }
+        })
+    }
+
+    fn restart(&mut self, at: Time) {
+        (self.search, self.resting_until) = (None, at);
+    }
+
+    /// The edge for the next handshake, and when that is due.
+    fn next_handshake(&self) -> Option<(usize, Time)> {
+        let Search { need, handshakes, last_handshake: last, .. } = *self.search.as_ref()?;
+        let answered =
+            self.usable().filter_map(|(index, edge)| Some((edge.dialled, index, edge.answered?)));
+        if let Some((_, index, ready)) = answered.min() {
+            let gap = handshakes.checked_sub(1).map_or(Duration::ZERO, doubled);
+            return Some((index, ready.max(last + gap.min(LONGEST_HANDSHAKE_GAP))));
+        }
+        let gap = match (need, handshakes) {
+            (Need::IdlerEdge, _) => return None,
+            (Need::Connection, 0) => Duration::ZERO,
+            _ if self.probes_pass => BLIND_GAP,
+            _ => doubled(handshakes + 1).min(BLIND_GAP / 2),
+        };
+        let (_, index) = self.usable().map(|(index, edge)| (edge.dialled, index)).min()?;
+        Some((index, last + gap))
+    }
+
+    fn usable(&self) -> impl Iterator<Item = (usize, &Edge)> {
+        self.edges.iter().enumerate().filter(|(_, edge)| edge.rejected.is_none())
+    }
+
+    fn edge(&self, address: SocketAddr) -> Option<usize> {
+        self.edges.iter().position(|edge| edge.address == address)
+    }
+}
+
+fn doubled(times: u32) -> Duration {
+    FIRST_GAP * (1 << times.min(8))
+}
+
+#[cfg(test)]
+mod tests;

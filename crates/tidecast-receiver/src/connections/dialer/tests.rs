@@ -1,0 +1,111 @@
+use super::*;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Good,
+    Dead,
+    /// Answers probes, and finishes no handshake.
+    DropsLargePackets,
+    FiltersProbes,
+    Foreign,
+}
+
+#[derive(Debug, Default)]
+struct Outcome {
+    connected: Option<Duration>,
+    failure: Option<Failure>,
+    handshakes: u32,
+    probes: u32,
+}
+
+fn address(index: usize) -> SocketAddr {
+    ([127, 0, 0, 1], index as u16).into()
+}
+
+/// Searches for up to a minute.
+fn search(edges: &[Kind], need: Need, seed: u64) -> Outcome {
+    let addresses: Vec<_> = (0..edges.len()).map(address).collect();
+    let (mut dialer, mut outcome) = (Dialer::new(&addresses, seed), Outcome::default());
+    let mut now = Time::default();
+    while now.0 < Duration::from_secs(60) && outcome.failure.is_none() {
+        dialer.set_need(now, Some(need));
+        match dialer.dial(now, false) {
+            Some(Call::Handshake(edge)) => {
+                outcome.handshakes += 1;
+                match edges[usize::from(edge.port())] {
+                    Kind::Good | Kind::FiltersProbes => {
+                        return Outcome { connected: Some(now.0), ..outcome };
+                    }
+                    Kind::Foreign => outcome.failure = dialer.rejected(edge, Failure::Incompatible),
+                    Kind::Dead | Kind::DropsLargePackets => {}
+                }
+            }
+            Some(Call::Probe(edge)) => {
+                outcome.probes += 1;
+                if !matches!(edges[usize::from(edge.port())], Kind::Dead | Kind::FiltersProbes) {
+                    dialer.answered(now, edge, need == Need::IdlerEdge);
+                }
+            }
+            None => now = dialer.deadline().filter(|due| *due > now).unwrap(),
+        }
+    }
+    outcome
+}
+
+fn slowest(edges: &[Kind], need: Need) -> Duration {
+    (0..200).map(|seed| search(edges, need, seed).connected.unwrap()).max().unwrap()
+}
+
+#[test]
+fn one_bad_edge_costs_no_more_than_a_dead_one() {
+    for need in [Need::Connection, Need::Replacement] {
+        let dead = slowest(&[Kind::Dead, Kind::Good, Kind::Good], need);
+        assert!(dead < Duration::from_millis(1100), "{dead:?}");
+        for bad in [Kind::DropsLargePackets, Kind::FiltersProbes, Kind::Foreign] {
+            let took = slowest(&[bad, Kind::Good, Kind::Good], need);
+            assert!(took <= dead + Duration::from_millis(400), "{took:?} against {dead:?}");
+        }
+    }
+}
+
+#[test]
+fn an_edge_is_found_when_no_probe_passes() {
+    let edges = [Kind::Dead, Kind::Dead, Kind::FiltersProbes];
+    assert!(slowest(&edges, Need::Connection) < Duration::from_secs(4));
+    assert!(slowest(&edges, Need::Replacement) < Duration::from_secs(5));
+}
+
+#[test]
+fn the_one_live_edge_of_24_is_found_within_5_seconds() {
+    let mut edges = [Kind::Dead; 24];
+    edges[7] = Kind::Good;
+    assert!(slowest(&edges, Need::Connection) < Duration::from_secs(5));
+}
+
+#[test]
+fn a_fleet_that_is_down_or_slow_costs_few_handshakes_and_an_overloaded_one_none() {
+    let down = search(&[Kind::Dead; 6], Need::Connection, 1);
+    assert!(down.handshakes < 10 && down.probes < 100, "{down:?}");
+    let slow = search(&[Kind::DropsLargePackets; 24], Need::Connection, 1);
+    assert!((20..30).contains(&slow.handshakes), "{slow:?}");
+    let overloaded = search(&[Kind::Good; 24], Need::IdlerEdge, 1);
+    assert!(overloaded.handshakes == 0 && overloaded.probes < 25, "{overloaded:?}");
+}
+
+#[test]
+fn a_download_fails_only_when_every_edge_is_foreign() {
+    assert_eq!(
+        search(&[Kind::Foreign; 24], Need::Connection, 1).failure,
+        Some(Failure::Incompatible)
+    );
+    assert_eq!(search(&[Kind::Foreign, Kind::Dead], Need::Connection, 1).failure, None);
+}
+
+#[test]
+fn a_named_retry_time_is_kept() {
+    let mut dialer = Dialer::new(&[address(1)], 1);
+    dialer.rebuffed(Time::default(), Some(Duration::from_secs(5)));
+    dialer.set_need(Time::default(), Some(Need::Connection));
+    assert_eq!(dialer.dial(Time(Duration::from_millis(4999)), true), None);
+    assert_eq!(dialer.dial(Time(Duration::from_secs(5)), true), Some(Call::Handshake(address(1))));
+}

@@ -1,0 +1,272 @@
+//! Keeps a download connected to some edge.
+
+mod dialer;
+mod retries;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rand::Rng;
+use tidecast_quic::{Arrival, Connection, ConnectionEvent, Endpoint, Transmit};
+use tidecast_wire::message::Notice;
+use tidecast_wire::time::Time;
+
+use self::dialer::{Call, Dialer, Need};
+use self::retries::Retries;
+use crate::{Command, Download, Event, Failure, Wait};
+
+/// How long one handshake may take before it is abandoned.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(6);
+/// How long an edge may leave the console's packets unanswered before it looks for another.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// The same for a console whose silence is nearing its limit.
+const PRESSED_PATIENCE: Duration = Duration::from_millis(700);
+/// A console tries to move no more often than this, so edges that disagree can't pass it around.
+const MOVE_INTERVAL: Duration = Duration::from_secs(60);
+
+pub(crate) struct Connections {
+    endpoint: Endpoint,
+    dialer: Dialer,
+    retries: Retries,
+    /// Handshakes under way, and when each began.
+    attempts: Vec<(Connection, Time)>,
+    current: Option<Current>,
+    /// The home edge that it last dialled, and when. It keeps its connection until that answers.
+    moving: Option<(SocketAddr, Time)>,
+    /// When the edge will have been silent for too long.
+    patience_ends: Option<Time>,
+    last_turn: Time,
+}
+
+struct Current {
+    connection: Connection,
+    /// Acknowledgements that had come at the last look.
+    acks: u64,
+    /// Whether packets have come since.
+    heard: bool,
+}
+
+impl Connections {
+    pub fn new(now: Time, endpoint: Endpoint, edges: &[SocketAddr], rng: &mut impl Rng) -> Self {
+        let (dialer, retries) = (Dialer::new(edges, rng.random()), Retries::new(now, rng.random()));
+        let (attempts, current, moving, patience_ends) = Default::default();
+        Self { endpoint, dialer, retries, attempts, current, moving, patience_ends, last_turn: now }
+    }
+
+    pub fn handle_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
+        let (handle, event) = match self.endpoint.handle(arrived, from, datagram) {
+            Arrival::ForConnection(handle, event) => (handle, event),
+            Arrival::Probe { overloaded } => {
+                if let Some(current) =
+                    self.current.as_mut().filter(|_| self.dialer.need() == Some(Need::Replacement))
+                {
+                    current.connection.ping();
+                    self.retries.earn(arrived);
+                }
+                return self.dialer.answered(arrived, from, overloaded);
+            }
+            Arrival::Incoming(_) | Arrival::Dropped => return,
+        };
+        let mut attempts = self.attempts.iter_mut().map(|(attempt, _)| attempt);
+        if let Some(current) =
+            self.current.as_mut().filter(|current| current.connection.handle() == handle)
+        {
+            current.heard = true;
+            self.endpoint.deliver(&mut current.connection, event);
+        } else if let Some(attempt) = attempts.find(|attempt| attempt.handle() == handle) {
+            self.endpoint.deliver(attempt, event);
+        }
+    }
+
+    /// Passes on what has arrived, and gives up an edge that has failed.
+    pub fn read(&mut self, now: Time, download: &mut Download) {
+        if let Some(home) = download.home_edge.take()
+            && self.moving.is_none_or(|(_, last)| now - last >= MOVE_INTERVAL)
+        {
+            self.moving = Some((home, now));
+            self.shake_hands(now, home);
+        }
+        self.follow_handshakes(now, download);
+        let Some(Current { connection, acks, heard }) = &mut self.current else { return };
+        let fault = read_events(now, connection, download);
+        if std::mem::take(heard) {
+            if std::mem::replace(acks, connection.acks_received()) < *acks {
+                self.retries.answered();
+            }
+            self.retries.earn(now);
+        }
+        if let Some(fault) = fault {
+            tracing::debug!(fault, "moving to another edge");
+            self.close_current(now);
+            self.dialer.lost(now);
+            download.disconnected();
+        }
+    }
+
+    /// Carries out the download's commands.
+    pub fn obey(&mut self, now: Time, download: &mut Download) {
+        while let Some(command) = download.poll_command() {
+            match command {
+                Command::Send(message) => {
+                    if let Some(current) = &mut self.current {
+                        current.connection.send(&message);
+                        self.retries.await_answer(now);
+                    }
+                }
+                Command::LearnEdges(edges) => self.dialer.learn(&edges),
+                Command::HoldOff(time) => self.retries.hold(now + time),
+                Command::HangUp(retry_after) => {
+                    self.close_current(now);
+                    self.dialer.rebuffed(now, Some(retry_after));
+                }
+            }
+        }
+    }
+
+    /// An edge made an offer, or sent a block.
+    pub fn served(&mut self) {
+        self.dialer.served();
+    }
+
+    /// Decides whether another edge is needed, and starts the handshakes and probes that are due.
+    pub fn dial(&mut self, now: Time, download: &mut Download) {
+        self.retries.note_channels(download.channel_packets());
+        let patience = if download.is_pressed(now) { PRESSED_PATIENCE } else { PATIENCE };
+        let held = self.retries.is_held(now);
+        let patience_ends =
+            self.retries.unanswered_since().filter(|_| !held).map(|since| since + patience);
+        let silent = patience_ends.is_some_and(|end| now >= end);
+        self.patience_ends = patience_ends.filter(|_| !silent);
+        let need = match self.current {
+            None => Some(Need::Connection),
+            Some(_) if held => download.is_stalled(now).then_some(Need::IdlerEdge),
+            Some(_) => (silent || download.wants_another_edge(now)).then_some(Need::Replacement),
+        };
+        self.dialer.set_need(now, need);
+        let wait = match need {
+            Some(Need::Replacement) if !silent => Some(Wait::NoBlocks),
+            Some(Need::IdlerEdge) => None,
+            _ => self.dialer.finding(now),
+        };
+        download.note_wait(now, wait);
+        if silent && !self.retries.has_reserve(now) {
+            download.suspend_fetches(now);
+        }
+        loop {
+            let hurry = self.retries.has_reserve(now);
+            match self.dialer.dial(now, hurry) {
+                Some(Call::Handshake(edge)) => self.shake_hands(now, edge),
+                Some(Call::Probe(edge)) => self.endpoint.probe(edge),
+                None => return,
+            }
+            if hurry {
+                self.retries.spend_reserve(now);
+            }
+        }
+    }
+
+    pub fn poll_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        self.last_turn = now;
+        if let Some(current) =
+            self.current.as_mut().filter(|_| self.retries.blocked_until(now).is_none())
+            && let Some(transmit) = self.endpoint.transmit(now, &mut current.connection, buffer)
+        {
+            self.retries.sent(now);
+            return Some(transmit);
+        }
+        let transmit = self
+            .attempts
+            .iter_mut()
+            .find_map(|(attempt, _)| self.endpoint.transmit(now, attempt, buffer));
+        transmit.or_else(|| self.endpoint.poll_transmit(buffer))
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        let current = self.current.as_ref().and_then(|current| current.connection.deadline());
+        let current = self.retries.blocked_until(self.last_turn).or(current);
+        let attempts = self.attempts.iter().map(|(attempt, _)| attempt.deadline());
+        attempts.chain([current, self.patience_ends, self.dialer.deadline()]).flatten().min()
+    }
+
+    pub fn close(&mut self, now: Time) {
+        self.close_current(now);
+        self.attempts.drain(..).for_each(|(attempt, _)| self.endpoint.close(now, attempt));
+    }
+
+    fn shake_hands(&mut self, now: Time, edge: SocketAddr) {
+        match self.endpoint.connect(now, edge) {
+            Ok(attempt) => self.attempts.push((attempt, now)),
+            Err(error) => tracing::warn!(%edge, %error, "can't dial an edge"),
+        }
+    }
+
+    fn close_current(&mut self, now: Time) {
+        self.retries.disconnected();
+        if let Some(current) = self.current.take() {
+            self.endpoint.close(now, current.connection);
+        }
+    }
+
+    fn follow_handshakes(&mut self, now: Time, download: &mut Download) {
+        for (mut attempt, began) in std::mem::take(&mut self.attempts) {
+            let edge = attempt.remote_address();
+            let is_move = self.moving == Some((edge, began));
+            let wanted = is_move || self.dialer.need().is_some();
+            let rejection = match attempt.poll() {
+                Some(ConnectionEvent::Connected) if wanted => {
+                    tracing::debug!(%edge, "connected to an edge");
+                    self.close_current(now);
+                    self.dialer.set_need(now, None);
+                    download.connected(now);
+                    self.current = Some(Current { connection: attempt, acks: 0, heard: false });
+                    continue;
+                }
+                None if wanted && now - began < HANDSHAKE_PATIENCE => {
+                    self.attempts.push((attempt, began));
+                    continue;
+                }
+                // The console is being served, so a home edge that fails it costs it nothing.
+                _ if is_move => None,
+                Some(ConnectionEvent::Refused) if wanted => {
+                    download.tell_application(Event::Refused { reason: None, retry_after: None });
+                    self.dialer.rebuffed(now, None);
+                    None
+                }
+                Some(ConnectionEvent::Untrusted(why)) => Some(Failure::Untrusted(why)),
+                Some(ConnectionEvent::Incompatible) => Some(Failure::Incompatible),
+                _ => None,
+            };
+            if let Some(failure) = rejection.and_then(|why| self.dialer.rejected(edge, why)) {
+                download.fail(failure);
+            }
+            self.endpoint.close(now, attempt);
+        }
+    }
+}
+
+/// Hands the download its edge's messages, and returns why the connection is over, if it is.
+fn read_events(now: Time, connection: &mut Connection, download: &mut Download) -> Option<String> {
+    while let Some(event) = connection.poll() {
+        match event {
+            ConnectionEvent::Readable => {
+                let mut fault = None;
+                let read = connection.receive::<Notice>(&mut |message| {
+                    if let Err(error) = download.hear_edge(now, message) {
+                        fault = Some(error.to_string());
+                    }
+                });
+                if let Some(why) = fault.or(read.err().map(|error| error.to_string())) {
+                    download.tell_application(Event::EdgeMisbehaved(why.clone()));
+                    return Some(why);
+                }
+            }
+            ConnectionEvent::Lost(error) => return Some(error.to_string()),
+            ConnectionEvent::Untrusted(why) => return Some(why),
+            ConnectionEvent::Blocked => return Some("the edge has stopped reading".into()),
+            ConnectionEvent::Connected
+            | ConnectionEvent::Refused
+            | ConnectionEvent::Incompatible => {}
+        }
+    }
+    None
+}

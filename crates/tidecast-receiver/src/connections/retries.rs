@@ -1,0 +1,178 @@
+//! The budget for packets to an edge that does not answer.
+//!
+//! Silence has two kinds of cause. On a line that loses packets, trying again soon helps. When the
+//! fleet is overloaded or cut off, every console meets the same silence, and trying harder keeps
+//! the fleet down. So a console backs off, and tries sooner only on evidence:
+//!
+//! - Each packet from the edge earns one in return, so the edge sets that load.
+//! - A line that is not known to be clean has a reserve, which refills slowly.
+//! - An edge that says it is overloaded suspends both, for the time that it names.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tidecast_wire::time::Time;
+
+/// A message and one repeat go at once. The wait before each further packet doubles between these.
+const FIRST_GAP: Duration = Duration::from_millis(300);
+const LONGEST_GAP: Duration = Duration::from_secs(2);
+/// Enough packets to get through a third lost, in bursts, within promise 3's ten seconds.
+const RESERVE: f32 = 150.0;
+const REFILL_A_SECOND: f32 = 0.25;
+/// A line is clean once its channels have lost less than this share of about this many packets.
+const CLEAN_LOSS: f32 = 0.03;
+const LOSS_MEMORY: f32 = 256.0;
+
+pub(crate) struct Retries {
+    unanswered: Option<Unanswered>,
+    reserve: (f32, Time),
+    /// Until when the edge has said that it is overloaded.
+    held_until: Time,
+    /// The recent share lost, and the counts of packets and losses that it includes.
+    loss: (f32, (u64, u64)),
+    rng: SmallRng,
+}
+
+struct Unanswered {
+    since: Time,
+    sent: u32,
+    /// When the next packet may go without evidence.
+    next: Time,
+    earned: bool,
+}
+
+impl Retries {
+    pub fn new(now: Time, seed: u64) -> Self {
+        Self {
+            unanswered: None,
+            reserve: (RESERVE, now),
+            held_until: now,
+            // A line starts out in doubt, for its first few dozen packets.
+            loss: (1.5 * CLEAN_LOSS, (0, 0)),
+            rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    /// Takes in how many channel packets have ever arrived, and been lost.
+    pub fn note_channels(&mut self, (packets, lost): (u64, u64)) {
+        let (share, (old_packets, old_lost)) = self.loss;
+        let new_lost = lost.saturating_sub(old_lost) as f32;
+        let total = packets.saturating_sub(old_packets) as f32 + new_lost;
+        if total > 0.0 {
+            let weight = (total / LOSS_MEMORY).min(1.0);
+            self.loss = (share + weight * (new_lost / total - share), (packets, lost));
+        }
+    }
+
+    /// The console has a message that its edge must acknowledge.
+    pub fn await_answer(&mut self, now: Time) {
+        self.unanswered.get_or_insert(Unanswered { since: now, sent: 0, next: now, earned: false });
+    }
+
+    /// The edge acknowledged something.
+    pub fn answered(&mut self) {
+        self.unanswered = None;
+    }
+
+    pub fn disconnected(&mut self) {
+        (self.unanswered, self.held_until) = (None, Time::default());
+    }
+
+    /// A packet came that shows the way to the fleet to be open.
+    pub fn earn(&mut self, now: Time) {
+        let held = self.is_held(now);
+        self.unanswered.iter_mut().for_each(|unanswered| unanswered.earned = !held);
+    }
+
+    pub fn hold(&mut self, until: Time) {
+        self.held_until = until;
+    }
+
+    pub fn is_held(&self, now: Time) -> bool {
+        now < self.held_until
+    }
+
+    pub fn unanswered_since(&self) -> Option<Time> {
+        self.unanswered.as_ref().map(|unanswered| unanswered.since)
+    }
+
+    /// When the connection may send again, if it may not now.
+    pub fn blocked_until(&self, now: Time) -> Option<Time> {
+        let unanswered = self.unanswered.as_ref()?;
+        (now < unanswered.next && !unanswered.earned && !self.has_reserve(now))
+            .then_some(unanswered.next)
+    }
+
+    /// The connection sent a packet, or a batch.
+    pub fn sent(&mut self, now: Time) {
+        let Some(mut unanswered) = self.unanswered.take() else { return };
+        if !std::mem::take(&mut unanswered.earned) {
+            if now < unanswered.next {
+                self.spend_reserve(now);
+            }
+            let gap = match unanswered.sent {
+                _ if self.is_held(now) => LONGEST_GAP,
+                0 => Duration::ZERO,
+                sent => (FIRST_GAP * (1 << (sent - 1).min(8))).min(LONGEST_GAP),
+            };
+            unanswered.sent += 1;
+            unanswered.next = now + gap.mul_f32(self.rng.random_range(0.7..1.3));
+        }
+        self.unanswered = Some(unanswered);
+    }
+
+    pub fn has_reserve(&self, now: Time) -> bool {
+        self.loss.0 >= CLEAN_LOSS && !self.is_held(now) && self.reserve_at(now) >= 1.0
+    }
+
+    pub fn spend_reserve(&mut self, now: Time) {
+        self.reserve = (self.reserve_at(now) - 1.0, now);
+    }
+
+    fn reserve_at(&self, now: Time) -> f32 {
+        let (packets, at) = self.reserve;
+        (packets + (now - at).as_secs_f32() * REFILL_A_SECOND).min(RESERVE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Packets sent in each ten seconds of a minute's silence, by a connection that always has one.
+    fn sent(lost_of_1000: u64, mut each_step: impl FnMut(&mut Retries, Time)) -> [u32; 6] {
+        let (mut retries, mut sent) = (Retries::new(Time::default(), 1), [0; 6]);
+        retries.note_channels((1000 - lost_of_1000, lost_of_1000));
+        retries.await_answer(Time::default());
+        for step in 0..6000 {
+            let now = Time(Duration::from_millis(10 * step));
+            each_step(&mut retries, now);
+            if retries.blocked_until(now).is_none() {
+                retries.sent(now);
+                sent[step as usize / 1000] += 1;
+            }
+        }
+        sent
+    }
+
+    #[test]
+    fn only_a_lossy_line_tries_hard_and_only_once() {
+        let (clean, lossy) = (sent(1, |_, _| {}), sent(300, |_, _| {}));
+        assert!(
+            clean[0] <= 10 && clean[1..].iter().all(|sent| (4..=7).contains(sent)),
+            "{clean:?}"
+        );
+        assert!(lossy[0] > 150 && lossy[1..].iter().all(|sent| *sent <= 10), "{lossy:?}");
+    }
+
+    #[test]
+    fn an_edge_draws_answers_unless_it_has_said_that_it_is_overloaded() {
+        assert_eq!(sent(1, Retries::earn), [1000; 6]);
+        let held = sent(300, |retries, now| {
+            retries.hold(now + Duration::from_secs(5));
+            retries.earn(now);
+        });
+        assert!(held.iter().all(|sent| *sent <= 7), "{held:?}");
+    }
+}
