@@ -7,6 +7,8 @@ use tokio::time::sleep;
 
 use super::cluster::{Cluster, name, title_of, until};
 use crate::Error;
+use crate::leader::commit;
+use crate::log::command::Command;
 use crate::raft_config::SNAPSHOT_EVERY;
 
 /// Leaves edge 0 cut off, as the only holder of the title "lost" and the revocation of "thief", and the
@@ -110,4 +112,17 @@ async fn the_operator_can_go_on_with_one_edge_gone_and_one_disk_lost() {
     cluster.edge(2).continue_without(vec![EdgeId(0)]).await.unwrap();
     cluster.settle().await;
     cluster.publish(1).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_revocation_that_a_new_leader_overwrites_is_made_again() {
+    let cluster = Cluster::start(3).await;
+    let deposed = cluster.settle().await;
+    cluster.isolate(&[deposed]);
+    let revoke = Command::Revoke(vec![name("thief")]).encode();
+    commit(&cluster.edge(deposed).node, revoke).await.unwrap_err();
+    let leader = cluster.settle_among(&cluster.all_but(&[deposed])).await;
+    cluster.heal();
+    until("it is revoked", || cluster.catalogue(leader).revoked.contains(&name("thief"))).await;
+    cluster.settle().await;
 }
