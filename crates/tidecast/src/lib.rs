@@ -72,6 +72,8 @@ enum Command {
     ReplaceEdge(membership::ReplaceEdge),
     /// Take an edge out of a running fleet for good
     RemoveEdge(membership::OneEdge),
+    /// Let restarted edges go on without absent ones, giving up any change that only those hold
+    ContinueWithout(membership::ContinueWithout),
     /// Rehearse a release on real processes
     Lab(lab::Lab),
     /// Print a completion script for a shell
@@ -112,6 +114,7 @@ impl Command {
             Self::AddEdge(command) => command.run()?,
             Self::ReplaceEdge(command) => command.run()?,
             Self::RemoveEdge(edge) => edge.remove()?,
+            Self::ContinueWithout(command) => command.run()?,
             Self::LocalFabric(command) => command.run()?,
             Self::Lab(command) => return Ok(command.run()),
             Self::Completions { shell } => {

@@ -1,4 +1,4 @@
-//! Changing a running fleet's edges: `add-edge`, `replace-edge`, `remove-edge` and `drain`.
+//! Changing a running fleet's edges: `add-edge`, `replace-edge`, `remove-edge`, `drain` and `continue-without`.
 
 use std::fs::File;
 
@@ -45,6 +45,24 @@ pub struct ReplaceEdge {
     old: OneEdge,
     #[command(flatten)]
     new: NewHost,
+}
+
+#[derive(Args)]
+pub struct ContinueWithout {
+    #[command(flatten)]
+    fleet: FleetOption,
+    /// The numbers of the edges that `status` says the others are waiting for
+    #[arg(required = true, value_name = "EDGE")]
+    edges: Vec<u16>,
+}
+
+impl ContinueWithout {
+    pub fn run(self) -> Result<()> {
+        self.fleet.client()?.continue_without(self.edges.into_iter().map(EdgeId).collect())?;
+        Ok(say!(
+            "The fleet has a leader again. Check its titles, and repeat any recent revocation."
+        )?)
+    }
 }
 
 impl AddEdge {

@@ -111,7 +111,7 @@ impl Client {
     pub fn revoke(&self, consoles: Vec<ConsoleId>) -> Result<u64, Error> {
         let revoke = |some: &[ConsoleId]| {
             let request = Request::Revoke { consoles: some.to_vec() };
-            async move { ask_all(&self.fleet, &request).await.map(|Revoked { epoch }| epoch) }
+            async move { ask_all(&self.fleet, &[], &request).await.map(|Revoked { epoch }| epoch) }
         };
         let epochs =
             self.runtime.block_on(try_join_all(consoles.chunks(REVOKE_BATCH).map(revoke)))?;
@@ -166,6 +166,16 @@ impl Client {
     /// It does not count the copies of titles: call it within [`Self::if_spare`].
     pub fn remove_edge(&self, edge: EdgeId) -> Result<(), Error> {
         self.change(Request::RemoveEdge { edge })
+    }
+
+    /// Has restarted edges stop waiting for `edges`, which gives up any change that only those hold.
+    pub fn continue_without(&self, edges: Vec<EdgeId>) -> Result<(), Error> {
+        if self.fleet.edges().iter().all(|peer| edges.contains(&peer.id)) {
+            return Err(Error::Refused("that would leave no edge to go on".into()));
+        }
+        // An edge that is cut off from the others knows of no one who waits for it.
+        let request = Request::ContinueWithout { edges: edges.clone() };
+        self.runtime.block_on(ask_all(&self.fleet, &edges, &request)).map(|Done {}| ())
     }
 
     fn change(&self, request: Request) -> Result<(), Error> {

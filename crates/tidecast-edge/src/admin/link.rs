@@ -111,14 +111,15 @@ pub(super) async fn ask_fleet<T: DeserializeOwned>(
 /// Asks every edge at once, dead ones again and again, and takes the first answer.
 pub(super) async fn ask_all<T: DeserializeOwned>(
     fleet: &FleetDir,
+    except: &[EdgeId],
     request: &Request,
 ) -> Result<T, Error> {
     let ask = |edge, pause| async move {
         sleep(pause).await;
         (edge, async { Link::connect(fleet, edge).await?.ask(request, FLEET_WAIT).await }.await)
     };
-    let mut asked: FuturesUnordered<_> =
-        fleet.edges().iter().map(|edge| ask(edge.id, Duration::ZERO)).collect();
+    let edges = fleet.edges().iter().filter(|edge| !except.contains(&edge.id));
+    let mut asked: FuturesUnordered<_> = edges.map(|edge| ask(edge.id, Duration::ZERO)).collect();
     let (deadline, mut cause) = (Instant::now() + OUTAGE_WAIT, String::new());
     while let Ok(Some((edge, outcome))) = timeout_at(deadline, asked.next()).await {
         match outcome {

@@ -49,6 +49,8 @@ pub(super) enum Request {
     AddEdge { peer: Peer },
     /// [`Done`].
     RemoveEdge { edge: EdgeId },
+    /// [`Done`], once the fleet has a leader.
+    ContinueWithout { edges: Vec<EdgeId> },
     /// [`Network`].
     Network {},
     /// [`Done`].

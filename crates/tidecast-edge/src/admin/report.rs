@@ -111,7 +111,14 @@ impl EdgeReport {
             titles => Some(format!("it lacks {titles} titles")),
         };
         let waiting = self.fleet.waiting_for.iter().map(|what| format!("waiting for {what}"));
-        let reasons: Vec<_> = self.faults.values().cloned().chain(lacking).chain(waiting).collect();
+        let reasons: Vec<_> = self
+            .faults
+            .values()
+            .cloned()
+            .chain(lacking)
+            .chain(waiting)
+            .chain(self.fleet.clock_fault.clone())
+            .collect();
         match reasons.is_empty() {
             true => self.health.to_string(),
             false => format!("{}: {}", self.health, reasons.join("; ")),

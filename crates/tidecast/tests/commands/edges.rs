@@ -4,7 +4,7 @@ use rustix::process::{Signal, kill_process};
 use serde_json::json;
 use tidecast_net::FreePorts;
 
-use crate::harness::{Desk, PATIENCE, Running, choosing_ports, wait_for};
+use crate::harness::{Desk, PATIENCE, Running, choosing_ports, has_ended, wait_for};
 
 fn start_edge(desk: &Desk, edge: u16) -> Running {
     let arguments = format!("edge --config fleet/edge-{edge}/edge.toml --log-format json");
@@ -88,5 +88,33 @@ fn a_fleet_from_init_can_have_every_edge_swapped_for_another() {
     edges.remove(0);
     voters_are(json!([2, 3]));
     desk.run("get --fleet fleet patch -o copy --unicast-only");
+    assert_eq!(desk.hash("copy"), object);
+
+    // Neither of the edges that are left was there at the founding.
+    for (running, edge) in edges.iter_mut().zip([3, 2]) {
+        running.stop(Signal::KILL);
+        std::fs::remove_dir_all(desk.path(&format!("fleet/edge-{edge}/data"))).unwrap();
+    }
+    let _edges = [start_edge(&desk, 2), start_edge(&desk, 3)];
+    desk.run("status --fleet fleet --wait 60s");
+    assert_eq!(desk.status()["titles"], json!([]));
+}
+
+#[test]
+fn status_names_the_command_that_lets_a_restarted_fleet_go_on_without_an_edge() {
+    let (desk, up) = Desk::with_fleet();
+    let object = desk.publish("patch", 100_000);
+    desk.refuse("continue-without --fleet fleet 0", "no edge is waiting for only edge 0");
+    let edges = up.children()[1..3].to_vec();
+    edges.iter().for_each(|pid| kill_process(*pid, Signal::KILL).unwrap());
+    wait_for("the edges to end", || edges.iter().all(|pid| has_ended(*pid)));
+
+    let _restarted = start_edge(&desk, 1);
+    wait_for("status to name the command", || {
+        let status = desk.command("status --fleet fleet").output().unwrap();
+        String::from_utf8_lossy(&status.stdout).contains("run `tidecast continue-without 0`")
+    });
+    desk.run("continue-without --fleet fleet 0");
+    desk.run("get --fleet fleet patch -o copy");
     assert_eq!(desk.hash("copy"), object);
 }

@@ -135,6 +135,9 @@ impl Server {
             }
             Request::AddEdge { peer } => confirm(send, fleet.add_edge(peer).boxed()).await,
             Request::RemoveEdge { edge } => confirm(send, fleet.remove_edge(edge).boxed()).await,
+            Request::ContinueWithout { edges } => {
+                confirm(send, fleet.continue_without(edges).boxed()).await
+            }
             Request::Lock {} => self.lock(send, receive).await,
             Request::Drain {} => {
                 // The answer has to be out before the edge goes.
@@ -179,7 +182,9 @@ type Change<'a, T> = BoxFuture<'a, Result<T, tidecast_fleet::Error>>;
 
 async fn agreed<T>(change: Change<'_, T>) -> Answer<T> {
     change.await.map_err(|error| match error {
-        tidecast_fleet::Error::Rejected(_) => refused(error),
+        tidecast_fleet::Error::Rejected(_) | tidecast_fleet::Error::NotWaitingFor(_) => {
+            refused(error)
+        }
         _ => Failure::NotNow(error.to_string()),
     })
 }
