@@ -1,4 +1,4 @@
-//! How fast one core sends channels: reading blocks from the store, proving, coding, sealing and
+//! How fast an edge sends channels: reading blocks from the store, proving, coding, sealing and
 //! handing packets to a socket. The channel sender's clock jumps ahead, so it never waits.
 //!
 //!     cargo run --release -p tidecast-edge --example send_speed -- fabric
@@ -6,12 +6,13 @@
 //!         ip link set out up && ip address add 10.0.0.1/24 dev out &&
 //!         target/release/examples/send_speed kernel out'
 //!
+//! A number after the interface spreads the channels over that many threads.
 //! `send_speed repair` times the reading of lone symbols for unicast repair instead.
 
 use std::error::Error;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -53,48 +54,81 @@ const RUNS: usize = 3;
 const BEATS_IN_A_RUN: usize = 30;
 
 fn main() -> Outcome<()> {
-    let network = match &env::args().skip(1).collect::<Vec<_>>()[..] {
+    let arguments: Vec<_> = env::args().skip(1).collect();
+    let network = match &arguments[..] {
         [kind] if kind == "fabric" => fabric_that_discards()?,
-        [kind, interface] if kind == "kernel" => {
+        [kind, interface] | [kind, interface, _] if kind == "kernel" => {
             Network::Kernel { interface: Some(interface.clone()), ttl: 1 }
         }
         [kind] if kind == "repair" => return repair(),
-        _ => return Err("usage: send_speed fabric | kernel INTERFACE | repair".into()),
+        _ => return Err("usage: send_speed fabric | kernel INTERFACE [THREADS] | repair".into()),
     };
+    let threads: usize = arguments.get(2).map_or(Ok(1), |count| count.parse())?;
     let scratch = tempfile::tempdir()?;
     let (store, title) = stored_title(scratch.path())?;
     let (heartbeats, catalogue) = (members_on_every_channel(&title), catalogue_of(title)?);
     let stats = Arc::new(Stats::default());
     let shared = SharedState::new(stats.clone(), Limits { members: 0, connections: 0 }, PROVIDER);
-    let (mut channel_sender, mut transmitter) = ChannelSender::new(SENDER, SOURCE, shared);
-    let mut block_cache = Inline(BlockCache::new(store, Fingerprints::default(), CACHE_BYTES));
-    let mut air = CountingAir { socket: Socket::sender(&network, SOURCE)?, bits: 0 };
+    let (mut channel_sender, first) = ChannelSender::new(SENDER, SOURCE, shared);
+    let cache = BlockCache::new(store, Fingerprints::default(), CACHE_BYTES);
+    let mut workers = Vec::new();
+    for transmitter in
+        [first].into_iter().chain((1..threads).map(|_| channel_sender.add_transmitter()))
+    {
+        let air = CountingAir { socket: Socket::sender(&network, SOURCE)?, bits: 0 };
+        workers.push(Worker { transmitter, blocks: Inline(cache.clone()), air });
+    }
 
+    let moment =
+        |now: Time| Moment { now, fleet_now: Some(FleetTime(now.0)), catalogue: &catalogue };
     let mut now = Time(Duration::from_secs(1));
     for _ in 0..RUNS {
-        let (cpu_before, began) = (thread_cpu(), now);
+        let (mut cpu, began) = (Duration::ZERO, Instant::now());
         for _ in 0..BEATS_IN_A_RUN {
             heartbeats.iter().for_each(|heartbeat| channel_sender.hear(now, PEER, heartbeat));
-            let next_beat = now + BEAT;
-            while now < next_beat {
-                let moment =
-                    Moment { now, fleet_now: Some(FleetTime(now.0)), catalogue: &catalogue };
-                channel_sender.run(moment, &mut block_cache, &mut drop);
-                let due = transmitter.run(moment, &mut block_cache, &mut air);
-                air.socket.flush();
-                now = Transmitter::wake_time(now, due);
-            }
+            channel_sender.run(moment(now), &mut Inline(cache.clone()), &mut drop);
+            cpu += thread::scope(|scope| {
+                let running: Vec<_> = workers
+                    .iter_mut()
+                    .map(|worker| scope.spawn(|| worker.send_for_a_beat(moment(now))))
+                    .collect();
+                running
+                    .into_iter()
+                    .map(|thread| thread.join().expect("a worker panicked"))
+                    .sum::<Duration>()
+            });
+            now += BEAT;
         }
-        let gigabits = std::mem::take(&mut air.bits) as f64 / 1e9;
+        let bits: usize =
+            workers.iter_mut().map(|worker| std::mem::take(&mut worker.air.bits)).sum();
         println!(
-            "{:.1} Gbit/s a core ({} channels, {:.1} Gbit/s in all; {} sends failed)",
-            gigabits / (thread_cpu() - cpu_before).as_secs_f64(),
+            "{:.1} Gbit/s a core, {:.1} Gbit/s on {threads} threads ({} channels; {} sends failed)",
+            bits as f64 / 1e9 / cpu.as_secs_f64(),
+            bits as f64 / 1e9 / began.elapsed().as_secs_f64(),
             stats.channels_sending.get(),
-            gigabits / (now - began).as_secs_f64(),
-            air.socket.counters().send_failures,
+            workers.iter().map(|worker| worker.air.socket.counters().send_failures).sum::<u64>(),
         );
     }
     Ok(())
+}
+
+struct Worker {
+    transmitter: Transmitter,
+    blocks: Inline,
+    air: CountingAir,
+}
+
+impl Worker {
+    /// Returns the CPU time that it took.
+    fn send_for_a_beat(&mut self, from: Moment<'_>) -> Duration {
+        let (cpu_before, mut now) = (thread_cpu(), from.now);
+        while now < from.now + BEAT {
+            let due = self.transmitter.run(Moment { now, ..from }, &mut self.blocks, &mut self.air);
+            self.air.socket.flush();
+            now = Transmitter::wake_time(now, due);
+        }
+        thread_cpu() - cpu_before
+    }
 }
 
 /// Each symbol is of a random block, so the block cache hardly ever has it.

@@ -28,7 +28,16 @@ pub struct Fleet {
 impl Fleet {
     /// `machines` edges, of which the first `members` are in the fleet, and have been for a second.
     pub fn new(machines: u16, members: u16) -> Self {
-        let office = |me| Office::of(Edge::numbered(me, members, CHANNELS, room_for(8)));
+        Self::with(machines, members, |_| {})
+    }
+
+    /// The same, where `prepare` has each edge before it starts.
+    pub fn with(machines: u16, members: u16, mut prepare: impl FnMut(&mut Edge)) -> Self {
+        let office = |me| {
+            let mut edge = Edge::numbered(me, members, CHANNELS, room_for(8));
+            prepare(&mut edge);
+            Office::of(edge)
+        };
         let mut fleet = Self {
             offices: (0..machines).map(office).collect(),
             stopped: BTreeSet::new(),
@@ -83,7 +92,8 @@ impl Fleet {
                 self.edge(from).now += TICK;
                 continue;
             }
-            if (0..self.offices.len()).any(|other| other != from && (self.reaches)(other, from)) {
+            let mut others = (0..self.offices.len()).filter(|other| *other != from).peekable();
+            if others.peek().is_none() || others.any(|other| (self.reaches)(other, from)) {
                 let edge = self.edge(from);
                 demand.iter().for_each(|beat| edge.channel_sender.hear(edge.now, AUDIENCE, beat));
             }

@@ -4,6 +4,7 @@ mod channel_sender;
 mod fleet;
 mod handover;
 mod office;
+mod pacing;
 mod session_table;
 
 use std::collections::BTreeMap;

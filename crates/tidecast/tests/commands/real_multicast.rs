@@ -22,6 +22,48 @@ fn ipv6_bytes_go_out_once_through_a_senders_death() {
     Bridge::run("2001:db8::", "/64 nodad", release);
 }
 
+#[test]
+fn a_title_keeps_its_multicast_when_its_only_edge_is_replaced_under_a_download() {
+    Bridge::run("192.0.2.", "/24", replacement);
+}
+
+fn replacement(bridge: &Bridge) {
+    let desk = Desk::new();
+    let rates = "--backbone 100Mbit --slowest-line 20Mbit --fastest-line 20Mbit";
+    desk.run(&format!("init --dir fleet {rates} --interface eth0 192.0.2.1"));
+    let start_edge = |id: usize| {
+        let command = format!("edge --config fleet/edge-{id}/edge.toml");
+        let edge = bridge.on_new_host(EDGES[id], || desk.start(&command));
+        desk.wait_until_serving(id as u16);
+        edge
+    };
+    let start_console = |host: u8| {
+        let get = format!("get --fleet fleet patch --console home-{host} -o copy-{host}");
+        (host, bridge.on_new_host(host, || desk.start(&get)))
+    };
+    let mut first = start_edge(0);
+    let hash = desk.write("patch", 2 * OBJECT as usize);
+    desk.run("publish --fleet fleet patch --name patch");
+    let mut consoles = vec![start_console(CONSOLES[0]), start_console(CONSOLES[1])];
+    wait_for("the download to begin", || bridge.bytes(CONSOLES[0], RECEIVED) > OBJECT / 10);
+
+    desk.run("add-edge --fleet fleet 192.0.2.2");
+    let _second = start_edge(1);
+    wait_for("the first edge to be spared", || {
+        desk.command("remove-edge --fleet fleet 0").output().unwrap().status.success()
+    });
+    first.stop(Signal::TERM);
+    consoles.push(start_console(CONSOLES[2]));
+    for (host, console) in &mut consoles {
+        console.succeed();
+        assert_eq!(desk.hash(&format!("copy-{host}")), hash);
+    }
+    let status = desk.status();
+    let sent = |how: &str| status["edges"][0]["report"]["stats"][how].as_u64().unwrap();
+    println!("{} by multicast, {} by unicast", sent("multicast_bytes"), sent("unicast_bytes"));
+    assert!(sent("multicast_bytes") > OBJECT && sent("unicast_bytes") < OBJECT / 4);
+}
+
 fn release(bridge: &Bridge) {
     let desk = Desk::new();
     let hosts = EDGES.map(|host| bridge.address(host)).join(",");

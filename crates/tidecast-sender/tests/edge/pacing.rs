@@ -1,0 +1,86 @@
+//! When a channel's packets leave.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_sender::Transmitter;
+use tidecast_wire::pacer::time_to_send;
+use tidecast_wire::time::Time;
+
+use crate::fleet::{CHANNELS, Fleet};
+use crate::{Edge, moment};
+
+const FAST_BPS: u64 = 100_000_000;
+
+/// A lone edge that is sending its channels, of which the first is fast. Also returns that
+/// channel's time between packets.
+fn sending_edge() -> (Edge, Duration) {
+    let mut interval = Duration::ZERO;
+    let mut fleet = Fleet::with(1, 1, |edge| {
+        let title = Arc::make_mut(edge.catalogue.titles.values_mut().next().unwrap());
+        title.stripes[0].rate_bps = FAST_BPS;
+        interval = time_to_send(title.layout.packet_bits(), FAST_BPS);
+    });
+    (fleet.offices.remove(0).edge, interval)
+}
+
+/// Runs only the transmitter, as its thread does. Returns the fast channel's bursts.
+fn transmit(edge: &mut Edge, lasts: Duration) -> Vec<(Time, usize)> {
+    let (end, mut bursts) = (edge.now + lasts, Vec::new());
+    while edge.now < end {
+        edge.air.numbers.clear();
+        let due =
+            edge.transmitter.run(moment(edge.now, &edge.catalogue), &mut edge.store, &mut edge.air);
+        bursts.push((edge.now, edge.air.numbers.len()));
+        edge.now = Transmitter::wake_time(edge.now, due);
+    }
+    bursts
+}
+
+#[test]
+fn a_late_transmitter_regains_its_schedule_in_bursts_of_about_a_millisecond() {
+    let (mut edge, interval) = sending_edge();
+    let began = edge.now;
+    let mut bursts = transmit(&mut edge, Duration::from_millis(100));
+    edge.now += Duration::from_millis(20);
+    bursts.extend(transmit(&mut edge, Duration::from_millis(100)));
+    let most = bursts.iter().map(|(_, packets)| *packets).max().unwrap();
+    assert!(interval * most as u32 <= Duration::from_micros(1500), "{most} packets at once");
+    let sent = interval * bursts.iter().map(|(_, packets)| *packets as u32).sum::<u32>();
+    assert!(sent.abs_diff(bursts.last().unwrap().0 - began) <= interval * 2, "{sent:?}");
+}
+
+#[test]
+fn a_transmitter_falls_silent_when_its_channel_sender_hangs() {
+    let (mut edge, _) = sending_edge();
+    let began = edge.now;
+    let bursts = transmit(&mut edge, Duration::from_secs(1));
+    let (last, _) = bursts.iter().rfind(|(_, packets)| *packets > 0).unwrap();
+    assert!((400..=450).contains(&(*last - began).as_millis()));
+}
+
+#[test]
+fn channels_are_spread_evenly_over_transmitters() {
+    let mut idle = None;
+    let mut fleet = Fleet::with(1, 1, |edge| idle = Some(edge.channel_sender.add_transmitter()));
+    let (mut second, edge) = (idle.unwrap(), fleet.edge(0));
+    // The second one comes back from its hang, and the edge starts its channels again.
+    second.run(moment(edge.now, &edge.catalogue), &mut edge.store, &mut edge.air);
+    fleet.run(100);
+    assert_eq!(fleet.edge(0).stats.channels_sending.get(), CHANNELS.into());
+    assert_eq!(fleet.channels_of(0), usize::from(CHANNELS / 2));
+}
+
+#[test]
+fn a_disk_that_answers_within_the_read_ahead_never_holds_a_channel_up() {
+    let (mut edge, interval) = sending_edge();
+    let (began, mut packets) = (edge.now, 0);
+    for _ in 0..10 {
+        edge.store.hang();
+        let bursts = transmit(&mut edge, Duration::from_millis(30));
+        assert!(bursts[1..].iter().all(|(_, packets)| *packets > 0));
+        packets += bursts.iter().map(|(_, packets)| *packets as u32).sum::<u32>();
+        edge.store.recover();
+    }
+    assert!((interval * packets).abs_diff(edge.now - began) <= Transmitter::BURST * 2);
+}
