@@ -15,6 +15,9 @@ pub(super) struct Account {
     pub channel_packets: u64,
     pub unicast_symbols: u64,
     pub spare_parity: u64,
+    pub companion_packets: u64,
+    /// Source symbols that their parity rebuilt.
+    pub rebuilt: u64,
     pub lost: u64,
     /// Bytes, and source symbols, of the blocks proven.
     pub bare_bytes: u64,
@@ -42,12 +45,14 @@ impl Account {
     pub fn time_spent(&self, layout: &Layout, line_bps: f64) -> TimeSpent {
         let seconds = |packets: u64| (packets * layout.packet_bits()) as f64 / line_bps;
         let bare_bytes = 8.0 * self.bare_bytes as f64 / line_bps;
-        let arrived = self.channel_packets + self.unicast_symbols;
+        let arrived = self.channel_packets + self.unicast_symbols + self.rebuilt;
         TimeSpent {
             waiting: self.waiting,
             bare_bytes,
             headers: seconds(self.source_symbols) - bare_bytes,
-            parity: seconds(self.spare_parity),
+            parity: seconds(
+                self.spare_parity + self.companion_packets.saturating_sub(self.rebuilt),
+            ),
             duplicates: seconds(arrived.saturating_sub(self.source_symbols + self.spare_parity)),
             lost: seconds(self.lost),
             unused_at_start: self.unused[0],

@@ -437,7 +437,7 @@ impl Download {
         check_channel_status(&offer.channel_status, offer.stripes.len())?;
         match &mut self.transfer {
             None if self.offer.is_none() => {
-                self.outbox.push(Output::Opened(offer.layout));
+                self.outbox.push(Output::Opened(offer.layout.stored()));
                 self.offer = Some((now, offer));
             }
             None if self

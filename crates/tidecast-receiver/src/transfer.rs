@@ -31,6 +31,8 @@ const FALLBACK_WAIT: Duration = Duration::from_millis(250);
 const LAST_STRETCH: Duration = Duration::from_secs(3);
 /// With this little, it no longer waits for parity on a channel either.
 const LAST_MOMENT: Duration = Duration::from_millis(500);
+/// With this little, a change of companions would cost more than it saves.
+const LAST_PROTECTION: Duration = Duration::from_secs(5);
 /// Each stall orders twice as many blocks as the last, up to this many, so that a console whose
 /// channels keep missing its last blocks does not crawl at one block a stall.
 const LARGEST_RESCUE: usize = 32;
@@ -96,7 +98,8 @@ impl Transfer {
         Progress {
             proven_bytes: self.blocks.proven_bytes(),
             total_bytes: self.layout.length(),
-            multicast_bytes: self.account.channel_packets * symbol,
+            multicast_bytes: (self.account.channel_packets + self.account.companion_packets)
+                * symbol,
             unicast_bytes: self.account.unicast_symbols * symbol,
             channels: self.tuner.flowing().count(),
         }
@@ -123,7 +126,14 @@ impl Transfer {
     ) -> Option<()> {
         self.account.bits += wire_bits(packet);
         self.tuner.handover.latest = arrived;
-        let (channel, grant) = self.tuner.roster.reader(channel_id_of(packet)?, arrived)?;
+        let id = channel_id_of(packet)?;
+        let Some((channel, grant)) = self.tuner.roster.reader(id, arrived) else {
+            let (channel, companion) = self.tuner.roster.companion(id)?;
+            self.blocks.add_parity(channel, companion.open(packet)?);
+            self.account.companion_packets += 1;
+            self.deliver_rebuilt(arrived, outbox);
+            return Some(());
+        };
         let reception = grant.reception.as_mut()?;
         let opened = grant.opener.open(packet).ok()?;
         let (block, number) = reception.numbering.locate(opened.number);
@@ -135,6 +145,9 @@ impl Transfer {
             let (at, spacing) =
                 (arrived.0.as_secs_f64(), reception.packet_interval().as_secs_f64());
             self.rate.on_channel_packet(Arrival { channel, at, spacing, sent });
+        }
+        if step.expected > 0 {
+            self.blocks.note_packet(arrived, step.expected - 1, self.tuner.channel_status.parity);
         }
         self.trust.note_packet(arrived);
         self.account.channel_packets += 1;
@@ -150,7 +163,8 @@ impl Transfer {
         if let Some((block, slot)) = reception.take_finished_entry() {
             self.blocks.passed(block, channel, slot);
         }
-        if let Some(lost) = step.lost_in_first {
+        // Parity on the channel itself is for those who have no companion.
+        if let Some(lost) = step.lost_in_first.filter(|_| !self.blocks.is_protected(channel)) {
             self.losses[(lost as usize).min(LOSS_BUCKETS - 1)] += 1;
         }
         let proven = matches!(added, Added::Proven(_));
@@ -173,6 +187,7 @@ impl Transfer {
             }
         }
         self.deliver(arrived, added, outbox);
+        self.deliver_rebuilt(arrived, outbox);
         Some(())
     }
 
@@ -209,6 +224,7 @@ impl Transfer {
             let added = self.blocks.add_from_edge(block, number, symbol);
             self.deliver(now, added, outbox);
         }
+        self.deliver_rebuilt(now, outbox);
         true
     }
 
@@ -242,6 +258,12 @@ impl Transfer {
     pub fn steer(&mut self, now: Time, allowed: Allowed, outbox: &mut Outbox) {
         self.trust.review(now, self.last_proven, || self.blocks.symbols_awaiting_repair());
         let falling_back = self.falling_back;
+        self.deliver_rebuilt(now, outbox);
+        let left_bits = 8.0 * f64::from(self.blocks.needed.len()) * self.layout.block_size() as f64;
+        let seconds_left = left_bits / self.rate.line_bps();
+        if seconds_left > LAST_PROTECTION.as_secs_f64() {
+            self.tuner.want_protection(now, self.blocks.protection());
+        }
         let findings = Findings {
             line_bps: self.rate.line_bps() as u64,
             budget_bps: self.rate.channels_bps() as u64,
@@ -269,8 +291,6 @@ impl Transfer {
             return;
         }
         self.blocks.order_gaps();
-        let left_bits = 8.0 * f64::from(self.blocks.needed.len()) * self.layout.block_size() as f64;
-        let seconds_left = left_bits / self.rate.line_bps();
         if seconds_left < LAST_STRETCH.as_secs_f64() {
             self.blocks.resolve_shorts(now, seconds_left < LAST_MOMENT.as_secs_f64());
         }
@@ -281,6 +301,7 @@ impl Transfer {
 
     /// Orders whatever would prove a block soonest.
     pub fn order_anything(&mut self, now: Time) {
+        self.blocks.abandon_windows();
         self.blocks.resolve_shorts(now, true);
         if self.blocks.on_order() == 0 {
             let blocks: Vec<_> = self.blocks.needed.iter().take(self.rescue).collect();
@@ -336,7 +357,19 @@ impl Transfer {
             losses.pop();
         }
         let shortfalls = self.blocks.take_shortfalls(now, self.tuner.channel_status.parity);
-        Report { losses, shortfalls, wants_channel_status: false }
+        Report {
+            losses,
+            shortfalls,
+            wants_channel_status: false,
+            protection: self.tuner.protection,
+        }
+    }
+
+    fn deliver_rebuilt(&mut self, now: Time, outbox: &mut Outbox) {
+        for block in self.blocks.rebuild() {
+            self.deliver(now, Added::Proven(block), outbox);
+        }
+        self.account.rebuilt = self.blocks.rebuilt_symbols;
     }
 
     fn deliver(&mut self, now: Time, added: Added, outbox: &mut Outbox) {
@@ -346,7 +379,7 @@ impl Transfer {
             let symbols = self.layout.source_symbols(block.index());
             self.account.source_symbols += symbols as u64;
             self.trust.note_gain(symbols as i64);
-            outbox.push(Output::Block(block));
+            outbox.push(Output::Block(block.with_mtu(self.layout.stored().mtu())));
             outbox.event(Event::Progress(self.progress()));
         }
     }

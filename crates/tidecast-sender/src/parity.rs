@@ -1,23 +1,24 @@
-//! How much parity goes on a channel.
+//! How much parity goes on a channel itself, where every member pays for it.
 //!
 //! A parity packet costs every member of the channel a packet's time, and saves a unicast packet
-//! for each member that lacks one. It is sent when one member in [`WORTHWHILE`] gains.
+//! for each member that lacks one. It is sent when one member in [`UNICAST_COST`] gains, and only
+//! up to about 1% of the channel. Lines that need more join a companion.
 
 use std::time::Duration;
 
+use tidecast_wire::companion::UNICAST_COST;
 use tidecast_wire::message::LOSS_BUCKETS;
 
-const WORTHWHILE: u32 = 16;
 /// Fewer members than this are cheaper to mend by unicast, and two liars can't reach it.
 const FEWEST_TO_GAIN: u32 = 3;
-/// So few members can add at most one parity symbol for this many source symbols.
-const FOR_THE_FEW: usize = 32;
+/// A block has at most one parity symbol for this many source symbols, rounded up.
+const SOURCES_PER_PARITY: usize = 128;
 /// How long reported loss is remembered.
 const MEMORY: Duration = Duration::from_secs(4);
 
 /// How many members must be short before a channel sends them parity.
 pub(super) fn repair_threshold(members: u32) -> u32 {
-    (members / WORTHWHILE).max(FEWEST_TO_GAIN)
+    (members / UNICAST_COST).max(FEWEST_TO_GAIN)
 }
 
 /// The loss that a title's members have reported lately, fleet-wide.
@@ -40,15 +41,9 @@ impl LossRecord {
     pub fn parity(&self, source_symbols: usize) -> u8 {
         // Losses in the last bucket are outages, which no standing parity would mend.
         let mendable = &self.0[..LOSS_BUCKETS - 1];
-        let total: f32 = self.0.iter().sum();
-        let needed_by = |weight: f32| {
-            let gain = |nth: &usize| mendable[*nth..].iter().sum::<f32>() > weight;
-            (1..mendable.len()).take_while(gain).count()
-        };
-        // A member that keeps reporting weighs as many seconds as are remembered.
-        let vouched = needed_by(FEWEST_TO_GAIN as f32 * MEMORY.as_secs_f32());
-        let most = (vouched + source_symbols.div_ceil(FOR_THE_FEW)).min(source_symbols.div_ceil(4));
-        needed_by(total / WORTHWHILE as f32).min(most) as u8
+        let enough = self.0.iter().sum::<f32>() / UNICAST_COST as f32;
+        let gains = |nth: &usize| mendable[*nth..].iter().sum::<f32>() > enough;
+        (1..=source_symbols.div_ceil(SOURCES_PER_PARITY)).take_while(gains).count() as u8
     }
 }
 
@@ -59,29 +54,27 @@ mod tests {
     #[test]
     fn parity_follows_the_crowd_and_not_its_worst_member() {
         let mut record = LossRecord::default();
-        assert_eq!(record.parity(94), 0);
-        record.add(&[60.0, 25.0, 10.0, 2.0, 0.0, 0.0, 0.0, 0.0, 3.0]);
-        assert_eq!(record.parity(94), 2);
+        assert_eq!(record.parity(201), 0);
+        record.add(&[70.0, 25.0, 1.0, 1.0, 0.0, 0.0, 0.0, 0.0, 3.0]);
+        assert_eq!(record.parity(201), 1);
     }
 
     #[test]
-    fn two_liars_in_a_small_crowd_add_little() {
+    fn no_crowd_costs_a_clean_line_over_a_percent() {
         let mut record = LossRecord::default();
         let mut losses = [0.0; LOSS_BUCKETS];
-        (losses[0], losses[20]) = (16.0, 8.0);
+        losses[20] = 1000.0;
         record.add(&losses);
-        assert_eq!(record.parity(94), 3);
-        record.add(&losses);
-        assert_eq!(record.parity(94), 20);
+        assert_eq!((record.parity(101), record.parity(201)), (1, 2));
     }
 
     #[test]
     fn a_burst_is_forgotten() {
         let mut record = LossRecord::default();
         record.add(&[0.0, 0.0, 100.0]);
-        assert_eq!(record.parity(94), 2);
+        assert_eq!(record.parity(201), 2);
         record.age(MEMORY * 3);
         record.add(&[100.0]);
-        assert_eq!(record.parity(94), 0);
+        assert_eq!(record.parity(201), 0);
     }
 }

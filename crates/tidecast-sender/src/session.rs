@@ -311,6 +311,7 @@ impl Session {
         for (sum, count) in demand.losses.iter_mut().zip(&report.losses) {
             *sum += elapsed.as_secs_f32() * *count as f32 / blocks.max(1.0);
         }
+        demand.protections.extend(report.protection);
         for &(channel, number) in &report.shortfalls {
             if self.grants.is_new_shortfall(channel, number) {
                 demand.count_shortfall(channel, number);

@@ -8,6 +8,7 @@ use rand::rngs::SmallRng;
 use tidecast_fabric::edge_address;
 use tidecast_quic::{self as quic, Connection, ConnectionEvent, Endpoint};
 use tidecast_trust::FLEET_SERVER_NAME;
+use tidecast_wire::companion::Protection;
 use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::message::{
@@ -206,6 +207,7 @@ impl Session {
             losses,
             shortfalls: shortfalls.take(64).collect(),
             wants_channel_status: true,
+            protection: Some(Protection::Heavy),
         };
         let ack = frame::Ack { channel: id, delay: Duration::ZERO, ranges: vec![0..=MAX_VARINT] };
         vec![
@@ -256,6 +258,7 @@ impl Session {
                 losses: vec![number as u32; rng.random_range(0..=LOSS_BUCKETS)],
                 shortfalls: vec![(channel, number), (number as u16, number)],
                 wants_channel_status: true,
+                protection: Some(Protection::Heavy),
             }),
             13 | 14 => Request::Fetch(vec![Fetch { block: last_block, symbols: vec![0] }; 40]),
             15 => {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 
 use crate::catalogue::Stripe;
+use crate::companion::Protection;
 use crate::frame::Frame;
 use crate::ids::{BlockIndex, ChannelId, ChannelIndex, Name};
 use crate::layout::Layout;
@@ -135,6 +136,9 @@ pub struct Report {
     /// Asks for a fresh [`ChannelStatus`].
     #[n(2)]
     pub wants_channel_status: bool,
+    /// The companions that it wants the title's channels to have.
+    #[n(3)]
+    pub protection: Option<Protection>,
 }
 
 /// How a download is going. Counts are totals since it began, on any connection.
@@ -428,7 +432,7 @@ mod tests {
         fn a_message_arrives_whole_or_not_at_all(
             losses: Vec<u32>, shortfalls: Vec<(u16, u64)>, wants_channel_status: bool,
         ) {
-            let sent = ToEdge::Own(Request::Report(Report { losses, shortfalls, wants_channel_status }));
+            let sent = ToEdge::Own(Request::Report(Report { losses, shortfalls, wants_channel_status, ..Report::default() }));
             let mut wire = Vec::new();
             sent.encode(&mut wire);
             for cut in 0..wire.len() {

@@ -2,10 +2,13 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use super::companions::JoinedCompanion;
 use super::sources::Sources;
 use crate::Event;
 use crate::blocks::Reception;
 use crate::outbox::{Outbox, Output};
+use tidecast_wire::catalogue::groups::companion_group;
+use tidecast_wire::companion::Companion;
 use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::keys::ChannelKey;
@@ -33,6 +36,18 @@ pub(crate) struct Grant {
     pub invited: bool,
     pub last_wanted: Time,
     pub reception: Option<Reception>,
+    /// What `opener` holds, from which a companion's keys are derived.
+    keys: Vec<ChannelKey>,
+    pub companion: Option<JoinedCompanion>,
+}
+
+impl Grant {
+    /// Forgets every key older than `sequence`.
+    pub fn drop_keys_before(&mut self, sequence: u64) {
+        self.opener.drop_keys_before(sequence);
+        self.keys.retain(|key| key.sequence >= sequence);
+        self.companion.iter_mut().for_each(|joined| joined.opener.drop_keys_before(sequence));
+    }
 }
 
 impl Channel {
@@ -51,10 +66,11 @@ impl Channel {
         self.grant.as_ref()?.reception.as_ref()
     }
 
-    /// Changes the sources, and the group's source filter with them if it is joined.
+    /// Changes the sources, and the source filters of its joined groups with them.
     pub fn set_sources(&mut self, sources: Sources, outbox: &mut Outbox) {
-        if self.reception().is_some() && sources.joined() != self.sources.joined() {
-            outbox.push(Output::Join(self.group, sources.joined().to_vec()));
+        if sources.joined() != self.sources.joined() {
+            self.groups()
+                .for_each(|group| outbox.push(Output::Join(group, sources.joined().to_vec())));
         }
         self.sources = sources;
     }
@@ -64,7 +80,15 @@ impl Channel {
         self.set_sources(self.sources.with_reserves(false), outbox);
         let grant = self.grant.get_or_insert_with(|| {
             let opener = Opener::new(self.id, &self.header_secret);
-            Box::new(Grant { opener, latest: 0, invited: false, last_wanted: now, reception: None })
+            Box::new(Grant {
+                opener,
+                latest: 0,
+                invited: false,
+                last_wanted: now,
+                reception: None,
+                keys: Vec::new(),
+                companion: None,
+            })
         });
         let frame::Key { channel, sequence, from_packet_number, secret } = key;
         if !grant.opener.has_key(sequence) {
@@ -72,6 +96,9 @@ impl Channel {
             grant.latest = grant.latest.max(sequence);
             let (header_secret, (starts, ends)) = (self.header_secret.clone(), span);
             let key = ChannelKey { channel, header_secret, secret, sequence, from_packet_number };
+            grant.companion.iter_mut().for_each(|joined| joined.add_key(&key));
+            grant.keys.push(key.clone());
+            grant.keys.retain(|key| grant.opener.has_key(key.sequence));
             outbox.event(Event::Key { key, starts, ends });
         }
     }
@@ -105,11 +132,32 @@ impl Channel {
         outbox.send_with_next(self.state(ChannelState::Joined));
     }
 
-    /// Tells the gateway of a joined group again.
+    /// Changes the companion of a joined channel. `joined` is the time, and how many groups it makes.
+    pub fn set_companion(
+        &mut self,
+        companion: Option<Companion>,
+        joined: (Time, usize),
+        outbox: &mut Outbox,
+    ) {
+        let Some(grant) = &mut self.grant else { return };
+        if grant.companion.as_ref().map(|joined| joined.companion) == companion {
+            return;
+        }
+        let group =
+            |joined: &JoinedCompanion| companion_group(self.group, joined.companion.protection());
+        grant.companion.iter().for_each(|old| outbox.push(Output::Leave(group(old))));
+        grant.companion =
+            companion.and_then(|companion| JoinedCompanion::new(companion, &grant.keys, joined));
+        if let Some(new) = &grant.companion {
+            outbox.push(Output::Join(group(new), self.sources.joined().to_vec()));
+        }
+    }
+
+    /// Tells the gateway of its joined groups again.
     pub fn renew(&self, outbox: &mut Outbox) {
-        if self.reception().is_some() {
-            outbox.push(Output::Leave(self.group));
-            outbox.push(Output::Join(self.group, self.sources.joined().to_vec()));
+        for group in self.groups() {
+            outbox.push(Output::Leave(group));
+            outbox.push(Output::Join(group, self.sources.joined().to_vec()));
         }
     }
 
@@ -133,12 +181,12 @@ impl Channel {
         outbox: &mut Outbox,
     ) -> Option<Box<Grant>> {
         self.acknowledge(now, outbox);
+        self.groups().for_each(|group| outbox.push(Output::Leave(group)));
         let joined = self.grant.take().filter(|grant| grant.reception.is_some());
         let state = if joined.is_some() {
             // An edge only tells a console to leave when it has not confirmed a key.
             let for_want_of_key =
                 matches!(reason, Reason::UnsynchronizedProperties | Reason::RequestedByServer);
-            outbox.push(Output::Leave(self.group));
             outbox.event(Event::Left { channel: self.id, for_want_of_key });
             ChannelState::Left(reason)
         } else {
@@ -151,5 +199,13 @@ impl Channel {
     pub fn state(&mut self, state: ChannelState) -> Frame {
         self.state_sequence += 1;
         Frame::State(frame::State { channel: self.id, sequence: self.state_sequence, state })
+    }
+
+    /// The groups that are joined: its own, and its companion's.
+    fn groups(&self) -> impl Iterator<Item = SocketAddr> {
+        let companion = self.grant.as_ref().and_then(|grant| grant.companion.as_ref());
+        let companion =
+            companion.map(|joined| companion_group(self.group, joined.companion.protection()));
+        self.reception().map(|_| self.group).into_iter().chain(companion)
     }
 }

@@ -1,6 +1,7 @@
 //! Keeps a console on the channels that its planner picks, and off those that have failed it.
 
 mod channel;
+mod companions;
 mod handover;
 mod roster;
 mod sources;
@@ -17,6 +18,7 @@ use super::outbox::Outbox;
 use crate::planner::Planner;
 use crate::rate::{Load, SLOW_LEAVE};
 use tidecast_wire::catalogue::Stripe;
+use tidecast_wire::companion::Protection;
 use tidecast_wire::frame::{self, Reason};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::layout::Layout;
@@ -35,6 +37,8 @@ pub(super) struct Tuner {
     pub gateway: Gateway,
     pub roster: Roster,
     pub handover: Handover,
+    /// The companions that it joins with its channels.
+    pub protection: Option<Protection>,
     avoided: BTreeMap<ChannelIndex, Time>,
     /// The latest leaves, which a slow gateway may not have acted on yet.
     left: Vec<(Time, ChannelIndex)>,
@@ -60,6 +64,7 @@ impl Tuner {
             gateway: Gateway::new(),
             roster: Roster::new(),
             handover: Handover::new(),
+            protection: None,
             avoided: BTreeMap::new(),
             left: Vec::new(),
             renewed: Time::default(),
@@ -85,12 +90,12 @@ impl Tuner {
     }
 
     pub fn flowing_bps(&self) -> u64 {
-        self.flowing().map(|stripe| stripe.rate_bps).sum()
+        (self.flowing().map(|stripe| stripe.rate_bps as f64).sum::<f64>() * self.line_cost()) as u64
     }
 
     /// What channels put on the line.
     pub fn load(&self, now: Time) -> Load {
-        let rate = |index: ChannelIndex| self.stripe(index).rate_bps as f64;
+        let rate = |index: ChannelIndex| self.stripe(index).rate_bps as f64 * self.line_cost();
         let is_joined =
             |index: ChannelIndex| self.roster.joined().any(|(joined, _)| joined == index);
         let leaving =

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use super::channel::{Channel, Grant};
+use super::companions::JoinedCompanion;
 use super::sources::Sources;
 use crate::blocks::Reception;
 use crate::keyring::Keyring;
@@ -62,6 +63,17 @@ impl Roster {
         }
         let &(_, index) = self.granted.iter().find(|(granted, _)| *granted == id)?;
         Some((index, self.channels.get_mut(&index)?.grant.as_mut()?))
+    }
+
+    /// The companion with this ID, of a channel that is joined or just left, and that channel.
+    pub fn companion(&mut self, id: ChannelId) -> Option<(ChannelIndex, &mut JoinedCompanion)> {
+        let has_it = |grant: &Grant| grant.companion.as_ref().is_some_and(|joined| joined.id == id);
+        let mut granted = self.granted.iter().map(|(_, index)| *index);
+        if let Some(index) = granted.find(|index| self.grant(*index).is_some_and(has_it)) {
+            return Some((index, self.grant_mut(index)?.companion.as_mut()?));
+        }
+        let trail = self.trails.iter_mut().find(|trail| has_it(&trail.grant))?;
+        Some((trail.index, trail.grant.companion.as_mut()?))
     }
 
     /// When the first of its keys to run out does so.
@@ -229,7 +241,7 @@ impl Roster {
         }
     }
 
-    fn channel(&mut self, index: ChannelIndex) -> &mut Channel {
+    pub(super) fn channel(&mut self, index: ChannelIndex) -> &mut Channel {
         self.channels.get_mut(&index).expect("only announced channels are granted")
     }
 }

@@ -33,7 +33,8 @@ impl Tuner {
             .collect();
         let mut decision = self.decide(now, rate, &views, blocks);
         let rates = decision.join.iter().map(|index| self.stripe(*index).rate_bps);
-        self.planned_bps = rates.sum::<u64>() + decision.lingering_bps;
+        self.planned_bps =
+            ((rates.sum::<u64>() + decision.lingering_bps) as f64 * self.line_cost()) as u64;
         if self.down_since.is_some() {
             self.planned_bps = 0;
             decision.soon.clear();
@@ -45,11 +46,12 @@ impl Tuner {
             if !view.granted {
                 self.roster.ask(now, index, outbox);
             } else if !view.joined && decision.join.contains(&index) {
-                let groups = self.roster.joined().count() + 1;
+                let groups = self.groups() + 1;
                 let reception = Reception::new(now, &self.layout, self.stripe(index), groups);
                 self.roster.join(index, reception, outbox);
             }
         }
+        self.join_companions(now, blocks, outbox);
         self.plan_at = now + decision.review_in;
         decision.unicast
     }
@@ -80,8 +82,8 @@ impl Tuner {
             needed: &blocks.needed,
             held: &held.collect::<Vec<_>>(),
             channels,
-            budget_bps: rate.channels_bps() as u64,
-            max_groups: self.gateway.max_groups,
+            budget_bps: (rate.channels_bps() / self.line_cost()) as u64,
+            max_groups: self.max_channels(),
             parity: self.channel_status.parity,
             unicast: if late { UnicastPrice::Dear } else { self.channel_status.unicast_price },
             fetching: blocks.whole_orders().next().is_some(),

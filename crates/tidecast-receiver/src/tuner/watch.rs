@@ -30,7 +30,7 @@ const KEY_GRACE: Duration = Duration::from_secs(1);
 impl Tuner {
     /// Notes a channel's first packet since it was joined.
     pub fn first_packet(&mut self, arrived: Time, index: ChannelIndex) {
-        let delivering = self.flowing().count();
+        let delivering = self.delivering_groups();
         let Some((_, reception)) = self.roster.joined().find(|(i, _)| *i == index) else { return };
         let delay = (arrived - reception.joined).saturating_sub(reception.packet_interval() / 2);
         self.gateway.last_join = delay;
@@ -56,6 +56,7 @@ impl Tuner {
         let heard = self.roster.joined().filter_map(|(_, reception)| reception.last_heard).max();
         self.down_since.take_if(|since| heard > Some(*since));
         self.watch_keys(now, outbox);
+        self.watch_companions(now, heard_until);
         for index in self.roster.granted() {
             let grant = self.roster.grant(index);
             let Some(reception) = grant.and_then(|grant| grant.reception.as_ref()) else {
@@ -105,7 +106,7 @@ impl Tuner {
                 self.release(now, index, Reason::UnsynchronizedProperties, outbox);
                 self.avoided.insert(index, now + KEY_MARGIN);
             } else if let Some(grant) = self.roster.grant_mut(index) {
-                grant.opener.drop_keys_before(oldest);
+                grant.drop_keys_before(oldest);
             }
         }
     }

@@ -160,10 +160,7 @@ fn sways_parity(identities: [&str; 3]) -> bool {
     let parity = Numbering::in_slot(slot, 20);
     for session_id in 0..3 {
         let shortfalls = vec![(0, parity)];
-        office.say(
-            session_id,
-            Request::Report(Report { losses: vec![], shortfalls, wants_channel_status: false }),
-        );
+        office.say(session_id, Request::Report(Report { shortfalls, ..Report::default() }));
     }
     office.run_until(2000);
     office.edge.air.numbers.contains(&parity)

@@ -4,11 +4,17 @@
 //! `short`, having gone by with symbols missing; set aside in `gaps`; or `fetching`, on order from
 //! the edge. The last three always lead back to `needed`, so nothing that a channel or an edge does can strand a block.
 
+mod companions;
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use super::gaps::Gaps;
+use super::protection_choice::ProtectionChoice;
+use super::windows::Windows;
 use crate::lag::Lag;
 use tidecast_wire::assembler::{Added, Assembler, Origin};
 use tidecast_wire::block_set::BlockSet;
@@ -21,6 +27,8 @@ use tidecast_wire::time::Time;
 
 /// The most memory in partly held blocks.
 const PARTIAL_BYTES: usize = 40 << 20;
+/// The most blocks that are short at once. It leaves half of the fetches for whole blocks.
+const MAX_SHORT: usize = MAX_FETCHES / 2;
 /// How long parity has to come on the channel, once a shortfall is reported.
 const CHANNEL_REPAIR_WAIT: Duration = Duration::from_millis(350);
 /// A block that lacks more than one symbol in this many waits to come round again.
@@ -41,11 +49,18 @@ pub(crate) struct BlockTracker {
     /// Orders not yet sent.
     orders: Vec<Fetch>,
     gaps: Gaps,
+    windows: Windows,
+    /// The most short blocks that may wait for their windows.
+    most_waiting: usize,
+    choice: ProtectionChoice,
     pub lag: Lag,
     /// Symbols ordered as repair, ever.
     pub repair_symbols: u64,
+    /// Symbols rebuilt from companions, ever.
+    pub rebuilt_symbols: u64,
 }
 
+#[derive(Default)]
 struct Short {
     /// The channel and slot in which parity could come.
     source: Option<(ChannelIndex, u64)>,
@@ -56,18 +71,24 @@ struct Short {
 
 impl BlockTracker {
     pub fn new(layout: Layout, have: BlockSet) -> Self {
+        let most_open = PARTIAL_BYTES / layout.block_size();
+        let most_waiting = most_open.min(MAX_SHORT) * 3 / 5;
         Self {
             layout,
+            windows: Windows::default(),
+            most_waiting,
+            choice: ProtectionChoice::new(layout, most_waiting),
             needed: have.complement(),
             gaps: Gaps::new(&have),
             have,
-            assembler: Assembler::new(layout, PARTIAL_BYTES / layout.block_size()),
+            assembler: Assembler::new(layout, most_open),
             short: BTreeMap::new(),
             failed: BlockSet::empty(layout.blocks()),
             fetching: BTreeMap::new(),
             orders: Vec::new(),
             lag: Lag::default(),
             repair_symbols: 0,
+            rebuilt_symbols: 0,
         }
     }
 
@@ -131,10 +152,12 @@ impl BlockTracker {
             false => self.assembler.add(block, number, Symbol::whole(bytes), Origin::Edge),
         };
         let added = self.settle(block, added);
-        if last && self.assembler.is_spoiled(block) {
-            // The forgery is among the rest, so this counts as one of the channels' tries.
+        // After a failed proof the forgery is among the rest, so this counts as one of the channels' tries.
+        let failed = added == Added::Spoiled || self.assembler.is_spoiled(block);
+        if last && !self.have.contains(block) && (failed || self.windows.cover(block)) {
             self.fetching.remove(&block);
-            self.short.insert(block, Short { source: None, highest: 0, reported: None });
+            self.short.insert(block, Short::default());
+            self.windows.note_news(block);
         } else if last {
             self.cancel(block);
         }
@@ -143,7 +166,11 @@ impl BlockTracker {
 
     /// Notes that a block went by on a channel, in `slot`.
     pub fn passed(&mut self, block: BlockIndex, channel: ChannelIndex, slot: u64) {
-        if self.short.len() < MAX_FETCHES / 2 && self.needed.remove(block) {
+        self.windows.passed(block, channel, &self.have);
+        if self.needed.contains(block) {
+            self.choice.note_damaged_block();
+        }
+        if self.short.len() < MAX_SHORT && self.needed.remove(block) {
             self.short
                 .insert(block, Short { source: Some((channel, slot)), highest: 0, reported: None });
         } else if self.needed.contains(block) {
@@ -153,12 +180,13 @@ impl BlockTracker {
 
     /// Notes that no more parity will come on a channel, and keeps what is nearly whole of it.
     pub fn left(&mut self, channel: ChannelIndex, stripe: Range<BlockIndex>) {
+        self.windows.protect(channel, None);
         for short in self.short.values_mut() {
             short.source.take_if(|(source, _)| *source == channel);
         }
         for block in self.assembler.blocks().filter(|block| stripe.contains(block)) {
             if self.lacks_at_most(block, NEARLY_WHOLE) && self.needed.remove(block) {
-                self.short.insert(block, Short { source: None, highest: 0, reported: None });
+                self.short.insert(block, Short::default());
             }
         }
     }
@@ -167,7 +195,9 @@ impl BlockTracker {
     pub fn take_shortfalls(&mut self, now: Time, parity: u8) -> Vec<(ChannelIndex, u64)> {
         let mut shortfalls = Vec::new();
         for (&block, short) in &mut self.short {
-            if let (Some((channel, slot)), None) = (short.source, short.reported) {
+            if let (Some((channel, slot)), None) = (short.source, short.reported)
+                && !self.windows.cover(block)
+            {
                 let sources = self.layout.source_symbols(block);
                 let sent = (sources + usize::from(parity)).max(usize::from(short.highest) + 1);
                 let last = sent + self.assembler.shortfall(block).unwrap_or(sources).max(1) - 1;
@@ -185,14 +215,16 @@ impl BlockTracker {
     }
 
     /// Orders repair for, or gives up on, each short block that its channel has not mended in
-    /// time. In a `hurry` it waits for no channel.
+    /// time. In a `hurry` it waits for no channel, but still for a window that is going by.
     pub fn resolve_shorts(&mut self, now: Time, hurry: bool) {
+        self.review_windows();
         let overdue = |short: &Short| {
             hurry
                 || short.source.is_none()
                 || short.reported.is_some_and(|at| now - at >= CHANNEL_REPAIR_WAIT)
         };
-        let due: Vec<_> = self.short.extract_if(.., |_, short| overdue(short)).collect();
+        let is_due = |block: &_, short: &mut _| overdue(short) && !self.windows.cover(*block);
+        let due: Vec<_> = self.short.extract_if(.., is_due).collect();
         for (block, _) in due {
             if self.lacks_at_most(block, REPAIRABLE) && self.fetching.len() < MAX_FETCHES {
                 let count = self.assembler.shortfall(block).unwrap_or_default().max(1);
@@ -260,7 +292,7 @@ impl BlockTracker {
         self.orders.clear();
         for block in std::mem::take(&mut self.fetching).into_keys() {
             if !self.have.contains(block) {
-                self.short.insert(block, Short { source: None, highest: 0, reported: None });
+                self.short.insert(block, Short::default());
             }
         }
     }
@@ -288,10 +320,16 @@ impl BlockTracker {
     }
 
     fn settle(&mut self, block: BlockIndex, added: Added) -> Added {
-        if matches!(added, Added::Proven(_)) {
-            self.have.insert(block);
-            self.needed.remove(block);
-            self.short.remove(&block);
+        match &added {
+            Added::Proven(proven) => {
+                self.windows.add_block(proven, &self.have);
+                self.have.insert(block);
+                self.needed.remove(block);
+                self.short.remove(&block);
+            }
+            // The forgery would spread to whatever was rebuilt from it.
+            Added::Spoiled => self.windows.abandon(|window| window.has(block)),
+            _ => {}
         }
         added
     }

@@ -1,0 +1,218 @@
+//! Chooses the companions that suit a console's loss, if any do.
+//!
+//! Every choice is tried on the losses as they happen, as a leaky bucket that its parity drains.
+//! What overflows would have gone by unicast. The console moves to a choice once that has been
+//! cheaper than the present one for long enough.
+
+use std::time::Duration;
+
+use tidecast_wire::companion::{Protection, UNICAST_COST};
+use tidecast_wire::layout::Layout;
+use tidecast_wire::time::Time;
+
+/// Costs are compared this often. They are shares of the packets of one period.
+const PERIOD: Duration = Duration::from_secs(1);
+/// One period counts for no more than this, so that a lone burst of loss changes nothing.
+const MOST_PER_PERIOD: f64 = 0.1;
+/// The savings that call for more protection: three bad periods.
+const STEP_UP: f64 = 2.2 * MOST_PER_PERIOD;
+/// Those that call for less. They outlast the usual lull between spells.
+const STEP_DOWN: f64 = 6.0 * MOST_PER_PERIOD;
+/// A period that loses more is an outage or an overfull line, which no parity mends.
+const HOPELESS: f64 = 0.3;
+/// A window's parity can't be carried over to the next, so a bucket holds only this much of it.
+const DEPTH: f64 = 0.75;
+
+const CHOICES: [Option<Protection>; 4] =
+    [None, Some(Protection::Light), Some(Protection::Medium), Some(Protection::Heavy)];
+
+pub(crate) struct ProtectionChoice {
+    layout: Layout,
+    /// The most damaged blocks that can wait for their windows.
+    most_waiting: usize,
+    chosen: Option<Protection>,
+    trials: [Trial; CHOICES.len()],
+    period: Period,
+    /// Packets in the period before.
+    pace: f64,
+    /// Packets that have come since the last loss.
+    run: u64,
+}
+
+#[derive(Default)]
+struct Period {
+    start: Option<Time>,
+    packets: u64,
+    lost: u64,
+    damaged_blocks: usize,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Trial {
+    /// Losses that its parity has yet to make up for.
+    backlog: f64,
+    /// Losses of this period that it would have left for unicast.
+    unmended: f64,
+    /// What it would have saved over the present choice, since it last saved nothing.
+    savings: f64,
+    /// Its cost since no choice had any savings.
+    cost: f64,
+}
+
+impl ProtectionChoice {
+    pub fn new(layout: Layout, most_waiting: usize) -> Self {
+        let (trials, period) = Default::default();
+        Self { layout, most_waiting, chosen: None, trials, period, pace: 0.0, run: 0 }
+    }
+
+    pub fn chosen(&self) -> Option<Protection> {
+        self.chosen
+    }
+
+    /// Notes a source packet, and how many of its channel were `lost` just before it. Every block
+    /// comes with `parity` symbols of its own.
+    pub fn note_packet(&mut self, arrived: Time, lost: u64, parity: u8) {
+        if arrived - *self.period.start.get_or_insert(arrived) >= PERIOD {
+            self.end_period();
+        }
+        self.period.packets += 1 + lost;
+        self.period.lost += lost;
+        self.run += 1;
+        if lost > 0 {
+            self.note_loss(lost as f64, parity.into());
+        }
+    }
+
+    pub fn note_damaged_block(&mut self) {
+        self.period.damaged_blocks += 1;
+    }
+
+    fn note_loss(&mut self, lost: f64, parity: f64) {
+        let run = std::mem::take(&mut self.run) as f64;
+        let pace = self.pace.max(self.period.packets as f64) / PERIOD.as_secs_f64();
+        for (trial, choice) in self.trials.iter_mut().zip(CHOICES) {
+            let window = choice.map_or(0.0, |protection| {
+                let most = protection.window_bytes() as f64 / self.layout.symbol_size() as f64;
+                most.min(pace * protection.window_time().as_secs_f64())
+            });
+            let drain = share(choice) + parity / self.layout.source_symbols(0) as f64;
+            let depth = parity + DEPTH * share(choice) * window;
+            let backlog = (trial.backlog - run * drain).max(0.0) + lost;
+            trial.unmended += (backlog - depth).max(0.0);
+            trial.backlog = backlog.min(depth);
+        }
+    }
+
+    fn end_period(&mut self) {
+        let Period { packets, lost, damaged_blocks, .. } = std::mem::take(&mut self.period);
+        let unmended = self.trials.each_mut().map(|trial| std::mem::take(&mut trial.unmended));
+        self.pace = packets as f64;
+        if lost as f64 >= HOPELESS * self.pace {
+            return;
+        }
+        let cost = |place: usize| {
+            // Only the longest windows can outgrow a console's memory.
+            let periods = Protection::Medium.window_time().div_duration_f64(PERIOD);
+            let fits = CHOICES[place] != Some(Protection::Medium)
+                || damaged_blocks as f64 * periods <= self.most_waiting as f64;
+            let unmended = unmended[if fits { place } else { 0 }];
+            share(CHOICES[place]) + f64::from(UNICAST_COST) * unmended / packets as f64
+        };
+        let present = cost(self.chosen.map_or(0, |protection| 1 + protection.index()));
+        for (place, trial) in self.trials.iter_mut().enumerate() {
+            trial.savings = (trial.savings + (present - cost(place)).min(MOST_PER_PERIOD)).max(0.0);
+            trial.cost += cost(place);
+        }
+        self.decide();
+    }
+
+    fn decide(&mut self) {
+        let trials = || self.trials.iter().zip(CHOICES);
+        let step = |choice| if choice > self.chosen { STEP_UP } else { STEP_DOWN };
+        let is_due = trials().any(|(trial, choice)| trial.savings > step(choice));
+        if is_due {
+            let saving = trials().filter(|(trial, _)| trial.savings > 0.0);
+            let best = saving.min_by(|(a, _), (b, _)| a.cost.total_cmp(&b.cost));
+            self.chosen = best.and_then(|(_, choice)| choice);
+        }
+        if is_due || self.trials.iter().all(|trial| trial.savings == 0.0) {
+            self.trials.iter_mut().for_each(|trial| (trial.savings, trial.cost) = (0.0, 0.0));
+        }
+    }
+}
+
+fn share(choice: Option<Protection>) -> f64 {
+    choice.map_or(0.0, Protection::share)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+    use tidecast_wire::ids::ObjectId;
+
+    use super::*;
+    use Protection::{Heavy, Light, Medium};
+
+    /// The choice at the end of each of 120 seconds. `loss` gives the share that is lost in a
+    /// second, and spells last `spell` packets on average.
+    fn choices(
+        seed: u64,
+        pace: u32,
+        spell: f64,
+        loss: impl Fn(u32) -> f64,
+    ) -> Vec<Option<Protection>> {
+        let layout = Layout::new(ObjectId([0; 32]), 1 << 30, 18).unwrap();
+        let (mut choice, mut rng) =
+            (ProtectionChoice::new(layout, 96), SmallRng::seed_from_u64(seed));
+        let (mut lost, mut damaged) = (0, false);
+        let second = |second: u32| {
+            for packet in second * pace..(second + 1) * pace {
+                let starts = loss(second) / (1.0 - loss(second)) / spell;
+                if rng.random_bool(if lost > 0 { 1.0 - 1.0 / spell } else { starts }) {
+                    (lost, damaged) = (lost + 1, true);
+                } else {
+                    let now = Time(Duration::from_secs(packet.into()) / pace);
+                    choice.note_packet(now, std::mem::take(&mut lost), 1);
+                }
+                if packet % 200 == 0 && std::mem::take(&mut damaged) {
+                    choice.note_damaged_block();
+                }
+            }
+            choice.chosen()
+        };
+        (0..120).map(second).collect()
+    }
+
+    #[test]
+    fn each_kind_of_line_settles_on_its_companion() {
+        for (pace, spell, loss, expected) in [
+            (1000, 1.0, 0.001, None),
+            (1000, 2.0, 0.001, None),
+            (1000, 1.0, 0.01, Some(Light)),
+            (1000, 1.0, 0.03, Some(Medium)),
+            (1000, 20.0, 0.025, Some(Medium)),
+            (30_000, 600.0, 0.025, Some(Medium)),
+            (1000, 1.0, 0.08, Some(Heavy)),
+            // So many damaged blocks would not fit in memory for a long window.
+            (30_000, 1.0, 0.04, Some(Heavy)),
+        ] {
+            let runs = (0..10).flat_map(|seed| choices(seed, pace, spell, |_| loss).split_off(20));
+            let right = runs.filter(|choice| *choice == expected).count();
+            assert!(right >= 950, "{right} of 1000 for {loss} in spells of {spell} at {pace}");
+        }
+    }
+
+    #[test]
+    fn a_lone_burst_changes_nothing() {
+        let burst = |second| if second == 10 { 0.2 } else { 0.0 };
+        assert!(choices(1, 1000, 1.0, burst).iter().all(Option::is_none));
+    }
+
+    #[test]
+    fn protection_comes_within_seconds_and_ends_after_the_loss_does() {
+        let choices = choices(1, 1000, 1.0, |second| if second < 30 { 0.08 } else { 0.0 });
+        assert!(choices[4] >= Some(Medium));
+        assert_eq!((choices[9], choices[30], choices[40]), (Some(Heavy), Some(Heavy), None));
+    }
+}
