@@ -6,6 +6,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use aws_lc_rs::signature::Ed25519KeyPair;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ED25519, date_time_ymd,
@@ -81,8 +82,11 @@ impl Signer {
     }
 }
 
+/// The key is in PKCS #8 version 1, since OpenSSL and the libraries built on it can't read version 2.
 pub(crate) fn create_key(path: &Path) -> Result<KeyPair, Error> {
-    let key = KeyPair::generate_for(&PKCS_ED25519)?;
+    let der = Ed25519KeyPair::generate().and_then(|key| key.to_pkcs8v1());
+    let der = der.map_err(|_| rcgen::Error::RingUnspecified)?;
+    let key = KeyPair::from_pkcs8_der_and_sign_algo(&der.as_ref().into(), &PKCS_ED25519)?;
     write_private(path, &Zeroizing::new(key.serialize_pem()))?;
     Ok(key)
 }

@@ -148,3 +148,13 @@ fn the_offset_file_shifts_the_wall_clock() {
     let behind = config.wall_clock().elapsed().unwrap();
     assert!(behind >= Duration::from_secs(3599), "{behind:?} before {:?}", SystemTime::now());
 }
+
+/// RFC 8410, section 10.3, has this form as its first example.
+#[test]
+fn keys_are_in_the_form_that_other_libraries_read() {
+    let (_scratch, fleet) = fleet();
+    for name in ["token.key", "admin.key"] {
+        let pem = fs::read_to_string(fleet.path().join(name)).unwrap();
+        assert!(pem.starts_with("-----BEGIN PRIVATE KEY-----\nMC4CAQAwBQYDK2VwBCIEI"), "{name}");
+    }
+}
