@@ -90,6 +90,11 @@ impl Init {
         for edge in fleet.edges() {
             say!("  Copy edge-{} to {}", edge.id, edge.console_address.ip())?;
         }
+        if fleet.edges().len() == 2 {
+            eprintln!(
+                "Warning: a fleet of 2 edges stops when either does. It takes 3 to outlast one."
+            );
+        }
         say!("On each host, run `tidecast edge --config edge-N/edge.toml`.")?;
         Ok(say!("Give each console console.toml, and a token from `tidecast token`.")?)
     }
