@@ -2,11 +2,14 @@
 //!
 //!     cargo run --release -p tidecast-fabric --example load -- --consoles 2000 --channels 150 --joins 6 --mbit 3.75
 
+mod common;
+
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use clap::Parser;
+use common::{cpu_seconds, loopback_hosts, threads_cpu};
 use tidecast_fabric::{
     Counters, Fabric, Line, LineKind, Link, Node, Options, Topology, edge_address,
 };
@@ -15,8 +18,6 @@ use tidecast_wire::time::Time;
 
 const PAYLOAD: usize = 1420;
 const PACKET_BITS: f64 = (PAYLOAD + 28) as f64 * 8.0;
-const FIRST_HOST: Ipv4Addr = Ipv4Addr::new(127, 0, 2, 1);
-const PORT: u16 = 15_400;
 const METROS: usize = 4;
 const WIND_DOWN: Duration = Duration::from_millis(500);
 const WARM_UP: Duration = Duration::from_secs(2);
@@ -49,9 +50,7 @@ struct Load {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let load = Load::parse();
-    let hosts =
-        (0..load.hosts).map(|host| (Ipv4Addr::from_bits(FIRST_HOST.to_bits() + host), PORT).into());
-    let fabric = Fabric::across(load.topology(), hosts.collect(), load.edges);
+    let fabric = Fabric::across(load.topology(), loopback_hosts(load.hosts), load.edges);
     let options = Options { workers: load.workers, taps: 0 };
     let nodes = (0..load.hosts as usize)
         .map(|host| Node::start(&fabric, host, options).map(|(node, _)| node));
@@ -75,8 +74,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let per_second = |part: fn(&Taken) -> f64| taken.iter().map(part).sum::<f64>() / seconds;
     let gbit = per_second(|taken| taken.packets as f64) * PACKET_BITS / 1e9;
     let wakes = per_second(|taken| taken.wakes as f64) / load.consoles as f64;
-    let cores =
-        [threads_cpu("fabric-switch")?, threads_cpu("fabric-worker")?].map(|cpu| cpu / seconds);
+    let cores = [
+        threads_cpu("fabric-switch")?.iter().sum::<f64>(),
+        threads_cpu("fabric-worker")?.iter().sum::<f64>(),
+    ]
+    .map(|cpu| cpu / seconds);
     println!(
         "{gbit:.3} of {:.3} Gbit/s, {wakes:.0} wakes/s",
         (load.consoles * load.joins) as f64 * load.mbit / 1e3
@@ -155,18 +157,4 @@ impl Load {
 
 fn group(channel: usize) -> SocketAddr {
     (Ipv4Addr::from_bits(232 << 24 | channel as u32), 5000).into()
-}
-
-fn threads_cpu(name: &str) -> std::io::Result<f64> {
-    let threads = std::fs::read_dir("/proc/self/task")?.flatten().map(|thread| thread.path());
-    let named = threads.filter(|thread| {
-        std::fs::read_to_string(thread.join("comm")).is_ok_and(|it| it.trim() == name)
-    });
-    named.map(|thread| cpu_seconds(&thread)).sum()
-}
-
-fn cpu_seconds(thread: &std::path::Path) -> std::io::Result<f64> {
-    let stats = std::fs::read_to_string(thread.join("schedstat"))?;
-    let nanos = stats.split(' ').next().and_then(|nanos| nanos.parse::<f64>().ok());
-    Ok(nanos.ok_or(std::io::ErrorKind::InvalidData)? / 1e9)
 }

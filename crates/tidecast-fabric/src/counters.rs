@@ -145,7 +145,9 @@ pub struct GroupCounters {
 pub struct Health {
     /// Packets that crossed a real socket, once for each crossing.
     pub packets: u64,
-    /// Those that an overloaded host lost.
+    /// Frames that came from other hosts. Each holds any number of packets.
+    pub frames_from_hosts: u64,
+    /// Packets that an overloaded host lost.
     pub unplanned_drops: u64,
     /// Those lost in the socket of a process that did not read for a second or more.
     pub stalled_drops: u64,
@@ -173,6 +175,7 @@ impl Health {
         self.packets += other.packets;
         self.unplanned_drops = self.unplanned_drops.saturating_add(other.unplanned_drops);
         self.stalled_drops += other.stalled_drops;
+        self.frames_from_hosts += other.frames_from_hosts;
         self.malformed += other.malformed;
         self.unroutable += other.unroutable;
         self.untapped += other.untapped;

@@ -44,8 +44,12 @@ impl Every {
         Self { interval, last: 0 }
     }
 
+    pub fn next_due(&self) -> Nanos {
+        self.last + self.interval
+    }
+
     /// If the job is due, starts the next interval and returns the time since it last was.
     pub fn take(&mut self, now: Nanos) -> Option<Nanos> {
-        (now >= self.last + self.interval).then(|| now - std::mem::replace(&mut self.last, now))
+        (now >= self.next_due()).then(|| now - std::mem::replace(&mut self.last, now))
     }
 }

@@ -23,6 +23,9 @@ use crate::usage::Memory;
 /// How long a revoked console stays joined.
 const EAVESDROPPING: Duration = Duration::from_secs(60);
 
+/// Asking whether a console has ended takes a system call, and the lab makes one this often.
+const REAP_SPACING: Duration = Duration::from_micros(250);
+
 /// Past this, arrivals were not as the scenario has them.
 const LATE: Duration = Duration::from_secs(1);
 
@@ -34,6 +37,7 @@ pub(crate) struct Crowd {
     arrived: BTreeMap<u32, Console>,
     /// Those that have arrived and not ended.
     active: BTreeSet<u32>,
+    reaped: Duration,
     launcher: Launcher,
 }
 
@@ -66,7 +70,7 @@ impl Crowd {
         });
         let launcher = Launcher::start(&launch, inputs);
         let (arrived, active) = Default::default();
-        Self { launch, clock, to_come: own, arrived, active, launcher }
+        Self { launch, clock, to_come: own, arrived, active, reaped: Duration::ZERO, launcher }
     }
 
     pub fn next_arrival(&self) -> Option<Duration> {
@@ -99,9 +103,17 @@ impl Crowd {
         self.settle(number)
     }
 
+    /// Notices those that have ended, less often the more there are to ask about.
+    pub fn reap_if_due(&mut self) {
+        if self.clock.elapsed() >= self.reaped + REAP_SPACING * self.active.len() as u32 {
+            self.reap();
+        }
+    }
+
     /// Notices those that have ended, and ends the revoked ones whose time is up.
-    pub fn reap(&mut self) {
+    fn reap(&mut self) {
         let now = self.clock.elapsed();
+        self.reaped = now;
         self.active.retain(|number| {
             let console = self.arrived.get_mut(number).expect("an active console has arrived");
             let heard_enough = console.revoked.is_some_and(|at| now >= at + EAVESDROPPING);

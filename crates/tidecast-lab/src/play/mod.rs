@@ -237,7 +237,7 @@ impl Player {
             self.void(crash);
         }
         self.host.node.check()?;
-        self.crowd.reap();
+        self.crowd.reap_if_due();
         if !self.told_finished && self.crowd.have_all_ended() {
             self.told_finished = true;
             self.host.exchange.tell(Fact::Finished);

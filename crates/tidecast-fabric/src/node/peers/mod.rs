@@ -22,8 +22,10 @@ use crate::{Fabric, Health};
 const RELAY_HOLD: Nanos = 10 * MILLISECOND;
 /// Relayed multicast is given this much more delay, so that it still reaches the lines in time order with unicast.
 const RELAY_ALLOWANCE: Nanos = 2 * RELAY_HOLD;
-/// Keeps unicast to 25,000 datagrams a second: with more hosts to send to, each waits longer and gets more at once.
-const UNICAST_SPACING: Nanos = 40_000;
+/// Unicast between two hosts is gathered this long for each host of consoles. That keeps an edge's host to 4,000 frames
+/// a second each way, however many packets they hold, until the longest hold is reached.
+const HOLD_PER_HOST: Nanos = MILLISECOND / 4;
+const LONGEST_HOLD: Nanos = 20 * MILLISECOND;
 const FLOWS_PER_MESSAGE: usize = 4000;
 /// A clock offset is let grow by one part in this many, which outruns any drift between two crystals.
 const DRIFT: u64 = 2000;
@@ -40,7 +42,9 @@ pub(super) struct Peers {
     relay_timer: Every,
     /// Hosts for which unicast is waiting.
     waiting: Vec<usize>,
-    unicast_due: Nanos,
+    /// Unicast is given this much more delay, so that gathering it shows as no jitter.
+    unicast_hold: Nanos,
+    unicast_timer: Every,
 }
 
 #[derive(Default)]
@@ -53,6 +57,7 @@ struct Peer {
     packets_sent: u64,
     packets_expected: u64,
     packets_received: u64,
+    frames_received: u64,
     reach: Vec<u32>,
     demand: Demand,
 }
@@ -61,6 +66,8 @@ impl Peers {
     pub fn new(fabric: Arc<Fabric>, host: usize, socket: UdpSocket) -> Self {
         let peers = fabric.placement.hosts.iter().map(|_| Peer::default()).collect();
         let (relaying, waiting) = Default::default();
+        let unicast_hold =
+            (fabric.placement.console_hosts.len() as u64 * HOLD_PER_HOST).min(LONGEST_HOLD);
         Self {
             fabric,
             host,
@@ -69,7 +76,8 @@ impl Peers {
             relaying,
             relay_timer: Every::new(RELAY_HOLD),
             waiting,
-            unicast_due: 0,
+            unicast_hold,
+            unicast_timer: Every::new(unicast_hold),
         }
     }
 
@@ -88,6 +96,7 @@ impl Peers {
     ) -> Result<Message, Malformed> {
         let mut message = Message::decode(body, &self.fabric, self.host)?;
         let peer = self.peers.get_mut(from).ok_or(Malformed::Invalid("host"))?;
+        peer.frames_received += 1;
         let sample = now as i64 - sent as i64;
         let drifted = peer
             .heard
@@ -122,16 +131,21 @@ impl Peers {
             .push(packet);
     }
 
-    pub fn unicast_down(&mut self, host: usize, packet: Downstream) {
+    pub fn unicast_down(&mut self, host: usize, mut packet: Downstream) {
+        packet.arrivals.iter_mut().for_each(|(_, moment)| moment.at += self.unicast_hold);
         self.waiting_for(host).down.push(packet);
     }
 
-    pub fn unicast_up(&mut self, host: usize, packet: Upstream) {
+    pub fn unicast_up(&mut self, host: usize, mut packet: Upstream) {
+        packet.moment.at += self.unicast_hold;
         self.waiting_for(host).up.push(packet);
     }
 
-    pub fn has_waiting(&self) -> bool {
-        !self.waiting.is_empty() || !self.relaying.is_empty()
+    /// When something that waits is to be sent.
+    pub fn next_due(&self) -> Option<Nanos> {
+        let unicast = (!self.waiting.is_empty()).then(|| self.unicast_timer.next_due());
+        let multicast = (!self.relaying.is_empty()).then(|| self.relay_timer.next_due());
+        unicast.into_iter().chain(multicast).min()
     }
 
     pub fn flush(&mut self, now: Nanos) {
@@ -143,8 +157,7 @@ impl Peers {
                 self.originate(&hosts, packets, now);
             }
         }
-        if now >= self.unicast_due {
-            self.unicast_due = now + self.waiting.len() as u64 * UNICAST_SPACING;
+        if self.unicast_timer.take(now).is_some() {
             for host in std::mem::take(&mut self.waiting) {
                 let down = std::mem::take(&mut self.peers[host].down);
                 self.originate(&[host], down, now);
@@ -190,6 +203,7 @@ impl Peers {
             let unplanned_drops = peer.packets_expected.saturating_sub(peer.packets_received);
             health.merge(&Health {
                 packets: peer.packets_received,
+                frames_from_hosts: peer.frames_received,
                 unplanned_drops,
                 ..Health::default()
             });

@@ -97,3 +97,28 @@ fn a_thousand_hosts_are_reached_once_each_in_four_hops_and_silent_ones_relay_not
     reached.sort_unstable();
     assert_eq!(reached, Vec::from_iter(0..1000));
 }
+
+#[test]
+fn unicast_for_a_host_is_gathered_and_delayed_by_as_long() {
+    let [ours, theirs] = [(); 2].map(|()| UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
+    let hosts = vec![theirs.local_addr().unwrap(); 41];
+    let fabric = Arc::new(Fabric::across(Topology::simple(1, 1_000_000), hosts, 1));
+    let mut peers = Peers::new(fabric.clone(), 1, ours);
+    for tick in 1..=30 {
+        let (from, moment) = (edge_address_v4(0), Moment::on_time(tick * MILLISECOND));
+        peers.unicast_up(
+            0,
+            Upstream { from, edge: 0, link: Some(0), moment, payload: Bytes::new() },
+        );
+        peers.flush(moment.at);
+    }
+    assert_eq!(peers.next_due(), None);
+    for hold in 1..=3 {
+        let mut frame = [0; 2000];
+        let length = theirs.recv(&mut frame).unwrap();
+        let message = Message::decode(&frame[Header::LEN..length], &fabric, 0);
+        let Ok(Message::Up { packets, .. }) = message else { panic!("{message:?}") };
+        let times = Vec::from_iter(packets.iter().map(|packet| packet.moment.at / MILLISECOND));
+        assert_eq!(times, Vec::from_iter(10 * hold + 1..=10 * hold + 10));
+    }
+}

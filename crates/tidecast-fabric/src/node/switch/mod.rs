@@ -114,8 +114,10 @@ impl Switch {
         self.edges.flush();
         self.peers.flush(now);
         self.run_periodic(now);
-        let peers = self.peers.has_waiting().then_some(now);
-        [self.upstream.next_due(), self.consoles.next_due(), peers].into_iter().flatten().min()
+        [self.upstream.next_due(), self.consoles.next_due(), self.peers.next_due()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Tells each source's host which links have begun or ceased to need its flows.
