@@ -66,7 +66,7 @@ fn transport(window: u32, side_channel: Arc<SideChannel>) -> TransportConfig {
     let mut transport = TransportConfig::default();
     transport
         .max_idle_timeout(Some(IDLE.try_into().expect("it is only seconds")))
-        .congestion_controller_factory(side_channel)
+        .congestion_controller_factory(Arc::new(quinn_proto::congestion::BbrConfig::default()))
         .initial_rtt(INITIAL_RTT)
         .initial_mtu(DEFAULT_UDP_PAYLOAD as u16)
         .mtu_discovery_config(Some(discovery))
