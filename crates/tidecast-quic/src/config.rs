@@ -16,7 +16,7 @@ use crate::congestion::SideChannel;
 /// A connection outlives an outage of a minute. An edge closes a silent one sooner when there is none.
 const IDLE: Duration = Duration::from_secs(90);
 /// Edges are close, and a lost handshake packet should not cost a second.
-const INITIAL_RTT: Duration = Duration::from_millis(80);
+pub(crate) const INITIAL_RTT: Duration = Duration::from_millis(80);
 /// Enough for a gigabit line 100 ms away. A console reads at once, so it is never held.
 const CONSOLE_WINDOW: u32 = 16 << 20;
 const EDGE_WINDOW: u32 = 64 << 10;
@@ -66,7 +66,7 @@ fn transport(window: u32, side_channel: Arc<SideChannel>) -> TransportConfig {
     let mut transport = TransportConfig::default();
     transport
         .max_idle_timeout(Some(IDLE.try_into().expect("it is only seconds")))
-        .congestion_controller_factory(Arc::new(quinn_proto::congestion::BbrConfig::default()))
+        .congestion_controller_factory(side_channel)
         .initial_rtt(INITIAL_RTT)
         .initial_mtu(DEFAULT_UDP_PAYLOAD as u16)
         .mtu_discovery_config(Some(discovery))

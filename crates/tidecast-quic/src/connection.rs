@@ -5,7 +5,6 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use quinn_proto::{
@@ -16,12 +15,12 @@ use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
 use tidecast_wire::varint::WireError;
 
+use crate::congestion::SideChannel;
 use crate::last_flight::LastFlight;
+use crate::pacing::{MAX_BATCH, Pacing};
 use crate::stream::Stream;
 use crate::{Transmit, clock};
 
-/// Datagrams in one batched send, which must stay under 64 KiB.
-const BATCH: usize = 44;
 /// Control messages that may wait for a peer that is not reading. Past this, it is dropped.
 const CONTROL_BACKLOG: usize = 128 << 10;
 /// The TLS alert of a server that shares no protocol with its client (RFC 7301, section 3.2).
@@ -39,8 +38,10 @@ pub struct Connection {
     pub(crate) dirty: bool,
     /// The connection's next timer, as of that transmit.
     pub(crate) deadline: Option<Time>,
-    pub(crate) latest_round_trip: Option<Duration>,
     last_flight: LastFlight,
+    /// When the edge next asks for an acknowledgement of its data, unless a packet comes first.
+    pub(crate) ping_at: Option<Time>,
+    pacing: Pacing,
     control: Stream,
     data: Stream,
     control_out: Vec<u8>,
@@ -87,12 +88,13 @@ impl Connection {
             quic,
             dirty: true,
             deadline: None,
-            latest_round_trip: None,
             last_flight,
             control,
             data,
             control_out,
             data_out,
+            ping_at: None,
+            pacing: Pacing::default(),
             blocked: false,
             counted: (0, 0),
         }
@@ -106,11 +108,6 @@ impl Connection {
     /// When [`crate::Endpoint::transmit`] must next be called for it.
     pub fn deadline(&self) -> Option<Time> {
         self.deadline
-    }
-
-    /// The latest round trip, and its least.
-    pub fn round_trip(&self) -> Option<(Duration, Duration)> {
-        Some((self.latest_round_trip?, self.quic.min_rtt()))
     }
 
     /// Whether it has ended, or should be closed. [`Self::poll`] says why.
@@ -271,19 +268,48 @@ impl Connection {
         self.write_data();
     }
 
-    pub(crate) fn poll_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
+    pub(crate) fn poll_transmit(
+        &mut self,
+        now: Time,
+        side_channel: &SideChannel,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
         self.write();
         if let Some(repeat) = self.last_flight.poll_transmit(now, buffer) {
             return Some(repeat);
         }
+        if self.ping_at.take_if(|at| *at <= now).is_some() {
+            self.quic.ping();
+        }
         buffer.clear();
-        let Some(sent) = self.quic.poll_transmit(clock::instant(now), BATCH, buffer) else {
-            (self.dirty, self.deadline) = (false, self.quic.poll_timeout().map(clock::time));
+        let (rate_bps, mtu) = (self.pacing_rate_bps(), self.quic.current_mtu());
+        let batch =
+            rate_bps.map_or(Ok(MAX_BATCH), |rate_bps| self.pacing.batch(now, rate_bps, mtu));
+        let poll = |batch| self.quic.poll_transmit(clock::instant(now), batch, buffer);
+        let Some(sent) = batch.ok().and_then(poll) else {
+            let timer = self.quic.poll_timeout().map(clock::time);
+            if rate_bps.is_some() && self.ping_at.is_none() {
+                // With no data left to send as extra packets, pings stand in for it.
+                self.quic.congestion_state().window();
+                self.ping_at = side_channel.next_extra();
+            }
+            let deadlines = [timer, batch.err(), self.ping_at, side_channel.next_extra()];
+            (self.dirty, self.deadline) = (false, deadlines.into_iter().flatten().min());
             return None;
         };
+        if let Some(rate_bps) = rate_bps {
+            self.pacing.on_sent(now, rate_bps, sent.size);
+        }
         let (to, segment_size) = (sent.destination, sent.segment_size.unwrap_or(sent.size));
         self.last_flight.note_sent(now, to, &buffer[..segment_size]);
         Some(Transmit { to, segment_size })
+    }
+
+    /// The controller's rate, once this end sends data. Until then it sends too little to pace.
+    fn pacing_rate_bps(&self) -> Option<u64> {
+        let sends_data = self.data.id.is_some() && self.quic.side() == Side::Server;
+        let paced = sends_data && !self.quic.is_closed();
+        paced.then(|| self.quic.congestion_state().metrics().pacing_rate)?
     }
 
     /// Writes what is queued into the streams.
@@ -323,6 +349,6 @@ impl Connection {
     }
 
     fn data_window(&self) -> u64 {
-        2 * self.quic.congestion_state().window() + DATA_BACKLOG
+        2 * self.quic.congestion_state().metrics().congestion_window + DATA_BACKLOG
     }
 }

@@ -147,11 +147,8 @@ impl Endpoint {
 
     /// Gives a connection its datagram.
     pub fn deliver(&mut self, connection: &mut Connection, event: quinn_proto::ConnectionEvent) {
-        connection.dirty = true;
+        (connection.dirty, connection.ping_at) = (true, None);
         connection.quic.handle_event(event);
-        if let Some(round_trip) = self.side_channel.take_round_trip() {
-            connection.latest_round_trip = Some(round_trip);
-        }
     }
 
     /// Takes a console's connection, unless its first packet is no good.
@@ -207,7 +204,7 @@ impl Endpoint {
                 connection.quic.handle_event(reply);
             }
         }
-        connection.poll_transmit(now, buffer)
+        connection.poll_transmit(now, &self.side_channel, buffer)
     }
 
     /// Tells the peer once that the connection is over, and forgets it.

@@ -11,6 +11,7 @@ mod connection;
 mod connection_id;
 mod endpoint;
 mod last_flight;
+mod pacing;
 mod stream;
 
 use std::net::SocketAddr;

@@ -1,102 +1,27 @@
-//! A real QUIC connection on a virtual clock, with chosen packets lost.
+//! Handshakes and urgent messages, with chosen packets lost.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quinn_proto::crypto::rustls::QuicServerConfig;
 use quinn_proto::{DatagramEvent, ServerConfig};
-use tidecast_quic::{Arrival, Connection, ConnectionEvent, Endpoint};
-use tidecast_trust::{EdgeConfig, EdgeSpec, FLEET_SERVER_NAME, FleetDir, FleetSpec};
-use tidecast_wire::catalogue::Provider;
-use tidecast_wire::ids::EdgeId;
-use tidecast_wire::message::{Addition, Message, Notice, Request};
+use tidecast_quic::{Arrival, ConnectionEvent};
+use tidecast_wire::message::{Notice, Request};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
-use tidecast_wire::varint::WireError;
 
-const ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 4433);
+use crate::{ADDRESS, End, dialled};
+
 const COMPLAINT: Request = Request::Stalled(Duration::from_secs(6));
 
 fn busy() -> Notice {
     Notice::Refused { reason: Refusal::Busy, retry_after: Duration::ZERO, edges: Vec::new() }
 }
 
-struct Flight(Vec<Vec<u8>>);
-
-struct End {
-    endpoint: Endpoint,
-    connection: Option<Connection>,
-}
-
-impl End {
-    fn tell(&mut self, own: impl Addition) {
-        self.connection.as_mut().unwrap().send(&Message::Own(own));
-    }
-
-    fn send(&mut self, now: Time) -> Flight {
-        let (mut flight, mut buffer) = (Flight(Vec::new()), Vec::new());
-        while let Some(sent) =
-            self.endpoint.transmit(now, self.connection.as_mut().unwrap(), &mut buffer)
-        {
-            flight.0.extend(buffer.chunks(sent.segment_size).map(Vec::from));
-        }
-        flight
-    }
-
-    fn take<Own: Addition>(&mut self, now: Time, flight: Flight) -> Result<Vec<Own>, WireError> {
-        for datagram in flight.0 {
-            match self.endpoint.handle(now, ADDRESS, &datagram) {
-                Arrival::Incoming(incoming) => {
-                    self.connection = self.endpoint.accept(now, *incoming)
-                }
-                Arrival::ForConnection(_, event) => {
-                    self.endpoint.deliver(self.connection.as_mut().unwrap(), event)
-                }
-                Arrival::Probe { .. } | Arrival::Dropped => {}
-            }
-        }
-        let (connection, mut heard) = (self.connection.as_mut().unwrap(), Vec::new());
-        while let Some(event) = connection.poll() {
-            if matches!(event, ConnectionEvent::Readable) {
-                let mut keep = |message: Message<'_, Own>| {
-                    if let Message::Own(own) = message {
-                        heard.push(own);
-                    }
-                };
-                connection.receive(&mut keep)?;
-            }
-        }
-        Ok(heard)
-    }
-}
-
-/// A console that has begun its handshake, and its edge's TLS.
-fn dialled() -> (End, rustls::ServerConfig) {
-    let dir = tempfile::tempdir().unwrap();
-    let edge = EdgeSpec {
-        console_address: ADDRESS,
-        peer_address: SocketAddr::new(ADDRESS.ip(), 4434),
-        metrics_listen: None,
-    };
-    let provider = Provider {
-        slowest_line_bps: 1_000_000,
-        fastest_line_bps: 1_000_000,
-        backbone_bps: 10_000_000,
-        narrowest_link_bps: 10_000_000,
-    };
-    let spec = FleetSpec { edges: vec![edge], network: Default::default(), provider };
-    let fleet = FleetDir::create(dir.path().join("fleet"), &spec).unwrap();
-    let tls = EdgeConfig::load(fleet.edge_config_path(EdgeId(0))).unwrap().console_tls().unwrap();
-    let mut endpoint = Endpoint::console(fleet.console_profile().tls(), FLEET_SERVER_NAME, [2; 32]);
-    let connection = endpoint.connect(Time::default(), ADDRESS).ok();
-    (End { endpoint, connection }, tls)
-}
-
 /// A console that has had its edge's side of the handshake after `round_trip`, that edge, and the time.
 fn half_connected(round_trip: Duration) -> (End, End, Time) {
     let ((mut console, tls), now) = (dialled(), Time::default());
-    let mut edge = End { endpoint: Endpoint::edge(tls, 0, 1, [1; 32]), connection: None };
+    let mut edge = End::edge(tls);
     edge.take::<Request>(now + round_trip, console.send(now)).unwrap();
     console.take::<Notice>(now + round_trip, edge.send(now + round_trip)).unwrap();
     (console, edge, now + round_trip)
@@ -158,7 +83,9 @@ fn a_console_learns_that_its_edge_speaks_another_version() {
     let Some(DatagramEvent::NewConnection(incoming)) = arrival else { panic!("no handshake") };
     assert!(edge.accept(incoming, Instant::now(), &mut answer, None).is_err());
 
-    let End { mut endpoint, connection: Some(mut connection) } = console else { unreachable!() };
+    let End { mut endpoint, connection: Some(mut connection), .. } = console else {
+        unreachable!()
+    };
     let Arrival::ForConnection(_, event) = endpoint.handle(now, ADDRESS, &answer) else {
         panic!("the answer is not the connection's")
     };

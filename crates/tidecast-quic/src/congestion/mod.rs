@@ -1,0 +1,145 @@
+//! Congestion control for unicast, and how it is fitted to quinn.
+//!
+//! [`rounds`] turns acknowledgements into one sample for each round trip. [`bbr`] turns samples into
+//! a pacing rate and a window. [`silence`] widens the window while nothing is acknowledged.
+
+mod bbr;
+mod loss_limit;
+mod rounds;
+mod silence;
+
+use std::any::Any;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use quinn_proto::RttEstimator;
+use quinn_proto::congestion::{self, ControllerFactory, ControllerMetrics};
+use tidecast_wire::time::Time;
+
+use self::bbr::{Bbr, INITIAL_WINDOW};
+use self::rounds::Rounds;
+use self::silence::Silence;
+use crate::clock;
+
+/// The smallest window.
+const LEAST_PACKETS: u64 = 4;
+
+/// Passes what quinn does not between an endpoint and the controller of the connection that the
+/// endpoint is driving. It is also those controllers' factory.
+#[derive(Default)]
+pub(crate) struct SideChannel {
+    /// Both are in nanoseconds.
+    now: AtomicU64,
+    next_extra: AtomicU64,
+}
+
+impl SideChannel {
+    pub fn set_now(&self, now: Time) {
+        self.now.store(now.0.as_nanos() as u64, Relaxed);
+        self.next_extra.store(0, Relaxed);
+    }
+
+    /// When [`silence`] next allows an extra packet, if the controller has been asked for its window
+    /// since [`Self::set_now`].
+    pub fn next_extra(&self) -> Option<Time> {
+        let nanos = self.next_extra.load(Relaxed);
+        (nanos > 0).then(|| Time(Duration::from_nanos(nanos)))
+    }
+}
+
+impl ControllerFactory for SideChannel {
+    fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn congestion::Controller> {
+        let now = clock::time(now);
+        Box::new(Controller {
+            side_channel: self,
+            rounds: Rounds::new(now),
+            model: Bbr::new(now),
+            silence: Silence::default(),
+            in_flight: 0,
+            mtu: mtu.into(),
+        })
+    }
+}
+
+#[derive(Clone)]
+struct Controller {
+    side_channel: Arc<SideChannel>,
+    rounds: Rounds,
+    model: Bbr,
+    silence: Silence,
+    /// Exact after each acknowledgement. Until the next, it also counts packets that need none.
+    in_flight: u64,
+    mtu: u64,
+}
+
+impl Controller {
+    fn watch_for_silence(&mut self, now: Time) {
+        // Less than this may be only acknowledgements, to which no answer is owed.
+        if self.in_flight >= self.mtu {
+            self.silence.begin(now);
+        }
+    }
+}
+
+impl congestion::Controller for Controller {
+    fn on_sent(&mut self, now: Instant, bytes: u64, _: u64) {
+        if self.in_flight < self.mtu {
+            self.rounds.on_restart(clock::time(now));
+        }
+        self.in_flight += bytes;
+        self.watch_for_silence(clock::time(now));
+    }
+
+    fn on_ack(&mut self, _: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
+        self.rounds.on_packet_acked(clock::time(sent), bytes);
+        self.model.smoothed_rtt = rtt.get();
+    }
+
+    fn on_end_acks(&mut self, now: Instant, in_flight: u64, app_limited: bool, _: Option<u64>) {
+        let now = clock::time(now);
+        self.in_flight = in_flight;
+        self.silence.end();
+        self.watch_for_silence(now);
+        if let Some(ack) = self.rounds.on_ack(now, app_limited) {
+            self.model.on_ack(now, &ack, in_flight);
+        }
+    }
+
+    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, lost_bytes: u64) {
+        self.in_flight = self.in_flight.saturating_sub(lost_bytes);
+        self.rounds.on_loss(lost_bytes);
+    }
+
+    fn on_mtu_update(&mut self, mtu: u16) {
+        self.mtu = mtu.into();
+    }
+
+    fn window(&self) -> u64 {
+        let now = Time(Duration::from_nanos(self.side_channel.now.load(Relaxed)));
+        let (extra, next) =
+            self.silence.extra_packets(now, &self.model, self.mtu).unwrap_or_default();
+        self.side_channel.next_extra.store(next.0.as_nanos() as u64, Relaxed);
+        // quinn sends a packet only if the window would still not be full.
+        self.model.window().max(LEAST_PACKETS * self.mtu + 1) + extra * self.mtu
+    }
+
+    fn metrics(&self) -> ControllerMetrics {
+        let mut metrics = ControllerMetrics::default();
+        metrics.congestion_window = self.model.window();
+        metrics.pacing_rate = Some((8.0 * self.model.pacing_rate()) as u64);
+        metrics
+    }
+
+    fn clone_box(&self) -> Box<dyn congestion::Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        INITIAL_WINDOW
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

@@ -1,0 +1,162 @@
+//! An edge that always has more to send, on the fabric's model of a home line.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidecast_fabric::{Change, Household, LineKind, Rival};
+use tidecast_wire::message::{Notice, Request, ToConsole};
+use tidecast_wire::time::Time;
+
+use crate::{End, Flight, dialled};
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// How often an edge's shard and a busy console wake.
+const EDGE_TICK: Duration = ms(2);
+const TICKS_PER_CONSOLE_WAKE: u32 = 4;
+
+struct Transfer {
+    now: Time,
+    ticks: u32,
+    rate_bps: u64,
+    line: Household,
+    console: End,
+    edge: End,
+    down: VecDeque<(Time, Vec<u8>)>,
+    up: VecDeque<(Time, Vec<u8>)>,
+    /// Packets that the edge has sent.
+    sent: usize,
+}
+
+impl Transfer {
+    fn new(seed: u64, mbit: u64, kind: &LineKind) -> Self {
+        let ((mut console, tls), now) = (dialled(), Time::default());
+        let (mut edge, rate_bps) = (End::edge(tls), mbit * 1_000_000);
+        // The handshake is not under test, so it takes the line's delay and loses nothing.
+        edge.take::<Request>(now + kind.delay, console.send(now)).unwrap();
+        console.take::<Notice>(now + 2 * kind.delay, edge.send(now + kind.delay)).unwrap();
+        let last = console.send(now + 2 * kind.delay);
+        let now = now + 3 * kind.delay;
+        edge.take::<Request>(now, last).unwrap();
+        let (line, (down, up)) = (Household::new(seed, rate_bps, kind), Default::default());
+        Self { now, ticks: 0, rate_bps, line, console, edge, down, up, sent: 0 }
+    }
+
+    /// Runs for `span`, and returns the share of the line that symbols took meanwhile.
+    fn run(&mut self, span: Duration) -> f64 {
+        let (end, before) = (self.now + span, self.console.symbol_bytes);
+        while self.now < end {
+            (self.now, self.ticks) = (self.now + EDGE_TICK, self.ticks + 1);
+            self.step_edge();
+            if self.ticks.is_multiple_of(TICKS_PER_CONSOLE_WAKE) {
+                self.step_console();
+            }
+        }
+        let bits = 8 * (self.console.symbol_bytes - before);
+        bits as f64 / span.as_secs_f64() / self.rate_bps as f64
+    }
+
+    fn step_edge(&mut self) {
+        while let Some((at, datagram)) = self.up.pop_front_if(|(at, _)| *at <= self.now) {
+            self.edge.take::<Request>(at, Flight(vec![datagram])).unwrap();
+        }
+        let connection = self.edge.connection.as_mut().unwrap();
+        while connection.has_room() {
+            connection
+                .send_data(&ToConsole::Symbols { block: 0, first: 0, bytes: &[0; 2600] }, None);
+        }
+        for datagram in self.edge.send(self.now).0 {
+            self.sent += 1;
+            self.down
+                .extend(self.line.down(self.now, datagram.len(), false).map(|at| (at, datagram)));
+        }
+    }
+
+    fn step_console(&mut self) {
+        while let Some((at, datagram)) = self.down.pop_front_if(|(at, _)| *at <= self.now) {
+            self.console.take::<Notice>(at, Flight(vec![datagram])).unwrap();
+        }
+        for datagram in self.console.send(self.now).0 {
+            self.up.extend(self.line.up(self.now, datagram.len()).map(|at| (at, datagram)));
+        }
+    }
+}
+
+fn line() -> LineKind {
+    LineKind { delay: ms(10), ..LineKind::default() }
+}
+
+#[test]
+fn a_line_is_filled_whether_its_losses_come_singly_or_in_bursts() {
+    for (mbit, loss, burst) in [(20, 0.01, 1.0), (20, 0.08, 1.0), (3, 0.08, 4.0), (3, 0.05, 20.0)] {
+        for seed in 0..3 {
+            let share =
+                Transfer::new(seed, mbit, &LineKind { loss, burst, ..line() }).run(ms(20_000));
+            println!("{share} of {mbit} Mbit/s at {loss} in bursts of {burst}");
+            assert!(share > 0.75 * (1.0 - loss), "{share} at {loss} in bursts of {burst}");
+        }
+    }
+}
+
+#[test]
+fn a_deep_queue_stays_short() {
+    for bucket in [None, Some(ms(20))] {
+        let mut transfer = Transfer::new(0, 20, &LineKind { buffer: ms(250), bucket, ..line() });
+        let (share, queue) = (transfer.run(ms(25_000)), transfer.line.counters().queue_delay);
+        println!("{share}, with a queue of {queue:?}");
+        assert!(share > 0.9 && queue < ms(25), "{share}, with a queue of {queue:?}");
+    }
+}
+
+#[test]
+fn a_fast_line_is_full_within_half_a_second() {
+    let mut transfer = Transfer::new(0, 300, &line());
+    transfer.run(ms(500));
+    let share = transfer.run(ms(200));
+    assert!(share > 0.9, "{share}");
+}
+
+#[test]
+fn the_rate_follows_a_line_that_slows_and_recovers() {
+    let mut transfer = Transfer::new(0, 40, &LineKind { buffer: ms(250), ..line() });
+    transfer.run(ms(3000));
+    transfer.line.change(0, Some(Change::Rate { factor: 0.1 }));
+    transfer.run(ms(8000));
+    assert!(transfer.down.back().is_some_and(|(at, _)| *at - transfer.now < ms(60)));
+    transfer.line.change(0, None);
+    transfer.run(ms(1500));
+    let share = transfer.run(ms(1000));
+    assert!(share > 0.85, "{share}");
+}
+
+#[test]
+fn a_tcp_download_is_neither_starved_nor_starves_it() {
+    for rival in [Rival::Reno, Rival::Cubic, Rival::Bbr] {
+        for buffer in [ms(20), ms(250)] {
+            let mut transfer =
+                Transfer::new(0, 20, &LineKind { rival: Some(rival), buffer, ..line() });
+            let shares = [transfer.run(ms(60_000)), transfer.line.counters().rival_share];
+            println!("{shares:?} beside {rival:?}, {buffer:?}");
+            assert!(
+                shares.iter().all(|share| *share > 0.2),
+                "{shares:?} beside {rival:?}, {buffer:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_outage_costs_few_packets_and_little_time_after_it() {
+    let mut transfer = Transfer::new(0, 5, &line());
+    transfer.run(ms(3000));
+    transfer.line.change(0, Some(Change::Cut));
+    let before = transfer.sent;
+    transfer.run(ms(8000));
+    assert!(transfer.sent - before <= 200, "{} packets", transfer.sent - before);
+    transfer.line.change(0, None);
+    transfer.run(ms(500));
+    let share = transfer.run(ms(1000));
+    assert!(share > 0.8, "{share}");
+}
