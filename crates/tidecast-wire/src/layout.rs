@@ -30,7 +30,7 @@ pub const DEFAULT_UDP_PAYLOAD: usize = Mtu::DEFAULT.udp_payload();
 
 /// An object's identity and length, and the sizes of its blocks and symbols.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(try_from = "Fields", into = "Fields")]
+#[serde(try_from = "LayoutFields", into = "LayoutFields")]
 pub struct Layout {
     object: ObjectId,
     length: u64,
@@ -162,26 +162,32 @@ impl Layout {
 /// A layout as it is sent and stored, before it is checked.
 #[derive(Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
-struct Fields {
+struct LayoutFields {
+    /// The object's BLAKE3 hash.
     #[n(0)]
     object: ObjectId,
+    /// Its length in bytes.
     #[n(1)]
     length: u64,
+    /// The block size as a power of two.
     #[n(2)]
     block_log2: u8,
+    /// The MTU that its packets fit.
     #[n(3)]
     mtu: u16,
 }
 
-impl TryFrom<Fields> for Layout {
+impl TryFrom<LayoutFields> for Layout {
     type Error = LayoutError;
 
-    fn try_from(Fields { object, length, block_log2, mtu }: Fields) -> Result<Self, LayoutError> {
+    fn try_from(
+        LayoutFields { object, length, block_log2, mtu }: LayoutFields,
+    ) -> Result<Self, LayoutError> {
         Ok(Self::new(object, length, block_log2)?.with_mtu(i64::from(mtu).try_into()?))
     }
 }
 
-impl From<Layout> for Fields {
+impl From<Layout> for LayoutFields {
     fn from(Layout { object, length, block_log2, mtu, .. }: Layout) -> Self {
         Self { object, length, block_log2, mtu: mtu.bytes() }
     }
@@ -193,12 +199,12 @@ impl<C> Encode<C> for Layout {
         encoder: &mut Encoder<W>,
         context: &mut C,
     ) -> Result<(), encode::Error<W::Error>> {
-        Fields::from(*self).encode(encoder, context)
+        LayoutFields::from(*self).encode(encoder, context)
     }
 }
 
 impl<C> Decode<'_, C> for Layout {
     fn decode(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
-        decoder.decode::<Fields>()?.try_into().map_err(decode::Error::custom)
+        decoder.decode::<LayoutFields>()?.try_into().map_err(decode::Error::custom)
     }
 }

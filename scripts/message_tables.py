@@ -1,0 +1,85 @@
+"""Rewrites the tables at the end of docs/messages.md from the types in the source.
+
+With --check it changes nothing, and fails if they are out of date.
+"""
+
+import re
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+ROOT = Path(__file__).parent.parent
+PAGE = ROOT / "docs/messages.md"
+HEADING = "## Tables\n"
+FIRST = ["Request", "Notice", "Item"]
+DEFINITION = re.compile(
+    r"((?:^///.*\n)*)#\[derive\([^)]*Encode[^)]*\)\]\n((?:#\[.*\n)*)(?:pub )?(\w+) (\w+) \{\n((?:.*\n)*?)\}", re.M
+)
+MEMBER = re.compile(r"((?:^ +///.*\n)*)(?:^ +#\[\w+.*\n)*?^( +)#\[(?:cbor\()?n\((\d+)\)(.*)\n +(?:pub )?(.*)", re.M)
+NAMES = {
+    r"u\d+|usize|BlockIndex|ChannelIndex|LinkIndex|EdgeId": "integer",
+    r"f32|f64": "float",
+    r"bool": "boolean",
+    r"String|Name": "text",
+    r"ObjectId|ChannelId": "bytes",
+    r"Duration|FleetTime": "time",
+    r"ChannelSet": "array of four 64-bit masks of channels, lowest bit first",
+    r"IpAddr": "address",
+    r"SocketAddr": "endpoint",
+}
+
+
+def prose(comment: str) -> str:
+    text = " ".join(line.strip().removeprefix("/// ") for line in comment.splitlines())
+    return re.sub(r"\[(.*?)\](\(.*?\))?", r"\1", text)
+
+
+def type_name(rust: str) -> str:
+    rust = re.sub(r"Box<(.*)>", r"\1", rust.rstrip(","))
+    rust = re.sub(r"Option<(.*)>", r"\1, optional", rust)
+    rust = re.sub(r"Vec<(.*)>", r"array of \1", rust).replace("(", "[").replace(")", "]")
+    for pattern, name in NAMES.items():
+        rust = re.sub(rf"\b({pattern})\b", name, rust)
+    return rust
+
+
+def rows(keyword: str, body: str) -> Iterator[str]:
+    for comment, indent, number, options, line in MEMBER.findall(body):
+        name = re.split(r"\W", line)[0]
+        if keyword == "enum" and len(indent) == 4:
+            field = re.search(r"\(#\[n\(0\)\] (.*)\),", line)
+            held = f"field 0: {type_name(field[1])}" if field else ""
+            yield f"| **{number}** | **`{name}`** | {held} | {prose(comment)} |"
+        else:
+            held = "bytes" if "minicbor::bytes" in options else type_name(line.split(": ", 1)[1])
+            optional = ", optional" if re.search(r"\bdefault\b", options) else ""
+            yield f"| {number} | `{name}` | {held}{optional} | {prose(comment)} |"
+
+
+def tables() -> str:
+    """The three kinds of message, and every type that they lead to."""
+    sources = (
+        path.read_text() for crate in ("wire", "sender") for path in ROOT.glob(f"crates/tidecast-{crate}/src/**/*.rs")
+    )
+    definitions = {found[3]: found for source in sources for found in DEFINITION.findall(source)}
+    definitions["Layout"] = definitions.pop("LayoutFields")
+    names, text = list(FIRST), HEADING
+    for name in names:
+        comment, attributes, keyword, _, body = definitions[name]
+        if "cbor" not in attributes:
+            comment += "It is an array of its fields, in order."
+        table = list(rows(keyword, body))
+        text += f"\n### {name}\n\n{prose(comment)}\n\n| Number | Name | Type | Meaning |\n|---|---|---|---|\n"
+        text += "".join(f"{row}\n" for row in table)
+        used = re.findall(r"\b[A-Z]\w+", " ".join(row.split("|")[3] for row in table))
+        names += [other for other in dict.fromkeys(used) if other not in names]
+    return text
+
+
+if __name__ == "__main__":
+    page = PAGE.read_text()
+    fresh = page[: page.index(HEADING)] + tables()
+    if "--check" not in sys.argv:
+        PAGE.write_text(fresh)
+    elif fresh != page:
+        sys.exit("docs/messages.md is out of date: run scripts/message_tables.py")
