@@ -160,9 +160,9 @@ impl Air for ChannelSocket<'_, '_> {
         for packet in packets.chunks(packet_len) {
             let Some(sealed) = checks.channel_packet(*now, packet) else { continue };
             if scenario.sabotage == Some(Sabotage::ReuseNonce) {
-                checks.channel_packet(*now, &self.forger.twin(&sealed, self.log, object));
+                checks.channel_packet(*now, &self.forger.twin((&sealed, packet), self.log, object));
             }
-            let (before, after) = self.forger.around(&sealed, self.log, object);
+            let (before, after) = self.forger.around((&sealed, packet), self.log, object);
             for packet in [before.as_deref(), Some(packet), after.as_deref()].into_iter().flatten()
             {
                 network.multicast(*now, self.edge, group, packet);
@@ -172,6 +172,7 @@ impl Air for ChannelSocket<'_, '_> {
     }
 
     fn key_in_use(&mut self, key: ChannelKey) {
+        self.forger.key_in_use(key.clone());
         self.around.checks.nonces.key_in_use(key);
     }
 }

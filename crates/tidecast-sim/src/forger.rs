@@ -1,10 +1,13 @@
 //! Forges channel packets under the real key, as any member can.
 
+use std::collections::BTreeMap;
+
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::descriptor::{Descriptor, Numbering, USABLE_SYMBOLS};
-use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
+use tidecast_wire::ids::ChannelId;
+use tidecast_wire::keys::{CHANNEL_SUITE, ChannelKey, HeaderKey, PacketKey, TAG_LEN};
 use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT, Sealer};
 
 use crate::Scenario;
@@ -14,6 +17,8 @@ use crate::object::Object;
 
 pub(crate) struct Forger {
     descriptors: Vec<Descriptor>,
+    /// By channel and sequence number.
+    keys: BTreeMap<(ChannelId, u64), ChannelKey>,
     share: f64,
     rng: SmallRng,
 }
@@ -22,13 +27,22 @@ impl Forger {
     pub fn new(scenario: &Scenario, title: &Title) -> Self {
         let descriptors =
             (0..title.stripes.len() as u16).map(|c| Descriptor::new(title, c)).collect();
-        Self { descriptors, share: scenario.forged_share, rng: scenario.generator("forger") }
+        Self {
+            descriptors,
+            keys: BTreeMap::new(),
+            share: scenario.forged_share,
+            rng: scenario.generator("forger"),
+        }
+    }
+
+    pub fn key_in_use(&mut self, key: ChannelKey) {
+        self.keys.insert((key.channel, key.sequence), key);
     }
 
     /// What to send just before a true packet, and just after it.
     pub fn around(
         &mut self,
-        sealed: &Sealed,
+        (sealed, packet): (&Sealed, &[u8]),
         log: &Log,
         object: &Object,
     ) -> (Option<Vec<u8>>, Option<Vec<u8>>) {
@@ -45,19 +59,30 @@ impl Forger {
             4 => Numbering::in_slot(slot + self.rng.random_range(1..1 << 16), symbol),
             _ => self.rng.random::<u32>().into(),
         };
-        let forged = Some(self.forge(sealed, number, log, object));
+        let forged = Some(self.forge((sealed, packet), number, log, object));
         if self.rng.random() { (forged, None) } else { (None, forged) }
     }
 
     /// Another packet with the same key and number.
-    pub fn twin(&mut self, sealed: &Sealed, log: &Log, object: &Object) -> Vec<u8> {
-        self.forge(sealed, sealed.number, log, object)
+    pub fn twin(
+        &mut self,
+        (sealed, packet): (&Sealed, &[u8]),
+        log: &Log,
+        object: &Object,
+    ) -> Vec<u8> {
+        self.forge((sealed, packet), sealed.number, log, object)
     }
 
-    /// A packet with the frames that `number` should have, where it has any, and a bit changed.
-    fn forge(&mut self, sealed: &Sealed, number: u64, log: &Log, object: &Object) -> Vec<u8> {
-        let descriptor = self.descriptors.iter().find(|d| d.channel_id() == sealed.channel);
-        let descriptor = descriptor.expect("the channel is the title's");
+    /// A true packet of the channel with the frames that `number` should have, and its own number.
+    /// There is none for a companion channel, whose forgeries copy the packet beside them.
+    fn model(
+        &self,
+        sealed: &Sealed,
+        number: u64,
+        log: &Log,
+        object: &Object,
+    ) -> Option<(u64, Vec<u8>)> {
+        let descriptor = self.descriptors.iter().find(|d| d.channel_id() == sealed.channel)?;
         let epoch = log.epoch(sealed.sequence).expect("only committed epochs are used");
         let numbering = descriptor.numbering();
         let (block, symbol) = numbering.locate(number);
@@ -68,9 +93,23 @@ impl Forger {
         );
         let mut packet = vec![0; descriptor.layout().packet_len()];
         Sealer::new(descriptor, epoch).seal(model, &object.blocks[block as usize], &mut packet);
+        Some((model, packet))
+    }
 
-        let header_key = HeaderKey::new(CHANNEL_SUITE, &descriptor.header_secret());
-        let packet_key = PacketKey::new(CHANNEL_SUITE, &descriptor.secret(epoch));
+    /// A plausible packet with this number, and a bit changed.
+    fn forge(
+        &mut self,
+        (sealed, beside): (&Sealed, &[u8]),
+        number: u64,
+        log: &Log,
+        object: &Object,
+    ) -> Vec<u8> {
+        let (model, mut packet) = self
+            .model(sealed, number, log, object)
+            .unwrap_or_else(|| (sealed.number, beside.to_vec()));
+        let key = &self.keys[&(sealed.channel, sealed.sequence)];
+        let header_key = HeaderKey::new(CHANNEL_SUITE, &key.header_secret);
+        let packet_key = PacketKey::new(CHANNEL_SUITE, &key.secret);
         header_key.unprotect(&mut packet, NUMBER_AT).expect("it was just sealed");
         packet_key.open(model, &mut packet, HEADER_LEN).expect("it was just sealed");
         packet[NUMBER_AT..HEADER_LEN].copy_from_slice(&(number as u32).to_be_bytes());
