@@ -26,8 +26,6 @@ use tidecast_wire::time::Time;
 
 /// Time lost to a late thread is made up to this much, which is half of a usual line's buffer.
 pub(super) const CATCH_UP: Duration = Duration::from_millis(25);
-/// The most of a channel that leaves at once. The extra quarter is for a thread that wakes late.
-const LONGEST_BURST: Duration = Transmitter::BURST.saturating_mul(5).checked_div(4).unwrap();
 /// Every so many packets, two go back to back, so that consoles can time their lines.
 const PAIR_EVERY: u64 = 8;
 /// At most one packet in this many is repair.
@@ -64,6 +62,8 @@ pub(super) struct Carousel {
 /// What one call to [`Carousel::seal_burst`] works with.
 pub(super) struct Turn<'a> {
     pub now: Time,
+    /// The most of a channel that may leave at once.
+    pub longest_burst: Duration,
     pub epoch: &'a Epoch,
     pub blocks: &'a mut dyn Blocks,
     pub air: &'a mut dyn Air,
@@ -102,6 +102,11 @@ impl Carousel {
             repairing: None,
             companions: Default::default(),
         }
+    }
+
+    /// Keeps to the schedule of the channel's last sender, whose next packet was due then.
+    pub fn continue_from(&mut self, due: Time) {
+        self.scheduled = Some(due);
     }
 
     /// The number that a standby should resume from.
@@ -165,7 +170,7 @@ impl Carousel {
         let first = planned.max(turn.now - CATCH_UP);
         let missed = &mut burst.missed;
         *(if self.starved { &mut missed.starved } else { &mut missed.stalled }) = first - planned;
-        let (mut scheduled, last) = (first, turn.now.min(first + LONGEST_BURST));
+        let (mut scheduled, last) = (first, turn.now.min(first + turn.longest_burst));
         self.starved = false;
         for packet in buffer.chunks_exact_mut(self.packet_len()) {
             let paired = burst.packets > 0 && self.count % PAIR_EVERY == 1;

@@ -38,6 +38,8 @@ const RESUMABLE: Duration = Duration::from_secs(2);
 /// A standby that outranks the sender waits this long. By then it has shown itself steady, and
 /// every member has learnt of it along with a key.
 const SETTLE: Duration = EPOCH_LENGTH.saturating_add(Duration::from_secs(5));
+/// The longest that a claim usually takes to be heard.
+const HEARING: Duration = Duration::from_millis(10);
 /// Another edge must look better off for this long, which is time for it to report the same trouble.
 const CONFIRM: Duration = Duration::from_millis(150);
 
@@ -259,7 +261,11 @@ impl Election {
         let standby = ranked.iter().map(|candidate| candidate.edge).find(|edge| *edge != me);
         self.claim = Some(Claim { edge: me, term, next, standby, released: false, heard: now });
         (self.standby_since, self.worse_since) = (now, None);
-        let carousel = Carousel::new(channel_map.clone(), channel, next, parity);
+        let mut carousel = Carousel::new(channel_map.clone(), channel, next, parity);
+        if let Some(claim) = resumed.filter(|claim| claim.released) {
+            // Members would take a step in the channel's schedule for a queue.
+            carousel.continue_from(claim.heard - HEARING);
+        }
         self.carousel = Some(review.transmitters.start(carousel));
         resumed.is_some_and(|claim| claim.edge != me).then_some(Change::TookOver)
     }

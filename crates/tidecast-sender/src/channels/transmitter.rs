@@ -18,6 +18,9 @@ use tidecast_wire::time::Time;
 
 /// How soon a transmitter notices a new channel.
 const IDLE: Duration = Duration::from_millis(10);
+/// The usual lateness is a mean over about this many runs, each counted up to [`IDLE`], so that
+/// one stall hardly moves it.
+const LATENESS_RUNS: u32 = 128;
 /// The most that is sealed for one channel before it is handed over.
 const BATCH_BYTES: usize = 64_000;
 
@@ -47,7 +50,9 @@ pub struct Transmitter {
     stats: Arc<Stats>,
     assignment: Arc<Mutex<Assignment>>,
     /// When it last asked to be run.
-    due: Option<Time>,
+    wake_time: Option<Time>,
+    /// How late it usually is. Its bursts grow by as much, or its channels would lose their rates.
+    lateness: Duration,
     buffer: Vec<u8>,
 }
 
@@ -74,6 +79,8 @@ impl Transmitter {
     /// the past while a channel is behind its schedule.
     pub fn run(&mut self, moment: Moment<'_>, blocks: &mut dyn Blocks, air: &mut dyn Air) -> Time {
         let now = moment.now;
+        let late = now - self.wake_time.unwrap_or(now);
+        self.lateness = (self.lateness * (LATENESS_RUNS - 1) + late.min(IDLE)) / LATENESS_RUNS;
         let carousels: Vec<_> = {
             let assignment = lock(&self.assignment);
             let permitted =
@@ -90,9 +97,9 @@ impl Transmitter {
                 }
             }
             // An edge with nothing to send still shows whether it would be on time.
-            None => missed.stalled = (now - self.due.unwrap_or(now)).saturating_sub(CATCH_UP),
+            None => missed.stalled = late.saturating_sub(CATCH_UP),
         }
-        self.due = Some(due);
+        self.wake_time = Some(Self::wake_time(now, due));
         let mut assignment = lock(&self.assignment);
         assignment.last_run = Some(now);
         assignment.missed.add_part(missed, 1);
@@ -112,7 +119,8 @@ impl Transmitter {
         blocks: &mut dyn Blocks,
         air: &mut dyn Air,
     ) -> (Time, Missed) {
-        let turn = &mut Turn { now, epoch, blocks, air };
+        let longest_burst = (Self::BURST + self.lateness) * 5 / 4;
+        let turn = &mut Turn { now, longest_burst, epoch, blocks, air };
         // A send may block, and the channel sender must still be able to hand the channel over.
         let mut locked = lock(carousel);
         let mut burst = locked.seal_burst(turn, &mut self.buffer);
@@ -160,7 +168,14 @@ impl Transmitters {
     pub fn add(&mut self, source: IpAddr, stats: Arc<Stats>) -> Transmitter {
         let assignment = Arc::<Mutex<Assignment>>::default();
         self.0.push(assignment.clone());
-        Transmitter { source, stats, assignment, due: None, buffer: vec![0; BATCH_BYTES] }
+        Transmitter {
+            source,
+            stats,
+            assignment,
+            wake_time: None,
+            lateness: Duration::ZERO,
+            buffer: vec![0; BATCH_BYTES],
+        }
     }
 
     /// Lets each transmitter go on for a while, and returns what each has missed.

@@ -21,7 +21,13 @@ fn sending_edge() -> (Edge, Duration) {
         title.stripes[0].rate_bps = FAST_BPS;
         interval = time_to_send(title.layout.packet_bits(), FAST_BPS);
     });
-    (fleet.offices.remove(0).edge, interval)
+    let mut edge = fleet.offices.remove(0).edge;
+    // The fleet's clock moves in long steps, which the transmitter has taken for lateness.
+    for _ in 0..10 {
+        transmit(&mut edge, Duration::from_millis(100));
+        edge.channel_sender.run(moment(edge.now, &edge.catalogue), &mut edge.store, &mut drop);
+    }
+    (edge, interval)
 }
 
 /// Runs only the transmitter, as its thread does. Returns the fast channel's bursts.
@@ -47,7 +53,26 @@ fn a_late_transmitter_regains_its_schedule_in_bursts_of_about_a_millisecond() {
     let most = bursts.iter().map(|(_, packets)| *packets).max().unwrap();
     assert!(interval * most as u32 <= Duration::from_micros(1500), "{most} packets at once");
     let sent = interval * bursts.iter().map(|(_, packets)| *packets as u32).sum::<u32>();
-    assert!(sent.abs_diff(bursts.last().unwrap().0 - began) <= interval * 2, "{sent:?}");
+    assert!(sent.abs_diff(edge.now - began) <= interval * 2, "{sent:?}");
+}
+
+#[test]
+fn a_transmitter_that_always_wakes_late_lengthens_its_bursts_and_keeps_its_rate() {
+    let (mut edge, interval) = sending_edge();
+    let mut send_for_400_ms = || -> Duration {
+        let packets = (0..80).map(|_| {
+            edge.now += Duration::from_millis(5);
+            let moment = moment(edge.now, &edge.catalogue);
+            edge.channel_sender.run(moment, &mut edge.store, &mut drop);
+            edge.air.numbers.clear();
+            edge.transmitter.run(moment, &mut edge.store, &mut edge.air);
+            edge.air.numbers.len() as u32
+        });
+        interval * packets.sum::<u32>()
+    };
+    (0..4).for_each(|_| _ = send_for_400_ms());
+    let sent = send_for_400_ms();
+    assert!(sent >= Duration::from_millis(398), "{sent:?}");
 }
 
 #[test]
