@@ -51,7 +51,7 @@ pub struct Transmitter {
     assignment: Arc<Mutex<Assignment>>,
     /// When it last asked to be run.
     wake_time: Option<Time>,
-    /// How late it usually is. Its bursts grow by as much, or its channels would lose their rates.
+    /// How late it usually is. Its bursts must cover that, or its channels would lose their rates.
     lateness: Duration,
     buffer: Vec<u8>,
 }
@@ -119,7 +119,8 @@ impl Transmitter {
         blocks: &mut dyn Blocks,
         air: &mut dyn Air,
     ) -> (Time, Missed) {
-        let longest_burst = (Self::BURST + self.lateness) * 5 / 4;
+        // A quarter more than the time between runs, so that a channel that is behind gains.
+        let longest_burst = Self::BURST.max(Self::BURST / 2 + self.lateness) * 5 / 4;
         let turn = &mut Turn { now, longest_burst, epoch, blocks, air };
         // A send may block, and the channel sender must still be able to hand the channel over.
         let mut locked = lock(carousel);
