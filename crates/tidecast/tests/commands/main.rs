@@ -7,6 +7,7 @@ mod downloads;
 mod edges;
 mod harness;
 mod library;
+mod missing_multicast;
 mod real_multicast;
 mod releases;
 mod setup;
