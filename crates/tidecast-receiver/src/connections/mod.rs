@@ -91,7 +91,7 @@ impl Connections {
         let fault = read_events(now, connection, download);
         if std::mem::take(heard) {
             if std::mem::replace(acks, connection.acks_received()) < *acks {
-                self.retries.answered();
+                self.retries.answered(now);
             }
             self.retries.earn(now);
         }

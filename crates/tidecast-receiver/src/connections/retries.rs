@@ -5,7 +5,7 @@
 //! the fleet down. So a console backs off, and tries sooner only on evidence:
 //!
 //! - Each packet from the edge earns one in return, so the edge sets that load.
-//! - A line that is not known to be clean has a reserve, which refills slowly.
+//! - A line that is not known to be clean has a reserve, which answers refill.
 //! - An edge that says it is overloaded suspends both, for the time that it names.
 
 use std::time::Duration;
@@ -20,17 +20,21 @@ const LONGEST_GAP: Duration = Duration::from_secs(2);
 /// Enough packets to get through a third lost, in bursts, within promise 3's ten seconds.
 const RESERVE: f32 = 150.0;
 const REFILL_A_SECOND: f32 = 0.25;
-/// A line is clean once its channels have lost less than this share of about this many packets.
+const REFILL_AN_ANSWER: f32 = 10.0;
+/// A line is clean while its channels lose less than this share, once this many packets have come.
 const CLEAN_LOSS: f32 = 0.03;
-const LOSS_MEMORY: f32 = 256.0;
+const FEWEST_PACKETS: u64 = 32;
+/// The packets over which the share lost rises, and over which it falls: a line that loses packets
+/// in long bursts looks clean between them.
+const LOSS_MEMORY: (f32, f32) = (256.0, 4096.0);
 
 pub(crate) struct Retries {
     unanswered: Option<Unanswered>,
     reserve: (f32, Time),
     /// Until when the edge has said that it is overloaded.
     held_until: Time,
-    /// The recent share lost, and the counts of packets and losses that it includes.
-    loss: (f32, (u64, u64)),
+    /// The share lost, lately and at its fading peak, and the counts of packets and losses so far.
+    loss: ((f32, f32), (u64, u64)),
     rng: SmallRng,
 }
 
@@ -48,20 +52,20 @@ impl Retries {
             unanswered: None,
             reserve: (RESERVE, now),
             held_until: now,
-            // A line starts out in doubt, for its first few dozen packets.
-            loss: (1.5 * CLEAN_LOSS, (0, 0)),
+            loss: Default::default(),
             rng: SmallRng::seed_from_u64(seed),
         }
     }
 
     /// Takes in how many channel packets have ever arrived, and been lost.
     pub fn note_channels(&mut self, (packets, lost): (u64, u64)) {
-        let (share, (old_packets, old_lost)) = self.loss;
+        let ((recent, peak), (old_packets, old_lost)) = self.loss;
         let new_lost = lost.saturating_sub(old_lost) as f32;
         let total = packets.saturating_sub(old_packets) as f32 + new_lost;
         if total > 0.0 {
-            let weight = (total / LOSS_MEMORY).min(1.0);
-            self.loss = (share + weight * (new_lost / total - share), (packets, lost));
+            let toward = |share: f32, memory: f32| share + (total / memory).min(1.0) * (new_lost / total - share);
+            let recent = toward(recent, LOSS_MEMORY.0);
+            self.loss = ((recent, toward(peak, LOSS_MEMORY.1).max(recent)), (packets, lost));
         }
     }
 
@@ -71,7 +75,8 @@ impl Retries {
     }
 
     /// The edge acknowledged something.
-    pub fn answered(&mut self) {
+    pub fn answered(&mut self, now: Time) {
+        self.reserve = (self.reserve_at(now) + REFILL_AN_ANSWER, now);
         self.unanswered = None;
     }
 
@@ -123,7 +128,8 @@ impl Retries {
     }
 
     pub fn has_reserve(&self, now: Time) -> bool {
-        self.loss.0 >= CLEAN_LOSS && !self.is_held(now) && self.reserve_at(now) >= 1.0
+        let ((_, peak), (packets, _)) = self.loss;
+        (peak >= CLEAN_LOSS || packets < FEWEST_PACKETS) && !self.is_held(now) && self.reserve_at(now) >= 1.0
     }
 
     pub fn spend_reserve(&mut self, now: Time) {
