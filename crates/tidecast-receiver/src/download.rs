@@ -35,6 +35,8 @@ const ASLEEP: Duration = Duration::from_millis(1000);
 const HOPELESS: Duration = Duration::from_secs(20);
 /// An edge that makes no offer in this long is treated like one that does not answer.
 const OFFER_PATIENCE: Duration = Duration::from_secs(2);
+/// Enough to find that an edge is silent, and to get keys from another.
+const TIME_TO_MOVE: Duration = Duration::from_millis(4500);
 /// The application hears why it waits once it has had no block for this long.
 const WORTH_TELLING: Duration = Duration::from_secs(2);
 /// After an outage, channels have this long to come back before blocks are fetched in their place.
@@ -331,6 +333,12 @@ impl Download {
         let no_offer = !offered && self.offer.is_none() && now - since > OFFER_PATIENCE;
         let hopeless = waited.min(now - since) > HOPELESS && self.cap_bps.is_none();
         no_offer || hopeless || self.complaints.edge_is_mute(now, waited)
+    }
+
+    /// Whether it can do without its edge for now: blocks are coming, and its keys will last.
+    pub(crate) fn is_served_by_channels(&self, now: Time) -> bool {
+        let keys_end = self.transfer.as_ref().and_then(|t| t.tuner.roster.keys_end());
+        self.waited(now) < WORTH_TELLING && keys_end.is_some_and(|end| now + TIME_TO_MOVE <= end)
     }
 
     pub(crate) fn is_stalled(&self, now: Time) -> bool {

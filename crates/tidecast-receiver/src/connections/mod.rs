@@ -19,6 +19,9 @@ use crate::{Command, Download, Event, Failure, Wait};
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(6);
 /// How long an edge may leave the console's packets unanswered before it looks for another.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The same while channels serve it, and its keys will last. It outlasts the time that a congested
+/// edge takes to say so.
+const SERVED_PATIENCE: Duration = Duration::from_millis(4500);
 /// The same for a console whose silence is nearing its limit.
 const PRESSED_PATIENCE: Duration = Duration::from_millis(700);
 /// A console tries to move no more often than this, so edges that disagree can't pass it around.
@@ -131,10 +134,13 @@ impl Connections {
     /// Decides whether another edge is needed, and starts the handshakes and probes that are due.
     pub fn dial(&mut self, now: Time, download: &mut Download) {
         self.retries.note_channels(download.channel_packets());
-        let patience = if download.is_pressed(now) { PRESSED_PATIENCE } else { PATIENCE };
+        let patience = match download.is_pressed(now) {
+            true => PRESSED_PATIENCE,
+            false if download.is_served_by_channels(now) => SERVED_PATIENCE,
+            false => PATIENCE,
+        };
         let held = self.retries.is_held(now);
-        let patience_ends =
-            self.retries.unanswered_since().filter(|_| !held).map(|since| since + patience);
+        let patience_ends = self.retries.unanswered_since().map(|since| since + patience);
         let silent = patience_ends.is_some_and(|end| now >= end);
         self.patience_ends = patience_ends.filter(|_| !silent);
         let need = match self.current {
@@ -171,7 +177,7 @@ impl Connections {
             self.current.as_mut().filter(|_| self.retries.blocked_until(now).is_none())
             && let Some(transmit) = self.endpoint.transmit(now, &mut current.connection, buffer)
         {
-            self.retries.sent(now);
+            self.retries.sent(now, buffer.len().div_ceil(transmit.segment_size));
             return Some(transmit);
         }
         let transmit = self

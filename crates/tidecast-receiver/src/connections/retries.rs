@@ -17,6 +17,8 @@ use tidecast_wire::time::Time;
 /// A message and one repeat go at once. The wait before each further packet doubles between these.
 const FIRST_GAP: Duration = Duration::from_millis(300);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
+/// A batch counts for no more packets than this, so that no wait nears promise 3's limit.
+const MOST_COUNTED: usize = 2;
 /// Enough packets to get through a third lost, in bursts, within promise 3's ten seconds.
 const RESERVE: f32 = 150.0;
 const REFILL_A_SECOND: f32 = 0.25;
@@ -63,7 +65,9 @@ impl Retries {
         let new_lost = lost.saturating_sub(old_lost) as f32;
         let total = packets.saturating_sub(old_packets) as f32 + new_lost;
         if total > 0.0 {
-            let toward = |share: f32, memory: f32| share + (total / memory).min(1.0) * (new_lost / total - share);
+            let toward = |share: f32, memory: f32| {
+                share + (total / memory).min(1.0) * (new_lost / total - share)
+            };
             let recent = toward(recent, LOSS_MEMORY.0);
             self.loss = ((recent, toward(peak, LOSS_MEMORY.1).max(recent)), (packets, lost));
         }
@@ -109,19 +113,22 @@ impl Retries {
             .then_some(unanswered.next)
     }
 
-    /// The connection sent a packet, or a batch.
-    pub fn sent(&mut self, now: Time) {
+    /// The connection sent a batch of `packets`. QUIC retransmits in pairs.
+    pub fn sent(&mut self, now: Time, packets: usize) {
         let Some(mut unanswered) = self.unanswered.take() else { return };
         if !std::mem::take(&mut unanswered.earned) {
             if now < unanswered.next {
                 self.spend_reserve(now);
             }
-            let gap = match unanswered.sent {
+            // The message itself counts once, however long it is.
+            let packets = if unanswered.sent == 0 { 1 } else { packets.min(MOST_COUNTED) as u32 };
+            let gap = |sent| match sent {
                 _ if self.is_held(now) => LONGEST_GAP,
                 0 => Duration::ZERO,
-                sent => (FIRST_GAP * (1 << (sent - 1).min(8))).min(LONGEST_GAP),
+                sent => (FIRST_GAP * (1 << u32::min(sent - 1, 8))).min(LONGEST_GAP),
             };
-            unanswered.sent += 1;
+            let gap: Duration = (unanswered.sent..unanswered.sent + packets).map(gap).sum();
+            unanswered.sent += packets;
             unanswered.next = now + gap.mul_f32(self.rng.random_range(0.7..1.3));
         }
         self.unanswered = Some(unanswered);
@@ -129,7 +136,9 @@ impl Retries {
 
     pub fn has_reserve(&self, now: Time) -> bool {
         let ((_, peak), (packets, _)) = self.loss;
-        (peak >= CLEAN_LOSS || packets < FEWEST_PACKETS) && !self.is_held(now) && self.reserve_at(now) >= 1.0
+        (peak >= CLEAN_LOSS || packets < FEWEST_PACKETS)
+            && !self.is_held(now)
+            && self.reserve_at(now) >= 1.0
     }
 
     pub fn spend_reserve(&mut self, now: Time) {
@@ -155,7 +164,7 @@ mod tests {
             let now = Time(Duration::from_millis(10 * step));
             each_step(&mut retries, now);
             if retries.blocked_until(now).is_none() {
-                retries.sent(now);
+                retries.sent(now, 1);
                 sent[step as usize / 1000] += 1;
             }
         }

@@ -11,17 +11,29 @@ const HOMES: [(&[&str], &str, Option<&str>); 6] = [
     (&[], "--interface spare", Some("joined on spare, but eth0 leads to the edges")),
     (&["sysctl -w net.ipv4.igmp_max_memberships=0"], "", Some("refuses to join")),
     (
-        &["nft add table ip wall", "nft add chain ip wall in { type filter hook input priority 0 ; }", "nft add rule ip wall in ip daddr 224.0.0.0/4 drop"],
+        &[
+            "nft add table ip wall",
+            "nft add chain ip wall in { type filter hook input priority 0 ; }",
+            "nft add rule ip wall in ip daddr 224.0.0.0/4 drop",
+        ],
         "",
         Some("firewall"),
     ),
     (
-        &["nft add table netdev wall", "nft add chain netdev wall in { type filter hook ingress device eth0 priority 0 ; }", "nft add rule netdev wall in ip daddr 224.0.0.0/4 drop"],
+        &[
+            "nft add table netdev wall",
+            "nft add chain netdev wall in { type filter hook ingress device eth0 priority 0 ; }",
+            "nft add rule netdev wall in ip daddr 224.0.0.0/4 drop",
+        ],
         "",
         Some("the gateway or the provider"),
     ),
     (
-        &["nft add table netdev wall", "nft add chain netdev wall in { type filter hook ingress device eth0 priority 0 ; }", "nft add rule netdev wall in ip length > 1300 drop"],
+        &[
+            "nft add table netdev wall",
+            "nft add chain netdev wall in { type filter hook ingress device eth0 priority 0 ; }",
+            "nft add rule netdev wall in ip length > 1300 drop",
+        ],
         "",
         Some("too large"),
     ),
@@ -44,7 +56,10 @@ fn get_joins_toward_the_edges_and_says_why_when_nothing_comes() {
         let mut gets = Vec::new();
         for (number, (changes, options, cause)) in (10..).zip(HOMES) {
             let home = NetworkNamespace::enter_new();
-            system(&format!("ip link add eth0 type veth peer name port{number} netns {}", provider.path()));
+            system(&format!(
+                "ip link add eth0 type veth peer name port{number} netns {}",
+                provider.path()
+            ));
             system(&format!("ip address add 192.0.2.{number}/24 dev eth0"));
             system("ip link add spare type veth peer name nowhere");
             system("ip address add 198.51.100.1/24 dev spare");
@@ -56,7 +71,8 @@ fn get_joins_toward_the_edges_and_says_why_when_nothing_comes() {
             provider.enter();
             system(&format!("ip link set port{number} master hub up"));
             home.enter();
-            let get = format!("get --fleet fleet patch -o copy-{number} --max-rate 8Mbit {options}");
+            let get =
+                format!("get --fleet fleet patch -o copy-{number} --max-rate 8Mbit {options}");
             gets.push((desk.start(&get), number, cause, home));
             provider.enter();
         }
@@ -64,12 +80,19 @@ fn get_joins_toward_the_edges_and_says_why_when_nothing_comes() {
             get.succeed();
             assert_eq!(desk.hash(&format!("copy-{number}")), hash);
             let printed = get.printed();
-            let said: Vec<_> = printed.lines().filter(|line| line.contains("No multicast")).collect();
+            let said: Vec<_> =
+                printed.lines().filter(|line| line.contains("No multicast")).collect();
             match cause {
-                None => assert!(said.is_empty() && !printed.contains(" 0 B came by multicast"), "{printed}"),
+                None => assert!(
+                    said.is_empty() && !printed.contains(" 0 B came by multicast"),
+                    "{printed}"
+                ),
                 Some(cause) => {
                     assert!(said.len() == 1 && said[0].contains(cause), "{cause}: {printed}");
-                    assert!(!printed.contains("on 1 channel") && !printed.contains(" channels\n"), "{printed}");
+                    assert!(
+                        !printed.contains("on 1 channel") && !printed.contains(" channels\n"),
+                        "{printed}"
+                    );
                 }
             }
         }
