@@ -14,11 +14,8 @@ use tidecast_wire::time::Time;
 
 /// The share of the object that a console may spend to finish sooner, rounded up to a block.
 const ALLOWANCE: f64 = 0.001;
-/// Beyond that, 1% of the object is spent to save this many percent of the time, as with parity, if
-/// this share of the download is saved on top.
-const EXCHANGE: (f64, f64) = (16.0, WORTHWHILE);
-/// The same, while unicast is cheap. Only a console that would end far behind gains enough.
-const CHEAP_EXCHANGE: (f64, f64) = (1.5, 0.08);
+/// Beyond that, 1% of the object is spent to save this many percent of the time, as with parity.
+const EXCHANGE: f64 = 16.0;
 /// It is spent only once the rest would take this many times as long as it does at the full budget,
 /// and while channels take no more than this share of that.
 const DRAWN_OUT: f64 = 1.5;
@@ -82,13 +79,9 @@ impl LastBlocks {
         if let Some(span) = outlook.scraps.first().filter(|_| !situation.fetching) {
             return needed_in(span).collect();
         }
-        let price = |seconds: f64| {
-            let at = |(exchange, least): (f64, f64)| exchange * seconds + least * download;
-            match situation.unicast {
-                UnicastPrice::Cheap => at(EXCHANGE).min(at(CHEAP_EXCHANGE)),
-                UnicastPrice::Usual => at(EXCHANGE),
-                UnicastPrice::Dear => f64::INFINITY,
-            }
+        let price = |seconds: f64| match situation.unicast {
+            UnicastPrice::Dear => f64::INFINITY,
+            _ => EXCHANGE * seconds + WORTHWHILE * download,
         };
         let stragglers = Self::stragglers(steps, price, outlook);
         if !stragglers.is_empty() {

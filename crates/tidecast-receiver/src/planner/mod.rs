@@ -177,6 +177,7 @@ impl Planner {
         let overdue =
             self.overlap_since.is_some_and(|since| now - since > situation.join_delay * 2);
         let switch = Switch::following(&self.schedule.steps, !overdue, &outlook);
+        tracing::trace!(finish = self.schedule.finish, horizon = outlook.horizon, ?switch.join, "planned");
         let listed: f64 = switch.join.iter().map(|&channel| outlook.channels[channel].rate).sum();
         self.overlap_since = (listed > 1.0).then(|| self.overlap_since.unwrap_or(now));
         let left = outlook.joined.iter().filter(|channel| !switch.join.contains(channel));

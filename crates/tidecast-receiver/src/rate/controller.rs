@@ -1,11 +1,11 @@
 //! Decides how much a console may take of its line.
 //!
 //! The model is one first-in, first-out bottleneck of some `capacity`, of which `available` is not
-//! used by others. While it has a queue or drops packets, it delivers exactly what is available, so
-//! congestion is a measurement and not just a warning. If taking less than that does not end the
-//! congestion, another download is taking up whatever the console leaves, and the two share the line.
+//! used by others. While it is congested it delivers exactly what is available, so congestion is a
+//! measurement and not just a warning. If taking less than that does not end the congestion, another
+//! download is taking up whatever the console leaves. The console then holds a fair share.
 //!
-//! | State | Channels get | Until |
+//! | State | The console takes | Until |
 //! |---|---|---|
 //! | `Startup` | nothing | a probe has measured the capacity |
 //! | `Steady` | what is available | congestion, or a long enough calm below the ceiling |
@@ -16,29 +16,28 @@
 use super::Lines;
 use super::monitor::Sample;
 use super::parameters::P;
-use super::prober::Capacity;
+use super::search::Capacity;
 
 pub(super) struct Controller {
     lines: Lines,
     pub state: State,
     pub capacity: f64,
     pub available: f64,
-    /// The most that an increase may try, and the most that the line has ever had.
+    /// The most that an increase may try.
     ceiling: f64,
-    best: f64,
     /// The share that the line loses however little it carries.
     own_loss: f64,
     /// Whether the line drops its excess without queueing it, so that loss is the only sign.
-    policed: bool,
+    pub policed: bool,
     /// Whether `available` was last lowered for loss that came with no queue.
     limited_by_loss: bool,
     /// Samples from before this time show a rate that has since been changed.
     settled_at: f64,
     calm_since: f64,
-    /// Increases that have failed in a row.
-    failures: i32,
     /// Cuts with no lasting calm between them.
     cuts: u8,
+    /// Increases that have failed in a row.
+    failures: i32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -59,14 +58,16 @@ pub(super) enum State {
     },
 }
 
-/// What a sample says of the bottleneck.
+/// How a bottleneck shows that it is congested.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Congestion {
-    None,
-    /// A queue stands and is not draining.
+    /// A queue stands, and is not draining.
     Queue,
-    /// There is no queue, and more is lost than the line loses by itself.
+    /// There is no delay to be seen, and more is lost than the line loses by itself.
     Loss,
+    /// There is no delay to be seen, yet the queue has no room. Someone else filled it, before
+    /// this download began or after it backed off.
+    FullQueue,
 }
 
 impl Controller {
@@ -77,14 +78,13 @@ impl Controller {
             capacity: lines.slowest_bps,
             available: lines.slowest_bps,
             ceiling: lines.fastest_bps,
-            best: 0.0,
             own_loss: 0.0,
             policed: false,
             limited_by_loss: false,
             settled_at: 0.0,
             calm_since: 0.0,
-            failures: 0,
             cuts: 0,
+            failures: 0,
         }
     }
 
@@ -99,49 +99,16 @@ impl Controller {
 
     /// Whether something drops channels' packets that would let unicast through, as Wi-Fi may.
     pub fn is_multicast_capped(&self) -> bool {
-        let is_sure = !matches!(self.state, State::Drain { .. });
+        // Lighter loss may yet turn out to be the line's own.
+        let is_sure = !matches!(self.state, State::Drain { loss, .. } if loss < P.most_own_loss);
         self.limited_by_loss
             && is_sure
             && self.available < self.capacity * (1.0 - 2.0 * P.same_rate)
     }
 
-    /// Ends the start with no measurement, so that the rate is found by increases.
-    pub fn start_blind(&mut self, now: f64) {
-        if self.state == State::Startup {
-            (self.state, self.calm_since) = (State::Steady, now);
-            self.increase(now, P.step, false);
-        }
-    }
-
-    /// Takes in a probe's measurement of the capacity. A lower rate takes `leave_delay` to reach the line.
-    pub fn on_capacity(
-        &mut self,
-        now: f64,
-        Capacity { bps, error, policed }: Capacity,
-        leave_delay: f64,
-    ) {
-        let ceiling = (bps * (1.0 + error)).min(self.lines.fastest_bps);
-        if self.state == State::Startup {
-            (self.capacity, self.ceiling, self.policed) = (bps, ceiling, policed);
-            if error.is_infinite() {
-                self.available = bps;
-                return self.start_blind(now);
-            }
-            self.available = bps * (1.0 - error / 2.0);
-            (self.state, self.calm_since) = (State::Steady, now);
-        } else if (bps / self.capacity - 1.0).abs() > P.same_rate + 2.0 * error {
-            if bps > self.capacity {
-                self.failures = 0;
-            }
-            (self.best, self.capacity, self.ceiling) = (self.best.max(self.capacity), bps, ceiling);
-            if self.state == State::Shared {
-                self.available = bps * P.fair_share;
-                self.settle(now + leave_delay);
-            } else if !self.is_yielding() {
-                // What has been delivered is more exact than a probe beside other traffic.
-                (self.capacity, self.ceiling) = (self.available, self.available);
-            }
-        }
+    /// The least delay that shows a standing queue.
+    pub fn standing_queue(&self) -> f64 {
+        P.standing_queue(self.capacity, self.lines.packet_bits)
     }
 
     /// Passes over samples until `until`, as their congestion is already being dealt with.
@@ -149,140 +116,172 @@ impl Controller {
         self.settled_at = self.settled_at.max(until);
     }
 
-    /// What a sample shows, if it is of the present rate.
-    pub fn judge(&self, sample: &Sample) -> Option<Congestion> {
-        let tolerated = if self.policed { P.margin } else { P.tolerated_loss };
-        let queued = sample.queue > self.standing_queue();
-        let lossy = sample.is_loss_steady && sample.loss > self.own_loss * 1.5 + tolerated;
-        (sample.since >= self.settled_at && self.state != State::Startup).then_some(
-            match (queued, lossy) {
-                // Unicast fills the rest of such a line, and minds its own queue.
-                (true, _) if self.is_multicast_capped() => {
-                    if lossy {
-                        Congestion::Loss
-                    } else {
-                        Congestion::None
-                    }
-                }
-                (true, _) if lossy || sample.gradient > -P.margin / 2.0 => Congestion::Queue,
-                (_, true) => Congestion::Loss,
-                _ => Congestion::None,
-            },
-        )
+    /// Whether a sample is of the present rate.
+    pub fn is_settled(&self, sample: &Sample) -> bool {
+        sample.since >= self.settled_at && self.state != State::Startup
     }
 
-    /// Takes in a sample with no congestion, and returns whether the capacity is in doubt.
-    pub fn on_calm(&mut self, now: f64, sample: &Sample) -> bool {
-        self.own_loss += (sample.loss.min(self.own_loss + P.tolerated_loss) - self.own_loss) / 16.0;
-        let is_empty = sample.last_queue < self.standing_queue();
-        if !is_empty {
+    /// Takes in what a search for the capacity found. With nothing, increases have to find it.
+    pub fn on_capacity(&mut self, now: f64, found: Option<Capacity>) {
+        let ceiling =
+            |found: Capacity| (found.bps * (1.0 + found.error)).min(self.lines.fastest_bps);
+        match (self.state, found) {
+            (State::Startup, Some(found)) if found.error.is_finite() => {
+                (self.capacity, self.ceiling, self.policed) =
+                    (found.bps, ceiling(found), found.policed);
+                (self.state, self.calm_since) = (State::Steady, now);
+                self.available = found.bps * (1.0 - found.error / 2.0);
+            }
+            (State::Startup, guess) => {
+                self.capacity = guess.map_or(self.capacity, |guess| guess.bps);
+                (self.available, self.state, self.calm_since) = (self.capacity, State::Steady, now);
+                self.increase(now, P.step, false);
+            }
+            // Another download's packets can crowd a first measurement, which then reads too low.
+            (State::Shared, Some(found)) if found.bps > self.capacity * (P.step + found.error) => {
+                (self.capacity, self.available, self.ceiling) =
+                    (found.bps, found.bps * P.fair_share, found.bps);
+            }
+            (_, Some(found)) if found.bps > self.ceiling * (1.0 + P.same_rate + found.error) => {
+                (self.ceiling, self.failures) = (ceiling(found), 0);
+            }
+            _ => {}
+        }
+    }
+
+    /// The congestion that a sample shows, if any.
+    pub fn judge(&self, sample: &Sample) -> Option<Congestion> {
+        let (standing, lost) = (self.standing_queue(), sample.loss - 1.5 * self.own_loss);
+        let grows = sample.queue > standing && sample.gradient > P.margin;
+        let stands = sample.queue > 2.0 * standing && sample.gradient > -P.margin / 2.0;
+        // While a queue is filling up and has begun to drop, neither figure says by how much.
+        let is_filling =
+            lost > 2.0 * P.margin && sample.gradient > 2.0 * P.margin && !sample.is_loss_steady;
+        let tolerated = match sample.queue > standing / 2.0 {
+            true => 2.0 * P.margin,
+            false if self.policed => P.margin,
+            false => P.tolerated_loss,
+        };
+        let drops = lost > tolerated && sample.is_loss_steady;
+        // Unicast fills the rest of a line that caps multicast, and minds its own queue.
+        if (grows || stands || (drops && sample.queue > standing / 2.0))
+            && !self.is_multicast_capped()
+        {
+            (!is_filling).then_some(Congestion::Queue)
+        } else {
+            drops.then_some(Congestion::Loss)
+        }
+    }
+
+    /// Takes in a sample with no congestion.
+    pub fn on_calm(&mut self, now: f64, sample: &Sample) {
+        if sample.last_queue > self.standing_queue() {
             self.calm_since = now;
-        } else if now - self.calm_since > 2.0 * P.drain_time {
+            return;
+        }
+        self.own_loss += (sample.loss.min(self.own_loss + P.tolerated_loss) - self.own_loss) / 16.0;
+        if now - self.calm_since > 2.0 * P.drain_time {
             self.cuts = 0;
         }
         match self.state {
-            State::Drain { .. } if is_empty => self.state = State::Steady,
+            State::Drain { .. } => self.state = State::Steady,
             // The planner may need a while to find channels for a new rate.
             State::Increase { step, .. }
-                if is_empty && sample.offered_bps > self.rate_bps() * (1.0 - P.same_rate) =>
+                if sample.gradient < P.margin
+                    && sample.offered_bps > self.rate_bps() * (1.0 - P.same_rate) =>
             {
-                (self.available, self.failures) = (self.rate_bps(), 0);
+                (self.available, self.state, self.failures) = (self.rate_bps(), State::Steady, 0);
                 self.capacity = self.capacity.max(self.available);
-                self.state = State::Steady;
                 self.increase(now, (step * step).min(2.0), false);
             }
             State::Steady | State::Shared => {
-                let forgone =
-                    (now - self.calm_since) * (1.0 - self.available / self.ceiling.max(self.best));
-                if forgone > P.increase_cost * 2_f64.powi(self.failures)
-                    && !self.increase(now, P.step, self.state == State::Shared)
-                {
-                    // The line has slowed, and only a probe can show that it has recovered.
-                    (self.calm_since, self.failures) = (now, self.failures + 1);
-                    return true;
+                let hoped = self.ceiling.min(self.capacity.max(self.available * P.step));
+                let forgone = (now - self.calm_since) * (1.0 - self.available / hoped);
+                if forgone > P.increase_cost * 2_f64.powi(self.failures) {
+                    self.increase(now, P.step, self.state == State::Shared);
                 }
             }
             _ => {}
         }
-        false
     }
 
-    /// Takes in a sample with congestion, and returns whether the capacity is in doubt.
-    /// A lower rate takes `leave_delay` to reach the line.
-    pub fn on_congestion(
-        &mut self,
-        now: f64,
-        sample: &Sample,
-        cause: Congestion,
-        leave_delay: f64,
-    ) -> bool {
+    /// Takes in a sample with congestion, and returns whether that lowered the rate.
+    pub fn on_congestion(&mut self, now: f64, sample: &Sample, cause: Congestion) -> bool {
         self.calm_since = now;
-        let kept = ((1.0 - sample.loss) / (1.0 - self.own_loss)).min(1.0);
-        let delivered = sample.offered_bps * kept / (1.0 + sample.gradient.max(0.0));
+        let is_yielding = self.available < self.capacity * (1.0 - P.same_rate);
+        let has_company = cause == Congestion::FullQueue
+            || (cause == Congestion::Queue && (is_yielding || self.cuts >= 2));
         match self.state {
-            State::Shared if kept > 1.0 - 2.0 * P.tolerated_loss => return false,
-            // More than one other download is on the line, or the line has slowed.
-            State::Shared => self.available *= kept,
-            State::Drain { before, loss, .. }
-                if cause == Congestion::Loss
-                    && sample.loss > loss / 2.0
-                    && sample.loss < P.most_own_loss =>
-            {
-                (self.own_loss, self.available, self.limited_by_loss) =
-                    (sample.loss.max(loss), before, false);
-                self.state = State::Steady;
-                return false;
-            }
+            State::Shared if !self.is_swamped(sample) => return false,
+            // Several other downloads are on the line, or it has slowed.
+            State::Shared => self.available *= self.kept(sample),
             State::Increase { from_shared: true, .. } => {
                 self.state = State::Shared;
                 self.failures += 1;
             }
-            State::Steady | State::Drain { .. }
-                if cause == Congestion::Queue && (self.is_yielding() || self.cuts >= 2) =>
-            {
+            State::Steady | State::Drain { .. } if has_company => {
+                (self.state, self.limited_by_loss) = (State::Shared, false);
+                self.available = self.capacity * P.fair_share;
                 self.ceiling = self.ceiling.max(self.capacity);
-                (self.state, self.available, self.limited_by_loss) =
-                    (State::Shared, self.capacity * P.fair_share, false);
             }
-            _ => self.drain(delivered, sample, cause),
+            // Taking less cured nothing, so the loss is the line's own.
+            State::Drain { before, loss, .. }
+                if cause == Congestion::Loss
+                    && (loss / 2.0..P.most_own_loss).contains(&sample.loss) =>
+            {
+                (self.own_loss, self.available) = (sample.loss.max(loss), before);
+                (self.state, self.limited_by_loss, self.cuts) = (State::Steady, false, 0);
+                return false;
+            }
+            _ => self.drain(sample, cause),
         }
-        self.settle(now + leave_delay + sample.last_queue);
-        self.is_yielding()
+        true
     }
 
-    fn drain(&mut self, delivered: f64, sample: &Sample, cause: Congestion) {
+    /// Whether so much is lost that even a fair share is too much.
+    pub fn is_swamped(&self, sample: &Sample) -> bool {
+        sample.is_loss_steady && self.kept(sample) < 1.0 - 2.5 * P.tolerated_loss
+    }
+
+    fn drain(&mut self, sample: &Sample, cause: Congestion) {
         let before = self.available;
-        self.cuts = self.cuts.saturating_add(1);
+        let delivered = sample.offered_bps * self.kept(sample) / (1.0 + sample.gradient.max(0.0));
+        // However bad the line, some channel must go on showing when it mends.
+        let delivered = delivered.min(self.rate_bps()).max(self.lines.slowest_bps / 20.0);
         if matches!(self.state, State::Increase { .. }) {
             self.failures += 1;
-            self.capacity = self.capacity.max(delivered);
+            if !self.is_multicast_capped() {
+                self.capacity = delivered;
+            }
         }
-        // However bad the line, a channel of some sort must go on showing when it mends.
-        self.available = delivered.min(self.rate_bps()).max(self.lines.slowest_bps / 20.0);
-        if self.available > self.ceiling * (1.0 - P.same_rate) {
-            self.ceiling = self.available;
+        // What was delivered is more exact than any probe.
+        if delivered > self.ceiling * (1.0 - P.same_rate) {
+            self.ceiling = delivered;
         }
-        self.limited_by_loss = cause == Congestion::Loss;
+        (self.available, self.limited_by_loss) = (delivered, cause == Congestion::Loss);
+        self.cuts = self.cuts.saturating_add(1);
         let share = (sample.last_queue / P.drain_time).clamp(2.0 * P.margin, P.same_rate);
         self.state = State::Drain { share, before, loss: sample.loss };
     }
 
-    /// Starts an increase, and returns whether there was room for one.
-    fn increase(&mut self, now: f64, step: f64, from_shared: bool) -> bool {
-        let has_room = self.ceiling > self.available * (1.0 + P.margin);
-        if has_room {
+    fn increase(&mut self, now: f64, step: f64, from_shared: bool) {
+        if self.ceiling > self.available * (1.0 + P.margin) {
             self.state = State::Increase { step, from_shared };
-            self.settle(now);
+            // A bucket hides the first of it.
+            self.settle(now + 4.0 * P.interval);
+        } else {
+            self.limited_by_loss = false;
         }
-        self.limited_by_loss &= has_room;
-        has_room
     }
 
-    fn is_yielding(&self) -> bool {
-        self.available < self.capacity * (1.0 - P.same_rate)
-    }
-
-    fn standing_queue(&self) -> f64 {
-        P.standing_queue(self.capacity, self.lines.packet_bits)
+    /// The share of what was offered that congestion did not drop, on the low side of chance.
+    fn kept(&self, sample: &Sample) -> f64 {
+        let chance = 2.0 * (sample.loss / sample.packets).sqrt();
+        let is_dropping = sample.gradient < P.margin || sample.loss > self.own_loss + chance;
+        if is_dropping {
+            ((1.0 - sample.loss - chance) / (1.0 - self.own_loss)).clamp(0.01, 1.0)
+        } else {
+            1.0
+        }
     }
 }

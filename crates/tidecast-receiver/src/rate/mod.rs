@@ -8,11 +8,12 @@ mod controller;
 mod monitor;
 mod parameters;
 mod prober;
+mod search;
 mod train;
 
 use std::time::Duration;
 
-use tidecast_wire::probe::{Probe, ProbePacket};
+use tidecast_wire::probe::{MOST_LINES, Probe, ProbePacket};
 use tidecast_wire::time::Time;
 
 use self::controller::{Congestion, Controller, State};
@@ -24,8 +25,8 @@ use self::prober::{Outcome, Prober};
 /// A leave that a gateway acts on at once, and plain IGMP's (RFC 3376, section 8.14).
 const FAST_LEAVE: Duration = Duration::from_millis(20);
 pub(crate) const SLOW_LEAVE: Duration = Duration::from_millis(2050);
-/// A queue that has been confirmed is believed for this many seconds.
-const CHECKS_APART: f64 = 4.0;
+/// On a shared line, a queue that has been confirmed is believed for this many seconds.
+const CHECKS_APART: f64 = 8.0;
 /// Repair is averaged over about this many seconds, and may take this share of the rate.
 const REPAIR_MEMORY: f64 = 10.0;
 const MOST_REPAIR: f64 = 0.25;
@@ -38,6 +39,13 @@ pub(crate) struct Lines {
     pub packet_bits: f64,
     /// What is left to download.
     pub object_bits: f64,
+}
+
+impl Lines {
+    /// The most packets a second at which an edge sends a train.
+    fn burst_rate(&self) -> f64 {
+        MOST_LINES as f64 * self.fastest_bps / self.packet_bits
+    }
 }
 
 /// What is on its way down the line.
@@ -72,9 +80,12 @@ pub(crate) struct RateController {
     channels_bps: f64,
     planned_leave_delay: Duration,
     repair_bps: f64,
-    /// A sample that shows a queue, while a round trip is timed to confirm it.
-    suspect: Option<Sample>,
-    next_check: f64,
+    /// A sample and what it showed, while a probe checks the queue.
+    suspect: Option<(Sample, Option<Congestion>)>,
+    last_check: f64,
+    /// Whether the queue may be full with no delay to show it, as at the start and after a cut.
+    may_hide_queue: bool,
+    has_shared: bool,
     /// What may be spent on measuring the capacity again.
     probe_credit_bits: f64,
     packet_bits: f64,
@@ -98,7 +109,9 @@ impl RateController {
             planned_leave_delay: SLOW_LEAVE,
             repair_bps: 0.0,
             suspect: None,
-            next_check: 0.0,
+            last_check: 0.0,
+            may_hide_queue: true,
+            has_shared: false,
             probe_credit_bits: 0.0,
             packet_bits: lines.packet_bits,
             unicast: (0.0, 0.0),
@@ -143,7 +156,9 @@ impl RateController {
 
     /// How long a channel that was left may keep another off the line.
     pub fn leave_delay(&self) -> Duration {
-        let has_room_for_both = 2.0 * self.total_bps() < self.controller.available;
+        // Beside another download there is no testing, but the line has room for a while.
+        let has_room_for_both = 2.0 * self.total_bps() < self.controller.available
+            || (self.controller.state == State::Shared && self.leaves != Leaves::Slow);
         if self.leaves == Leaves::Fast || has_room_for_both { FAST_LEAVE } else { SLOW_LEAVE }
     }
 
@@ -155,34 +170,21 @@ impl RateController {
     /// Takes in a channel's packet.
     pub fn on_channel_packet(&mut self, arrival: Arrival) {
         self.probe_credit_bits += self.packet_bits * P.reprobe_share;
-        let leaving_bps = if self.leaves == Leaves::Fast { 0.0 } else { self.load.leaving_bps };
+        let leaving_bps =
+            if self.leave_delay() == FAST_LEAVE { 0.0 } else { self.load.leaving_bps };
         let offered_bps = self.load.flowing_bps + leaving_bps;
         let Some(sample) = self.monitor.on_packet(arrival, offered_bps) else { return };
         self.loss = sample.loss;
-        match self.controller.judge(&sample).filter(|_| self.suspect.is_none()) {
-            None => {}
-            Some(Congestion::None) => {
-                let is_in_doubt = self.controller.on_calm(arrival.at, &sample);
-                if is_in_doubt {
-                    self.measure_again(arrival.at);
-                }
-            }
-            // A sender that has fallen behind looks like a queue too, but neither grows nor drops.
-            Some(Congestion::Queue)
-                if sample.loss + sample.gradient < 2.0 * P.margin
-                    && arrival.at > self.next_check
-                    && !self.prober.is_busy() =>
-            {
-                (self.suspect, self.next_check) = (Some(sample), arrival.at + CHECKS_APART);
-                self.prober.time_round_trip(arrival.at);
-            }
-            Some(cause) => self.on_congestion(arrival.at, &sample, cause),
+        // A train disturbs what it measures.
+        if self.controller.is_settled(&sample) && !self.prober.is_busy() {
+            self.on_sample(arrival.at, sample);
         }
     }
 
     /// Takes in a packet of the connection.
     pub fn on_unicast(&mut self, arrived: Time, bits: f64) {
         self.monitor.on_unicast(bits);
+        self.prober.on_unicast();
         let (elapsed, sum) = (seconds(arrived) - self.unicast.1, self.unicast.0 + bits);
         self.unicast.0 = sum;
         // A second outlasts any bucket, so the line has about this rate at least.
@@ -230,18 +232,24 @@ impl RateController {
             self.prober.measure_capacity(at, 0.0);
         } else if self.leave_test_due().is_some_and(|due| now >= due) {
             self.leaves = Leaves::Untested(load.last_leave);
-            let within = (SLOW_LEAVE / 2).as_secs_f64();
+            let within = (load.last_leave + SLOW_LEAVE * 3 / 4 - now).as_secs_f64();
             self.prober.test_room(
                 at,
                 self.controller.available,
                 (load.joined_bps, load.leaving_bps),
                 within,
             );
-        } else if self.probe_credit_bits > self.prober.cost_bits() {
-            self.measure_again(at);
+        } else if self.probe_credit_bits > self.prober.cost_bits()
+            && matches!(self.controller.state, State::Steady | State::Shared)
+        {
+            self.probe_credit_bits = 0.0;
+            self.prober.measure_capacity(at, load.flowing_bps.max(1.0));
         }
+        // A fair share is no hard limit, so there repair comes on top.
+        let reserve =
+            if self.controller.state == State::Shared { P.margin } else { self.reserve() };
         // A new rate costs a change of channels, so small ones are passed over.
-        let bps = if self.is_ready() { self.total_bps() * (1.0 - self.reserve()) } else { 0.0 };
+        let bps = if self.is_ready() { self.total_bps() * (1.0 - reserve) } else { 0.0 };
         let moved = (bps - self.channels_bps).abs() > self.channels_bps * 1.5 * P.margin;
         if moved {
             self.channels_bps = bps;
@@ -256,57 +264,92 @@ impl RateController {
         probe.or(self.leave_test_due())
     }
 
+    /// Passes a sample on, once a probe has ruled out what it could only seem to show.
+    fn on_sample(&mut self, now: f64, sample: Sample) {
+        let cause = self.controller.judge(&sample);
+        let is_shared = self.controller.state == State::Shared;
+        if cause.is_some() && self.is_leave_to_blame(&sample) {
+            self.leaves =
+                if is_shared { Leaves::Slow } else { Leaves::Untested(self.load.last_leave) };
+            return self.controller.settle(seconds(self.load.last_leave + SLOW_LEAVE));
+        }
+        // A sender that has fallen behind looks like a queue, but one that neither grows nor drops.
+        let may_be_false = cause.is_some() && sample.loss + sample.gradient < 2.0 * P.margin;
+        let may_be_full = !is_shared
+            && !self.controller.policed
+            && !self.is_multicast_capped()
+            && match cause {
+                None => self.may_hide_queue && sample.has_loss,
+                Some(cause) => cause == Congestion::Loss,
+            };
+        if may_be_full || (may_be_false && (!is_shared || now - self.last_check > CHECKS_APART)) {
+            (self.suspect, self.last_check) = (Some((sample, cause)), now);
+            let room = if may_be_full { self.controller.standing_queue() } else { 0.0 };
+            self.prober.check_queue(now, room * self.line_bps());
+        } else {
+            self.conclude(now, &sample, cause);
+        }
+    }
+
     fn on_outcome(&mut self, now: f64, outcome: Outcome) {
         tracing::debug!(?outcome, "probed");
-        match outcome {
-            Outcome::Capacity(capacity) => {
-                self.controller.on_capacity(now, capacity, self.leave_delay().as_secs_f64())
+        self.controller.settle(now);
+        match (outcome, self.suspect.take()) {
+            (Outcome::Room(free), _) => {
+                self.leaves = if free { Leaves::Fast } else { Leaves::Slow }
             }
-            Outcome::Room(free) => self.leaves = if free { Leaves::Fast } else { Leaves::Slow },
-            Outcome::Queue(most) if self.monitor.limit_queue(most) => {
-                (self.suspect, self.next_check) = (None, now)
+            (Outcome::Queue { is_full: true, .. }, Some((sample, _))) => {
+                // A queue that has come into view meanwhile is for the next samples to measure.
+                if self.monitor.queue() < 2.0 * self.controller.standing_queue() {
+                    self.conclude(now, &sample, Some(Congestion::FullQueue));
+                }
             }
-            Outcome::Queue(_) | Outcome::Unanswered => self.controller.start_blind(now),
-        }
-        match self.suspect.take() {
-            Some(sample) => self.on_congestion(now, &sample, Congestion::Queue),
-            // The train made a queue of its own.
-            None if self.is_ready() => self.controller.settle(now),
-            None => {}
+            (Outcome::Queue { delay, .. }, _) if self.monitor.limit_queue(delay) => {}
+            (_, Some((sample, cause))) => {
+                self.may_hide_queue = false;
+                self.conclude(now, &sample, cause);
+            }
+            (Outcome::Capacity(found), None) => self.controller.on_capacity(now, Some(found)),
+            (_, None) => self.controller.on_capacity(now, None),
         }
     }
 
-    fn on_congestion(&mut self, now: f64, sample: &Sample, cause: Congestion) {
-        let Load { leaving_bps, last_leave, .. } = self.load;
+    fn conclude(&mut self, now: f64, sample: &Sample, cause: Option<Congestion>) {
+        let Some(cause) = cause else { return self.controller.on_calm(now, sample) };
+        if self.controller.on_congestion(now, sample, cause) {
+            tracing::debug!(?cause, ?sample, state = ?self.controller.state, bps = self.total_bps(), "congested");
+            let leave_delay = if self.leaves == Leaves::Fast { FAST_LEAVE } else { SLOW_LEAVE };
+            self.controller.settle(now + leave_delay.as_secs_f64() + sample.last_queue);
+            self.may_hide_queue = true;
+            if self.controller.state == State::Shared
+                && !std::mem::replace(&mut self.has_shared, true)
+            {
+                self.probe_credit_bits += self.prober.cost_bits();
+            }
+        }
+    }
+
+    /// Whether congestion is what a slow or lost leave would cause, where none was allowed for.
+    fn is_leave_to_blame(&self, sample: &Sample) -> bool {
+        let leaving_bps = self.load.leaving_bps;
         let excess_bps = sample.offered_bps * (sample.loss + sample.gradient);
-        if self.leaves == Leaves::Fast && leaving_bps > excess_bps.max(0.0) {
-            // A leave that was lost or slow after all would explain it.
-            self.leaves = Leaves::Untested(last_leave);
-            return self.controller.settle(seconds(last_leave + SLOW_LEAVE));
-        }
-        let leave_delay = self.leave_delay().as_secs_f64();
-        if self.controller.on_congestion(now, sample, cause, leave_delay)
-            && cause == Congestion::Queue
-        {
-            self.measure_again(now);
-        }
-        tracing::debug!(?cause, ?sample, state = ?self.controller.state, bps = self.total_bps(), "congested");
-    }
-
-    fn measure_again(&mut self, now: f64) {
-        if !self.prober.is_busy() {
-            self.probe_credit_bits = 0.0;
-            self.prober.measure_capacity(now, self.load.flowing_bps.max(1.0));
-        }
+        self.leave_delay() == FAST_LEAVE
+            && match self.controller.state {
+                State::Shared => self.controller.is_swamped(sample) && leaving_bps > 0.0,
+                _ => {
+                    self.leaves == Leaves::Fast
+                        && (leaving_bps / 8.0..leaving_bps).contains(&excess_bps)
+                }
+            }
     }
 
     /// When to test the last leave, if it has not been tested and the line is the console's own.
     fn leave_test_due(&self) -> Option<Time> {
         let Load { leaving_bps, last_leave, .. } = self.load;
         let is_new = matches!(self.leaves, Leaves::Untested(after) if after < last_leave);
-        let is_alone = matches!(self.controller.state, State::Steady | State::Increase { .. });
-        (is_new && is_alone && leaving_bps > 0.0 && self.leave_delay() == SLOW_LEAVE)
-            .then(|| last_leave + 2 * FAST_LEAVE)
+        let is_clear = self.monitor.queue() < self.controller.standing_queue();
+        let is_due = is_new && is_clear && leaving_bps > 0.0 && self.leave_delay() == SLOW_LEAVE;
+        is_due.then(|| last_leave + 2 * FAST_LEAVE)
     }
 
     /// The share of the rate that channels leave for repair.

@@ -55,8 +55,12 @@ pub(super) struct Sample {
     pub gradient: f64,
     /// The share lost, without the worst interval, which may have been one spell of interference.
     pub loss: f64,
+    /// The packets that it is a share of.
+    pub packets: f64,
     /// Whether every interval lost about its share of that, so that it did not begin part way.
     pub is_loss_steady: bool,
+    /// Whether anything at all was lost.
+    pub has_loss: bool,
 }
 
 struct Schedule {
@@ -169,8 +173,10 @@ impl PathMonitor {
                 + sum(|interval| interval.unicast_bits) / (now - first.began),
             queue: intervals().map(|interval| interval.delay).fold(f64::MAX, f64::min),
             last_queue: last.delay,
+            packets: sent,
             gradient: (last.delay - first.delay) / (last.delay_at - first.delay_at),
             loss,
+            has_loss: sum(lost) > 0.0,
             is_loss_steady: intervals()
                 .all(|interval| lost(interval) + 2.0 > loss * interval.sent as f64 / 2.0),
         }

@@ -2,23 +2,21 @@
 //!
 //! | Purpose | Train |
 //! |---|---|
-//! | The line's capacity | Each twice as long as the last, until one outlasts the line's token bucket |
+//! | The line's capacity | Those of a [`Search`] |
 //! | Whether leaves are slow | One that fills the room which a leave should have made |
-//! | Whether a queue is real | One packet, whose round trip is timed |
+//! | Whether a queue is real, and whether it is full | A short one, whose round trip is timed |
 
 use std::time::Duration;
 
-use tidecast_wire::probe::{MOST_LINES, Probe, ProbePacket};
+use tidecast_wire::probe::{Probe, ProbePacket};
 
 use super::Lines;
 use super::parameters::P;
-use super::train::{self, Reading, Stamp};
+use super::search::{Capacity, Search, Train, USUAL_BUCKET};
+use super::train::Stamp;
 
-/// The first train lasts about this many seconds on a middling line, within these packets.
-const FIRST_TRAIN: f64 = 0.02;
+/// The first train is a usual bucket of a middling line, within these packets.
 const FIRST_PACKETS: std::ops::RangeInclusive<f64> = 4.0..=32.0;
-/// However small the object, a probe may cost this many packets.
-const LEAST_ALLOWANCE: f64 = 96.0;
 /// A first packet is given up on after this many seconds, and two round trips.
 const UNANSWERED: f64 = 0.3;
 /// The longest that packets are held back for a batch.
@@ -32,9 +30,8 @@ pub(super) struct Prober {
     /// Whether `flight` has yet to be asked for.
     unsent: bool,
     least_round_trip: Option<f64>,
-    /// Packets that the line passes at once beyond its rate.
-    bucket: f64,
-    policed: bool,
+    /// What the first search found, on an empty line.
+    first: Option<Capacity>,
 }
 
 /// What a probe found.
@@ -43,18 +40,14 @@ pub(super) enum Outcome {
     Capacity(Capacity),
     /// Whether the line had the room that a leave should have made.
     Room(bool),
-    /// At most this many seconds of a round trip were spent in queues.
-    Queue(f64),
+    Queue {
+        /// At most this many seconds of a round trip were spent in queues.
+        delay: f64,
+        /// Whether most of two trains running was dropped.
+        is_full: bool,
+    },
     /// The edge sent no train, or none arrived.
     Unanswered,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Capacity {
-    pub bps: f64,
-    /// How far off it may be, as a share.
-    pub error: f64,
-    pub policed: bool,
 }
 
 struct Flight {
@@ -64,37 +57,21 @@ struct Flight {
     stamps: Vec<Stamp>,
     /// Whether its last packet has come.
     ended: bool,
+    /// Whether anything has come from the edge since, to show that it got the request.
+    heard: bool,
 }
 
 enum Purpose {
     Capacity(Search),
     /// If the leave is slow, this many of the train's packets are too many for the line.
     Room(f64),
-    Queue,
-}
-
-/// The trains of one measurement of capacity.
-#[derive(Default)]
-struct Search {
-    /// What else is on the line, in packets a second.
-    load: f64,
-    arrivals: Vec<f64>,
-    best: Option<Reading>,
-    longest_passed: f64,
-    silent: u8,
+    /// Whether this is a second train, after a first that found no room.
+    Queue(bool),
 }
 
 impl Prober {
     pub fn new(lines: Lines, token: u64) -> Self {
-        Self {
-            lines,
-            token,
-            flight: None,
-            unsent: false,
-            least_round_trip: None,
-            bucket: 0.0,
-            policed: false,
-        }
+        Self { lines, token, flight: None, unsent: false, least_round_trip: None, first: None }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -103,13 +80,13 @@ impl Prober {
 
     /// About what measuring the capacity again would cost, in bits.
     pub fn cost_bits(&self) -> f64 {
-        (2.0 * self.bucket + self.first_packets()) * self.lines.packet_bits
+        (2.0 * self.bucket() + self.first_packets()) * self.lines.packet_bits
     }
 
     /// Starts measuring the capacity of a line that already carries `load_bps`.
     pub fn measure_capacity(&mut self, now: f64, load_bps: f64) {
-        let search = Search { load: load_bps / self.lines.packet_bits, ..Search::default() };
-        self.start(now, self.first_packets(), self.burst_rate(), Purpose::Capacity(search));
+        let search = Search::new(self.lines, load_bps);
+        self.start(now, self.first_packets(), self.lines.burst_rate(), Purpose::Capacity(search));
     }
 
     /// Starts filling the room beside `joined_bps`, of which `leaving_bps` is only there if leaves
@@ -124,7 +101,8 @@ impl Prober {
         let bits = self.lines.packet_bits;
         let room_bps = line_bps * (1.0 - P.margin) - joined_bps;
         let excess = 2.0 * P.standing_queue(line_bps, bits) * line_bps / bits;
-        let seconds = (self.bucket + excess) * bits / (leaving_bps - line_bps * P.margin).max(1.0);
+        let seconds =
+            (self.bucket() + excess) * bits / (leaving_bps - line_bps * P.margin).max(1.0);
         if seconds < within && room_bps > 0.0 && room_bps < 3.0 * leaving_bps {
             let rate = room_bps / bits;
             self.start(
@@ -136,9 +114,15 @@ impl Prober {
         }
     }
 
-    /// Starts timing a round trip.
-    pub fn time_round_trip(&mut self, now: f64) {
-        self.start(now, 1.0, self.burst_rate(), Purpose::Queue);
+    /// Starts timing a round trip, with a train that fits in any queue with `room_bits` to spare.
+    pub fn check_queue(&mut self, now: f64, room_bits: f64) {
+        let packets = (room_bits / self.lines.packet_bits).clamp(1.0, *FIRST_PACKETS.end());
+        self.start(now, packets, self.lines.burst_rate(), Purpose::Queue(false));
+    }
+
+    /// Notes that a packet of the connection has come.
+    pub fn on_unicast(&mut self) {
+        self.flight.iter_mut().for_each(|flight| flight.heard = true);
     }
 
     /// The request to send, if there is one.
@@ -167,6 +151,11 @@ impl Prober {
         let bits = self.lines.packet_bits;
         let quiet = LONGEST_BATCH + 3.0 * bits / self.lines.slowest_bps;
         Some(match flight.stamps.last() {
+            None if flight.heard
+                && let Some(least) = self.least_round_trip =>
+            {
+                flight.asked + 2.0 * (least + quiet) + UNANSWERED / 3.0
+            }
             None => flight.asked + UNANSWERED + 2.0 * self.least_round_trip.unwrap_or(0.0) + quiet,
             Some(last) if flight.ended => last.arrived,
             Some(last) => {
@@ -179,20 +168,34 @@ impl Prober {
     /// Ends the train if it is over, and returns the outcome unless another train follows.
     pub fn poll_outcome(&mut self, now: f64) -> Option<Outcome> {
         self.deadline().filter(|deadline| now >= *deadline)?;
-        let Flight { probe, purpose, asked, stamps, ended } = self.flight.take()?;
+        let Flight { probe, purpose, asked, stamps, ended, heard } = self.flight.take()?;
         let round_trip = stamps.first().map(|first| first.arrived - first.sent - asked);
         let least = round_trip.into_iter().chain(self.least_round_trip).reduce(f64::min);
         let known = std::mem::replace(&mut self.least_round_trip, least);
         // An edge with no unicast to spare answers with one packet.
         let declined = ended && probe.packets > 1 && stamps[stamps.len() - 1].index == 0;
         match (purpose, round_trip.zip(known)) {
-            (Purpose::Capacity(search), _) if declined => Some(self.conclude(search, false)),
+            (Purpose::Capacity(_), _) if declined => Some(Outcome::Unanswered),
             (Purpose::Capacity(search), _) => self.search(now, search, probe, &stamps),
             (Purpose::Room(excess), Some(_)) if !declined => {
                 Some(Outcome::Room(self.had_room(probe, excess, &stamps)))
             }
-            (Purpose::Queue, Some((round_trip, least))) => {
-                Some(Outcome::Queue((round_trip - least).max(0.0)))
+            (Purpose::Queue(is_second), times) if heard || times.is_some() => {
+                let is_full =
+                    !declined && probe.packets > 1 && 5 * stamps.len() < 2 * probe.packets as usize;
+                // One spell of interference can take a whole train.
+                if is_full && !is_second {
+                    self.start(
+                        now,
+                        probe.packets.into(),
+                        self.lines.burst_rate(),
+                        Purpose::Queue(true),
+                    );
+                    return None;
+                }
+                let delay = times
+                    .map_or(f64::INFINITY, |(round_trip, least)| (round_trip - least).max(0.0));
+                Some(Outcome::Queue { delay, is_full })
             }
             _ => Some(Outcome::Unanswered),
         }
@@ -205,83 +208,26 @@ impl Prober {
         probe: Probe,
         stamps: &[Stamp],
     ) -> Option<Outcome> {
-        let (bits, packets) = (self.lines.packet_bits, f64::from(probe.packets));
-        let (rate, fastest) = (probe.rate_bps as f64 / bits, self.lines.fastest_bps / bits);
-        search.arrivals.extend(stamps.iter().map(|stamp| stamp.arrived));
-        // A faster reading is of the wire behind the bucket.
-        let reading = train::read(stamps).filter(|reading| {
-            reading.rate < fastest * (1.0 + P.same_rate + reading.error.min(0.5))
-        });
-        let next = match (reading, stamps.last()) {
-            (_, None) => {
-                search.silent += 1;
-                (packets, rate)
-            }
-            (Some(reading), _) => {
-                search.best =
-                    search.best.filter(|best| best.error < reading.error).or(Some(reading));
-                // A gentler train lasts longer before it overflows the queue.
-                (2.0 * packets, reading.rate * if reading.policed { 2.0 } else { 1.4 })
-            }
-            // A policer has cut the train off. It has had about a round trip to refill.
-            (None, Some(last)) if f64::from(last.index) < 0.8 * packets => {
-                let refill = self.least_round_trip.unwrap_or(0.0).max(FIRST_TRAIN);
-                (2.0 * packets, rate.min(2.0 * stamps.len() as f64 / refill))
-            }
-            (None, Some(_)) => {
-                search.longest_passed = packets;
-                (2.0 * packets, 2.0 * rate)
-            }
+        let last = Train {
+            packets: probe.packets.into(),
+            rate: probe.rate_bps as f64 / self.lines.packet_bits,
         };
-        let object = self.lines.object_bits / bits;
-        let affordable =
-            search.arrivals.len() as f64 + next.0 <= LEAST_ALLOWANCE.max(object * P.probe_limit);
-        let error = search.best.map_or(f64::MAX, |best| best.error);
-        // Other traffic would share a gentler train's queue, so it would show no capacity.
-        let wanted = if search.load > 0.0 {
-            P.same_rate
-        } else {
-            P.margin.max(P.probe_exchange * next.0 / object).min(P.same_rate)
-        };
-        let outlasts_any_bucket = search.best.is_none() && packets > fastest * 10.0 * FIRST_TRAIN;
-        if error <= wanted || search.silent == 2 || !affordable || outlasts_any_bucket {
-            let exhausted = search.silent < 2;
-            return Some(self.conclude(search, exhausted));
+        if let Some(next) = search.next(last, stamps, self.least_round_trip.unwrap_or(0.0)) {
+            self.start(now, next.packets, next.rate, Purpose::Capacity(search));
+            return None;
         }
-        let rate =
-            if search.load > 0.0 { self.burst_rate() } else { next.1.min(self.burst_rate()) };
-        self.start(now, next.0, rate, Purpose::Capacity(search));
-        None
+        let capacity = search.conclude();
+        self.first = self.first.or(capacity);
+        Some(capacity.map_or(Outcome::Unanswered, Outcome::Capacity))
     }
 
-    /// The best that a search has found. One that is `exhausted` met no bottleneck at all.
-    fn conclude(&mut self, search: Search, exhausted: bool) -> Outcome {
-        let bits = self.lines.packet_bits;
-        let capacity = match search.best.filter(|best| best.error < 0.5) {
-            // The rest of the load came between the train's packets.
-            Some(Reading { rate, sent_rate, error, policed }) => {
-                Capacity { bps: rate * (1.0 + search.load / sent_rate) * bits, error, policed }
-            }
-            None if exhausted && search.load == 0.0 => {
-                let bps = search.longest_passed * bits / FIRST_TRAIN;
-                Capacity {
-                    bps: bps.max(self.lines.slowest_bps),
-                    error: f64::INFINITY,
-                    policed: false,
-                }
-            }
-            None => return Outcome::Unanswered,
-        };
-        if search.load == 0.0 {
-            (self.bucket, self.policed) =
-                (deepest_burst(&search.arrivals, capacity.bps / bits), capacity.policed);
-        }
-        Outcome::Capacity(Capacity { bps: capacity.bps.min(self.lines.fastest_bps), ..capacity })
+    fn bucket(&self) -> f64 {
+        self.first.map_or(0.0, |first| first.bucket)
     }
 
     /// Whether a train ended as promptly as it began, and with its packets.
     fn had_room(&self, probe: Probe, excess: f64, stamps: &[Stamp]) -> bool {
-        if self.policed {
+        if self.first.is_some_and(|first| first.policed) {
             return f64::from(probe.packets) - (stamps.len() as f64) < excess / 4.0;
         }
         let delay = |stamps: &[Stamp]| {
@@ -298,26 +244,20 @@ impl Prober {
         let rate_bps = (rate * self.lines.packet_bits).max(self.lines.slowest_bps / 10.0) as u64;
         self.token = (self.token & !0xff) | (self.token.wrapping_add(1) & 0xff);
         let probe = Probe { token: self.token, packets: packets.ceil() as u32, rate_bps };
-        self.flight = Some(Flight { probe, purpose, asked: now, stamps: Vec::new(), ended: false });
+        self.flight = Some(Flight {
+            probe,
+            purpose,
+            asked: now,
+            stamps: Vec::new(),
+            ended: false,
+            heard: false,
+        });
         self.unsent = true;
     }
 
     fn first_packets(&self) -> f64 {
         let middling = (self.lines.slowest_bps * self.lines.fastest_bps).sqrt();
-        (middling * FIRST_TRAIN / self.lines.packet_bits)
+        (middling * USUAL_BUCKET / self.lines.packet_bits)
             .clamp(*FIRST_PACKETS.start(), *FIRST_PACKETS.end())
     }
-
-    fn burst_rate(&self) -> f64 {
-        MOST_LINES as f64 * self.lines.fastest_bps / self.lines.packet_bits
-    }
-}
-
-/// The most packets that came in any span beyond what `rate` accounts for.
-fn deepest_burst(arrivals: &[f64], rate: f64) -> f64 {
-    let beyond = arrivals.windows(2).scan(0.0, |beyond: &mut f64, pair| {
-        *beyond = (*beyond + 1.0 - (pair[1] - pair[0]) * rate).max(0.0);
-        Some(*beyond)
-    });
-    beyond.fold(0.0, f64::max)
 }

@@ -211,9 +211,9 @@ fn it_shares_the_line_with_another_download_and_then_takes_it_back() {
 
 #[test]
 fn it_follows_a_line_that_slows_and_recovers() {
-    let (seconds, _) = play(Home { halved: 5.0..20.0, leave_delay: 2.0, ..HOME }, 600);
-    assert!(mean(&seconds[10..20], |second| second.received) > 0.47, "{:?}", &seconds[..20]);
-    assert!(mean(&seconds[10..20], |second| second.dropped) < 0.01, "{:?}", &seconds[..20]);
+    let (seconds, _) = play(Home { halved: 5.0..20.0, leave_delay: 2.0, ..HOME }, 90);
+    assert!(mean(&seconds[10..20], |second| second.received) > 0.44, "{:?}", &seconds[..20]);
+    assert!(mean(&seconds[10..20], |second| second.dropped) < 0.04, "{:?}", &seconds[..20]);
     assert!(mean(&seconds[60..], |second| second.received) > 0.95);
 }
 

@@ -16,35 +16,41 @@ pub(super) struct Stamp {
 pub(super) struct Reading {
     /// The rate at which its tail came out, in packets a second.
     pub rate: f64,
-    /// The rate at which that went in.
-    pub sent_rate: f64,
     /// How far off `rate` may be, as a share.
     pub error: f64,
     /// Whether the line dropped the excess without queueing it first.
     pub policed: bool,
 }
 
-/// A tail that comes out at under this share of the rate at which it went in has met a bottleneck.
+/// A tail that comes out at under this share of the rate that was asked for has met a bottleneck.
 const SLOWED: f64 = 0.85;
+/// With no queue to show for it, it must be thinned to under this share, which random loss is not.
+const THINNED: f64 = 0.55;
+/// Less delay than these packets and seconds shows no queue.
+const LEAST_QUEUE: (f64, f64) = (2.5, 1e-3);
 
-/// The reading, unless the train passed as fast as it was sent.
-pub(super) fn read(stamps: &[Stamp]) -> Option<Reading> {
+/// The reading of a train that was asked for at `asked_rate`, unless it met no bottleneck.
+pub(super) fn read(stamps: &[Stamp], asked_rate: f64) -> Option<Reading> {
     let (first, last) = (stamps.first()?, stamps.last()?);
     let from = first.arrived + (last.arrived - first.arrived) / 3.0;
-    let tail = &stamps[stamps
-        .partition_point(|stamp| stamp.arrived < from)
-        .min(stamps.len().saturating_sub(3))..];
-    let runs = || tail.chunk_by(|a, b| a.index + 1 == b.index);
-    // A packet that is lost beyond the bottleneck leaves a gap in time, and one that the bottleneck
-    // drops does not. Unbroken runs are right either way, if there are enough of them.
-    let unbroken = 2 * runs().count() <= tail.len();
-    let sent_rate =
-        f64::from(last.index.checked_sub(tail[0].index)?) / (last.sent - tail[0].sent).max(1e-9);
-    let is_slowed = |fit: &(f64, f64)| fit.0 < SLOWED * sent_rate;
-    let queued = Some(runs()).filter(|_| unbroken).and_then(fit).filter(is_slowed);
-    let (rate, error) = queued.or_else(|| fit([tail].into_iter()).filter(is_slowed))?;
-    let waited = (last.arrived - last.sent) - (first.arrived - first.sent);
-    Some(Reading { rate, sent_rate, error, policed: queued.is_none() && waited * rate < 4.0 })
+    let start = stamps.partition_point(|stamp| stamp.arrived < from);
+    let tail = &stamps[start.min(stamps.len().saturating_sub(3))..];
+    let (mut rate, mut error) = fit([tail].into_iter())?;
+
+    let delay = |stamp: &Stamp| stamp.arrived - stamp.sent;
+    let least = stamps.iter().map(delay).fold(f64::MAX, f64::min);
+    let waited = tail.iter().map(delay).fold(least, f64::max) - least;
+    let kept = tail.len() as f64 / f64::from(last.index - tail[0].index + 1);
+    let queued = waited > LEAST_QUEUE.1.max(LEAST_QUEUE.0 / rate);
+    if queued {
+        // A packet that the queue drops leaves no gap in time, and one that is lost beyond it does.
+        // Unbroken runs are right either way, though less exact.
+        error += (1.0 - kept).min(0.05);
+        let runs = fit(tail.chunk_by(|a, b| a.index + 1 == b.index));
+        (rate, error) = runs.filter(|runs| runs.1 < error).unwrap_or((rate, error));
+    }
+    let is_held_back = rate < SLOWED * asked_rate && (queued || kept < THINNED);
+    is_held_back.then_some(Reading { rate, error, policed: !queued })
 }
 
 /// One slope for all runs, by least squares: packets a second, and its relative error.
@@ -110,7 +116,7 @@ pub(super) mod tests {
             let sent = f64::from(index) / rate;
             line.carry(sent).filter(|_| !lost(index)).map(|arrived| Stamp { index, sent, arrived })
         };
-        read(&(0..packets).filter_map(stamp).collect::<Vec<_>>())
+        read(&(0..packets).filter_map(stamp).collect::<Vec<_>>(), rate)
     }
 
     fn assert_near(reading: Option<Reading>, within: f64) -> Reading {

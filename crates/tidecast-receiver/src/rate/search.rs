@@ -1,0 +1,203 @@
+//! The trains of one measurement of a line's capacity. Rates are in packets a second.
+//!
+//! Each train is twice as long as the last, until one outlasts the line's token bucket. More follow
+//! only while a better reading is worth their bytes.
+
+use super::Lines;
+use super::parameters::P;
+use super::train::{self, Reading, Stamp};
+
+/// A usual token bucket, and the deepest, in seconds of the line.
+pub(super) const USUAL_BUCKET: f64 = 0.02;
+const DEEPEST_BUCKET: f64 = 0.2;
+/// A train that has to push past a policer or a full queue goes at this many times the line's rate.
+const OVERFILL: f64 = 5.0;
+/// However small the object, a search may cost this many packets.
+const LEAST_ALLOWANCE: f64 = 96.0;
+
+/// What a search found.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Capacity {
+    pub bps: f64,
+    /// How far off it may be, as a share. It is infinite for a guess.
+    pub error: f64,
+    /// Whether the line dropped what was too much for it without queueing it.
+    pub policed: bool,
+    /// Packets that the line passed at once beyond its rate.
+    pub bucket: f64,
+}
+
+/// A train to ask for.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Train {
+    pub packets: f64,
+    pub rate: f64,
+}
+
+pub(super) struct Search {
+    lines: Lines,
+    /// What else is on the line.
+    load: f64,
+    /// The most packets that it may cost.
+    allowance: f64,
+    arrivals: Vec<f64>,
+    best: Option<Reading>,
+    longest_passed: f64,
+    /// Trains of which nothing came.
+    silent: u8,
+}
+
+impl Search {
+    /// A search on a line that already carries `load_bps`.
+    pub fn new(lines: Lines, load_bps: f64) -> Self {
+        let object = lines.object_bits / lines.packet_bits;
+        Self {
+            lines,
+            load: load_bps / lines.packet_bits,
+            allowance: LEAST_ALLOWANCE.max(object * P.probe_limit),
+            arrivals: Vec::new(),
+            best: None,
+            longest_passed: 0.0,
+            silent: 0,
+        }
+    }
+
+    /// Takes in what came of a train, and returns the next one unless the search is over.
+    pub fn next(&mut self, last: Train, stamps: &[Stamp], round_trip: f64) -> Option<Train> {
+        let fastest = self.lines.fastest_bps / self.lines.packet_bits;
+        let came = stamps.len() as f64;
+        self.arrivals.extend(stamps.iter().map(|stamp| stamp.arrived));
+        // A faster reading is of the wire behind the bucket.
+        let is_of_line = |reading: &Reading| {
+            reading.rate < fastest * (1.0 + P.same_rate + reading.error.min(0.5))
+        };
+        let reading = train::read(stamps, last.rate);
+        tracing::trace!(?last, came, ?reading, "a train came");
+        let rate = match reading.filter(is_of_line) {
+            None if stamps.is_empty() => {
+                self.silent += 1;
+                return (self.silent < 2 && self.load == 0.0).then_some(last);
+            }
+            // A policer has cut the train off. It has about a round trip to refill.
+            None if came < 0.8 * last.packets => {
+                let seconds = (last.packets / last.rate).max(round_trip).max(USUAL_BUCKET);
+                (OVERFILL * came / seconds)
+                    .max(OVERFILL * self.lines.slowest_bps / self.lines.packet_bits)
+            }
+            None => {
+                self.longest_passed = last.packets;
+                2.0 * last.rate
+            }
+            Some(reading) => self.refine(reading, last, came)?,
+        };
+        let burst = self.lines.burst_rate();
+        let next = Train {
+            packets: 2.0 * last.packets,
+            rate: if self.load > 0.0 { burst } else { rate.min(burst) },
+        };
+        let is_unshaped = self.best.is_none() && last.packets > fastest * DEEPEST_BUCKET;
+        (self.arrivals.len() as f64 + next.packets <= self.allowance && !is_unshaped)
+            .then_some(next)
+    }
+
+    /// The best reading, or else a guess from the longest train that passed.
+    pub fn conclude(&self) -> Option<Capacity> {
+        let (rate, error, policed) = match self.best.filter(|best| best.error < 0.5) {
+            // The rest of the load came between the train's packets.
+            Some(best) => {
+                (best.rate * (1.0 + self.load / self.lines.burst_rate()), best.error, best.policed)
+            }
+            None if self.longest_passed > 0.0 && self.load == 0.0 => {
+                let slowest = self.lines.slowest_bps / self.lines.packet_bits;
+                ((self.longest_passed / USUAL_BUCKET).max(slowest), f64::INFINITY, false)
+            }
+            None => return None,
+        };
+        let bps = (rate * self.lines.packet_bits).min(self.lines.fastest_bps);
+        Some(Capacity { bps, error, policed, bucket: deepest_burst(&self.arrivals, rate) })
+    }
+
+    /// Keeps the better reading, and returns the rate of another train if one is worth its bytes.
+    fn refine(&mut self, reading: Reading, last: Train, came: f64) -> Option<f64> {
+        if let Some(best) = self.best.filter(|best| best.error < P.same_rate) {
+            // A gentle train shows only its share of a queue that holds other traffic too.
+            let is_crowded_out = reading.rate < best.rate * (1.0 - P.same_rate - 2.0 * best.error)
+                && best.error < P.same_rate / 2.0;
+            let agrees = (reading.rate / best.rate - 1.0).abs() < 2.0 * best.error;
+            if is_crowded_out || (agrees && reading.error > best.error) {
+                return None;
+            }
+        }
+        self.best = Some(reading);
+        let cost = 2.0 * last.packets * self.lines.packet_bits / self.lines.object_bits;
+        let good_enough = if self.load > 0.0 { 1.0 } else { P.probe_exchange * cost };
+        // A gentler train lasts longer before it overflows the queue, but gives way to other traffic.
+        let overfill = if reading.policed || came < 0.5 * last.packets { OVERFILL } else { 1.4 };
+        (reading.error > good_enough.clamp(P.margin, 4.0 * P.margin))
+            .then_some(reading.rate * overfill)
+    }
+}
+
+/// The most packets that came in any span beyond what `rate` accounts for.
+fn deepest_burst(arrivals: &[f64], rate: f64) -> f64 {
+    let beyond = arrivals.windows(2).scan(0.0, |beyond: &mut f64, pair| {
+        *beyond = (*beyond + 1.0 - (pair[1] - pair[0]) * rate).max(0.0);
+        Some(*beyond)
+    });
+    beyond.fold(0.0, f64::max)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::super::train::tests::Line;
+    use super::*;
+
+    const LINES: Lines =
+        Lines { slowest_bps: 4e6, fastest_bps: 400e6, packet_bits: 11e3, object_bits: 0.0 };
+
+    /// The error of a search on a random line, and the seconds of the line that it cost.
+    fn search(seed: u64) -> (f64, f64) {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut pick = |choices: &[f64]| choices[rng.random_range(0..choices.len())];
+        let (bucket, batch, loss) = (
+            pick(&[0.0, 0.005, 0.02, 0.1]),
+            pick(&[1e-6, 1e-6, 0.001, 0.004]),
+            pick(&[0.0, 0.0, 0.002, 0.03]),
+        );
+        let queue =
+            pick(if bucket < 0.02 { &[0.02, 0.05, 0.25] } else { &[0.0, 0.02, 0.05, 0.25] });
+        let rate = LINES.slowest_bps * 100_f64.powf(rng.random()) / LINES.packet_bits;
+        let mut line =
+            Line { rate, bucket: bucket * rate, queue: queue * rate, batch, full_at: 0.0 };
+        let lines = Lines { object_bits: 60.0 * rate * LINES.packet_bits, ..LINES };
+        let (mut search, mut now) = (Search::new(lines, 0.0), 0.0);
+        let mut next = Some(Train { packets: 32.0, rate: lines.burst_rate() });
+        while let Some(train) = next {
+            let stamp = |index: u32| {
+                // The edge's timer ticks every 2 ms.
+                let sent = (f64::from(index) / train.rate / 0.002).floor() * 0.002;
+                let arrived = line.carry(now + sent).filter(|_| !rng.random_bool(loss))?;
+                Some(Stamp { index, sent, arrived })
+            };
+            let stamps: Vec<_> = (0..train.packets as u32).filter_map(stamp).collect();
+            now = stamps.last().map_or(now, |last| last.arrived) + 0.02;
+            next = search.next(train, &stamps, 0.02);
+        }
+        let found = search.conclude().map_or(0.0, |found| found.bps / LINES.packet_bits);
+        let error = (found / rate - 1.0).abs();
+        (error, search.arrivals.len() as f64 / rate)
+    }
+
+    #[test]
+    fn it_finds_the_rate_of_lines_drawn_at_random_at_little_cost() {
+        let (mut errors, mut costs): (Vec<_>, Vec<_>) = (0..1000).map(search).unzip();
+        errors.sort_by(f64::total_cmp);
+        costs.sort_by(f64::total_cmp);
+        let figures = (errors[499], errors[949], errors[994], costs[499], costs[994]);
+        assert!(errors[499] < 0.002 && errors[949] < 0.03 && errors[994] < 0.1, "{figures:?}");
+        assert!(costs[499] < 0.15 && costs[994] < 0.9, "{figures:?}");
+    }
+}
