@@ -242,7 +242,6 @@ fn members_on_every_channel(title: &Title) -> Vec<Vec<u8>> {
     // It lacks the title, so every channel falls to the sender.
     let (hears, lacks) = (vec![SENDER], vec![0]);
     items.push(Item::Edge {
-        unicast_demand_bps: 0,
         ready: true,
         hears,
         lacks,

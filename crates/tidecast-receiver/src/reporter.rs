@@ -78,8 +78,9 @@ impl Reporter {
             let spacing = time_to_send(8 * BOARD_BYTES, transfer.rate.line_bps() as u64);
             self.next_channel_status = now + BOARD_INTERVAL.max(spacing);
         }
-        outbox.send(Request::Report(report));
+        // The edge judges the report's losses by these.
         outbox.send(Request::Measured(transfer.measurements(now)));
+        outbox.send(Request::Report(report));
         let interval = INTERVAL.as_secs_f64().min(8.0 * REPORT_BYTES / transfer.rate.line_bps());
         let interval = Duration::from_secs_f64(interval * self.rng.random_range(0.8..1.2));
         (self.last_report, self.next_report) = (now, now + interval);

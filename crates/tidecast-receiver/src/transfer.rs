@@ -114,6 +114,7 @@ impl Transfer {
             unicast_symbols: self.account.unicast_symbols,
             queue_delay_ms: self.rate.queue().as_millis().min(u16::MAX.into()) as u16,
             line_bps: self.rate.line_bps() as u64,
+            backoffs: 0,
         }
     }
 

@@ -33,11 +33,8 @@ pub enum Item {
         /// Titles that it can't send, as it lacks the object.
         #[n(2)]
         lacks: Vec<u32>,
-        /// The sum of the rates of its consoles with fetches waiting.
-        #[n(3)]
-        unicast_demand_bps: u64,
         /// How many consoles it has.
-        #[cbor(n(7), default)]
+        #[n(3)]
         connections: u64,
         /// The edges that it has heard very lately, and that are ready and not impaired.
         #[cbor(n(4), default)]

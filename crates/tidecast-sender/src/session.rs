@@ -153,11 +153,11 @@ impl Session {
         served
     }
 
-    /// Brings its links up to date, and tells the console if it must leave a channel.
+    /// Brings its links up to date, and passes on what the console must hear at once.
     pub fn follow_links(&mut self, now: Time, fleet_view: &FleetView, tell: Tell<'_>) {
         let channels = self.grants.channels();
         self.links.attachment.update(channels);
-        if self.links.must_leave_any(channels) {
+        if self.links.has_urgent_news(channels) {
             self.send_channel_status(now, fleet_view, tell);
         }
     }
@@ -298,6 +298,7 @@ impl Session {
             return Err(Violation);
         }
         shared.stats.reports.add(1);
+        self.links.attachment.protection = report.protection;
         if !self.place.speaks() {
             return Ok(());
         }
@@ -308,10 +309,14 @@ impl Session {
         }
         let mut demand = shared.demand();
         let demand = demand.title(&self.channel_map.title);
+        demand.protections.extend(report.protection);
+        // Parity and repair slow a channel for all its members, on healthy links too.
+        if self.links.attachment.is_congested() {
+            return Ok(());
+        }
         for (sum, count) in demand.losses.iter_mut().zip(&report.losses) {
             *sum += elapsed.as_secs_f32() * *count as f32 / blocks.max(1.0);
         }
-        demand.protections.extend(report.protection);
         for &(channel, number) in &report.shortfalls {
             if self.grants.is_new_shortfall(channel, number) {
                 demand.count_shortfall(channel, number);

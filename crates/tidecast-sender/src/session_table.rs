@@ -107,8 +107,16 @@ impl SessionTable {
     }
 
     /// Counts keys, channel statuses and other control messages, which never wait for a link.
-    pub fn charge_control(&mut self, _: Time, bytes: usize) {
+    pub fn count_control(&mut self, bytes: usize) {
         self.shared.stats.control_bytes.add(bytes as u64);
+    }
+
+    /// Whether a console's links have room for a probe of so many bits. If so, it is counted on them.
+    pub fn afford_probe(&self, now: Time, session_id: SessionId, bits: u64) -> bool {
+        match self.entries.get(session_id) {
+            Some(Some(Entry::Admitted(session))) => session.links.attachment.try_book(now, bits),
+            _ => false,
+        }
     }
 
     /// Notes a new connection.

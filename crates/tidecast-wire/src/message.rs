@@ -167,6 +167,9 @@ pub struct Measurements {
     /// What the console takes its own line's rate to be.
     #[n(6)]
     pub line_bps: u64,
+    /// Times that it has lowered its rate for congestion.
+    #[cbor(n(7), default)]
+    pub backoffs: u32,
 }
 
 /// Source symbols of one block.
@@ -304,12 +307,16 @@ pub struct ChannelStatus {
     /// How readily to fetch by unicast what a channel would bring later.
     #[cbor(n(3), decode_with = "tagged::known_or_default")]
     pub unicast_price: UnicastPrice,
-    /// Channels that a crowded shared link has no room for. They can't be joined, and must be left.
+    /// Channels that the console's links have no room for. They can't be joined, and must be left.
     #[n(4)]
     pub shed: Vec<ChannelIndex>,
     /// How far each channel is through its stripe, in 65,536ths.
     #[n(5)]
     pub positions: Vec<u16>,
+    /// Whether one of the console's links carries less than its map says. The fleet is then
+    /// relieving it, and the congestion says nothing of the console's own line.
+    #[cbor(n(6), default)]
+    pub link_congested: bool,
 }
 
 /// What it costs the fleet when a console fetches a block to finish sooner.

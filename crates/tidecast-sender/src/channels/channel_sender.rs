@@ -116,16 +116,7 @@ impl ChannelSender {
 
     fn hear_item(&mut self, now: Time, from: EdgeId, item: Item) {
         match item {
-            Item::Edge {
-                ready,
-                hears,
-                lacks,
-                connections,
-                vouches,
-                impaired,
-                missed_percent,
-                ..
-            } => {
+            Item::Edge { ready, hears, lacks, connections, vouches, impaired, missed_percent } => {
                 let (hears_me, standing) =
                     (hears.contains(&self.me), Standing { impaired, missed_percent });
                 self.peers.hear(
@@ -185,7 +176,6 @@ impl ChannelSender {
             let (hears, vouches) = (self.peers.hears(), self.peers.vouches(now));
             let connections = self.shared.stats.connections.get();
             items.push(Item::Edge {
-                unicast_demand_bps: self.links.table().unicast_demand_bps(),
                 ready,
                 hears,
                 lacks,

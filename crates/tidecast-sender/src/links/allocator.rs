@@ -11,7 +11,7 @@ use tidecast_wire::message::UnicastPrice;
 
 use super::channel_set::ChannelSet;
 use super::title_cost::{Loads, TitleCost};
-use super::usage::{Crowd, TitleUsage};
+use super::usage::{LinkUsage, TitleUsage};
 
 /// The share of a link that is planned for. The rest drains the queues that bursts leave.
 const FILL: f64 = 0.97;
@@ -28,8 +28,6 @@ const TAKE_TURNS_FROM: u32 = 8;
 /// Channels that already flow are kept until unicast is this much cheaper, as leaving them wastes
 /// the blocks under way.
 const SWITCHING_MARGIN: f64 = 1.25;
-/// So few consoles are seldom on one channel together, so unicast costs the link little more.
-const FEW_CONSOLES: u32 = 16;
 /// A last block or two is this share of a small object. Unless a title's whole crowd could have
 /// that much by unicast, none may, since they all reach their last blocks together.
 const LAST_BLOCKS_SHARE: f64 = 0.006;
@@ -38,8 +36,7 @@ const LAST_BLOCKS_SHARE: f64 = 0.006;
 pub(super) struct Demand<'a> {
     pub capacity_bps: u64,
     pub multicast: bool,
-    pub consoles: u32,
-    pub unicast_only: Crowd,
+    pub usage: &'a LinkUsage,
     pub titles: &'a [(Arc<TitleCost>, TitleUsage)],
 }
 
@@ -86,13 +83,15 @@ struct Title<'a> {
 
 pub(super) fn allocate(demand: &Demand<'_>) -> Allocation {
     let capacity = demand.capacity_bps as f64;
-    let control = (f64::from(demand.consoles) * CONTROL_BPS).min(capacity / 2.0);
-    let (usable, reserve) = (capacity * FILL - control, capacity * REPAIR_RESERVE);
+    let control = (f64::from(demand.usage.consoles) * CONTROL_BPS).min(capacity / 2.0);
     let titles: Vec<_> = demand.titles.iter().map(Title::new).collect();
+    let flowing: f64 = titles.iter().map(|title| title.flowing_bps).sum();
+    let companions = demand.usage.companions_bps(flowing.min(capacity));
+    let (usable, reserve) = (capacity * FILL - control - companions, capacity * REPAIR_RESERVE);
     let serve = |title: &Title<'_>, level| title.service(level, demand.multicast);
     let cost_at = |level: f64| {
         let titles = titles.iter().map(|title| serve(title, level).cost_bps);
-        titles.sum::<f64>() + demand.unicast_only.unicast_bps(level)
+        titles.sum::<f64>() + demand.usage.unicast_only.unicast_bps(level)
     };
     let level = highest_level(|level| cost_at(level) <= usable - reserve);
     let mut services: Vec<_> = titles.iter().map(|title| serve(title, level)).collect();
@@ -100,16 +99,14 @@ pub(super) fn allocate(demand: &Demand<'_>) -> Allocation {
 
     let on_channels = services.iter().filter(|service| service.tier.is_some());
     let channels_bps: f64 = on_channels.map(|service| service.cost_bps).sum();
-    let flowing: f64 = titles.iter().map(|title| title.flowing_bps).sum();
     let link = Room {
         for_joins: channels_bps + unspent - flowing,
         before_overflow: usable - flowing,
         for_unicast: usable - channels_bps,
-        roomy: level.is_infinite(),
     };
     Allocation {
         titles: titles.iter().zip(services).map(|(title, how)| title.open(how, &link)).collect(),
-        multicast_bps: flowing as u64,
+        multicast_bps: (flowing + companions) as u64,
         unicast_bps: (usable - flowing).max(reserve) as u64,
         planned_bps: (usable - reserve - unspent) as u64,
     }
@@ -120,8 +117,6 @@ struct Room {
     for_joins: f64,
     before_overflow: f64,
     for_unicast: f64,
-    /// Whether every console can have its whole line.
-    roomy: bool,
 }
 
 /// Bisects between 1 bit and 1 Tbit a second, to within a thousandth.
@@ -210,21 +205,15 @@ impl<'a> Title<'a> {
     }
 
     fn unicast_price(&self, link: &Room) -> UnicastPrice {
-        let Crowd { consoles, lines_bps } = self.usage.crowd;
-        if lines_bps as f64 * LAST_BLOCKS_SHARE > link.for_unicast {
-            UnicastPrice::Dear
-        } else if consoles <= FEW_CONSOLES && (link.roomy || link.for_joins > 0.0) {
-            UnicastPrice::Cheap
-        } else {
-            UnicastPrice::Usual
-        }
+        let wanted_bps = self.usage.crowd.lines_bps as f64 * LAST_BLOCKS_SHARE;
+        if wanted_bps > link.for_unicast { UnicastPrice::Dear } else { UnicastPrice::Usual }
     }
 }
 
 impl Opening {
     /// What a path of no links allows.
     pub(super) fn unlimited() -> Self {
-        let (shed, unicast_price) = (ChannelSet::default(), UnicastPrice::Cheap);
+        let (shed, unicast_price) = (ChannelSet::default(), UnicastPrice::Usual);
         Self { tier: u8::MAX, shed, multicast: true, covers_object: true, unicast_price }
     }
 

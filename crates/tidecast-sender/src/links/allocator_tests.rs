@@ -7,7 +7,7 @@ use tidecast_wire::message::UnicastPrice;
 
 use super::allocator::{Allocation, Demand, allocate};
 use super::title_cost::TitleCost;
-use super::{ChannelSet, Crowd, TitleUsage};
+use super::{ChannelSet, Crowd, LinkUsage, TitleUsage};
 
 const MBIT: u64 = 1_000_000;
 const LINE_BPS: u64 = 10 * MBIT;
@@ -37,8 +37,7 @@ fn share(mbit: u64, titles: &[(u32, ChannelSet)], unicast_only: u32) -> Allocati
     allocate(&Demand {
         capacity_bps: mbit * MBIT,
         multicast: true,
-        consoles: 0,
-        unicast_only: crowd(unicast_only),
+        usage: &LinkUsage { unicast_only: crowd(unicast_only), ..LinkUsage::default() },
         titles: &titles.iter().map(usage).collect::<Vec<_>>(),
     })
 }
@@ -105,16 +104,24 @@ fn unicast_gets_what_the_flowing_channels_leave() {
 #[test]
 fn last_blocks_are_dear_for_a_crowd_that_the_link_could_not_send_them_to() {
     let price = |consoles| share(200, &[(consoles, ChannelSet::default())], 0).titles[0];
-    let prices = [5, 500, 5000].map(|consoles| price(consoles).unicast_price);
-    assert_eq!(prices, [UnicastPrice::Cheap, UnicastPrice::Usual, UnicastPrice::Dear]);
+    let prices = [500, 5000].map(|consoles| price(consoles).unicast_price);
+    assert_eq!(prices, [UnicastPrice::Usual, UnicastPrice::Dear]);
+}
+
+#[test]
+fn companions_take_their_share_of_the_channels_that_lossy_lines_are_on() {
+    let usage = LinkUsage { protected_bps: [100 * MBIT, 10 * MBIT, 0], ..LinkUsage::default() };
+    let titles = [(title(), TitleUsage { crowd: crowd(100), flowing: (0..32).collect() })];
+    let demand =
+        Demand { capacity_bps: 100 * MBIT, multicast: true, usage: &usage, titles: &titles };
+    assert_eq!(allocate(&demand).multicast_bps, 60 * MBIT + 1_200_000 + 500_000);
 }
 
 #[test]
 fn a_link_without_multicast_opens_nothing() {
     let titles = [(title(), TitleUsage { crowd: crowd(100), ..TitleUsage::default() })];
-    let (capacity_bps, unicast_only) = (10_000 * MBIT, Crowd::default());
-    let demand =
-        Demand { capacity_bps, multicast: false, consoles: 0, unicast_only, titles: &titles };
+    let (capacity_bps, usage) = (10_000 * MBIT, &LinkUsage::default());
+    let demand = Demand { capacity_bps, multicast: false, usage, titles: &titles };
     assert_eq!(allocate(&demand).titles[0].shed, (0..32).collect());
 }
 

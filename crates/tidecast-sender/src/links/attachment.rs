@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_wire::catalogue::Title;
+use tidecast_wire::companion::Protection;
 use tidecast_wire::message::Measurements;
 use tidecast_wire::network_map::LinkIndex;
 use tidecast_wire::time::Time;
@@ -34,7 +35,11 @@ pub(crate) struct Attachment {
     opening: Opening,
     /// Whether channels could have brought the whole object, all the time since its last report.
     was_covered: bool,
-    last_loss: f32,
+    last_sample: Sample,
+    /// Whether one of its links is taken to carry less than the map says.
+    pub link_congested: bool,
+    /// The companions that it takes.
+    pub protection: Option<Protection>,
 }
 
 /// How a console got its packets between its last two reports.
@@ -51,6 +56,7 @@ struct Part {
     line: Crowd,
     unicast_only: bool,
     reception: Reception,
+    protection: Option<Protection>,
     demand_bps: u64,
 }
 
@@ -68,7 +74,9 @@ impl Attachment {
             channels: ChannelSet::default(),
             opening: Opening::unlimited(),
             was_covered: true,
-            last_loss: 0.0,
+            last_sample: Sample::default(),
+            link_congested: false,
+            protection: None,
         };
         attachment.update(ChannelSet::default());
         attachment
@@ -104,8 +112,11 @@ impl Attachment {
             line: Crowd { consoles: 1, lines_bps: self.line_bps },
             unicast_only: self.reception.mostly_unicast,
             reception: self.reception,
-            demand_bps: self.demand_bps,
+            protection: self.protection,
+            // A console on unicast allows any rate, and leaves the rest to congestion control.
+            demand_bps: self.demand_bps.min(self.line_bps.saturating_mul(2)),
         };
+        self.link_congested = false;
         let (mut opening, mut child) = (Opening::unlimited(), None);
         for (link, counted) in &mut self.hops {
             let mut state = self.table.state(*link);
@@ -120,6 +131,7 @@ impl Attachment {
             }
             let allowed = state.title(&self.title).opening;
             opening = opening.and(allowed.expect("the title has a console here"));
+            self.link_congested |= state.is_congested();
             // Links above see only what this one lets through.
             part.unicast_only |= !opening.multicast;
             let met = state.unicast.met(state.own.unicast_demand_bps);
@@ -148,16 +160,38 @@ impl Attachment {
         self.reception = Reception {
             receiving: packets > 0,
             unreached: covered && packets == 0 && symbols > 0,
-            mostly_unicast: covered && symbols > packets,
+            // A console that only fetches its last blocks is still one of its title's crowd.
+            mostly_unicast: covered
+                && symbols > packets
+                && (packets == 0 || now.unicast_symbols > now.channel_packets),
         };
         self.update(self.channels);
         let due = packets.saturating_add(lost);
         if due > 0 || symbols > 0 {
             let loss = if due >= FEWEST_PACKETS { lost as f32 / due as f32 } else { unicast_loss };
-            let earlier_loss = std::mem::replace(&mut self.last_loss, loss);
+            let (earlier_loss, backed_off) =
+                (self.last_sample.loss, now.backoffs > before.backoffs);
             let queue = Duration::from_millis(now.queue_delay_ms.into());
-            self.add_sample(Sample { loss, earlier_loss, queue });
+            self.last_sample = Sample { loss, earlier_loss, queue, backed_off };
+            self.add_sample(self.last_sample);
         }
+    }
+
+    /// Whether what the console loses is lost to congestion, which more parity would only worsen.
+    pub fn is_congested(&self) -> bool {
+        self.link_congested || self.last_sample.is_congested()
+    }
+
+    /// Counts bits that must go at once or not at all. They may not if a link is short of room.
+    pub fn try_book(&self, now: Time, bits: u64) -> bool {
+        let mut links = self.hops.iter().map(|(link, _)| self.table.state(*link));
+        let has_room = links.all(|state| !state.is_congested() && !state.unicast.is_backed_up(now));
+        if has_room {
+            self.hops
+                .iter()
+                .for_each(|(link, _)| self.table.state(*link).unicast.charge(now, bits));
+        }
+        has_room
     }
 
     /// The most that an even turn gives each waiting console of this edge, on any of its links.
@@ -214,6 +248,9 @@ impl Part {
         state.own.receiving += u32::from(self.reception.receiving);
         state.own.unreached += u32::from(self.reception.unreached);
         state.own.unicast_demand_bps += self.demand_bps;
+        if let Some(protection) = self.protection {
+            state.own.protected_bps[protection.index()] += self.line.lines_bps;
+        }
         state.unicast.waiting += u32::from(self.demand_bps > 0);
         *state.by_child.entry(child).or_default() += 1;
         state.title(title).consoles += 1;
@@ -225,6 +262,9 @@ impl Part {
         state.own.receiving -= u32::from(self.reception.receiving);
         state.own.unreached -= u32::from(self.reception.unreached);
         state.own.unicast_demand_bps -= self.demand_bps;
+        if let Some(protection) = self.protection {
+            state.own.protected_bps[protection.index()] -= self.line.lines_bps;
+        }
         state.unicast.waiting -= u32::from(self.demand_bps > 0);
         count_down(&mut state.by_child, child);
         state.title(title).consoles -= 1;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use tidecast_wire::time::Time;
 
-/// A console is congested if it sees a standing queue this long,
+/// A console is congested if it has backed off, or sees a standing queue this long,
 const LONG_QUEUE: Duration = Duration::from_millis(30);
 /// or loses this share with a queue that even a shallow buffer shows,
 const LOSS_IN_QUEUE: (f32, Duration) = (0.03, Duration::from_millis(4));
@@ -37,8 +37,8 @@ const ACQUITTAL: Duration = Duration::from_secs(300);
 const REGROWTH: Duration = Duration::from_secs(12);
 /// The least that is believed, as a share of the map's rate.
 const LEAST: f64 = 0.01;
-/// The load is averaged over about as long as a report covers.
-const LOAD_MEMORY: Duration = Duration::from_secs(2);
+/// A fall in the load is believed over about this long. Reports lag it, and so do gateways' leaves.
+const LOAD_MEMORY: Duration = Duration::from_secs(4);
 
 /// What one console measured between two reports.
 #[derive(Clone, Copy, Default)]
@@ -47,6 +47,7 @@ pub(super) struct Sample {
     /// The loss in its report before.
     pub earlier_loss: f32,
     pub queue: Duration,
+    pub backed_off: bool,
 }
 
 /// A sum of samples. Those from below one child link share a weight of 1, so that a large child
@@ -86,14 +87,19 @@ enum State {
     Acquitted { at: Time, loss: f32 },
 }
 
+impl Sample {
+    pub fn is_congested(self) -> bool {
+        self.backed_off
+            || self.queue >= LONG_QUEUE
+            || (self.loss >= LOSS_IN_QUEUE.0 && self.queue >= LOSS_IN_QUEUE.1)
+            || self.loss.min(self.earlier_loss) >= LASTING_LOSS
+    }
+}
+
 impl Samples {
     pub(super) fn of(sample: Sample, weight: f32) -> Self {
-        let Sample { loss, earlier_loss, queue } = sample;
-        let congested = queue >= LONG_QUEUE
-            || (loss >= LOSS_IN_QUEUE.0 && queue >= LOSS_IN_QUEUE.1)
-            || loss.min(earlier_loss) >= LASTING_LOSS;
-        let congested_weight = if congested { weight } else { 0.0 };
-        Self { count: 1, weight, congested_weight, weighted_loss: loss * weight }
+        let congested_weight = if sample.is_congested() { weight } else { 0.0 };
+        Self { count: 1, weight, congested_weight, weighted_loss: sample.loss * weight }
     }
 
     pub(super) fn add(&mut self, other: Self) {
@@ -122,7 +128,7 @@ impl CapacityEstimator {
     ) -> Option<u64> {
         let elapsed = now - std::mem::replace(&mut self.last_review, now);
         let kept = (-elapsed.div_duration_f64(LOAD_MEMORY)).exp();
-        self.load_bps = self.load_bps * kept + load_bps as f64 * (1.0 - kept);
+        self.load_bps = load_bps as f64 + (self.load_bps - load_bps as f64).max(0.0) * kept;
         let enough = self.round.count >= ENOUGH_SAMPLES;
         if now >= self.round_from + *if enough { ROUND.start() } else { ROUND.end() } {
             let round = std::mem::take(&mut self.round);
@@ -165,7 +171,12 @@ impl CapacityEstimator {
             State::Acquitted { at: now, loss: self.loss }
         } else {
             let through_bps = self.load_bps * f64::from(1.0 - self.loss);
-            let bps = (through_bps.min(estimate_bps) * MARGIN).max(mapped_bps * LEAST);
+            // An estimate that has grown too far goes back to the last rate that was carried well.
+            let least_bps = match self.state {
+                State::Cut { bps, loss: f32::INFINITY, .. } => bps,
+                _ => mapped_bps * LEAST,
+            };
+            let bps = (through_bps.min(estimate_bps) * MARGIN).max(least_bps);
             self.round_from = now + SETTLE;
             State::Cut { at: now, bps, loss: self.loss, in_vain }
         };
@@ -196,7 +207,7 @@ mod tests {
     fn behind(real_bps: u64, load_bps: u64, buffer_ms: u64) -> Sample {
         let loss = 1.0 - (real_bps as f32 / load_bps as f32).min(1.0);
         let queue = Duration::from_millis(if loss > 0.0 { buffer_ms } else { 0 });
-        Sample { loss, earlier_loss: loss, queue }
+        Sample { loss, earlier_loss: loss, queue, backed_off: false }
     }
 
     #[test]
@@ -217,7 +228,7 @@ mod tests {
 
     #[test]
     fn trouble_that_cuts_do_not_end_is_not_held_against_the_link() {
-        let lossy = Sample { loss: 0.2, earlier_loss: 0.2, queue: Duration::ZERO };
+        let lossy = Sample { loss: 0.2, earlier_loss: 0.2, ..Sample::default() };
         let bloated = Sample { queue: Duration::from_millis(200), ..Sample::default() };
         for sample in [lossy, bloated] {
             let estimates = estimates(|_, _, _| sample);

@@ -35,6 +35,7 @@ pub(crate) struct ConsoleLinks {
     sampled: (Time, Option<Measurements>),
     /// What its last channel status allowed.
     told: Opening,
+    told_congested: bool,
     invited: Option<Time>,
 }
 
@@ -43,6 +44,7 @@ impl ConsoleLinks {
         let attachment = Attachment::new(table, address, title);
         Self {
             told: attachment.opening(),
+            told_congested: false,
             attachment,
             title: title.clone(),
             address,
@@ -64,12 +66,14 @@ impl ConsoleLinks {
 
     /// The title's channel status, with what the console's links allow.
     pub fn channel_status(&mut self, title_wide: &ChannelStatus) -> ChannelStatus {
-        self.told = self.attachment.opening();
+        (self.told, self.told_congested) =
+            (self.attachment.opening(), self.attachment.link_congested);
         let Opening { tier: open_tier, shed, unicast_price, .. } = self.told;
         ChannelStatus {
             open_tier,
             shed: shed.iter().collect(),
             unicast_price,
+            link_congested: self.told_congested,
             ..title_wide.clone()
         }
     }
@@ -80,10 +84,11 @@ impl ConsoleLinks {
         (opening.tier, opening.shed) != (self.told.tier, self.told.shed)
     }
 
-    /// Whether it has yet to be told to leave one of these channels.
-    pub fn must_leave_any(&self, channels: ChannelSet) -> bool {
+    /// Whether it has yet to be told to leave one of these channels, or of congestion.
+    pub fn has_urgent_news(&self, channels: ChannelSet) -> bool {
         let untold = self.attachment.opening().shed.without(self.told.shed);
         channels.without(untold) != channels
+            || self.attachment.link_congested != self.told_congested
     }
 
     /// Takes in measurements. They are evidence about its links only if the console `speaks`.

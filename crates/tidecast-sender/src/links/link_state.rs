@@ -105,6 +105,11 @@ impl LinkState {
         self.others.insert(from, (now, usage));
     }
 
+    /// Whether it is taken to carry less than the map says.
+    pub fn is_congested(&self) -> bool {
+        self.total.estimate_bps.is_some()
+    }
+
     /// Whether another edge has consoles below it too.
     pub fn is_shared(&self) -> bool {
         !self.others.is_empty()
@@ -134,6 +139,15 @@ impl LinkState {
         let answerable = self.total.only_child.is_none();
         self.own.estimate_bps = self.estimator.review(now, load_bps, self.rate_bps, answerable);
         self.allocate();
+        tracing::debug!(
+            rate_bps = self.rate_bps,
+            capacity_bps = self.capacity_bps(),
+            consoles = self.total.consoles,
+            multicast_bps = self.multicast_bps,
+            unicast_bps = self.total.unicast_bps,
+            tiers = ?self.titles.values().filter_map(|t| Some(t.opening?.tier)).collect::<Vec<_>>(),
+            "reviewed a link"
+        );
 
         let titles = self.titles.iter_mut().filter_map(|(number, title)| {
             let told = std::mem::replace(&mut title.told, title.consoles > 0);
@@ -156,8 +170,7 @@ impl LinkState {
         let allocation = allocate(&Demand {
             capacity_bps,
             multicast: self.multicast,
-            consoles: self.total.consoles,
-            unicast_only: self.total.unicast_only,
+            usage: &self.total,
             titles: &titles,
         });
         for (title, opening) in self.titles.values_mut().zip(allocation.titles) {

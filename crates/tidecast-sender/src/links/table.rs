@@ -39,11 +39,6 @@ impl LinkTable {
         statuses
     }
 
-    /// What this edge's consoles ask of the root by unicast.
-    pub fn unicast_demand_bps(&self) -> u64 {
-        self.map.path(0).last().map_or(0, |root| self.state(root).own.unicast_demand_bps)
-    }
-
     pub(super) fn state(&self, index: LinkIndex) -> MutexGuard<'_, LinkState> {
         lock(&self.states[usize::from(index)])
     }

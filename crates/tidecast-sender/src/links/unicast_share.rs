@@ -9,6 +9,8 @@ use tidecast_wire::time::Time;
 const BURST: Duration = Duration::from_millis(10);
 /// However small an edge's demand beside the others', it gets this much of an even share.
 const LEAST_SHARE: f64 = 0.25;
+/// A queue this long is backed up. Bits that go ahead of it never make it longer than half of this.
+const BACKED_UP: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct UnicastShare {
@@ -49,6 +51,17 @@ impl UnicastShare {
         self.queue.spend(now, time_to_send(bits, self.rate_bps(own_demand_bps)), BURST);
         self.booked_bits += bits;
         turn
+    }
+
+    pub fn is_backed_up(&self, now: Time) -> bool {
+        self.queue.free_at() > now + BACKED_UP
+    }
+
+    /// Charges for bits that go ahead of the queue.
+    pub fn charge(&mut self, now: Time, bits: u64) {
+        let most = now + BACKED_UP / 2 - self.queue.free_at().max(now);
+        self.queue.spend(now, time_to_send(bits, self.room_bps as u64).min(most), BURST);
+        self.booked_bits += bits;
     }
 
     /// The rate of the bookings since the last call, which was `elapsed` ago.

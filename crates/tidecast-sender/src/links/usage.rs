@@ -1,6 +1,7 @@
 //! What the consoles below a link ask of it. Edges add these up, and so agree without a leader.
 
 use minicbor::{Decode, Encode};
+use tidecast_wire::companion::Protection;
 use tidecast_wire::network_map::LinkIndex;
 
 use super::capacity::Samples;
@@ -48,6 +49,9 @@ pub struct LinkUsage {
     /// The child link that all of them are below, if there is one.
     #[n(8)]
     pub only_child: Option<LinkIndex>,
+    /// For each strength of companion, the sum of the lines of those that take it.
+    #[n(9)]
+    pub protected_bps: [u64; Protection::ALL.len()],
 }
 
 /// One edge's consoles of one title below one link.
@@ -94,6 +98,15 @@ impl LinkUsage {
         self.unicast_demand_bps = self.unicast_demand_bps.saturating_add(other.unicast_demand_bps);
         self.unicast_bps = self.unicast_bps.saturating_add(other.unicast_bps);
         self.estimate_bps = self.estimate_bps.into_iter().chain(other.estimate_bps).min();
+        for (sum, bps) in self.protected_bps.iter_mut().zip(other.protected_bps) {
+            *sum = sum.saturating_add(bps);
+        }
+    }
+
+    /// The most that companions add to channels of this rate.
+    pub(super) fn companions_bps(&self, channels_bps: f64) -> f64 {
+        let strengths = Protection::ALL.iter().zip(self.protected_bps);
+        strengths.map(|(protection, bps)| protection.share() * channels_bps.min(bps as f64)).sum()
     }
 }
 

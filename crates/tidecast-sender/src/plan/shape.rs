@@ -76,7 +76,7 @@ impl Shape {
             .take_while(|step| STEPS.contains(step))
             .map(|step| self.stripes(&sizes, step, limits))
             .find(fits)?;
-        Some(Plan { block_log2: self.block_log2, stripes: tiers::ranked(stripes, limits) })
+        Some(Plan { block_log2: self.block_log2, stripes: tiers::ranked(stripes) })
     }
 
     fn slowest_channel(&self) -> f64 {

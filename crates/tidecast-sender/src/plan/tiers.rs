@@ -1,49 +1,44 @@
 //! The order in which a link opens a title's channels.
+//!
+//! A console that wants a closed channel takes the next slower open one of the same cell. So the
+//! channel to open next is the one that makes up most speed, for most of the object, at least cost.
 
-use super::Limits;
 use tidecast_wire::catalogue::Stripe;
 
-/// Each tier raises a title's open rate by about this factor.
-const TIER_GROWTH: f64 = 1.25;
-/// The worth of the channels of tier 1, which open together or not at all.
-const BRISK: f64 = f64::MAX;
+/// Each tier raises a title's open rate by this factor at least.
+const TIER_GROWTH: f64 = 1.08;
 
-/// Sorts channels by worth and sets their tiers. Tier 0 is each cell's slowest channel. Tier 1
-/// adds one for each cell whose slowest would outlast the fastest line's whole download.
-pub(super) fn ranked(stripes: Vec<Stripe>, limits: &Limits) -> Vec<Stripe> {
-    let object = stripes.iter().map(|stripe| stripe.range().end).max().unwrap_or(1);
-    // Seconds that a channel takes off its cell's lap, for each bit a second that it costs.
-    let worth = |stripe: &Stripe| {
-        let same_cell = stripes.iter().filter(|other| other.range() == stripe.range());
-        let mut rates: Vec<_> = same_cell.map(|other| other.rate_bps as f64).collect();
-        rates.sort_by(f64::total_cmp);
-        let (rate, blocks) = (stripe.rate_bps as f64, f64::from(stripe.blocks));
-        match rates.iter().rfind(|&&slower| slower < rate) {
-            None => f64::INFINITY,
-            Some(_) if rate == brisk_rate(&rates, blocks / f64::from(object), limits) => BRISK,
-            Some(slower) => (blocks / slower - blocks / rate) / rate,
+/// Sorts channels by worth and sets their tiers. Tier 0 is each cell's slowest channel.
+pub(super) fn ranked(mut stripes: Vec<Stripe>) -> Vec<Stripe> {
+    stripes.sort_by_key(|stripe| (stripe.first_block, stripe.rate_bps));
+    let is_slowest = |at: usize| at == 0 || stripes[at - 1].range() != stripes[at].range();
+    let mut open: Vec<_> = (0..stripes.len()).map(is_slowest).collect();
+    let slowest = stripes.iter().zip(&open).filter(|(_, open)| **open);
+    let mut ranked: Vec<_> = slowest.map(|(stripe, _)| Stripe { tier: 0, ..*stripe }).collect();
+
+    let mut open_bps: f64 = ranked.iter().map(|stripe| stripe.rate_bps as f64).sum();
+    let (mut tier, mut tier_ends_bps) = (0_u8, 0.0);
+    while let Some(next) = worthiest(&stripes, &open) {
+        if open_bps >= tier_ends_bps {
+            (tier, tier_ends_bps) = (tier.saturating_add(1), open_bps * TIER_GROWTH);
         }
-    };
-    let mut ranked: Vec<_> = stripes.iter().map(|stripe| (worth(stripe), *stripe)).collect();
-    ranked.sort_by(|a, b| b.0.total_cmp(&a.0));
-    let (mut tier, mut open, mut tier_ends) = (0_u8, 0.0, 0.0);
-    for (worth, stripe) in &mut ranked {
-        if *worth == BRISK {
-            tier = 1;
-        } else if worth.is_finite() && open >= tier_ends {
-            tier = tier.saturating_add(1);
-            tier_ends = open * TIER_GROWTH;
-        }
-        open += stripe.rate_bps as f64;
-        stripe.tier = tier;
+        open[next] = true;
+        open_bps += stripes[next].rate_bps as f64;
+        ranked.push(Stripe { tier, ..stripes[next] });
     }
-    ranked.into_iter().map(|(_, stripe)| stripe).collect()
+    ranked
 }
 
-/// The slowest of a cell's rising `rates` that comes round within the fastest line's download,
-/// as far as the slowest line allows. The cell is this `share` of the object.
-fn brisk_rate(rates: &[f64], share: f64, limits: &Limits) -> f64 {
-    let fitting = &rates[..rates.partition_point(|&rate| rate <= limits.slowest).max(1)];
-    let brisk = fitting.partition_point(|&rate| rate < limits.fastest * share);
-    fitting[brisk.min(fitting.len() - 1)]
+/// The closed channel to open next. Channels are sorted by cell, slowest first.
+fn worthiest(stripes: &[Stripe], open: &[bool]) -> Option<usize> {
+    let worth = |at: usize| {
+        let slower = open[..at].iter().rposition(|open| *open).expect("a cell's slowest is open");
+        let stands_in_for = open[at..].iter().take_while(|open| !**open).count() as f64;
+        let rate = stripes[at].rate_bps as f64;
+        let speed_up = (rate / stripes[slower].rate_bps as f64).ln();
+        // A fast channel has members for less of the time, so it costs less than its rate.
+        f64::from(stripes[at].blocks) * stands_in_for * speed_up / rate.sqrt()
+    };
+    let closed = (0..stripes.len()).filter(|at| !open[*at]);
+    closed.map(|at| (at, worth(at))).max_by(|a, b| a.1.total_cmp(&b.1)).map(|(at, _)| at)
 }

@@ -122,7 +122,7 @@ impl Server {
             }
         }
         let Self { connections: table, sessions, control_bytes, .. } = self;
-        sessions.charge_control(moment.now, std::mem::take(control_bytes));
+        sessions.count_control(std::mem::take(control_bytes));
         self.sessions_due =
             sessions.run(moment, blocks, &mut Hosted { table, host, control_bytes });
     }
@@ -207,8 +207,7 @@ impl Server {
                             let train = hosted.table.get_mut(session_id).and_then(|entry| {
                                 let from = entry.connection.remote_address();
                                 entry.trains.as_mut()?.admit(probe, from, |bits| {
-                                    *hosted.control_bytes += bits as usize / 8;
-                                    true
+                                    sessions.afford_probe(moment.now, session_id, bits)
                                 })
                             });
                             train.into_iter().for_each(|train| trains.start(session_id, train));

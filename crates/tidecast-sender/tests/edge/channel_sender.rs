@@ -13,7 +13,6 @@ fn hear(edge: &mut Edge, from: u16, items: &[Item]) {
 fn heartbeat_of(hears: &[u16], lacks: &[u32]) -> Item {
     let (hears, lacks) = (hears.iter().copied().map(EdgeId).collect(), lacks.into());
     Item::Edge {
-        unicast_demand_bps: 0,
         ready: true,
         hears,
         lacks,

@@ -19,8 +19,9 @@ impl Leftovers {
     pub fn heartbeat(&mut self, now: Time, heartbeat: &[u8]) {
         for item in heartbeat::decode(heartbeat).expect("an edge's own heartbeat is well formed") {
             match item {
-                Item::Edge { unicast_demand_bps: 1.., .. } => {
-                    self.0 = Some(("demand for unicast", now))
+                Item::Edge { connections: 1.., .. } => self.0 = Some(("connections", now)),
+                Item::Link { usage, .. } if usage.consoles > 0 || usage.unicast_demand_bps > 0 => {
+                    self.0 = Some(("demand on a link", now))
                 }
                 Item::Receivers { count: 1.., .. } => self.0 = Some(("receivers", now)),
                 Item::Members { count: 1.., .. } => self.0 = Some(("a channel's members", now)),
