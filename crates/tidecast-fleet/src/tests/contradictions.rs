@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use super::cluster::{Cluster, name, title_of, until};
 use crate::Error;
-use crate::leader::commit;
+use crate::leader::{commit, hand_over};
 use crate::log::command::Command;
 use crate::raft_config::SNAPSHOT_EVERY;
 
@@ -19,6 +19,10 @@ async fn only_edge_0_holds_a_change() -> Cluster {
     cluster.settle().await;
     let backup = cluster.back_up();
     cluster.kill([2]).await;
+    // Edge 0 also reaches terms that the other two will know nothing of.
+    for _ in 0..3 {
+        hand_over(&cluster.edge(cluster.settle().await).node).await;
+    }
     cluster.settle().await;
     cluster.edge(0).publish(name("lost"), title_of(1)).await.unwrap();
     cluster.edge(0).revoke(vec![name("thief")]).await.unwrap();
