@@ -31,6 +31,9 @@ pub struct FleetStatus {
     pub reachable: Vec<EdgeId>,
     /// Whether this edge has caught up with a leader since it started.
     pub caught_up: bool,
+    /// Whether the fleet's log contradicts this edge's, whose catalogue is then not the fleet's.
+    #[serde(default)]
+    pub contradicted: bool,
     /// What keeps this edge from taking part, in words.
     pub waiting_for: Option<String>,
     /// The key epoch in use. With none, this edge has no lease.
@@ -73,6 +76,7 @@ impl FleetStatus {
             term,
             joining: edges(membership.non_write_voter_ids().map(|learner| learner.edge)),
             caught_up,
+            contradicted: node.gate.is_shut(),
             waiting_for: (fault.map(|fault| format!("a restart, as its log has stopped: {fault}")))
                 .or_else(|| node.wait().map(|wait| wait.to_string()))
                 .or_else(|| {

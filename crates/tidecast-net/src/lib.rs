@@ -21,7 +21,8 @@ pub use ports::FreePorts;
 pub use socket::{Datagram, MulticastPath, Socket, SocketCounters};
 pub use wait::Waker;
 
-/// Reads `CLOCK_BOOTTIME`, which never goes back and counts through pauses.
+/// Reads `CLOCK_BOOTTIME`, which never goes back, and counts while the process is stopped or the
+/// machine is suspended. A hypervisor that pauses the machine can stop it.
 pub fn now() -> Time {
     let reading = clock_gettime(ClockId::Boottime);
     Time(Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32))

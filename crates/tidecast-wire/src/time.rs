@@ -46,7 +46,7 @@ macro_rules! point_in_time {
 }
 
 point_in_time! {
-    /// A reading of this machine's own clock, which never goes back and counts through pauses.
+    /// A reading of this machine's own clock, which never goes back and counts while the process is stopped.
     Time
 }
 

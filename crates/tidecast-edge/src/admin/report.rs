@@ -43,6 +43,8 @@ pub enum Health {
     Filling,
     /// It has not caught up with the fleet since it started, or has no vote yet.
     CatchingUp,
+    /// The fleet went on without changes that it had confirmed. It serves no more until the operator acts.
+    Contradicted,
     /// It has been out of touch with a majority for longer than its keys last.
     NoQuorum,
     /// It is sending its consoles to other edges.
@@ -85,6 +87,7 @@ impl EdgeReport {
         let faults = stats.faults.causes();
         let health = match () {
             () if draining => Health::Draining,
+            () if status.contradicted => Health::Contradicted,
             () if !status.caught_up => Health::CatchingUp,
             () if status.epoch.is_none() => Health::NoQuorum,
             () if !status.votes => Health::CatchingUp,
@@ -139,9 +142,13 @@ impl Health {
 }
 
 impl TitleStatus {
-    /// Every title in this edge's catalogue, held by this edge or by none.
+    /// Every title in this edge's catalogue, held by this edge or by none, if that catalogue is the fleet's.
     pub(crate) fn gather(fleet: &Fleet, store: &Store) -> Vec<Self> {
-        let (edge, catalogue) = (fleet.status().edge, fleet.catalogue().borrow().clone());
+        let (FleetStatus { edge, contradicted, .. }, catalogue) =
+            (fleet.status(), fleet.catalogue().borrow().clone());
+        if contradicted {
+            return Vec::new();
+        }
         let lost = store.lost_objects().borrow().clone();
         let titles = catalogue.titles.iter().map(|(name, title)| {
             let copy = store.object(&title.layout.stored());
@@ -182,6 +189,7 @@ impl fmt::Display for Health {
             Self::Degraded => "degraded",
             Self::Filling => "filling",
             Self::CatchingUp => "catching up",
+            Self::Contradicted => "contradicted",
             Self::NoQuorum => "no quorum",
             Self::Draining => "draining",
             Self::Unknown => "unknown",

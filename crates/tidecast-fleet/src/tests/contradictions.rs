@@ -53,7 +53,7 @@ async fn assert_edge_0_stops_and_is_mended(mut cluster: Cluster) {
     assert!(cluster.catalogue(2).revoked.contains(&name("thief")));
     cluster.publish(1).await.unwrap();
     let status = cluster.edge(0).status();
-    assert_eq!((status.caught_up, status.epoch), (false, None));
+    assert_eq!((status.contradicted, status.caught_up, status.epoch), (true, false, None));
     assert!(cluster.catalogue(0).epochs.is_empty());
 
     cluster.stop([0]).await;
