@@ -114,7 +114,7 @@ impl Transfer {
             unicast_symbols: self.account.unicast_symbols,
             queue_delay_ms: self.rate.queue().as_millis().min(u16::MAX.into()) as u16,
             line_bps: self.rate.line_bps() as u64,
-            backoffs: 0,
+            backoffs: self.rate.backoffs(),
         }
     }
 
@@ -230,8 +230,10 @@ impl Transfer {
     }
 
     pub fn take_channel_status(&mut self, now: Time, channel_status: ChannelStatus) {
+        self.rate.set_link_congested(now, channel_status.link_congested);
         let old = std::mem::replace(&mut self.tuner.channel_status, channel_status);
-        if old.shed != self.tuner.channel_status.shed {
+        let new = &self.tuner.channel_status;
+        if (old.open_tier, &old.shed) != (new.open_tier, &new.shed) {
             self.tuner.plan_at = now;
         }
     }

@@ -114,7 +114,9 @@ impl SessionTable {
     /// Whether a console's links have room for a probe of so many bits. If so, it is counted on them.
     pub fn afford_probe(&self, now: Time, session_id: SessionId, bits: u64) -> bool {
         match self.entries.get(session_id) {
-            Some(Some(Entry::Admitted(session))) => session.links.attachment.try_book(now, bits),
+            Some(Some(Entry::Admitted(session))) => {
+                session.links.attachment.afford_probe(now, bits)
+            }
             _ => false,
         }
     }

@@ -167,7 +167,7 @@ pub struct Measurements {
     /// What the console takes its own line's rate to be.
     #[n(6)]
     pub line_bps: u64,
-    /// Times that it has lowered its rate for congestion.
+    /// Times that it has met congestion, other than in trying a higher rate or beside a known rival.
     #[cbor(n(7), default)]
     pub backoffs: u32,
 }
@@ -323,14 +323,11 @@ pub struct ChannelStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(index_only)]
 pub enum UnicastPrice {
-    /// Little, as the title has few receivers and the edge has unicast to spare.
-    #[n(0)]
-    Cheap,
     /// Its bytes.
     #[default]
     #[n(1)]
     Usual,
-    /// Other consoles' repairs, as the unicast budget is spent. It would not come sooner either.
+    /// Other consoles' repairs, as its links have no room. It would not come sooner either.
     #[n(2)]
     Dear,
 }

@@ -172,7 +172,7 @@ impl Options {
             layout,
             stripes: plan.stripes,
             parity: parity(&layout, self.loss),
-            unicast: if self.dear { UnicastPrice::Dear } else { UnicastPrice::Cheap },
+            unicast: if self.dear { UnicastPrice::Dear } else { UnicastPrice::Usual },
             slowest_line: slowest * 1e6,
         };
 

@@ -18,6 +18,7 @@ use super::monitor::Sample;
 use super::parameters::P;
 use super::search::Capacity;
 
+#[derive(Clone)]
 pub(super) struct Controller {
     lines: Lines,
     pub state: State,

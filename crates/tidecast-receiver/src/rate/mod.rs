@@ -9,6 +9,7 @@ mod monitor;
 mod parameters;
 mod prober;
 mod search;
+mod shared_link;
 mod train;
 
 use std::time::Duration;
@@ -21,6 +22,7 @@ pub(crate) use self::monitor::Arrival;
 use self::monitor::{PathMonitor, Sample};
 use self::parameters::P;
 use self::prober::{Outcome, Prober};
+use self::shared_link::SharedLink;
 
 /// A leave that a gateway acts on at once, and plain IGMP's (RFC 3376, section 8.14).
 const FAST_LEAVE: Duration = Duration::from_millis(20);
@@ -72,6 +74,7 @@ pub(crate) struct RateController {
     controller: Controller,
     monitor: PathMonitor,
     prober: Prober,
+    shared_link: SharedLink,
     leaves: Leaves,
     load: Load,
     /// The application's limit on channels and unicast together.
@@ -102,6 +105,7 @@ impl RateController {
             controller: Controller::new(lines),
             monitor: PathMonitor::default(),
             prober: Prober::new(lines, token),
+            shared_link: SharedLink::default(),
             leaves: Leaves::Untested(Time::default()),
             load: Load::default(),
             cap_bps: None,
@@ -165,6 +169,17 @@ impl RateController {
     /// The standing queue lately.
     pub fn queue(&self) -> Duration {
         Duration::from_secs_f64(self.monitor.queue())
+    }
+
+    /// How often it has met congestion.
+    pub fn backoffs(&self) -> u32 {
+        self.shared_link.backoffs
+    }
+
+    /// Takes in the edge's word on whether it is relieving one of the console's links.
+    pub fn set_link_congested(&mut self, now: Time, congested: bool) {
+        self.shared_link.congested = congested;
+        self.restore(seconds(now));
     }
 
     /// Takes in a channel's packet.
@@ -267,6 +282,9 @@ impl RateController {
     /// Passes a sample on, once a probe has ruled out what it could only seem to show.
     fn on_sample(&mut self, now: f64, sample: Sample) {
         let cause = self.controller.judge(&sample);
+        if self.shared_link.congested {
+            return self.conclude(now, &sample, cause);
+        }
         let is_shared = self.controller.state == State::Shared;
         if cause.is_some() && self.is_leave_to_blame(&sample) {
             self.leaves =
@@ -315,8 +333,21 @@ impl RateController {
     }
 
     fn conclude(&mut self, now: f64, sample: &Sample, cause: Option<Congestion>) {
-        let Some(cause) = cause else { return self.controller.on_calm(now, sample) };
+        let Some(cause) = cause else {
+            self.controller.on_calm(now, sample);
+            return self.restore(now);
+        };
+        let before = self.controller.clone();
+        // An increase that fails has found the line's own limit.
+        let may_be_link = !matches!(before.state, State::Increase { .. });
+        self.shared_link.backoffs += u32::from(may_be_link && before.state != State::Shared);
+        if may_be_link && self.shared_link.congested && !before.is_swamped(sample) {
+            return;
+        }
         if self.controller.on_congestion(now, sample, cause) {
+            if may_be_link {
+                self.shared_link.on_backoff(now, before);
+            }
             tracing::debug!(?cause, ?sample, state = ?self.controller.state, bps = self.total_bps(), "congested");
             let leave_delay = if self.leaves == Leaves::Fast { FAST_LEAVE } else { SLOW_LEAVE };
             self.controller.settle(now + leave_delay.as_secs_f64() + sample.last_queue);
@@ -326,6 +357,13 @@ impl RateController {
             {
                 self.probe_credit_bits += self.prober.cost_bits();
             }
+        }
+    }
+
+    fn restore(&mut self, now: f64) {
+        if let Some(before) = self.shared_link.take_restored(now) {
+            self.controller = before;
+            self.controller.settle(now + SLOW_LEAVE.as_secs_f64());
         }
     }
 

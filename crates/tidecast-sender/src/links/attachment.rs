@@ -182,14 +182,13 @@ impl Attachment {
         self.link_congested || self.last_sample.is_congested()
     }
 
-    /// Counts bits that must go at once or not at all. They may not if a link is short of room.
-    pub fn try_book(&self, now: Time, bits: u64) -> bool {
-        let mut links = self.hops.iter().map(|(link, _)| self.table.state(*link));
-        let has_room = links.all(|state| !state.is_congested() && !state.unicast.is_backed_up(now));
-        if has_room {
-            self.hops
-                .iter()
-                .for_each(|(link, _)| self.table.state(*link).unicast.charge(now, bits));
+    /// Whether its links have room for a probe of so many bits. If so, it is counted on them.
+    pub fn afford_probe(&self, now: Time, bits: u64) -> bool {
+        let states = || self.hops.iter().map(|(link, _)| self.table.state(*link));
+        let has_room = states().all(|state| state.unicast.has_room_for_probe(now));
+        for mut state in states().filter(|_| has_room) {
+            let capacity_bps = state.capacity_bps();
+            state.unicast.charge_probe(now, bits, capacity_bps);
         }
         has_room
     }

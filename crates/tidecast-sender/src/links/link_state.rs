@@ -203,7 +203,7 @@ impl LinkState {
     }
 
     /// The lowest of the edges' estimates, so that all go by the same.
-    fn capacity_bps(&self) -> u64 {
+    pub fn capacity_bps(&self) -> u64 {
         self.total.estimate_bps.map_or(self.rate_bps, |bps| bps.min(self.rate_bps))
     }
 

@@ -9,8 +9,9 @@ use tidecast_wire::time::Time;
 const BURST: Duration = Duration::from_millis(10);
 /// However small an edge's demand beside the others', it gets this much of an even share.
 const LEAST_SHARE: f64 = 0.25;
-/// A queue this long is backed up. Bits that go ahead of it never make it longer than half of this.
-const BACKED_UP: Duration = Duration::from_millis(200);
+/// Probes may take this share of a link even while it has less room, since a console that can't
+/// measure its line wastes more. They may run this far ahead of that rate, or behind it.
+const PROBES: (f64, Duration) = (0.1, Duration::from_secs(2));
 
 #[derive(Default)]
 pub(super) struct UnicastShare {
@@ -22,6 +23,7 @@ pub(super) struct UnicastShare {
     /// This edge's consoles with fetches waiting.
     pub waiting: u32,
     queue: Pacer,
+    probes: Pacer,
     booked_bits: u64,
 }
 
@@ -53,14 +55,14 @@ impl UnicastShare {
         turn
     }
 
-    pub fn is_backed_up(&self, now: Time) -> bool {
-        self.queue.free_at() > now + BACKED_UP
+    pub fn has_room_for_probe(&self, now: Time) -> bool {
+        self.probes.free_at() <= now + PROBES.1
     }
 
-    /// Charges for bits that go ahead of the queue.
-    pub fn charge(&mut self, now: Time, bits: u64) {
-        let most = now + BACKED_UP / 2 - self.queue.free_at().max(now);
-        self.queue.spend(now, time_to_send(bits, self.room_bps as u64).min(most), BURST);
+    /// Charges for a probe, which goes ahead of the queue.
+    pub fn charge_probe(&mut self, now: Time, bits: u64, capacity_bps: u64) {
+        let rate_bps = (self.room_bps / 2.0).max(capacity_bps as f64 * PROBES.0) / self.edges;
+        self.probes.spend(now, time_to_send(bits, rate_bps as u64), PROBES.1);
         self.booked_bits += bits;
     }
 
