@@ -33,7 +33,7 @@ pub(super) enum Request {
     Hold { name: Name, layout: Layout },
     /// [`Done`], once these runs of blocks, which follow the call, are written.
     Upload { layout: Layout, runs: Vec<Range<BlockIndex>> },
-    /// [`TitleStatus`].
+    /// [`Listed`].
     Publish { name: Name, layout: Layout, options: PublishOptions },
     /// [`TitleStatus`].
     Reschedule { name: Name, release_at: u64 },
@@ -99,6 +99,13 @@ pub(super) struct Prepared {
     pub edges: Vec<EdgeId>,
     /// The title, if the name has been published before.
     pub existing: Option<TitleStatus>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Listed {
+    pub title: TitleStatus,
+    /// The edges once the log had the title. They may differ from those in [`Prepared`].
+    pub edges: Vec<EdgeId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

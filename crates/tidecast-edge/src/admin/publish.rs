@@ -17,7 +17,7 @@ use tidecast_wire::layout::Layout;
 use tokio::time::timeout;
 
 use super::link::ask_fleet;
-use super::protocol::{Prepared, PublishOptions, Request};
+use super::protocol::{Listed, Prepared, PublishOptions, Request};
 use super::spread::Spread;
 use super::{Error, TitleStatus};
 
@@ -137,10 +137,21 @@ impl<'a> Publish<'a> {
         self.check_name(|existing| existing.object == layout.object().to_string())?;
         // The edges keep the object while `spread` lives, which is until the log has answered.
         let spread = Spread::start(self.fleet, &self.name, layout, &self.prepared.edges);
-        let held_by = spread.to_majority(source, progress).await?;
+        let mut held_by = spread.to_majority(source, progress).await?;
         source.map_or(Ok(()), SourceFile::check_unchanged)?;
-        let request = Request::Publish { name: self.name, layout, options: self.options };
-        let title = as_asked(ask_fleet(self.fleet, &request).await?, self.options)?;
+        let request = Request::Publish { name: self.name.clone(), layout, options: self.options };
+        let Listed { title, edges } = ask_fleet(self.fleet, &request).await?;
+        let title = as_asked(title, self.options)?;
+        // The edges may have changed meanwhile, or the first answer came from one that lagged.
+        if edges != self.prepared.edges {
+            let spread = Spread::start(self.fleet, &self.name, layout, &edges);
+            held_by = spread.to_majority(source, progress).await.map_err(|error| match error {
+                Error::NotStored { edges, .. } => Error::Refused(format!(
+                    "it is listed, but the fleet's edges changed and too few have it: {edges}"
+                )),
+                other => other,
+            })?;
+        }
         let before = self.prepared.existing.filter(|existing| !existing.withdrawn);
         Ok(Published {
             repeated: before.is_some(),

@@ -203,3 +203,18 @@ fn publishing_again_does_what_it_is_asked_or_fails() {
         fleet.client.reschedule(name("patch"), 1).unwrap_err().to_string().contains("withdrawn")
     );
 }
+
+#[test]
+fn an_edge_that_is_removed_during_a_publish_does_not_count() {
+    let fleet = TestFleet::start(3);
+    let (client, mut removed) = (Client::new(&fleet.folder).unwrap(), false);
+    let path = fleet.file(&random(1_000_000, 21));
+    let mut remove_once = |_| {
+        if !std::mem::replace(&mut removed, true) {
+            // Another client's runtime can't be used from within this one's.
+            thread::scope(|scope| _ = scope.spawn(|| fleet.client.remove_edge(id(0)).unwrap()));
+        }
+    };
+    let published = client.publish(&path, name("patch"), Default::default(), &mut remove_once);
+    assert_eq!(published.unwrap().title.held_by, [id(1), id(2)]);
+}

@@ -8,14 +8,14 @@ use futures_util::FutureExt;
 use quinn::{RecvStream, SendStream};
 use tidecast_sender::plan::{self, Plan};
 use tidecast_wire::catalogue::Title;
-use tidecast_wire::ids::{BlockIndex, Name, ObjectId};
+use tidecast_wire::ids::{BlockIndex, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::{BLOCK_LOG2, Layout};
 use tidecast_wire::secret::Secret;
 use tokio::time::sleep;
 
 use super::{Server, agreed, refused, reply};
 use crate::admin::TitleStatus;
-use crate::admin::protocol::{Answer, Done, Failure, Prepared, PublishOptions};
+use crate::admin::protocol::{Answer, Done, Failure, Listed, Prepared, PublishOptions};
 
 /// How often a held object's progress is looked at.
 const PROGRESS_GAP: Duration = Duration::from_millis(10);
@@ -32,9 +32,8 @@ impl Server {
             Some(title) if title.layout.length() == length => title.layout.block_log2(),
             _ => self.plan(length, channels).await?.block_log2,
         };
-        let edges = self.fleet.catalogue().borrow().edges.keys().copied().collect();
         let existing = title.map(|title| TitleStatus::new(name, &title));
-        Ok(Prepared { block_log2, edges, existing })
+        Ok(Prepared { block_log2, edges: self.edges(), existing })
     }
 
     pub(super) async fn hold(&self, name: &Name, layout: Layout, send: &mut SendStream) {
@@ -78,7 +77,7 @@ impl Server {
         name: Name,
         layout: Layout,
         options: PublishOptions,
-    ) -> Answer<TitleStatus> {
+    ) -> Answer<Listed> {
         let title = match self.title(&name) {
             // A repeat. The log still has the last word, since this edge's catalogue may lag.
             Some(title) if title.layout.stored() == layout => {
@@ -88,10 +87,11 @@ impl Server {
         };
         let title = agreed(self.fleet.publish(name.clone(), title).boxed()).await?;
         tracing::info!(name = name.as_str(), object = %layout.object(), "published");
-        match options.release_at {
-            Some(time) if title.release_at != Some(time) => self.reschedule(name, time).await,
-            _ => Ok(TitleStatus::new(name, &title)),
-        }
+        let title = match options.release_at {
+            Some(time) if title.release_at != Some(time) => self.reschedule(name, time).await?,
+            _ => TitleStatus::new(name, &title),
+        };
+        Ok(Listed { title, edges: self.edges() })
     }
 
     pub(super) async fn reschedule(&self, name: Name, release_at: u64) -> Answer<TitleStatus> {
@@ -127,6 +127,10 @@ impl Server {
         let provider = self.planned_for()?;
         let plan = tokio::task::spawn_blocking(move || plan::derive(length, &provider, channels));
         plan.await.map_err(|error| Failure::NotNow(error.to_string()))
+    }
+
+    fn edges(&self) -> Vec<EdgeId> {
+        self.fleet.catalogue().borrow().edges.keys().copied().collect()
     }
 
     fn title(&self, name: &Name) -> Option<Arc<Title>> {
