@@ -11,7 +11,7 @@ use tidecast_quic::{Arrival, Connection, ConnectionEvent, Endpoint, Transmit};
 use tidecast_wire::message::Notice;
 use tidecast_wire::time::Time;
 
-use self::dialer::{Call, Dialer, Need};
+use self::dialer::{Call, Dialer, Need, Pace};
 use self::retries::Retries;
 use crate::{Command, Download, Event, Failure, Wait};
 
@@ -134,7 +134,8 @@ impl Connections {
     /// Decides whether another edge is needed, and starts the handshakes and probes that are due.
     pub fn dial(&mut self, now: Time, download: &mut Download) {
         self.retries.note_channels(download.channel_packets());
-        let patience = match download.is_pressed(now) {
+        let pressed = download.is_pressed(now);
+        let patience = match pressed {
             true => PRESSED_PATIENCE,
             false if download.is_served_by_channels(now) => SERVED_PATIENCE,
             false => PATIENCE,
@@ -159,13 +160,17 @@ impl Connections {
             download.suspend_fetches(now);
         }
         loop {
-            let hurry = self.retries.has_reserve(now);
-            match self.dialer.dial(now, hurry) {
+            let pace = match self.retries.has_reserve(now) {
+                true => Pace::Hurried,
+                false if pressed => Pace::Pressed,
+                false => Pace::Steady,
+            };
+            match self.dialer.dial(now, pace) {
                 Some(Call::Handshake(edge)) => self.shake_hands(now, edge),
                 Some(Call::Probe(edge)) => self.endpoint.probe(edge),
                 None => return,
             }
-            if hurry {
+            if pace == Pace::Hurried {
                 self.retries.spend_reserve(now);
             }
         }

@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use tidecast_wire::time::Time;
 
 /// A message and one repeat go at once. The wait before each further packet doubles between these.
-const FIRST_GAP: Duration = Duration::from_millis(300);
+const FIRST_GAP: Duration = Duration::from_millis(800);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
 /// A batch counts for no more packets than this, so that no wait nears promise 3's limit.
 const MOST_COUNTED: usize = 2;

@@ -43,6 +43,16 @@ pub(crate) enum Need {
     IdlerEdge,
 }
 
+/// How fast to go round the fleet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pace {
+    Steady,
+    /// Twice as fast, as the console's silence is nearing its limit.
+    Pressed,
+    /// As fast as a line that loses many probes calls for.
+    Hurried,
+}
+
 /// Something to send to an edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Call {
@@ -127,8 +137,8 @@ impl Dialer {
         self.search.as_ref().map(|search| search.need)
     }
 
-    /// The next call that is due. In a `hurry`, probes follow each other closely.
-    pub fn dial(&mut self, now: Time, hurry: bool) -> Option<Call> {
+    /// The next call that is due.
+    pub fn dial(&mut self, now: Time, pace: Pace) -> Option<Call> {
         if let Some((index, _)) = self.next_handshake().filter(|(_, due)| now >= *due) {
             let (search, edge) = (self.search.as_mut()?, &mut self.edges[index]);
             if search.handshakes == 0 && search.need == Need::Connection {
@@ -149,7 +159,8 @@ impl Dialer {
         let gap = match search.need {
             Need::IdlerEdge => IDLE_GAP,
             _ if self.edges[index].dialled == Some(now) => 2 * FIRST_GAP,
-            _ if hurry => HURRIED_GAP,
+            _ if pace == Pace::Hurried => HURRIED_GAP,
+            _ if pace == Pace::Pressed => ROUND / 2 / count.max(3) as u32,
             _ => doubled(search.probes).min(ROUND / count.max(3) as u32),
         };
         search.next_probe = now + gap.mul_f32(self.rng.random_range(0.8..1.2));

@@ -29,7 +29,7 @@ fn search(edges: &[Kind], need: Need, seed: u64) -> Outcome {
     let mut now = Time::default();
     while now.0 < Duration::from_secs(60) && outcome.failure.is_none() {
         dialer.set_need(now, Some(need));
-        match dialer.dial(now, false) {
+        match dialer.dial(now, Pace::Steady) {
             Some(Call::Handshake(edge)) => {
                 outcome.handshakes += 1;
                 match edges[usize::from(edge.port())] {
@@ -106,6 +106,9 @@ fn a_named_retry_time_is_kept() {
     let mut dialer = Dialer::new(&[address(1)], 1);
     dialer.rebuffed(Time::default(), Some(Duration::from_secs(5)));
     dialer.set_need(Time::default(), Some(Need::Connection));
-    assert_eq!(dialer.dial(Time(Duration::from_millis(4999)), true), None);
-    assert_eq!(dialer.dial(Time(Duration::from_secs(5)), true), Some(Call::Handshake(address(1))));
+    assert_eq!(dialer.dial(Time(Duration::from_millis(4999)), Pace::Hurried), None);
+    assert_eq!(
+        dialer.dial(Time(Duration::from_secs(5)), Pace::Hurried),
+        Some(Call::Handshake(address(1)))
+    );
 }
