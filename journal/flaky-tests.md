@@ -56,3 +56,14 @@ Freezing a test's processes for 0.3 s every 1 to 3 s, as a busy host does to a v
 the fleet's and the edge's tests, 4 of the lab's and 30 each of the fabric's and the sockets'. Real multicast sent 1.5 to 3.1
 copies in 3 of its 10 tests under that treatment, and 3.9 in one of 20 with a single freeze. Why the consoles then take
 so much by unicast is not known. One test of the commands can't be treated so, since a stop interrupts its `recv`.
+
+## The fleet's tests on 2 starved cores
+
+The fleet's whole suite ran nine times on 2 cores, 32 tests at once, beside 16 busy loops. Two of the first three runs had one failure each, and the
+last six had none. One failure was a fault in `continue-without`, since mended. The other was a first publish that got no quorum in 4 s, at about the time
+that the machine's disk filled up. That test then passed 48 times of 48 under the same load.
+
+`edges_restart_one_at_a_time_with_no_lease_lost` failed once, in a run that took 121 s where 35 is usual, while the machine was waiting on its disk for a
+quarter of the time. Its output was not kept. It then passed 270 times of 270, 150 of them on 2 cores beside 100 busy loops. So lack of CPU does not
+explain either failure. Slow syncs might, and that is not shown. Putting the tests' logs in `/dev/shm` would take the disk out, and was set aside
+because a container's is often only 64 MB. No limit was changed.

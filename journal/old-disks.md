@@ -93,6 +93,7 @@ uncommitted entries, it submits the revocations among them again.
 
 ### Checks
 
-`tests/contradictions.rs` plays the triple fault with the edge cut off, restarted, and behind a snapshot. 32 seeds of the chaos test lost
+`tests/contradictions.rs` plays the triple fault with the edge cut off, restarted, and behind a snapshot. With the check switched off, both of its
+tests of a returning edge fail, and with the fence switched off, one does. 32 seeds of the chaos test lost
 nothing. One wrong guess showed on 2 cores shared with 16 busy loops: the command asked the other edges once, missed one that had only just
 started, and told the operator that no edge was waiting. It now looks for 3 s.

@@ -94,7 +94,7 @@ impl Status {
     fn shortcomings(&self) -> Vec<String> {
         let edges = self.edges.iter().filter_map(|edge| match edge.report.as_ref()?.health {
             Health::CatchingUp => Some(format!("edge {} to catch up", edge.id)),
-            Health::Contradicted => Some(format!("the log of edge {} to be deleted", edge.id)),
+            Health::Contradicted => Some(format!("the operator to mend edge {}", edge.id)),
             Health::Filling => Some(format!("edge {} to fetch its titles", edge.id)),
             _ => None,
         });
