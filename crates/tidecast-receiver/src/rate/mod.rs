@@ -238,6 +238,7 @@ impl RateController {
     pub fn update(&mut self, now: Time, load: Load) -> bool {
         let (leave_delay, at) = (self.planned_leave_delay, seconds(now));
         self.load = load;
+        self.restore(at);
         if let Some(outcome) = self.prober.poll_outcome(at) {
             self.on_outcome(at, outcome);
         }
@@ -333,20 +334,18 @@ impl RateController {
     }
 
     fn conclude(&mut self, now: f64, sample: &Sample, cause: Option<Congestion>) {
-        let Some(cause) = cause else {
-            self.controller.on_calm(now, sample);
-            return self.restore(now);
-        };
+        let Some(cause) = cause else { return self.controller.on_calm(now, sample) };
         let before = self.controller.clone();
         // An increase that fails has found the line's own limit.
         let may_be_link = !matches!(before.state, State::Increase { .. });
         self.shared_link.backoffs += u32::from(may_be_link && before.state != State::Shared);
-        if may_be_link && self.shared_link.congested && !before.is_swamped(sample) {
+        let is_heavy = sample.loss > 2.0 * P.tolerated_loss;
+        if may_be_link && self.shared_link.congested && !is_heavy {
             return;
         }
         if self.controller.on_congestion(now, sample, cause) {
             if may_be_link {
-                self.shared_link.on_backoff(now, before);
+                self.shared_link.on_backoff(now, before, is_heavy);
             }
             tracing::debug!(?cause, ?sample, state = ?self.controller.state, bps = self.total_bps(), "congested");
             let leave_delay = if self.leaves == Leaves::Fast { FAST_LEAVE } else { SLOW_LEAVE };
@@ -363,7 +362,7 @@ impl RateController {
     fn restore(&mut self, now: f64) {
         if let Some(before) = self.shared_link.take_restored(now) {
             self.controller = before;
-            self.controller.settle(now + SLOW_LEAVE.as_secs_f64());
+            self.controller.settle(now + P.drain_time / 2.0);
         }
     }
 

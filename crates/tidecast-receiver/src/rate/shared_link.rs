@@ -8,6 +8,8 @@ use super::controller::Controller;
 
 /// The fleet takes less than this many seconds to trace congestion. Older back-offs stand.
 const EPISODE: f64 = 10.0;
+/// After heavy loss, the rate stays low for this long, so that the edge's word can get through.
+const HOLD: f64 = 4.0;
 
 #[derive(Default)]
 pub(super) struct SharedLink {
@@ -15,24 +17,32 @@ pub(super) struct SharedLink {
     pub congested: bool,
     /// Samples that have shown congestion. The edge learns of a link's trouble from these.
     pub backoffs: u32,
-    /// The controller before the present run of back-offs, and the time of the last.
-    before: Option<(Controller, f64)>,
-    /// The rate is not taken back again before this, in case the line is congested too.
-    next_restore: f64,
+    episode: Option<Episode>,
+}
+
+/// A run of back-offs.
+struct Episode {
+    before: Controller,
+    last_backoff: f64,
+    /// When the first rate may be taken back.
+    held_until: f64,
 }
 
 impl SharedLink {
     /// Notes that the controller, which was in this state, has backed off.
-    pub fn on_backoff(&mut self, now: f64, before: Controller) {
-        let earlier = self.before.take().filter(|(_, last)| now - last < EPISODE);
-        self.before = Some((earlier.map_or(before, |(earlier, _)| earlier), now));
+    pub fn on_backoff(&mut self, now: f64, before: Controller, is_heavy: bool) {
+        let earlier = self.episode.take().filter(|episode| now - episode.last_backoff < EPISODE);
+        let before = earlier.map_or(before, |episode| episode.before);
+        let held_until = if is_heavy { now + HOLD } else { now };
+        self.episode = Some(Episode { before, last_backoff: now, held_until });
     }
 
     /// The state to go back to, if the link is to blame for the last back-offs.
     pub fn take_restored(&mut self, now: f64) -> Option<Controller> {
-        let is_due = self.congested && now >= self.next_restore;
-        let (before, _) = self.before.take_if(|(_, last)| is_due && now - *last < EPISODE)?;
-        self.next_restore = now + EPISODE / 2.0;
-        Some(before)
+        let is_due = |episode: &mut Episode| {
+            (episode.held_until..episode.last_backoff + EPISODE).contains(&now)
+        };
+        let congested = self.congested;
+        self.episode.take_if(|episode| congested && is_due(episode)).map(|episode| episode.before)
     }
 }

@@ -157,21 +157,20 @@ impl Attachment {
         let covered = std::mem::replace(&mut self.was_covered, true);
         let lines = self.table.map.description();
         self.line_bps = now.line_bps.clamp(lines.slowest_line_bps, lines.fastest_line_bps);
-        self.reception = Reception {
-            receiving: packets > 0,
-            unreached: covered && packets == 0 && symbols > 0,
-            // A console that only fetches its last blocks is still one of its title's crowd.
-            mostly_unicast: covered
-                && symbols > packets
-                && (packets == 0 || now.unicast_symbols > now.channel_packets),
-        };
+        // A console that has left its channels to fetch its last blocks has no fault.
+        let (is_member, relies_on_unicast) =
+            (!self.channels.is_empty(), now.unicast_symbols > now.channel_packets);
+        let unreached = covered && packets == 0 && symbols > 0 && (is_member || relies_on_unicast);
+        let mostly_unicast = unreached || (covered && symbols > packets && relies_on_unicast);
+        self.reception = Reception { receiving: packets > 0, unreached, mostly_unicast };
         self.update(self.channels);
         let due = packets.saturating_add(lost);
-        if due > 0 || symbols > 0 {
+        if due > 0 || symbols > 0 || is_member {
             let loss = if due >= FEWEST_PACKETS { lost as f32 / due as f32 } else { unicast_loss };
             let (earlier_loss, backed_off) =
                 (self.last_sample.loss, now.backoffs > before.backoffs);
-            let queue = Duration::from_millis(now.queue_delay_ms.into());
+            let queue =
+                Duration::from_millis(if packets > 0 { now.queue_delay_ms.into() } else { 0 });
             self.last_sample = Sample { loss, earlier_loss, queue, backed_off };
             self.add_sample(self.last_sample);
         }

@@ -11,9 +11,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use tidecast_wire::time::Time;
 
-/// A console is congested if it has backed off, or sees a standing queue this long,
-const LONG_QUEUE: Duration = Duration::from_millis(30);
-/// or loses this share with a queue that even a shallow buffer shows,
+/// A console is congested if it has backed off, or loses this share with a queue that even a shallow buffer shows,
 const LOSS_IN_QUEUE: (f32, Duration) = (0.03, Duration::from_millis(4));
 /// or loses this share in two reports running, as it would behind a policer.
 const LASTING_LOSS: f32 = 0.1;
@@ -25,7 +23,9 @@ const NEARLY_ALL: f32 = 0.75;
 /// The estimate is cut to this share of what got through, so that the queue drains.
 const MARGIN: f64 = 0.95;
 /// Until consoles have heard of a cut, left channels and reported once, samples predate it.
-const SETTLE: Duration = Duration::from_secs(3);
+const SETTLE: Duration = Duration::from_secs(4);
+/// They then cut the estimate further only if less than this share of it got through.
+const FAR_SHORT: f64 = 0.7;
 /// The first cut may fall short, as its round began before the trouble did. If the link has
 /// obeyed this many in a row and is no better, the trouble is in the homes.
 const FUTILE_CUTS: u8 = 2;
@@ -67,7 +67,10 @@ pub struct Samples {
 
 #[derive(Default)]
 pub(super) struct CapacityEstimator {
-    state: State,
+    /// With none, the map is believed.
+    cut: Option<Cut>,
+    /// Since when consoles have been losing this much in their homes, which no cut would cure.
+    acquitted: Option<(Time, f32)>,
     round: Samples,
     round_from: Time,
     load_bps: f64,
@@ -76,21 +79,19 @@ pub(super) struct CapacityEstimator {
     pub loss: f32,
 }
 
-#[derive(Clone, Copy, Default)]
-enum State {
-    /// The map is believed.
-    #[default]
-    AsMapped,
-    /// The estimate was cut at this time, to this rate, with so many cuts in a row obeyed in vain.
-    Cut { at: Time, bps: f64, loss: f32, in_vain: u8 },
-    /// The map is believed, though consoles have been losing this much since this time.
-    Acquitted { at: Time, loss: f32 },
+#[derive(Clone, Copy)]
+struct Cut {
+    at: Time,
+    bps: f64,
+    /// The loss that led to it, until a round has shown that it cured that.
+    uncured_loss: Option<f32>,
+    /// Cuts in a row before it that were obeyed in vain.
+    in_vain: u8,
 }
 
 impl Sample {
     pub fn is_congested(self) -> bool {
         self.backed_off
-            || self.queue >= LONG_QUEUE
             || (self.loss >= LOSS_IN_QUEUE.0 && self.queue >= LOSS_IN_QUEUE.1)
             || self.loss.min(self.earlier_loss) >= LASTING_LOSS
     }
@@ -111,10 +112,8 @@ impl Samples {
 }
 
 impl CapacityEstimator {
-    pub fn hear(&mut self, now: Time, samples: Samples) {
-        if now >= self.round_from {
-            self.round.add(samples);
-        }
+    pub fn hear(&mut self, samples: Samples) {
+        self.round.add(samples);
     }
 
     /// The link's rate if it is below `mapped_bps`, now that it is being sent `load_bps`. A link
@@ -136,50 +135,49 @@ impl CapacityEstimator {
             self.loss = (round.weighted_loss / round.weight.max(f32::MIN_POSITIVE)).clamp(0.0, 1.0);
             if enough && answerable && round.congested_weight > round.weight * NEARLY_ALL {
                 self.blame(now, load_bps as f64, mapped_bps as f64);
-            } else if let State::Cut { in_vain, loss, .. } = &mut self.state {
-                (*in_vain, *loss) = (0, f32::INFINITY);
+            } else if let Some(cut) = self.cut.as_mut().filter(|cut| now - cut.at >= SETTLE) {
+                cut.uncured_loss = None;
             }
         }
-        let estimate = self.estimate_bps(now).filter(|bps| *bps < mapped_bps as f64);
-        if estimate.is_none() && matches!(self.state, State::Cut { .. }) {
-            self.state = State::AsMapped;
-        }
-        estimate.map(|bps| bps as u64)
-    }
-
-    fn estimate_bps(&self, now: Time) -> Option<f64> {
-        let State::Cut { at, bps, .. } = self.state else { return None };
-        Some(bps * (now - at).div_duration_f64(REGROWTH).powi(3).exp())
+        self.cut = self.cut.filter(|cut| cut.estimate_bps(now) < mapped_bps as f64);
+        self.cut.map(|cut| cut.estimate_bps(now) as u64)
     }
 
     fn blame(&mut self, now: Time, load_bps: f64, mapped_bps: f64) {
-        let estimate_bps = self.estimate_bps(now).unwrap_or(mapped_bps);
-        let in_vain = match self.state {
-            State::Acquitted { at, loss }
-                if now - at < ACQUITTAL && self.loss < loss * WORSE + LOSS_IN_QUEUE.0 =>
-            {
-                return;
-            }
-            State::Cut { in_vain, loss, .. }
-                if load_bps <= estimate_bps && self.loss * WORSE >= loss =>
-            {
-                in_vain + 1
-            }
-            _ => 0,
+        let is_known = |(since, loss): (Time, f32)| {
+            now - since < ACQUITTAL && self.loss < loss * WORSE + LOSS_IN_QUEUE.0
         };
-        self.state = if in_vain >= FUTILE_CUTS {
-            State::Acquitted { at: now, loss: self.loss }
+        if self.acquitted.is_some_and(is_known) {
+            return;
+        }
+        let estimate_bps = self.cut.map_or(mapped_bps, |cut| cut.estimate_bps(now));
+        let through_bps = self.load_bps * f64::from(1.0 - self.loss);
+        let (mut in_vain, mut least_bps) = (0, mapped_bps * LEAST);
+        if let Some(cut) = self.cut {
+            let is_near = through_bps > cut.bps * FAR_SHORT;
+            match cut.uncured_loss {
+                _ if now - cut.at < SETTLE && is_near => return,
+                _ if now - cut.at < SETTLE => in_vain = cut.in_vain,
+                // The estimate has grown too far, and goes back to the rate that was carried well.
+                None if is_near => least_bps = cut.bps,
+                Some(loss) if load_bps <= estimate_bps && self.loss * WORSE >= loss => {
+                    in_vain = cut.in_vain + 1;
+                }
+                _ => {}
+            }
+        }
+        if in_vain >= FUTILE_CUTS {
+            self.acquitted = Some((now, self.loss));
         } else {
-            let through_bps = self.load_bps * f64::from(1.0 - self.loss);
-            // An estimate that has grown too far goes back to the last rate that was carried well.
-            let least_bps = match self.state {
-                State::Cut { bps, loss: f32::INFINITY, .. } => bps,
-                _ => mapped_bps * LEAST,
-            };
             let bps = (through_bps.min(estimate_bps) * MARGIN).max(least_bps);
-            self.round_from = now + SETTLE;
-            State::Cut { at: now, bps, loss: self.loss, in_vain }
-        };
+            self.cut = Some(Cut { at: now, bps, uncured_loss: Some(self.loss), in_vain });
+        }
+    }
+}
+
+impl Cut {
+    fn estimate_bps(&self, now: Time) -> f64 {
+        self.bps * (now - self.at).div_duration_f64(REGROWTH).powi(3).exp()
     }
 }
 
@@ -196,7 +194,7 @@ mod tests {
         let seconds = (1..80).map(|second| {
             let now = Time(Duration::from_secs(second));
             for console in 0..10 {
-                estimator.hear(now, Samples::of(sample(second, console, estimate), 1.0));
+                estimator.hear(Samples::of(sample(second, console, estimate), 1.0));
             }
             estimate = estimator.review(now, estimate, MAPPED, true).unwrap_or(MAPPED);
             100 * estimate / MAPPED
@@ -207,7 +205,7 @@ mod tests {
     fn behind(real_bps: u64, load_bps: u64, buffer_ms: u64) -> Sample {
         let loss = 1.0 - (real_bps as f32 / load_bps as f32).min(1.0);
         let queue = Duration::from_millis(if loss > 0.0 { buffer_ms } else { 0 });
-        Sample { loss, earlier_loss: loss, queue, backed_off: false }
+        Sample { loss, earlier_loss: loss, queue, backed_off: !queue.is_zero() }
     }
 
     #[test]
@@ -229,10 +227,10 @@ mod tests {
     #[test]
     fn trouble_that_cuts_do_not_end_is_not_held_against_the_link() {
         let lossy = Sample { loss: 0.2, earlier_loss: 0.2, ..Sample::default() };
-        let bloated = Sample { queue: Duration::from_millis(200), ..Sample::default() };
-        for sample in [lossy, bloated] {
+        let unsteady = Sample { backed_off: true, ..Sample::default() };
+        for sample in [lossy, unsteady] {
             let estimates = estimates(|_, _, _| sample);
-            assert!(estimates[10..].iter().all(|estimate| *estimate == 100), "{estimates:?}");
+            assert!(estimates[20..].iter().all(|estimate| *estimate == 100), "{estimates:?}");
         }
     }
 
@@ -243,6 +241,12 @@ mod tests {
             behind(real.min(load) * 8 / 10, load, 0)
         });
         assert!(estimates[31] < 25, "{estimates:?}");
+    }
+
+    #[test]
+    fn other_downloads_in_every_home_are_not_congestion() {
+        let bloated = Sample { queue: Duration::from_millis(200), loss: 0.01, ..Sample::default() };
+        assert!(estimates(|_, _, _| bloated).iter().all(|estimate| *estimate == 100));
     }
 
     #[test]

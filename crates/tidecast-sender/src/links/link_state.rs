@@ -100,7 +100,7 @@ impl LinkState {
 
     pub fn hear_link(&mut self, now: Time, from: EdgeId, usage: LinkUsage) {
         if self.own.consoles > 0 {
-            self.estimator.hear(now, usage.samples);
+            self.estimator.hear(usage.samples);
         }
         self.others.insert(from, (now, usage));
     }
@@ -134,7 +134,7 @@ impl LinkState {
         self.own.unicast_bps = self.unicast.take_rate_bps(now - then);
         let only_child = self.by_child.keys().next().filter(|_| self.by_child.len() == 1);
         self.own.only_child = only_child.copied().flatten();
-        self.estimator.hear(now, self.own.samples);
+        self.estimator.hear(self.own.samples);
         let load_bps = self.multicast_bps.saturating_add(self.total.unicast_bps);
         let answerable = self.total.only_child.is_none();
         self.own.estimate_bps = self.estimator.review(now, load_bps, self.rate_bps, answerable);
