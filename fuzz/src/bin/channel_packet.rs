@@ -5,6 +5,8 @@
 use std::sync::LazyLock;
 
 use tidecast_fuzz::BLOCKS;
+use tidecast_wire::catalogue::Stripe;
+use tidecast_wire::companion::{Companion, Protection};
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
 use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT, Opener, symbol_of};
@@ -33,6 +35,13 @@ libfuzzer_sys::fuzz_target!(|input: (u64, u8, u32, u8, &[u8])| {
     for payload in [&payload, frames] {
         if let Ok(symbol) = symbol_of(layout, block.into(), number as u8, payload) {
             assert_eq!(symbol.size(), layout.symbol_size());
+        }
+        for protection in Protection::ALL {
+            let stripe = Stripe { first_block: 0, blocks: 3, rate_bps: from, tier: 0 };
+            if let Ok(parity) = Companion::new(layout, &stripe, protection).read(number, payload) {
+                assert!(parity.index < parity.window.parity_symbols());
+                assert_eq!(parity.bytes.len(), layout.symbol_size());
+            }
         }
     }
 });

@@ -1,8 +1,9 @@
 //! Who sends a channel, from which number, and with how much repair.
 
 use tidecast_sender::heartbeat::{self, Item};
+use tidecast_wire::companion::{Companion, Protection};
 use tidecast_wire::ids::EdgeId;
-use tidecast_wire::numbering::Numbering;
+use tidecast_wire::numbering::{MAX_EPOCH_NUMBERS, Numbering};
 
 use crate::{Edge, room_for};
 
@@ -135,5 +136,52 @@ fn parity_goes_on_the_channel_only_as_far_as_enough_members_need_it() {
         run_beside_peer(&mut edge, 100, members, &[0]);
         edge.air.numbers.retain(|number| number % 256 >= sources);
         assert_eq!(edge.air.numbers, (first_parity..first_parity + parity).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn a_companion_is_sent_only_while_it_is_asked_for() {
+    let mut edge = Edge::new(3, room_for(1));
+    run_beside_peer(&mut edge, 200, 1, &[0]);
+    assert_eq!(edge.air.companions, []);
+    hear(&mut edge, 1, &[Item::Protected { title: 0, protection: Protection::Heavy }]);
+    run_beside_peer(&mut edge, 1600, 1, &[0]);
+    let sent = std::mem::take(&mut edge.air.companions);
+    // 15 s of a channel of 92 packets a second.
+    assert!((170..190).contains(&sent.len()), "{}", sent.len());
+    assert!(sent.iter().all(|(companion, ..)| *companion == 3));
+    run_beside_peer(&mut edge, 200, 1, &[0]);
+    assert_eq!(edge.air.companions, []);
+}
+
+#[test]
+fn each_windows_parity_goes_out_whole_while_the_window_does_across_laps_and_keys() {
+    for protection in Protection::ALL {
+        let mut edge = Edge::new(3, room_for(1));
+        run_beside_peer(&mut edge, 100, 1, &[0]);
+        for _ in 0..3 {
+            hear(&mut edge, 1, &[Item::Protected { title: 0, protection }]);
+            run_beside_peer(&mut edge, 1000, 1, &[0]);
+        }
+        let title = edge.catalogue.titles.values().next().unwrap();
+        let companion = Companion::new(&title.layout, &title.stripes[0], protection);
+        let numbering = Numbering::new(&title.layout, &title.stripes[0]);
+        let window_at =
+            |place: usize| companion.window_of(numbering.locate(edge.air.numbers[place]).0);
+        let stride = u64::from(companion.window_of(0).parity_symbols());
+        let sent = &edge.air.companions;
+        let windows: Vec<_> = sent
+            .chunk_by(|a, b| a.1 % MAX_EPOCH_NUMBERS / stride == b.1 % MAX_EPOCH_NUMBERS / stride)
+            .collect();
+        assert!(windows.len() > 8);
+        for packets in &windows[1..windows.len() - 1] {
+            let window = window_at(packets[0].2);
+            let indexes = packets.iter().map(|(_, number, _)| number % MAX_EPOCH_NUMBERS % stride);
+            assert!(indexes.eq(0..window.parity_symbols().into()), "{protection:?} {packets:?}");
+            assert_eq!(window_at(packets[packets.len() - 1].2), window);
+            let number = packets[0].1 % MAX_EPOCH_NUMBERS / stride;
+            let first = companion.window_of(0);
+            assert_eq!((0..number).fold(first, |at, _| companion.window_after(&at)), window);
+        }
     }
 }

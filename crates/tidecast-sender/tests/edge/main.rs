@@ -159,6 +159,9 @@ struct Recorder {
     refuses: bool,
     openers: BTreeMap<ChannelId, Opener>,
     numbers: Vec<u64>,
+    /// Each companion packet's group within the channel's four, its number, and how many of
+    /// `numbers` came before it.
+    companions: Vec<(u8, u64, usize)>,
     last_sent: Vec<Option<Time>>,
 }
 
@@ -169,9 +172,14 @@ impl Air for Recorder {
         }
         let std::net::IpAddr::V4(group) = group.ip() else { unreachable!() };
         let channel = usize::from(group.octets()[3] / 4);
-        self.last_sent[channel] = Some(self.now);
         let opener = &self.openers[&channel_id_of(packets).unwrap()];
         let number = |packet: &[u8]| opener.open(&mut packet.to_vec()).unwrap().number;
+        if let companion @ 1.. = group.octets()[3] % 4 {
+            let record = |packet| (companion, number(packet), self.numbers.len());
+            self.companions.extend(packets.chunks(packet_len).map(record));
+            return Ok(());
+        }
+        self.last_sent[channel] = Some(self.now);
         self.numbers.extend(packets.chunks(packet_len).filter(|_| channel == 0).map(number));
         Ok(())
     }

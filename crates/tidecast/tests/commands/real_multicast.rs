@@ -2,6 +2,7 @@
 //! that has no link out.
 
 use rustix::process::Signal;
+use tidecast_testing::system;
 
 use crate::bridge::{Bridge, HUB, RECEIVED, SENT};
 use crate::harness::{Desk, Running, wait_for};
@@ -105,4 +106,67 @@ fn release(bridge: &Bridge) {
     // Headers, parity and each console's first and last blocks come on top of one copy.
     assert!((OBJECT..OBJECT * 3 / 2).contains(&total));
     assert!(bridge.bytes(BYSTANDER, RECEIVED) < OBJECT / 100, "the bridge flooded the channel");
+}
+
+#[test]
+fn channels_have_the_operators_mtu_groups_and_dscp() {
+    Bridge::run("192.0.2.", "/24", |bridge| with_settings(bridge, 1280));
+}
+
+#[test]
+fn channels_can_use_jumbo_frames() {
+    Bridge::run("192.0.2.", "/24", |bridge| with_settings(bridge, 9000));
+}
+
+/// The console's port takes multicast only if it is as the operator asked.
+fn with_settings(bridge: &Bridge, mtu: u16) {
+    let desk = Desk::new();
+    let rates = "--backbone 500Mbit --slowest-line 50Mbit --fastest-line 50Mbit";
+    let settings = format!("--mtu {mtu} --groups 232.77.8.0/22 --dscp 8");
+    desk.run(&format!("init --dir fleet {rates} {settings} --interface eth0 192.0.2.1"));
+    let with_mtu = |host: u8, command: &str| {
+        let running = bridge.on_new_host(host, || {
+            system(&format!("ip link set eth0 mtu {mtu}"));
+            desk.start(command)
+        });
+        system(&format!("ip link set port{host} mtu {mtu}"));
+        running
+    };
+    let _edge = with_mtu(EDGES[0], "edge --config fleet/edge-0/edge.toml");
+    desk.wait_until_serving(0);
+    let hash = desk.write("patch", OBJECT as usize);
+    desk.run("publish --fleet fleet patch --name patch");
+
+    let mut console = with_mtu(CONSOLES[0], "get --fleet fleet patch -o copy");
+    bridge.drop_channels_at(CONSOLES[0]);
+    // The IP length is over 8,191 or over 1,023, and the port's MTU bounds it from above.
+    let length = format!("match u16 {0:#x} {0:#x} at 2", 1 << mtu.ilog2());
+    system(&format!(
+        "tc filter add dev port{} parent 1: protocol ip prio 1 u32 \
+         match ip dst 232.77.8.0/22 match ip dsfield 0x20 0xfc {length} flowid 1:0",
+        CONSOLES[0]
+    ));
+    console.succeed();
+    assert_eq!(desk.hash("copy"), hash);
+    let status = desk.status();
+    let unicast = status["edges"][0]["report"]["stats"]["unicast_bytes"].as_u64().unwrap();
+    assert!(unicast < OBJECT / 2, "{unicast} bytes went by unicast");
+}
+
+#[test]
+fn bad_channel_settings_are_named_and_make_no_fleet() {
+    let desk = Desk::new();
+    for (setting, cause) in [
+        ("--mtu 1279", "from 1280 to 9000"),
+        ("--mtu 70000", "from 1280 to 9000"),
+        ("--dscp 64", "from 0 to 63"),
+        ("--groups 239.0.0.0/8", "not a prefix within 232.0.0.0/8"),
+        ("--groups ff3e::8000:0/100", "can't send to the groups"),
+    ] {
+        let init = format!("init --dir fleet --backbone 1Gbit {setting} 192.0.2.1");
+        let output = desk.command(&init).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains(cause), "{said}");
+    }
+    desk.run("init --dir fleet --backbone 1Gbit 192.0.2.1");
 }
