@@ -1,35 +1,55 @@
-# Letting a new edge send an old title
-
-This is a design. None of it is built.
+# Who sends a channel, and how members find it
 
 ## The problem
 
-A title's senders are the edges of the day it was published. An edge added later serves that title's consoles but never
-sends its channels. Each removal takes a standby away, and once every first sender has been replaced the title goes wholly
-by unicast. Publishing the same file under a new name is today's way out: it shares the stored copy and gets today's edges.
+Three faults had one cause: a title's eight possible senders were fixed when it was published, and every console joined for all.
 
-The list is fixed because of the network, not the cipher. Any edge makes the same packets, but a source-specific join names
-its sources. If a channel moved to an edge that its members' joins don't list, they would hear nothing.
+- A title lost multicast for good once those edges were replaced, and an added edge never sent.
+- Eight sources cost nine table entries a group. Behind a port limited to 32 entries, 65% of the bytes went by unicast.
+- An edge could lose a channel only by falling silent, so one that was merely bad kept it. That part is in
+  [sender-fitness.md](sender-fitness.md).
 
 ## Options
 
-| Option | Trouble |
-|---|---|
-| Derive the candidates from today's edges | Every change of members reshuffles nearly every channel, under consoles that are joined. Edges that apply it at different moments disagree on who sends. |
-| Rendezvous hashing over today's edges | Moves only a fair share of channels, but still moves them under joined consoles. |
-| A sender address for each title that moves between edges | Needs routing that Tidecast does not control. |
-| Change the list in the log, in two steps | The one proposed. |
+| Option | For | Against |
+|---|---|---|
+| One source address for each channel, which any edge may send from | Two entries a group, and consoles never hear of a takeover | Routers accept a source's packets only from the direction of their route to it. Unless all edges share one LAN, each takeover needs a route change that Tidecast does not control, and edges need the right to send from addresses that are not theirs. Two senders can't be told apart, so an overlap doubles the load on every member's line |
+| Commit each title's senders in the log, and change them in two steps | All edges agree | Needs a quorum and two epochs for each change, so it can't follow deaths or fitness. Joins grow to ten sources |
+| Join for the sender alone | Two entries a group | Every death costs each member a message and a join before any packet comes, and up to 2.5 s if its edge died too |
+| **Sender and standby, named in the sender's claim** | A single death needs no message. Nothing is stored | Three entries a group, and a double death needs a message |
 
-## The design
+Only the last was built. The first was rejected on how source-specific routing works, which a bridge in a namespace can't test.
 
-1. When the voters differ from a live title's senders, and every new one holds the object, the leader commits
-   `Senders { name, next, from_epoch }`, with `from_epoch` two epochs ahead.
-2. From then on, edges announce each channel with the sources of both lists. A join may have ten, so a step may bring in
-   only two new candidates for any channel. Rendezvous hashing gives that for two edges at a time, and today's stride does not.
-3. A member gets the new announcement with its next key, and joins again with the wider list. One that has not is without a
-   key at `from_epoch`, and leaves as it does today.
-4. From `from_epoch`, `Duty` ranks by the new list. Whoever sends keeps a channel while it has members, so no running
-   channel moves, and the new edge takes its share as channels start.
+Candidates are ranked by rendezvous hashing over the edges that are able now. The earlier worry was that edges which see a change at
+different moments would disagree. They do, and it does not matter: a running channel moves only by its sender's word or silence, and
+edges tell members what the claim says, not what they would have ranked.
 
-Keys, packet numbers and the descriptor don't depend on the sender, so nothing in it touches nonces. The work is in step 3,
-changing a join's sources with no gap, and in giving the simulation changes of membership, which it lacks.
+## What it costs to tell 100,000 members
+
+One death in 24 changes the sender or the standby of one channel in 12, and a member on eight channels has about even odds of
+holding one. Telling them all at once would be 50,000 packets an edge at the worst moment. By the same arithmetic, the three
+urgencies in `Urgency` send about 29,000 over half a second, for the channels that changed sender. The rest ride with the next key
+and cost no packet. When four edges die, 2% of channels lose both sources, and about 16,000 members are told within 0.1 s. These
+counts are calculated, not measured.
+
+The 29,000 could wait for a key too, if the old sender were surely dead. It may only be cut off, and then the source filter is
+what keeps its packets from doubling the channel.
+
+## The console's own edge dies too
+
+A list by unicast does nothing for a console whose edge was one of the dead. In the simulation, with five edges, one channel and
+eight consoles, this is how much longer a download took when the sender and the standby died together:
+
+| | Its edge lives | Its edge died too |
+|---|---|---|
+| Lists by unicast only | 0.48 to 0.64 s | 3.2 to 4.6 s |
+| The console also tries the reserves after 0.55 s | 0.32 to 0.48 s | 1.1 to 1.2 s |
+
+## What went wrong on the way
+
+- **The first edge to be ready took every channel.** In the first fleet test one edge of five had all 16, as the others were not yet
+  candidates. After an outage that is a whole title on one edge. An edge now waits 0.3 s for the rest.
+- **An edge that lost all heartbeats dropped its channels.** Peers expire one by one, so for a moment it was out of touch while still
+  "hearing" a ready edge, which means that it is the one left out. Only a peer heard in the last 0.32 s now counts for that.
+- **A takeover looked like a queue.** The standby repeats up to 0.1 s of packet numbers. A console that measures delay against packet
+  numbers saw 11 to 42 ms of standing queue, and left its only channel in 7 runs of 13 on the kernel.
