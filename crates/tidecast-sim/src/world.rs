@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidecast_fabric::Change;
+use tidecast_fabric::{Household, LineCounters};
 use tidecast_sender::stats::StatsSnapshot;
 use tidecast_wire::time::Time;
 
@@ -27,7 +28,7 @@ const TO_COMPLETE: (f64, Duration) = (3.0, Duration::from_secs(30));
 const TO_FORGET: Duration = Duration::from_secs(30);
 
 /// What came of a run that broke no promise.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Outcome {
     /// How long each honest console took, unless it was revoked.
     pub took: Vec<Option<Duration>>,
@@ -35,6 +36,8 @@ pub struct Outcome {
     pub lasted: Duration,
     /// The last figures of each edge process.
     pub stats: Vec<StatsSnapshot>,
+    /// What each console's line had carried when the last download ended.
+    pub lines: Vec<LineCounters>,
     /// A hash of every channel packet, QUIC datagram's length and delivered block, and their times.
     pub digest: u64,
 }
@@ -80,6 +83,7 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
         world.tick()?;
     }
 
+    let lines = world.around.network.lines.iter().map(Household::counters).collect();
     world.hostile.clear();
     let deadline = world.around.now + TO_FORGET;
     while let Err(breach) = world.around.checks.leftovers.verdict(world.around.now, &world.edges) {
@@ -96,6 +100,7 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
         took: world.consoles.iter().map(took).collect(),
         lasted: world.around.now - START,
         stats: world.edges.iter().flat_map(|edge| &edge.stats).map(|s| s.snapshot()).collect(),
+        lines,
         digest: world.around.checks.digest(),
     })
 }
