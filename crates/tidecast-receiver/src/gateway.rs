@@ -22,6 +22,9 @@ pub(super) struct Gateway {
     /// How long the last join took. One made while multicast was down counts too, since it is all
     /// that a slow gateway lets through.
     pub last_join: Duration,
+    /// Whether a group that was left has been seen to keep its place. Its packets may have stopped
+    /// all the same, as a channel with no members is not sent.
+    pub keeps_groups: bool,
     /// The most groups that have delivered at once.
     proven_groups: usize,
     retry_groups_at: Option<Time>,
@@ -34,6 +37,7 @@ impl Gateway {
             max_groups: USUAL_GROUPS,
             join_delay: Duration::from_millis(30),
             last_join: Duration::ZERO,
+            keeps_groups: false,
             proven_groups: 0,
             retry_groups_at: None,
             failures: 0,
@@ -69,6 +73,14 @@ impl Gateway {
             self.retry_groups_at = Some(now + RETRY_GROUPS * (1 << self.failures.min(6)));
         }
         is_past_limit
+    }
+
+    /// A join that made `groups` groups brought nothing, just after a leave that was taken to have
+    /// freed a place. Returns whether that explains it.
+    pub fn join_failed_after_leave(&mut self, groups: usize) -> bool {
+        let had_room = groups <= self.proven_groups;
+        self.keeps_groups |= had_room;
+        had_room
     }
 
     pub fn review(&mut self, now: Time) {

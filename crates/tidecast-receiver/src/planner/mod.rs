@@ -31,7 +31,8 @@ use tidecast_wire::time::Time;
 const REVIEW: Range<f64> = 0.004..10.0;
 /// A schedule that slips by these seconds, plus this share of the time left, no longer holds.
 const LATE: (f64, f64) = (0.1, 0.01);
-/// Channels go on slipping while they repair, so slips are searched over no more often than this.
+/// Channels go on slipping while they repair, so slips are searched over no more often than this,
+/// nor than a twentieth of the time left.
 const SLIPS_APART: Duration = Duration::from_secs(2);
 /// After an upset, this many more searches, at most these seconds apart. The first channels
 /// chosen run longest, and changing one is cheap only while it has brought next to nothing.
@@ -177,7 +178,6 @@ impl Planner {
         let overdue =
             self.overlap_since.is_some_and(|since| now - since > situation.join_delay * 2);
         let switch = Switch::following(&self.schedule.steps, !overdue, &outlook);
-        tracing::trace!(finish = self.schedule.finish, horizon = outlook.horizon, ?switch.join, "planned");
         let listed: f64 = switch.join.iter().map(|&channel| outlook.channels[channel].rate).sum();
         self.overlap_since = (listed > 1.0).then(|| self.overlap_since.unwrap_or(now));
         let left = outlook.joined.iter().filter(|channel| !switch.join.contains(channel));
@@ -191,6 +191,13 @@ impl Planner {
 
         let unicast =
             self.last_blocks.order(situation, &self.cells, &self.schedule.steps, &outlook);
+        let changes = switch.join.len() != outlook.joined.len()
+            || switch.join.iter().any(|channel| !outlook.joined.contains(channel));
+        if changes || !unicast.is_empty() {
+            let Situation { budget_bps, max_groups, leave_delay, .. } = situation;
+            let (finish, least) = (self.schedule.finish, outlook.horizon);
+            tracing::debug!(?now, budget_bps, max_groups, ?leave_delay, ?switch.join, listed, finish, least, unicast = unicast.len(), "planned");
+        }
         let idle = !unicast.is_empty()
             || !outlook.scraps.is_empty()
             || LastBlocks::is_slack(&self.schedule.steps, &outlook);
@@ -226,11 +233,17 @@ impl Planner {
         let late = self.schedule.finish - expected_finish > LATE.0 + LATE.1 * outlook.horizon
             && situation.now >= self.next_slip;
         if late {
-            self.next_slip = situation.now + SLIPS_APART;
+            self.next_slip =
+                situation.now + SLIPS_APART.max(Duration::from_secs_f64(outlook.horizon / 20.0));
         }
-        if std::mem::replace(&mut self.room, room) != room || (late && self.second_thoughts == 0) {
-            self.second_thoughts = SECOND_THOUGHTS.0;
-            self.search.improve(&mut self.schedule, Occasion::Upset, outlook);
+        let is_slip = std::mem::replace(&mut self.room, room) == room;
+        if !is_slip || (late && self.second_thoughts == 0) {
+            // With no channel to attend to, it is better to think before asking for any.
+            let at_once = if outlook.joined.is_empty() { SECOND_THOUGHTS.0 } else { 0 };
+            self.second_thoughts = if is_slip { 0 } else { SECOND_THOUGHTS.0 - at_once };
+            for _ in 0..=at_once {
+                self.search.improve(&mut self.schedule, Occasion::Upset, outlook);
+            }
         } else if self.second_thoughts > 0 {
             self.second_thoughts -= 1;
             self.search.improve(&mut self.schedule, Occasion::Upset, outlook);

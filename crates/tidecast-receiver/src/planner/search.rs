@@ -34,7 +34,7 @@ pub(super) struct Search {
 impl Search {
     /// The seed is fixed, so that a download can be replayed.
     pub fn new(layout: &Layout) -> Self {
-        let effort = (layout.length() as f64 / USUAL_BYTES).sqrt().clamp(0.5, 3.0);
+        let effort = (layout.length() as f64 / USUAL_BYTES).sqrt().clamp(0.25, 3.0);
         Self {
             rng: SmallRng::seed_from_u64(0),
             effort,

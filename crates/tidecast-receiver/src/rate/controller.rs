@@ -102,9 +102,11 @@ impl Controller {
     pub fn is_multicast_capped(&self) -> bool {
         // Lighter loss may yet turn out to be the line's own.
         let is_sure = !matches!(self.state, State::Drain { loss, .. } if loss < P.most_own_loss);
-        self.limited_by_loss
+        let is_capped = self.limited_by_loss
             && is_sure
-            && self.available < self.capacity * (1.0 - 2.0 * P.same_rate)
+            && self.available < self.capacity * (1.0 - 2.0 * P.same_rate);
+        // Few channels are that slow, whatever the cause.
+        is_capped || self.available < self.lines.slowest_bps / 4.0
     }
 
     /// The least delay that shows a standing queue.
@@ -203,6 +205,16 @@ impl Controller {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Notes that no channel has been joined since `since`. A rate too low for any channel would
+    /// never see that the line has mended, so it is raised until one fits.
+    pub fn on_idle(&mut self, now: f64, since: f64) {
+        let patience = 2.0 * P.drain_time * 2_f64.powi(self.failures);
+        if self.is_multicast_capped() && now - since.max(self.settled_at) > patience {
+            (self.available, self.state) = (self.rate_bps(), State::Steady);
+            self.increase(now, 2.0, false);
         }
     }
 

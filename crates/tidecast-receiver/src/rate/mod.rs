@@ -168,7 +168,11 @@ impl RateController {
 
     /// The standing queue lately.
     pub fn queue(&self) -> Duration {
-        Duration::from_secs_f64(self.monitor.queue())
+        Duration::from_secs_f64(if self.load.flowing_bps > 0.0 {
+            self.monitor.queue()
+        } else {
+            0.0
+        })
     }
 
     /// How often it has met congestion.
@@ -199,7 +203,7 @@ impl RateController {
     /// Takes in a packet of the connection.
     pub fn on_unicast(&mut self, arrived: Time, bits: f64) {
         self.monitor.on_unicast(bits);
-        self.prober.on_unicast();
+        self.prober.on_unicast(seconds(arrived));
         let (elapsed, sum) = (seconds(arrived) - self.unicast.1, self.unicast.0 + bits);
         self.unicast.0 = sum;
         // A second outlasts any bucket, so the line has about this rate at least.
@@ -238,6 +242,9 @@ impl RateController {
     pub fn update(&mut self, now: Time, load: Load) -> bool {
         let (leave_delay, at) = (self.planned_leave_delay, seconds(now));
         self.load = load;
+        if load.joined_bps == 0.0 {
+            self.controller.on_idle(at, seconds(load.last_leave));
+        }
         self.restore(at);
         if let Some(outcome) = self.prober.poll_outcome(at) {
             self.on_outcome(at, outcome);
@@ -292,8 +299,9 @@ impl RateController {
                 if is_shared { Leaves::Slow } else { Leaves::Untested(self.load.last_leave) };
             return self.controller.settle(seconds(self.load.last_leave + SLOW_LEAVE));
         }
-        // A sender that has fallen behind looks like a queue, but one that neither grows nor drops.
-        let may_be_false = cause.is_some() && sample.loss + sample.gradient < 2.0 * P.margin;
+        // A sender that has fallen behind looks like a queue, and so does lost parity, which can't
+        // be counted.
+        let may_be_false = cause == Some(Congestion::Queue);
         let may_be_full = !is_shared
             && !self.controller.policed
             && !self.is_multicast_capped()
@@ -323,7 +331,14 @@ impl RateController {
                     self.conclude(now, &sample, Some(Congestion::FullQueue));
                 }
             }
-            (Outcome::Queue { delay, .. }, _) if self.monitor.limit_queue(delay) => {}
+            (Outcome::Queue { delay, .. }, Some((sample, _)))
+                if self.monitor.limit_queue(delay) =>
+            {
+                let sample = Sample { queue: delay, last_queue: delay, gradient: 0.0, ..sample };
+                if self.controller.judge(&sample) == Some(Congestion::Loss) {
+                    self.on_sample(now, sample);
+                }
+            }
             (_, Some((sample, cause))) => {
                 self.may_hide_queue = false;
                 self.conclude(now, &sample, cause);

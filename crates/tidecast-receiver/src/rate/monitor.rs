@@ -12,10 +12,12 @@ use super::parameters::P;
 
 /// Intervals in a sample.
 const INTERVALS: usize = 4;
+/// Lighter loss than this share must last twice as many intervals to count as steady.
+const HEAVY_LOSS: f64 = 0.3;
 /// Two clocks may differ in speed by this share.
 const CLOCK_SKEW: f64 = 2e-4;
-/// A channel that is silent for this many seconds, and eight packets, has had an outage or a
-/// change of sender. That says nothing of the line.
+/// A channel that falls this many seconds and eight packets behind has had a change of sender, and
+/// all that are silent for twice as long have had an outage. Neither is congestion.
 const OUTAGE: f64 = 0.25;
 
 #[derive(Default)]
@@ -26,6 +28,9 @@ pub(super) struct PathMonitor {
     /// The standing queue in the last interval, and the latest packet's delay.
     queue: f64,
     latest: f64,
+    last_packet: f64,
+    /// How many intervals running have lost something.
+    lossy: usize,
 }
 
 /// One packet of a joined channel. Times are in seconds.
@@ -57,7 +62,8 @@ pub(super) struct Sample {
     pub loss: f64,
     /// The packets that it is a share of.
     pub packets: f64,
-    /// Whether every interval lost about its share of that, so that it did not begin part way.
+    /// Whether every interval lost about its share of that, and for longer than spells of
+    /// interference are likely to follow each other.
     pub is_loss_steady: bool,
     /// Whether anything at all was lost.
     pub has_loss: bool,
@@ -108,6 +114,7 @@ impl PathMonitor {
             return None;
         }
         self.queue = open.delay;
+        self.lossy = if open.sent > open.received { self.lossy + 1 } else { 0 };
         self.closed.extend(self.open.take());
         if self.closed.len() > INTERVALS {
             self.closed.pop_front();
@@ -141,7 +148,14 @@ impl PathMonitor {
 
     /// The packets to count as sent, and this one's delay, unless it starts a channel's schedule.
     fn follow(&mut self, Arrival { channel, at, spacing, sent }: Arrival) -> Option<(u64, f64)> {
-        let is_running = |schedule: &Schedule| at - schedule.came < OUTAGE + 8.0 * spacing;
+        if sent == 0 {
+            return Some((0, self.latest));
+        }
+        let outage = OUTAGE + 8.0 * spacing;
+        if at - std::mem::replace(&mut self.last_packet, at) > 2.0 * outage {
+            self.schedules.clear();
+        }
+        let is_running = |schedule: &Schedule| at - schedule.came - sent as f64 * spacing < outage;
         let known = self.schedules.iter_mut().find(|schedule| schedule.channel == channel);
         let Some(schedule) = known.filter(|schedule| is_running(schedule)) else {
             self.schedules.retain(|other| other.channel != channel && at - other.came < 5.0);
@@ -150,9 +164,6 @@ impl PathMonitor {
             self.schedules.push(Schedule { channel, due, came: at });
             return None;
         };
-        if sent == 0 {
-            return Some((0, self.latest));
-        }
         schedule.due = at.min(schedule.due + sent as f64 * spacing * (1.0 + CLOCK_SKEW));
         (schedule.came, self.latest) = (at, at - schedule.due);
         Some((sent, self.latest))
@@ -177,8 +188,9 @@ impl PathMonitor {
             gradient: (last.delay - first.delay) / (last.delay_at - first.delay_at),
             loss,
             has_loss: sum(lost) > 0.0,
-            is_loss_steady: intervals()
-                .all(|interval| lost(interval) + 2.0 > loss * interval.sent as f64 / 2.0),
+            is_loss_steady: self.lossy >= if loss > HEAVY_LOSS { INTERVALS } else { 2 * INTERVALS }
+                && intervals()
+                    .all(|interval| lost(interval) + 1.0 > loss * interval.sent as f64 / 2.0),
         }
     }
 }

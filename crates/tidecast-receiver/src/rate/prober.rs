@@ -57,8 +57,8 @@ struct Flight {
     stamps: Vec<Stamp>,
     /// Whether its last packet has come.
     ended: bool,
-    /// Whether anything has come from the edge since, to show that it got the request.
-    heard: bool,
+    /// When anything else last came from the edge since, to show that it got the request.
+    heard: Option<f64>,
 }
 
 enum Purpose {
@@ -121,8 +121,8 @@ impl Prober {
     }
 
     /// Notes that a packet of the connection has come.
-    pub fn on_unicast(&mut self) {
-        self.flight.iter_mut().for_each(|flight| flight.heard = true);
+    pub fn on_unicast(&mut self, arrived: f64) {
+        self.flight.iter_mut().for_each(|flight| flight.heard = Some(arrived));
     }
 
     /// The request to send, if there is one.
@@ -151,12 +151,13 @@ impl Prober {
         let bits = self.lines.packet_bits;
         let quiet = LONGEST_BATCH + 3.0 * bits / self.lines.slowest_bps;
         Some(match flight.stamps.last() {
-            None if flight.heard
-                && let Some(least) = self.least_round_trip =>
-            {
-                flight.asked + 2.0 * (least + quiet) + UNANSWERED / 3.0
+            None => {
+                // The train may be queued behind what else is still coming.
+                let since = flight.heard.map_or(flight.asked + UNANSWERED, |at| {
+                    at.min(flight.asked + 5.0 * UNANSWERED)
+                });
+                since + 2.0 * self.least_round_trip.unwrap_or(UNANSWERED / 2.0) + 2.0 * quiet
             }
-            None => flight.asked + UNANSWERED + 2.0 * self.least_round_trip.unwrap_or(0.0) + quiet,
             Some(last) if flight.ended => last.arrived,
             Some(last) => {
                 let left = f64::from(flight.probe.packets - last.index);
@@ -167,6 +168,8 @@ impl Prober {
 
     /// Ends the train if it is over, and returns the outcome unless another train follows.
     pub fn poll_outcome(&mut self, now: f64) -> Option<Outcome> {
+        // A request that a packet prompted goes only now, as packets are handed over late.
+        self.flight.iter_mut().filter(|_| self.unsent).for_each(|flight| flight.asked = now);
         self.deadline().filter(|deadline| now >= *deadline)?;
         let Flight { probe, purpose, asked, stamps, ended, heard } = self.flight.take()?;
         let round_trip = stamps.first().map(|first| first.arrived - first.sent - asked);
@@ -180,7 +183,7 @@ impl Prober {
             (Purpose::Room(excess), Some(_)) if !declined => {
                 Some(Outcome::Room(self.had_room(probe, excess, &stamps)))
             }
-            (Purpose::Queue(is_second), times) if heard || times.is_some() => {
+            (Purpose::Queue(is_second), times) if heard.is_some() || times.is_some() => {
                 let is_full =
                     !declined && probe.packets > 1 && 5 * stamps.len() < 2 * probe.packets as usize;
                 // One spell of interference can take a whole train.
@@ -250,7 +253,7 @@ impl Prober {
             asked: now,
             stamps: Vec::new(),
             ended: false,
-            heard: false,
+            heard: None,
         });
         self.unsent = true;
     }

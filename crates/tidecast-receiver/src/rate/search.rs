@@ -42,7 +42,8 @@ pub(super) struct Search {
     allowance: f64,
     arrivals: Vec<f64>,
     best: Option<Reading>,
-    longest_passed: f64,
+    /// The rate that the longest train to pass suggests.
+    guess: f64,
     /// Trains of which nothing came.
     silent: u8,
 }
@@ -57,7 +58,7 @@ impl Search {
             allowance: LEAST_ALLOWANCE.max(object * P.probe_limit),
             arrivals: Vec::new(),
             best: None,
-            longest_passed: 0.0,
+            guess: 0.0,
             silent: 0,
         }
     }
@@ -85,7 +86,8 @@ impl Search {
                     .max(OVERFILL * self.lines.slowest_bps / self.lines.packet_bits)
             }
             None => {
-                self.longest_passed = last.packets;
+                let span = stamps[stamps.len() - 1].arrived - stamps[0].arrived;
+                self.guess = came / span.max(USUAL_BUCKET);
                 2.0 * last.rate
             }
             Some(reading) => self.refine(reading, last, came)?,
@@ -103,13 +105,11 @@ impl Search {
     /// The best reading, or else a guess from the longest train that passed.
     pub fn conclude(&self) -> Option<Capacity> {
         let (rate, error, policed) = match self.best.filter(|best| best.error < 0.5) {
-            // The rest of the load came between the train's packets.
-            Some(best) => {
-                (best.rate * (1.0 + self.load / self.lines.burst_rate()), best.error, best.policed)
-            }
-            None if self.longest_passed > 0.0 && self.load == 0.0 => {
+            // Other packets that came between the train's make it read low, which does no harm.
+            Some(best) => (best.rate, best.error, best.policed),
+            None if self.guess > 0.0 && self.load == 0.0 => {
                 let slowest = self.lines.slowest_bps / self.lines.packet_bits;
-                ((self.longest_passed / USUAL_BUCKET).max(slowest), f64::INFINITY, false)
+                (self.guess.max(slowest), f64::INFINITY, false)
             }
             None => return None,
         };

@@ -32,14 +32,19 @@ const LEAST_QUEUE: (f64, f64) = (2.5, 1e-3);
 /// The reading of a train that was asked for at `asked_rate`, unless it met no bottleneck.
 pub(super) fn read(stamps: &[Stamp], asked_rate: f64) -> Option<Reading> {
     let (first, last) = (stamps.first()?, stamps.last()?);
+    let delay = |stamp: &Stamp| stamp.arrived - stamp.sent;
+    let least = stamps.iter().map(delay).fold(f64::MAX, f64::min);
+    let waited = stamps.iter().map(delay).fold(least, f64::max) - least;
+    // The bucket is surely empty a third of the way through, in time and in the queue's growth.
     let from = first.arrived + (last.arrived - first.arrived) / 3.0;
-    let start = stamps.partition_point(|stamp| stamp.arrived < from);
+    let grown = stamps
+        .iter()
+        .position(|stamp| delay(stamp) - least >= waited / 3.0)
+        .filter(|_| waited > LEAST_QUEUE.1);
+    let start = stamps.partition_point(|stamp| stamp.arrived < from).max(grown.unwrap_or(0));
     let tail = &stamps[start.min(stamps.len().saturating_sub(3))..];
     let (mut rate, mut error) = fit([tail].into_iter())?;
 
-    let delay = |stamp: &Stamp| stamp.arrived - stamp.sent;
-    let least = stamps.iter().map(delay).fold(f64::MAX, f64::min);
-    let waited = tail.iter().map(delay).fold(least, f64::max) - least;
     let kept = tail.len() as f64 / f64::from(last.index - tail[0].index + 1);
     let queued = waited > LEAST_QUEUE.1.max(LEAST_QUEUE.0 / rate);
     if queued {

@@ -42,6 +42,8 @@ pub(super) struct Tuner {
     avoided: BTreeMap<ChannelIndex, Time>,
     /// The latest leaves, which a slow gateway may not have acted on yet.
     left: Vec<(Time, ChannelIndex)>,
+    /// When the planner last took leaves to be fast.
+    hasty_at: Option<Time>,
     /// When the groups were last joined afresh.
     renewed: Time,
     /// Until when the edge refuses joins.
@@ -67,6 +69,7 @@ impl Tuner {
             protection: None,
             avoided: BTreeMap::new(),
             left: Vec::new(),
+            hasty_at: None,
             renewed: Time::default(),
             refused_until: Time::default(),
             down_since: None,
@@ -106,6 +109,11 @@ impl Tuner {
             leaving_bps: leaving.map(|(_, index)| rate(*index)).sum(),
             last_leave: self.left.last().map_or(Time::default(), |(at, _)| *at),
         }
+    }
+
+    /// Whether every join since `time` has allowed for the groups that were left before it.
+    fn allowed_for_slow_leave(&self, time: Time) -> bool {
+        self.hasty_at.is_none_or(|at| at < time)
     }
 
     /// Whether the edge has closed every channel to this console.
@@ -166,7 +174,7 @@ impl Tuner {
         self.correct_channel_status(index);
         // A silent channel takes nothing of the line, however slowly it is left.
         if self.roster.release(now, index, reason, outbox) && reason != Reason::HighLoss {
-            self.left.retain(|(at, _)| now - *at < SLOW_LEAVE);
+            self.left.retain(|(at, _)| now - *at < 2 * SLOW_LEAVE);
             self.left.push((now, index));
         }
         self.plan_at = now;

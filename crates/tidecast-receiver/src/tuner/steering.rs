@@ -7,7 +7,7 @@ use crate::blocks::BlockTracker;
 use crate::blocks::Reception;
 use crate::outbox::Outbox;
 use crate::planner::{ChannelView, Decision, Situation};
-use crate::rate::RateController;
+use crate::rate::{RateController, SLOW_LEAVE};
 use tidecast_wire::frame::Reason;
 use tidecast_wire::ids::{BlockIndex, ChannelIndex};
 use tidecast_wire::message::UnicastPrice;
@@ -77,6 +77,10 @@ impl Tuner {
                 reception.entry.filter(|(b, _)| blocks.needed.contains(*b))?;
             Some((block, 1.0 - f32::from(first_seen) / self.layout.source_symbols(block) as f32))
         });
+        let leave_delay = if self.gateway.keeps_groups { SLOW_LEAVE } else { rate.leave_delay() };
+        if leave_delay < SLOW_LEAVE {
+            self.hasty_at = Some(now);
+        }
         let decision = self.planner.decide(&Situation {
             now,
             needed: &blocks.needed,
@@ -89,7 +93,7 @@ impl Tuner {
             fetching: blocks.whole_orders().next().is_some(),
             grant_delay: self.roster.grant_delay,
             join_delay: self.gateway.join_delay,
-            leave_delay: rate.leave_delay(),
+            leave_delay,
         });
         for block in unseen {
             blocks.needed.insert(block);

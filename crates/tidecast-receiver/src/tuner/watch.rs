@@ -7,6 +7,7 @@ use crate::blocks::BlockTracker;
 use crate::blocks::Reception;
 use crate::gateway::JOIN_SILENCE;
 use crate::outbox::Outbox;
+use crate::rate::SLOW_LEAVE;
 use tidecast_wire::frame::Reason;
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::time::Time;
@@ -72,6 +73,13 @@ impl Tuner {
                 continue;
             }
             self.release(now, index, Reason::HighLoss, outbox);
+            let left_before = |(at, _): &(Time, _)| *at <= joined && joined - *at < SLOW_LEAVE;
+            let was_hasty = last_heard.is_none()
+                && !self.allowed_for_slow_leave(joined)
+                && self.left.iter().any(left_before);
+            if was_hasty && self.gateway.join_failed_after_leave(groups) {
+                continue;
+            }
             let at_gateway = last_heard.is_none() && delivering > 0;
             if delivering == 0 {
                 self.down_since.get_or_insert(now);
