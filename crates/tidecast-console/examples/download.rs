@@ -5,6 +5,7 @@
 use std::error::Error;
 
 use tidecast_console::{ConsoleProfile, Download, Event, FileSink, Options};
+use tidecast_fabric::FabricSockets;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
@@ -16,7 +17,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         token: std::fs::read_to_string(token_file)?.trim().to_owned(),
         name: name.parse()?,
         multicast: true,
-    });
+    })
+    // Only a fleet from `tidecast up`, whose network is simulated, needs this.
+    .with_sockets(&FabricSockets);
     let mut sink = FileSink::new(path)?;
 
     // Both of these can be cloned and sent to other threads.

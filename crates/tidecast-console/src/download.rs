@@ -2,9 +2,9 @@
 
 use std::io;
 
-use tidecast_net::{Socket, now};
+use tidecast_net::{KernelSockets, Sockets, now};
+use tidecast_profile::FLEET_SERVER_NAME;
 use tidecast_receiver::{Client, Config, Failure};
-use tidecast_trust::FLEET_SERVER_NAME;
 use tidecast_wire::message::ALPN;
 
 use crate::application::{Application, Jobs};
@@ -30,6 +30,7 @@ pub struct Download {
     options: Options,
     control: Control,
     reveal_channel_keys: bool,
+    sockets: &'static dyn Sockets,
     on_one_thread: bool,
 }
 
@@ -76,7 +77,8 @@ impl Download {
         Self {
             options,
             control: Control::default(),
-            reveal_channel_keys: true,
+            reveal_channel_keys: false,
+            sockets: &KernelSockets,
             on_one_thread: false,
         }
     }
@@ -84,6 +86,11 @@ impl Download {
     /// Asks for [`Event::Key`], which has the secrets that a channel's members share. It is for audits.
     pub fn reveal_channel_keys(self) -> Self {
         Self { reveal_channel_keys: true, ..self }
+    }
+
+    /// Opens its socket through `sockets` instead of the kernel.
+    pub fn with_sockets(self, sockets: &'static dyn Sockets) -> Self {
+        Self { sockets, ..self }
     }
 
     /// Saves a thread, for a sink and an event handler that never wait: the network waits for them.
@@ -124,8 +131,9 @@ impl Download {
             let profile = &self.options.profile;
             let no_edges =
                 || io::Error::new(io::ErrorKind::InvalidInput, "the profile names no edges");
-            let socket =
-                Socket::console(&profile.network, *profile.edges.first().ok_or_else(no_edges)?)?;
+            let socket = self
+                .sockets
+                .console(&profile.network, *profile.edges.first().ok_or_else(no_edges)?)?;
             Driver::new(Client::new(now(), self.config()), jobs).run(socket, &self.control)
         };
         let outcome = if self.on_one_thread {

@@ -16,7 +16,7 @@ use std::{env, fs, thread};
 
 use tidecast_console::{BlockSet, Download, Layout, Options, ProvenBlock, Sink, SinkError};
 use tidecast_edge::admin::{Client, PublishOptions};
-use tidecast_net::{Network, Socket, now};
+use tidecast_net::{KernelSockets, Network, Socket, Sockets, now};
 use tidecast_quic::{Arrival, Connection, ConnectionEvent, Endpoint};
 use tidecast_trust::{EdgeConfig, EdgeSpec, FLEET_SERVER_NAME, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::{EPOCH_LENGTH, Provider};
@@ -43,7 +43,11 @@ fn main() -> Outcome<()> {
             [mode, count] if mode == "members" => (members, count.parse()?),
             [mode, count] if mode == "unicast" => (unicast, count.parse()?),
             [mode, config] if mode == "edge" => {
-                return Ok(tidecast_edge::run(EdgeConfig::load(config)?, || println!())?);
+                return Ok(tidecast_edge::run(
+                    EdgeConfig::load(config)?,
+                    &KernelSockets,
+                    || println!(),
+                )?);
             }
             _ => return Err("usage: edge_load members|unicast COUNT".into()),
         };
@@ -154,7 +158,7 @@ impl Sink for Discard {
 fn members(edge: &Edge, count: usize) -> Outcome<()> {
     let profile = edge.fleet.console_profile();
     let endpoint = Endpoint::console(profile.tls(), FLEET_SERVER_NAME, rand::random());
-    let socket = Socket::console(&profile.network, edge.address)?;
+    let socket = KernelSockets.console(&profile.network, edge.address)?;
     let mut crowd = Crowd { socket, endpoint, members: Vec::new(), reports: 0 };
     let (cpu_before, kib_before, began) = (edge.cpu()?, edge.resident_kib()?, Instant::now());
     for console in 0..count {

@@ -17,7 +17,8 @@ use std::{env, thread};
 
 use rustix::time::{ClockId, clock_gettime};
 use tidecast_edge::{BlockCache, Fingerprints, Stats};
-use tidecast_net::{Attachment, Network, Socket, udp};
+use tidecast_fabric::FabricSockets;
+use tidecast_net::{Attachment, Network, Socket, Sockets, udp};
 use tidecast_sender::heartbeat::{self, Item};
 use tidecast_sender::plan;
 use tidecast_sender::{
@@ -75,7 +76,7 @@ fn main() -> Outcome<()> {
     for transmitter in
         [first].into_iter().chain((1..threads).map(|_| channel_sender.add_transmitter()))
     {
-        let air = CountingAir { socket: Socket::sender(&network, SOURCE)?, bits: 0 };
+        let air = CountingAir { socket: FabricSockets.sender(&network, SOURCE)?, bits: 0 };
         workers.push(Worker { transmitter, blocks: Inline(cache.clone()), air });
     }
 

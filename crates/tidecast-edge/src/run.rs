@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use tidecast_fleet::Fleet;
-use tidecast_net::Socket;
+use tidecast_net::{Socket, Sockets};
 use tidecast_sender::{ChannelSender, Limits, Server, ServerConfig, SharedState};
 use tidecast_store::Store;
 use tidecast_trust::EdgeConfig;
@@ -66,17 +66,25 @@ pub enum Error {
 
 /// Runs an edge until SIGTERM, SIGINT or `drain`, and then sends its consoles and channels to
 /// other edges. `ready` is called once, when the edge first serves, votes and has every title.
-pub fn run(config: EdgeConfig, ready: impl FnOnce() + Send + 'static) -> Result<(), Error> {
+pub fn run(
+    config: EdgeConfig,
+    sockets: &dyn Sockets,
+    ready: impl FnOnce() + Send + 'static,
+) -> Result<(), Error> {
     let workers = shards(&config).min(8);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build();
     let runtime = runtime.map_err(cannot("start a runtime"))?;
-    let outcome = runtime.block_on(serve(&config, ready));
+    let outcome = runtime.block_on(serve(&config, sockets, ready));
     runtime.shutdown_background();
     outcome
 }
 
-async fn serve(config: &EdgeConfig, ready: impl FnOnce() + Send + 'static) -> Result<(), Error> {
+async fn serve(
+    config: &EdgeConfig,
+    sockets: &dyn Sockets,
+    ready: impl FnOnce() + Send + 'static,
+) -> Result<(), Error> {
     let mut terminate = signal(SignalKind::terminate()).map_err(cannot("catch SIGTERM"))?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(cannot("catch SIGINT"))?;
     let store = Store::open(config)?;
@@ -90,8 +98,8 @@ async fn serve(config: &EdgeConfig, ready: impl FnOnce() + Send + 'static) -> Re
     let context = Context { fleet, store, fingerprints, shared, stats, draining, stop };
     let Context { fleet, store, stats, draining, shared, .. } = context.clone();
 
-    let mut threads = start_shards(config, &context)?;
-    threads.extend(start_senders(config, &context, inbox.datagrams)?);
+    let mut threads = start_shards(config, sockets, &context)?;
+    threads.extend(start_senders(config, sockets, &context, inbox.datagrams)?);
     if let Some(address) = config.metrics_listen {
         let listener = TcpListener::bind(address)
             .await
@@ -143,10 +151,15 @@ async fn serve(config: &EdgeConfig, ready: impl FnOnce() + Send + 'static) -> Re
 
 type Thread = JoinHandle<io::Result<()>>;
 
-fn start_shards(config: &EdgeConfig, context: &Context) -> Result<Vec<Thread>, Error> {
+fn start_shards(
+    config: &EdgeConfig,
+    sockets: &dyn Sockets,
+    context: &Context,
+) -> Result<Vec<Thread>, Error> {
     let (address, count) = (config.console_address, shards(config));
     let tls = config.console_tls()?;
-    let sockets = Socket::edge(&config.network, address, count)
+    let sockets = sockets
+        .edge(&config.network, address, count as u8)
         .map_err(cannot(format!("listen for consoles on {address}")))?;
     let (queues, strays): (Vec<_>, Vec<_>) = (0..count).map(|_| mpsc::sync_channel(STRAYS)).unzip();
     let siblings: Vec<_> = queues.into_iter().zip(sockets.iter().map(Socket::waker)).collect();
@@ -172,6 +185,7 @@ fn start_shards(config: &EdgeConfig, context: &Context) -> Result<Vec<Thread>, E
 
 fn start_senders(
     config: &EdgeConfig,
+    sockets: &dyn Sockets,
     context: &Context,
     heartbeats: tokio::sync::mpsc::Receiver<(tidecast_wire::ids::EdgeId, bytes::Bytes)>,
 ) -> Result<Vec<Thread>, Error> {
@@ -185,7 +199,8 @@ fn start_senders(
         KeyLog::open(path).map_err(cannot(format!("open the key log {}", path.display())))
     };
     let start = |(index, transmitter)| {
-        let socket = Socket::sender(&config.network, source)
+        let socket = sockets
+            .sender(&config.network, source)
             .and_then(|socket| socket.set_dscp(config.channels.dscp).map(|()| socket))
             .map_err(cannot(format!("send channels from {source}")))?;
         let socket = ChannelSocket::new(socket, config.key_log.as_deref().map(open).transpose()?);

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use clap::Parser;
 use common::{loopback_hosts, threads_cpu};
-use tidecast_fabric::{Fabric, Node, Options, Topology, edge_address};
-use tidecast_net::{Socket, now};
+use tidecast_fabric::{Fabric, FabricSockets, Node, Options, Topology, edge_address};
+use tidecast_net::{Sockets, now};
 
 const PAYLOAD: [u8; 80] = [1; 80];
 const TICK: Duration = Duration::from_millis(1);
@@ -35,8 +35,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let fabric = Fabric::across(topology, loopback_hosts(hosts + 1), 1);
     let start = |host| Node::start(&fabric, host, Options { workers: Some(1), taps: 0 });
     let nodes = (0..=hosts as usize).map(start).collect::<Result<Vec<_>, _>>()?;
-    let mut edge = Socket::edge(&fabric.edge_network(0), edge_address(0), 1)?.remove(0);
-    let console = |line| Socket::console(&fabric.console_network(line), edge_address(0));
+    let mut edge = FabricSockets.edge(&fabric.edge_network(0), edge_address(0), 1)?.remove(0);
+    let console = |line| FabricSockets.console(&fabric.console_network(line), edge_address(0));
     let mut consoles = (0..hosts as usize).map(console).collect::<Result<Vec<_>, _>>()?;
 
     let (started, mut sent, mut answers) = (now(), 0, 0);

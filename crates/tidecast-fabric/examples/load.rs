@@ -11,9 +11,9 @@ use std::time::Duration;
 use clap::Parser;
 use common::{cpu_seconds, loopback_hosts, threads_cpu};
 use tidecast_fabric::{
-    Counters, Fabric, Line, LineKind, Link, Node, Options, Topology, edge_address,
+    Counters, Fabric, FabricSockets, Line, LineKind, Link, Node, Options, Topology, edge_address,
 };
-use tidecast_net::{Socket, now};
+use tidecast_net::{Sockets, now};
 use tidecast_wire::time::Time;
 
 const PAYLOAD: usize = 1420;
@@ -126,7 +126,7 @@ impl Load {
         line: usize,
         end: &OnceLock<Time>,
     ) -> std::io::Result<Taken> {
-        let mut socket = Socket::console(&fabric.console_network(line), edge_address(0))?;
+        let mut socket = FabricSockets.console(&fabric.console_network(line), edge_address(0))?;
         for channel in (0..self.joins).map(|nth| (line * 7 + nth) % self.channels) {
             socket.join(group(channel), &[edge_address(channel % self.edges).ip()])?;
         }
@@ -139,8 +139,9 @@ impl Load {
     }
 
     fn edge(&self, fabric: &Fabric, edge: usize, start: Time, end: Time) {
-        let mut socket =
-            Socket::sender(&fabric.edge_network(edge), edge_address(edge).ip()).expect("no socket");
+        let mut socket = FabricSockets
+            .sender(&fabric.edge_network(edge), edge_address(edge).ip())
+            .expect("no socket");
         let mut sent = 0;
         while now() < end {
             let due = ((now() - start).as_secs_f64() * self.mbit * 1e6 / PACKET_BITS) as u64;

@@ -1,15 +1,18 @@
 //! A simulated multicast network over real UDP sockets. It knows nothing of what the packets mean.
 //!
 //! A [`Fabric`] describes links, lines and the hosts that they are on. Each host runs one [`Node`], to which its edges
-//! and consoles attach through `tidecast_net`. `docs/fabric.md` describes the model and its limits.
+//! and consoles attach through [`FabricSockets`]. `docs/fabric.md` describes the model and its limits.
 
 mod address;
 mod change;
 mod counters;
 mod directory;
 mod fabric;
+pub mod frame;
+mod free_ports;
 mod model;
 mod node;
+mod socket;
 mod tap;
 mod topology;
 
@@ -19,9 +22,11 @@ pub use address::edge_address;
 pub use change::{Change, ChangeId, Target};
 pub use counters::{Counters, GroupCounters, Health, LineCounters, LinkCounters, Series};
 pub use fabric::{Fabric, Placement};
+pub use free_ports::FreePorts;
 pub use model::household::Household;
 pub use node::message::recode_peer_message;
 pub use node::{Node, Options};
+pub use socket::FabricSockets;
 pub use tap::{ChannelPacket, Tap};
 pub use topology::{Line, LineKind, Link, Rival, Topology};
 

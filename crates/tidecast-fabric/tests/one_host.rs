@@ -8,9 +8,11 @@ use std::time::Duration;
 use common::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidecast_fabric::{Change, Error, Node, Options, Target, Topology, edge_address};
-use tidecast_net::frame::{Header, Kind, Party};
-use tidecast_net::{Network, Socket, now};
+use tidecast_fabric::frame::{Header, Kind, Party};
+use tidecast_fabric::{
+    Change, Error, FabricSockets, Node, Options, Target, Topology, edge_address,
+};
+use tidecast_net::{Network, Sockets, now};
 
 #[test]
 fn members_get_a_burst_whole_and_spaced_by_their_line() {
@@ -95,7 +97,8 @@ fn unicast_goes_both_ways_and_follows_a_change_of_address() {
 #[test]
 fn an_edges_sockets_each_keep_their_own_consoles() {
     let node = start(topology(1, 32));
-    let mut shards = Socket::edge(&node.fabric().edge_network(0), edge_address(0), 2).unwrap();
+    let mut shards =
+        FabricSockets.edge(&node.fabric().edge_network(0), edge_address(0), 2).unwrap();
     let mut consoles: Vec<_> = (0..32).map(|line| console(node.fabric(), line)).collect();
     let mut heard = [(); 2].map(|()| std::collections::BTreeSet::new());
     let mut packets = 0;
@@ -128,7 +131,7 @@ fn a_new_socket_takes_the_line_over_and_the_old_joins_lapse() {
 fn a_console_that_dies_without_a_word_loses_its_groups() {
     let node = start(topology(1, 1));
     let fabric = node.fabric();
-    let join = tidecast_net::frame::Join {
+    let join = tidecast_fabric::frame::Join {
         serial: 0,
         group: *GROUP_V4.ip(),
         sources: vec![[198, 18, 0, 1].into()],
@@ -214,8 +217,9 @@ fn taps_see_what_edges_send_and_consoles_below_a_link_get_what_is_injected() {
 fn consoles_without_a_line_are_each_lent_one() {
     let node = start(Topology::simple(1, 100_000_000));
     let mut edge = edge(node.fabric(), 0);
-    let mut consoles = [(); 2]
-        .map(|()| Socket::console(&node.fabric().any_console_network(), edge_address(0)).unwrap());
+    let mut consoles = [(); 2].map(|()| {
+        FabricSockets.console(&node.fabric().any_console_network(), edge_address(0)).unwrap()
+    });
     let first = introduce(&mut consoles[0], (0, &mut edge), 1);
     assert_ne!(first.ip(), introduce(&mut consoles[1], (0, &mut edge), 2).ip());
 }

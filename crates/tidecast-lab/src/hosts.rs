@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
 
 use serde::Deserialize;
-use tidecast_net::FreePorts;
+use tidecast_fabric::FreePorts;
 
 use crate::error::{At, Error};
 

@@ -5,22 +5,15 @@ use std::net::{IpAddr, SocketAddr};
 
 use tidecast_wire::time::Time;
 
-use crate::attached::AttachedSocket;
-use crate::kernel::KernelSocket;
 use crate::wait::Waker;
-use crate::{Network, now};
+use crate::{Transport, now};
 
 /// A datagram socket that can join source-specific groups. It belongs to one thread.
 pub struct Socket {
-    backend: Backend,
+    transport: Box<dyn Transport>,
     waker: Waker,
     /// Whether the last receive reached its bound, and so may have left packets waiting.
     behind: bool,
-}
-
-enum Backend {
-    Kernel(KernelSocket),
-    Fabric(AttachedSocket),
 }
 
 /// One received packet.
@@ -59,66 +52,22 @@ pub struct SocketCounters {
 }
 
 impl SocketCounters {
-    pub(crate) fn count_failures(&mut self, packets: u64, error: i32) {
+    /// Counts packets that could not be sent, for the system's error number `error`.
+    pub fn count_failures(&mut self, packets: u64, error: i32) {
         self.send_failures += packets;
         self.last_send_error = error;
     }
 }
 
 impl Socket {
-    /// Opens a console's socket, in the address family of the edge `toward`.
-    pub fn console(network: &Network, toward: SocketAddr) -> io::Result<Self> {
-        Self::new(match network {
-            Network::Kernel { interface, .. } => {
-                Backend::Kernel(KernelSocket::console(interface.as_deref(), toward)?)
-            }
-            Network::Fabric(attachment) => Backend::Fabric(AttachedSocket::console(attachment)?),
-        })
+    /// A socket on a transport.
+    pub fn new(transport: impl Transport + 'static) -> io::Result<Self> {
+        Ok(Self { transport: Box::new(transport), waker: Waker::new()?, behind: false })
     }
 
-    /// Opens `shards` sockets on one address. Arrivals are spread over them by source address.
-    pub fn edge(network: &Network, address: SocketAddr, shards: usize) -> io::Result<Vec<Self>> {
-        let shards = u8::try_from(shards).ok().filter(|&shards| shards > 0).ok_or_else(|| {
-            io::Error::new(io::ErrorKind::InvalidInput, "an edge has from 1 to 255 sockets")
-        })?;
-        match network {
-            Network::Kernel { .. } => KernelSocket::edge(address, shards)?
-                .into_iter()
-                .map(Backend::Kernel)
-                .map(Self::new)
-                .collect(),
-            Network::Fabric(attachment) => (0..shards)
-                .map(|shard| {
-                    Self::new(Backend::Fabric(AttachedSocket::edge(
-                        attachment, address, shard, shards,
-                    )?))
-                })
-                .collect(),
-        }
-    }
-
-    /// Opens a socket that sends to groups from `source`.
-    pub fn sender(network: &Network, source: IpAddr) -> io::Result<Self> {
-        Self::new(match network {
-            Network::Kernel { interface, ttl } => {
-                Backend::Kernel(KernelSocket::sender(interface.as_deref(), *ttl, source)?)
-            }
-            Network::Fabric(attachment) => {
-                Backend::Fabric(AttachedSocket::sender(attachment, source)?)
-            }
-        })
-    }
-
-    /// Marks what it sends with a Differentiated Services code point. The fabric has no classes.
+    /// Marks what it sends with a Differentiated Services code point.
     pub fn set_dscp(&self, dscp: u8) -> io::Result<()> {
-        match &self.backend {
-            Backend::Kernel(socket) => socket.set_dscp(dscp),
-            Backend::Fabric(_) => Ok(()),
-        }
-    }
-
-    fn new(backend: Backend) -> io::Result<Self> {
-        Ok(Self { backend, waker: Waker::new()?, behind: false })
+        self.transport.set_dscp(dscp)
     }
 
     /// Sends `packets`, cut every `segment_size` bytes; the last may be shorter.
@@ -126,24 +75,17 @@ impl Socket {
     /// They may wait for [`flush`](Self::flush). Failures are counted, as loss is normal.
     pub fn send(&mut self, to: SocketAddr, packets: &[u8], segment_size: usize) {
         let segment_size = if segment_size == 0 { packets.len().max(1) } else { segment_size };
-        match &mut self.backend {
-            Backend::Kernel(socket) => socket.send(to, packets, segment_size),
-            Backend::Fabric(socket) => socket.send(to, packets, segment_size),
-        }
+        self.transport.send(to, packets, segment_size)
     }
 
     /// Sends whatever is waiting.
     pub fn flush(&mut self) {
-        if let Backend::Fabric(socket) = &mut self.backend {
-            socket.flush();
-        }
+        self.transport.flush();
     }
 
     /// Drops whatever is waiting.
     pub fn discard(&mut self) {
-        if let Backend::Fabric(socket) = &mut self.backend {
-            socket.discard();
-        }
+        self.transport.discard();
     }
 
     /// Joins `group` for each of `sources` in order, so that the first get what room there is. If
@@ -166,34 +108,22 @@ impl Socket {
         let firsts =
             sources.iter().enumerate().filter(|(at, source)| !sources[..*at].contains(source));
         let sources: Vec<_> = firsts.map(|(_, source)| *source).collect();
-        match &mut self.backend {
-            Backend::Kernel(socket) => socket.join(group, &sources),
-            Backend::Fabric(socket) => socket.join(group, &sources),
-        }
+        self.transport.join(group, &sources)
     }
 
     /// Leaves `group`. Only packets that had already arrived may still be handed over.
     pub fn leave(&mut self, group: SocketAddr) {
-        match &mut self.backend {
-            Backend::Kernel(socket) => socket.leave(group),
-            Backend::Fabric(socket) => socket.leave(group),
-        }
+        self.transport.leave(group)
     }
 
     /// How much memory the kernel lets waiting packets take, if it has such a limit for this socket.
     pub fn receive_buffer(&self) -> Option<usize> {
-        match &self.backend {
-            Backend::Kernel(socket) => socket.receive_buffer(),
-            Backend::Fabric(_) => None,
-        }
+        self.transport.receive_buffer()
     }
 
     /// Asks the system about the way that multicast takes here.
     pub fn multicast_path(&self) -> MulticastPath {
-        match &self.backend {
-            Backend::Kernel(socket) => socket.multicast_path(),
-            Backend::Fabric(_) => MulticastPath::default(),
-        }
+        self.transport.multicast_path()
     }
 
     /// Flushes, waits for a packet, the deadline or a wake, and hands over a bounded amount of what is waiting.
@@ -204,10 +134,7 @@ impl Socket {
         deadline: Time,
         each: &mut dyn FnMut(Datagram<'_>),
     ) -> io::Result<()> {
-        self.behind = match &mut self.backend {
-            Backend::Kernel(socket) => socket.receive(&self.waker, deadline, each)?,
-            Backend::Fabric(socket) => socket.receive(&self.waker, deadline, each)?,
-        };
+        self.behind = self.transport.receive(&self.waker, deadline, each)?;
         Ok(())
     }
 
@@ -224,7 +151,7 @@ impl Socket {
     /// Whether multicast already comes in batches, so that [`gather`](Self::gather) would only
     /// add a wake.
     pub fn batches_multicast(&self) -> bool {
-        matches!(self.backend, Backend::Fabric(_))
+        self.transport.batches_multicast()
     }
 
     /// A handle with which another thread ends the current or next [`receive`](Self::receive).
@@ -234,9 +161,6 @@ impl Socket {
 
     /// What this socket has had to throw away.
     pub fn counters(&self) -> SocketCounters {
-        match &self.backend {
-            Backend::Kernel(socket) => socket.counters,
-            Backend::Fabric(socket) => socket.counters,
-        }
+        self.transport.counters()
     }
 }

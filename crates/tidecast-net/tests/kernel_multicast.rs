@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-use tidecast_net::{Network, Socket, now};
+use tidecast_net::{KernelSockets, Network, Socket, Sockets, now};
 use tidecast_testing::{NetworkNamespace, in_private_network, system};
 
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -39,7 +39,7 @@ impl Family {
     }
 
     fn console(self) -> Socket {
-        Socket::console(&network("home"), (self.host(1), 4433).into()).unwrap()
+        KernelSockets.console(&network("home"), (self.host(1), 4433).into()).unwrap()
     }
 }
 
@@ -61,8 +61,8 @@ fn in_namespaces(test: fn(Family, &mut [Socket])) {
         (1..=3).for_each(|host| {
             ip(&format!("address add {}{} dev edge", family.host(host), family.prefix))
         });
-        let mut senders =
-            [1, 2, 3].map(|host| Socket::sender(&network("edge"), family.host(host)).unwrap());
+        let mut senders = [1, 2, 3]
+            .map(|host| KernelSockets.sender(&network("edge"), family.host(host)).unwrap());
         homes.enter();
         ip("link set home up");
         ip(&format!("address add {}{} dev home", family.host(9), family.prefix));
@@ -213,12 +213,12 @@ fn multicast_leaves_with_the_configured_hop_limit() {
 #[test]
 fn a_wake_ends_the_wait_and_an_unknown_interface_is_named() {
     let toward = "127.0.0.1:4433".parse().unwrap();
-    let mut console = Socket::console(&Network::default(), toward).unwrap();
+    let mut console = KernelSockets.console(&Network::default(), toward).unwrap();
     let deadline = now() + PATIENCE;
     console.waker().wake();
     console.receive(deadline, &mut |packet| panic!("got {packet:?}")).unwrap();
     assert!(now() < deadline);
-    let error = Socket::console(&network("absent0"), toward).err().unwrap();
+    let error = KernelSockets.console(&network("absent0"), toward).err().unwrap();
     assert_eq!(error.to_string(), "no network interface is named \"absent0\"");
 }
 
@@ -231,7 +231,7 @@ fn memberships_follow_the_route_to_their_source() {
         let detour = format!("{} dev spare src {}", family.host(1), family.host(77));
         ip(&format!("route add {detour}"));
         let mut console =
-            Socket::console(&Network::default(), (family.host(1), 4433).into()).unwrap();
+            KernelSockets.console(&Network::default(), (family.host(1), 4433).into()).unwrap();
         console.join(family.group(1), &[family.host(1)]).unwrap();
         assert_eq!(console.multicast_path().interface.unwrap(), "spare");
         senders[0].send(family.group(1), &[1], 1);

@@ -4,53 +4,16 @@
 //! (RFC 5280 section 4.1.2.5), since no console's or edge's wall clock is trusted.
 
 use std::path::Path;
-use std::sync::Arc;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ED25519, date_time_ymd,
 };
-use rustls::RootCertStore;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::files::{read_text, write_private};
-use crate::{Error, FLEET_SERVER_NAME, Role};
-
-/// The authority's certificate, which is public. Config files hold it as PEM.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct Authority {
-    pem: String,
-    roots: Arc<RootCertStore>,
-}
-
-impl Authority {
-    pub(crate) fn roots(&self) -> Arc<RootCertStore> {
-        self.roots.clone()
-    }
-}
-
-impl TryFrom<String> for Authority {
-    type Error = String;
-
-    fn try_from(pem: String) -> Result<Self, String> {
-        let certificate = CertificateDer::from_pem_slice(pem.as_bytes())
-            .map_err(|cause| format!("the authority is not a PEM certificate: {cause}"))?;
-        let mut roots = RootCertStore::empty();
-        roots.add(certificate).map_err(|cause| format!("the authority is unusable: {cause}"))?;
-        Ok(Self { pem, roots: Arc::new(roots) })
-    }
-}
-
-impl From<Authority> for String {
-    fn from(authority: Authority) -> String {
-        authority.pem
-    }
-}
+use crate::{Authority, Error, FLEET_SERVER_NAME, Role};
 
 /// The authority's private key.
 pub(crate) struct Signer(Issuer<'static, KeyPair>);

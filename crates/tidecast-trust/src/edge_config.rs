@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
-use tidecast_net::Network;
+use tidecast_profile::Network;
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::ids::EdgeId;
 
@@ -102,7 +102,7 @@ impl EdgeConfig {
     pub fn peer_tls(&self) -> Result<(ServerConfig, ClientConfig), Error> {
         let identity = self.identity()?;
         let server = tls::server(identity.clone(), Some(&self.authority));
-        Ok((server, tls::client(&self.authority, Some(identity))))
+        Ok((server, tls::client(&self.authority, identity)))
     }
 
     /// TLS towards consoles, which show a token and no certificate.

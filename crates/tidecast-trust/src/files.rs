@@ -4,34 +4,10 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use crate::Error;
-
-/// The `version` key of a config file. Only version 1 exists.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "u32", into = "u32")]
-pub struct Version;
-
-impl From<Version> for u32 {
-    fn from(_: Version) -> u32 {
-        1
-    }
-}
-
-impl TryFrom<u32> for Version {
-    type Error = String;
-
-    fn try_from(found: u32) -> Result<Self, String> {
-        let known = u32::from(Self);
-        if found == known {
-            Ok(Self)
-        } else {
-            Err(format!("this file has version {found}, and this build reads version {known}"))
-        }
-    }
-}
 
 /// Reads a UTF-8 file, without its byte order mark if it has one.
 pub fn read_text(path: &Path) -> Result<String, Error> {

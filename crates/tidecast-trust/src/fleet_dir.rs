@@ -14,7 +14,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tidecast_net::Network;
+use tidecast_profile::Network;
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::ids::EdgeId;
 
@@ -178,12 +178,11 @@ impl FleetDir {
         if let Network::Kernel { interface, .. } = &mut network {
             *interface = None;
         }
-        ConsoleProfile {
-            version: Version,
-            edges: self.edges().iter().map(|edge| edge.console_address).collect(),
-            authority: self.manifest.authority.clone(),
+        ConsoleProfile::new(
+            self.edges().iter().map(|edge| edge.console_address).collect(),
+            self.manifest.authority.clone(),
             network,
-        }
+        )
     }
 
     /// Where the console profile is written.
@@ -196,7 +195,7 @@ impl FleetDir {
         let authority = &self.manifest.authority;
         let (certificate, key) = (self.path.join(ADMIN_CERTIFICATE), self.path.join(ADMIN_KEY));
         let identity = Identity::load(authority, Role::Admin, &certificate, &key)?;
-        Ok(tls::client(authority, Some(identity)))
+        Ok(tls::client(authority, identity))
     }
 
     /// Where admin commands reach each edge.
@@ -298,7 +297,7 @@ impl FleetDir {
 
     /// The manifest goes last, so a folder that has one is complete.
     fn save(&self) -> Result<(), Error> {
-        self.console_profile().save(self.console_profile_path())?;
+        write_toml(&self.console_profile_path(), &self.console_profile())?;
         write_toml(&self.path.join(MANIFEST), &self.manifest)
     }
 }

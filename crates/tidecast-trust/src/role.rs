@@ -3,9 +3,6 @@
 use rustls::pki_types::{CertificateDer, ServerName};
 use tidecast_wire::ids::EdgeId;
 
-/// The name in every edge's certificate, which consoles verify. Short, as each handshake has it.
-pub const FLEET_SERVER_NAME: &str = "tidecast";
-
 const ADMIN_NAME: &str = "admin";
 const EDGE_PREFIX: &str = "edge-";
 

@@ -1,19 +1,15 @@
-//! TLS 1.3 settings. Callers add ALPN.
-//!
-//! One key exchange and one cipher suite keep each side's first flight within one datagram.
-//! Sessions are never resumed: a console seldom returns to the same edge, and tickets cost bytes.
+//! TLS for those who hold a certificate: edges and admin commands. Callers add ALPN.
 
 use std::path::Path;
 use std::sync::Arc;
 
-use rustls::client::Resumption;
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, ServerConfig};
+use tidecast_profile::tls::provider;
 
 use crate::authority::load_key;
 use crate::files::read_text;
@@ -50,17 +46,10 @@ impl Identity {
     }
 }
 
-/// Verifies servers against the authority, and shows them `identity` if there is one.
-pub(crate) fn client(authority: &Authority, identity: Option<Identity>) -> ClientConfig {
-    let builder = ClientConfig::builder_with_provider(provider())
-        .with_protocol_versions(&[&rustls::version::TLS13])
-        .expect("the provider has a TLS 1.3 suite")
-        .with_root_certificates(authority.roots());
-    let mut config = match identity {
-        Some(identity) => builder.with_client_cert_resolver(identity.resolver()),
-        None => builder.with_no_client_auth(),
-    };
-    config.resumption = Resumption::disabled();
+/// Verifies servers against the authority, and shows them `identity`.
+pub(crate) fn client(authority: &Authority, identity: Identity) -> ClientConfig {
+    let mut config = tidecast_profile::tls::client(authority);
+    config.client_auth_cert_resolver = identity.resolver();
     config
 }
 
@@ -81,12 +70,4 @@ fn member_verifier(authority: &Authority) -> Arc<dyn ClientCertVerifier> {
     WebPkiClientVerifier::builder_with_provider(authority.roots(), provider())
         .build()
         .expect("an authority has one root")
-}
-
-fn provider() -> Arc<CryptoProvider> {
-    Arc::new(CryptoProvider {
-        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
-        kx_groups: vec![aws_lc_rs::kx_group::X25519],
-        ..aws_lc_rs::default_provider()
-    })
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use fixture::{edge, fleet, spec};
-use tidecast_net::Network;
+use tidecast_trust::Network;
 use tidecast_trust::{ConsoleProfile, EdgeConfig, FleetDir};
 use tidecast_wire::ids::EdgeId;
 
@@ -157,4 +157,15 @@ fn keys_are_in_the_form_that_other_libraries_read() {
         let pem = fs::read_to_string(fleet.path().join(name)).unwrap();
         assert!(pem.starts_with("-----BEGIN PRIVATE KEY-----\nMC4CAQAwBQYDK2VwBCIEI"), "{name}");
     }
+}
+
+#[test]
+fn a_profile_can_come_as_text_however_it_was_saved() {
+    let (_scratch, fleet) = fleet();
+    let text = std::fs::read_to_string(fleet.console_profile_path()).unwrap();
+    for text in [format!("\u{feff}{}", text.replace('\n', "\r\n")), text] {
+        assert_eq!(text.parse::<ConsoleProfile>().unwrap().edges, fleet.console_profile().edges);
+    }
+    let error = "version = 9".parse::<ConsoleProfile>().unwrap_err();
+    assert!(error.to_string().contains("version 9"), "{error}");
 }

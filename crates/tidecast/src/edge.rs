@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use sd_notify::NotifyState;
+use tidecast_fabric::FabricSockets;
 use tidecast_trust::EdgeConfig;
 
 use crate::logging::LogOptions;
@@ -22,7 +23,7 @@ impl Edge {
     pub fn run(self) -> Result<()> {
         let config = EdgeConfig::load(&self.config)?;
         self.log.start()?;
-        Ok(tidecast_edge::run(config, || {
+        Ok(tidecast_edge::run(config, &FabricSockets, || {
             if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {
                 tracing::warn!(%error, "can't tell systemd that the edge is ready");
             }

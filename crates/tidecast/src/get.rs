@@ -12,6 +12,7 @@ use tidecast_console::{
     Control, Download, Error, Event, FileSink, Name, Options, Progress, Refusal, SinkError,
     Summary, Wait,
 };
+use tidecast_fabric::FabricSockets;
 use tidecast_net::Network;
 use tidecast_trust::units::{Rate, Span};
 use tidecast_trust::{ConsoleProfile, FleetDir, read_text};
@@ -76,7 +77,7 @@ impl Get {
             "blocks arrive in any order, so the output must be a file, and can't be standard output"
         );
         self.log.start()?;
-        let download = Download::new(self.options()?);
+        let download = Download::new(self.options()?).with_sockets(&FabricSockets);
         let control = download.control();
         control.set_cap(self.max_rate.map(|rate| rate.0));
         let interrupt = Interrupt::catch()?;

@@ -11,8 +11,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tidecast_edge::admin::{Client, Health};
-use tidecast_fabric::{Fabric, Node, Options, Topology, edge_address};
-use tidecast_net::{FreePorts, Network};
+use tidecast_fabric::{Fabric, FreePorts, Node, Options, Topology, edge_address};
+use tidecast_net::Network;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec, Peer};
 use tidecast_wire::catalogue::Provider;
 

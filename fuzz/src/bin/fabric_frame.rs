@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use tidecast_net::frame::{Header, Join, MAX_GROUPS, MAX_PAYLOAD, Packets};
+use tidecast_fabric::frame::{Header, Join, MAX_GROUPS, MAX_PAYLOAD, Packets};
 
 const FABRIC: u32 = 0;
 

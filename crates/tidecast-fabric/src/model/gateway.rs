@@ -3,9 +3,9 @@
 //! As on a Linux bridge, each source of each group is an entry of its own. A join that keeps its serial number and
 //! changes its sources therefore leaves the sources that stay undisturbed.
 
+use crate::frame::{Join, MAX_GROUPS, MAX_SOURCES};
 use rand::Rng;
 use rand::rngs::SmallRng;
-use tidecast_net::frame::{Join, MAX_GROUPS, MAX_SOURCES};
 
 use super::loss::Stream;
 use super::{Nanos, SECOND, nanos};

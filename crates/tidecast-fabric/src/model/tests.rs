@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use tidecast_net::frame::Join;
+use crate::frame::Join;
 
 use super::gateway::Gateway;
 use super::group_stats::GroupStats;

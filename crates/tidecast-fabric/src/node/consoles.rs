@@ -3,8 +3,8 @@
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
+use crate::frame::{ANY_LINE, Header, Join, Malformed};
 use rustc_hash::FxHashMap;
-use tidecast_net::frame::{ANY_LINE, Header, Join, Malformed};
 
 use super::port::{Losses, Outlet};
 use super::worker::{Command, Order};

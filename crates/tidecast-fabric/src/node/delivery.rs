@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidecast_net::frame::{Entry, Table};
+use crate::frame::{Entry, Table};
 
 use super::batch::{Batch, Packet};
 use super::port::{Outlet, Port};

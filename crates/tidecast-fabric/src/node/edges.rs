@@ -3,8 +3,8 @@
 use std::hash::BuildHasher;
 use std::net::{SocketAddr, SocketAddrV4};
 
+use crate::frame::{Entry, Header, Table};
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use tidecast_net::frame::{Entry, Header, Table};
 
 use super::port::{Losses, Outlet, Port};
 use crate::model::Nanos;

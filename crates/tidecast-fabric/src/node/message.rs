@@ -2,9 +2,9 @@
 
 use std::net::SocketAddrV4;
 
+use crate::frame::{MAX_PAYLOAD, Malformed};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidecast_net::frame::{MAX_PAYLOAD, Malformed};
 
 use crate::Fabric;
 use crate::address::{Flow, edge_of};

@@ -20,7 +20,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
 
-use tidecast_net::frame::{MAX_PAYLOAD, nanos_now};
+use crate::frame::{MAX_PAYLOAD, nanos_now};
 use tidecast_net::{Waker, udp};
 
 use self::consoles::Consoles;

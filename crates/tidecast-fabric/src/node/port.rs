@@ -3,10 +3,10 @@
 use std::io::{self, IoSlice};
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 
+use crate::frame::{Gaps, Header, Kind, MAX_PACKETS, Party, Table};
 use nix::sys::socket::{setsockopt, sockopt};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, recvfrom, sendmsg_addr};
-use tidecast_net::frame::{Gaps, Header, Kind, MAX_PACKETS, Party, Table};
 
 use crate::Health;
 

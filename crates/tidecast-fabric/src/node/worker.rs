@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
 use std::time::Duration;
 
+use crate::frame::{Table, nanos_now};
 use rustc_hash::{FxHashMap, FxHashSet};
-use tidecast_net::frame::{Table, nanos_now};
 
 use super::batch::{Arrival, Batch};
 use super::delivery::{DeliveryQueue, Held};

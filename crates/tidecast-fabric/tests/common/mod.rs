@@ -5,8 +5,10 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
-use tidecast_fabric::{Fabric, Line, LineKind, Link, Node, Options, Topology, edge_address};
-use tidecast_net::{Socket, now};
+use tidecast_fabric::{
+    Fabric, FabricSockets, Line, LineKind, Link, Node, Options, Topology, edge_address,
+};
+use tidecast_net::{Socket, Sockets, now};
 use tidecast_wire::time::Time;
 
 pub const GROUP_V4: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(232, 0, 0, 1), 5000);
@@ -43,7 +45,7 @@ pub fn source(edge: usize) -> IpAddr {
 }
 
 pub fn console(fabric: &Fabric, line: usize) -> Socket {
-    Socket::console(&fabric.console_network(line), edge_address(0)).unwrap()
+    FabricSockets.console(&fabric.console_network(line), edge_address(0)).unwrap()
 }
 
 pub fn member(fabric: &Fabric, line: usize) -> Socket {
@@ -53,11 +55,11 @@ pub fn member(fabric: &Fabric, line: usize) -> Socket {
 }
 
 pub fn sender(fabric: &Fabric, edge: usize) -> Socket {
-    Socket::sender(&fabric.edge_network(edge), source(edge)).unwrap()
+    FabricSockets.sender(&fabric.edge_network(edge), source(edge)).unwrap()
 }
 
 pub fn edge(fabric: &Fabric, edge: usize) -> Socket {
-    Socket::edge(&fabric.edge_network(edge), edge_address(edge), 1).unwrap().remove(0)
+    FabricSockets.edge(&fabric.edge_network(edge), edge_address(edge), 1).unwrap().remove(0)
 }
 
 /// Sends packets filled with each of `marks`, in one flush.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use nix::sys::resource::{UsageWho, getrusage};
 use tidecast_console::{BlockSet, Download, Event, Layout, Options, ProvenBlock, Sink, SinkError};
+use tidecast_fabric::FabricSockets;
 use tidecast_net::now;
 use tidecast_report::ObjectBytes;
 use tidecast_wire::time::Time;
@@ -58,6 +59,7 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
 
     let (network, edge) = (profile.network.clone(), profile.edges[0]);
     let download = Download::new(Options { profile, token, name: object, multicast })
+        .with_sockets(&FabricSockets)
         .reveal_channel_keys()
         .on_one_thread();
     let result = download.run(&mut sink, &mut |event| recorder.borrow_mut().event(event));

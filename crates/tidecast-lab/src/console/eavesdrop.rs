@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
-use tidecast_net::{Network, Socket, now};
+use tidecast_fabric::FabricSockets;
+use tidecast_net::{Network, Sockets, now};
 use tidecast_wire::packet::{Opener, channel_id_of};
 
 use super::event_log::{self, EventLog, Join, LogEntry};
@@ -44,7 +45,7 @@ pub(super) fn eavesdrop(path: &Path, network: &Network, edge: SocketAddr) -> io:
     })?;
 
     let event_log = EventLog::open(path)?;
-    let mut socket = Socket::console(network, edge)?;
+    let mut socket = FabricSockets.console(network, edge)?;
     for join in joined.values() {
         socket.join(join.group, &join.sources)?;
     }

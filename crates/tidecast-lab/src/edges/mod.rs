@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use tidecast_edge::StatsSnapshot;
 use tidecast_edge::admin::Status;
-use tidecast_fabric::Fabric;
+use tidecast_fabric::{Fabric, FabricSockets};
 use tidecast_report::record::EdgeRecord;
 use tidecast_report::scenario::{Action, Disk};
 use tidecast_report::{Scenario, Seeded};
@@ -80,7 +80,7 @@ pub(crate) fn main(config_file: &Path) -> Result<(), Error> {
     let mut config = EdgeConfig::load(config_file)?;
     config.key_log = Some(config_file.with_file_name(KEY_LOG));
     config.wall_clock_offset_file = Some(skew_file(config_file));
-    tidecast_edge::run(config, || ()).map_err(cannot("run an edge"))
+    tidecast_edge::run(config, &FabricSockets, || ()).map_err(cannot("run an edge"))
 }
 
 impl Edges {

@@ -16,7 +16,9 @@ use tidecast_wire::time::Time;
 use self::groups::Groups;
 use self::reader::Reader;
 use crate::wait::Waker;
-use crate::{Datagram, MulticastPath, SocketCounters, now, udp};
+use crate::{
+    Datagram, MulticastPath, Network, Socket, SocketCounters, Sockets, Transport, now, udp,
+};
 
 const SOCKET_BUFFER: usize = 8 << 20;
 const READS_PER_SOCKET: usize = 64;
@@ -24,43 +26,64 @@ const READS_PER_SOCKET: usize = 64;
 const MAX_SEGMENTS: usize = 64;
 const MAX_BATCH_BYTES: usize = 65_000;
 
-pub(crate) struct KernelSocket {
+/// Opens the kernel's sockets.
+pub struct KernelSockets;
+
+impl Sockets for KernelSockets {
+    fn console(&self, network: &Network, toward: SocketAddr) -> io::Result<Socket> {
+        Socket::new(KernelSocket::console(settings(network)?.0, toward)?)
+    }
+
+    fn edge(&self, network: &Network, address: SocketAddr, shards: u8) -> io::Result<Vec<Socket>> {
+        settings(network)?;
+        KernelSocket::edge(address, shards)?.into_iter().map(Socket::new).collect()
+    }
+
+    fn sender(&self, network: &Network, source: IpAddr) -> io::Result<Socket> {
+        let (interface, ttl) = settings(network)?;
+        Socket::new(KernelSocket::sender(interface, ttl, source)?)
+    }
+}
+
+/// A network's interface and hop limit.
+fn settings(network: &Network) -> io::Result<(Option<&str>, u8)> {
+    match network {
+        Network::Kernel { interface, ttl } => Ok((interface.as_deref(), *ttl)),
+        Network::Fabric(_) => Err(io::Error::new(
+            io::ErrorKind::Unsupported,
+            "the fleet is on a simulated network, which takes `tidecast_fabric::FabricSockets`",
+        )),
+    }
+}
+
+struct KernelSocket {
     unicast: UdpSocket,
     groups: Groups,
     reader: Reader,
     /// Cleared once the path has refused a batch and then taken its packets one by one.
     batching: bool,
-    pub(crate) counters: SocketCounters,
+    counters: SocketCounters,
 }
 
 impl KernelSocket {
-    pub(crate) fn console(interface: Option<&str>, toward: SocketAddr) -> io::Result<Self> {
+    fn console(interface: Option<&str>, toward: SocketAddr) -> io::Result<Self> {
         interface::index(interface)?;
         Self::new(udp::bind(wildcard(toward, 0), SOCKET_BUFFER)?, interface)
     }
 
-    pub(crate) fn edge(address: SocketAddr, shards: u8) -> io::Result<Vec<Self>> {
+    fn edge(address: SocketAddr, shards: u8) -> io::Result<Vec<Self>> {
         udp::bind_shared(address, shards.into(), SOCKET_BUFFER)?
             .into_iter()
             .map(|socket| Self::new(socket, None))
             .collect()
     }
 
-    pub(crate) fn sender(interface: Option<&str>, ttl: u8, source: IpAddr) -> io::Result<Self> {
+    fn sender(interface: Option<&str>, ttl: u8, source: IpAddr) -> io::Result<Self> {
         let interface = interface::index(interface)?;
         let socket = udp::bind(SocketAddr::new(source, 0), SOCKET_BUFFER)?;
         options::report_dropped_sends(&socket, source)?;
         options::send_multicast(&socket, source, interface, ttl)?;
         Self::new(socket, None)
-    }
-
-    pub(crate) fn set_dscp(&self, dscp: u8) -> io::Result<()> {
-        // The two bits below it are for ECN.
-        let (socket, class) = (socket2::SockRef::from(&self.unicast), u32::from(dscp) << 2);
-        match self.unicast.local_addr()? {
-            SocketAddr::V4(_) => socket.set_tos_v4(class),
-            SocketAddr::V6(_) => socket.set_tclass_v6(class),
-        }
     }
 
     fn new(unicast: UdpSocket, interface: Option<&str>) -> io::Result<Self> {
@@ -70,7 +93,21 @@ impl KernelSocket {
         Ok(Self { unicast, groups, reader, batching: true, counters: SocketCounters::default() })
     }
 
-    pub(crate) fn send(&mut self, to: SocketAddr, packets: &[u8], segment_size: usize) {
+    fn send_batch(&self, to: SocketAddr, batch: &[u8], segment_size: u16) -> nix::Result<usize> {
+        let control = [ControlMessage::UdpGsoSegments(&segment_size)];
+        let to = SockaddrStorage::from(to);
+        sendmsg(
+            self.unicast.as_raw_fd(),
+            &[IoSlice::new(batch)],
+            &control,
+            MsgFlags::empty(),
+            Some(&to),
+        )
+    }
+}
+
+impl Transport for KernelSocket {
+    fn send(&mut self, to: SocketAddr, packets: &[u8], segment_size: usize) {
         let segments = (MAX_BATCH_BYTES / segment_size).clamp(1, MAX_SEGMENTS);
         for batch in packets.chunks(segments * segment_size) {
             let mut refused = false;
@@ -94,37 +131,15 @@ impl KernelSocket {
         }
     }
 
-    fn send_batch(&self, to: SocketAddr, batch: &[u8], segment_size: u16) -> nix::Result<usize> {
-        let control = [ControlMessage::UdpGsoSegments(&segment_size)];
-        let to = SockaddrStorage::from(to);
-        sendmsg(
-            self.unicast.as_raw_fd(),
-            &[IoSlice::new(batch)],
-            &control,
-            MsgFlags::empty(),
-            Some(&to),
-        )
-    }
-
-    pub(crate) fn join(&mut self, group: SocketAddr, sources: &[IpAddr]) -> io::Result<()> {
+    fn join(&mut self, group: SocketAddr, sources: &[IpAddr]) -> io::Result<()> {
         self.groups.join(group, sources)
     }
 
-    pub(crate) fn leave(&mut self, group: SocketAddr) {
+    fn leave(&mut self, group: SocketAddr) {
         self.groups.leave(group);
     }
 
-    /// The group sockets ask for as much, and so have as much.
-    pub(crate) fn receive_buffer(&self) -> Option<usize> {
-        socket2::SockRef::from(&self.unicast).recv_buffer_size().ok()
-    }
-
-    pub(crate) fn multicast_path(&self) -> MulticastPath {
-        self.groups.path()
-    }
-
-    /// Returns whether it stopped for its bound.
-    pub(crate) fn receive(
+    fn receive(
         &mut self,
         waker: &Waker,
         deadline: Time,
@@ -159,6 +174,28 @@ impl KernelSocket {
             }
         }
         Ok(behind)
+    }
+
+    fn set_dscp(&self, dscp: u8) -> io::Result<()> {
+        // The two bits below it are for ECN.
+        let (socket, class) = (socket2::SockRef::from(&self.unicast), u32::from(dscp) << 2);
+        match self.unicast.local_addr()? {
+            SocketAddr::V4(_) => socket.set_tos_v4(class),
+            SocketAddr::V6(_) => socket.set_tclass_v6(class),
+        }
+    }
+
+    fn multicast_path(&self) -> MulticastPath {
+        self.groups.path()
+    }
+
+    /// The group sockets ask for as much, and so have as much.
+    fn receive_buffer(&self) -> Option<usize> {
+        socket2::SockRef::from(&self.unicast).recv_buffer_size().ok()
+    }
+
+    fn counters(&self) -> SocketCounters {
+        self.counters
     }
 }
 

@@ -2,7 +2,7 @@ use std::os::unix::net::UnixDatagram;
 
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
-use tidecast_net::FreePorts;
+use tidecast_fabric::FreePorts;
 
 use crate::harness::{Desk, PATIENCE, Running, choosing_ports, has_ended, wait_for};
 

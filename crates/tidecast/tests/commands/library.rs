@@ -9,6 +9,7 @@ use tidecast_console::{
     BlockSet, ConsoleProfile, Control, Download, Error, FileSink, Layout, Options, ProvenBlock,
     ProvenReader, Sink, SinkError, Summary,
 };
+use tidecast_fabric::FabricSockets;
 
 use crate::harness::{Desk, wait_for};
 
@@ -22,6 +23,7 @@ fn download(desk: &Desk) -> Download {
         name: "patch".parse().unwrap(),
         multicast: true,
     })
+    .with_sockets(&FabricSockets)
 }
 
 /// Starts a slow download to `copy`, and returns once it has proven a block.

@@ -7,8 +7,8 @@ mod tests;
 use std::net::UdpSocket;
 use std::sync::Arc;
 
+use crate::frame::{Header, Kind, Malformed, Party};
 use rustc_hash::FxHashMap;
-use tidecast_net::frame::{Header, Kind, Malformed, Party};
 
 use self::split::{branches, messages};
 use super::message::{Destination, Downstream, Message, Upstream};

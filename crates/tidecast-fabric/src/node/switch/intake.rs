@@ -2,10 +2,10 @@
 
 use std::net::{SocketAddr, UdpSocket};
 
+use crate::frame::{Header, Join, Kind, Malformed, Packets, Party, nanos_now};
 use bytes::Bytes;
 use rustix::buffer::spare_capacity;
 use rustix::net::{RecvFlags, recvfrom};
-use tidecast_net::frame::{Header, Join, Kind, Malformed, Packets, Party, nanos_now};
 use tidecast_net::udp::MAX_DATAGRAM;
 
 use super::{INTEREST_LIFE, Switch};

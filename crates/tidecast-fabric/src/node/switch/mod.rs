@@ -9,8 +9,8 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender};
 
+use crate::frame::nanos_now;
 use bytes::Bytes;
-use tidecast_net::frame::nanos_now;
 
 use super::batch::{Arrival, Batch, Origin, Packet, Pool};
 use super::consoles::Consoles;

@@ -5,7 +5,7 @@ use std::net::SocketAddrV4;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use tidecast_net::frame::{
+use tidecast_fabric::frame::{
     Entry, Header, Join, Kind, MAX_FRAME, MAX_PAYLOAD, Malformed, Packets, Party, Table,
 };
 

@@ -3,8 +3,9 @@
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use tidecast_net::frame::{Header, Join, Kind, Party, Table};
-use tidecast_net::{Attachment, Network, Socket, SocketCounters, now};
+use tidecast_fabric::FabricSockets;
+use tidecast_fabric::frame::{Header, Join, Kind, Party, Table};
+use tidecast_net::{Attachment, Network, Socket, SocketCounters, Sockets, now};
 
 const FABRIC: u32 = 7;
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -17,7 +18,7 @@ fn attach() -> (UdpSocket, Socket) {
         fabric: FABRIC,
         line: Some(0),
     });
-    (node, Socket::console(&network, "198.18.0.1:4433".parse().unwrap()).unwrap())
+    (node, FabricSockets.console(&network, "198.18.0.1:4433".parse().unwrap()).unwrap())
 }
 
 fn next_frame(node: &UdpSocket) -> (Header, Vec<Join>, SocketAddr) {
@@ -72,6 +73,10 @@ fn what_cannot_be_sent_or_read_is_counted() {
     console.send("198.18.0.1:4433".parse().unwrap(), &[0; 1473], 1473);
     assert_eq!(
         console.counters(),
-        SocketCounters { send_failures: 1, last_send_error: libc::EMSGSIZE, discarded: 1 }
+        SocketCounters {
+            send_failures: 1,
+            last_send_error: rustix::io::Errno::MSGSIZE.raw_os_error(),
+            discarded: 1
+        }
     );
 }

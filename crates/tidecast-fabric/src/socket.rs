@@ -8,14 +8,16 @@ use std::time::Duration;
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, recv, sendmsg_addr};
+use tidecast_net::{
+    Attachment, Datagram, KernelSockets, Network, Socket, SocketCounters, Sockets, Transport,
+    Waker, now, udp,
+};
 use tidecast_wire::time::Time;
 
 use crate::frame::{
     ANY_LINE, Entry, Gaps, Header, Join, Kind, MAX_GROUPS, MAX_PAYLOAD, MAX_SOURCES, Malformed,
     Packets, Party, Table,
 };
-use crate::wait::Waker;
-use crate::{Attachment, Datagram, SocketCounters, now, udp};
 
 /// The kernel doubles this, which then holds over 100 ms of a gigabit line.
 const SOCKET_BUFFER: usize = 8 << 20;
@@ -25,7 +27,31 @@ const REPEAT_JOINS: Duration = Duration::from_millis(200);
 /// A process that leaves a frame unread this long is paused or stalled, and not merely short of CPU.
 const STALL: Duration = Duration::from_secs(1);
 
-pub(crate) struct AttachedSocket {
+/// Opens sockets on the fabric if that is the network named, and the kernel's otherwise.
+pub struct FabricSockets;
+
+impl Sockets for FabricSockets {
+    fn console(&self, network: &Network, toward: SocketAddr) -> io::Result<Socket> {
+        let Network::Fabric(at) = network else { return KernelSockets.console(network, toward) };
+        Socket::new(AttachedSocket::attach(at, Party::Console(at.line.unwrap_or(ANY_LINE)))?)
+    }
+
+    fn edge(&self, network: &Network, address: SocketAddr, shards: u8) -> io::Result<Vec<Socket>> {
+        let Network::Fabric(at) = network else {
+            return KernelSockets.edge(network, address, shards);
+        };
+        let address = ipv4(address.ip())?;
+        let open = |shard| AttachedSocket::attach(at, Party::Edge { address, shard, shards });
+        (0..shards).map(|shard| Socket::new(open(shard)?)).collect()
+    }
+
+    fn sender(&self, network: &Network, source: IpAddr) -> io::Result<Socket> {
+        let Network::Fabric(at) = network else { return KernelSockets.sender(network, source) };
+        Socket::new(AttachedSocket::attach(at, Party::Sender(ipv4(source)?))?)
+    }
+}
+
+struct AttachedSocket {
     socket: UdpSocket,
     node: SocketAddr,
     /// The next frame's header, but for its kind and time.
@@ -39,27 +65,10 @@ pub(crate) struct AttachedSocket {
     gaps: Gaps,
     /// Whether the frames now being read piled up during a stall.
     catching_up: bool,
-    pub(crate) counters: SocketCounters,
+    counters: SocketCounters,
 }
 
 impl AttachedSocket {
-    pub(crate) fn console(attachment: &Attachment) -> io::Result<Self> {
-        Self::attach(attachment, Party::Console(attachment.line.unwrap_or(ANY_LINE)))
-    }
-
-    pub(crate) fn edge(
-        attachment: &Attachment,
-        address: SocketAddr,
-        shard: u8,
-        shards: u8,
-    ) -> io::Result<Self> {
-        Self::attach(attachment, Party::Edge { address: ipv4(address.ip())?, shard, shards })
-    }
-
-    pub(crate) fn sender(attachment: &Attachment, source: IpAddr) -> io::Result<Self> {
-        Self::attach(attachment, Party::Sender(ipv4(source)?))
-    }
-
     fn attach(attachment: &Attachment, party: Party) -> io::Result<Self> {
         if !ipv4(attachment.node.ip())?.is_loopback() {
             return Err(io::Error::new(
@@ -85,90 +94,6 @@ impl AttachedSocket {
             socket.joins_changed();
         }
         Ok(socket)
-    }
-
-    pub(crate) fn send(&mut self, to: SocketAddr, packets: &[u8], segment_size: usize) {
-        for packet in packets.chunks(segment_size) {
-            let (SocketAddr::V4(address), ..=MAX_PAYLOAD) = (to, packet.len()) else {
-                self.counters.count_failures(1, libc::EMSGSIZE);
-                continue;
-            };
-            let entry = Entry {
-                address,
-                multicast: address.ip().is_multicast(),
-                arrived: 0,
-                len: packet.len() as u16,
-            };
-            while !self.table.push(entry) {
-                self.flush();
-            }
-            self.payloads.extend_from_slice(packet);
-        }
-    }
-
-    pub(crate) fn flush(&mut self) {
-        let count = self.table.count() as u64;
-        if count == 0 {
-            return;
-        }
-        if let Err(error) = self.send_frame(Kind::Packets, self.table.as_bytes(), &self.payloads) {
-            self.counters.count_failures(count, error.raw_os_error());
-        }
-        self.header.sequence += count;
-        self.discard();
-    }
-
-    pub(crate) fn discard(&mut self) {
-        self.table.clear();
-        self.payloads.clear();
-    }
-
-    pub(crate) fn join(&mut self, group: SocketAddr, sources: &[IpAddr]) -> io::Result<()> {
-        let group = ipv4(group.ip())?;
-        let sources = sources.iter().copied().map(ipv4).collect::<io::Result<Vec<_>>>()?;
-        let others = self.joins.iter().filter(|join| join.group != group).count();
-        if others >= MAX_GROUPS || sources.len() > MAX_SOURCES {
-            return Err(Errno::NOBUFS.into());
-        }
-        match self.joins.iter_mut().find(|join| join.group == group) {
-            Some(join) => join.sources = sources,
-            None => self.joins.push(Join { serial: self.header.joins_version, group, sources }),
-        }
-        self.joins_changed();
-        Ok(())
-    }
-
-    pub(crate) fn leave(&mut self, group: SocketAddr) {
-        if let Some(index) = self.joins.iter().position(|join| join.group == group.ip()) {
-            self.joins.remove(index);
-            self.joins_changed();
-        }
-    }
-
-    /// Returns whether it stopped for its bound.
-    pub(crate) fn receive(
-        &mut self,
-        waker: &Waker,
-        deadline: Time,
-        each: &mut dyn FnMut(Datagram<'_>),
-    ) -> io::Result<bool> {
-        self.flush();
-        let deadline = self.repeat_joins_at.map_or(deadline, |repeat| repeat.min(deadline));
-        let readable = waker.wait([self.socket.as_fd()].into_iter(), deadline - now())? != 0;
-        let mut frames = 0;
-        while readable && frames < FRAMES_PER_RECEIVE {
-            self.incoming.clear();
-            match recv(&self.socket, spare_capacity(&mut self.incoming), RecvFlags::empty()) {
-                Ok(_) => self.counters.discarded += u64::from(self.hand_over(each).is_err()),
-                Err(Errno::AGAIN | Errno::INTR) => break,
-                Err(error) => return Err(error.into()),
-            }
-            frames += 1;
-        }
-        if self.repeat_joins_at.is_some_and(|repeat| repeat <= now()) {
-            self.send_joins();
-        }
-        Ok(frames == FRAMES_PER_RECEIVE)
     }
 
     fn hand_over(&mut self, each: &mut dyn FnMut(Datagram<'_>)) -> Result<(), Malformed> {
@@ -232,6 +157,99 @@ impl AttachedSocket {
             &mut SendAncillaryBuffer::default(),
             SendFlags::empty(),
         )
+    }
+}
+
+impl Transport for AttachedSocket {
+    fn send(&mut self, to: SocketAddr, packets: &[u8], segment_size: usize) {
+        for packet in packets.chunks(segment_size) {
+            let (SocketAddr::V4(address), ..=MAX_PAYLOAD) = (to, packet.len()) else {
+                self.counters.count_failures(1, Errno::MSGSIZE.raw_os_error());
+                continue;
+            };
+            let entry = Entry {
+                address,
+                multicast: address.ip().is_multicast(),
+                arrived: 0,
+                len: packet.len() as u16,
+            };
+            while !self.table.push(entry) {
+                self.flush();
+            }
+            self.payloads.extend_from_slice(packet);
+        }
+    }
+
+    fn flush(&mut self) {
+        let count = self.table.count() as u64;
+        if count == 0 {
+            return;
+        }
+        if let Err(error) = self.send_frame(Kind::Packets, self.table.as_bytes(), &self.payloads) {
+            self.counters.count_failures(count, error.raw_os_error());
+        }
+        self.header.sequence += count;
+        self.discard();
+    }
+
+    fn discard(&mut self) {
+        self.table.clear();
+        self.payloads.clear();
+    }
+
+    fn join(&mut self, group: SocketAddr, sources: &[IpAddr]) -> io::Result<()> {
+        let group = ipv4(group.ip())?;
+        let sources = sources.iter().copied().map(ipv4).collect::<io::Result<Vec<_>>>()?;
+        let others = self.joins.iter().filter(|join| join.group != group).count();
+        if others >= MAX_GROUPS || sources.len() > MAX_SOURCES {
+            return Err(Errno::NOBUFS.into());
+        }
+        match self.joins.iter_mut().find(|join| join.group == group) {
+            Some(join) => join.sources = sources,
+            None => self.joins.push(Join { serial: self.header.joins_version, group, sources }),
+        }
+        self.joins_changed();
+        Ok(())
+    }
+
+    fn leave(&mut self, group: SocketAddr) {
+        if let Some(index) = self.joins.iter().position(|join| join.group == group.ip()) {
+            self.joins.remove(index);
+            self.joins_changed();
+        }
+    }
+
+    fn receive(
+        &mut self,
+        waker: &Waker,
+        deadline: Time,
+        each: &mut dyn FnMut(Datagram<'_>),
+    ) -> io::Result<bool> {
+        self.flush();
+        let deadline = self.repeat_joins_at.map_or(deadline, |repeat| repeat.min(deadline));
+        let readable = waker.wait([self.socket.as_fd()].into_iter(), deadline - now())? != 0;
+        let mut frames = 0;
+        while readable && frames < FRAMES_PER_RECEIVE {
+            self.incoming.clear();
+            match recv(&self.socket, spare_capacity(&mut self.incoming), RecvFlags::empty()) {
+                Ok(_) => self.counters.discarded += u64::from(self.hand_over(each).is_err()),
+                Err(Errno::AGAIN | Errno::INTR) => break,
+                Err(error) => return Err(error.into()),
+            }
+            frames += 1;
+        }
+        if self.repeat_joins_at.is_some_and(|repeat| repeat <= now()) {
+            self.send_joins();
+        }
+        Ok(frames == FRAMES_PER_RECEIVE)
+    }
+
+    fn batches_multicast(&self) -> bool {
+        true
+    }
+
+    fn counters(&self) -> SocketCounters {
+        self.counters
     }
 }
 

@@ -30,7 +30,7 @@ const MULTICAST_BIT: u16 = 1 << 15;
 
 /// The current time, as frames carry it.
 pub fn nanos_now() -> u64 {
-    crate::now().0.as_nanos() as u64
+    tidecast_net::now().0.as_nanos() as u64
 }
 
 /// Why a frame was dropped.

@@ -1,0 +1,82 @@
+//! What a console must know to reach a Tidecast fleet. It builds for any system, and can check
+//! certificates but not make them.
+
+mod authority;
+mod network;
+pub mod tls;
+mod version;
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+
+pub use authority::Authority;
+pub use network::{Attachment, Network};
+pub use version::Version;
+
+/// The name in every edge's certificate, which consoles verify. Short, as each handshake has it.
+pub const FLEET_SERVER_NAME: &str = "tidecast";
+
+/// A fleet's edges and authority. It is one TOML text, and holds no secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConsoleProfile {
+    version: Version,
+    /// Edges to try. Any one that is up will do.
+    pub edges: Vec<SocketAddr>,
+    authority: Authority,
+    /// How this console reaches the network.
+    pub network: Network,
+}
+
+/// What is wrong with a profile's text, with the line where there is one.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct InvalidProfile(String);
+
+/// Why a profile's file can't be used.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {cause}", path.display())]
+pub struct LoadError {
+    /// The file.
+    pub path: PathBuf,
+    /// What the system said, or an [`InvalidProfile`].
+    pub cause: io::Error,
+}
+
+impl ConsoleProfile {
+    /// The profile of a fleet.
+    pub fn new(edges: Vec<SocketAddr>, authority: Authority, network: Network) -> Self {
+        Self { version: Version, edges, authority, network }
+    }
+
+    /// Reads and checks a profile. For one that is not in a file, use [`str::parse`].
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, LoadError> {
+        let parse = |text: String| {
+            text.parse().map_err(|cause| io::Error::new(io::ErrorKind::InvalidData, cause))
+        };
+        let profile = fs::read_to_string(&path).and_then(parse);
+        profile.map_err(|cause| LoadError { path: path.as_ref().to_owned(), cause })
+    }
+
+    /// TLS that accepts only this fleet's edges.
+    pub fn tls(&self) -> rustls::ClientConfig {
+        tls::client(&self.authority)
+    }
+}
+
+impl FromStr for ConsoleProfile {
+    type Err = InvalidProfile;
+
+    fn from_str(text: &str) -> Result<Self, InvalidProfile> {
+        let profile: Self = toml::from_str(text)
+            .map_err(|cause| InvalidProfile(cause.to_string().trim_end().to_owned()))?;
+        if profile.edges.is_empty() {
+            return Err(InvalidProfile("`edges` is empty".to_owned()));
+        }
+        Ok(profile)
+    }
+}
