@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use tidecast_wire::assembler::{Added, Assembler, Origin};
 use tidecast_wire::catalogue::{Epoch, Stripe, Title};
+use tidecast_wire::companion::{Companion, ParitySums, Protection};
 use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::layout::{BLOCK_LOG2, Layout};
 use tidecast_wire::packet::{Opener, Sealer, symbol_of};
@@ -37,6 +38,11 @@ fn main() {
             speed(|| bench.receive(share(10))),
         ];
         println!("| {} KiB | {} |", 1 << (block_log2 - 10), cells.join(" | "));
+    }
+    println!("\n| Companion | Adding 256 KiB blocks to a window's sums |\n|---|---|");
+    let bench = Bench::new(*BLOCK_LOG2.end());
+    for protection in Protection::ALL {
+        println!("| {protection:?} | {} |", speed(|| bench.add_to_sums(protection)));
     }
 }
 
@@ -132,6 +138,21 @@ impl Bench {
                 for packet in packets.chunks_mut(self.layout.packet_len()) {
                     self.opener.open(packet).unwrap();
                 }
+            },
+        )
+    }
+
+    fn add_to_sums(&self, protection: Protection) -> Duration {
+        let stripe = Stripe { rate_bps: 1 << 30, ..*self.descriptor.stripe() };
+        let companion = Companion::new(&self.layout, &stripe, protection);
+        let mut sums = ParitySums::new(companion.window_of(0));
+        self.each_block(
+            |block, _| _ = black_box(block.clone()),
+            |block, _| {
+                if sums.is_complete() {
+                    sums = ParitySums::new(companion.window_of(block.index()));
+                }
+                black_box(&mut sums).add(block);
             },
         )
     }
