@@ -55,6 +55,8 @@ impl<'a> Driver<'a> {
     pub fn run(mut self, mut socket: Socket, control: &Control) -> Result<Summary, Error> {
         control.attach(socket.waker());
         let outcome = self.until_finished(&mut socket, control);
+        self.client.abandon(now());
+        self.transmit(&mut socket);
         self.client.close(now());
         self.transmit(&mut socket);
         socket.flush();

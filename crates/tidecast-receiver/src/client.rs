@@ -128,6 +128,12 @@ impl Client {
         self.download.restrain(cap_bps, paused);
     }
 
+    /// Gives an unfinished download up. Send what [`Self::poll_transmit`] then has before
+    /// [`Self::close`], so that the edge can stop channels that nobody else wants.
+    pub fn abandon(&mut self, now: Time) {
+        self.download.leave_channels(now);
+    }
+
     /// Closes its connections. [`Self::poll_transmit`] then has the datagrams that say so.
     pub fn close(&mut self, now: Time) {
         self.connections.close(now);

@@ -136,15 +136,22 @@ impl Download {
         self.finished
     }
 
-    /// Finishes if every block is proven. It then leaves every channel and tells the edge at once,
-    /// as an edge keeps up the channels of a console that only disconnects, in case it is moving.
+    /// Finishes if every block is proven.
     pub fn finish_if_complete(&mut self, now: Time) {
-        if let Some(transfer) = self.transfer.as_mut().filter(|t| t.blocks.have.is_full()) {
+        if let Some(layout) =
+            self.transfer.as_ref().filter(|t| t.blocks.have.is_full()).map(|t| t.layout)
+        {
+            self.leave_channels(now);
+            self.finish(Ok(layout));
+        }
+    }
+
+    /// Leaves every channel and tells the edge at once, as an edge keeps up the channels of a
+    /// console that only disconnects, in case it is moving.
+    pub(crate) fn leave_channels(&mut self, now: Time) {
+        if let Some(transfer) = self.transfer.as_mut().filter(|_| !self.finished) {
             transfer.tuner.release_all(now, &mut self.outbox);
             self.outbox.send(Request::Measured(transfer.measurements(now)));
-            self.outbox.flush();
-            let layout = transfer.layout;
-            self.finish(Ok(layout));
         }
     }
 
