@@ -24,6 +24,10 @@ use tidecast_wire::time::Time;
 const STARVED: f64 = 0.5;
 /// Whole blocks are on order for this much of the line.
 const ORDER_AHEAD: Duration = Duration::from_millis(300);
+/// The longer that unicast has filled the line, the further ahead it orders, up to this long and
+/// this many bytes. A slow line then stays busy while a burst of loss holds up its next order.
+const FURTHEST_AHEAD: Duration = Duration::from_secs(2);
+const FURTHEST_AHEAD_BYTES: f64 = 2e6;
 const FEWEST_ON_ORDER: usize = 3;
 /// Multicast has this long to come back before unicast takes over.
 const FALLBACK_WAIT: Duration = Duration::from_millis(250);
@@ -45,6 +49,7 @@ pub(super) struct Transfer {
     pub rate: RateController,
     fastest_line_bps: u64,
     falling_back: bool,
+    fell_back_at: Time,
     /// What the present edge has been told it may send.
     pub allowed_bps: Option<f64>,
     /// Symbols that had been ordered as repair at the last report.
@@ -82,6 +87,7 @@ impl Transfer {
             rate: RateController::new(lines, probe_token),
             fastest_line_bps: offer.fastest_line_bps,
             falling_back: false,
+            fell_back_at: now,
             allowed_bps: None,
             repair_reported: 0,
             losses: [0; LOSS_BUCKETS],
@@ -242,6 +248,9 @@ impl Transfer {
     pub fn measure(&mut self, now: Time, allowed: Allowed, outbox: &mut Outbox) {
         let load = self.tuner.load(now);
         self.rate.cap_bps = allowed.cap_bps;
+        if !self.falling_back {
+            self.fell_back_at = now;
+        }
         self.falling_back = self.is_falling_back(now, allowed);
         if self.falling_back && !self.rate.is_multicast_capped() {
             self.rate.stand_by(now);
@@ -298,7 +307,7 @@ impl Transfer {
             self.blocks.resolve_shorts(now, seconds_left < LAST_MOMENT.as_secs_f64());
         }
         if falling_back {
-            self.order_ahead();
+            self.order_ahead(now);
         }
     }
 
@@ -400,9 +409,11 @@ impl Transfer {
     }
 
     /// Keeps whole blocks on order, those that no joined channel is bringing first.
-    fn order_ahead(&mut self) {
-        let bytes = self.rate.line_bps().min(self.allowed_bps.unwrap_or(f64::MAX)) / 8.0
-            * ORDER_AHEAD.as_secs_f64();
+    fn order_ahead(&mut self, now: Time) {
+        let rate = self.rate.line_bps().min(self.allowed_bps.unwrap_or(f64::MAX)) / 8.0;
+        let further = ((now - self.fell_back_at) / 2).min(FURTHEST_AHEAD).as_secs_f64();
+        let bytes =
+            (rate * further).min(FURTHEST_AHEAD_BYTES).max(rate * ORDER_AHEAD.as_secs_f64());
         let window =
             (bytes as usize / self.layout.block_size()).clamp(FEWEST_ON_ORDER, MAX_FETCHES / 2);
         if self.blocks.on_order() > window * 2 / 3 {
