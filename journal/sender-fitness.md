@@ -41,3 +41,19 @@ The price is that an isolated edge's consoles stay with it for up to 16 s instea
 `MC_LEAVE` travels behind the key in one stream, so only a member that did get its key ever reads it. When an edge loses most of
 what consoles send, evicting those that have not confirmed throws off members that were fine. An edge now evicts only while at most
 one member in ten lags. Lockout does not depend on eviction, as a revoked console is simply given no key.
+
+## What pacing and threads cost
+
+`send_speed kernel`, six runs of each, on cores of its own in a busy machine of 32. Builds were run in turn.
+
+| Build | Gbit/s a core | Gbit/s in all |
+|---|---|---|
+| Before: one thread, bursts of 2 ms, 76 channels (two series) | 9.7 to 12.8 | The same |
+| With transmitters, read-ahead, bursts of 1 ms, and packets for an MTU of 1,400 | 8.3 to 9.8 | The same |
+| Later, with a plan of 97 channels and the code for companions | 6.8 to 7.8 | 6.7 to 7.7 |
+| That, with bursts of 2 ms | 7.4 to 8.2 | 7.3 to 8.1 |
+| That, with bursts of 1 ms on two threads | 7.0 to 7.4 | 12.0 to 13.9 |
+| That, on four threads | 7.0 to 8.2 | 12.7 to 27.9, with a median of 24.7 |
+
+A core sends about a third less than it did. Shorter bursts explain only 5%, and they stay, because consoles measure delay by them. The
+other causes were not told apart. One edge can now send a whole title's 12 Gbit/s, which one thread barely could.
