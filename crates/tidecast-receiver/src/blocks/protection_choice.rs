@@ -10,18 +10,25 @@ use tidecast_wire::companion::{Protection, UNICAST_COST};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::time::Time;
 
-/// Costs are compared this often. They are shares of the packets of one period.
-const PERIOD: Duration = Duration::from_secs(1);
-/// One period counts for no more than this, so that a lone burst of loss changes nothing.
-const MOST_PER_PERIOD: f64 = 0.1;
-/// The savings that call for more protection: three bad periods.
-const STEP_UP: f64 = 2.2 * MOST_PER_PERIOD;
-/// Those that call for less. They outlast the usual lull between spells.
-const STEP_DOWN: f64 = 6.0 * MOST_PER_PERIOD;
+/// Costs are compared after at least this long, and this many packets. They are in packets' times.
+const PERIOD: Duration = Duration::from_millis(500);
+const PERIOD_PACKETS: u64 = 200;
+/// The savings that call for a first companion: this much of the line, and this many packets.
+const FIRST_STEP: Duration = Duration::from_millis(250);
+const FIRST_STEP_PACKETS: f64 = 400.0;
+/// One period counts for no more than this share of that, so that a lone burst changes nothing.
+const MOST_PER_PERIOD: f64 = 0.4;
+/// A later change drops channels in mid-lap, so it takes this many times the savings.
+const STEP_UP: f64 = 4.0;
+const STEP_DOWN: f64 = 8.0;
+/// More protection must save this share of the line, or chance would soon add up to a step.
+const LEAST_GAIN: f64 = 0.03;
 /// A period that loses more is an outage or an overfull line, which no parity mends.
 const HOPELESS: f64 = 0.3;
 /// A window's parity can't be carried over to the next, so a bucket holds only this much of it.
 const DEPTH: f64 = 0.75;
+/// The weight of one period in the mean rate of damaged blocks.
+const DAMAGE_WEIGHT: f64 = 0.25;
 
 const CHOICES: [Option<Protection>; 4] =
     [None, Some(Protection::Light), Some(Protection::Medium), Some(Protection::Heavy)];
@@ -33,8 +40,10 @@ pub(crate) struct ProtectionChoice {
     chosen: Option<Protection>,
     trials: [Trial; CHOICES.len()],
     period: Period,
-    /// Packets in the period before.
+    /// Packets a second in the period before.
     pace: f64,
+    /// Blocks damaged a second, lately.
+    damage: f64,
     /// Packets that have come since the last loss.
     run: u64,
 }
@@ -53,16 +62,16 @@ struct Trial {
     backlog: f64,
     /// Losses of this period that it would have left for unicast.
     unmended: f64,
-    /// What it would have saved over the present choice, since it last saved nothing.
+    /// What it would have saved over the present choice, since it last saved nothing, in first steps.
     savings: f64,
-    /// Its cost since no choice had any savings.
-    cost: f64,
+    /// What it has cost over each period's cheapest choice, since no choice had any savings.
+    regret: f64,
 }
 
 impl ProtectionChoice {
     pub fn new(layout: Layout, most_waiting: usize) -> Self {
         let (trials, period) = Default::default();
-        Self { layout, most_waiting, chosen: None, trials, period, pace: 0.0, run: 0 }
+        Self { layout, most_waiting, chosen: None, trials, period, pace: 0.0, damage: 0.0, run: 0 }
     }
 
     pub fn chosen(&self) -> Option<Protection> {
@@ -72,8 +81,9 @@ impl ProtectionChoice {
     /// Notes a source packet, and how many of its channel were `lost` just before it. Every block
     /// comes with `parity` symbols of its own.
     pub fn note_packet(&mut self, arrived: Time, lost: u64, parity: u8) {
-        if arrived - *self.period.start.get_or_insert(arrived) >= PERIOD {
-            self.end_period();
+        let elapsed = arrived - *self.period.start.get_or_insert(arrived);
+        if elapsed >= PERIOD && self.period.packets >= PERIOD_PACKETS {
+            self.end_period(elapsed.as_secs_f64());
         }
         self.period.packets += 1 + lost;
         self.period.lost += lost;
@@ -89,11 +99,10 @@ impl ProtectionChoice {
 
     fn note_loss(&mut self, lost: f64, parity: f64) {
         let run = std::mem::take(&mut self.run) as f64;
-        let pace = self.pace.max(self.period.packets as f64) / PERIOD.as_secs_f64();
         for (trial, choice) in self.trials.iter_mut().zip(CHOICES) {
             let window = choice.map_or(0.0, |protection| {
                 let most = protection.window_bytes() as f64 / self.layout.symbol_size() as f64;
-                most.min(pace * protection.window_time().as_secs_f64())
+                most.min(self.pace * protection.window_time().as_secs_f64())
             });
             let drain = share(choice) + parity / self.layout.source_symbols(0) as f64;
             let depth = parity + DEPTH * share(choice) * window;
@@ -103,40 +112,51 @@ impl ProtectionChoice {
         }
     }
 
-    fn end_period(&mut self) {
+    fn end_period(&mut self, seconds: f64) {
         let Period { packets, lost, damaged_blocks, .. } = std::mem::take(&mut self.period);
         let unmended = self.trials.each_mut().map(|trial| std::mem::take(&mut trial.unmended));
-        self.pace = packets as f64;
-        if lost as f64 >= HOPELESS * self.pace {
+        let packets = packets as f64;
+        // Until the pace is known, no bucket has its depth.
+        let is_first = std::mem::replace(&mut self.pace, packets / seconds) == 0.0;
+        if is_first || lost as f64 >= HOPELESS * packets {
             return;
         }
+        self.damage += (damaged_blocks as f64 / seconds - self.damage) * DAMAGE_WEIGHT;
+        // Only the longest windows can outgrow a console's memory.
+        let waiting = self.damage * Protection::Medium.window_time().as_secs_f64();
         let cost = |place: usize| {
-            // Only the longest windows can outgrow a console's memory.
-            let periods = Protection::Medium.window_time().div_duration_f64(PERIOD);
-            let fits = CHOICES[place] != Some(Protection::Medium)
-                || damaged_blocks as f64 * periods <= self.most_waiting as f64;
+            let fits =
+                CHOICES[place] != Some(Protection::Medium) || waiting <= self.most_waiting as f64;
             let unmended = unmended[if fits { place } else { 0 }];
-            share(CHOICES[place]) + f64::from(UNICAST_COST) * unmended / packets as f64
+            share(CHOICES[place]) * packets + f64::from(UNICAST_COST) * unmended
         };
         let present = cost(self.chosen.map_or(0, |protection| 1 + protection.index()));
+        let cheapest = (0..CHOICES.len()).map(cost).fold(present, f64::min);
+        let first_step = FIRST_STEP_PACKETS.max(self.pace * FIRST_STEP.as_secs_f64());
         for (place, trial) in self.trials.iter_mut().enumerate() {
-            trial.savings = (trial.savings + (present - cost(place)).min(MOST_PER_PERIOD)).max(0.0);
-            trial.cost += cost(place);
+            let least = if CHOICES[place] > self.chosen { LEAST_GAIN * packets } else { 0.0 };
+            let saved = (present - cost(place) - least) / first_step;
+            trial.savings = (trial.savings + saved.min(MOST_PER_PERIOD)).max(0.0);
+            trial.regret += ((cost(place) - cheapest) / first_step).min(MOST_PER_PERIOD);
         }
         self.decide();
     }
 
     fn decide(&mut self) {
         let trials = || self.trials.iter().zip(CHOICES);
-        let step = |choice| if choice > self.chosen { STEP_UP } else { STEP_DOWN };
+        let step = |choice| match self.chosen {
+            None => 1.0,
+            chosen if choice > chosen => STEP_UP,
+            _ => STEP_DOWN,
+        };
         let is_due = trials().any(|(trial, choice)| trial.savings > step(choice));
         if is_due {
             let saving = trials().filter(|(trial, _)| trial.savings > 0.0);
-            let best = saving.min_by(|(a, _), (b, _)| a.cost.total_cmp(&b.cost));
+            let best = saving.min_by(|(a, _), (b, _)| a.regret.total_cmp(&b.regret));
             self.chosen = best.and_then(|(_, choice)| choice);
         }
         if is_due || self.trials.iter().all(|trial| trial.savings == 0.0) {
-            self.trials.iter_mut().for_each(|trial| (trial.savings, trial.cost) = (0.0, 0.0));
+            self.trials.iter_mut().for_each(|trial| (trial.savings, trial.regret) = (0.0, 0.0));
         }
     }
 }
@@ -188,7 +208,8 @@ mod tests {
     fn each_kind_of_line_settles_on_its_companion() {
         for (pace, spell, loss, expected) in [
             (1000, 1.0, 0.001, None),
-            (1000, 2.0, 0.001, None),
+            (500, 2.0, 0.002, None),
+            (30, 1.0, 0.002, None),
             (1000, 1.0, 0.01, Some(Light)),
             (1000, 1.0, 0.03, Some(Medium)),
             (1000, 20.0, 0.025, Some(Medium)),
@@ -213,6 +234,6 @@ mod tests {
     fn protection_comes_within_seconds_and_ends_after_the_loss_does() {
         let choices = choices(1, 1000, 1.0, |second| if second < 30 { 0.08 } else { 0.0 });
         assert!(choices[4] >= Some(Medium));
-        assert_eq!((choices[9], choices[30], choices[40]), (Some(Heavy), Some(Heavy), None));
+        assert_eq!((choices[14], choices[30], choices[70]), (Some(Heavy), Some(Heavy), None));
     }
 }
