@@ -34,9 +34,8 @@ use crate::model::{Calendar, MILLISECOND, Nanos, nanos};
 use crate::tap::TapFeed;
 use crate::{Change, ChangeId, Counters, Error, Fabric, Tap, Target};
 
-/// The shortest time from one of the switch's rounds to the next, and the longest.
+/// The shortest time from one of the switch's rounds to the next.
 const TICK: Nanos = MILLISECOND;
-const IDLE_TICK: Nanos = 20 * MILLISECOND;
 /// Several sockets share the node's port only so that it has several receive buffers.
 const SOCKETS: usize = 8;
 const SOCKET_BUFFER: usize = 128 << 20;
@@ -176,7 +175,7 @@ impl Node {
 
     /// For each edge, how many consoles are joined to a group that it is now sending to.
     ///
-    /// A host with edges answers for the whole fabric, and any other for its own consoles.
+    /// Only the first host with edges answers for the whole fabric.
     pub fn reach(&self) -> Vec<u32> {
         let (switch, now) = (self.shared.lock(), nanos_now());
         let mut reach = switch.consoles.reach(now);
@@ -277,7 +276,7 @@ impl Shared {
                     (started + TICK).saturating_sub(nanos_now()),
                 ));
             }
-            wait = due.map_or(IDLE_TICK, |due| due.saturating_sub(nanos_now()).min(IDLE_TICK));
+            wait = due.saturating_sub(nanos_now());
         }
     }
 }

@@ -175,9 +175,12 @@ impl Peers {
         }
     }
 
-    pub fn tell_edge_hosts(&self, message: &Message) {
-        let others = self.fabric.placement.edge_hosts.clone().filter(|&host| host != self.host);
-        others.for_each(|host| self.send(host, message));
+    /// Sends a message to those of `hosts` that are not this one.
+    pub fn tell(&self, hosts: impl IntoIterator<Item = usize>, message: &Message) {
+        hosts
+            .into_iter()
+            .filter(|&host| host != self.host)
+            .for_each(|host| self.send(host, message));
     }
 
     /// The demand on other hosts' shards. One that has gone silent is taken to have none.

@@ -4,7 +4,7 @@
 
 mod intake;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender};
@@ -102,7 +102,7 @@ impl Switch {
     }
 
     /// Finishes a round, and returns when the next is due even if nothing arrives.
-    pub fn finish_round(&mut self, now: Nanos) -> Option<Nanos> {
+    pub fn finish_round(&mut self, now: Nanos) -> Nanos {
         while let Ok(session) = self.outputs.closed_sessions.try_recv() {
             self.consoles.detach(session, now);
         }
@@ -113,11 +113,11 @@ impl Switch {
         self.hand_on();
         self.edges.flush();
         self.peers.flush(now);
-        self.run_periodic(now);
+        let periodic = self.run_periodic(now);
         [self.upstream.next_due(), self.consoles.next_due(), self.peers.next_due()]
             .into_iter()
             .flatten()
-            .min()
+            .fold(periodic, Nanos::min)
     }
 
     /// Tells each source's host which links have begun or ceased to need its flows.
@@ -237,7 +237,8 @@ impl Switch {
         }
     }
 
-    fn run_periodic(&mut self, now: Nanos) {
+    /// Returns when something is next due.
+    fn run_periodic(&mut self, now: Nanos) -> Nanos {
         self.consoles.group_stats.sample(self.calendar.second(now));
         let placement = &self.fabric.placement;
         if self.periodic.interest.take(now).is_some() {
@@ -247,15 +248,24 @@ impl Switch {
                 self.repeat_interest();
             }
         }
-        if placement.console_hosts.contains(&self.host) && self.periodic.alive.take(now).is_some() {
-            self.peers.tell_edge_hosts(&Message::Alive { reach: self.periodic.reach.clone() });
+        if self.periodic.alive.take(now).is_some() && placement.console_hosts.contains(&self.host) {
+            // Only a source's host picks relays, and only the first is asked who reaches most.
+            let sources = self
+                .consoles
+                .interests()
+                .filter_map(|(flow, _)| self.fabric.find_edge(edge_of(flow.source)));
+            let hosts = BTreeSet::from_iter(sources.chain([placement.edge_hosts.start]));
+            self.peers.tell(hosts, &Message::Alive { reach: self.periodic.reach.clone() });
         }
         let sharded = placement.edge_hosts.len() > 1 && placement.edge_hosts.contains(&self.host);
         if let Some(elapsed) = self.periodic.shares.take(now).filter(|_| sharded) {
             let demand = self.link_tree.take_demand(elapsed);
             self.link_tree.share_out(&demand, self.peers.demands(now));
-            self.peers.tell_edge_hosts(&Message::Demand(demand));
+            self.peers.tell(placement.edge_hosts.clone(), &Message::Demand(demand));
         }
+        let Periodic { interest, alive, shares, .. } = &self.periodic;
+        let due = interest.next_due().min(alive.next_due());
+        if sharded { due.min(shares.next_due()) } else { due }
     }
 
     fn repeat_interest(&self) {
