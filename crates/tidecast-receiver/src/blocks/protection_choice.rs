@@ -18,6 +18,9 @@ const FIRST_STEP: Duration = Duration::from_millis(250);
 const FIRST_STEP_PACKETS: f64 = 400.0;
 /// One period counts for no more than this share of that, so that a lone burst changes nothing.
 const MOST_PER_PERIOD: f64 = 0.4;
+/// Early in a download a change costs little, so two bad periods are enough.
+const EARLY_PERIODS: u32 = 16;
+const EARLY_STEP: f64 = 1.5 * MOST_PER_PERIOD;
 /// A later change drops channels in mid-lap, so it takes this many times the savings.
 const STEP_UP: f64 = 4.0;
 const STEP_DOWN: f64 = 8.0;
@@ -40,6 +43,8 @@ pub(crate) struct ProtectionChoice {
     chosen: Option<Protection>,
     trials: [Trial; CHOICES.len()],
     period: Period,
+    /// How many have ended.
+    periods: u32,
     /// Packets a second in the period before.
     pace: f64,
     /// Blocks damaged a second, lately.
@@ -71,7 +76,17 @@ struct Trial {
 impl ProtectionChoice {
     pub fn new(layout: Layout, most_waiting: usize) -> Self {
         let (trials, period) = Default::default();
-        Self { layout, most_waiting, chosen: None, trials, period, pace: 0.0, damage: 0.0, run: 0 }
+        Self {
+            layout,
+            most_waiting,
+            chosen: None,
+            trials,
+            period,
+            pace: 0.0,
+            periods: 0,
+            damage: 0.0,
+            run: 0,
+        }
     }
 
     pub fn chosen(&self) -> Option<Protection> {
@@ -116,9 +131,9 @@ impl ProtectionChoice {
         let Period { packets, lost, damaged_blocks, .. } = std::mem::take(&mut self.period);
         let unmended = self.trials.each_mut().map(|trial| std::mem::take(&mut trial.unmended));
         let packets = packets as f64;
+        (self.pace, self.periods) = (packets / seconds, self.periods.saturating_add(1));
         // Until the pace is known, no bucket has its depth.
-        let is_first = std::mem::replace(&mut self.pace, packets / seconds) == 0.0;
-        if is_first || lost as f64 >= HOPELESS * packets {
+        if self.periods == 1 || lost as f64 >= HOPELESS * packets {
             return;
         }
         self.damage += (damaged_blocks as f64 / seconds - self.damage) * DAMAGE_WEIGHT;
@@ -145,6 +160,7 @@ impl ProtectionChoice {
     fn decide(&mut self) {
         let trials = || self.trials.iter().zip(CHOICES);
         let step = |choice| match self.chosen {
+            None if self.periods < EARLY_PERIODS => EARLY_STEP,
             None => 1.0,
             chosen if choice > chosen => STEP_UP,
             _ => STEP_DOWN,
