@@ -94,16 +94,19 @@ impl Edge {
         Ok(self.fleet.token_issuer()?.issue(&console, Duration::from_secs(3600)))
     }
 
-    /// The console thread's CPU time so far, in seconds.
+    /// The CPU time so far of the console thread and of those that read for it, in seconds.
     fn cpu(&self) -> Outcome<f64> {
+        let mut nanos = 0.0;
         for task in fs::read_dir(format!("/proc/{}/task", self.process.id()))? {
             let task = task?.path();
-            if fs::read_to_string(task.join("comm")).is_ok_and(|name| name == "shard-0\n") {
+            if let Ok("shard-0\n" | "unicast-disk\n") =
+                fs::read_to_string(task.join("comm")).as_deref()
+            {
                 let times = fs::read_to_string(task.join("schedstat"))?;
-                return Ok(times.split(' ').next().unwrap_or_default().parse::<f64>()? / 1e9);
+                nanos += times.split(' ').next().unwrap_or_default().parse::<f64>()?;
             }
         }
-        Err("the edge has no console thread".into())
+        if nanos > 0.0 { Ok(nanos / 1e9) } else { Err("the edge has no console thread".into()) }
     }
 
     fn resident_kib(&self) -> Outcome<f64> {

@@ -32,12 +32,15 @@ pub(crate) struct SideChannel {
     /// Both are in nanoseconds.
     now: AtomicU64,
     next_extra: AtomicU64,
+    /// The window at `now`, or zero. quinn asks for it twice for each packet.
+    window: AtomicU64,
 }
 
 impl SideChannel {
     pub fn set_now(&self, now: Time) {
         self.now.store(now.0.as_nanos() as u64, Relaxed);
         self.next_extra.store(0, Relaxed);
+        self.window.store(0, Relaxed);
     }
 
     /// When [`silence`] next allows an extra packet, if the controller has been asked for its window
@@ -116,12 +119,17 @@ impl congestion::Controller for Controller {
     }
 
     fn window(&self) -> u64 {
+        if let known @ 1.. = self.side_channel.window.load(Relaxed) {
+            return known;
+        }
         let now = Time(Duration::from_nanos(self.side_channel.now.load(Relaxed)));
         let (extra, next) =
             self.silence.extra_packets(now, &self.model, self.mtu).unwrap_or_default();
         self.side_channel.next_extra.store(next.0.as_nanos() as u64, Relaxed);
         // quinn sends a packet only if the window would still not be full.
-        self.model.window().max(LEAST_PACKETS * self.mtu + 1) + extra * self.mtu
+        let window = self.model.window().max(LEAST_PACKETS * self.mtu + 1) + extra * self.mtu;
+        self.side_channel.window.store(window, Relaxed);
+        window
     }
 
     fn metrics(&self) -> ControllerMetrics {
