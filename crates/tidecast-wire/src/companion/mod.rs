@@ -8,6 +8,7 @@ mod decoder;
 mod protection;
 mod sealer;
 mod sums;
+pub mod trial;
 mod window;
 
 pub use decoder::{Rebuilt, WindowDecoder};
