@@ -43,12 +43,7 @@ impl LossRecord {
         let mendable = &self.0[..LOSS_BUCKETS - 1];
         let enough = self.0.iter().sum::<f32>() / UNICAST_COST as f32;
         let gains = |nth: &usize| mendable[*nth..].iter().sum::<f32>() > enough;
-        let most = if tidecast_wire::companion::trial::is("shared") {
-            source_symbols.div_ceil(4).min(22)
-        } else {
-            source_symbols.div_ceil(SOURCES_PER_PARITY)
-        };
-        (1..=most).take_while(gains).count() as u8
+        (1..=source_symbols.div_ceil(SOURCES_PER_PARITY)).take_while(gains).count() as u8
     }
 }
 

@@ -148,12 +148,6 @@ impl Channel {
         grant.companion.iter().for_each(|old| outbox.push(Output::Leave(group(old))));
         grant.companion =
             companion.and_then(|companion| JoinedCompanion::new(companion, &grant.keys, joined));
-        if tidecast_wire::companion::trial::is("rugged") {
-            outbox.push(match companion {
-                Some(_) => Output::Leave(self.group),
-                None => Output::Join(self.group, self.sources.joined().to_vec()),
-            });
-        }
         if let Some(new) = &grant.companion {
             outbox.push(Output::Join(group(new), self.sources.joined().to_vec()));
         }
@@ -212,7 +206,6 @@ impl Channel {
         let companion = self.grant.as_ref().and_then(|grant| grant.companion.as_ref());
         let companion =
             companion.map(|joined| companion_group(self.group, joined.companion.protection()));
-        let is_lean = companion.is_none() || !tidecast_wire::companion::trial::is("rugged");
-        self.reception().filter(|_| is_lean).map(|_| self.group).into_iter().chain(companion)
+        self.reception().map(|_| self.group).into_iter().chain(companion)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Tuner;
 use crate::blocks::BlockTracker;
 use crate::outbox::Outbox;
-use tidecast_wire::companion::{Companion, Parity, Protection, trial};
+use tidecast_wire::companion::{Companion, Parity, Protection};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::pacer::time_to_send;
@@ -54,10 +54,7 @@ impl JoinedCompanion {
 impl Tuner {
     /// Takes the protection that the console's loss calls for, if its gateway has the groups.
     pub fn want_protection(&mut self, now: Time, wanted: Option<Protection>) {
-        let protection = wanted.filter(|_| {
-            (trial::is("rugged") || self.gateway.max_groups >= FEWEST_GROUPS)
-                && !trial::is("shared")
-        });
+        let protection = wanted.filter(|_| self.gateway.max_groups >= FEWEST_GROUPS);
         if std::mem::replace(&mut self.protection, protection) != protection {
             self.plan_at = now;
         }
@@ -70,19 +67,17 @@ impl Tuner {
 
     /// How many channels the gateway has room for.
     pub(super) fn max_channels(&self) -> usize {
-        self.gateway.max_groups
-            / if self.protection.is_some() && !trial::is("rugged") { 2 } else { 1 }
+        self.gateway.max_groups / if self.protection.is_some() { 2 } else { 1 }
     }
 
     /// The groups that are joined.
     pub(super) fn groups(&self) -> usize {
-        self.roster.joined().count() + self.companions().filter(|_| !trial::is("rugged")).count()
+        self.roster.joined().count() + self.companions().count()
     }
 
     /// Those of them that have delivered.
     pub(super) fn delivering_groups(&self) -> usize {
-        self.flowing().count()
-            + self.companions().filter(|joined| joined.heard && !trial::is("rugged")).count()
+        self.flowing().count() + self.companions().filter(|joined| joined.heard).count()
     }
 
     /// Puts every joined channel on the companion that the console now wants, or on none.

@@ -38,8 +38,6 @@ impl RepairQueue {
     /// For a channel whose packets are `interval` apart.
     pub fn new(interval: Duration) -> Self {
         let room = (REPAIR_WINDOW.div_duration_f64(interval) / PACKETS_PER_REPAIR).ceil() as usize;
-        let room =
-            if tidecast_wire::companion::trial::is("shared") { usize::MAX / 2 } else { room };
         Self { passed: VecDeque::new(), owed: VecDeque::new(), room }
     }
 

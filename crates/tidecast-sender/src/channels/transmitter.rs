@@ -136,13 +136,6 @@ impl Transmitter {
             burst.missed.error = Some(unsent.cause);
         }
         self.stats.channel_repair_bytes.add((burst.repair.min(sent) * packet_len) as u64);
-        if tidecast_wire::companion::trial::is("rugged") {
-            let rugged = lock(carousel).protections();
-            for protection in rugged {
-                let group = companion_group(group, protection);
-                let _ = self.send(group, burst.packets, packet_len, turn.air);
-            }
-        }
         for protection in protections {
             let packets = lock(carousel).seal_companion(protection, turn, &mut self.buffer);
             // Failures are counted, and the channel's own decide whether the edge is fit to send.

@@ -8,7 +8,6 @@ mod decoder;
 mod protection;
 mod sealer;
 mod sums;
-pub mod trial;
 mod window;
 
 pub use decoder::{Rebuilt, WindowDecoder};
