@@ -161,6 +161,8 @@ impl Transfer {
         self.account.lost += step.missed;
         let added = self.blocks.add_from_channel((block, number), symbol, step.in_place);
 
+        self.rate.on_surplus(step.surplus || added == Added::Contested);
+
         let needed_before = self.blocks.needed.len();
         if let Some((first_slot, count)) = step.passed {
             for slot in first_slot..first_slot + count {

@@ -73,7 +73,7 @@ fn blocks_left_over_from_the_start_do_not_make_it_switch_for_ever() {
 fn a_disturbed_console_loses_far_less_than_a_second_pass() {
     let title = title(256 << 20, None);
     for trouble in
-        [Trouble::Failover, Trouble::Pause, Trouble::Kill, Trouble::Blackout, Trouble::Halving]
+        [Trouble::Failover, Trouble::Pause, Trouble::Kill, Trouble::Blackout, Trouble::Slowing(0.5)]
     {
         for outcome in downloads(&title, 16, 0.02, trouble) {
             assert!(outcome.stretch < 1.5, "{trouble:?} at {} bit/s: {outcome:?}", outcome.line);

@@ -42,7 +42,7 @@ const NETWORKS: [(&str, u64, f64, f64, f64); 19] = [
 ];
 
 /// Name, groups (0: a mix of 8, 16 and 25), leave delay and trouble.
-const HOMES: [(&str, usize, f64, Trouble); 11] = [
+const HOMES: [(&str, usize, f64, Trouble); 13] = [
     ("plain", 0, 0.02, Trouble::None),
     ("4 groups", 4, 0.02, Trouble::None),
     ("slow leave", 0, 2.0, Trouble::None),
@@ -51,9 +51,11 @@ const HOMES: [(&str, usize, f64, Trouble); 11] = [
     ("pause", 0, 0.02, Trouble::Pause),
     ("kill", 0, 0.02, Trouble::Kill),
     ("blackout", 0, 0.02, Trouble::Blackout),
-    ("halving", 0, 0.02, Trouble::Halving),
+    ("halving", 0, 0.02, Trouble::Slowing(0.5)),
     ("5 groups", 5, 0.02, Trouble::None),
     ("8, slow leave", 8, 2.0, Trouble::None),
+    ("4% less", 0, 0.02, Trouble::Slowing(0.96)),
+    ("4% less, slow", 8, 2.0, Trouble::Slowing(0.96)),
 ];
 
 /// Prints p50/p99/worst of time over the wire-rate ideal, for each network and kind of home.

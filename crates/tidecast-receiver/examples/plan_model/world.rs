@@ -49,8 +49,8 @@ pub enum Trouble {
     Kill,
     /// Everything is lost for 5 s.
     Blackout,
-    /// The line's rate halves.
-    Halving,
+    /// The line's rate falls to this share.
+    Slowing(f64),
 }
 
 /// A console's home.
@@ -201,18 +201,20 @@ impl<'a> World<'a> {
 
     fn ideal(&self) -> f64 {
         let whole = self.title.wire_bits() / self.home.line;
-        if self.home.trouble == Trouble::Halving { 2.0 * whole - self.trouble_at } else { whole }
-    }
-
-    fn line_at(&self, time: f64) -> f64 {
-        if self.home.trouble == Trouble::Halving && time >= self.trouble_at {
-            self.home.line / 2.0
-        } else {
-            self.home.line
+        match self.home.trouble {
+            Trouble::Slowing(share) => self.trouble_at + (whole - self.trouble_at) / share,
+            _ => whole,
         }
     }
 
-    /// It follows a halving 0.3 s late.
+    fn line_at(&self, time: f64) -> f64 {
+        match self.home.trouble {
+            Trouble::Slowing(share) if time >= self.trouble_at => self.home.line * share,
+            _ => self.home.line,
+        }
+    }
+
+    /// It follows a slower line 0.3 s late.
     fn budget(&self) -> f64 {
         BUDGET_SHARE * self.line_at(self.now - 0.3)
     }
@@ -346,7 +348,7 @@ impl<'a> World<'a> {
         let since_trouble = self.now - self.trouble_at;
         let deaf = match self.home.trouble {
             Trouble::Blackout => (0.0..self.outage - 1e-9).contains(&since_trouble),
-            Trouble::Halving => (0.0..0.3).contains(&since_trouble),
+            Trouble::Slowing(share) if share < 0.9 => (0.0..0.3).contains(&since_trouble),
             _ => false,
         };
         let mut load = 0.0;

@@ -34,9 +34,6 @@ const LATE: (f64, f64) = (0.1, 0.01);
 /// Channels go on slipping while they repair, so slips are searched over no more often than this,
 /// nor than a twentieth of the time left.
 const SLIPS_APART: Duration = Duration::from_secs(2);
-/// After an upset, this many more searches, at most these seconds apart. The first channels
-/// chosen run longest, and changing one is cheap only while it has brought next to nothing.
-const SECOND_THOUGHTS: (u8, f64) = (5, 0.004);
 /// How long a leave is remembered, in case the gateway is then found to be slow.
 const LEAVES_REMEMBERED: Duration = Duration::from_secs(3);
 
@@ -53,8 +50,6 @@ pub struct Planner {
     next_slip: Time,
     /// The budget, groups, count of open channels and leave delay that it was for.
     room: (u64, usize, usize, Duration),
-    /// Searches still to make after the last upset.
-    second_thoughts: u8,
     /// Channels that were left, and when. Leaves may yet turn out to be slow.
     leaving: Vec<(usize, Time)>,
     /// Since when the joined rates have been above the budget, in the hope of a channel's end.
@@ -152,7 +147,6 @@ impl Planner {
             decided: Time::default(),
             next_slip: Time::default(),
             room: Default::default(),
-            second_thoughts: 0,
             leaving: Vec::new(),
             overlap_since: None,
             search: Search::new(layout),
@@ -202,7 +196,6 @@ impl Planner {
             || !outlook.scraps.is_empty()
             || LastBlocks::is_slack(&self.schedule.steps, &outlook);
         let review = switch.review.min(if idle { LastBlocks::ROUND } else { REVIEW.end });
-        let review = if self.second_thoughts > 0 { review.min(SECOND_THOUGHTS.1) } else { review };
         let indices = |channels: Vec<usize>| {
             channels.into_iter().map(|channel| channel as ChannelIndex).collect()
         };
@@ -236,17 +229,10 @@ impl Planner {
             self.next_slip =
                 situation.now + SLIPS_APART.max(Duration::from_secs_f64(outlook.horizon / 20.0));
         }
-        let is_slip = std::mem::replace(&mut self.room, room) == room;
-        if !is_slip || (late && self.second_thoughts == 0) {
-            // With no channel to attend to, it is better to think before asking for any.
-            let at_once = if outlook.joined.is_empty() { SECOND_THOUGHTS.0 } else { 0 };
-            self.second_thoughts = if is_slip { 0 } else { SECOND_THOUGHTS.0 - at_once };
-            for _ in 0..=at_once {
-                self.search.improve(&mut self.schedule, Occasion::Upset, outlook);
-            }
-        } else if self.second_thoughts > 0 {
-            self.second_thoughts -= 1;
+        if std::mem::replace(&mut self.room, room) != room {
             self.search.improve(&mut self.schedule, Occasion::Upset, outlook);
+        } else if late {
+            self.search.improve(&mut self.schedule, Occasion::Slip, outlook);
         } else if self
             .schedule
             .steps

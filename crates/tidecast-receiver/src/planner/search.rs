@@ -18,7 +18,9 @@ const USUAL_SPANS: f64 = 16.0;
 pub(super) enum Occasion {
     /// A switch is about to be made.
     Switch,
-    /// The schedule no longer holds, so that the joined channels are in question too.
+    /// The schedule has fallen behind, so that the joined channels are in question too.
+    Slip,
+    /// The room for channels has changed. What is joined or left now can't be taken back cheaply.
     Upset,
 }
 
@@ -53,11 +55,15 @@ impl Search {
         if outlook.spans.is_empty() {
             return;
         }
-        let (boost, restart_chance) =
-            if occasion == Occasion::Upset { (4.0, 0.6) } else { (1.0, 0.1) };
+        // An upset's search is long enough for any object, and a longer one would hold up the socket.
+        let (effort, restart_chance) = match occasion {
+            Occasion::Switch => (self.effort, 0.1),
+            Occasion::Slip => (4.0 * self.effort, 0.6),
+            Occasion::Upset => (24.0 * self.effort.min(1.5), 0.6),
+        };
         // Trials get cheaper toward the end, where they also matter most.
-        let trials = USUAL_TRIALS * self.effort * boost * (USUAL_SPANS + 4.0)
-            / (outlook.spans.len() as f64 + 4.0);
+        let trials =
+            USUAL_TRIALS * effort * (USUAL_SPANS + 4.0) / (outlook.spans.len() as f64 + 4.0);
         for _ in 0..trials as u32 {
             self.vary(&best.steps, restart_chance, outlook);
             self.trial.replay(&self.order, outlook);

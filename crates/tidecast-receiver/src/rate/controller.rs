@@ -100,11 +100,12 @@ impl Controller {
 
     /// Whether something drops channels' packets that would let unicast through, as Wi-Fi may.
     pub fn is_multicast_capped(&self) -> bool {
-        // Lighter loss may yet turn out to be the line's own.
-        let is_sure = !matches!(self.state, State::Drain { loss, .. } if loss < P.most_own_loss);
-        let is_capped = self.limited_by_loss
-            && is_sure
-            && self.available < self.capacity * (1.0 - 2.0 * P.same_rate);
+        // Until a cut has cured light loss, that may be the line's own.
+        let sure = match self.state {
+            State::Drain { before, loss, .. } if loss < P.most_own_loss => before,
+            _ => self.available,
+        };
+        let is_capped = self.limited_by_loss && sure < self.capacity * (1.0 - 2.0 * P.same_rate);
         // Few channels are that slow, whatever the cause.
         is_capped || self.available < self.lines.slowest_bps / 4.0
     }
@@ -131,9 +132,9 @@ impl Controller {
         match (self.state, found) {
             (State::Startup, Some(found)) if found.error.is_finite() => {
                 (self.capacity, self.ceiling, self.policed) =
-                    (found.bps, ceiling(found), found.policed);
+                    (found.bps, found.bps * (1.0 - found.error / 2.0), found.policed);
                 (self.state, self.calm_since) = (State::Steady, now);
-                self.available = found.bps * (1.0 - found.error / 2.0);
+                self.available = self.ceiling;
             }
             (State::Startup, guess) => {
                 self.capacity = guess.map_or(self.capacity, |guess| guess.bps);
@@ -167,7 +168,7 @@ impl Controller {
         };
         let drops = lost > tolerated && sample.is_loss_steady;
         // Unicast fills the rest of a line that caps multicast, and minds its own queue.
-        if (grows || stands || (drops && sample.queue > standing / 2.0))
+        if (grows || stands || (drops && sample.last_queue > standing / 2.0))
             && !self.is_multicast_capped()
         {
             (!is_filling).then_some(Congestion::Queue)
@@ -227,7 +228,7 @@ impl Controller {
         match self.state {
             State::Shared if !self.is_swamped(sample) => return false,
             // Several other downloads are on the line, or it has slowed.
-            State::Shared => self.available *= self.kept(sample),
+            State::Shared => self.available *= self.kept(sample).max(P.fair_share),
             State::Increase { from_shared: true, .. } => {
                 self.state = State::Shared;
                 self.failures += 1;
@@ -243,7 +244,7 @@ impl Controller {
                     && (loss / 2.0..P.most_own_loss).contains(&sample.loss) =>
             {
                 (self.own_loss, self.available) = (sample.loss.max(loss), before);
-                (self.state, self.limited_by_loss, self.cuts) = (State::Steady, false, 0);
+                (self.state, self.cuts) = (State::Steady, 0);
                 return false;
             }
             _ => self.drain(sample, cause),
@@ -252,8 +253,9 @@ impl Controller {
     }
 
     /// Whether so much is lost that even a fair share is too much.
-    pub fn is_swamped(&self, sample: &Sample) -> bool {
-        sample.is_loss_steady && self.kept(sample) < 1.0 - 2.5 * P.tolerated_loss
+    fn is_swamped(&self, sample: &Sample) -> bool {
+        sample.is_loss_steady
+            && sample.loss - 2.0 * (sample.loss / sample.packets).sqrt() > P.most_own_loss
     }
 
     fn drain(&mut self, sample: &Sample, cause: Congestion) {

@@ -5,6 +5,7 @@
 //! file divides between channels and unicast. [`parameters`] has every number that they depend on.
 
 mod controller;
+mod forgery;
 mod monitor;
 mod parameters;
 mod prober;
@@ -18,6 +19,7 @@ use tidecast_wire::probe::{MOST_LINES, Probe, ProbePacket};
 use tidecast_wire::time::Time;
 
 use self::controller::{Congestion, Controller, State};
+use self::forgery::ForgeryShare;
 pub(crate) use self::monitor::Arrival;
 use self::monitor::{PathMonitor, Sample};
 use self::parameters::P;
@@ -74,6 +76,7 @@ pub(crate) struct RateController {
     controller: Controller,
     monitor: PathMonitor,
     prober: Prober,
+    forgery: ForgeryShare,
     shared_link: SharedLink,
     leaves: Leaves,
     load: Load,
@@ -106,6 +109,7 @@ impl RateController {
             monitor: PathMonitor::default(),
             prober: Prober::new(lines, token),
             shared_link: SharedLink::default(),
+            forgery: ForgeryShare::default(),
             leaves: Leaves::Untested(Time::default()),
             load: Load::default(),
             cap_bps: None,
@@ -150,7 +154,7 @@ impl RateController {
         } else {
             self.total_bps()
         };
-        (total - taken_bps).max(self.total_bps() * self.reserve())
+        (total - taken_bps / (1.0 - self.forgery.share())).max(self.total_bps() * self.reserve())
     }
 
     /// Whether channels are held back by something that unicast is not.
@@ -191,13 +195,18 @@ impl RateController {
         self.probe_credit_bits += self.packet_bits * P.reprobe_share;
         let leaving_bps =
             if self.leave_delay() == FAST_LEAVE { 0.0 } else { self.load.leaving_bps };
-        let offered_bps = self.load.flowing_bps + leaving_bps;
+        let offered_bps = (self.load.flowing_bps + leaving_bps) / (1.0 - self.forgery.share());
         let Some(sample) = self.monitor.on_packet(arrival, offered_bps) else { return };
         self.loss = sample.loss;
         // A train disturbs what it measures.
         if self.controller.is_settled(&sample) && !self.prober.is_busy() {
             self.on_sample(arrival.at, sample);
         }
+    }
+
+    /// Notes whether a packet on a joined channel was one that its sender's pace has no place for.
+    pub fn on_surplus(&mut self, is_surplus: bool) {
+        self.forgery.note(is_surplus);
     }
 
     /// Takes in a packet of the connection.
@@ -272,7 +281,11 @@ impl RateController {
         let reserve =
             if self.controller.state == State::Shared { P.margin } else { self.reserve() };
         // A new rate costs a change of channels, so small ones are passed over.
-        let bps = if self.is_ready() { self.total_bps() * (1.0 - reserve) } else { 0.0 };
+        let bps = if self.is_ready() {
+            self.total_bps() * (1.0 - reserve) * (1.0 - self.forgery.share())
+        } else {
+            0.0
+        };
         let moved = (bps - self.channels_bps).abs() > self.channels_bps * 1.5 * P.margin;
         if moved {
             self.channels_bps = bps;
@@ -302,7 +315,10 @@ impl RateController {
         // A sender that has fallen behind looks like a queue, and so does lost parity, which can't
         // be counted.
         let may_be_false = cause == Some(Congestion::Queue);
+        // A slow line's queue may hold too few packets to tell.
+        let room_bits = self.controller.standing_queue().min(2.0 * P.queue_delay) * self.line_bps();
         let may_be_full = !is_shared
+            && room_bits > 4.0 * self.packet_bits
             && !self.controller.policed
             && !self.is_multicast_capped()
             && match cause {
@@ -311,8 +327,7 @@ impl RateController {
             };
         if may_be_full || (may_be_false && (!is_shared || now - self.last_check > CHECKS_APART)) {
             (self.suspect, self.last_check) = (Some((sample, cause)), now);
-            let room = if may_be_full { self.controller.standing_queue() } else { 0.0 };
-            self.prober.check_queue(now, room * self.line_bps());
+            self.prober.check_queue(now, if may_be_full { room_bits } else { 0.0 });
         } else {
             self.conclude(now, &sample, cause);
         }
@@ -338,6 +353,10 @@ impl RateController {
                 if self.controller.judge(&sample) == Some(Congestion::Loss) {
                     self.on_sample(now, sample);
                 }
+            }
+            // Loss that takes whole trains and acknowledgements too is no cap on multicast.
+            (Outcome::Unanswered, Some((sample, Some(Congestion::Loss)))) => {
+                self.conclude(now, &sample, Some(Congestion::Queue));
             }
             (_, Some((sample, cause))) => {
                 self.may_hide_queue = false;
@@ -387,7 +406,7 @@ impl RateController {
         let excess_bps = sample.offered_bps * (sample.loss + sample.gradient);
         self.leave_delay() == FAST_LEAVE
             && match self.controller.state {
-                State::Shared => self.controller.is_swamped(sample) && leaving_bps > 0.0,
+                State::Shared => sample.loss > 3.0 * P.tolerated_loss && leaving_bps > 0.0,
                 _ => {
                     self.leaves == Leaves::Fast
                         && (leaving_bps / 8.0..leaving_bps).contains(&excess_bps)
