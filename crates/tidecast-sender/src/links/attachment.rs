@@ -18,8 +18,10 @@ use super::table::LinkTable;
 use super::title_cost::TitleCost;
 use super::usage::Crowd;
 
-/// With fewer channel packets between two reports, the loss is taken from unicast.
+/// Fewer packets than this between two reports say nothing of a path.
 const FEWEST_PACKETS: u64 = 16;
+/// Joins and handovers take time, so only this share of a channel's packets is counted on.
+const SURELY_SENT: f64 = 0.8;
 
 /// Counts a console on each of its links for as long as it lives.
 pub(crate) struct Attachment {
@@ -32,6 +34,9 @@ pub(crate) struct Attachment {
     demand_bps: u64,
     /// The channels that it is counted on.
     channels: ChannelSet,
+    /// Those that it has been on all the time since its last report.
+    steady: ChannelSet,
+    packet_bits: u64,
     opening: Opening,
     /// Whether channels could have brought the whole object, all the time since its last report.
     was_covered: bool,
@@ -72,6 +77,8 @@ impl Attachment {
             reception: Reception::default(),
             demand_bps: 0,
             channels: ChannelSet::default(),
+            steady: ChannelSet::default(),
+            packet_bits: title.layout.packet_bits(),
             opening: Opening::unlimited(),
             was_covered: true,
             last_sample: Sample::default(),
@@ -108,6 +115,7 @@ impl Attachment {
     /// Counts the console on these channels, and finds out what its links now allow.
     pub fn update(&mut self, channels: ChannelSet) {
         let before = std::mem::replace(&mut self.channels, channels);
+        self.steady = self.steady.without(before.without(channels));
         let mut part = Part {
             line: Crowd { consoles: 1, lines_bps: self.line_bps },
             unicast_only: self.reception.mostly_unicast,
@@ -160,18 +168,30 @@ impl Attachment {
         // A console that has left its channels to fetch its last blocks has no fault.
         let (is_member, relies_on_unicast) =
             (!self.channels.is_empty(), now.unicast_symbols > now.channel_packets);
-        let unreached = covered && packets == 0 && symbols > 0 && (is_member || relies_on_unicast);
+        let unreached = covered
+            && packets == 0
+            && symbols >= FEWEST_PACKETS
+            && (is_member || relies_on_unicast);
         let mostly_unicast = unreached || (covered && symbols > packets && relies_on_unicast);
         self.reception = Reception { receiving: packets > 0, unreached, mostly_unicast };
         self.update(self.channels);
-        let due = packets.saturating_add(lost);
-        if due > 0 || symbols > 0 || is_member {
-            let loss = if due >= FEWEST_PACKETS { lost as f32 / due as f32 } else { unicast_loss };
-            let (earlier_loss, backed_off) =
-                (self.last_sample.loss, now.backoffs > before.backoffs);
+        // A console can't count the loss on a channel that brings nothing at all.
+        let steady_bps = self.title.rate_bps(std::mem::replace(&mut self.steady, self.channels));
+        let seconds = now.elapsed_ms.saturating_sub(before.elapsed_ms) as f64 / 1000.0;
+        let sent = (steady_bps * seconds * SURELY_SENT) as u64 / self.packet_bits;
+        let due = if mostly_unicast { 0 } else { packets.saturating_add(lost).max(sent) };
+        if due > 0 || symbols > 0 {
+            let loss = if due >= FEWEST_PACKETS {
+                1.0 - packets as f32 / due as f32
+            } else {
+                unicast_loss
+            };
+            let Sample { loss: earlier_loss, backed_off: backed_off_earlier, .. } =
+                self.last_sample;
+            let backed_off = now.backoffs > before.backoffs;
             let queue =
                 Duration::from_millis(if packets > 0 { now.queue_delay_ms.into() } else { 0 });
-            self.last_sample = Sample { loss, earlier_loss, queue, backed_off };
+            self.last_sample = Sample { loss, earlier_loss, queue, backed_off, backed_off_earlier };
             self.add_sample(self.last_sample);
         }
     }

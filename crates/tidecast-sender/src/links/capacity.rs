@@ -11,9 +11,10 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use tidecast_wire::time::Time;
 
-/// A console is congested if it has backed off, or loses this share with a queue that even a shallow buffer shows,
-const LOSS_IN_QUEUE: (f32, Duration) = (0.03, Duration::from_millis(4));
-/// or loses this share in two reports running, as it would behind a policer.
+/// A console is congested if it loses this share and has backed off or sees a queue this long,
+const LOSS_IN_QUEUE: (f32, Duration) = (0.02, Duration::from_millis(4));
+/// or in two reports running has backed off, or has lost this share as it would behind a policer.
+/// One back-off is not enough, as an edge that stalls for a moment makes every console back off.
 const LASTING_LOSS: f32 = 0.1;
 /// A round of samples lasts this long, and ends early once it has this many.
 const ROUND: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(5);
@@ -44,10 +45,11 @@ const LOAD_MEMORY: Duration = Duration::from_secs(4);
 #[derive(Clone, Copy, Default)]
 pub(super) struct Sample {
     pub loss: f32,
-    /// The loss in its report before.
-    pub earlier_loss: f32,
     pub queue: Duration,
     pub backed_off: bool,
+    /// The same, in its report before.
+    pub earlier_loss: f32,
+    pub backed_off_earlier: bool,
 }
 
 /// A sum of samples. Those from below one child link share a weight of 1, so that a large child
@@ -91,8 +93,8 @@ struct Cut {
 
 impl Sample {
     pub fn is_congested(self) -> bool {
-        self.backed_off
-            || (self.loss >= LOSS_IN_QUEUE.0 && self.queue >= LOSS_IN_QUEUE.1)
+        (self.loss >= LOSS_IN_QUEUE.0 && (self.backed_off || self.queue >= LOSS_IN_QUEUE.1))
+            || (self.backed_off && self.backed_off_earlier)
             || self.loss.min(self.earlier_loss) >= LASTING_LOSS
     }
 }
@@ -205,7 +207,7 @@ mod tests {
     fn behind(real_bps: u64, load_bps: u64, buffer_ms: u64) -> Sample {
         let loss = 1.0 - (real_bps as f32 / load_bps as f32).min(1.0);
         let queue = Duration::from_millis(if loss > 0.0 { buffer_ms } else { 0 });
-        Sample { loss, earlier_loss: loss, queue, backed_off: !queue.is_zero() }
+        Sample { loss, earlier_loss: loss, queue, ..Sample::default() }
     }
 
     #[test]
@@ -227,7 +229,7 @@ mod tests {
     #[test]
     fn trouble_that_cuts_do_not_end_is_not_held_against_the_link() {
         let lossy = Sample { loss: 0.2, earlier_loss: 0.2, ..Sample::default() };
-        let unsteady = Sample { backed_off: true, ..Sample::default() };
+        let unsteady = Sample { backed_off: true, backed_off_earlier: true, ..Sample::default() };
         for sample in [lossy, unsteady] {
             let estimates = estimates(|_, _, _| sample);
             assert!(estimates[20..].iter().all(|estimate| *estimate == 100), "{estimates:?}");
@@ -247,6 +249,12 @@ mod tests {
     fn other_downloads_in_every_home_are_not_congestion() {
         let bloated = Sample { queue: Duration::from_millis(200), loss: 0.01, ..Sample::default() };
         assert!(estimates(|_, _, _| bloated).iter().all(|estimate| *estimate == 100));
+    }
+
+    #[test]
+    fn a_stall_that_makes_every_console_back_off_once_is_not_congestion() {
+        let stall = |second| Sample { backed_off: second == 9, ..Sample::default() };
+        assert!(estimates(|second, _, _| stall(second)).iter().all(|estimate| *estimate == 100));
     }
 
     #[test]

@@ -139,15 +139,6 @@ impl LinkState {
         let answerable = self.total.only_child.is_none();
         self.own.estimate_bps = self.estimator.review(now, load_bps, self.rate_bps, answerable);
         self.allocate();
-        tracing::debug!(
-            rate_bps = self.rate_bps,
-            capacity_bps = self.capacity_bps(),
-            consoles = self.total.consoles,
-            multicast_bps = self.multicast_bps,
-            unicast_bps = self.total.unicast_bps,
-            tiers = ?self.titles.values().filter_map(|t| Some(t.opening?.tier)).collect::<Vec<_>>(),
-            "reviewed a link"
-        );
 
         let titles = self.titles.iter_mut().filter_map(|(number, title)| {
             let told = std::mem::replace(&mut title.told, title.consoles > 0);

@@ -78,7 +78,13 @@ impl LinkReview {
                 break;
             }
             let mut state = table.state(link);
+            let was_bps = state.own.estimate_bps;
             let Some(Word { link: usage, titles }) = state.review(now, in_touch) else { continue };
+            if let Some(bps) = usage.estimate_bps.filter(|bps| was_bps.is_none_or(|was| *bps < was))
+            {
+                let link = table.map.link(link).name.as_str();
+                tracing::info!(link, estimate_bps = bps, "a link carries less than the map says");
+            }
             let edges = catalogue.edges.keys().copied();
             if state.is_shared() || table.homes.first(link, edges) != Some(*me) {
                 told += 1;
