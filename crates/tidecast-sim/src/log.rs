@@ -55,6 +55,7 @@ impl Log {
         let catalogue = Catalogue {
             edges: (0..scenario.edges).map(|e| (EdgeId(e as u16), edge_address(e))).collect(),
             titles: [(title_name(), title)].into(),
+            network: Some(scenario.network_map().into()),
             ..Catalogue::default()
         };
         let history = vec![(Time::default(), catalogue.into())];

@@ -8,7 +8,9 @@ use rand::{Rng, SeedableRng};
 use tidecast_fabric::LineKind;
 use tidecast_sender::Limits;
 use tidecast_wire::catalogue::Provider;
+use tidecast_wire::network_map::{Link, NetworkMap};
 
+use crate::network::console_address;
 use crate::{Fault, Sabotage, Vice};
 
 /// Lines are slow so that a download lasts several key epochs and still costs few packets.
@@ -30,6 +32,8 @@ pub struct Scenario {
     pub limits: Limits,
     /// The network, as the operator states it and as it is.
     pub provider: Provider,
+    /// Links that the map puts below the backbone, one for each console. They never fill.
+    pub access_links: usize,
     /// The object's bytes.
     pub length: u64,
     /// The most channels that the title may have.
@@ -71,6 +75,7 @@ impl Scenario {
             edges: pick(rng, &[1, 2, 3, 3, 3, 5, 5, 7]),
             limits: Limits { members: u64::MAX, connections: u64::MAX },
             provider,
+            access_links: 0,
             length: pick(rng, lengths),
             channels: pick(rng, &[None, None, Some(1), Some(6), Some(24)]),
             customers: (0..rng.random_range(2..=8))
@@ -129,6 +134,20 @@ impl Scenario {
         self.hostile = (0..rng.random_range(1..=2)).map(|_| pick(rng, &Vice::ALL)).collect();
         self.forged_share = pick(rng, &[0.0, 0.002, 0.01]);
         self
+    }
+
+    /// The map in the fleet's log.
+    pub(crate) fn network_map(&self) -> NetworkMap {
+        let simplest = NetworkMap::simplest(&self.provider).expect("the rates are valid");
+        let mut description = simplest.description().clone();
+        description.links.extend((0..self.access_links).map(|console| Link {
+            name: console.to_string().parse().expect("a number is a name"),
+            parent: Some(0),
+            rate_bps: self.provider.backbone_bps,
+            prefixes: vec![console_address(console, 0).ip().into()],
+            multicast: true,
+        }));
+        description.try_into().expect("the links form a tree")
     }
 
     /// Random numbers for one purpose, which other parts of the scenario don't disturb.

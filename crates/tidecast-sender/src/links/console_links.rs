@@ -18,8 +18,8 @@ use super::table::LinkTable;
 
 /// A console's measurements count once in this long, however often it sends them.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// A download with less than this to go is not worth moving to its home edge.
-const WORTH_MOVING: Duration = Duration::from_secs(20);
+/// A move can cost half a second, so a download with less than this to go stays where it is.
+const WORTH_MOVING: Duration = Duration::from_secs(60);
 /// A console that leaves this soon after an invitation has moved, and its download goes on.
 const MOVE_TIME: Duration = Duration::from_secs(10);
 

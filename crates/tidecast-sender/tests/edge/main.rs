@@ -3,6 +3,7 @@
 mod channel_sender;
 mod fleet;
 mod handover;
+mod links;
 mod office;
 mod pacing;
 mod session_table;

@@ -16,6 +16,10 @@ use tidecast_wire::time::Time;
 
 use crate::{Edge, moment};
 
+pub fn console_address(session_id: SessionId) -> SocketAddr {
+    ([198, 51, 100, session_id as u8], 1024).into()
+}
+
 /// What a console was told.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Told {
@@ -80,8 +84,8 @@ impl Connections for Transcript {
         self.told.push((session_id, Told::Symbols));
     }
 
-    fn address(&self, _: SessionId) -> Option<SocketAddr> {
-        None
+    fn address(&self, session_id: SessionId) -> Option<SocketAddr> {
+        Some(console_address(session_id))
     }
 
     fn close(&mut self, _: SessionId) {}

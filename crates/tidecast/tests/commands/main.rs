@@ -1,6 +1,5 @@
 //! The commands as an operator runs them, on real processes.
 
-#[expect(dead_code)]
 mod bridge;
 mod disks;
 mod downloads;
@@ -9,6 +8,7 @@ mod harness;
 mod library;
 mod missing_multicast;
 mod real_multicast;
+mod regions;
 mod releases;
 mod setup;
 mod upgrade;

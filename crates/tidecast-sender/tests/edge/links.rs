@@ -1,0 +1,139 @@
+//! Several edges that share out a map's links.
+
+use std::sync::Arc;
+
+use tidecast_sender::SessionId;
+use tidecast_sender::links::LinkStatus;
+use tidecast_wire::message::{Fetch, Measurements, Request};
+use tidecast_wire::network_map::{Description, Link, NetworkMap};
+
+use crate::LINE_BPS;
+use crate::fleet::Fleet;
+use crate::office::{Told, console_address};
+
+/// Consoles 0 to 3 are in the west, and 4 to 7 in the east.
+const WEST: SessionId = 0;
+const EAST: SessionId = 4;
+
+/// Three edges, whose map gives the west this rate and the east plenty.
+fn fleet(west_bps: u64) -> Fleet {
+    let mut fleet = Fleet::new(3, 3);
+    set_map(&mut fleet, west_bps);
+    fleet
+}
+
+fn set_map(fleet: &mut Fleet, west_bps: u64) {
+    let link = |name: &str, rate_bps, first: Option<SessionId>| Link {
+        name: name.parse().unwrap(),
+        parent: first.map(|_| 0),
+        rate_bps,
+        prefixes: Vec::from_iter(
+            first.map(|at| format!("{}/30", console_address(at).ip()).parse().unwrap()),
+        ),
+        multicast: true,
+    };
+    let links = vec![
+        link("backbone", 200 * LINE_BPS, None),
+        link("west", west_bps, Some(WEST)),
+        link("east", 100 * LINE_BPS, Some(EAST)),
+    ];
+    let (slowest_line_bps, fastest_line_bps) = (LINE_BPS, 16 * LINE_BPS);
+    let map = NetworkMap::try_from(Description { slowest_line_bps, fastest_line_bps, links });
+    let map = Arc::new(map.unwrap());
+    (0..3).for_each(|edge| fleet.edge(edge).catalogue.network = Some(map.clone()));
+    fleet.run(1000);
+}
+
+/// Puts a console on the edge that its number picks, and has it fetch for ever.
+fn fetch(fleet: &mut Fleet, console: SessionId) {
+    let office = &mut fleet.offices[console % 3];
+    office.transcript.told.clear();
+    assert_eq!(office.hello(console, &console.to_string()), Told::Offer);
+    office.say(console, Request::Fetch(vec![Fetch { block: 0, symbols: Vec::new() }; 500]));
+}
+
+fn status(fleet: &mut Fleet) -> Vec<LinkStatus> {
+    LinkStatus::merge((0..3).map(|edge| fleet.edge(edge).stats.links.statuses()))
+}
+
+fn status_of(fleet: &mut Fleet, name: &str) -> LinkStatus {
+    status(fleet).into_iter().find(|link| link.name.as_str() == name).unwrap()
+}
+
+/// The unicast that the edges send in the next second, in lines.
+fn lines_sent(fleet: &mut Fleet) -> f64 {
+    let sent =
+        |fleet: &mut Fleet| (0..3).map(|e| fleet.edge(e).stats.unicast_bytes.get()).sum::<u64>();
+    let before = sent(fleet);
+    fleet.run(1000);
+    8.0 * (sent(fleet) - before) as f64 / LINE_BPS as f64
+}
+
+#[test]
+fn edges_together_fill_a_narrow_link_and_leave_its_neighbour_alone() {
+    let mut fleet = fleet(LINE_BPS);
+    (WEST..WEST + 3).for_each(|console| fetch(&mut fleet, console));
+    fleet.run(500);
+    let west = lines_sent(&mut fleet);
+    assert!((0.85..1.0).contains(&west), "{west}");
+
+    (EAST..EAST + 3).for_each(|console| fetch(&mut fleet, console));
+    let east = lines_sent(&mut fleet) - west;
+    assert!((2.7..3.0).contains(&east), "{east}");
+}
+
+#[test]
+fn a_new_map_takes_effect_on_downloads_in_progress() {
+    let mut fleet = fleet(100 * LINE_BPS);
+    (WEST..WEST + 3).for_each(|console| fetch(&mut fleet, console));
+    assert!(lines_sent(&mut fleet) > 2.7);
+    set_map(&mut fleet, LINE_BPS);
+    assert!(lines_sent(&mut fleet) < 1.0);
+}
+
+#[test]
+fn a_channel_is_closed_only_below_the_link_that_it_would_overfill() {
+    let mut fleet = fleet(LINE_BPS / 4);
+    for (console, answer) in [(WEST, Told::JoinRefused), (EAST, Told::Key(1))] {
+        fleet.offices[0].hello(console, &console.to_string());
+        assert_eq!(fleet.offices[0].say(console, Request::Join(0)), [answer]);
+    }
+}
+
+/// Four consoles in each region report for 6 s, and those in the west lose half their packets.
+#[test]
+fn only_the_link_whose_consoles_all_lose_is_cut_and_it_ranks_worst() {
+    let mut fleet = fleet(100 * LINE_BPS);
+    (0..8).for_each(|console| fetch(&mut fleet, console));
+    for second in 1..=6 {
+        fleet.run(1000);
+        for console in 0..8 {
+            let measurements = Measurements {
+                elapsed_ms: 1000 * second,
+                missing_blocks: 1,
+                channel_packets: 100 * second,
+                lost_packets: if console < EAST { 100 * second } else { 0 },
+                ..Measurements::default()
+            };
+            fleet.offices[console % 3].say(console, Request::Measured(measurements));
+        }
+    }
+    let links = status(&mut fleet);
+    let cut: Vec<_> = links.iter().map(|link| link.estimate_bps < link.rate_bps).collect();
+    assert_eq!((links[0].name.as_str(), &cut[..]), ("west", &[true, false, false][..]));
+    assert_eq!((links[0].consoles, links[0].receiving_multicast), (4, 4));
+}
+
+#[test]
+fn downloads_are_counted_on_their_links_as_they_end() {
+    let mut fleet = fleet(100 * LINE_BPS);
+    for (console, missing_blocks) in [(WEST, 0), (WEST + 1, 0), (EAST, 1)] {
+        fetch(&mut fleet, console);
+        let office = &mut fleet.offices[console % 3];
+        office
+            .say(console, Request::Measured(Measurements { missing_blocks, ..Default::default() }));
+        office.session_tables[console % 2].disconnect(console);
+    }
+    let ended = ["west", "east", "backbone"].map(|name| status_of(&mut fleet, name));
+    assert_eq!(ended.map(|link| (link.completed, link.failed)), [(2, 0), (0, 1), (2, 1)]);
+}

@@ -1,0 +1,63 @@
+//! Home edges, and a shared link that is slower than its map.
+
+use std::time::Duration;
+
+use tidecast_fabric::Change;
+use tidecast_sim::{Fault, Outcome, Scenario, Trouble, run};
+
+fn invitations(outcome: &Outcome) -> u64 {
+    outcome.stats.iter().map(|stats| stats.invitations).sum()
+}
+
+/// Checks that each console of a large map finishes within 1% of its time in a small one.
+fn moving_costs_little(small_map: Scenario) -> Outcome {
+    let small_map = Scenario { length: 18_000_000, ..small_map };
+    let stayed = run(&small_map, false).unwrap();
+    let moved = run(&Scenario { access_links: 1000, ..small_map }, false).unwrap();
+    assert!(invitations(&stayed) == 0 && invitations(&moved) >= 3);
+    for (moved, stayed) in moved.took.iter().flatten().zip(stayed.took.iter().flatten()) {
+        assert!(*moved < stayed.mul_f64(1.01), "{moved:?} against {stayed:?}");
+    }
+    moved
+}
+
+#[test]
+fn consoles_move_to_their_home_edges_at_little_cost() {
+    let mut scenario = Scenario::steady(5, 8);
+    scenario.customers[0].multicast = false;
+    let outcome = moving_costs_little(scenario);
+    assert!(invitations(&outcome) <= 8, "a console was invited again at its home edge");
+}
+
+#[test]
+fn a_short_download_is_not_moved() {
+    let scenario = Scenario { access_links: 1000, ..Scenario::steady(5, 4) };
+    assert_eq!(invitations(&run(&scenario, false).unwrap()), 0);
+}
+
+#[test]
+fn a_home_edge_that_consoles_cannot_reach_does_not_stall_them() {
+    let strand = |edge| Fault {
+        at: Duration::from_secs(2),
+        lasts: Duration::from_secs(60),
+        trouble: Trouble::StrandEdge(edge),
+    };
+    let mut scenario = Scenario { faults: vec![strand(1)], ..Scenario::steady(3, 12) };
+    scenario.customers.iter_mut().for_each(|customer| customer.multicast = false);
+    moving_costs_little(scenario);
+}
+
+#[test]
+fn a_crowd_comes_through_a_link_that_falls_to_a_twentieth() {
+    let trouble = Trouble::Backbone(Change::Rate { factor: 0.05 });
+    let fault = Fault { at: Duration::from_secs(8), lasts: Duration::from_secs(30), trouble };
+    let mut scenario = Scenario { faults: vec![fault], ..Scenario::steady(3, 20) };
+    for (nth, customer) in (0..).zip(&mut scenario.customers) {
+        customer.rate_bps = 1_000_000 + 150_000 * nth;
+    }
+    let outcome = run(&scenario, false).unwrap();
+    for (took, customer) in outcome.took.iter().zip(&scenario.customers) {
+        let bare = 8.0 * scenario.length as f64 / customer.rate_bps as f64;
+        assert!(took.unwrap().as_secs_f64() < 1.5 * bare + 30.0, "{took:?} for {bare} s");
+    }
+}
