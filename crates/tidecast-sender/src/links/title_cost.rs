@@ -60,7 +60,7 @@ impl TitleCost {
 
     /// The lowest tier that is good for this speed, or else the highest.
     pub fn tier_for(&self, speed_bps: f64) -> usize {
-        self.paces.partition_point(|pace| *pace < speed_bps * knob("PACE", 1.0)).min(self.paces.len() - 1)
+        self.paces.partition_point(|pace| *pace < speed_bps).min(self.paces.len() - 1)
     }
 
     /// Each channel and its stripe, lowest tier first.
@@ -87,15 +87,8 @@ impl TitleCost {
             let mut most = 0.0_f64;
             let load = |tier: usize| {
                 let cells = cells(&self.stripes, tier as u8);
-                let (consoles, line_bps) = (value(steps.0), value(steps.1));
-                let (mut all, mut mean, mut variance) = (0.0, 0.0, 0.0);
-                for (rate, chance) in cells.iter().flat_map(|cell| cell.chances(consoles, line_bps)) {
-                    all += rate;
-                    mean += rate * chance;
-                    variance += rate * rate * chance * (1.0 - chance);
-                }
-                let likely: f64 = mean + knob("SIG", 1.0) * f64::sqrt(variance);
-                most = most.max(likely.min(all).min(consoles * line_bps));
+                let loads = cells.iter().map(|cell| cell.load_bps(value(steps.0), value(steps.1)));
+                most = most.max(loads.sum());
                 most
             };
             (0..self.paces.len()).map(load).collect()
@@ -107,11 +100,10 @@ impl TitleCost {
 impl Cell {
     /// A console takes the cell's share of its bytes from these channels. Taking them to be
     /// used evenly gives the chance that it is on each, and so the chance that some console is.
-    /// Returns each channel's rate with that chance.
-    fn chances(&self, consoles: f64, line_bps: f64) -> impl Iterator<Item = (f64, f64)> {
+    fn load_bps(&self, consoles: f64, line_bps: f64) -> f64 {
         let from_each_bps = line_bps * self.share / self.rates.len() as f64;
-        let chance = move |rate: f64| 1.0 - (1.0 - from_each_bps / rate).max(0.0).powf(consoles);
-        self.rates.iter().map(move |rate| (*rate, chance(*rate)))
+        let load = |rate: &f64| rate * (1.0 - (1.0 - from_each_bps / rate).max(0.0).powf(consoles));
+        self.rates.iter().map(load).sum()
     }
 }
 
@@ -125,4 +117,3 @@ fn cells(stripes: &[Stripe], open_tier: u8) -> Vec<Cell> {
     }
     cells.into_values().collect()
 }
-fn knob(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |v| v.parse().unwrap()) }
