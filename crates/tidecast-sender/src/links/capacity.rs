@@ -11,16 +11,23 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use tidecast_wire::time::Time;
 
-/// A console is congested if it loses this share and has backed off or sees a queue this long,
-const LOSS_IN_QUEUE: (f32, Duration) = (0.02, Duration::from_millis(4));
+/// A console is congested if it has backed off and lost this share,
+const LOSS: f32 = 0.02;
 /// or in two reports running has backed off, or has lost this share as it would behind a policer.
 /// One back-off is not enough, as an edge that stalls for a moment makes every console back off.
 const LASTING_LOSS: f32 = 0.1;
+/// A console is clear if it loses under this share, with a queue shorter than a shallow buffer's.
+const CLEAR: (f32, Duration) = (0.005, Duration::from_millis(4));
 /// A round of samples lasts this long, and ends early once it has this many.
 const ROUND: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(5);
 const ENOUGH_SAMPLES: u32 = 8;
-/// The link is blamed if more than this share of a round's weight is congested.
+/// The link is blamed if more than this share of a round's weight is congested,
 const NEARLY_ALL: f32 = 0.75;
+/// and at most this share is clear, since a full link spares no console below it.
+const HARDLY_ANY: f32 = 0.1;
+/// A link that carries less than this share of its map's rate is blamed only for [`LASTING_LOSS`].
+/// Lighter trouble there is more likely in the homes, and consoles can relieve it themselves.
+const LIGHT_LOAD: f64 = 0.25;
 /// The estimate is cut to this share of what got through, so that the queue drains.
 const MARGIN: f64 = 0.95;
 /// Until consoles have heard of a cut, left channels and reported once, samples predate it.
@@ -65,6 +72,8 @@ pub struct Samples {
     /// Each sample's loss, times its weight.
     #[n(3)]
     weighted_loss: f32,
+    #[n(4)]
+    clear_weight: f32,
 }
 
 #[derive(Default)]
@@ -93,8 +102,7 @@ struct Cut {
 
 impl Sample {
     pub fn is_congested(self) -> bool {
-        (self.loss >= LOSS_IN_QUEUE.0 && (self.backed_off || self.queue >= LOSS_IN_QUEUE.1))
-            || (self.backed_off && self.backed_off_earlier)
+        (self.backed_off && (self.loss >= LOSS || self.backed_off_earlier))
             || self.loss.min(self.earlier_loss) >= LASTING_LOSS
     }
 }
@@ -102,14 +110,28 @@ impl Sample {
 impl Samples {
     pub(super) fn of(sample: Sample, weight: f32) -> Self {
         let congested_weight = if sample.is_congested() { weight } else { 0.0 };
-        Self { count: 1, weight, congested_weight, weighted_loss: sample.loss * weight }
+        let is_clear = !sample.backed_off && sample.loss < CLEAR.0 && sample.queue < CLEAR.1;
+        let clear_weight = if is_clear { weight } else { 0.0 };
+        Self {
+            count: 1,
+            weight,
+            congested_weight,
+            clear_weight,
+            weighted_loss: sample.loss * weight,
+        }
     }
 
     pub(super) fn add(&mut self, other: Self) {
         self.count = self.count.saturating_add(other.count);
         self.weight += other.weight;
         self.congested_weight += other.congested_weight;
+        self.clear_weight += other.clear_weight;
         self.weighted_loss += other.weighted_loss;
+    }
+
+    fn accuse_link(&self) -> bool {
+        self.congested_weight > self.weight * NEARLY_ALL
+            && self.clear_weight <= self.weight * HARDLY_ANY
     }
 }
 
@@ -135,7 +157,7 @@ impl CapacityEstimator {
             let round = std::mem::take(&mut self.round);
             self.round_from = now;
             self.loss = (round.weighted_loss / round.weight.max(f32::MIN_POSITIVE)).clamp(0.0, 1.0);
-            if enough && answerable && round.congested_weight > round.weight * NEARLY_ALL {
+            if enough && answerable && round.accuse_link() {
                 self.blame(now, load_bps as f64, mapped_bps as f64);
             } else if let Some(cut) = self.cut.as_mut().filter(|cut| now - cut.at >= SETTLE) {
                 cut.uncured_loss = None;
@@ -146,22 +168,25 @@ impl CapacityEstimator {
     }
 
     fn blame(&mut self, now: Time, load_bps: f64, mapped_bps: f64) {
-        let is_known = |(since, loss): (Time, f32)| {
-            now - since < ACQUITTAL && self.loss < loss * WORSE + LOSS_IN_QUEUE.0
-        };
-        if self.acquitted.is_some_and(is_known) {
+        let is_known =
+            |(since, loss): (Time, f32)| now - since < ACQUITTAL && self.loss < loss * WORSE + LOSS;
+        let is_light = self.cut.is_none() && self.load_bps < mapped_bps * LIGHT_LOAD;
+        if self.acquitted.is_some_and(is_known) || (is_light && self.loss < LASTING_LOSS) {
             return;
         }
         let estimate_bps = self.cut.map_or(mapped_bps, |cut| cut.estimate_bps(now));
-        let through_bps = self.load_bps * f64::from(1.0 - self.loss);
+        let mut through_bps = self.load_bps * f64::from(1.0 - self.loss);
         let (mut in_vain, mut least_bps) = (0, mapped_bps * LEAST);
         if let Some(cut) = self.cut {
             let is_near = through_bps > cut.bps * FAR_SHORT;
             match cut.uncured_loss {
                 _ if now - cut.at < SETTLE && is_near => return,
                 _ if now - cut.at < SETTLE => in_vain = cut.in_vain,
-                // The estimate has grown too far, and goes back to the rate that was carried well.
-                None if is_near => least_bps = cut.bps,
+                // The estimate has grown too far, and goes back to a rate that was carried well.
+                None if is_near => {
+                    (least_bps, through_bps) =
+                        (cut.bps, through_bps.min(cut.estimate_bps(now - SETTLE)));
+                }
                 Some(loss) if load_bps <= estimate_bps && self.loss * WORSE >= loss => {
                     in_vain = cut.in_vain + 1;
                 }
@@ -207,7 +232,13 @@ mod tests {
     fn behind(real_bps: u64, load_bps: u64, buffer_ms: u64) -> Sample {
         let loss = 1.0 - (real_bps as f32 / load_bps as f32).min(1.0);
         let queue = Duration::from_millis(if loss > 0.0 { buffer_ms } else { 0 });
-        Sample { loss, earlier_loss: loss, queue, ..Sample::default() }
+        Sample {
+            loss,
+            earlier_loss: loss,
+            queue,
+            backed_off: !queue.is_zero(),
+            ..Sample::default()
+        }
     }
 
     #[test]
@@ -221,8 +252,8 @@ mod tests {
     }
 
     #[test]
-    fn trouble_in_seven_homes_of_ten_moves_nothing() {
-        let estimates = estimates(|_, console, _| behind(if console < 7 { 1 } else { 2 }, 2, 200));
+    fn trouble_in_eight_homes_of_ten_moves_nothing() {
+        let estimates = estimates(|_, console, _| behind(if console < 8 { 1 } else { 2 }, 2, 200));
         assert!(estimates.iter().all(|estimate| *estimate == 100));
     }
 
@@ -247,7 +278,7 @@ mod tests {
 
     #[test]
     fn other_downloads_in_every_home_are_not_congestion() {
-        let bloated = Sample { queue: Duration::from_millis(200), loss: 0.01, ..Sample::default() };
+        let bloated = Sample { queue: Duration::from_millis(200), loss: 0.05, ..Sample::default() };
         assert!(estimates(|_, _, _| bloated).iter().all(|estimate| *estimate == 100));
     }
 
