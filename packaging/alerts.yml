@@ -42,3 +42,15 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "Over a tenth of the bytes go by unicast, so multicast may not be reaching consoles." }
+      - alert: TidecastLinkMissesMulticast
+        expr: >-
+          max by (link) (tidecast_link_consoles_missing_multicast) > 0.5 * max by (link) (tidecast_link_consoles)
+          and max by (link) (tidecast_link_consoles) >= 10
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "Most consoles below {{ $labels.link }} get no multicast." }
+      - alert: TidecastLinkSlowerThanMap
+        expr: min by (link) (tidecast_link_estimate_bps / tidecast_link_rate_bps) < 0.8
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.link }} carries less than the map says." }

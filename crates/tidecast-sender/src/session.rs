@@ -213,7 +213,6 @@ impl Session {
             Message::Own(Request::Measured(measured)) => {
                 self.measure(measured, (moment, shared, fleet_view), tell);
             }
-            Message::Own(Request::Crowded(_)) => {}
             _ => return Err(Violation),
         }
         self.count_demand();

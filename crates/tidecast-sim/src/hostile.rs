@@ -12,7 +12,7 @@ use tidecast_wire::companion::Protection;
 use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::message::{
-    Fetch, LOSS_BUCKETS, MAX_FETCHES, Message, Notice, Offer, Report, Request, ToEdge,
+    Fetch, LOSS_BUCKETS, MAX_FETCHES, Measurements, Message, Notice, Offer, Report, Request, ToEdge,
 };
 use tidecast_wire::numbering::Numbering;
 use tidecast_wire::time::Time;
@@ -253,7 +253,16 @@ impl Session {
             4 | 5 => Request::HasKeys(number),
             6 | 7 => Request::Allow(number),
             8 => Request::Stalled(Duration::new(number, 999_999_999)),
-            9 => Request::Crowded(number as u8),
+            9 => Request::Measured(Measurements {
+                elapsed_ms: number as u64,
+                missing_blocks: number as u32,
+                channel_packets: number,
+                lost_packets: u64::MAX,
+                unicast_symbols: number,
+                queue_delay_ms: u16::MAX,
+                line_bps: number,
+                backoffs: number as u32,
+            }),
             10..13 => Request::Report(Report {
                 losses: vec![number as u32; rng.random_range(0..=LOSS_BUCKETS)],
                 shortfalls: vec![(channel, number), (number as u16, number)],

@@ -41,9 +41,6 @@ pub const LOSS_BUCKETS: usize = 24;
 /// A console that has waited this long for a block is told to wait, rather than left in silence.
 pub const TOO_LONG: Duration = Duration::from_millis(5500);
 
-/// A queue that loses less than this percentage is not worth closing channels for.
-pub const CROWDED_PERCENT: u8 = 4;
-
 const KIND_PADDING: u64 = 0;
 const KIND_OWN: u64 = 1;
 const KIND_SYMBOLS: u64 = 2;
@@ -108,9 +105,6 @@ pub enum Request {
     /// Says that no block has been proven for this long.
     #[n(6)]
     Stalled(#[n(0)] Duration),
-    /// Says that a link beyond its own line is queueing, and what percentage channels lose.
-    #[n(7)]
-    Crowded(#[n(0)] u8),
     /// Goes with each report, and once more when the download is complete.
     #[n(8)]
     Measured(#[n(0)] Measurements),
