@@ -254,7 +254,7 @@ impl Session {
             6 | 7 => Request::Allow(number),
             8 => Request::Stalled(Duration::new(number, 999_999_999)),
             9 => Request::Measured(Measurements {
-                elapsed_ms: number as u64,
+                elapsed_ms: number,
                 missing_blocks: number as u32,
                 channel_packets: number,
                 lost_packets: u64::MAX,
