@@ -517,6 +517,7 @@ impl Download {
         }
         match reason {
             Refusal::Congested => self.outbox.commands.push_back(Command::HoldOff(retry_after)),
+            Refusal::Unheard => self.outbox.commands.push_back(Command::Answer),
             _ if reason.keeps_connection() => {}
             _ if reason.is_final() => self.fail(Failure::Refused(reason)),
             _ => self.hang_up(retry_after),

@@ -51,6 +51,8 @@ pub enum Command {
     Send(ToEdge<'static>),
     /// The fleet has these edges.
     LearnEdges(Vec<SocketAddr>),
+    /// The edge can't hear the console, and asks for a packet.
+    Answer,
     /// The edge is congested: send little for this long.
     HoldOff(Duration),
     /// Close the connection, and make another after this long.

@@ -24,6 +24,12 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const SERVED_PATIENCE: Duration = Duration::from_millis(4500);
 /// The same for a console whose silence is nearing its limit.
 const PRESSED_PATIENCE: Duration = Duration::from_millis(700);
+/// An edge that answers is kept this long, doubled for each edge in a row that brought no block.
+/// When the path is at fault every edge is useless, and each handshake crowds the path further.
+const TRIAL: Duration = Duration::from_secs(1);
+/// A packet this large carries blocks. Smaller ones may be QUIC's repeats, which a congested edge
+/// sends to every console, so they earn no answer.
+const DATA_BYTES: usize = 1000;
 /// A console tries to move no more often than this, so edges that disagree can't pass it around.
 const MOVE_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -39,10 +45,13 @@ pub(crate) struct Connections {
     /// When the edge will have been silent for too long.
     patience_ends: Option<Time>,
     last_turn: Time,
+    /// Connections made since the last block.
+    fruitless: u32,
 }
 
 struct Current {
     connection: Connection,
+    trial_ends: Time,
     /// Acknowledgements that had come at the last look.
     acks: u64,
     /// Whether packets have come since.
@@ -53,7 +62,17 @@ impl Connections {
     pub fn new(now: Time, endpoint: Endpoint, edges: &[SocketAddr], rng: &mut impl Rng) -> Self {
         let (dialer, retries) = (Dialer::new(edges, rng.random()), Retries::new(now, rng.random()));
         let (attempts, current, moving, patience_ends) = Default::default();
-        Self { endpoint, dialer, retries, attempts, current, moving, patience_ends, last_turn: now }
+        Self {
+            endpoint,
+            dialer,
+            retries,
+            attempts,
+            current,
+            moving,
+            patience_ends,
+            fruitless: 0,
+            last_turn: now,
+        }
     }
 
     pub fn handle_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
@@ -75,6 +94,9 @@ impl Connections {
             self.current.as_mut().filter(|current| current.connection.handle() == handle)
         {
             current.heard = true;
+            if datagram.len() >= DATA_BYTES {
+                self.retries.earn(arrived);
+            }
             self.endpoint.deliver(&mut current.connection, event);
         } else if let Some(attempt) = attempts.find(|attempt| attempt.handle() == handle) {
             self.endpoint.deliver(attempt, event);
@@ -90,13 +112,12 @@ impl Connections {
             self.shake_hands(now, home);
         }
         self.follow_handshakes(now, download);
-        let Some(Current { connection, acks, heard }) = &mut self.current else { return };
+        let Some(Current { connection, acks, heard, .. }) = &mut self.current else { return };
         let fault = read_events(now, connection, download);
         if std::mem::take(heard) {
             if std::mem::replace(acks, connection.acks_received()) < *acks {
                 self.retries.answered(now);
             }
-            self.retries.earn(now);
         }
         if let Some(fault) = fault {
             tracing::debug!(fault, "moving to another edge");
@@ -117,6 +138,7 @@ impl Connections {
                     }
                 }
                 Command::LearnEdges(edges) => self.dialer.learn(&edges),
+                Command::Answer => self.retries.earn(now),
                 Command::HoldOff(time) => self.retries.hold(now + time),
                 Command::HangUp(retry_after) => {
                     self.close_current(now);
@@ -128,6 +150,7 @@ impl Connections {
 
     /// An edge made an offer, or sent a block.
     pub fn served(&mut self) {
+        self.fruitless = 0;
         self.dialer.served();
     }
 
@@ -144,10 +167,12 @@ impl Connections {
         let patience_ends = self.retries.unanswered_since().map(|since| since + patience);
         let silent = patience_ends.is_some_and(|end| now >= end);
         self.patience_ends = patience_ends.filter(|_| !silent);
-        let need = match self.current {
+        let need = match &self.current {
             None => Some(Need::Connection),
             Some(_) if held => download.is_stalled(now).then_some(Need::IdlerEdge),
-            Some(_) => (silent || download.wants_another_edge(now)).then_some(Need::Replacement),
+            Some(current) => (silent
+                || now >= current.trial_ends && download.wants_another_edge(now))
+            .then_some(Need::Replacement),
         };
         self.dialer.set_need(now, need);
         let wait = match need {
@@ -229,7 +254,10 @@ impl Connections {
                     self.close_current(now);
                     self.dialer.set_need(now, None);
                     download.connected(now);
-                    self.current = Some(Current { connection: attempt, acks: 0, heard: false });
+                    let trial_ends = now + TRIAL * (1 << self.fruitless.min(5));
+                    self.fruitless += 1;
+                    self.current =
+                        Some(Current { connection: attempt, trial_ends, acks: 0, heard: false });
                     continue;
                 }
                 None if wanted && now - began < HANDSHAKE_PATIENCE => {

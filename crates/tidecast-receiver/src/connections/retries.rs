@@ -4,7 +4,7 @@
 //! fleet is overloaded or cut off, every console meets the same silence, and trying harder keeps
 //! the fleet down. So a console backs off, and tries sooner only on evidence:
 //!
-//! - Each packet from the edge earns one in return, so the edge sets that load.
+//! - Each call or packet of data from the edge earns one in return, so the edge sets that load.
 //! - A line that is not known to be clean has a reserve, which answers refill.
 //! - An edge that says it is overloaded suspends both, for the time that it names.
 
