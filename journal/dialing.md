@@ -1,5 +1,7 @@
 # Knock on edges, and shake hands with one
 
+The dialer has since been [replaced](retry-budget.md), and a knock is now called a probe.
+
 ## The problem
 
 Promise 3 gives a console 10 s to find a live edge, and there may be one in 24. The first dialer raced handshakes: 1, 1, 2,
