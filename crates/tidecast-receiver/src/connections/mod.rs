@@ -114,10 +114,8 @@ impl Connections {
         self.follow_handshakes(now, download);
         let Some(Current { connection, acks, heard, .. }) = &mut self.current else { return };
         let fault = read_events(now, connection, download);
-        if std::mem::take(heard) {
-            if std::mem::replace(acks, connection.acks_received()) < *acks {
-                self.retries.answered(now);
-            }
+        if std::mem::take(heard) && std::mem::replace(acks, connection.acks_received()) < *acks {
+            self.retries.answered(now);
         }
         if let Some(fault) = fault {
             tracing::debug!(fault, "moving to another edge");
