@@ -33,6 +33,8 @@ const SILENCE: Duration = Duration::from_secs(20);
 const REDIAL: Duration = Duration::from_secs(2);
 const DIAL_FOR: Duration = Duration::from_secs(180);
 const COORDINATOR_TICK: Duration = Duration::from_millis(100);
+/// Every host dials host 0 at once, and answers each fact at once. The default buffer holds about 100 packets.
+const SOCKET_BUFFER: usize = 16 << 20;
 const QUEUE: usize = 4096;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
@@ -136,7 +138,12 @@ fn listen(fleet: &FleetDir, address: SocketAddr) -> Result<Endpoint, Error> {
     let tls = QuicServerConfig::try_from(tls).map_err(cannot("set up TLS"))?;
     let mut config = quinn::ServerConfig::with_crypto(Arc::new(tls));
     config.transport_config(transport());
-    Endpoint::server(config, address).to("listen for the other hosts")
+    let runtime = Arc::new(quinn::TokioRuntime);
+    tidecast_net::udp::bind(address, SOCKET_BUFFER)
+        .and_then(|socket| {
+            Endpoint::new(quinn::EndpointConfig::default(), Some(config), socket, runtime)
+        })
+        .to("listen for the other hosts")
 }
 
 fn dialler(fleet: &FleetDir, address: SocketAddr) -> Result<Endpoint, Error> {
