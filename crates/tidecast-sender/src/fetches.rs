@@ -139,7 +139,9 @@ impl Fetches {
             (self.recent.0 * (-(now - self.recent.1).div_duration_f64(READ_AHEAD)).exp(), now);
         self.start_reads(now, quantum as usize + self.recent.0 as usize, layout, blocks);
         let mut served = Served::default();
-        while served.symbols < quantum
+        // Word of an unreadable block is paced as a symbol is, but brings the console no nearer a copy.
+        let mut unavailable = 0;
+        while served.symbols + unavailable < quantum
             && let Some(Queued { fetch, read: Some((source, began)) }) = self.queue.front()
         {
             let (all, whole) = match source.poll() {
@@ -147,7 +149,7 @@ impl Fetches {
                 Poll::Ready(None) => {
                     send(ToConsole::Own(Notice::Unavailable(fetch.block)), None);
                     self.queue.pop_front();
-                    served.symbols += 1;
+                    unavailable += 1;
                     continue;
                 }
                 Poll::Pending => {
@@ -174,7 +176,7 @@ impl Fetches {
                 self.queue.pop_front();
             }
         }
-        let cost = time_to_send(served.symbols * layout.packet_bits(), rate_bps);
+        let cost = time_to_send((served.symbols + unavailable) * layout.packet_bits(), rate_bps);
         self.sent += served.symbols;
         self.recent.0 += served.symbols as f64;
         self.pacer.spend(now, cost, CATCH_UP);

@@ -209,3 +209,19 @@ fn a_lost_title_is_served_until_a_console_stalls_and_is_never_said_to_be_filling
     assert_eq!(office.hello(0, "a"), Told::Refused(Refusal::Lost));
     assert_eq!(office.edge.stats.snapshot().refusals_by_reason["Lost"], 2);
 }
+
+#[test]
+fn blocks_that_an_edge_could_not_read_do_not_count_as_had() {
+    let mut office = Office::new(room_for(1));
+    office.hello(0, "unlucky");
+    let fetches = Request::Fetch(vec![Fetch { block: 0, symbols: Vec::new() }; 500]);
+    let blocks = office.edge.store.0.split_off(0);
+    for round in 1..=4 {
+        office.say(0, fetches.clone());
+        office.run_until(round * 5000);
+    }
+    office.edge.store.0 = blocks;
+    office.say(0, fetches);
+    let sent = office.run_until(22_000).into_iter().filter(|(_, told)| *told == Told::Symbols);
+    assert!(sent.count() > 50);
+}
