@@ -19,6 +19,7 @@ with 100,000 members has 2.3 GB, 23 kB each.
 By the square-root law, Cubic on a line that loses 1% at a 20 ms round trip carries about 7 Mbit/s, whatever its speed. So
 the console paces its edge to its measured line, and Cubic hears only of losses that come with a queue or exceed 5%. Plain
 Cubic and BBR were not measured. Consoles without multicast reach stretch 1.06 to 1.08.
+[A later controller](unicast-congestion-control.md) replaced this one.
 
 ## A wrong guess
 

@@ -1,0 +1,66 @@
+# Unicast's congestion control
+
+## The problem
+
+Unicast ran Cubic behind a filter, which hid loss under 5% unless a queue stood. On lines that lose 2 to 8% in bursts, consoles
+took 1.4 to 3.4 times their line's need. On the kernel the filter failed in every direction: it crawled at 5% loss, filled a
+deep queue, starved Reno, and was starved by BBR.
+
+## Three candidates on the kernel
+
+The set-up is the one in [the docs](../docs/unicast.md#measured), but with an edge patched to ignore the console's `Allow`, so that
+only the controller is judged. There is one run a cell, ten at a time on four cores. A cell has the stretch, and then TCP's
+share of the line or a small packet's median wait. "None" is unfinished after 90 s.
+
+| Line | Filtered Cubic | quinn's BBR (1779d3f) | The same, paced at its own rate | Ours (fd2ca3e) |
+|---|---|---|---|---|
+| Alone | 1.06 | 1.08, 58% dropped | 1.40, 53% dropped | 1.09, 3% dropped |
+| Policer | 1.17 | 1.07, 59% dropped | 1.17 | 1.09, 10% dropped |
+| 250 ms queue | 1.06, 207 ms | 1.08, 219 ms | 3.13 | 1.08, 15 ms |
+| 80 ms round trip, 250 ms queue | 1.15, 154 ms | 1.26, 146 ms | 1.16, 159 ms | 1.27, 22 ms |
+| 5% random loss | none | 1.14 | 2.00 | 1.13 |
+| 5% in runs of 20 | 4.30 | 1.12 | 2.49 | 1.14 |
+| Reno | 1.23, 14% | 1.09, 3% | 1.39, 24% | 1.75, 39% |
+| Reno, 250 ms | 1.44, 27% | 1.20, 12% | 1.23, 13% | 4.08, 73% |
+| BBR | none, 92% | 3.06, 65% | 3.48, 69% | 2.59, 58% |
+| BBR, 250 ms | 1.31, 20% | 1.29, 18% | 1.52, 30% | 2.47, 56% |
+
+We had hoped that quinn's BBR would do, as it is one line. Behind a token bucket it sends twice what the line takes and never
+learns better. We did not find out why. It also draws from the global generator, which would end the simulation's replay.
+
+Our 4.08 beside Reno on the deep queue did not come again: three runs with `Allow` obeyed gave 1.79 to 2.04. We suspect an
+early end to startup, after which round trips of 250 ms make growth slow. The 2.59 beside BBR is the best of 17 runs of
+this design and its variants, most of which gave 3.1 to 3.8.
+
+## How ours got there
+
+quinn's controller interface has no pacing rate, no packet identity and no clock. So the connection paces outside quinn, samples
+are matched by send time, and the endpoint passes the time through a side channel.
+
+| Step | What we saw |
+|---|---|
+| BBR's model alone | Good alone and on lossy lines. Reno kept 13% on the short queue |
+| A Reno-like second window, cut after any three quiet rounds | Reno kept 34%, but beside BBR the download never finished: the smaller the flow, the more quiet rounds it has |
+| That window lifted above 2.5% loss | Reno kept 16 to 33%, as our own probing made enough loss to lift it |
+| Lifted above 4% | Reno kept 32 to 39%. Kept |
+| Measuring the least round trip only every 10 s | On a virtual clock, a Cubic flow that filled the queue after we had started squeezed us to 1% of the line for 10 s, and to 15% over a minute |
+| Measuring it again after three squeezed rounds | A lone flow behind a token bucket did so again and again, and filled 77% of its line |
+| After ten, by when a false bandwidth is forgotten | 94% alone, and 24% beside that Cubic flow. Kept |
+
+## What failed beside BBR
+
+On a 20 ms queue, Linux's BBR keeps about two thirds of the line. We guessed in turn that we sampled the rate too seldom, probed
+too seldom, had too small a window, and needed to pace above the bandwidth to make up for loss. A sample for each
+acknowledgement, probing twice as often and a window of three products each left TCP at 68 to 69%. Pacing 20% higher left it 65%,
+and raised the line's drops from 10 to 15%, so we did not keep it. In one run we lost 16% of our packets while the line dropped
+10% of all, so our 2 ms batches may be the cause. That is untested.
+
+## Bursts of loss
+
+The first version only widened the window during a silence. With 5% loss in bursts of 20 it filled 22% of a 3 Mbit/s line, and
+after an 8 s outage it sent nothing for over a second. The edge had run out of buffered data to send as extra packets. Pings in
+their place, spaced by a 32nd of the silence, gave 77 to 86%.
+
+What was left was on the way up: a burst held up the console's next order, the edge ran dry, and the console then had nothing to
+acknowledge. Ordering up to 2 s ahead took the worst of 12 simulated consoles at 8% in bursts of 20 from 2.39 to 1.72. On the
+fabric, 72 consoles on six kinds of bursty line now have a median stretch of 1.27, and the worst has 1.46.
