@@ -167,11 +167,7 @@ fn members(edge: &Edge, count: usize) -> Outcome<()> {
     for console in 0..count {
         crowd.run_until(began, Duration::from_secs_f64(console as f64 / ARRIVALS_A_SECOND))?;
         let mut connection = crowd.endpoint.connect(now(), edge.address)?;
-        let hello = Request::Hello {
-            token: edge.token(console)?,
-            name: edge.title.clone(),
-            wants_probe: true,
-        };
+        let hello = Request::Hello { token: edge.token(console)?, name: edge.title.clone() };
         connection.send(&ToEdge::Own(hello));
         transmit(&mut crowd.endpoint, &mut connection, &mut crowd.socket);
         crowd.members.push(StandIn { connection, channels: Vec::new() });

@@ -218,7 +218,7 @@ impl Download {
         self.disconnected();
         self.connection = Some((now, false));
         let Settings { token, name, .. } = &self.settings;
-        let hello = Request::Hello { token: token.clone(), name: name.clone(), wants_probe: false };
+        let hello = Request::Hello { token: token.clone(), name: name.clone() };
         self.outbox.commands.push_back(Command::Send(Message::Own(hello)));
     }
 
@@ -253,7 +253,6 @@ impl Download {
         let Some((_, offered)) = self.connection else { return Ok(()) };
         let outbox = &mut self.outbox;
         match (message, self.transfer.as_mut().filter(|_| offered)) {
-            (Message::Padding(_), _) => {}
             (Message::Own(Notice::HomeEdge(edge)), _) => self.home_edge = Some(edge),
             (Message::Own(Notice::Refused { reason, retry_after, edges }), _) => {
                 outbox.commands.push_back(Command::LearnEdges(edges));

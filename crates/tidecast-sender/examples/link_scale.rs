@@ -164,7 +164,7 @@ impl Edge {
         self.consoles.addresses.push(address(console));
         self.sessions.connect(moment.now, session);
         let name = (console % 10).saturating_sub(7).to_string().parse().unwrap();
-        let hello = Request::Hello { token: console.to_string(), name, wants_probe: false };
+        let hello = Request::Hello { token: console.to_string(), name };
         self.say(moment, session, hello);
         for nth in 0..3 {
             self.say(moment, session, Request::Join(((console * 7 + nth * 13) % 40) as u16));

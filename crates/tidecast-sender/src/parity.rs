@@ -2,7 +2,7 @@
 //!
 //! A parity packet costs every member of the channel a packet's time, and saves a unicast packet
 //! for each member that lacks one. It is sent when one member in [`UNICAST_COST`] gains, and only
-//! up to about 1% of the channel. Lines that need more join a companion.
+//! up to two symbols of a full-sized block. Lines that need more join a companion.
 
 use std::time::Duration;
 

@@ -32,8 +32,6 @@ const SOURCE_SWEEP: Duration = Duration::from_millis(100);
 const TICK: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_millis(100);
 /// How long a console has to shake hands and say hello, and to read a refusal.
 const PATIENCE: Duration = Duration::from_secs(8);
-/// Three packets that a new console times, to find its line's rate before it picks channels.
-const PROBE_BYTES: usize = 3600;
 
 /// Turns of unicast in one call, so that a busy session table still hears its consoles.
 const TURNS_AT_ONCE: usize = 128;
@@ -156,10 +154,9 @@ impl SessionTable {
     ) {
         let outcome = match (self.entries.get_mut(session_id).and_then(Option::as_mut), message) {
             (None | Some(Entry::Unadmitted { refused: true, .. }), _) => return,
-            (
-                Some(Entry::Unadmitted { .. }),
-                Message::Own(Request::Hello { token, name, wants_probe }),
-            ) => self.admit(moment, session_id, (&token, name, wants_probe), blocks, connections),
+            (Some(Entry::Unadmitted { .. }), Message::Own(Request::Hello { token, name })) => {
+                self.admit(moment, session_id, (&token, name), blocks, connections)
+            }
             // A complaint overtakes a hello that was lost.
             (Some(Entry::Unadmitted { .. }), Message::Own(Request::Stalled(waited))) => {
                 return answer_complaint(waited, &self.shared, &mut |busy| {
@@ -253,7 +250,7 @@ impl SessionTable {
         &mut self,
         moment: Moment<'_>,
         session_id: SessionId,
-        (token, name, wants_probe): (&str, Name, bool),
+        (token, name): (&str, Name),
         blocks: &mut dyn Blocks,
         connections: &mut dyn Connections,
     ) -> Result<(), Refusal> {
@@ -282,9 +279,6 @@ impl SessionTable {
         let (table, address) = (&self.fleet_view.links, address_of(session_id, connections));
         let mut links = ConsoleLinks::new(moment.now, table.clone(), address, title);
         let provider = table.map.description();
-        if wants_probe && provider.slowest_line_bps < provider.fastest_line_bps {
-            connections.tell(session_id, &ToConsole::Padding(PROBE_BYTES));
-        }
         let offer = Offer {
             layout: title.layout,
             stripes: title.stripes.clone(),

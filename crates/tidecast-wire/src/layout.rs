@@ -159,7 +159,7 @@ impl Layout {
     }
 }
 
-/// A layout as it is sent and stored, before it is checked.
+/// An object, and how it is cut into blocks and symbols.
 #[derive(Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
 struct LayoutFields {

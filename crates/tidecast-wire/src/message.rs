@@ -41,7 +41,6 @@ pub const LOSS_BUCKETS: usize = 24;
 /// A console that has waited this long for a block is told to wait, rather than left in silence.
 pub const TOO_LONG: Duration = Duration::from_millis(5500);
 
-const KIND_PADDING: u64 = 0;
 const KIND_OWN: u64 = 1;
 const KIND_SYMBOLS: u64 = 2;
 
@@ -61,8 +60,6 @@ pub enum Message<'a, Own> {
         /// A whole number of symbols.
         bytes: &'a [u8],
     },
-    /// This many zeros. A console times their packets to find its line's rate.
-    Padding(usize),
 }
 
 /// A message from a console.
@@ -83,9 +80,6 @@ pub enum Request {
         /// The title that it wants.
         #[n(1)]
         name: Name,
-        /// Asks for padding to time. A console that knows its line's rate is answered sooner without.
-        #[n(2)]
-        wants_probe: bool,
     },
     /// Asks for a channel's announcement, keys and `MC_JOIN`.
     #[n(1)]
@@ -373,10 +367,6 @@ impl<'a, Own: Addition> Message<'a, Own> {
                 head.push(*first);
                 tail = bytes;
             }
-            Self::Padding(zeros) => {
-                varint::put(&mut head, KIND_PADDING);
-                head.resize(1 + zeros, 0);
-            }
         }
         varint::put(out, (head.len() + tail.len()) as u64);
         out.extend_from_slice(&head);
@@ -403,7 +393,6 @@ impl<'a, Own: Addition> Message<'a, Own> {
     fn decode_body(body: &mut Reader<'a>) -> Result<Option<Self>, WireError> {
         const MALFORMED: WireError = WireError::Invalid("the message's body is malformed");
         let message = match body.varint()? {
-            KIND_PADDING => Some(Self::Padding(body.rest().len())),
             KIND_OWN => tagged::take(body)?.map(Self::Own),
             KIND_SYMBOLS => Some(Self::Symbols {
                 block: body.varint()?.try_into().map_err(|_| MALFORMED)?,

@@ -199,7 +199,7 @@ impl Server {
                     let read = entry.connection.receive::<Request>(&mut |message| match message {
                         Message::Draft(frame) => messages.push(Message::Draft(frame)),
                         Message::Own(request) => messages.push(Message::Own(request)),
-                        Message::Symbols { .. } | Message::Padding(_) => proper = false,
+                        Message::Symbols { .. } => proper = false,
                     });
                     for message in messages {
                         hosted.host.observe(session_id, Activity::Received(&message));

@@ -144,14 +144,8 @@ impl Office {
     pub fn hello(&mut self, session_id: SessionId, token: &str) -> Told {
         self.consoles = self.consoles.max(session_id + 1);
         self.session_tables[session_id % 2].connect(self.edge.now, session_id);
-        self.say(
-            session_id,
-            Request::Hello {
-                token: token.into(),
-                name: "patch".parse().unwrap(),
-                wants_probe: true,
-            },
-        )[0]
+        self.say(session_id, Request::Hello { token: token.into(), name: "patch".parse().unwrap() })
+            [0]
     }
 
     /// Admits a console, puts it on the channel and has it confirm the first key.

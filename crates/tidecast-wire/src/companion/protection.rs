@@ -1,11 +1,11 @@
-//! The three strengths of companion channel.
+//! The three strengths of companion channel. Their figures are wire format, and
+//! journal/companion-channels.md has the measurements behind them.
 
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-/// How much parity a companion carries, and over how long a run of blocks. These figures are wire
-/// format. journal/companion-channels.md has the measurements behind them.
+/// How much parity a companion carries, and over how long a run of blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Encode, Decode)]
 #[cbor(index_only)]
 pub enum Protection {

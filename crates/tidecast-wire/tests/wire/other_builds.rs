@@ -103,8 +103,9 @@ fn a_refusal_for_an_unknown_reason_keeps_its_retry_time() {
 
 #[test]
 fn an_unknown_frame_is_skipped_and_a_known_message_with_a_field_missing_is_not() {
-    let then_padding = unhex("06 8ff3e805 aaaa  03 00 0000");
-    assert_eq!(ToConsole::decode(&mut &then_padding[..], 64), Ok(Some(Message::Padding(2))));
+    let then_symbols = unhex("06 8ff3e805 aaaa  04 02 07 01 ff");
+    let symbols = Message::Symbols { block: 7, first: 1, bytes: &[0xff] };
+    assert_eq!(ToConsole::decode(&mut &then_symbols[..], 64), Ok(Some(symbols)));
     assert!(ToConsole::decode(&mut &unhex("04 01 8205 a0")[..], 64).is_err());
 }
 
