@@ -29,6 +29,9 @@ use self::shared_link::SharedLink;
 /// A leave that a gateway acts on at once, and plain IGMP's (RFC 3376, section 8.14).
 const FAST_LEAVE: Duration = Duration::from_millis(20);
 pub(crate) const SLOW_LEAVE: Duration = Duration::from_millis(2050);
+/// Until the first leave, the planner reckons with one between the two. A schedule that is made for
+/// slow leaves costs a fast gateway more than this one costs a slow gateway.
+const UNKNOWN_LEAVE: Duration = Duration::from_millis(450);
 /// On a shared line, a queue that has been confirmed is believed for this many seconds.
 const CHECKS_APART: f64 = 8.0;
 /// Repair is averaged over about this many seconds, and may take this share of the rate.
@@ -170,6 +173,12 @@ impl RateController {
         if self.leaves == Leaves::Fast || has_room_for_both { FAST_LEAVE } else { SLOW_LEAVE }
     }
 
+    /// The leave delay to make a schedule for.
+    pub fn expected_leave_delay(&self) -> Duration {
+        let has_left = self.load.last_leave > Time::default();
+        if has_left { self.leave_delay() } else { self.leave_delay().min(UNKNOWN_LEAVE) }
+    }
+
     /// The standing queue lately.
     pub fn queue(&self) -> Duration {
         Duration::from_secs_f64(if self.load.flowing_bps > 0.0 {
@@ -290,7 +299,7 @@ impl RateController {
         if moved {
             self.channels_bps = bps;
         }
-        self.planned_leave_delay = self.leave_delay();
+        self.planned_leave_delay = self.expected_leave_delay();
         moved || self.planned_leave_delay != leave_delay
     }
 

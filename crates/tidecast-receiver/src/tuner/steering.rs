@@ -77,8 +77,9 @@ impl Tuner {
                 reception.entry.filter(|(b, _)| blocks.needed.contains(*b))?;
             Some((block, 1.0 - f32::from(first_seen) / self.layout.source_symbols(block) as f32))
         });
-        let leave_delay = if self.gateway.keeps_groups { SLOW_LEAVE } else { rate.leave_delay() };
-        if leave_delay < SLOW_LEAVE {
+        let keeps_groups = self.gateway.keeps_groups;
+        let leave_delay = if keeps_groups { SLOW_LEAVE } else { rate.expected_leave_delay() };
+        if !keeps_groups && rate.leave_delay() < SLOW_LEAVE {
             self.hasty_at = Some(now);
         }
         let decision = self.planner.decide(&Situation {
