@@ -7,9 +7,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quinn_proto::{
-    ConnectionError, ConnectionHandle, Dir, Event, Side, StreamEvent, TransportErrorCode,
-};
+use quinn_proto::{ConnectionHandle, Dir, Event, Side, StreamEvent};
 use tidecast_wire::message::{Addition, MAX_NOTICE_LEN, MAX_REQUEST_LEN, Message};
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
@@ -19,12 +17,10 @@ use crate::congestion::SideChannel;
 use crate::last_flight::LastFlight;
 use crate::pacing::{MAX_BATCH, Pacing};
 use crate::stream::Stream;
-use crate::{Transmit, clock};
+use crate::{ConnectionEvent, Transmit, clock};
 
 /// Control messages that may wait for a peer that is not reading. Past this, it is dropped.
 const CONTROL_BACKLOG: usize = 128 << 10;
-/// The TLS alert of a server that shares no protocol with its client (RFC 7301, section 3.2).
-const NO_APPLICATION_PROTOCOL: u8 = 120;
 /// Headers of a packet that has only control messages.
 const PACKET_BYTES: usize = 64;
 /// Data that is buffered beyond two congestion windows.
@@ -59,25 +55,6 @@ impl AsRef<[u8]> for Coded {
     fn as_ref(&self) -> &[u8] {
         self.0.coded()
     }
-}
-
-/// What happened on a connection.
-#[derive(Debug)]
-pub enum ConnectionEvent {
-    /// The handshake finished.
-    Connected,
-    /// Messages may have arrived: call [`Connection::receive`].
-    Readable,
-    /// The edge would not even shake hands.
-    Refused,
-    /// The edge speaks another major version of the protocol.
-    Incompatible,
-    /// This end's TLS would not accept the peer, for this reason.
-    Untrusted(String),
-    /// The connection is over.
-    Lost(ConnectionError),
-    /// The peer has stopped reading, and the connection should be closed.
-    Blocked,
 }
 
 impl Connection {
@@ -160,23 +137,7 @@ impl Connection {
                 Event::Stream(StreamEvent::Readable { .. }) | Event::DatagramReceived => {
                     ConnectionEvent::Readable
                 }
-                Event::ConnectionLost { reason: ConnectionError::ConnectionClosed(close) }
-                    if close.error_code == TransportErrorCode::CONNECTION_REFUSED =>
-                {
-                    ConnectionEvent::Refused
-                }
-                Event::ConnectionLost { reason: ConnectionError::ConnectionClosed(close) }
-                    if close.error_code == TransportErrorCode::crypto(NO_APPLICATION_PROTOCOL) =>
-                {
-                    ConnectionEvent::Incompatible
-                }
-                // TLS alerts take these codes (RFC 9001, section 4.8).
-                Event::ConnectionLost { reason: ConnectionError::TransportError(error) }
-                    if (0x100..0x200).contains(&u64::from(error.code)) =>
-                {
-                    ConnectionEvent::Untrusted(error.reason)
-                }
-                Event::ConnectionLost { reason } => ConnectionEvent::Lost(reason),
+                Event::ConnectionLost { reason } => ConnectionEvent::ended_by(reason),
                 _ => continue,
             });
         }

@@ -10,15 +10,17 @@ mod congestion;
 mod connection;
 mod connection_id;
 mod endpoint;
+mod event;
 mod last_flight;
 mod pacing;
 mod stream;
 
 use std::net::SocketAddr;
 
-pub use connection::{Connection, ConnectionEvent};
+pub use connection::Connection;
 pub use connection_id::shard_of;
 pub use endpoint::{Arrival, Endpoint};
+pub use event::ConnectionEvent;
 pub use quinn_proto::{ConnectionHandle, Incoming};
 
 /// Datagrams to send, which fill the buffer that the caller passed.
