@@ -22,7 +22,7 @@ use tidecast_net::{Attachment, Network, Socket, Sockets, udp};
 use tidecast_sender::heartbeat::{self, Item};
 use tidecast_sender::plan;
 use tidecast_sender::{
-    Air, Blocks, ChannelSender, Limits, Moment, Read, SharedState, Transmitter, Unsent,
+    Blocks, ChannelOutput, ChannelSender, Limits, Moment, Read, SharedState, Transmitter, Unsent,
 };
 use tidecast_store::Store;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
@@ -76,8 +76,8 @@ fn main() -> Outcome<()> {
     for transmitter in
         [first].into_iter().chain((1..threads).map(|_| channel_sender.add_transmitter()))
     {
-        let air = CountingAir { socket: FabricSockets.sender(&network, SOURCE)?, bits: 0 };
-        workers.push(Worker { transmitter, blocks: Inline(cache.clone()), air });
+        let output = CountingOutput { socket: FabricSockets.sender(&network, SOURCE)?, bits: 0 };
+        workers.push(Worker { transmitter, blocks: Inline(cache.clone()), output });
     }
 
     let moment =
@@ -101,13 +101,13 @@ fn main() -> Outcome<()> {
             now += BEAT;
         }
         let bits: usize =
-            workers.iter_mut().map(|worker| std::mem::take(&mut worker.air.bits)).sum();
+            workers.iter_mut().map(|worker| std::mem::take(&mut worker.output.bits)).sum();
         println!(
             "{:.1} Gbit/s a core, {:.1} Gbit/s on {threads} threads ({} channels; {} sends failed)",
             bits as f64 / 1e9 / cpu.as_secs_f64(),
             bits as f64 / 1e9 / began.elapsed().as_secs_f64(),
             stats.channels_sending.get(),
-            workers.iter().map(|worker| worker.air.socket.counters().send_failures).sum::<u64>(),
+            workers.iter().map(|worker| worker.output.socket.counters().send_failures).sum::<u64>(),
         );
     }
     Ok(())
@@ -116,7 +116,7 @@ fn main() -> Outcome<()> {
 struct Worker {
     transmitter: Transmitter,
     blocks: Inline,
-    air: CountingAir,
+    output: CountingOutput,
 }
 
 impl Worker {
@@ -124,8 +124,9 @@ impl Worker {
     fn send_for_a_beat(&mut self, from: Moment<'_>) -> Duration {
         let (cpu_before, mut now) = (thread_cpu(), from.now);
         while now < from.now + BEAT {
-            let due = self.transmitter.run(Moment { now, ..from }, &mut self.blocks, &mut self.air);
-            self.air.socket.flush();
+            let due =
+                self.transmitter.run(Moment { now, ..from }, &mut self.blocks, &mut self.output);
+            self.output.socket.flush();
             now = Transmitter::wake_time(now, due);
         }
         thread_cpu() - cpu_before
@@ -174,12 +175,12 @@ impl Blocks for Inline {
     }
 }
 
-struct CountingAir {
+struct CountingOutput {
     socket: Socket,
     bits: usize,
 }
 
-impl Air for CountingAir {
+impl ChannelOutput for CountingOutput {
     fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) -> Result<(), Unsent> {
         self.bits += 8 * (packets.len() / packet_len) * (packet_len + IP_UDP_OVERHEAD);
         self.socket.send(group, packets, packet_len);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidecast_net::{Socket, now};
-use tidecast_sender::{Air, ChannelSender, Transmitter, Unsent};
+use tidecast_sender::{ChannelOutput, ChannelSender, Transmitter, Unsent};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::time::Time;
@@ -92,7 +92,7 @@ impl ChannelSocket {
     }
 }
 
-impl Air for ChannelSocket {
+impl ChannelOutput for ChannelSocket {
     fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) -> Result<(), Unsent> {
         if self.is_stale() {
             let cause = "they were sealed before a pause".to_owned();

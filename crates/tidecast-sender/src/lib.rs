@@ -30,7 +30,7 @@ use std::sync::Arc;
 
 pub use blocks::{Blocks, Completion, Read};
 pub use channel_map::CHANNEL_PORT;
-pub use channels::{Air, ChannelSender, Transmitter, Unsent};
+pub use channels::{ChannelOutput, ChannelSender, Transmitter, Unsent};
 pub use places::CONNECTIONS_PER_IDENTITY;
 pub use server::{Activity, Host, Server, ServerConfig};
 pub use session_table::{SessionId, SessionTable};

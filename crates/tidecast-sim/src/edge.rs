@@ -7,7 +7,9 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use tidecast_fabric::edge_address;
 use tidecast_sender::stats::Stats;
-use tidecast_sender::{Air, ChannelSender, Limits, Moment, SharedState, Transmitter, Unsent};
+use tidecast_sender::{
+    ChannelOutput, ChannelSender, Limits, Moment, SharedState, Transmitter, Unsent,
+};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::time::Time;
@@ -154,7 +156,7 @@ struct ChannelSocket<'a, 'b> {
     around: &'a mut Surroundings<'b>,
 }
 
-impl Air for ChannelSocket<'_, '_> {
+impl ChannelOutput for ChannelSocket<'_, '_> {
     fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) -> Result<(), Unsent> {
         let Surroundings { now, network, checks, scenario, object } = self.around;
         for packet in packets.chunks(packet_len) {

@@ -12,7 +12,7 @@ use super::companion_sender::CompanionSender;
 use super::fitness::Missed;
 use super::read_ahead::ReadAhead;
 use super::repair_queue::RepairQueue;
-use super::transmitter::{Air, Transmitter};
+use super::transmitter::{ChannelOutput, Transmitter};
 use crate::channel_map::ChannelMap;
 use crate::{Blocks, Read};
 use tidecast_wire::catalogue::Epoch;
@@ -66,7 +66,7 @@ pub(super) struct Turn<'a> {
     pub longest_burst: Duration,
     pub epoch: &'a Epoch,
     pub blocks: &'a mut dyn Blocks,
-    pub air: &'a mut dyn Air,
+    pub output: &'a mut dyn ChannelOutput,
 }
 
 /// Packets that are sealed and ready to leave together.
@@ -199,7 +199,7 @@ impl Carousel {
             return;
         }
         let descriptor = self.channel_map.descriptor(self.channel);
-        turn.air.key_in_use(descriptor.key(turn.epoch));
+        turn.output.key_in_use(descriptor.key(turn.epoch));
         self.sealer = Some((sequence, Sealer::new(descriptor, turn.epoch)));
         self.next = self.within_epoch(self.next, sequence);
     }

@@ -122,7 +122,7 @@ impl CompanionSender {
         let sealer = self.sealer.get_or_insert_with(|| {
             let protection = self.companion.protection();
             let sealer = CompanionSealer::new(&self.descriptor, protection, turn.epoch);
-            turn.air.key_in_use(sealer.key().clone());
+            turn.output.key_in_use(sealer.key().clone());
             sealer
         });
         sealer.seal(&self.windows[0].sums, self.next, packet);

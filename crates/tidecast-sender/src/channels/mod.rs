@@ -21,4 +21,4 @@ mod transmitter;
 
 pub use channel_sender::ChannelSender;
 pub(crate) use sources::{SourceTable, Urgency};
-pub use transmitter::{Air, Transmitter, Unsent};
+pub use transmitter::{ChannelOutput, Transmitter, Unsent};

@@ -25,7 +25,7 @@ const LATENESS_RUNS: u32 = 128;
 const BATCH_BYTES: usize = 64_000;
 
 /// What a [`Transmitter`] sends through.
-pub trait Air {
+pub trait ChannelOutput {
     /// Sends channel packets of `packet_len` bytes each to a group.
     fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) -> Result<(), Unsent>;
     /// Called before the first packet is sealed with a key.
@@ -77,7 +77,12 @@ impl Transmitter {
 
     /// Sends one burst of each channel that is due, and returns when the next is due. That is in
     /// the past while a channel is behind its schedule.
-    pub fn run(&mut self, moment: Moment<'_>, blocks: &mut dyn Blocks, air: &mut dyn Air) -> Time {
+    pub fn run(
+        &mut self,
+        moment: Moment<'_>,
+        blocks: &mut dyn Blocks,
+        output: &mut dyn ChannelOutput,
+    ) -> Time {
         let now = moment.now;
         let late = now - self.wake_time.unwrap_or(now);
         self.lateness = (self.lateness * (LATENESS_RUNS - 1) + late.min(IDLE)) / LATENESS_RUNS;
@@ -91,7 +96,7 @@ impl Transmitter {
         match moment.lease().filter(|_| !carousels.is_empty()) {
             Some((_, epoch)) => {
                 for carousel in &carousels {
-                    let (next, its) = self.send_burst(carousel, (now, epoch), blocks, air);
+                    let (next, its) = self.send_burst(carousel, (now, epoch), blocks, output);
                     due = due.min(next);
                     missed.add_part(its, carousels.len() as u32);
                 }
@@ -117,11 +122,11 @@ impl Transmitter {
         carousel: &Mutex<Carousel>,
         (now, epoch): (Time, &Epoch),
         blocks: &mut dyn Blocks,
-        air: &mut dyn Air,
+        output: &mut dyn ChannelOutput,
     ) -> (Time, Missed) {
         // A quarter more than the time between runs, so that a channel that is behind gains.
         let longest_burst = Self::BURST.max(Self::BURST / 2 + self.lateness) * 5 / 4;
-        let turn = &mut Turn { now, longest_burst, epoch, blocks, air };
+        let turn = &mut Turn { now, longest_burst, epoch, blocks, output };
         // A send may block, and the channel sender must still be able to hand the channel over.
         let mut locked = lock(carousel);
         let mut burst = locked.seal_burst(turn, &mut self.buffer);
@@ -130,7 +135,7 @@ impl Transmitter {
         let protections = locked.protections();
         drop(locked);
         let mut sent = burst.packets;
-        if let Err(unsent) = self.send(group, sent, packet_len, turn.air) {
+        if let Err(unsent) = self.send(group, sent, packet_len, turn.output) {
             sent -= unsent.packets;
             burst.missed.refused = interval * unsent.packets as u32;
             burst.missed.error = Some(unsent.cause);
@@ -139,7 +144,7 @@ impl Transmitter {
         for protection in protections {
             let packets = lock(carousel).seal_companion(protection, turn, &mut self.buffer);
             // Failures are counted, and the channel's own decide whether the edge is fit to send.
-            let _ = self.send(companion_group(group, protection), packets, packet_len, turn.air);
+            let _ = self.send(companion_group(group, protection), packets, packet_len, turn.output);
         }
         (due, burst.missed)
     }
@@ -150,12 +155,12 @@ impl Transmitter {
         group: SocketAddr,
         packets: usize,
         packet_len: usize,
-        air: &mut dyn Air,
+        output: &mut dyn ChannelOutput,
     ) -> Result<(), Unsent> {
         if packets == 0 {
             return Ok(());
         }
-        let outcome = air.send(group, &self.buffer[..packets * packet_len], packet_len);
+        let outcome = output.send(group, &self.buffer[..packets * packet_len], packet_len);
         let outcome =
             outcome.map_err(|unsent| Unsent { packets: unsent.packets.min(packets), ..unsent });
         let failed = outcome.as_ref().err().map_or(0, |unsent| unsent.packets);

@@ -62,9 +62,9 @@ fn a_standby_resumes_at_the_number_last_claimed() {
         );
         run_beside_peer(&mut edge, 1, 1, &[0]);
     }
-    assert_eq!(edge.air.numbers, [], "it sent while the sender was alive");
+    assert_eq!(edge.output.numbers, [], "it sent while the sender was alive");
     run_beside_peer(&mut edge, 60, 1, &[0]);
-    assert_eq!(edge.air.numbers[..3], [next, next + 1, next + 2]);
+    assert_eq!(edge.output.numbers[..3], [next, next + 1, next + 2]);
 }
 
 #[test]
@@ -89,7 +89,7 @@ fn a_standby_that_knows_of_no_members_carries_a_dead_senders_channel_for_a_while
             }
             run_beside_peer(&mut edge, 1, 0, &[0]);
             if tick % 100 == 99 {
-                sent_each_second.push(!std::mem::take(&mut edge.air.numbers).is_empty());
+                sent_each_second.push(!std::mem::take(&mut edge.output.numbers).is_empty());
             }
         }
         let expected: Vec<_> = (0..12).map(|s| sender_dies && (1..10).contains(&s)).collect();
@@ -101,9 +101,9 @@ fn a_standby_that_knows_of_no_members_carries_a_dead_senders_channel_for_a_while
 fn an_edge_that_the_majority_cannot_hear_stops_sending() {
     let mut edge = Edge::new(3, room_for(1));
     run_beside_peer(&mut edge, 50, 1, &[0]);
-    assert!(!std::mem::take(&mut edge.air.numbers).is_empty());
+    assert!(!std::mem::take(&mut edge.output.numbers).is_empty());
     run_beside_peer(&mut edge, 50, 1, &[2]);
-    assert_eq!(edge.air.numbers, []);
+    assert_eq!(edge.output.numbers, []);
 }
 
 #[test]
@@ -111,9 +111,9 @@ fn an_edge_past_its_lease_stops_sending() {
     let mut edge = Edge::new(3, room_for(1));
     edge.catalogue.epochs.truncate(1);
     run_beside_peer(&mut edge, 999, 1, &[0]);
-    assert!(!std::mem::take(&mut edge.air.numbers).is_empty());
+    assert!(!std::mem::take(&mut edge.output.numbers).is_empty());
     run_beside_peer(&mut edge, 50, 1, &[0]);
-    assert_eq!(edge.air.numbers, []);
+    assert_eq!(edge.output.numbers, []);
 }
 
 #[test]
@@ -125,7 +125,7 @@ fn parity_goes_on_the_channel_only_as_far_as_enough_members_need_it() {
         let mut edge = Edge::new(3, room_for(1));
         run_beside_peer(&mut edge, 100, members, &[0]);
         let sources = edge.store.0[0].layout().source_symbols(0) as u64;
-        let first_parity = edge.air.numbers[0] + sources;
+        let first_parity = edge.output.numbers[0] + sources;
         let short = |by: u64, count| Item::Short {
             title: 0,
             channel: 0,
@@ -134,8 +134,8 @@ fn parity_goes_on_the_channel_only_as_far_as_enough_members_need_it() {
         };
         hear(&mut edge, 1, &[short(9, by_nine), short(2, by_two)]);
         run_beside_peer(&mut edge, 100, members, &[0]);
-        edge.air.numbers.retain(|number| number % 256 >= sources);
-        assert_eq!(edge.air.numbers, (first_parity..first_parity + parity).collect::<Vec<_>>());
+        edge.output.numbers.retain(|number| number % 256 >= sources);
+        assert_eq!(edge.output.numbers, (first_parity..first_parity + parity).collect::<Vec<_>>());
     }
 }
 
@@ -143,15 +143,15 @@ fn parity_goes_on_the_channel_only_as_far_as_enough_members_need_it() {
 fn a_companion_is_sent_only_while_it_is_asked_for() {
     let mut edge = Edge::new(3, room_for(1));
     run_beside_peer(&mut edge, 200, 1, &[0]);
-    assert_eq!(edge.air.companions, []);
+    assert_eq!(edge.output.companions, []);
     hear(&mut edge, 1, &[Item::Protected { title: 0, protection: Protection::Heavy }]);
     run_beside_peer(&mut edge, 1600, 1, &[0]);
-    let sent = std::mem::take(&mut edge.air.companions);
+    let sent = std::mem::take(&mut edge.output.companions);
     // 15 s of a channel of 92 packets a second.
     assert!((170..190).contains(&sent.len()), "{}", sent.len());
     assert!(sent.iter().all(|(companion, ..)| *companion == 3));
     run_beside_peer(&mut edge, 200, 1, &[0]);
-    assert_eq!(edge.air.companions, []);
+    assert_eq!(edge.output.companions, []);
 }
 
 #[test]
@@ -167,9 +167,9 @@ fn each_windows_parity_goes_out_whole_while_the_window_does_across_laps_and_keys
         let companion = Companion::new(&title.layout, &title.stripes[0], protection);
         let numbering = Numbering::new(&title.layout, &title.stripes[0]);
         let window_at =
-            |place: usize| companion.window_of(numbering.locate(edge.air.numbers[place]).0);
+            |place: usize| companion.window_of(numbering.locate(edge.output.numbers[place]).0);
         let stride = u64::from(companion.window_of(0).parity_symbols());
-        let sent = &edge.air.companions;
+        let sent = &edge.output.companions;
         let windows: Vec<_> = sent
             .chunk_by(|a, b| a.1 % MAX_EPOCH_NUMBERS / stride == b.1 % MAX_EPOCH_NUMBERS / stride)
             .collect();

@@ -68,7 +68,7 @@ impl Fleet {
     /// The edges that have sent each channel in the last 50 ms.
     pub fn senders(&self) -> Vec<Vec<usize>> {
         let sends = |channel: usize, edge: &Edge| {
-            edge.air.last_sent[channel].is_some_and(|at| edge.now - at < TICK * 5)
+            edge.output.last_sent[channel].is_some_and(|at| edge.now - at < TICK * 5)
         };
         let edges = || self.offices.iter().map(|office| &office.edge).enumerate();
         let of = |channel| edges().filter(|(_, e)| sends(channel, e)).map(|(i, _)| i).collect();
@@ -109,7 +109,7 @@ impl Fleet {
         }
         for (channel, gap) in self.gaps.iter_mut().enumerate() {
             let sent =
-                |office: &Office| office.edge.air.last_sent[channel] == Some(office.edge.now);
+                |office: &Office| office.edge.output.last_sent[channel] == Some(office.edge.now);
             *gap = if self.offices.iter().any(sent) { Duration::ZERO } else { *gap + TICK };
             self.longest_gaps[channel] = self.longest_gaps[channel].max(*gap);
         }

@@ -166,7 +166,7 @@ fn an_edge_whose_sends_fail_gives_up_its_channels_and_says_why_but_keeps_its_con
     enrol(&mut fleet, 0);
     let stats = fleet.edge(0).stats.clone();
     let sent = stats.multicast_bytes.get();
-    fleet.edge(0).air.refuses = true;
+    fleet.edge(0).output.refuses = true;
     fleet.run(1000);
     assert_eq!(stats.channels_sending.get(), 0);
     assert_eq!(copies(&fleet, 0), [1; CHANNELS as usize]);
@@ -180,7 +180,7 @@ fn an_edge_whose_sends_fail_gives_up_its_channels_and_says_why_but_keeps_its_con
 fn an_edge_that_keeps_failing_is_tried_ever_more_rarely_and_one_that_recovers_sends_again() {
     let mut fleet = Fleet::new(3, 3);
     let (had, stats) = (fleet.channels_of(0), fleet.edge(0).stats.clone());
-    fleet.edge(0).air.refuses = true;
+    fleet.edge(0).output.refuses = true;
     let mut tried = Vec::new();
     for second in 0..100 {
         let failures = stats.channel_send_failures.get();
@@ -190,7 +190,7 @@ fn an_edge_that_keeps_failing_is_tried_ever_more_rarely_and_one_that_recovers_se
     tried.dedup_by(|later, earlier| *later == *earlier + 1);
     // It is held for 15 s and then for 30 s, and each time is a standby for 15 s more.
     assert_eq!(tried, [0, 30, 76]);
-    fleet.edge(0).air.refuses = false;
+    fleet.edge(0).output.refuses = false;
     fleet.run(55_000);
     assert_eq!(fleet.channels_of(0), had);
     assert!(!stats.faults.has(Fault::SendsFailing));

@@ -15,7 +15,8 @@ use std::time::Duration;
 
 use tidecast_sender::stats::Stats;
 use tidecast_sender::{
-    Air, Blocks, ChannelSender, Completion, Limits, Moment, Read, SharedState, Transmitter, Unsent,
+    Blocks, ChannelOutput, ChannelSender, Completion, Limits, Moment, Read, SharedState,
+    Transmitter, Unsent,
 };
 use tidecast_wire::catalogue::{Catalogue, EPOCH_LENGTH, Epoch, Provider, Stripe, Title};
 use tidecast_wire::ids::{BlockIndex, ChannelId, ChannelIndex, EdgeId};
@@ -39,7 +40,7 @@ struct Edge {
     transmitter: Transmitter,
     heartbeats: Vec<Vec<u8>>,
     store: Store,
-    air: Recorder,
+    output: Recorder,
 }
 
 impl Edge {
@@ -86,7 +87,7 @@ impl Edge {
                 prove_all(&layout, &object).unwrap().into_iter().map(Arc::new).collect(),
                 None,
             ),
-            air: Recorder { last_sent: vec![None; channels.into()], ..Recorder::default() },
+            output: Recorder { last_sent: vec![None; channels.into()], ..Recorder::default() },
         }
     }
 
@@ -94,8 +95,8 @@ impl Edge {
         self.now += TICK;
         let moment = moment(self.now, &self.catalogue);
         self.channel_sender.run(moment, &mut self.store, &mut |beat| self.heartbeats.push(beat));
-        self.air.now = self.now;
-        while self.transmitter.run(moment, &mut self.store, &mut self.air) <= self.now {}
+        self.output.now = self.now;
+        while self.transmitter.run(moment, &mut self.store, &mut self.output) <= self.now {}
     }
 }
 
@@ -166,7 +167,7 @@ struct Recorder {
     last_sent: Vec<Option<Time>>,
 }
 
-impl Air for Recorder {
+impl ChannelOutput for Recorder {
     fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) -> Result<(), Unsent> {
         if self.refuses {
             return Err(Unsent { packets: packets.len() / packet_len, cause: "no route".into() });

@@ -34,10 +34,13 @@ fn sending_edge() -> (Edge, Duration) {
 fn transmit(edge: &mut Edge, lasts: Duration) -> Vec<(Time, usize)> {
     let (end, mut bursts) = (edge.now + lasts, Vec::new());
     while edge.now < end {
-        edge.air.numbers.clear();
-        let due =
-            edge.transmitter.run(moment(edge.now, &edge.catalogue), &mut edge.store, &mut edge.air);
-        bursts.push((edge.now, edge.air.numbers.len()));
+        edge.output.numbers.clear();
+        let due = edge.transmitter.run(
+            moment(edge.now, &edge.catalogue),
+            &mut edge.store,
+            &mut edge.output,
+        );
+        bursts.push((edge.now, edge.output.numbers.len()));
         edge.now = Transmitter::wake_time(edge.now, due);
     }
     bursts
@@ -64,9 +67,9 @@ fn a_transmitter_that_always_wakes_late_lengthens_its_bursts_and_keeps_its_rate(
             edge.now += Duration::from_millis(5);
             let moment = moment(edge.now, &edge.catalogue);
             edge.channel_sender.run(moment, &mut edge.store, &mut drop);
-            edge.air.numbers.clear();
-            edge.transmitter.run(moment, &mut edge.store, &mut edge.air);
-            edge.air.numbers.len() as u32
+            edge.output.numbers.clear();
+            edge.transmitter.run(moment, &mut edge.store, &mut edge.output);
+            edge.output.numbers.len() as u32
         });
         interval * packets.sum::<u32>()
     };
@@ -90,7 +93,7 @@ fn channels_are_spread_evenly_over_transmitters() {
     let mut fleet = Fleet::with(1, 1, |edge| idle = Some(edge.channel_sender.add_transmitter()));
     let (mut second, edge) = (idle.unwrap(), fleet.edge(0));
     // The second one comes back from its hang, and the edge starts its channels again.
-    second.run(moment(edge.now, &edge.catalogue), &mut edge.store, &mut edge.air);
+    second.run(moment(edge.now, &edge.catalogue), &mut edge.store, &mut edge.output);
     fleet.run(100);
     assert_eq!(fleet.edge(0).stats.channels_sending.get(), CHANNELS.into());
     assert_eq!(fleet.channels_of(0), usize::from(CHANNELS / 2));

@@ -156,14 +156,14 @@ fn sways_parity(identities: [&str; 3]) -> bool {
         office.say(session_id, Request::HasKeys(1));
     }
     office.run_until(1000);
-    let slot = Numbering::slot(*office.edge.air.numbers.last().unwrap()) - 1;
+    let slot = Numbering::slot(*office.edge.output.numbers.last().unwrap()) - 1;
     let parity = Numbering::in_slot(slot, 20);
     for session_id in 0..3 {
         let shortfalls = vec![(0, parity)];
         office.say(session_id, Request::Report(Report { shortfalls, ..Report::default() }));
     }
     office.run_until(2000);
-    office.edge.air.numbers.contains(&parity)
+    office.edge.output.numbers.contains(&parity)
 }
 
 #[test]
