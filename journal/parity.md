@@ -1,5 +1,7 @@
 # Parity
 
+This is about parity on the channel itself. [Companion channels](companion-channels.md) later capped it, and took over for lossy lines.
+
 Loss can be mended by unicast, by standing parity on every block, or by parity that a channel sends when enough members report
 a block short. Parity costs every member time, and unicast costs the edges bytes. The goal is a p99 stretch of at most 1.15
 with at most 0.1% unicast, at up to 1% loss.

@@ -36,6 +36,7 @@ def prose(comment: str) -> str:
 
 def type_name(rust: str) -> str:
     rust = re.sub(r"Box<(.*)>", r"\1", rust.rstrip(","))
+    rust = re.sub(r"\[(.*);.*\]", r"Vec<\1>", rust)
     rust = re.sub(r"Option<(.*)>", r"\1, optional", rust)
     rust = re.sub(r"Vec<(.*)>", r"array of \1", rust).replace("(", "[").replace(")", "]")
     for pattern, name in NAMES.items():
