@@ -48,7 +48,7 @@ Commit 9f15e92 has all four, picked by `TIDECAST_PARITY`, and the next commit re
 | `companions` | What was kept |
 
 `scenarios/extra/loss-spells.toml` has 50 clean lines and 40 on Wi-Fi, and 96 MiB. Each row is one run in the lab, on two cores of
-a shared AMD EPYC. Stretch is the median and the 90th percentile. Unicast includes the rate probes, which is most of the clean lines' 0.3%.
+a shared AMD EPYC. Stretch is the median and the 90th percentile. Unicast includes the rate probes. The clean lines took 0.3% by unicast under every design.
 
 | Design | Clean: stretch | Wi-Fi: stretch | Wi-Fi: unicast | Backbone multicast: peak, total |
 |---|---|---|---|---|
@@ -75,12 +75,12 @@ With companions, the healthy one of two sites kept 100% of its rate while the ot
 
 ## What a Wi-Fi console still pays
 
-Counting each order in the simulation, 0.34% of the object was repair: 0.14% where a window's parity fell short, as the model
-said, and 0.20% in blocks that no window covered. Those come before the console has chosen, and wherever it enters or leaves a
+Counting each order in the simulation, 0.37% of the object was repair: 0.14% where a window's parity fell short, as the model
+said, and 0.23% in blocks that no window covered. Those come before the console has chosen, and wherever it enters or leaves a
 channel in mid-window. The rest of its unicast was probes, and whole blocks that the planner or a fallback ordered.
 
 The larger cost is the change itself. Taking a companion cuts the planner's budget by 5% and halves its groups, and it then drops
-channels in mid-lap. These are 48 downloads of 192 MiB each:
+channels in mid-lap. Each Wi-Fi figure is of 48 downloads of 192 MiB, and the other lines had 24 to 48, of 96 or 192 MiB:
 
 | When the console takes the medium companion | Wi-Fi stretch: median, 90th percentile | Harm to other lines |
 |---|---|---|
