@@ -16,7 +16,7 @@ worst of 40 to 150 consoles, on 256 MiB at 9 to 60 Mbit/s unless stated. The flo
 | 30 trials a switch | harmonic | 1.028 / 1.04 | 1.039 / 1.06 |
 | 300 trials a switch, five times the CPU | harmonic | 1.026 / 1.04 | 1.033 / 1.06 |
 
-The greedy planner's trace showed why it lost. Near the end every cell looked urgent, so it kept cutting one channel short
+The greedy planner's trace showed why it lost. Near the end every segment looked urgent, so it kept cutting one channel short
 for another, and each cut left a gap to wait for. It was not tuned further, nor run on harmonic plans. The search is there
 for the tail, not the median: one greedy pass now and then starts a slow channel that outlasts everything else.
 
@@ -27,8 +27,8 @@ filling the line now at any price, and made 48 GB worse (plain p99 1.06 to 1.08)
 to 1.055 on lines of 3 to 60. Four times the trials before each switch gave 1.044 and 1.069. The first channels run longest.
 That effort is spread over several decisions, so that no one call holds up the socket.
 
-**Gaps.** After a pause each joined cell has a gap that goes by at one moment. Holding a lane open for it wastes the lane.
-A schedule may instead interrupt a cell that comes round at least twice as soon, which moves the gap there. On 48 GB:
+**Gaps.** After a pause each joined segment has a gap that goes by at one moment. Holding a lane open for it wastes the lane.
+A schedule may instead interrupt a segment that comes round at least twice as soon, which moves the gap there. On 48 GB:
 
 | | Pause | Kill | Line halves |
 |---|---|---|---|
@@ -36,7 +36,7 @@ A schedule may instead interrupt a cell that comes round at least twice as soon,
 | With interruptions | 1.070 / 1.15 | 1.078 / 1.15 | 1.076 / 1.15 |
 
 At that time the model could be up to 10 s late in calling the planner after a pause, in both rows. A charge for ending
-large cells late, meant to make a later pause cheap, did not help and made the plain p99 worse (1.08 to 1.11-1.18 on 48 GB).
+large segments late, meant to make a later pause cheap, did not help and made the plain p99 worse (1.08 to 1.11-1.18 on 48 GB).
 
 **Unicast on last blocks.** An undisturbed download uses none: 0.1% of the object can save only 0.1% of the time, unless it
 spares a wait. So the allowance is kept for small gaps that would hold up the finish. A larger allowance was not measured.

@@ -20,7 +20,7 @@ Only the third was built. The first two were ruled out by the arithmetic above, 
 ## What it changed
 
 - Heartbeats carry positions, and an edge gives its consoles a board of them, about 2 bytes a channel every 5 s. A console
-  needs one only to catch a gap: a whole cell can be joined anywhere.
+  needs one only to catch a gap: a whole segment can be joined anywhere.
 - A standby resumes at the last number claimed, and has nothing to catch up.
 - Packet numbers can't follow time, but `MC_KEY` needs a From Packet Number ahead of time. So each epoch owns a fixed run
   of laps, and the sender jumps at the switch. Late repair uses the current key, so no old key needs a grace period.

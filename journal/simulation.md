@@ -11,7 +11,7 @@ Everything below is about progress. Seed numbers mean nothing at other commits, 
 
 | Bug | Evidence | Fix |
 |---|---|---|
-| A console panicked if a refusal came in the same batch as its first offer | 1 seed in 6,000 | The tuner has its board from the start |
+| A console panicked if a refusal came in the same batch as its first offer | 1 seed in 6,000 | The console has the channels' status from the start |
 | The desk that woke first took an edge's whole unicast budget | One endless fetcher; the other desk got 0 of 234 turns | Each desk waits out its own debt |
 | A console stayed on channels flooded with forgeries, which also crowded its edge's answers off the line | 10 s of silence in 2 of the first 240 seeds; stretch 2.99 with 20% forged | `console/trust.rs`; stretch 1.48 |
 | One liar set the parity of a crowd of under 16 | Two liars slowed four consoles by 25% | Fewer than three members add at most 1 symbol in 32; 8% with 13-symbol blocks |

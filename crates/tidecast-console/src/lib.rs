@@ -16,7 +16,7 @@ pub use file_sink::{FileSink, ProvenReader};
 pub use sink::{Sink, SinkError};
 pub use tidecast_net::Sockets;
 pub use tidecast_profile::{ConsoleProfile, InvalidProfile, LoadError};
-pub use tidecast_receiver::{Event, Findings, NoMulticast, Progress, TimeSpent, Wait};
+pub use tidecast_receiver::{Event, NoMulticast, PathEstimate, Progress, TimeSpent, Wait};
 pub use tidecast_wire::block_set::BlockSet;
 pub use tidecast_wire::ids::Name;
 pub use tidecast_wire::keys::ChannelKey;

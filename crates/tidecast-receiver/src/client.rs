@@ -11,7 +11,7 @@ use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
 
 use crate::connections::Connections;
-use crate::{Download, Event, Output, Progress, Settings, TimeSpent};
+use crate::{DownloadState, Event, Output, Progress, Settings, TimeSpent};
 
 /// What a [`Client`] downloads, from where, and as whom.
 pub struct Config {
@@ -43,7 +43,7 @@ pub struct Config {
 ///
 /// It then calls [`Self::close`], and sends what is left.
 pub struct Client {
-    download: Download,
+    download: DownloadState,
     connections: Connections,
     /// When the download next has something to do.
     due: Time,
@@ -58,7 +58,7 @@ impl Client {
         let endpoint = Endpoint::console(tls, &server_name, rng.random());
         let settings = Settings { token, name, multicast, reveal_channel_keys, seed: rng.random() };
         Self {
-            download: Download::new(now, settings),
+            download: DownloadState::new(now, settings),
             connections: Connections::new(now, endpoint, &edges, &mut rng),
             due: now,
         }

@@ -1,6 +1,6 @@
 //! One console's download of one title.
 //!
-//! Feed it what arrives, call [`Download::run`] after each batch and at the time that it returns,
+//! Feed it what arrives, call [`DownloadState::run`] after each batch and at the time that it returns,
 //! and act on every [`Output`] and [`Command`]. It outlives its connections: with none, it stays on its channels
 //! for as long as its keys last.
 
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::outbox::{Command, Failure, Outbox, Output};
 use super::reporter::Reporter;
-use super::stall::{Complaints, STALL};
+use super::stall::{STALL, StallTimer};
 use super::transfer::{Allowed, Transfer};
 use super::{Event, Progress, TimeSpent, Wait};
 use tidecast_wire::block_set::BlockSet;
@@ -63,7 +63,7 @@ pub struct Settings {
 pub struct EdgeFault(&'static str);
 
 /// The console's state machine.
-pub struct Download {
+pub struct DownloadState {
     settings: Settings,
     cap_bps: Option<u64>,
     paused: bool,
@@ -84,7 +84,7 @@ pub struct Download {
     awake_since: Time,
     next_watch: Time,
     reporter: Reporter,
-    complaints: Complaints,
+    stall: StallTimer,
     /// Until when no fetch is sent, because the whole way to the fleet seems to be down.
     suspended_until: Option<Time>,
     /// What the application was last told of its wait, and when it last had a block or a refusal then.
@@ -92,7 +92,7 @@ pub struct Download {
     dropped_packets: u64,
 }
 
-impl Download {
+impl DownloadState {
     /// A download with no connection yet.
     pub fn new(now: Time, settings: Settings) -> Self {
         let mut outbox = Outbox::default();
@@ -114,7 +114,7 @@ impl Download {
             batch_began: None,
             awake_since: now,
             next_watch: now,
-            complaints: Complaints::new(now),
+            stall: StallTimer::new(now),
             suspended_until: None,
             told: None,
             dropped_packets: 0,
@@ -150,7 +150,7 @@ impl Download {
     /// console that only disconnects, in case it is moving.
     pub(crate) fn leave_channels(&mut self, now: Time) {
         if let Some(transfer) = self.transfer.as_mut().filter(|_| !self.finished) {
-            transfer.tuner.release_all(now, &mut self.outbox);
+            transfer.subscriptions.release_all(now, &mut self.outbox);
             self.outbox.send(Request::Measured(transfer.measurements(now)));
         }
     }
@@ -203,7 +203,7 @@ impl Download {
         let (now, offer) = self.offer.take().expect("resume answers Output::Opened");
         assert_eq!(have.capacity(), offer.layout.blocks(), "the blocks are another object's");
         let transfer = self.transfer.insert(Transfer::new(now, &offer, have, self.settings.seed));
-        transfer.last_proven = self.complaints.waiting_since.min(now);
+        transfer.last_proven = self.stall.waiting_since.min(now);
         transfer.account.waiting = (now - self.started).as_secs_f64();
         transfer.started = self.started;
         self.outbox.event(Event::Progress(transfer.progress()));
@@ -226,7 +226,7 @@ impl Download {
     pub fn disconnected(&mut self) {
         (self.connection, self.announce, self.reporter.unconfirmed) = (None, None, None);
         self.suspended_until = None;
-        self.complaints.disconnected();
+        self.stall.disconnected();
         self.outbox.disconnect();
         if let Some(transfer) = &mut self.transfer {
             transfer.blocks.recall_orders();
@@ -268,18 +268,18 @@ impl Download {
                 transfer.blocks.cancel(block)
             }
             (Message::Own(Notice::ChannelStatus(channel_status)), Some(transfer)) => {
-                check_channel_status(&channel_status, transfer.tuner.stripes().len())?;
-                transfer.tuner.roster.keyring.refine(now, channel_status.at);
+                check_channel_status(&channel_status, transfer.subscriptions.stripes().len())?;
+                transfer.subscriptions.channels.keyring.refine(now, channel_status.at);
                 transfer.take_channel_status(now, channel_status);
             }
             // A channel status may follow the offer before the application has answered that.
             (Message::Own(Notice::ChannelStatus(_)), None) if self.offer.is_some() => {}
             (Message::Own(Notice::Epoch { sequence, start, end }), Some(transfer)) => {
-                transfer.tuner.roster.keyring.note_epoch(sequence, start, end);
+                transfer.subscriptions.channels.keyring.note_epoch(sequence, start, end);
                 self.reporter.unconfirmed = Some(sequence);
             }
             (Message::Own(Notice::JoinRefused { channel, retry_after }), Some(transfer)) => {
-                transfer.tuner.refused(now, channel, retry_after.min(LONGEST_RETRY));
+                transfer.subscriptions.refused(now, channel, retry_after.min(LONGEST_RETRY));
             }
             (Message::Draft(Frame::Announce(announce)), Some(_)) => {
                 if announce.cipher_suite != CHANNEL_SUITE.tls_number() {
@@ -291,22 +291,22 @@ impl Download {
                 let announce = self.announce.take().filter(|announce| announce.channel == id);
                 let announce =
                     announce.ok_or(EdgeFault("named a channel that it had not announced"))?;
-                transfer.tuner.roster.announced(channel, announce, &standbys, outbox);
+                transfer.subscriptions.channels.announced(channel, announce, &standbys, outbox);
             }
             (Message::Own(Notice::Sources { channel, sender, standbys }), Some(transfer)) => {
-                transfer.tuner.roster.set_sources(channel, sender, &standbys, outbox);
+                transfer.subscriptions.channels.set_sources(channel, sender, &standbys, outbox);
             }
             (Message::Draft(Frame::Key(key)), Some(transfer)) => {
-                transfer.tuner.roster.keyed(now, key, outbox)
+                transfer.subscriptions.channels.keyed(now, key, outbox)
             }
             (Message::Draft(Frame::Join(join)), Some(transfer)) => {
-                transfer.tuner.invited(now, &join, outbox)
+                transfer.subscriptions.invited(now, &join, outbox)
             }
             (Message::Draft(Frame::Leave(leave)), Some(transfer)) => {
-                transfer.tuner.dismissed(now, leave.channel, outbox);
+                transfer.subscriptions.dismissed(now, leave.channel, outbox);
             }
             (Message::Draft(Frame::Retire(retire)), Some(transfer)) => {
-                transfer.tuner.retired(now, retire.channel, outbox);
+                transfer.subscriptions.retired(now, retire.channel, outbox);
             }
             _ => return Err(EdgeFault("sent a message out of turn")),
         }
@@ -318,7 +318,8 @@ impl Download {
         if now - std::mem::replace(&mut self.last_run, now) > ASLEEP || self.paused {
             self.awake_since = now;
         }
-        let deadline = self.transfer.as_ref().and_then(|transfer| transfer.tuner.deadline());
+        let deadline =
+            self.transfer.as_ref().and_then(|transfer| transfer.subscriptions.deadline());
         let watch = now >= self.next_watch || deadline.is_some_and(|deadline| now >= deadline);
         if watch {
             self.next_watch = now + WATCH_INTERVAL;
@@ -329,7 +330,7 @@ impl Download {
 
     /// Whether it has had no answer for so long that a silent edge should soon be replaced.
     pub fn is_pressed(&self, now: Time) -> bool {
-        self.complaints.is_pressed(now, self.waited(now))
+        self.stall.is_pressed(now, self.waited(now))
     }
 
     /// Whether its edge has had long enough to send a block, or to answer a complaint.
@@ -338,12 +339,12 @@ impl Download {
         let waited = self.waited(now);
         let no_offer = !offered && self.offer.is_none() && now - since > OFFER_PATIENCE;
         let hopeless = waited.min(now - since) > HOPELESS && self.cap_bps.is_none();
-        no_offer || hopeless || self.complaints.edge_is_mute(now, waited)
+        no_offer || hopeless || self.stall.edge_is_mute(now, waited)
     }
 
     /// Whether it can do without its edge for now: blocks are coming, and its keys will last.
     pub(crate) fn is_served_by_channels(&self, now: Time) -> bool {
-        let keys_end = self.transfer.as_ref().and_then(|t| t.tuner.roster.keys_end());
+        let keys_end = self.transfer.as_ref().and_then(|t| t.subscriptions.channels.keys_end());
         self.waited(now) < WORTH_TELLING && keys_end.is_some_and(|end| now + TIME_TO_MOVE <= end)
     }
 
@@ -369,7 +370,7 @@ impl Download {
     /// When the application last had a block, woke, or came to the end of a refusal's retry time.
     fn last_news(&self) -> Time {
         let last_proven = self.transfer.as_ref().map_or(self.started, |t| t.last_proven);
-        last_proven.max(self.complaints.waiting_since).max(self.awake_since)
+        last_proven.max(self.stall.waiting_since).max(self.awake_since)
     }
 
     /// Takes back its fetches, and sends none until a moment after the last such call. Channels
@@ -382,7 +383,7 @@ impl Download {
 
     /// How long it has been awake with no new block.
     fn waited(&self, now: Time) -> Duration {
-        let since = self.transfer.as_ref().map_or(self.complaints.waiting_since, |t| t.last_proven);
+        let since = self.transfer.as_ref().map_or(self.stall.waiting_since, |t| t.last_proven);
         now - since.max(self.awake_since)
     }
 
@@ -395,27 +396,27 @@ impl Download {
             transfer.blocks.recall_orders();
         }
         if let Some(began) = self.batch_began.take() {
-            transfer.tuner.handover.note_batch(now - began);
+            transfer.subscriptions.read_delay.note_batch(now - began);
         }
-        transfer.tuner.end_trails(now, &mut transfer.blocks);
+        transfer.subscriptions.end_trails(now, &mut transfer.blocks);
         if watch {
-            transfer.tuner.watch(now, self.awake_since, outbox);
+            transfer.subscriptions.watch(now, self.awake_since, outbox);
         }
         transfer.measure(now, allowed, outbox);
         let mut due = now + LONGEST_SLEEP;
         if self.paused {
-            transfer.tuner.release_all(now, outbox);
+            transfer.subscriptions.release_all(now, outbox);
         } else {
             transfer.steer(now, allowed, outbox);
-            due = due.min(transfer.tuner.plan_at);
+            due = due.min(transfer.subscriptions.plan_at);
         }
-        due = [transfer.tuner.deadline(), transfer.rate.deadline()]
+        due = [transfer.subscriptions.deadline(), transfer.rate.deadline()]
             .into_iter()
             .flatten()
             .fold(due, Time::min);
         if outbox.connected {
             self.reporter.run(now, transfer, outbox);
-            if self.complaints.is_due(now, waited) {
+            if self.stall.is_due(now, waited) {
                 transfer.order_anything(now);
             }
             if self.suspended_until.is_none() {
@@ -431,11 +432,11 @@ impl Download {
     /// Chases the edge for a late block or offer, and returns when it may have to again.
     fn complain(&mut self, now: Time) -> Option<Time> {
         let ((since, offered), waited) = (self.connection?, self.waited(now));
-        let complaints = &mut self.complaints;
-        if complaints.complain(now, waited) || (!offered && complaints.insist(now, since, waited)) {
+        let stall = &mut self.stall;
+        if stall.complain(now, waited) || (!offered && stall.insist(now, since, waited)) {
             self.outbox.commands.push_back(Command::Send(Message::Own(Request::Stalled(waited))));
         }
-        (!offered || self.is_pressed(now)).then(|| now + self.complaints.pace(now, waited))
+        (!offered || self.is_pressed(now)).then(|| now + self.stall.pace(now, waited))
     }
 
     fn offered(&mut self, now: Time, offer: Box<Offer>) -> Result<(), EdgeFault> {
@@ -467,8 +468,10 @@ impl Download {
             }
             Some(transfer) => {
                 // A fleet that was restored may have published the same object on other channels.
-                if transfer.layout != offer.layout || transfer.tuner.stripes() != offer.stripes {
-                    transfer.tuner.release_all(now, &mut self.outbox);
+                if transfer.layout != offer.layout
+                    || transfer.subscriptions.stripes() != offer.stripes
+                {
+                    transfer.subscriptions.release_all(now, &mut self.outbox);
                     let fresh = Transfer::new(
                         now,
                         &offer,
@@ -499,11 +502,11 @@ impl Download {
             max_channel_ids: MAX_CHANNELS as u64,
             max_joined_count: MAX_GRANTS as u64,
         }));
-        transfer.tuner.roster.keyring.anchor(now, offer.now);
+        transfer.subscriptions.channels.keyring.anchor(now, offer.now);
         transfer.take_channel_status(now, offer.channel_status);
-        transfer.tuner.reconnected(now, &mut self.outbox);
+        transfer.subscriptions.reconnected(now, &mut self.outbox);
         self.reporter.start(now);
-        self.complaints.start(now);
+        self.stall.start(now);
     }
 
     fn refused(&mut self, now: Time, reason: Refusal, retry_after: Duration) {
@@ -512,7 +515,7 @@ impl Download {
         let unasked = matches!(reason, Refusal::Unheard | Refusal::Congested);
         if !unasked || now - self.last_news() >= WORTH_TELLING {
             self.outbox.event(Event::Refused { reason: Some(reason), retry_after: named });
-            self.complaints.refused(now, retry_after);
+            self.stall.refused(now, retry_after);
         }
         match reason {
             Refusal::Congested => self.outbox.commands.push_back(Command::HoldOff(retry_after)),

@@ -31,7 +31,7 @@ pub enum Event {
     /// An edge sent what no correct edge would, so the console is moving to another.
     EdgeMisbehaved(String),
     /// The console changed its mind about its line or its gateway.
-    Adapted(Findings),
+    Adapted(PathEstimate),
     /// The console joined a channel.
     Joined {
         /// The channel.
@@ -120,7 +120,7 @@ pub enum NoMulticast {
 
 /// What a console has found out about its way to the fleet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Findings {
+pub struct PathEstimate {
     /// The line's rate.
     pub line_bps: u64,
     /// What channels may take of it.

@@ -1,7 +1,7 @@
 //! The console's side of the protocol.
 //!
 //! A [`Client`] is one console's download of one title, with no socket, clock or storage. Inside it,
-//! a [`Download`] deals in messages and channel packets, across any number of connections.
+//! a [`DownloadState`] deals in messages and channel packets, across any number of connections.
 
 mod account;
 mod blocks;
@@ -9,6 +9,7 @@ mod client;
 mod connections;
 mod download;
 mod event;
+mod forgery_breaker;
 mod gateway;
 mod keyring;
 mod lag;
@@ -17,12 +18,11 @@ pub mod planner;
 mod rate;
 mod reporter;
 mod stall;
+mod subscriptions;
 mod transfer;
-mod trust;
-mod tuner;
 
 pub use client::{Client, Config};
-pub use download::{Download, EdgeFault, Settings};
-pub use event::{Event, Findings, NoMulticast, Progress, TimeSpent, Wait};
+pub use download::{DownloadState, EdgeFault, Settings};
+pub use event::{Event, NoMulticast, PathEstimate, Progress, TimeSpent, Wait};
 pub use outbox::{Command, Failure, Output};
 pub use tidecast_quic::Transmit;

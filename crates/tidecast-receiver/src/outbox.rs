@@ -44,7 +44,7 @@ pub enum Failure {
     Incompatible,
 }
 
-/// One thing that a [`super::Download`] wants of its connection.
+/// One thing that a [`super::DownloadState`] wants of its connection.
 #[derive(Debug)]
 pub enum Command {
     /// Send this to the edge, in order.

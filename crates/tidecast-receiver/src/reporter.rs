@@ -52,7 +52,7 @@ impl Reporter {
     /// Sends what is due.
     pub fn run(&mut self, now: Time, transfer: &mut Transfer, outbox: &mut Outbox) {
         if let Some(sequence) =
-            self.unconfirmed.take_if(|epoch| transfer.tuner.roster.has_keys(*epoch))
+            self.unconfirmed.take_if(|epoch| transfer.subscriptions.channels.has_keys(*epoch))
         {
             outbox.send(Request::HasKeys(sequence));
             // A report that is half due shares the packet.
@@ -60,7 +60,8 @@ impl Reporter {
                 self.next_report = now;
             }
         }
-        if let Some(end) = transfer.tuner.roster.keys_end().filter(|end| now + KEY_OVERDUE > *end)
+        if let Some(end) =
+            transfer.subscriptions.channels.keys_end().filter(|end| now + KEY_OVERDUE > *end)
             && std::mem::replace(&mut self.nudged_for, end) != end
         {
             let jitter = Duration::from_millis(self.rng.random_range(0..500));

@@ -23,7 +23,7 @@ const ANSWER_PATIENCE: Duration = Duration::from_millis(1500);
 /// It is kept until the console's silence is this long, as it may yet beat a handshake.
 const LAST_CHANCE: Duration = Duration::from_millis(7600);
 
-pub(super) struct Complaints {
+pub(super) struct StallTimer {
     next: Time,
     last: Time,
     /// Since when the edge has owed an answer.
@@ -32,7 +32,7 @@ pub(super) struct Complaints {
     pub waiting_since: Time,
 }
 
-impl Complaints {
+impl StallTimer {
     pub fn new(now: Time) -> Self {
         Self { next: now, last: now, unanswered: None, waiting_since: now }
     }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use super::account::Account;
+use super::forgery_breaker::ForgeryBreaker;
 use super::outbox::{Outbox, Output};
-use super::trust::Trust;
-use super::tuner::Tuner;
-use super::{Event, Findings, Progress};
+use super::subscriptions::Subscriptions;
+use super::{Event, PathEstimate, Progress};
 use crate::blocks::BlockTracker;
 use crate::rate::{Arrival, Lines, RateController};
 use tidecast_wire::assembler::Added;
@@ -44,7 +44,7 @@ const LARGEST_RESCUE: usize = 32;
 pub(super) struct Transfer {
     pub layout: Layout,
     pub blocks: BlockTracker,
-    pub tuner: Tuner,
+    pub subscriptions: Subscriptions,
     pub account: Account,
     pub rate: RateController,
     fastest_line_bps: u64,
@@ -55,10 +55,10 @@ pub(super) struct Transfer {
     /// Symbols that had been ordered as repair at the last report.
     repair_reported: u64,
     losses: [u32; LOSS_BUCKETS],
-    trust: Trust,
+    breaker: ForgeryBreaker,
     /// Blocks to order at the next stall.
     rescue: usize,
-    findings: Findings,
+    estimate: PathEstimate,
     pub started: Time,
     pub last_proven: Time,
 }
@@ -82,7 +82,11 @@ impl Transfer {
         Self {
             layout: offer.layout,
             blocks: BlockTracker::new(offer.layout, have),
-            tuner: Tuner::new(offer.layout, offer.stripes.clone(), offer.channel_status.clone()),
+            subscriptions: Subscriptions::new(
+                offer.layout,
+                offer.stripes.clone(),
+                offer.channel_status.clone(),
+            ),
             account: Account::default(),
             rate: RateController::new(lines, probe_token),
             fastest_line_bps: offer.fastest_line_bps,
@@ -91,9 +95,9 @@ impl Transfer {
             allowed_bps: None,
             repair_reported: 0,
             losses: [0; LOSS_BUCKETS],
-            trust: Trust::default(),
+            breaker: ForgeryBreaker::default(),
             rescue: 1,
-            findings: Findings::default(),
+            estimate: PathEstimate::default(),
             started: now,
             last_proven: now,
         }
@@ -107,7 +111,7 @@ impl Transfer {
             multicast_bytes: (self.account.channel_packets + self.account.companion_packets)
                 * symbol,
             unicast_bytes: self.account.unicast_symbols * symbol,
-            channels: self.tuner.flowing().count(),
+            channels: self.subscriptions.flowing().count(),
         }
     }
 
@@ -132,31 +136,34 @@ impl Transfer {
         outbox: &mut Outbox,
     ) -> Option<()> {
         self.account.bits += wire_bits(packet);
-        self.tuner.handover.latest = arrived;
+        self.subscriptions.read_delay.latest = arrived;
         let id = channel_id_of(packet)?;
-        let Some((channel, grant)) = self.tuner.roster.reader(id, arrived) else {
-            let (channel, companion) = self.tuner.roster.companion(id)?;
+        let Some((channel, grant)) = self.subscriptions.channels.reader(id, arrived) else {
+            let (channel, companion) = self.subscriptions.channels.companion(id)?;
             self.blocks.add_parity(channel, companion.open(packet)?);
             self.account.companion_packets += 1;
             self.deliver_rebuilt(arrived, outbox);
             return Some(());
         };
-        let reception = grant.reception.as_mut()?;
+        let receiver = grant.receiver.as_mut()?;
         let opened = grant.opener.open(packet).ok()?;
-        let (block, number) = reception.numbering.locate(opened.number);
+        let (block, number) = receiver.numbering.locate(opened.number);
         let symbol = symbol_of(&self.layout, block, number, opened.payload).ok()?;
 
-        let first = reception.last_heard.is_none();
-        let step = reception.note(arrived, opened.number, &self.layout);
+        let first = receiver.last_heard.is_none();
+        let step = receiver.note(arrived, opened.number, &self.layout);
         if let Some(sent) = step.sent() {
-            let (at, spacing) =
-                (arrived.0.as_secs_f64(), reception.packet_interval().as_secs_f64());
+            let (at, spacing) = (arrived.0.as_secs_f64(), receiver.packet_interval().as_secs_f64());
             self.rate.on_channel_packet(Arrival { channel, at, spacing, sent });
         }
         if step.expected > 0 {
-            self.blocks.note_packet(arrived, step.expected - 1, self.tuner.channel_status.parity);
+            self.blocks.note_packet(
+                arrived,
+                step.expected - 1,
+                self.subscriptions.channel_status.parity,
+            );
         }
-        self.trust.note_packet(arrived);
+        self.breaker.note_packet(arrived);
         self.account.channel_packets += 1;
         self.account.lost += step.missed;
         let added = self.blocks.add_from_channel((block, number), symbol, step.in_place);
@@ -166,10 +173,10 @@ impl Transfer {
         let needed_before = self.blocks.needed.len();
         if let Some((first_slot, count)) = step.passed {
             for slot in first_slot..first_slot + count {
-                self.blocks.passed(reception.numbering.block_in(slot), channel, slot);
+                self.blocks.passed(receiver.numbering.block_in(slot), channel, slot);
             }
         }
-        if let Some((block, slot)) = reception.take_finished_entry() {
+        if let Some((block, slot)) = receiver.take_finished_entry() {
             self.blocks.passed(block, channel, slot);
         }
         // Parity on the channel itself is for those who have no companion.
@@ -178,21 +185,21 @@ impl Transfer {
         }
         let proven = matches!(added, Added::Proven(_));
         match added {
-            Added::Proven(_) => reception.acknowledge(opened.number),
-            Added::Contested | Added::Spoiled => self.trust.note_forgery(),
+            Added::Proven(_) => receiver.acknowledge(opened.number),
+            Added::Contested | Added::Spoiled => self.breaker.note_forgery(),
             Added::Duplicate if usize::from(number) >= self.layout.source_symbols(block) => {
                 self.account.spare_parity += 1;
             }
             _ => {}
         }
         if first {
-            self.tuner.first_packet(arrived, channel);
+            self.subscriptions.first_packet(arrived, channel);
         }
         if proven || self.blocks.needed.len() < needed_before {
-            let stripe = self.tuner.stripe(channel).range();
+            let stripe = self.subscriptions.stripe(channel).range();
             let needed = &self.blocks.needed;
             if needed.next_in(block..stripe.end).or_else(|| needed.next_in(stripe)).is_none() {
-                self.tuner.plan_at = Time::default();
+                self.subscriptions.plan_at = Time::default();
             }
         }
         self.deliver(arrived, added, outbox);
@@ -229,7 +236,7 @@ impl Transfer {
         }
         for (number, symbol) in (first..).zip(symbols) {
             self.account.unicast_symbols += 1;
-            self.trust.note_gain(-1);
+            self.breaker.note_gain(-1);
             let added = self.blocks.add_from_edge(block, number, symbol);
             self.deliver(now, added, outbox);
         }
@@ -239,16 +246,16 @@ impl Transfer {
 
     pub fn take_channel_status(&mut self, now: Time, channel_status: ChannelStatus) {
         self.rate.set_link_congested(now, channel_status.link_congested);
-        let old = std::mem::replace(&mut self.tuner.channel_status, channel_status);
-        let new = &self.tuner.channel_status;
+        let old = std::mem::replace(&mut self.subscriptions.channel_status, channel_status);
+        let new = &self.subscriptions.channel_status;
         if (old.open_tier, &old.shed) != (new.open_tier, &new.shed) {
-            self.tuner.plan_at = now;
+            self.subscriptions.plan_at = now;
         }
     }
 
     /// Brings the rate up to date, and asks for the probes that it needs.
     pub fn measure(&mut self, now: Time, allowed: Allowed, outbox: &mut Outbox) {
-        let load = self.tuner.load(now);
+        let load = self.subscriptions.load(now);
         self.rate.cap_bps = allowed.cap_bps;
         if !self.falling_back {
             self.fell_back_at = now;
@@ -258,7 +265,7 @@ impl Transfer {
             self.rate.stand_by(now);
         }
         if self.rate.update(now, load) {
-            self.tuner.plan_at = now;
+            self.subscriptions.plan_at = now;
         }
         if let Some(probe) = self.rate.poll_probe().filter(|_| outbox.connected) {
             outbox.send(Request::Probe(probe));
@@ -270,34 +277,37 @@ impl Transfer {
 
     /// Joins and leaves channels, and orders what they won't bring.
     pub fn steer(&mut self, now: Time, allowed: Allowed, outbox: &mut Outbox) {
-        self.trust.review(now, self.last_proven, || self.blocks.symbols_awaiting_repair());
+        self.breaker.review(now, self.last_proven, || self.blocks.symbols_awaiting_repair());
         let falling_back = self.falling_back;
         self.deliver_rebuilt(now, outbox);
         let left_bits = 8.0 * f64::from(self.blocks.needed.len()) * self.layout.block_size() as f64;
         let seconds_left = left_bits / self.rate.line_bps();
         if seconds_left > LAST_PROTECTION.as_secs_f64() {
-            self.tuner.want_protection(now, self.blocks.protection());
+            self.subscriptions.want_protection(now, self.blocks.protection());
         }
-        let findings = Findings {
+        let estimate = PathEstimate {
             line_bps: self.rate.line_bps() as u64,
             budget_bps: self.rate.channels_bps() as u64,
-            max_groups: self.tuner.gateway.max_groups,
+            max_groups: self.subscriptions.gateway.max_groups,
             leave_delay: self.rate.leave_delay(),
             falling_back,
         };
-        if std::mem::replace(&mut self.findings, findings) != findings {
-            outbox.event(Event::Adapted(findings));
+        if std::mem::replace(&mut self.estimate, estimate) != estimate {
+            outbox.event(Event::Adapted(estimate));
         }
-        if !allowed.multicast || !self.rate.is_ready() || self.trust.is_resting(now) {
-            self.tuner.release_all(now, outbox);
-            self.tuner.plan_at = now + Duration::from_secs(1);
-        } else if now >= self.tuner.plan_at {
-            let unicast = self.tuner.plan(now, &self.rate, &mut self.blocks, outbox);
+        if !allowed.multicast || !self.rate.is_ready() || self.breaker.is_resting(now) {
+            self.subscriptions.release_all(now, outbox);
+            self.subscriptions.plan_at = now + Duration::from_secs(1);
+        } else if now >= self.subscriptions.plan_at {
+            let unicast = self.subscriptions.plan(now, &self.rate, &mut self.blocks, outbox);
             if outbox.connected && !falling_back {
                 // Orders can't be taken back, and shed channels will return.
                 let room = FEWEST_ON_ORDER.saturating_sub(self.blocks.on_order());
-                let most =
-                    if self.tuner.channel_status.shed.is_empty() { usize::MAX } else { room };
+                let most = if self.subscriptions.channel_status.shed.is_empty() {
+                    usize::MAX
+                } else {
+                    room
+                };
                 unicast.into_iter().take(most).for_each(|block| self.blocks.order(block));
             }
         }
@@ -326,7 +336,7 @@ impl Transfer {
 
     /// Sends the orders that have built up, and the pace at which to answer them.
     pub fn send_orders(&mut self, now: Time, stalled: bool, outbox: &mut Outbox) {
-        let taken_bps = self.tuner.planned_bps.max(self.tuner.flowing_bps()) as f64;
+        let taken_bps = self.subscriptions.planned_bps.max(self.subscriptions.flowing_bps()) as f64;
         let usable = self.rate.total_bps();
         let allowance = match self.rate.unicast_bps(taken_bps) {
             // The connection's own congestion control finds what the line takes.
@@ -359,23 +369,23 @@ impl Transfer {
         self.rate.on_repair(ordered * self.layout.packet_bits(), elapsed);
 
         let in_use: Vec<_> = self
-            .tuner
-            .roster
-            .receptions()
+            .subscriptions
+            .channels
+            .receivers()
             .flat_map(|r| [r.current(), r.entry.map(|e| e.0)])
             .collect();
         self.blocks.tidy(|block| in_use.contains(&Some(block)));
-        self.tuner.roster.acknowledge(now, outbox);
+        self.subscriptions.channels.acknowledge(now, outbox);
         let mut losses = std::mem::take(&mut self.losses).to_vec();
         while losses.last() == Some(&0) {
             losses.pop();
         }
-        let shortfalls = self.blocks.take_shortfalls(now, self.tuner.channel_status.parity);
+        let shortfalls = self.blocks.take_shortfalls(now, self.subscriptions.channel_status.parity);
         Report {
             losses,
             shortfalls,
             wants_channel_status: false,
-            protection: self.tuner.protection,
+            protection: self.subscriptions.protection,
         }
     }
 
@@ -392,7 +402,7 @@ impl Transfer {
             self.account.bare_bytes += block.data().len() as u64;
             let symbols = self.layout.source_symbols(block.index());
             self.account.source_symbols += symbols as u64;
-            self.trust.note_gain(symbols as i64);
+            self.breaker.note_gain(symbols as i64);
             outbox.push(Output::Block(block.with_mtu(self.layout.stored().mtu())));
             outbox.event(Event::Progress(self.progress()));
         }
@@ -403,11 +413,15 @@ impl Transfer {
         let starved = self.rate.total_bps() * STARVED;
         let never_heard = self.account.channel_packets == 0;
         !allowed.multicast
-            || self.trust.is_resting(now)
-            || self.tuner.down_since.is_some_and(|since| never_heard || now - since > FALLBACK_WAIT)
-            || self.tuner.is_shut_out()
+            || self.breaker.is_resting(now)
+            || self
+                .subscriptions
+                .down_since
+                .is_some_and(|since| never_heard || now - since > FALLBACK_WAIT)
+            || self.subscriptions.is_shut_out()
             || self.rate.is_multicast_capped()
-            || (now < self.tuner.refused_until && (self.tuner.planned_bps as f64) < starved)
+            || (now < self.subscriptions.refused_until
+                && (self.subscriptions.planned_bps as f64) < starved)
     }
 
     /// Keeps whole blocks on order, those that no joined channel is bringing first.
@@ -421,7 +435,7 @@ impl Transfer {
         if self.blocks.on_order() > window * 2 / 3 {
             return;
         }
-        let coming: Vec<_> = self.tuner.flowing().map(|stripe| stripe.range()).collect();
+        let coming: Vec<_> = self.subscriptions.flowing().map(|stripe| stripe.range()).collect();
         let needed = &self.blocks.needed;
         let is_coming = |block: &BlockIndex| coming.iter().any(|stripe| stripe.contains(block));
         let blocks = needed.iter().filter(|b| !is_coming(b)).chain(needed.iter().filter(is_coming));

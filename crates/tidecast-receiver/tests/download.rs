@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidecast_receiver::{Command, Download, Failure, Output, Settings};
+use tidecast_receiver::{Command, DownloadState, Failure, Output, Settings};
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::catalogue::Stripe;
 use tidecast_wire::ids::ObjectId;
@@ -28,9 +28,9 @@ fn offer() -> Offer {
 }
 
 /// A download that began at time 0 and has just been made an offer.
-fn offered(millis: u64) -> Download {
+fn offered(millis: u64) -> DownloadState {
     let name = "patch".parse().unwrap();
-    let mut download = Download::new(
+    let mut download = DownloadState::new(
         at(0),
         Settings { token: "a".into(), name, multicast: true, reveal_channel_keys: false, seed: 1 },
     );
@@ -40,14 +40,14 @@ fn offered(millis: u64) -> Download {
     download
 }
 
-fn refuse(download: &mut Download, millis: u64, reason: Refusal) {
+fn refuse(download: &mut DownloadState, millis: u64, reason: Refusal) {
     let refusal =
         Notice::Refused { reason, retry_after: Duration::from_secs(2), edges: Vec::new() };
     download.hear_edge(at(millis), Message::Own(refusal)).unwrap();
 }
 
 /// Runs from `from` until it puts out what `awaited` picks, and returns when that was.
-fn first(download: &mut Download, from: u64, awaited: fn(&Command) -> bool) -> Option<u64> {
+fn first(download: &mut DownloadState, from: u64, awaited: fn(&Command) -> bool) -> Option<u64> {
     (from..from + 15_000).step_by(100).find(|millis| {
         let mut found = false;
         while let Some(output) = download.poll() {
@@ -128,7 +128,7 @@ fn time_spent_finding_an_edge_counts_toward_a_stall() {
 #[test]
 fn a_console_that_has_had_no_offer_asks_ever_faster_until_its_time_is_up() {
     let name = "patch".parse().unwrap();
-    let mut download = Download::new(
+    let mut download = DownloadState::new(
         at(0),
         Settings { token: "a".into(), name, multicast: true, reveal_channel_keys: false, seed: 1 },
     );
@@ -149,7 +149,7 @@ fn a_console_that_has_had_no_offer_asks_ever_faster_until_its_time_is_up() {
 }
 
 /// A download that holds one block and is made a second offer, as by a fleet that was restored.
-fn offered_again(again: Offer) -> Download {
+fn offered_again(again: Offer) -> DownloadState {
     let (mut download, mut have) = (offered(0), BlockSet::empty(256));
     have.insert(7);
     download.resume(have);

@@ -74,14 +74,14 @@ fn absurd_networks_still_give_a_plan() {
 }
 
 #[test]
-fn three_lines_of_tiers_bring_every_cell_round_within_the_fastest_download() {
+fn three_lines_of_tiers_bring_every_segment_round_within_the_fastest_download() {
     let stripes = derive(64 << 20, &provider(8 * MBIT, 24 * MBIT, 900 * MBIT), None).stripes;
     let lap = |stripe: &Stripe| f64::from(stripe.blocks) / stripe.rate_bps as f64;
     let download = 256.0 / (0.965 * 24e6);
-    let is_brisk = |cell: &Stripe, tier| {
-        stripes.iter().any(|s| s.range() == cell.range() && s.tier <= tier && lap(s) <= download)
+    let is_brisk = |segment: &Stripe, tier| {
+        stripes.iter().any(|s| s.range() == segment.range() && s.tier <= tier && lap(s) <= download)
     };
     let within = (0..).take_while(|tier| open_rate(&stripes, *tier) <= 3 * 24 * MBIT).last();
-    assert!(!stripes.iter().all(|cell| is_brisk(cell, 0)));
-    assert!(stripes.iter().all(|cell| is_brisk(cell, within.unwrap())));
+    assert!(!stripes.iter().all(|segment| is_brisk(segment, 0)));
+    assert!(stripes.iter().all(|segment| is_brisk(segment, within.unwrap())));
 }

@@ -96,9 +96,9 @@ struct Options {
     /// One whole-object carousel for each line speed, in place of the derived plan.
     #[arg(long)]
     ladder: bool,
-    /// A shape of this many cells, in place of the derived plan.
+    /// A shape of this many segments, in place of the derived plan.
     #[arg(long)]
-    cells: Option<usize>,
+    segments: Option<usize>,
     /// That shape's taper.
     #[arg(long, default_value_t = 40.0)]
     taper: f64,
@@ -114,9 +114,9 @@ impl Options {
     fn plan(&self, length: u64, provider: &Provider) -> Option<Plan> {
         let limits = Limits::new(length, provider, self.channels);
         let block_log2 = self.block_log2.unwrap_or(limits.block_log2());
-        match self.cells {
-            Some(cells) => {
-                Shape { block_log2, cells, taper: self.taper, top: self.top }.plan(&limits)
+        match self.segments {
+            Some(segments) => {
+                Shape { block_log2, segments, taper: self.taper, top: self.top }.plan(&limits)
             }
             None if self.ladder => Some(limits.ladder()),
             None => Some(plan::derive(length, provider, self.channels)),
@@ -165,11 +165,11 @@ impl Options {
             plan.stripes.retain(|stripe| stripe.tier < top);
         }
         let rate = lines(&plan.stripes);
-        let cells = plan.stripes.iter().filter(|stripe| stripe.tier == 0).count();
+        let segments = plan.stripes.iter().filter(|stripe| stripe.tier == 0).count();
         let (channels, block, took) =
             (plan.stripes.len(), layout.block_size() >> 10, started.elapsed().as_millis());
         let mut row =
-            format!("| {name:12} | {cells:2}/{channels:3} {rate:4.1}x {block:3}K {took:3} ms |");
+            format!("| {name:12} | {segments:2}/{channels:3} {rate:4.1}x {block:3}K {took:3} ms |");
         let title = Title {
             layout,
             stripes: plan.stripes,
@@ -233,7 +233,7 @@ fn main() {
     let options = &Options::parse();
     let homes: String =
         selected(&HOMES, &options.homes).iter().map(|home| format!(" {:16} |", home.0)).collect();
-    println!("| network      | cells/channels, and plan |{homes} means, then worst cases |");
+    println!("| network      | segments/channels, and plan |{homes} means, then worst cases |");
     std::thread::scope(|scope| {
         let networks = selected(&NETWORKS, &options.networks).into_iter();
         let rows: Vec<_> =

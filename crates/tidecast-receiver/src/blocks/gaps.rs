@@ -1,6 +1,6 @@
 //! Fetches the small gaps that an outage leaves.
 //!
-//! A stall of 0.2 s leaves a gap in every cell under way. Each would need its own timed join a lap
+//! A stall of 0.2 s leaves a gap in every segment under way. Each would need its own timed join a lap
 //! later, which breaks up the schedule for next to no bytes.
 
 use std::collections::VecDeque;

@@ -13,7 +13,7 @@ use tidecast_wire::time::Time;
 
 use self::dialer::{Call, Dialer, Need, Pace};
 use self::retries::Retries;
-use crate::{Command, Download, Event, Failure, Wait};
+use crate::{Command, DownloadState, Event, Failure, Wait};
 
 /// How long one handshake may take before it is abandoned.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(6);
@@ -104,7 +104,7 @@ impl Connections {
     }
 
     /// Passes on what has arrived, and gives up an edge that has failed.
-    pub fn read(&mut self, now: Time, download: &mut Download) {
+    pub fn read(&mut self, now: Time, download: &mut DownloadState) {
         if let Some(home) = download.home_edge.take()
             && self.moving.is_none_or(|(_, last)| now - last >= MOVE_INTERVAL)
         {
@@ -126,7 +126,7 @@ impl Connections {
     }
 
     /// Carries out the download's commands.
-    pub fn obey(&mut self, now: Time, download: &mut Download) {
+    pub fn obey(&mut self, now: Time, download: &mut DownloadState) {
         while let Some(command) = download.poll_command() {
             match command {
                 Command::Send(message) => {
@@ -153,7 +153,7 @@ impl Connections {
     }
 
     /// Decides whether another edge is needed, and starts the handshakes and probes that are due.
-    pub fn dial(&mut self, now: Time, download: &mut Download) {
+    pub fn dial(&mut self, now: Time, download: &mut DownloadState) {
         self.retries.note_channels(download.channel_packets());
         let pressed = download.is_pressed(now);
         let patience = match pressed {
@@ -241,7 +241,7 @@ impl Connections {
         }
     }
 
-    fn follow_handshakes(&mut self, now: Time, download: &mut Download) {
+    fn follow_handshakes(&mut self, now: Time, download: &mut DownloadState) {
         for (mut attempt, began) in std::mem::take(&mut self.attempts) {
             let edge = attempt.remote_address();
             let is_move = self.moving == Some((edge, began));
@@ -282,7 +282,11 @@ impl Connections {
 }
 
 /// Hands the download its edge's messages, and returns why the connection is over, if it is.
-fn read_events(now: Time, connection: &mut Connection, download: &mut Download) -> Option<String> {
+fn read_events(
+    now: Time,
+    connection: &mut Connection,
+    download: &mut DownloadState,
+) -> Option<String> {
     while let Some(event) = connection.poll() {
         match event {
             ConnectionEvent::Readable => {

@@ -16,7 +16,7 @@ const OVERRUN: f64 = 20.0;
 const IDLE: f64 = 28.0;
 /// Against it, if it is entered part way through a span.
 const SPLIT: f64 = 0.07;
-/// For it, for each share of the time left that its cell takes to come round at best.
+/// For it, for each share of the time left that its segment takes to come round at best.
 const URGENCY: f64 = 2.7;
 /// For it, for each share of the unplanned work that it brings.
 const SIZE: f64 = 1.6;
@@ -57,8 +57,8 @@ fn filler(schedule: &Schedule, noise: f64, rng: &mut SmallRng, outlook: &Outlook
     let groups_after = schedule.free_groups(outlook).checked_sub(1)? as f64;
     let (mut narrowest, mut widest, mut unplanned) = (f64::INFINITY, 0.0_f64, 0.0);
     for span in &schedule.spans {
-        let cell = &outlook.cells[span.cell];
-        (narrowest, widest) = (narrowest.min(cell.narrowest), widest.max(cell.widest));
+        let segment = &outlook.segments[span.segment];
+        (narrowest, widest) = (narrowest.min(segment.narrowest), widest.max(segment.widest));
         unplanned += span.length * outlook.block_time;
     }
     if narrowest > free {
@@ -71,10 +71,11 @@ fn filler(schedule: &Schedule, noise: f64, rng: &mut SmallRng, outlook: &Outlook
     let mut best = (schedule.next_stop().map_or(f64::INFINITY, waiting), None);
 
     for span in &schedule.spans {
-        let cell = &outlook.cells[span.cell];
-        let merit = URGENCY * (cell.shortest_lap / left).min(2.0)
+        let segment = &outlook.segments[span.segment];
+        let merit = URGENCY * (segment.shortest_lap / left).min(2.0)
             + SIZE * span.length * outlook.block_time / unplanned;
-        for &index in cell.usable.iter().take_while(|&&index| outlook.channels[index].rate <= free)
+        for &index in
+            segment.usable.iter().take_while(|&&index| outlook.channels[index].rate <= free)
         {
             let channel = &outlook.channels[index];
             let run = span.run_on_joining(channel.position_at(schedule.time.max(channel.lead)));
@@ -99,24 +100,25 @@ fn filler(schedule: &Schedule, noise: f64, rng: &mut SmallRng, outlook: &Outlook
 
 /// A short gap that goes by before the next channel stops, and is worth interrupting another for.
 ///
-/// That moves the gap into a cell that comes round at least twice as soon.
+/// That moves the gap into a segment that comes round at least twice as soon.
 fn errand(schedule: &Schedule, rng: &mut SmallRng, outlook: &Outlook) -> Option<Turn> {
     let mut first = (schedule.next_stop()?, None);
     let left = outlook.horizon - schedule.time;
     for span in schedule.spans.iter().filter(|span| !span.nearly_whole) {
-        let cell = &outlook.cells[span.cell];
+        let segment = &outlook.segments[span.segment];
         // The nearer this is to its last chance, the likelier.
-        if cell.shortest_lap < left * rng.random::<f64>() {
+        if segment.shortest_lap < left * rng.random::<f64>() {
             continue;
         }
-        let room = schedule.yielding(cell.shortest_lap / 2.0, outlook);
-        for &index in cell.usable.iter().take_while(|&&index| outlook.channels[index].rate <= room)
+        let room = schedule.yielding(segment.shortest_lap / 2.0, outlook);
+        for &index in
+            segment.usable.iter().take_while(|&&index| outlook.channels[index].rate <= room)
         {
             let channel = &outlook.channels[index];
             let from = schedule.time.max(channel.lead);
             let run = span.run_on_joining(channel.position_at(from));
             let start = from + run.wait * channel.block_time;
-            let short = run.length * channel.block_time < cell.shortest_lap / 2.0;
+            let short = run.length * channel.block_time < segment.shortest_lap / 2.0;
             if short && run.wait > 0.0 && start < first.0 && rng.random_bool(0.7) {
                 first = (start, Some(index));
             }

@@ -54,7 +54,7 @@ impl LastBlocks {
     pub fn order(
         &mut self,
         situation: &Situation<'_>,
-        cells: &[Range<BlockIndex>],
+        segments: &[Range<BlockIndex>],
         steps: &[Step],
         outlook: &Outlook,
     ) -> Vec<BlockIndex> {
@@ -63,7 +63,8 @@ impl LastBlocks {
             self.progress = (situation.needed.len(), now);
         }
         let needed_in = |span: &Span| {
-            span.indices(cells[span.cell].start).filter(|&block| situation.needed.contains(block))
+            span.indices(segments[span.segment].start)
+                .filter(|&block| situation.needed.contains(block))
         };
         let unscheduled = outlook.stranded.iter().chain(&outlook.scraps);
         let download = self.object_blocks * outlook.block_time;
@@ -90,7 +91,7 @@ impl LastBlocks {
         let of_last = outlook
             .spans
             .iter()
-            .filter(|span| span.cell == outlook.channels[last.turn.channel].cell);
+            .filter(|span| span.segment == outlook.channels[last.turn.channel].segment);
         let Some(span) = of_last.min_by(|a, b| a.length.total_cmp(&b.length)) else {
             return Vec::new();
         };

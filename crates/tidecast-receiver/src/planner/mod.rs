@@ -1,6 +1,6 @@
 //! Which channels a console joins, and when.
 //!
-//! The rest of a download is a packing problem: each needed cell takes some rate for some time,
+//! The rest of a download is a packing problem: each needed segment takes some rate for some time,
 //! on a line of fixed width. The planner keeps a schedule for all of it, and before each switch
 //! spends a bounded search on finding one that finishes sooner.
 
@@ -43,7 +43,7 @@ pub struct Planner {
     layout: Layout,
     tracks: Vec<Track>,
     /// The distinct stripes.
-    cells: Vec<Range<BlockIndex>>,
+    segments: Vec<Range<BlockIndex>>,
     schedule: Schedule,
     /// When `schedule` was worked out.
     decided: Time,
@@ -121,28 +121,29 @@ pub struct Decision {
 /// What never changes about a channel.
 #[derive(Clone, Copy, Debug)]
 struct Track {
-    cell: usize,
+    segment: usize,
     rate: f64,
 }
 
 impl Planner {
     /// A planner for a title with these channels.
     pub fn new(layout: &Layout, stripes: &[Stripe]) -> Self {
-        let mut cells = Vec::new();
+        let mut segments = Vec::new();
         let track = |stripe: &Stripe| {
             let within = |block: BlockIndex| block.min(layout.blocks());
             let range = within(stripe.first_block)
                 ..within(stripe.first_block.saturating_add(stripe.blocks));
-            let cell = cells.iter().position(|cell| *cell == range).unwrap_or_else(|| {
-                cells.push(range.clone());
-                cells.len() - 1
-            });
-            Track { cell, rate: stripe.rate_bps.max(1) as f64 }
+            let segment =
+                segments.iter().position(|segment| *segment == range).unwrap_or_else(|| {
+                    segments.push(range.clone());
+                    segments.len() - 1
+                });
+            Track { segment, rate: stripe.rate_bps.max(1) as f64 }
         };
         Self {
             layout: *layout,
             tracks: stripes.iter().map(track).collect(),
-            cells,
+            segments,
             schedule: Schedule::default(),
             decided: Time::default(),
             next_slip: Time::default(),
@@ -158,7 +159,7 @@ impl Planner {
     /// the budget, the groups, a grant or an open flag changes.
     pub fn decide(&mut self, situation: &Situation<'_>) -> Decision {
         let now = situation.now;
-        let mut outlook = Outlook::new(situation, &self.layout, &self.tracks, &self.cells);
+        let mut outlook = Outlook::new(situation, &self.layout, &self.tracks, &self.segments);
         let remembered = LEAVES_REMEMBERED.max(situation.leave_delay);
         self.leaving.retain(|&(channel, left)| {
             now - left < remembered && !outlook.channels[channel].joined
@@ -184,7 +185,7 @@ impl Planner {
         let lingering_bps = lingering.map(|(channel, _)| self.tracks[*channel].rate as u64).sum();
 
         let unicast =
-            self.last_blocks.order(situation, &self.cells, &self.schedule.steps, &outlook);
+            self.last_blocks.order(situation, &self.segments, &self.schedule.steps, &outlook);
         let changes = switch.join.len() != outlook.joined.len()
             || switch.join.iter().any(|channel| !outlook.joined.contains(channel));
         if changes || !unicast.is_empty() {
@@ -252,7 +253,7 @@ impl Planner {
             let channel = &outlook.channels[turn.channel];
             let begun = channel.joined && (step.stays || step.is_near(outlook));
             let patience = outlook.patience(turn.channel) / channel.block_time;
-            let mut spans = outlook.spans.iter().filter(|span| span.cell == channel.cell);
+            let mut spans = outlook.spans.iter().filter(|span| span.segment == channel.segment);
             if !begun || joined.iter().any(|first| first.channel == turn.channel) {
                 ahead.push(turn);
             } else if spans.any(|span| span.run_from(channel.position).wait <= patience) {

@@ -5,20 +5,20 @@ use std::ops::Range;
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::ids::BlockIndex;
 
-/// A cell's scattered needs are merged into this many spans, which bounds the work of a decision.
+/// A segment's scattered needs are merged into this many spans, which bounds the work of a decision.
 const MAX_SPANS: usize = 4;
 
-/// Needed blocks of one cell. Positions are in blocks from the cell's start, and wrap round.
+/// Needed blocks of one segment. Positions are in blocks from the segment's start, and wrap round.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Span {
-    pub cell: usize,
-    /// Blocks in the cell.
+    pub segment: usize,
+    /// Blocks in the segment.
     pub lap: f64,
     pub start: f64,
     pub length: f64,
     /// The share already held of its last block.
     pub last_held: f64,
-    /// Whether so little of the cell is held that a newly joined channel had best bring it all.
+    /// Whether so little of the segment is held that a newly joined channel had best bring it all.
     pub nearly_whole: bool,
 }
 
@@ -37,7 +37,7 @@ impl Span {
         self.length - self.last_held
     }
 
-    /// Its blocks, in a cell that starts at `first_block`.
+    /// Its blocks, in a segment that starts at `first_block`.
     pub fn indices(&self, first_block: BlockIndex) -> impl Iterator<Item = BlockIndex> + use<> {
         let lap = self.lap as u32;
         (self.start as u32..(self.start + self.length) as u32)
@@ -74,9 +74,9 @@ impl Span {
     }
 }
 
-/// The spans of one cell. Gaps of up to `bridge` blocks are quicker to sit through than to skip.
+/// The spans of one segment. Gaps of up to `bridge` blocks are quicker to sit through than to skip.
 pub(super) fn spans(
-    cell: usize,
+    segment: usize,
     blocks: Range<BlockIndex>,
     needed: &BlockSet,
     held: &[(BlockIndex, f32)],
@@ -111,7 +111,7 @@ pub(super) fn spans(
             .map(|held| f64::from(held.1))
             .fold(0.0, f64::max);
         Span {
-            cell,
+            segment,
             lap: lap.into(),
             start: start.into(),
             length: length.into(),

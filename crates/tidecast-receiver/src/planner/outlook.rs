@@ -21,7 +21,7 @@ const BRIDGE: (f64, f64) = (0.05, 0.004);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Channel {
-    pub cell: usize,
+    pub segment: usize,
     /// As a share of the budget.
     pub rate: f64,
     /// Seconds a block.
@@ -35,7 +35,7 @@ pub(super) struct Channel {
 }
 
 /// A run of blocks, and the channels that loop over it.
-pub(super) struct Cell {
+pub(super) struct Segment {
     pub blocks: f64,
     /// Slowest first.
     pub usable: Vec<usize>,
@@ -49,7 +49,7 @@ pub(super) struct Cell {
 
 pub(super) struct Outlook {
     pub channels: Vec<Channel>,
-    pub cells: Vec<Cell>,
+    pub segments: Vec<Segment>,
     /// The needs that usable channels can meet.
     pub spans: Vec<Span>,
     /// The needs that they can't.
@@ -85,7 +85,7 @@ impl Outlook {
         let channel = |(index, track): (usize, &Track)| {
             let view = situation.channels.get(index).copied().unwrap_or_default();
             Channel {
-                cell: track.cell,
+                segment: track.segment,
                 rate: track.rate / budget,
                 block_time: slot_bits / track.rate,
                 position: if view.position.is_finite() { view.position } else { 0.0 },
@@ -95,26 +95,33 @@ impl Outlook {
             }
         };
         let channels: Vec<_> = tracks.iter().enumerate().map(channel).collect();
-        let cells: Vec<_> = (0..stripes.len())
-            .map(|cell| Cell::new(cell, stripes[cell].len(), &channels))
+        let segments: Vec<_> = (0..stripes.len())
+            .map(|segment| Segment::new(segment, stripes[segment].len(), &channels))
             .collect();
 
         let block_time = slot_bits / budget;
         let bridge =
             (BRIDGE.0 / block_time).max(BRIDGE.1 * f64::from(situation.needed.len())) as u32;
-        let of_cell = |cell: usize| {
-            needs::spans(cell, stripes[cell].clone(), situation.needed, situation.held, bridge)
+        let of_segment = |segment: usize| {
+            needs::spans(
+                segment,
+                stripes[segment].clone(),
+                situation.needed,
+                situation.held,
+                bridge,
+            )
         };
-        let (stranded, spans): (Vec<_>, Vec<_>) =
-            (0..cells.len()).flat_map(of_cell).partition(|span| cells[span.cell].usable.is_empty());
+        let (stranded, spans): (Vec<_>, Vec<_>) = (0..segments.len())
+            .flat_map(of_segment)
+            .partition(|span| segments[span.segment].usable.is_empty());
         let leave_delay = situation.leave_delay.as_secs_f64();
         let is_scrap = |span: &Span| {
-            let cell = &cells[span.cell];
-            let wasted = cell.narrowest.max(1.0 / situation.max_groups as f64) * leave_delay;
+            let segment = &segments[span.segment];
+            let wasted = segment.narrowest.max(1.0 / situation.max_groups as f64) * leave_delay;
             situation.unicast != UnicastPrice::Dear
                 && leave_delay > SLOW_LEAVE
                 && span.blocks() * block_time < wasted
-                && !cell.usable.iter().any(|&channel| channels[channel].joined)
+                && !segment.usable.iter().any(|&channel| channels[channel].joined)
         };
         let (scraps, spans): (Vec<_>, Vec<_>) = spans.into_iter().partition(is_scrap);
         Self {
@@ -123,7 +130,7 @@ impl Outlook {
             joined: (0..channels.len()).filter(|&index| channels[index].joined).collect(),
             leaving: Vec::new(),
             channels,
-            cells,
+            segments,
             spans,
             stranded,
             groups: situation.max_groups,
@@ -141,9 +148,9 @@ impl Outlook {
         self.channels[channel].block_time + self.leave_delay + self.notice + 2.0 * EARLY
     }
 
-    /// How long a channel's cell takes to come round at best.
+    /// How long a channel's segment takes to come round at best.
     pub fn shortest_lap(&self, channel: usize) -> f64 {
-        self.cells[self.channels[channel].cell].shortest_lap
+        self.segments[self.channels[channel].segment].shortest_lap
     }
 }
 
@@ -154,10 +161,10 @@ impl Channel {
     }
 }
 
-impl Cell {
-    fn new(cell: usize, blocks: usize, channels: &[Channel]) -> Self {
+impl Segment {
+    fn new(segment: usize, blocks: usize, channels: &[Channel]) -> Self {
         let mut usable: Vec<_> = (0..channels.len())
-            .filter(|&index| channels[index].cell == cell && channels[index].usable)
+            .filter(|&index| channels[index].segment == segment && channels[index].usable)
             .collect();
         usable.sort_by(|&a, &b| channels[a].rate.total_cmp(&channels[b].rate));
         let fastest = usable.last().map(|&index| channels[index]);

@@ -5,7 +5,7 @@ use super::outlook::{Channel, EARLY, Outlook, SPARE, TICK};
 
 /// Rounding in sums of rates.
 pub(super) const SLACK: f64 = 1e-9;
-/// Seconds charged for joining a cell that is wholly needed.
+/// Seconds charged for joining a segment that is wholly needed.
 const JOIN_TOLL: f64 = 0.005;
 /// What is charged for a join that has to be timed, and so may miss: seconds, and a share of the horizon.
 const TIMED_TOLL: (f64, f64) = (0.03, 0.002);
@@ -53,13 +53,13 @@ impl Step {
     /// The blocks that it brings, wholly or in part, after this time.
     pub fn span_after(&self, time: f64, outlook: &Outlook) -> Option<Span> {
         let channel = &outlook.channels[self.turn.channel];
-        let lap = outlook.cells[channel.cell].blocks;
+        let lap = outlook.segments[channel.segment].blocks;
         // A step's ends fall on block boundaries, give or take rounding.
         let start = (channel.position_at(self.start.max(time)) + 0.01).floor();
         let length = ((channel.position_at(self.end) - 0.01).ceil() - start).min(lap);
-        let (cell, start) = (channel.cell, start % lap);
+        let (segment, start) = (channel.segment, start % lap);
         (self.end > time).then_some(Span {
-            cell,
+            segment,
             lap,
             start,
             length,
@@ -133,8 +133,10 @@ impl Schedule {
     /// Adds a step on this channel, as soon as there is room, unless it has nothing to bring.
     pub fn take(&mut self, turn: Turn, outlook: &Outlook) {
         let channel = turn.channel;
-        let cell = outlook.channels[channel].cell;
-        if !outlook.channels[channel].usable || self.spans.iter().all(|span| span.cell != cell) {
+        let segment = outlook.channels[channel].segment;
+        if !outlook.channels[channel].usable
+            || self.spans.iter().all(|span| span.segment != segment)
+        {
             return;
         }
         let own = self.loads.iter().position(|load| load.channel == channel && load.step.is_none());
@@ -181,7 +183,7 @@ impl Schedule {
             .sum()
     }
 
-    /// The share of the budget that is free, or taken by cells that come round within this time.
+    /// The share of the budget that is free, or taken by segments that come round within this time.
     pub fn yielding(&self, lap: f64, outlook: &Outlook) -> f64 {
         let quick = self.loads.iter().filter(|load| outlook.shortest_lap(load.channel) <= lap);
         self.free + quick.map(|load| outlook.channels[load.channel].rate).sum::<f64>()
@@ -225,13 +227,14 @@ impl Schedule {
     fn next_run(&self, channel: &Channel, from: f64, stays: bool) -> Option<(usize, Run)> {
         let position = channel.position_at(from);
         let run = if stays { Span::run_from } else { Span::run_on_joining };
-        let of_cell = self.spans.iter().enumerate().filter(|(_, span)| span.cell == channel.cell);
-        of_cell
+        let of_segment =
+            self.spans.iter().enumerate().filter(|(_, span)| span.segment == channel.segment);
+        of_segment
             .map(|(at, span)| (at, run(span, position)))
             .min_by(|a, b| a.1.wait.total_cmp(&b.1.wait))
     }
 
-    /// Cuts short enough steps for this channel's next run: those whose cells come round soonest.
+    /// Cuts short enough steps for this channel's next run: those whose segments come round soonest.
     fn make_room(&mut self, index: usize, outlook: &Outlook) {
         let channel = &outlook.channels[index];
         let from = if channel.joined { self.time } else { self.time.max(channel.lead) };
@@ -264,9 +267,9 @@ impl Schedule {
         let step = &mut self.steps[step];
         let (channel, end) = (&outlook.channels[step.turn.channel], end.max(step.start));
         let (lap, length) =
-            (outlook.cells[channel.cell].blocks, (step.end - end) / channel.block_time);
+            (outlook.segments[channel.segment].blocks, (step.end - end) / channel.block_time);
         self.spans.push(Span {
-            cell: channel.cell,
+            segment: channel.segment,
             lap,
             start: channel.position_at(end),
             length,
@@ -281,8 +284,8 @@ impl Schedule {
     fn place(&mut self, turn: Turn, stays: bool, outlook: &Outlook) {
         let channel = &outlook.channels[turn.channel];
         // The last group can't be joined ahead of time.
-        let handover = if self.free_groups(outlook) == 1 { outlook.join_delay } else { 0.0 };
-        let from = if stays { 0.0 } else { channel.lead.max(self.time + handover) };
+        let read_delay = if self.free_groups(outlook) == 1 { outlook.join_delay } else { 0.0 };
+        let from = if stays { 0.0 } else { channel.lead.max(self.time + read_delay) };
         let Some((at, Run { wait, length, missed })) = self.next_run(channel, from, stays) else {
             return;
         };

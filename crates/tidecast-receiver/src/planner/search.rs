@@ -97,7 +97,7 @@ impl Search {
             let (from, to) = (rng.random_range(ahead.clone()), rng.random_range(ahead));
             let mut channel = order.remove(from).channel;
             if rng.random() {
-                let rates = &outlook.cells[outlook.channels[channel].cell].usable;
+                let rates = &outlook.segments[outlook.channels[channel].segment].usable;
                 channel = rates[rng.random_range(0..rates.len())];
             }
             order.insert(to, Turn { channel, not_before: 0.0, interrupts: false });

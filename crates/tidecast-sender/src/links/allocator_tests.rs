@@ -13,12 +13,12 @@ const MBIT: u64 = 1_000_000;
 const LINE_BPS: u64 = 10 * MBIT;
 const TOP_TIER: u8 = 3;
 
-/// Eight equal cells, at 0.5, 1, 2 and 4 Mbit/s: the tiers add up to 4, 12, 28 and 60 Mbit/s.
+/// Eight equal segments, at 0.5, 1, 2 and 4 Mbit/s: the tiers add up to 4, 12, 28 and 60 Mbit/s.
 fn title() -> Arc<TitleCost> {
     let stripe = |channel: u32| {
-        let (tier, cell) = (channel / 8, channel % 8);
+        let (tier, segment) = (channel / 8, channel % 8);
         Stripe {
-            first_block: 10 * cell,
+            first_block: 10 * segment,
             blocks: 10,
             rate_bps: (MBIT / 2) << tier,
             tier: tier as u8,

@@ -32,7 +32,7 @@ pub(super) struct TitleCost {
 }
 
 /// The open channels that loop over one run of blocks.
-struct Cell {
+struct Segment {
     /// The run's share of the object.
     share: f64,
     rates: Vec<f64>,
@@ -45,12 +45,14 @@ impl TitleCost {
         let top = stripes.iter().map(|stripe| stripe.tier).max().unwrap_or(0);
         let mut pace_per_bit = 0.0_f64;
         let pace = |tier| {
-            let cells = cells(stripes, tier);
-            // No console can finish before the slowest cell has come round once. A tier that
-            // leaves that cell as it was still helps consoles to fill their lines, by its rate.
-            let of_cell = |cell: &Cell| cell.rates.iter().copied().fold(0.0, f64::max) / cell.share;
-            let slowest = cells.iter().map(of_cell).fold(f64::INFINITY, f64::min);
-            let rate: f64 = cells.iter().flat_map(|cell| &cell.rates).sum();
+            let segments = segments(stripes, tier);
+            // No console can finish before the slowest segment has come round once. A tier that
+            // leaves that segment as it was still helps consoles to fill their lines, by its rate.
+            let of_segment = |segment: &Segment| {
+                segment.rates.iter().copied().fold(0.0, f64::max) / segment.share
+            };
+            let slowest = segments.iter().map(of_segment).fold(f64::INFINITY, f64::min);
+            let rate: f64 = segments.iter().flat_map(|segment| &segment.rates).sum();
             pace_per_bit = pace_per_bit.max(slowest / rate);
             pace_per_bit * rate
         };
@@ -86,8 +88,9 @@ impl TitleCost {
         let work_out = || {
             let mut most = 0.0_f64;
             let load = |tier: usize| {
-                let cells = cells(&self.stripes, tier as u8);
-                let loads = cells.iter().map(|cell| cell.load_bps(value(steps.0), value(steps.1)));
+                let segments = segments(&self.stripes, tier as u8);
+                let loads =
+                    segments.iter().map(|segment| segment.load_bps(value(steps.0), value(steps.1)));
                 most = most.max(loads.sum());
                 most
             };
@@ -97,8 +100,8 @@ impl TitleCost {
     }
 }
 
-impl Cell {
-    /// A console takes the cell's share of its bytes from these channels. Taking them to be
+impl Segment {
+    /// A console takes the segment's share of its bytes from these channels. Taking them to be
     /// used evenly gives the chance that it is on each, and so the chance that some console is.
     fn load_bps(&self, consoles: f64, line_bps: f64) -> f64 {
         let from_each_bps = line_bps * self.share / self.rates.len() as f64;
@@ -107,13 +110,13 @@ impl Cell {
     }
 }
 
-fn cells(stripes: &[Stripe], open_tier: u8) -> Vec<Cell> {
+fn segments(stripes: &[Stripe], open_tier: u8) -> Vec<Segment> {
     let object = stripes.iter().map(|stripe| stripe.range().end).max().unwrap_or(1);
-    let mut cells = BTreeMap::new();
+    let mut segments = BTreeMap::new();
     for stripe in stripes.iter().filter(|stripe| stripe.tier <= open_tier) {
         let share = f64::from(stripe.blocks) / f64::from(object);
-        let cell = cells.entry((stripe.first_block, stripe.blocks));
-        cell.or_insert(Cell { share, rates: Vec::new() }).rates.push(stripe.rate_bps as f64);
+        let segment = segments.entry((stripe.first_block, stripe.blocks));
+        segment.or_insert(Segment { share, rates: Vec::new() }).rates.push(stripe.rate_bps as f64);
     }
-    cells.into_values().collect()
+    segments.into_values().collect()
 }

@@ -1,8 +1,8 @@
 //! Which channels a title gets, from its size and what the operator knows of the network.
 //!
-//! The object is cut into cells that shrink geometrically, and each cell loops on a few channels
-//! of different rates. A console takes every cell once, at a rate of its choosing, so it gets no
-//! duplicates. Large cells go first and small ones square off the end. No two cells have the same
+//! The object is cut into segments that shrink geometrically, and each segment loops on a few channels
+//! of different rates. A console takes every segment once, at a rate of its choosing, so it gets no
+//! duplicates. Large segments go first and small ones square off the end. No two segments have the same
 //! rates, so a few channels add up to almost any line.
 
 mod shape;

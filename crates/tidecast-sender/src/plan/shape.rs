@@ -1,4 +1,4 @@
-//! Cells of shrinking size, each with its own ladder of rates.
+//! Segments of shrinking size, each with its own ladder of rates.
 //!
 //! Every channel's lap time is a whole power of one step times every other's, so channels that are
 //! joined together can end together. The step is as small as the title's total rate allows. Then some
@@ -15,10 +15,10 @@ const MOST_LANES: f64 = 12.0;
 /// A join costs some 300 bytes of unicast, which is 0.03% of this.
 const BYTES_PER_JOIN: u64 = 1 << 20;
 /// With fewer, whole-object carousels do better.
-const FEWEST_CELLS: usize = 8;
+const FEWEST_SEGMENTS: usize = 8;
 /// The steps that are tried. Closer laps gain nothing, and wider ones leave too little to choose from.
 const STEPS: RangeInclusive<f64> = 1.05..=4.0;
-/// A cell's fastest channel goes with this power of its size, as small cells come round soon anyway.
+/// A segment's fastest channel goes with this power of its size, as small segments come round soon anyway.
 const TILT: f64 = 0.1;
 
 /// The proportions of a plan.
@@ -26,16 +26,16 @@ const TILT: f64 = 0.1;
 pub struct Shape {
     /// The block size as a power of two.
     pub block_log2: u8,
-    /// How many cells.
-    pub cells: usize,
-    /// The first cell's size over the last one's.
+    /// How many segments.
+    pub segments: usize,
+    /// The first segment's size over the last one's.
     pub taper: f64,
     /// The fastest channel, as a share of the fastest line.
     pub top: f64,
 }
 
 impl Shape {
-    /// The best shape, then ones with fewer cells or slower channels for when that is past a limit.
+    /// The best shape, then ones with fewer segments or slower channels for when that is past a limit.
     ///
     /// The numbers did best in `plan_model`, over networks of every size. The journal has the search.
     pub(super) fn candidates(limits: &Limits) -> impl Iterator<Item = Self> {
@@ -45,19 +45,19 @@ impl Shape {
         // Each round of channels costs a slow gateway 2 s, which a short download can't spare. In a
         // long one it matters more that a gap, left by a pause, comes round soon.
         let seconds = 8.0 * limits.length as f64 / limits.fastest;
-        let cells = (2.2 * seconds.sqrt()).clamp(12.0, 26.0) * (0.6 + 0.4 * room);
-        let cells = (cells.round() as u64)
+        let segments = (2.2 * seconds.sqrt()).clamp(12.0, 26.0) * (0.6 + 0.4 * room);
+        let segments = (segments.round() as u64)
             .min(limits.length / BYTES_PER_JOIN)
-            .max(FEWEST_CELLS as u64)
+            .max(FEWEST_SEGMENTS as u64)
             .min(blocks / 4);
-        // Small cells cost as much rate as large ones, so the taper is what spare rate buys.
+        // Small segments cost as much rate as large ones, so the taper is what spare rate buys.
         let taper = (40.0 * room).clamp(6.0, (blocks as f64 / 8.0).max(6.0));
         let tops =
             std::iter::successors(Some(0.42 * room.powf(0.3)), |top| Some(top * 0.9)).take(12);
         tops.flat_map(move |top| {
-            (FEWEST_CELLS..=cells as usize).rev().map(move |cells| Self {
+            (FEWEST_SEGMENTS..=segments as usize).rev().map(move |segments| Self {
                 block_log2,
-                cells,
+                segments,
                 taper,
                 top,
             })
@@ -83,23 +83,24 @@ impl Shape {
         f64::from(8 << self.block_log2) / BLOCK_SECONDS
     }
 
-    /// Blocks in each cell, largest first.
+    /// Blocks in each segment, largest first.
     fn sizes(&self, blocks: u32) -> Option<Vec<u32>> {
-        if self.cells < 2 || self.cells > blocks as usize || self.taper < 1.0 {
+        if self.segments < 2 || self.segments > blocks as usize || self.taper < 1.0 {
             return None;
         }
-        let weight = |cell: usize| self.taper.powf(-(cell as f64) / (self.cells - 1) as f64);
-        let mut sizes = vec![0; self.cells];
+        let weight =
+            |segment: usize| self.taper.powf(-(segment as f64) / (self.segments - 1) as f64);
+        let mut sizes = vec![0; self.segments];
         let mut left = blocks;
-        for cell in (0..self.cells).rev() {
-            let share = weight(cell) / (0..=cell).map(weight).sum::<f64>();
-            sizes[cell] = ((f64::from(left) * share).round() as u32).max(1);
-            left -= sizes[cell];
+        for segment in (0..self.segments).rev() {
+            let share = weight(segment) / (0..=segment).map(weight).sum::<f64>();
+            sizes[segment] = ((f64::from(left) * share).round() as u32).max(1);
+            left -= sizes[segment];
         }
         Some(sizes)
     }
 
-    /// The channels of cells of these sizes, whose laps are powers of `step` apart.
+    /// The channels of segments of these sizes, whose laps are powers of `step` apart.
     fn stripes(&self, sizes: &[u32], step: f64, limits: &Limits) -> Vec<Stripe> {
         let object: u32 = sizes.iter().sum();
         let top = limits.fastest * self.top;

@@ -1,6 +1,6 @@
 //! The order in which a link opens a title's channels.
 //!
-//! A console that wants a closed channel takes the next slower open one of the same cell. So the
+//! A console that wants a closed channel takes the next slower open one of the same segment. So the
 //! channel to open next is the one that makes up most speed, for most of the object, at least cost.
 
 use tidecast_wire::catalogue::Stripe;
@@ -8,7 +8,7 @@ use tidecast_wire::catalogue::Stripe;
 /// Each tier raises a title's open rate by this factor at least.
 const TIER_GROWTH: f64 = 1.08;
 
-/// Sorts channels by worth and sets their tiers. Tier 0 is each cell's slowest channel.
+/// Sorts channels by worth and sets their tiers. Tier 0 is each segment's slowest channel.
 pub(super) fn ranked(mut stripes: Vec<Stripe>) -> Vec<Stripe> {
     stripes.sort_by_key(|stripe| (stripe.first_block, stripe.rate_bps));
     let is_slowest = |at: usize| at == 0 || stripes[at - 1].range() != stripes[at].range();
@@ -29,10 +29,11 @@ pub(super) fn ranked(mut stripes: Vec<Stripe>) -> Vec<Stripe> {
     ranked
 }
 
-/// The closed channel to open next. Channels are sorted by cell, slowest first.
+/// The closed channel to open next. Channels are sorted by segment, slowest first.
 fn worthiest(stripes: &[Stripe], open: &[bool]) -> Option<usize> {
     let worth = |at: usize| {
-        let slower = open[..at].iter().rposition(|open| *open).expect("a cell's slowest is open");
+        let slower =
+            open[..at].iter().rposition(|open| *open).expect("a segment's slowest is open");
         let stands_in_for = open[at..].iter().take_while(|open| !**open).count() as f64;
         let rate = stripes[at].rate_bps as f64;
         let speed_up = (rate / stripes[slower].rate_bps as f64).ln();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidecast_sender::heartbeat::{self, Item};
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
 
-use crate::office::Office;
+use crate::test_shard::TestShard;
 use crate::{Edge, TICK, address, room_for};
 
 pub const CHANNELS: ChannelIndex = 16;
@@ -15,7 +15,7 @@ pub const CHANNELS: ChannelIndex = 16;
 const AUDIENCE: EdgeId = EdgeId(99);
 
 pub struct Fleet {
-    pub offices: Vec<Office>,
+    pub shards: Vec<TestShard>,
     /// Edges whose processes don't run.
     pub stopped: BTreeSet<usize>,
     /// Whether a heartbeat gets from one edge to another.
@@ -33,13 +33,13 @@ impl Fleet {
 
     /// The same, where `prepare` has each edge before it starts.
     pub fn with(machines: u16, members: u16, mut prepare: impl FnMut(&mut Edge)) -> Self {
-        let office = |me| {
+        let shard = |me| {
             let mut edge = Edge::numbered(me, members, CHANNELS, room_for(8));
             prepare(&mut edge);
-            Office::of(edge)
+            TestShard::of(edge)
         };
         let mut fleet = Self {
-            offices: (0..machines).map(office).collect(),
+            shards: (0..machines).map(shard).collect(),
             stopped: BTreeSet::new(),
             reaches: |_, _| true,
             longest_gaps: vec![Duration::ZERO; CHANNELS.into()],
@@ -51,13 +51,13 @@ impl Fleet {
     }
 
     pub fn edge(&mut self, index: usize) -> &mut Edge {
-        &mut self.offices[index].edge
+        &mut self.shards[index].edge
     }
 
     pub fn set_members(&mut self, members: impl Iterator<Item = u16>) {
         let edges: Vec<_> = members.map(|edge| (EdgeId(edge), address(edge))).collect();
-        for office in &mut self.offices {
-            office.edge.catalogue.edges = edges.iter().copied().collect();
+        for shard in &mut self.shards {
+            shard.edge.catalogue.edges = edges.iter().copied().collect();
         }
     }
 
@@ -70,7 +70,7 @@ impl Fleet {
         let sends = |channel: usize, edge: &Edge| {
             edge.output.last_sent[channel].is_some_and(|at| edge.now - at < TICK * 5)
         };
-        let edges = || self.offices.iter().map(|office| &office.edge).enumerate();
+        let edges = || self.shards.iter().map(|shard| &shard.edge).enumerate();
         let of = |channel| edges().filter(|(_, e)| sends(channel, e)).map(|(i, _)| i).collect();
         (0..CHANNELS.into()).map(of).collect()
     }
@@ -87,19 +87,19 @@ impl Fleet {
         let members = (0..CHANNELS).map(|channel| Item::Members { title: 0, channel, count: 1 });
         let receivers = Item::Receivers { title: 0, count: 1, losses: Vec::new() };
         let demand = heartbeat::encode(&members.chain([receivers]).collect::<Vec<_>>());
-        for from in 0..self.offices.len() {
+        for from in 0..self.shards.len() {
             if self.stopped.contains(&from) {
                 self.edge(from).now += TICK;
                 continue;
             }
-            let mut others = (0..self.offices.len()).filter(|other| *other != from).peekable();
+            let mut others = (0..self.shards.len()).filter(|other| *other != from).peekable();
             if others.peek().is_none() || others.any(|other| (self.reaches)(other, from)) {
                 let edge = self.edge(from);
                 demand.iter().for_each(|beat| edge.channel_sender.hear(edge.now, AUDIENCE, beat));
             }
-            self.offices[from].tick();
+            self.shards[from].tick();
             for beat in std::mem::take(&mut self.edge(from).heartbeats) {
-                for to in 0..self.offices.len() {
+                for to in 0..self.shards.len() {
                     if to != from && !self.stopped.contains(&to) && (self.reaches)(from, to) {
                         let edge = self.edge(to);
                         edge.channel_sender.hear(edge.now, EdgeId(from as u16), &beat);
@@ -109,8 +109,8 @@ impl Fleet {
         }
         for (channel, gap) in self.gaps.iter_mut().enumerate() {
             let sent =
-                |office: &Office| office.edge.output.last_sent[channel] == Some(office.edge.now);
-            *gap = if self.offices.iter().any(sent) { Duration::ZERO } else { *gap + TICK };
+                |shard: &TestShard| shard.edge.output.last_sent[channel] == Some(shard.edge.now);
+            *gap = if self.shards.iter().any(sent) { Duration::ZERO } else { *gap + TICK };
             self.longest_gaps[channel] = self.longest_gaps[channel].max(*gap);
         }
     }

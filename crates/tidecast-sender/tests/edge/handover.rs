@@ -7,7 +7,7 @@ use tidecast_wire::message::Request;
 use tidecast_wire::refusal::Refusal;
 
 use crate::fleet::{CHANNELS, Fleet, edge_at};
-use crate::office::Told;
+use crate::test_shard::Told;
 
 const SEAMLESS: Duration = Duration::from_millis(40);
 
@@ -17,15 +17,15 @@ fn assert_one_sender_each(fleet: &Fleet) {
 
 /// Puts a console of this edge on every channel.
 fn enrol(fleet: &mut Fleet, edge: usize) {
-    let office = &mut fleet.offices[edge];
-    office.confirms_keys = true;
-    assert_eq!(office.hello(0, "a"), Told::Offer);
-    (0..CHANNELS).for_each(|channel| _ = office.say(0, Request::Join(channel)));
+    let shard = &mut fleet.shards[edge];
+    shard.confirms_keys = true;
+    assert_eq!(shard.hello(0, "a"), Told::Offer);
+    (0..CHANNELS).for_each(|channel| _ = shard.say(0, Request::Join(channel)));
 }
 
 /// The edges that this edge's console is joined for, on each channel.
 fn joined(fleet: &Fleet, edge: usize) -> Vec<Vec<usize>> {
-    let lists = fleet.offices[edge].transcript.sources.values();
+    let lists = fleet.shards[edge].transcript.sources.values();
     lists.map(|list| list.iter().take(2).copied().map(edge_at).collect()).collect()
 }
 
@@ -38,7 +38,7 @@ fn copies(fleet: &Fleet, edge: usize) -> Vec<usize> {
 }
 
 fn refusal(fleet: &Fleet, edge: usize) -> Option<Refusal> {
-    fleet.offices[edge].transcript.told.iter().find_map(|(_, told)| match told {
+    fleet.shards[edge].transcript.told.iter().find_map(|(_, told)| match told {
         Told::Refused(reason) => Some(*reason),
         _ => None,
     })

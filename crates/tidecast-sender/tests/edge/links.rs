@@ -9,7 +9,7 @@ use tidecast_wire::network_map::{Description, Link, NetworkMap};
 
 use crate::LINE_BPS;
 use crate::fleet::Fleet;
-use crate::office::{Told, console_address};
+use crate::test_shard::{Told, console_address};
 
 /// Consoles 0 to 3 are in the west, and 4 to 7 in the east.
 const WEST: SessionId = 0;
@@ -46,10 +46,10 @@ fn set_map(fleet: &mut Fleet, west_bps: u64) {
 
 /// Puts a console on the edge that its number picks, and has it fetch for ever.
 fn fetch(fleet: &mut Fleet, console: SessionId) {
-    let office = &mut fleet.offices[console % 3];
-    office.transcript.told.clear();
-    assert_eq!(office.hello(console, &console.to_string()), Told::Offer);
-    office.say(console, Request::Fetch(vec![Fetch { block: 0, symbols: Vec::new() }; 500]));
+    let shard = &mut fleet.shards[console % 3];
+    shard.transcript.told.clear();
+    assert_eq!(shard.hello(console, &console.to_string()), Told::Offer);
+    shard.say(console, Request::Fetch(vec![Fetch { block: 0, symbols: Vec::new() }; 500]));
 }
 
 fn status(fleet: &mut Fleet) -> Vec<LinkStatus> {
@@ -95,8 +95,8 @@ fn a_new_map_takes_effect_on_downloads_in_progress() {
 fn a_channel_is_closed_only_below_the_link_that_it_would_overfill() {
     let mut fleet = fleet(LINE_BPS / 4);
     for (console, answer) in [(WEST, Told::JoinRefused), (EAST, Told::Key(1))] {
-        fleet.offices[0].hello(console, &console.to_string());
-        assert_eq!(fleet.offices[0].say(console, Request::Join(0)), [answer]);
+        fleet.shards[0].hello(console, &console.to_string());
+        assert_eq!(fleet.shards[0].say(console, Request::Join(0)), [answer]);
     }
 }
 
@@ -115,7 +115,7 @@ fn only_the_link_whose_consoles_all_lose_is_cut_and_it_ranks_worst() {
                 lost_packets: if console < EAST { 100 * second } else { 0 },
                 ..Measurements::default()
             };
-            fleet.offices[console % 3].say(console, Request::Measured(measurements));
+            fleet.shards[console % 3].say(console, Request::Measured(measurements));
         }
     }
     let links = status(&mut fleet);
@@ -129,10 +129,10 @@ fn downloads_are_counted_on_their_links_as_they_end() {
     let mut fleet = fleet(100 * LINE_BPS);
     for (console, missing_blocks) in [(WEST, 0), (WEST + 1, 0), (EAST, 1)] {
         fetch(&mut fleet, console);
-        let office = &mut fleet.offices[console % 3];
-        office
+        let shard = &mut fleet.shards[console % 3];
+        shard
             .say(console, Request::Measured(Measurements { missing_blocks, ..Default::default() }));
-        office.session_tables[console % 2].disconnect(console);
+        shard.session_tables[console % 2].disconnect(console);
     }
     let ended = ["west", "east", "backbone"].map(|name| status_of(&mut fleet, name));
     assert_eq!(ended.map(|link| (link.completed, link.failed)), [(2, 0), (0, 1), (2, 1)]);

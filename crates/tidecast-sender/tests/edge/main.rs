@@ -4,9 +4,9 @@ mod channel_sender;
 mod fleet;
 mod handover;
 mod links;
-mod office;
 mod pacing;
 mod session_table;
+mod test_shard;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

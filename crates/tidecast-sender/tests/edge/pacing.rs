@@ -21,7 +21,7 @@ fn sending_edge() -> (Edge, Duration) {
         title.stripes[0].rate_bps = FAST_BPS;
         interval = time_to_send(title.layout.packet_bits(), FAST_BPS);
     });
-    let mut edge = fleet.offices.remove(0).edge;
+    let mut edge = fleet.shards.remove(0).edge;
     // The fleet's clock moves in long steps, which the transmitter has taken for lateness.
     for _ in 0..10 {
         transmit(&mut edge, Duration::from_millis(100));

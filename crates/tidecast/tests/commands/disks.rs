@@ -9,12 +9,12 @@ use std::path::PathBuf;
 use rustix::process::{Signal, kill_process};
 use tidecast_testing::{system, with_private_mounts};
 
-use crate::harness::{Desk, PATIENCE, Running, wait_for};
+use crate::harness::{PATIENCE, Running, Workdir, wait_for};
 
 /// The folder of an edge's only copy, once every edge has one.
-fn copy_on(desk: &Desk, edge: u16) -> PathBuf {
-    desk.run("status --fleet fleet --wait 60s");
-    let objects = desk.path(&format!("fleet/edge-{edge}/data/objects/v1"));
+fn copy_on(work: &Workdir, edge: u16) -> PathBuf {
+    work.run("status --fleet fleet --wait 60s");
+    let objects = work.path(&format!("fleet/edge-{edge}/data/objects/v1"));
     fs::read_dir(objects).unwrap().next().unwrap().unwrap().path()
 }
 
@@ -25,39 +25,39 @@ fn stop_edge(up: &mut Running, edge: usize) {
 
 #[test]
 fn a_block_that_is_bad_on_every_edge_ends_a_download_until_it_is_published_again() {
-    let (desk, _up) = Desk::with_fleet();
-    let object = desk.publish("patch", 3_000_000);
-    for copy in [0, 1, 2].map(|edge| copy_on(&desk, edge)) {
+    let (work, _up) = Workdir::with_fleet();
+    let object = work.publish("patch", 3_000_000);
+    for copy in [0, 1, 2].map(|edge| copy_on(&work, edge)) {
         let data = File::options().write(true).open(copy.join("data")).unwrap();
         data.write_all_at(b"rot, rot, rot", 1_000_000).unwrap();
     }
-    desk.refuse("get --fleet fleet patch -o copy --wait", "its operator must publish it again");
-    assert!(desk.run("status --fleet fleet").contains("lost: publish it again"));
+    work.refuse("get --fleet fleet patch -o copy --wait", "its operator must publish it again");
+    assert!(work.run("status --fleet fleet").contains("lost: publish it again"));
 
-    desk.publish("patch", 3_000_000);
-    desk.run("get --fleet fleet patch -o copy");
-    assert_eq!(desk.hash("copy"), object);
+    work.publish("patch", 3_000_000);
+    work.run("get --fleet fleet patch -o copy");
+    assert_eq!(work.hash("copy"), object);
 }
 
 #[test]
 fn an_edge_with_a_new_disk_is_not_ready_until_it_has_every_title() {
-    let (desk, mut up) = Desk::with_fleet();
-    let object = desk.publish("patch", 3_000_000);
+    let (work, mut up) = Workdir::with_fleet();
+    let object = work.publish("patch", 3_000_000);
     // A file in the place of the new copy's folder keeps the edge from filling.
-    let blocker = copy_on(&desk, 0).with_extension("partial");
+    let blocker = copy_on(&work, 0).with_extension("partial");
     stop_edge(&mut up, 0);
-    desk.refuse("drain --fleet fleet 1", "edge 0 does not answer");
-    fs::remove_dir_all(desk.path("fleet/edge-0/data")).unwrap();
+    work.refuse("drain --fleet fleet 1", "edge 0 does not answer");
+    fs::remove_dir_all(work.path("fleet/edge-0/data")).unwrap();
     fs::create_dir_all(blocker.parent().unwrap()).unwrap();
     fs::write(&blocker, "").unwrap();
 
-    let systemd = UnixDatagram::bind(desk.path("notify")).unwrap();
-    let mut edge = desk.command("edge --config fleet/edge-0/edge.toml");
-    let _edge = desk.spawn(edge.env("NOTIFY_SOCKET", desk.path("notify")));
-    wait_for("edge 0 to lack only the title", || desk.health(0) == "filling");
-    desk.refuse("status --fleet fleet --wait 1s", "edge 0 to fetch its titles");
-    desk.refuse("drain --fleet fleet 1", "copy of \"patch\"");
-    desk.refuse("remove-edge --fleet fleet 1", "copy of \"patch\"");
+    let systemd = UnixDatagram::bind(work.path("notify")).unwrap();
+    let mut edge = work.command("edge --config fleet/edge-0/edge.toml");
+    let _edge = work.spawn(edge.env("NOTIFY_SOCKET", work.path("notify")));
+    wait_for("edge 0 to lack only the title", || work.health(0) == "filling");
+    work.refuse("status --fleet fleet --wait 1s", "edge 0 to fetch its titles");
+    work.refuse("drain --fleet fleet 1", "copy of \"patch\"");
+    work.refuse("remove-edge --fleet fleet 1", "copy of \"patch\"");
     systemd.set_nonblocking(true).unwrap();
     assert!(systemd.recv(&mut [0; 8]).is_err(), "it said that it was ready");
 
@@ -65,35 +65,35 @@ fn an_edge_with_a_new_disk_is_not_ready_until_it_has_every_title() {
     systemd.set_nonblocking(false).unwrap();
     systemd.set_read_timeout(Some(PATIENCE)).unwrap();
     systemd.recv(&mut [0; 8]).unwrap();
-    desk.run("drain --fleet fleet 1");
-    desk.run("get --fleet fleet patch -o copy");
-    assert_eq!(desk.hash("copy"), object);
-    desk.refuse("drain --fleet fleet 2", "--force");
-    desk.run("drain --fleet fleet 2 --force");
+    work.run("drain --fleet fleet 1");
+    work.run("get --fleet fleet patch -o copy");
+    assert_eq!(work.hash("copy"), object);
+    work.refuse("drain --fleet fleet 2", "--force");
+    work.run("drain --fleet fleet 2 --force");
 }
 
 #[test]
 fn an_edge_whose_disk_is_full_says_so_until_it_has_room() {
     with_private_mounts(|| {
-        let (desk, mut up) = Desk::with_fleet();
+        let (work, mut up) = Workdir::with_fleet();
         stop_edge(&mut up, 0);
-        let data = desk.path("fleet/edge-0/data");
+        let data = work.path("fleet/edge-0/data");
         system(&format!("mount -t tmpfs -o size=50m tmpfs {}", data.display()));
-        let edge = desk.start("edge --config fleet/edge-0/edge.toml");
-        desk.wait_until_serving(0);
+        let edge = work.start("edge --config fleet/edge-0/edge.toml");
+        work.wait_until_serving(0);
 
         let mut junk = File::create(data.join("junk")).unwrap();
         io::copy(&mut io::repeat(0).take(60 << 20), &mut junk).unwrap_err();
         let consoles: String = (0..10_000).map(|console| format!(" console-{console}")).collect();
-        desk.run(&format!("revoke --fleet fleet{consoles}"));
+        work.run(&format!("revoke --fleet fleet{consoles}"));
         wait_for("both faults", || {
-            let faults = &desk.status()["edges"][0]["report"]["faults"];
+            let faults = &work.status()["edges"][0]["report"]["faults"];
             faults["disk_full"].is_string() && faults["log_failing"].is_string()
         });
-        desk.refuse("drain --fleet fleet 1", "its disk is full");
+        work.refuse("drain --fleet fleet 1", "its disk is full");
 
         junk.set_len(0).unwrap();
-        desk.wait_until_serving(0);
+        work.wait_until_serving(0);
         drop((edge, junk));
         system(&format!("umount {}", data.display()));
     });

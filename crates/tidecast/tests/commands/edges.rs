@@ -4,39 +4,39 @@ use rustix::process::{Signal, kill_process};
 use serde_json::json;
 use tidecast_fabric::FreePorts;
 
-use crate::harness::{Desk, PATIENCE, Running, choosing_ports, has_ended, wait_for};
+use crate::harness::{PATIENCE, Running, Workdir, choosing_ports, has_ended, wait_for};
 
-fn start_edge(desk: &Desk, edge: u16) -> Running {
+fn start_edge(work: &Workdir, edge: u16) -> Running {
     let arguments = format!("edge --config fleet/edge-{edge}/edge.toml --log-format json");
-    desk.spawn(desk.command(&arguments).env("NOTIFY_SOCKET", desk.path("notify")))
+    work.spawn(work.command(&arguments).env("NOTIFY_SOCKET", work.path("notify")))
 }
 
 #[test]
 fn a_download_lives_through_a_restart_of_every_edge() {
-    let (desk, mut up) = Desk::with_fleet();
-    let object = desk.publish("patch", 30_000_000);
-    let mut get = desk.start("get --fleet fleet patch -o copy --max-rate 12Mbit --timeout 10s");
-    desk.wait_for_partial("copy", 1);
+    let (work, mut up) = Workdir::with_fleet();
+    let object = work.publish("patch", 30_000_000);
+    let mut get = work.start("get --fleet fleet patch -o copy --max-rate 12Mbit --timeout 10s");
+    work.wait_for_partial("copy", 1);
 
-    let systemd = UnixDatagram::bind(desk.path("notify")).unwrap();
+    let systemd = UnixDatagram::bind(work.path("notify")).unwrap();
     systemd.set_read_timeout(Some(PATIENCE)).unwrap();
     let mut restarted = Vec::new();
     for (edge, &pid) in (0..).zip(&up.children()[1..]) {
         assert!(get.is_running(), "{}", get.printed());
         if edge == 0 {
-            desk.run("drain --fleet fleet 0");
+            work.run("drain --fleet fleet 0");
         } else {
             kill_process(pid, Signal::TERM).unwrap();
         }
         up.wait_to_print(&format!("edge-{edge}/edge.log) ended with exit status: 0"));
-        restarted.push(start_edge(&desk, edge));
+        restarted.push(start_edge(&work, edge));
         let mut notice = [0; 8];
         systemd.recv(&mut notice).unwrap();
         assert_eq!(&notice, b"READY=1\n");
-        assert_eq!(desk.health(edge), "serving");
+        assert_eq!(work.health(edge), "serving");
     }
     get.succeed();
-    assert_eq!(desk.hash("copy"), object);
+    assert_eq!(work.hash("copy"), object);
 
     let log = restarted[0].printed();
     let first: serde_json::Value = serde_json::from_str(log.lines().next().unwrap()).unwrap();
@@ -53,68 +53,68 @@ fn a_fleet_from_init_can_have_every_edge_swapped_for_another() {
     let (console, peer) = (free.first, free.first + 1);
     let ports =
         format!("--console-port {console} --peer-port {peer} --metrics-listen 127.0.0.1:{peer}");
-    let desk = Desk::new();
+    let work = Workdir::new();
     let voters_are = |voters: serde_json::Value| {
         wait_for(&format!("the voters to be {voters}"), || {
-            let status = desk.status();
+            let status = work.status();
             let mut edges = status["edges"].as_array().unwrap().iter();
             edges.all(|edge| edge["report"]["fleet"]["voters"] == voters)
                 && status["titles"][0]["held_by"] == voters
         })
     };
-    desk.run(&format!(
+    work.run(&format!(
         "init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2,127.0.0.3 {ports}"
     ));
-    let mut edges = vec![start_edge(&desk, 0), start_edge(&desk, 1)];
-    desk.run("status --fleet fleet --wait 60s");
-    let object = desk.publish("patch", 2_000_000);
+    let mut edges = vec![start_edge(&work, 0), start_edge(&work, 1)];
+    work.run("status --fleet fleet --wait 60s");
+    let object = work.publish("patch", 2_000_000);
 
-    desk.run(&format!("add-edge --fleet fleet 127.0.0.4 {ports}"));
-    edges.push(start_edge(&desk, 2));
+    work.run(&format!("add-edge --fleet fleet 127.0.0.4 {ports}"));
+    edges.push(start_edge(&work, 2));
     voters_are(json!([0, 1, 2]));
 
     edges[0].stop(Signal::KILL);
-    std::fs::remove_dir_all(desk.path("fleet/edge-0")).unwrap();
-    desk.run(&format!("replace-edge --fleet fleet 0 127.0.0.2 {ports}"));
-    edges[0] = start_edge(&desk, 0);
-    desk.wait_until_serving(0);
+    std::fs::remove_dir_all(work.path("fleet/edge-0")).unwrap();
+    work.run(&format!("replace-edge --fleet fleet 0 127.0.0.2 {ports}"));
+    edges[0] = start_edge(&work, 0);
+    work.wait_until_serving(0);
     voters_are(json!([0, 1, 2]));
 
-    desk.run(&format!("replace-edge --fleet fleet 1 127.0.0.5 {ports}"));
-    edges[1] = start_edge(&desk, 3);
+    work.run(&format!("replace-edge --fleet fleet 1 127.0.0.5 {ports}"));
+    edges[1] = start_edge(&work, 3);
     voters_are(json!([0, 2, 3]));
 
-    desk.run("remove-edge --fleet fleet 0");
+    work.run("remove-edge --fleet fleet 0");
     edges.remove(0);
     voters_are(json!([2, 3]));
-    desk.run("get --fleet fleet patch -o copy --unicast-only");
-    assert_eq!(desk.hash("copy"), object);
+    work.run("get --fleet fleet patch -o copy --unicast-only");
+    assert_eq!(work.hash("copy"), object);
 
     // Neither of the edges that are left was there at the founding.
     for (running, edge) in edges.iter_mut().zip([3, 2]) {
         running.stop(Signal::KILL);
-        std::fs::remove_dir_all(desk.path(&format!("fleet/edge-{edge}/data"))).unwrap();
+        std::fs::remove_dir_all(work.path(&format!("fleet/edge-{edge}/data"))).unwrap();
     }
-    let _edges = [start_edge(&desk, 2), start_edge(&desk, 3)];
-    desk.run("status --fleet fleet --wait 60s");
-    assert_eq!(desk.status()["titles"], json!([]));
+    let _edges = [start_edge(&work, 2), start_edge(&work, 3)];
+    work.run("status --fleet fleet --wait 60s");
+    assert_eq!(work.status()["titles"], json!([]));
 }
 
 #[test]
 fn status_names_the_command_that_lets_a_restarted_fleet_go_on_without_an_edge() {
-    let (desk, up) = Desk::with_fleet();
-    let object = desk.publish("patch", 100_000);
-    desk.refuse("continue-without --fleet fleet 0", "no edge is waiting for only edge 0");
+    let (work, up) = Workdir::with_fleet();
+    let object = work.publish("patch", 100_000);
+    work.refuse("continue-without --fleet fleet 0", "no edge is waiting for only edge 0");
     let edges = up.children()[1..3].to_vec();
     edges.iter().for_each(|pid| kill_process(*pid, Signal::KILL).unwrap());
     wait_for("the edges to end", || edges.iter().all(|pid| has_ended(*pid)));
 
-    let _restarted = start_edge(&desk, 1);
+    let _restarted = start_edge(&work, 1);
     wait_for("status to name the command", || {
-        let status = desk.command("status --fleet fleet").output().unwrap();
+        let status = work.command("status --fleet fleet").output().unwrap();
         String::from_utf8_lossy(&status.stdout).contains("run `tidecast continue-without 0`")
     });
-    desk.run("continue-without --fleet fleet 0");
-    desk.run("get --fleet fleet patch -o copy");
-    assert_eq!(desk.hash("copy"), object);
+    work.run("continue-without --fleet fleet 0");
+    work.run("get --fleet fleet patch -o copy");
+    assert_eq!(work.hash("copy"), object);
 }

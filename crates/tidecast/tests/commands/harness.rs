@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 pub const PATIENCE: Duration = Duration::from_secs(90);
 
-pub struct Desk(TempDir);
+pub struct Workdir(TempDir);
 
 /// A command in the background, which is killed when this is dropped.
 pub struct Running {
@@ -22,16 +22,16 @@ pub struct Running {
     log: PathBuf,
 }
 
-impl Desk {
+impl Workdir {
     pub fn new() -> Self {
         Self(TempDir::new().unwrap())
     }
 
-    /// A desk with a fleet of three in `fleet`.
+    /// A folder with a fleet of three in `fleet`.
     pub fn with_fleet() -> (Self, Running) {
-        let desk = Self::new();
-        let up = desk.up(choosing_ports());
-        (desk, up)
+        let work = Self::new();
+        let up = work.up(choosing_ports());
+        (work, up)
     }
 
     /// Stops the fleet with Ctrl-C, and starts it on the same ports.

@@ -11,15 +11,15 @@ use tidecast_console::{
 };
 use tidecast_fabric::FabricSockets;
 
-use crate::harness::{Desk, wait_for};
+use crate::harness::{Workdir, wait_for};
 
 const LENGTH: usize = 30_000_000;
 const SLOW_BPS: u64 = 8_000_000;
 
-fn download(desk: &Desk) -> Download {
+fn download(work: &Workdir) -> Download {
     Download::new(Options {
-        profile: ConsoleProfile::load(desk.path("fleet/console.toml")).unwrap(),
-        token: desk.run("token --fleet fleet den").trim().to_owned(),
+        profile: ConsoleProfile::load(work.path("fleet/console.toml")).unwrap(),
+        token: work.run("token --fleet fleet den").trim().to_owned(),
         name: "patch".parse().unwrap(),
         multicast: true,
     })
@@ -27,9 +27,9 @@ fn download(desk: &Desk) -> Download {
 }
 
 /// Starts a slow download to `copy`, and returns once it has proven a block.
-fn start(desk: &Desk) -> (Control, ProvenReader, JoinHandle<Result<Summary, Error>>) {
-    let download = download(desk);
-    let mut sink = FileSink::new(desk.path("copy")).unwrap();
+fn start(work: &Workdir) -> (Control, ProvenReader, JoinHandle<Result<Summary, Error>>) {
+    let download = download(work);
+    let mut sink = FileSink::new(work.path("copy")).unwrap();
     let (control, reader) = (download.control(), sink.reader());
     let before = reader.proven_bytes();
     control.set_cap(Some(SLOW_BPS));
@@ -48,9 +48,9 @@ fn wait_for_quiet(control: &Control) {
 
 #[test]
 fn a_paused_download_takes_nothing_and_can_be_read() {
-    let (desk, _up) = Desk::with_fleet();
-    let object = desk.publish("patch", LENGTH);
-    let (control, reader, running) = start(&desk);
+    let (work, _up) = Workdir::with_fleet();
+    let object = work.publish("patch", LENGTH);
+    let (control, reader, running) = start(&work);
     wait_for("multicast", || control.progress().multicast_bytes > 0);
     control.pause();
     wait_for_quiet(&control);
@@ -59,7 +59,7 @@ fn a_paused_download_takes_nothing_and_can_be_read() {
     assert!(paused.proven_bytes < LENGTH as u64 / 2, "{paused:?}");
     assert_eq!(reader.proven_bytes(), paused.proven_bytes);
 
-    let published = fs::read(desk.path("patch")).unwrap();
+    let published = fs::read(work.path("patch")).unwrap();
     let mut buffer = vec![0; LENGTH];
     for range in reader.proven_ranges() {
         let length = reader.read_at(range.start, &mut buffer).unwrap();
@@ -69,26 +69,26 @@ fn a_paused_download_takes_nothing_and_can_be_read() {
     control.set_cap(None);
     control.resume();
     assert_eq!(running.join().unwrap().unwrap().layout.object().to_string(), object);
-    assert_eq!(desk.hash("copy"), object);
+    assert_eq!(work.hash("copy"), object);
 }
 
 #[test]
 fn a_cancelled_download_keeps_its_progress() {
-    let (desk, _up) = Desk::with_fleet();
-    let object = desk.publish("patch", LENGTH);
-    let (control, _, running) = start(&desk);
+    let (work, _up) = Workdir::with_fleet();
+    let object = work.publish("patch", LENGTH);
+    let (control, _, running) = start(&work);
     wait_for("a few blocks", || control.progress().proven_bytes > 2_000_000);
     control.cancel();
     assert!(matches!(running.join().unwrap(), Err(Error::Cancelled)));
     let kept = control.progress().proven_bytes;
 
-    let (control, _, running) = start(&desk);
+    let (control, _, running) = start(&work);
     let resumed = control.progress();
     assert!(resumed.proven_bytes > kept, "{resumed:?}");
     assert!(resumed.multicast_bytes + resumed.unicast_bytes < resumed.proven_bytes, "{resumed:?}");
     control.set_cap(None);
     running.join().unwrap().unwrap();
-    assert_eq!(desk.hash("copy"), object);
+    assert_eq!(work.hash("copy"), object);
 }
 
 /// A disk on which each call hangs until the test lets it go on, or drops the gate for good.
@@ -115,10 +115,10 @@ impl Sink for HangingDisk {
 
 #[test]
 fn a_disk_that_hangs_pauses_the_download_and_loses_nothing() {
-    let (desk, _up) = Desk::with_fleet();
-    let object = desk.publish("patch", 120_000_000);
-    let (download, (go_on, gate)) = (download(&desk), mpsc::channel());
-    let mut disk = HangingDisk { sink: FileSink::new(desk.path("copy")).unwrap(), gate };
+    let (work, _up) = Workdir::with_fleet();
+    let object = work.publish("patch", 120_000_000);
+    let (download, (go_on, gate)) = (download(&work), mpsc::channel());
+    let mut disk = HangingDisk { sink: FileSink::new(work.path("copy")).unwrap(), gate };
     let control = download.control();
     let running = thread::spawn(move || download.run(&mut disk, &mut |_| {}));
     wait_for("the sink to be opened", || control.is_waiting_for_sink());
@@ -133,5 +133,5 @@ fn a_disk_that_hangs_pauses_the_download_and_loses_nothing() {
 
     drop(go_on);
     running.join().unwrap().unwrap();
-    assert_eq!(desk.hash("copy"), object);
+    assert_eq!(work.hash("copy"), object);
 }

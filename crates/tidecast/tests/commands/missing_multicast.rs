@@ -2,7 +2,7 @@
 
 use tidecast_testing::{NetworkNamespace, in_private_network, system};
 
-use crate::harness::Desk;
+use crate::harness::Workdir;
 
 /// Each home has `eth0` to the edge, and a default route through `spare`, which leads nowhere.
 /// This is what else is done to it, what is added to `get`, and the cause that `get` must name.
@@ -42,16 +42,16 @@ const HOMES: [(&[&str], &str, Option<&str>); 6] = [
 #[test]
 fn get_joins_toward_the_edges_and_says_why_when_nothing_comes() {
     in_private_network(|| {
-        let (desk, provider) = (Desk::new(), NetworkNamespace::current());
+        let (work, provider) = (Workdir::new(), NetworkNamespace::current());
         // Without batching, a filter sees packets of the size that a wire would carry.
         system("ip link add hub gso_max_segs 1 type bridge mcast_snooping 0");
         system("ip address add 192.0.2.1/24 dev hub");
         system("ip link set hub up");
         let rates = "--backbone 1Gbit --slowest-line 8Mbit --fastest-line 8Mbit";
-        desk.run(&format!("init --dir fleet {rates} --interface hub 192.0.2.1"));
-        let _edge = desk.start("edge --config fleet/edge-0/edge.toml");
-        desk.wait_until_serving(0);
-        let hash = desk.publish("patch", 8_000_000);
+        work.run(&format!("init --dir fleet {rates} --interface hub 192.0.2.1"));
+        let _edge = work.start("edge --config fleet/edge-0/edge.toml");
+        work.wait_until_serving(0);
+        let hash = work.publish("patch", 8_000_000);
 
         let mut gets = Vec::new();
         for (number, (changes, options, cause)) in (10..).zip(HOMES) {
@@ -73,12 +73,12 @@ fn get_joins_toward_the_edges_and_says_why_when_nothing_comes() {
             home.enter();
             let get =
                 format!("get --fleet fleet patch -o copy-{number} --max-rate 8Mbit {options}");
-            gets.push((desk.start(&get), number, cause, home));
+            gets.push((work.start(&get), number, cause, home));
             provider.enter();
         }
         for (mut get, number, cause, _home) in gets {
             get.succeed();
-            assert_eq!(desk.hash(&format!("copy-{number}")), hash);
+            assert_eq!(work.hash(&format!("copy-{number}")), hash);
             let printed = get.printed();
             let said: Vec<_> =
                 printed.lines().filter(|line| line.contains("No multicast")).collect();

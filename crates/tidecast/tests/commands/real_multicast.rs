@@ -5,7 +5,7 @@ use rustix::process::Signal;
 use tidecast_testing::system;
 
 use crate::bridge::{Bridge, HUB, RECEIVED, SENT};
-use crate::harness::{Desk, Running, wait_for};
+use crate::harness::{Running, Workdir, wait_for};
 
 const OBJECT: u64 = 24 << 20;
 const EDGES: [u8; 3] = [1, 2, 3];
@@ -29,56 +29,56 @@ fn a_title_keeps_its_multicast_when_its_only_edge_is_replaced_under_a_download()
 }
 
 fn replacement(bridge: &Bridge) {
-    let desk = Desk::new();
+    let work = Workdir::new();
     let rates = "--backbone 100Mbit --slowest-line 20Mbit --fastest-line 20Mbit";
-    desk.run(&format!("init --dir fleet {rates} --interface eth0 192.0.2.1"));
+    work.run(&format!("init --dir fleet {rates} --interface eth0 192.0.2.1"));
     let start_edge = |id: usize| {
         let command = format!("edge --config fleet/edge-{id}/edge.toml");
-        let edge = bridge.on_new_host(EDGES[id], || desk.start(&command));
-        desk.wait_until_serving(id as u16);
+        let edge = bridge.on_new_host(EDGES[id], || work.start(&command));
+        work.wait_until_serving(id as u16);
         edge
     };
     let start_console = |host: u8| {
         let get = format!("get --fleet fleet patch --console home-{host} -o copy-{host}");
-        (host, bridge.on_new_host(host, || desk.start(&get)))
+        (host, bridge.on_new_host(host, || work.start(&get)))
     };
     let mut first = start_edge(0);
-    let hash = desk.write("patch", 2 * OBJECT as usize);
-    desk.run("publish --fleet fleet patch --name patch");
+    let hash = work.write("patch", 2 * OBJECT as usize);
+    work.run("publish --fleet fleet patch --name patch");
     let mut consoles = vec![start_console(CONSOLES[0]), start_console(CONSOLES[1])];
     wait_for("the download to begin", || bridge.bytes(CONSOLES[0], RECEIVED) > OBJECT / 10);
 
-    desk.run("add-edge --fleet fleet 192.0.2.2");
+    work.run("add-edge --fleet fleet 192.0.2.2");
     let _second = start_edge(1);
     wait_for("the first edge to be spared", || {
-        desk.command("remove-edge --fleet fleet 0").output().unwrap().status.success()
+        work.command("remove-edge --fleet fleet 0").output().unwrap().status.success()
     });
     first.stop(Signal::TERM);
     consoles.push(start_console(CONSOLES[2]));
     for (host, console) in &mut consoles {
         console.succeed();
-        assert_eq!(desk.hash(&format!("copy-{host}")), hash);
+        assert_eq!(work.hash(&format!("copy-{host}")), hash);
     }
-    let status = desk.status();
+    let status = work.status();
     let sent = |how: &str| status["edges"][0]["report"]["stats"][how].as_u64().unwrap();
     println!("{} by multicast, {} by unicast", sent("multicast_bytes"), sent("unicast_bytes"));
     assert!(sent("multicast_bytes") > OBJECT && sent("unicast_bytes") < OBJECT / 4);
 }
 
 fn release(bridge: &Bridge) {
-    let desk = Desk::new();
+    let work = Workdir::new();
     let hosts = EDGES.map(|host| bridge.address(host)).join(",");
     let rates = "--backbone 100Mbit --slowest-line 20Mbit --fastest-line 20Mbit";
-    desk.run(&format!("init --dir fleet {rates} --interface eth0 {hosts}"));
+    work.run(&format!("init --dir fleet {rates} --interface eth0 {hosts}"));
     let start_edge = |id: usize| {
         bridge.on_new_host(EDGES[id], || {
-            desk.start(&format!("edge --config fleet/edge-{id}/edge.toml"))
+            work.start(&format!("edge --config fleet/edge-{id}/edge.toml"))
         })
     };
     let mut edges: [Running; 3] = std::array::from_fn(start_edge);
-    (0..3).for_each(|edge| desk.wait_until_serving(edge));
-    let hash = desk.write("patch", OBJECT as usize);
-    desk.run("publish --fleet fleet patch --name patch --channels 1");
+    (0..3).for_each(|edge| work.wait_until_serving(edge));
+    let hash = work.write("patch", OBJECT as usize);
+    work.run("publish --fleet fleet patch --name patch --channels 1");
     let holds_it = |edge: u8| bridge.bytes(edge, RECEIVED) > OBJECT;
     wait_for("every edge's copy", || EDGES.into_iter().all(holds_it));
 
@@ -89,7 +89,7 @@ fn release(bridge: &Bridge) {
         let get = format!(
             "get --fleet fleet patch --interface eth0 --console home-{host} -o copy-{host}"
         );
-        bridge.on_new_console(HUB, host, "22mbit", || desk.start(&get))
+        bridge.on_new_console(HUB, host, "22mbit", || work.start(&get))
     });
     let has_a_third = |host: u8| bridge.bytes(host, RECEIVED) > OBJECT / 3;
     wait_for("a third of the object", || CONSOLES.into_iter().all(has_a_third));
@@ -99,7 +99,7 @@ fn release(bridge: &Bridge) {
 
     for (host, console) in CONSOLES.iter().zip(&mut consoles) {
         console.succeed();
-        assert_eq!(desk.hash(&format!("copy-{host}")), hash);
+        assert_eq!(work.hash(&format!("copy-{host}")), hash);
     }
     let total: u64 = (0..3).map(sent).sum();
     println!("edges sent {total} bytes, for 4 copies of {OBJECT}");
@@ -120,22 +120,22 @@ fn channels_can_use_jumbo_frames() {
 
 /// The console's port takes multicast only if it is as the operator asked.
 fn with_settings(bridge: &Bridge, mtu: u16) {
-    let desk = Desk::new();
+    let work = Workdir::new();
     let rates = "--backbone 500Mbit --slowest-line 50Mbit --fastest-line 50Mbit";
     let settings = format!("--mtu {mtu} --groups 232.77.8.0/22 --dscp 8");
-    desk.run(&format!("init --dir fleet {rates} {settings} --interface eth0 192.0.2.1"));
+    work.run(&format!("init --dir fleet {rates} {settings} --interface eth0 192.0.2.1"));
     let with_mtu = |host: u8, command: &str| {
         let running = bridge.on_new_host(host, || {
             system(&format!("ip link set eth0 mtu {mtu}"));
-            desk.start(command)
+            work.start(command)
         });
         system(&format!("ip link set port{host} mtu {mtu}"));
         running
     };
     let _edge = with_mtu(EDGES[0], "edge --config fleet/edge-0/edge.toml");
-    desk.wait_until_serving(0);
-    let hash = desk.write("patch", OBJECT as usize);
-    desk.run("publish --fleet fleet patch --name patch");
+    work.wait_until_serving(0);
+    let hash = work.write("patch", OBJECT as usize);
+    work.run("publish --fleet fleet patch --name patch");
 
     let mut console = with_mtu(CONSOLES[0], "get --fleet fleet patch -o copy");
     bridge.drop_channels_at(CONSOLES[0]);
@@ -147,15 +147,15 @@ fn with_settings(bridge: &Bridge, mtu: u16) {
         CONSOLES[0]
     ));
     console.succeed();
-    assert_eq!(desk.hash("copy"), hash);
-    let status = desk.status();
+    assert_eq!(work.hash("copy"), hash);
+    let status = work.status();
     let unicast = status["edges"][0]["report"]["stats"]["unicast_bytes"].as_u64().unwrap();
     assert!(unicast < OBJECT / 2, "{unicast} bytes went by unicast");
 }
 
 #[test]
 fn bad_channel_settings_are_named_and_make_no_fleet() {
-    let desk = Desk::new();
+    let work = Workdir::new();
     for (setting, cause) in [
         ("--mtu 1279", "from 1280 to 9000"),
         ("--mtu 70000", "from 1280 to 9000"),
@@ -164,9 +164,9 @@ fn bad_channel_settings_are_named_and_make_no_fleet() {
         ("--groups ff3e::8000:0/100", "can't send to the groups"),
     ] {
         let init = format!("init --dir fleet --backbone 1Gbit {setting} 192.0.2.1");
-        let output = desk.command(&init).output().unwrap();
+        let output = work.command(&init).output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && said.contains(cause), "{said}");
     }
-    desk.run("init --dir fleet --backbone 1Gbit 192.0.2.1");
+    work.run("init --dir fleet --backbone 1Gbit 192.0.2.1");
 }

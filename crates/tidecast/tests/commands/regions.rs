@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 
 use crate::bridge::{Bridge, RECEIVED};
-use crate::harness::{Desk, wait_for};
+use crate::harness::{Workdir, wait_for};
 
 const OBJECT: u64 = 32 << 20;
 const EDGES: [u8; 3] = [1, 2, 3];
@@ -29,41 +29,41 @@ fn an_ipv6_region_without_multicast_is_found_and_held_to_its_rate() {
     });
 }
 
-fn set_map(desk: &Desk, [north, south]: [&str; 2], south_keys: &str) {
+fn set_map(work: &Workdir, [north, south]: [&str; 2], south_keys: &str) {
     let link = |name, prefix| {
         format!("[[link]]\nname = '{name}'\nparent = 'backbone'\nprefixes = ['{prefix}']\n")
     };
     let (north, south) = (link("north", north), link("south", south));
     let backbone = "[[link]]\nname = 'backbone'\nrate = '1Gbit'\n";
     let map = format!("{backbone}{north}rate = '100Mbit'\n{south}{south_keys}");
-    fs::write(desk.path("map.toml"), map).unwrap();
-    desk.run("network set --fleet fleet map.toml");
+    fs::write(work.path("map.toml"), map).unwrap();
+    work.run("network set --fleet fleet map.toml");
 }
 
-fn links(desk: &Desk) -> Value {
+fn links(work: &Workdir) -> Value {
     let status: Value =
-        serde_json::from_str(&desk.run("status --fleet fleet --links --json")).unwrap();
+        serde_json::from_str(&work.run("status --fleet fleet --links --json")).unwrap();
     status["links"].clone()
 }
 
-fn link(desk: &Desk, name: &str) -> Value {
-    let links = links(desk);
+fn link(work: &Workdir, name: &str) -> Value {
+    let links = links(work);
     links.as_array().unwrap().iter().find(|link| link["name"] == name).cloned().unwrap_or_default()
 }
 
 fn release(bridge: &Bridge, prefixes: [&str; 2]) {
-    let desk = Desk::new();
+    let work = Workdir::new();
     let hosts = EDGES.map(|host| bridge.address(host)).join(",");
     let rates = "--backbone 1Gbit --slowest-line 10Mbit --fastest-line 10Mbit";
-    desk.run(&format!("init --dir fleet {rates} --interface eth0 {hosts}"));
+    work.run(&format!("init --dir fleet {rates} --interface eth0 {hosts}"));
     let edges: [_; 3] = std::array::from_fn(|id| {
         let edge = format!("edge --config fleet/edge-{id}/edge.toml --log-format json");
-        bridge.on_new_host(EDGES[id], || desk.start(&edge))
+        bridge.on_new_host(EDGES[id], || work.start(&edge))
     });
-    (0..3).for_each(|edge| desk.wait_until_serving(edge));
-    set_map(&desk, prefixes, "rate = '100Mbit'");
-    let hash = desk.write("patch", OBJECT as usize);
-    desk.run("publish --fleet fleet patch --name patch --channels 1");
+    (0..3).for_each(|edge| work.wait_until_serving(edge));
+    set_map(&work, prefixes, "rate = '100Mbit'");
+    let hash = work.write("patch", OBJECT as usize);
+    work.run("publish --fleet fleet patch --name patch --channels 1");
 
     let mut consoles = Vec::new();
     for (name, port, hosts) in REGIONS {
@@ -75,19 +75,19 @@ fn release(bridge: &Bridge, prefixes: [&str; 2]) {
             let get = format!(
                 "get --fleet fleet patch --interface eth0 --console home-{host} -o copy-{host}"
             );
-            (host, bridge.on_new_console(name, host, "11mbit", || desk.start(&get)))
+            (host, bridge.on_new_console(name, host, "11mbit", || work.start(&get)))
         }));
     }
     wait_for("the south to rank worst", || {
-        let worst = &links(&desk)[0];
+        let worst = &links(&work)[0];
         worst["name"] == "south" && worst["missing_multicast"] == 3
     });
-    wait_for("multicast in the north", || link(&desk, "north")["receiving_multicast"] == 3);
+    wait_for("multicast in the north", || link(&work, "north")["receiving_multicast"] == 3);
 
     // Its three consoles take 30 Mbit/s by unicast, until the map says that their link has 12.
-    set_map(&desk, prefixes, "rate = '12Mbit'\nmulticast = false");
+    set_map(&work, prefixes, "rate = '12Mbit'\nmulticast = false");
     wait_for("the new map", || {
-        let south = link(&desk, "south");
+        let south = link(&work, "south");
         south["rate_bps"] == 12_000_000 && south["consoles"] == 3
     });
     sleep(Duration::from_secs(1));
@@ -95,10 +95,10 @@ fn release(bridge: &Bridge, prefixes: [&str; 2]) {
     wait_for("6 MB in the south", || bridge.bytes(SOUTH_PORT, RECEIVED) > before + 6_000_000);
     assert!(began.elapsed() > Duration::from_millis(3600), "{:?}", began.elapsed());
 
-    set_map(&desk, prefixes, "rate = '100Mbit'\nmulticast = false");
+    set_map(&work, prefixes, "rate = '100Mbit'\nmulticast = false");
     for (host, console) in &mut consoles {
         console.succeed();
-        assert_eq!(desk.hash(&format!("copy-{host}")), hash);
+        assert_eq!(work.hash(&format!("copy-{host}")), hash);
     }
     let north_bytes = bridge.bytes(REGIONS[0].1, RECEIVED);
     assert!(north_bytes < OBJECT * 3 / 2, "three consoles took {north_bytes} bytes");

@@ -1,67 +1,67 @@
 use std::time::{Duration, Instant};
 
-use crate::harness::Desk;
+use crate::harness::Workdir;
 
 #[test]
 fn a_name_keeps_its_bytes_through_a_restart_of_the_fleet() {
-    let (desk, up) = Desk::with_fleet();
-    let object = desk.publish("patch", 300_000);
+    let (work, up) = Workdir::with_fleet();
+    let object = work.publish("patch", 300_000);
 
-    let _up = desk.restart(up);
-    assert_eq!(desk.publish("patch", 300_000), object);
-    desk.write("other", 300_000);
-    desk.refuse("publish --fleet fleet other --name patch", "never changes its bytes");
-    desk.run("get --fleet fleet patch -o copy");
-    assert_eq!(desk.hash("copy"), object);
+    let _up = work.restart(up);
+    assert_eq!(work.publish("patch", 300_000), object);
+    work.write("other", 300_000);
+    work.refuse("publish --fleet fleet other --name patch", "never changes its bytes");
+    work.run("get --fleet fleet patch -o copy");
+    assert_eq!(work.hash("copy"), object);
 }
 
 #[test]
 fn withdrawing_a_title_ends_its_downloads() {
-    let (desk, _up) = Desk::with_fleet();
-    desk.publish("patch", 20_000_000);
-    assert!(desk.run("list --fleet fleet").contains("released"));
-    let mut get = desk.start("get --fleet fleet patch -o copy --max-rate 3Mbit");
-    desk.wait_for_partial("copy", 1);
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 20_000_000);
+    assert!(work.run("list --fleet fleet").contains("released"));
+    let mut get = work.start("get --fleet fleet patch -o copy --max-rate 3Mbit");
+    work.wait_for_partial("copy", 1);
 
-    desk.run("withdraw --fleet fleet patch");
+    work.run("withdraw --fleet fleet patch");
     assert_eq!(get.end().code(), Some(1));
     get.wait_to_print("withdrawn");
-    desk.refuse("get --fleet fleet patch -o copy", "withdrawn");
-    assert!(desk.run("list --fleet fleet").contains("withdrawn"));
+    work.refuse("get --fleet fleet patch -o copy", "withdrawn");
+    assert!(work.run("list --fleet fleet").contains("withdrawn"));
 }
 
 #[test]
 fn a_title_is_held_back_until_its_release_time() {
-    let (desk, _up) = Desk::with_fleet();
-    let object = desk.write("patch", 300_000);
-    desk.refuse("get --fleet fleet soon -o copy", "no title has this name");
-    assert!(!desk.path("copy.partial").exists());
+    let (work, _up) = Workdir::with_fleet();
+    let object = work.write("patch", 300_000);
+    work.refuse("get --fleet fleet soon -o copy", "no title has this name");
+    assert!(!work.path("copy.partial").exists());
 
-    desk.run("publish --fleet fleet patch --name later --release-at 2999-01-01T00:00Z");
-    desk.refuse("get --fleet fleet later -o copy", "not released");
-    assert!(desk.run("list --fleet fleet").contains("held until 2999-01-01T00:00:00Z"));
+    work.run("publish --fleet fleet patch --name later --release-at 2999-01-01T00:00Z");
+    work.refuse("get --fleet fleet later -o copy", "not released");
+    assert!(work.run("list --fleet fleet").contains("held until 2999-01-01T00:00:00Z"));
 
-    let mut get = desk.start("get --fleet fleet soon -o copy --wait");
+    let mut get = work.start("get --fleet fleet soon -o copy --wait");
     let started = Instant::now();
-    desk.run("publish --fleet fleet patch --name soon --release-in 4s");
+    work.run("publish --fleet fleet patch --name soon --release-in 4s");
     get.succeed();
     assert!(started.elapsed() > Duration::from_secs(3), "release times are in whole seconds");
-    assert_eq!(desk.hash("copy"), object);
+    assert_eq!(work.hash("copy"), object);
 }
 
 #[test]
 fn a_file_that_cannot_be_published_leaves_no_title() {
-    let (desk, _up) = Desk::with_fleet();
-    desk.write("nothing", 0);
-    desk.refuse("publish --fleet fleet nothing --name patch", "empty");
-    desk.refuse("publish --fleet fleet absent --name patch", "No such file");
-    assert_eq!(desk.run("list --fleet fleet --json"), "[]\n");
+    let (work, _up) = Workdir::with_fleet();
+    work.write("nothing", 0);
+    work.refuse("publish --fleet fleet nothing --name patch", "empty");
+    work.refuse("publish --fleet fleet absent --name patch", "No such file");
+    assert_eq!(work.run("list --fleet fleet --json"), "[]\n");
 }
 
 #[test]
 fn a_release_that_is_put_off_stops_its_downloads() {
-    let (desk, _up) = Desk::with_fleet();
-    let object = desk.publish("patch", 20_000_000);
+    let (work, _up) = Workdir::with_fleet();
+    let object = work.publish("patch", 20_000_000);
     let put_off: [&[&str]; 3] = [
         &["reschedule --fleet fleet patch --release-in 7d"],
         &["publish --fleet fleet patch --name patch --release-in 7d"],
@@ -72,18 +72,18 @@ fn a_release_that_is_put_off_stops_its_downloads() {
     ];
     for (round, commands) in put_off.into_iter().enumerate() {
         let mut get =
-            desk.start(&format!("get --fleet fleet patch -o copy{round} --max-rate 6Mbit"));
-        desk.wait_for_partial(&format!("copy{round}"), 1);
-        commands.iter().for_each(|command| _ = desk.run(command));
+            work.start(&format!("get --fleet fleet patch -o copy{round} --max-rate 6Mbit"));
+        work.wait_for_partial(&format!("copy{round}"), 1);
+        commands.iter().for_each(|command| _ = work.run(command));
         assert_eq!(get.end().code(), Some(1), "{commands:?}");
-        assert!(desk.run("list --fleet fleet").contains("held until"));
-        desk.refuse("reschedule --fleet fleet patch --release-at 2001-01-01T00:00Z", "has passed");
-        desk.refuse("get --fleet fleet patch -o copy", "not released");
+        assert!(work.run("list --fleet fleet").contains("held until"));
+        work.refuse("reschedule --fleet fleet patch --release-at 2001-01-01T00:00Z", "has passed");
+        work.refuse("get --fleet fleet patch -o copy", "not released");
         assert_eq!(
-            desk.run("reschedule --fleet fleet patch --release-in 0s"),
+            work.run("reschedule --fleet fleet patch --release-in 0s"),
             "patch is released\n"
         );
     }
-    desk.run("get --fleet fleet patch -o copy0");
-    assert_eq!(desk.hash("copy0"), object);
+    work.run("get --fleet fleet patch -o copy0");
+    assert_eq!(work.hash("copy0"), object);
 }

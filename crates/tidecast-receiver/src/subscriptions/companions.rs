@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::Tuner;
+use super::Subscriptions;
 use crate::blocks::BlockTracker;
 use crate::outbox::Outbox;
 use tidecast_wire::companion::{Companion, Parity, Protection};
@@ -51,7 +51,7 @@ impl JoinedCompanion {
     }
 }
 
-impl Tuner {
+impl Subscriptions {
     /// Takes the protection that the console's loss calls for, if its gateway has the groups.
     pub fn want_protection(&mut self, now: Time, wanted: Option<Protection>) {
         let protection = wanted.filter(|_| self.gateway.max_groups >= FEWEST_GROUPS);
@@ -72,7 +72,7 @@ impl Tuner {
 
     /// The groups that are joined.
     pub(super) fn groups(&self) -> usize {
-        self.roster.joined().count() + self.companions().count()
+        self.channels.joined().count() + self.companions().count()
     }
 
     /// Those of them that have delivered.
@@ -91,7 +91,7 @@ impl Tuner {
             let companion =
                 self.protection.map(|p| Companion::new(&self.layout, self.stripe(index), p));
             let groups = self.groups() + 1;
-            self.roster.channel(index).set_companion(companion, (now, groups), outbox);
+            self.channels.channel(index).set_companion(companion, (now, groups), outbox);
             blocks.protect(index, companion);
         }
     }
@@ -100,8 +100,8 @@ impl Tuner {
     pub(super) fn watch_companions(&mut self, now: Time, heard_until: Time) {
         let (delivering, packet_bits) = (self.delivering_groups(), self.layout.packet_bits());
         for index in self.joined_channels() {
-            let Some(grant) = self.roster.grant_mut(index) else { continue };
-            let last_heard = grant.reception.as_ref().and_then(|reception| reception.last_heard);
+            let Some(grant) = self.channels.grant_mut(index) else { continue };
+            let last_heard = grant.receiver.as_ref().and_then(|receiver| receiver.last_heard);
             let Some(joined) = &mut grant.companion else { continue };
             let patience =
                 JOIN_SILENCE + 4 * time_to_send(packet_bits, joined.companion.rate_bps());
@@ -116,10 +116,12 @@ impl Tuner {
     }
 
     fn joined_channels(&self) -> Vec<ChannelIndex> {
-        self.roster.joined().map(|(index, _)| index).collect()
+        self.channels.joined().map(|(index, _)| index).collect()
     }
 
     fn companions(&self) -> impl Iterator<Item = &JoinedCompanion> {
-        self.roster.joined().filter_map(|(index, _)| self.roster.grant(index)?.companion.as_ref())
+        self.channels
+            .joined()
+            .filter_map(|(index, _)| self.channels.grant(index)?.companion.as_ref())
     }
 }

@@ -20,7 +20,7 @@ const SHORTEST_REST: Duration = Duration::from_secs(5);
 const LONGEST_REST: Duration = Duration::from_secs(40);
 
 #[derive(Default)]
-pub(super) struct Trust {
+pub(super) struct ForgeryBreaker {
     /// The first and the latest packet of the present flow.
     flow: (Time, Time),
     trial: Option<Trial>,
@@ -37,7 +37,7 @@ struct Trial {
     gained: i64,
 }
 
-impl Trust {
+impl ForgeryBreaker {
     pub fn note_packet(&mut self, arrived: Time) {
         let first = if arrived - self.flow.1 > GAP { arrived } else { self.flow.0 };
         self.flow = (first, arrived);
@@ -81,14 +81,14 @@ mod tests {
 
     /// The seconds of a minute in which it rests, if packets come in those that `flows` picks.
     fn resting(flows: impl Fn(u64) -> bool) -> Vec<u64> {
-        let mut trust = Trust::default();
+        let mut breaker = ForgeryBreaker::default();
         let rests = |second: &u64| {
             let now = Time(Duration::from_secs(100 + second));
-            if flows(*second) && !trust.is_resting(now) {
-                trust.note_packet(now);
+            if flows(*second) && !breaker.is_resting(now) {
+                breaker.note_packet(now);
             }
-            trust.review(now, Time::default(), || 0);
-            trust.is_resting(now)
+            breaker.review(now, Time::default(), || 0);
+            breaker.is_resting(now)
         };
         (0..60).filter(rests).collect()
     }
@@ -104,12 +104,12 @@ mod tests {
     #[test]
     fn a_forger_is_put_up_with_while_most_packets_go_into_blocks() {
         for (gained, awaiting, rests) in [(30, 0, true), (60, 0, false), (30, 30, false)] {
-            let mut trust = Trust::default();
-            trust.note_forgery();
-            (0..100).for_each(|_| trust.note_packet(Time::default()));
-            trust.note_gain(gained);
-            trust.review(Time(TRIAL * 2), Time(TRIAL * 2), || awaiting);
-            assert_eq!(trust.is_resting(Time(TRIAL * 2)), rests);
+            let mut breaker = ForgeryBreaker::default();
+            breaker.note_forgery();
+            (0..100).for_each(|_| breaker.note_packet(Time::default()));
+            breaker.note_gain(gained);
+            breaker.review(Time(TRIAL * 2), Time(TRIAL * 2), || awaiting);
+            assert_eq!(breaker.is_resting(Time(TRIAL * 2)), rests);
         }
     }
 

@@ -22,7 +22,7 @@ const STRAYS: u32 = 6;
 /// A longer gap is an outage, which says nothing of congestion.
 const OUTAGE: Duration = Duration::from_millis(250);
 
-pub(crate) struct Reception {
+pub(crate) struct ChannelReceiver {
     pub joined: Time,
     /// How many groups the join made.
     pub groups: usize,
@@ -79,7 +79,7 @@ impl Step {
     }
 }
 
-impl Reception {
+impl ChannelReceiver {
     pub fn new(now: Time, layout: &Layout, stripe: &Stripe, groups: usize) -> Self {
         let per_block = layout.source_symbols(0) as u64;
         let in_last = layout.source_symbols(stripe.range().end - 1) as u64;

@@ -100,7 +100,7 @@ impl Connections for Transcript {
 }
 
 /// A lone edge with two session tables, of which the first has the even session IDs and always runs first.
-pub struct Office {
+pub struct TestShard {
     pub edge: Edge,
     pub session_tables: [SessionTable; 2],
     pub transcript: Transcript,
@@ -110,7 +110,7 @@ pub struct Office {
     consoles: SessionId,
 }
 
-impl Office {
+impl TestShard {
     pub fn new(limits: Limits) -> Self {
         let mut edge = Edge::new(1, limits);
         edge.tick();

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::Tuner;
+use super::Subscriptions;
 use crate::blocks::BlockTracker;
-use crate::blocks::Reception;
+use crate::blocks::ChannelReceiver;
 use crate::outbox::Outbox;
 use crate::planner::{ChannelView, Decision, Situation};
 use crate::rate::{RateController, SLOW_LEAVE};
@@ -18,7 +18,7 @@ use tidecast_wire::time::Time;
 /// Their channels are sent meanwhile.
 const UNUSED_GRANT: Duration = Duration::from_millis(300);
 
-impl Tuner {
+impl Subscriptions {
     /// Joins and leaves channels within what `rate` allows, and returns the blocks to fetch by unicast.
     pub fn plan(
         &mut self,
@@ -44,11 +44,11 @@ impl Tuner {
         for &index in decision.join.iter().chain(&decision.soon) {
             let view = views[usize::from(index)];
             if !view.granted {
-                self.roster.ask(now, index, outbox);
+                self.channels.ask(now, index, outbox);
             } else if !view.joined && decision.join.contains(&index) {
                 let groups = self.groups() + 1;
-                let reception = Reception::new(now, &self.layout, self.stripe(index), groups);
-                self.roster.join(index, reception, outbox);
+                let receiver = ChannelReceiver::new(now, &self.layout, self.stripe(index), groups);
+                self.channels.join(index, receiver, outbox);
             }
         }
         self.join_companions(now, blocks, outbox);
@@ -64,7 +64,7 @@ impl Tuner {
         blocks: &mut BlockTracker,
     ) -> Decision {
         blocks
-            .take_gaps(|needed| self.roster.receptions().flat_map(|r| r.coming(needed)).collect());
+            .take_gaps(|needed| self.channels.receivers().flat_map(|r| r.coming(needed)).collect());
         // Orders can't be taken back, but channels can race those that are late.
         let late = blocks.lag.is_late();
         let mut raced: Vec<_> = blocks.whole_orders().filter(|_| late).collect();
@@ -72,9 +72,8 @@ impl Tuner {
         // Blocks that are on their way up from the line must not be planned for again.
         let mut unseen = self.unseen_blocks(now);
         unseen.retain(|block| blocks.needed.remove(*block));
-        let held = self.roster.joined().filter_map(|(_, reception)| {
-            let (block, first_seen) =
-                reception.entry.filter(|(b, _)| blocks.needed.contains(*b))?;
+        let held = self.channels.joined().filter_map(|(_, receiver)| {
+            let (block, first_seen) = receiver.entry.filter(|(b, _)| blocks.needed.contains(*b))?;
             Some((block, 1.0 - f32::from(first_seen) / self.layout.source_symbols(block) as f32))
         });
         let keeps_groups = self.gateway.keeps_groups;
@@ -92,7 +91,7 @@ impl Tuner {
             parity: self.channel_status.parity,
             unicast: if late { UnicastPrice::Dear } else { self.channel_status.unicast_price },
             fetching: blocks.whole_orders().next().is_some(),
-            grant_delay: self.roster.grant_delay,
+            grant_delay: self.channels.grant_delay,
             join_delay: self.gateway.join_delay,
             leave_delay,
         });
@@ -106,9 +105,9 @@ impl Tuner {
     }
 
     fn release_unwanted(&mut self, now: Time, decision: &mut Decision, outbox: &mut Outbox) {
-        for index in self.roster.granted() {
-            let Some(grant) = self.roster.grant_mut(index) else { continue };
-            let joined = grant.reception.is_some();
+        for index in self.channels.granted() {
+            let Some(grant) = self.channels.grant_mut(index) else { continue };
+            let joined = grant.receiver.is_some();
             if decision.join.contains(&index) || (!joined && decision.soon.contains(&index)) {
                 grant.last_wanted = now;
             } else if joined || now - grant.last_wanted >= UNUSED_GRANT {
@@ -125,42 +124,42 @@ impl Tuner {
         let fitting =
             channels.filter(|(_, (view, stripe))| view.open && stripe.rate_bps <= budget_bps);
         let best = fitting.min_by_key(|(index, (view, stripe))| {
-            (!view.joined, !view.granted, !self.roster.is_asked(*index), stripe.rate_bps)
+            (!view.joined, !view.granted, !self.channels.is_asked(*index), stripe.rate_bps)
         });
         best.map(|(index, _)| index)
     }
 
     /// The blocks that should have gone by on the line, though their last packets are not in yet.
     fn unseen_blocks(&self, now: Time) -> Vec<BlockIndex> {
-        let joined = self.roster.joined().map(|(index, reception)| (index, reception, now, 0.0));
+        let joined = self.channels.joined().map(|(index, receiver)| (index, receiver, now, 0.0));
         // What was left with a few symbols to go is finished by unicast.
-        let left = self.roster.trails.iter().filter_map(|trail| {
-            Some((trail.index, trail.grant.reception.as_ref()?, trail.left, 0.1))
+        let left = self.channels.trails.iter().filter_map(|trail| {
+            Some((trail.index, trail.grant.receiver.as_ref()?, trail.left, 0.1))
         });
-        let unseen = joined.chain(left).filter_map(|(index, reception, until, grace)| {
-            let (from, elapsed) = self.handover.last_seen(reception, until)?;
+        let unseen = joined.chain(left).filter_map(|(index, receiver, until, grace)| {
+            let (from, elapsed) = self.read_delay.last_seen(receiver, until)?;
             let speed = position::blocks_per_second(
                 &self.layout,
                 self.stripe(index),
                 self.channel_status.parity,
             );
-            Some(reception.finished_by(from + speed * elapsed.as_secs_f64() + grace))
+            Some(receiver.finished_by(from + speed * elapsed.as_secs_f64() + grace))
         });
         unseen.flatten().collect()
     }
 
     fn view(&self, now: Time, index: ChannelIndex, connected: bool) -> ChannelView {
-        let (stripe, grant) = (self.stripe(index), self.roster.grant(index));
-        let reception = grant.and_then(|grant| grant.reception.as_ref());
-        let seen = reception.and_then(|reception| self.handover.last_seen(reception, now));
+        let (stripe, grant) = (self.stripe(index), self.channels.grant(index));
+        let receiver = grant.and_then(|grant| grant.receiver.as_ref());
+        let seen = receiver.and_then(|receiver| self.read_delay.last_seen(receiver, now));
         let (from, elapsed) = seen.unwrap_or_else(|| {
             let share = f64::from(self.channel_status.positions[usize::from(index)]) / 65536.0;
             (
                 share * f64::from(stripe.blocks),
-                self.roster.keyring.fleet_time(now) - self.channel_status.at,
+                self.channels.keyring.fleet_time(now) - self.channel_status.at,
             )
         });
-        let joined = reception.is_some();
+        let joined = receiver.is_some();
         let granted = joined || grant.is_some_and(|grant| grant.invited);
         let obtainable = connected
             && now >= self.refused_until

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::{AVOID, Tuner};
+use super::{AVOID, Subscriptions};
 use crate::blocks::BlockTracker;
-use crate::blocks::Reception;
+use crate::blocks::ChannelReceiver;
 use crate::gateway::JOIN_SILENCE;
 use crate::outbox::Outbox;
 use crate::rate::SLOW_LEAVE;
@@ -28,12 +28,12 @@ const KEY_MARGIN: Duration = Duration::from_millis(400);
 /// An old key is kept this long for late packets.
 const KEY_GRACE: Duration = Duration::from_secs(1);
 
-impl Tuner {
+impl Subscriptions {
     /// Notes a channel's first packet since it was joined.
     pub fn first_packet(&mut self, arrived: Time, index: ChannelIndex) {
         let delivering = self.delivering_groups();
-        let Some((_, reception)) = self.roster.joined().find(|(i, _)| *i == index) else { return };
-        let delay = (arrived - reception.joined).saturating_sub(reception.packet_interval() / 2);
+        let Some((_, receiver)) = self.channels.joined().find(|(i, _)| *i == index) else { return };
+        let delay = (arrived - receiver.joined).saturating_sub(receiver.packet_interval() / 2);
         self.gateway.last_join = delay;
         if self.down_since.take().is_none() {
             self.gateway.join_worked(delay, delivering);
@@ -46,30 +46,30 @@ impl Tuner {
     pub fn watch(&mut self, now: Time, awake_since: Time, outbox: &mut Outbox) {
         self.gateway.review(now);
         self.avoided.retain(|_, until| now < *until);
-        let heard_until = self.handover.heard_until(now);
-        let heard = self.roster.joined().filter_map(|(_, reception)| reception.last_heard);
+        let heard_until = self.read_delay.heard_until(now);
+        let heard = self.channels.joined().filter_map(|(_, receiver)| receiver.last_heard);
         let delivering = heard.filter(|at| heard_until - *at < JOIN_SILENCE).count();
         self.renew_if_forgotten(now, heard_until, awake_since, outbox);
         if heard_until - awake_since > TAKEOVER {
-            self.roster.try_reserves(heard_until - TAKEOVER, outbox);
+            self.channels.try_reserves(heard_until - TAKEOVER, outbox);
         }
         // A channel that was joined all along may have come back.
-        let heard = self.roster.joined().filter_map(|(_, reception)| reception.last_heard).max();
+        let heard = self.channels.joined().filter_map(|(_, receiver)| receiver.last_heard).max();
         self.down_since.take_if(|since| heard > Some(*since));
         self.watch_keys(now, outbox);
         self.watch_companions(now, heard_until);
-        for index in self.roster.granted() {
-            let grant = self.roster.grant(index);
-            let Some(reception) = grant.and_then(|grant| grant.reception.as_ref()) else {
+        for index in self.channels.granted() {
+            let grant = self.channels.grant(index);
+            let Some(receiver) = grant.and_then(|grant| grant.receiver.as_ref()) else {
                 continue;
             };
-            let Reception { joined, last_heard, groups, .. } = *reception;
+            let ChannelReceiver { joined, last_heard, groups, .. } = *receiver;
             let silent = heard_until - last_heard.unwrap_or(joined).max(awake_since);
             if now - self.renewed < self.gateway.join_delay + RENEWAL {
                 continue;
             }
             let past_limit = last_heard.is_none() && groups > self.gateway.max_groups;
-            if !past_limit && silent <= self.patience(reception) {
+            if !past_limit && silent <= self.patience(receiver) {
                 continue;
             }
             self.release(now, index, Reason::HighLoss, outbox);
@@ -94,39 +94,39 @@ impl Tuner {
 
     /// Closes the books on channels that were left, once their last packets are in.
     pub fn end_trails(&mut self, now: Time, blocks: &mut BlockTracker) {
-        let heard_until = self.handover.heard_until(now);
-        for trail in self.roster.trails.extract_if(.., |trail| trail.left < heard_until) {
+        let heard_until = self.read_delay.heard_until(now);
+        for trail in self.channels.trails.extract_if(.., |trail| trail.left < heard_until) {
             blocks.left(trail.index, self.stripes[usize::from(trail.index)].range());
         }
     }
 
     /// When [`Self::watch`] or [`Self::end_trails`] must not be late.
     pub fn deadline(&self) -> Option<Time> {
-        let wait = self.handover.delay + Duration::from_millis(1);
-        let trails = self.roster.trails.iter().map(|trail| trail.left + wait);
-        trails.chain(self.roster.keys_end().map(|end| end - KEY_MARGIN)).min()
+        let wait = self.read_delay.delay + Duration::from_millis(1);
+        let trails = self.channels.trails.iter().map(|trail| trail.left + wait);
+        trails.chain(self.channels.keys_end().map(|end| end - KEY_MARGIN)).min()
     }
 
     fn watch_keys(&mut self, now: Time, outbox: &mut Outbox) {
-        let oldest = self.roster.keyring.oldest_in_use(now - KEY_GRACE).unwrap_or_default();
-        for index in self.roster.granted() {
-            if now + KEY_MARGIN >= self.roster.key_end(index) {
+        let oldest = self.channels.keyring.oldest_in_use(now - KEY_GRACE).unwrap_or_default();
+        for index in self.channels.granted() {
+            if now + KEY_MARGIN >= self.channels.key_end(index) {
                 self.release(now, index, Reason::UnsynchronizedProperties, outbox);
                 self.avoided.insert(index, now + KEY_MARGIN);
-            } else if let Some(grant) = self.roster.grant_mut(index) {
+            } else if let Some(grant) = self.channels.grant_mut(index) {
                 grant.drop_keys_before(oldest);
             }
         }
     }
 
     /// How long a channel may be silent.
-    fn patience(&self, reception: &Reception) -> Duration {
-        let patience = match reception.last_heard {
+    fn patience(&self, receiver: &ChannelReceiver) -> Duration {
+        let patience = match receiver.last_heard {
             None if self.down_since.is_some() => PROBE_SILENCE,
-            None => self.gateway.patience(reception.groups),
+            None => self.gateway.patience(receiver.groups),
             Some(_) => FLOW_SILENCE,
         };
-        patience + reception.packet_interval() * 4
+        patience + receiver.packet_interval() * 4
     }
 
     /// Joins every group afresh, once, when several channels fall silent together. They come from
@@ -138,11 +138,11 @@ impl Tuner {
         awake_since: Time,
         outbox: &mut Outbox,
     ) {
-        let heard = || self.roster.joined().filter_map(|(_, reception)| reception.last_heard);
+        let heard = || self.channels.joined().filter_map(|(_, receiver)| receiver.last_heard);
         let Some(last) = heard().max().filter(|_| heard().count() > 1) else { return };
         if heard_until - last.max(awake_since) > FORGOTTEN && self.renewed < last {
             self.renewed = now;
-            self.roster.renew(outbox);
+            self.channels.renew(outbox);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use super::companions::JoinedCompanion;
 use super::sources::Sources;
 use crate::Event;
-use crate::blocks::Reception;
+use crate::blocks::ChannelReceiver;
 use crate::outbox::{Outbox, Output};
 use tidecast_wire::catalogue::groups::companion_group;
 use tidecast_wire::companion::Companion;
@@ -27,7 +27,7 @@ pub(super) struct Channel {
     pub grant: Option<Box<Grant>>,
 }
 
-/// The keys to a channel, and the reception of it while it is joined.
+/// The keys to a channel, and its receiver while it is joined.
 pub(crate) struct Grant {
     pub opener: Opener,
     /// The latest epoch whose key it holds.
@@ -35,7 +35,7 @@ pub(crate) struct Grant {
     /// Whether the present edge has sent `MC_JOIN`, and so will send further keys.
     pub invited: bool,
     pub last_wanted: Time,
-    pub reception: Option<Reception>,
+    pub receiver: Option<ChannelReceiver>,
     /// What `opener` holds, from which a companion's keys are derived.
     keys: Vec<ChannelKey>,
     pub companion: Option<JoinedCompanion>,
@@ -62,8 +62,8 @@ impl Channel {
         }
     }
 
-    pub fn reception(&self) -> Option<&Reception> {
-        self.grant.as_ref()?.reception.as_ref()
+    pub fn receiver(&self) -> Option<&ChannelReceiver> {
+        self.grant.as_ref()?.receiver.as_ref()
     }
 
     /// Changes the sources, and the source filters of its joined groups with them.
@@ -85,7 +85,7 @@ impl Channel {
                 latest: 0,
                 invited: false,
                 last_wanted: now,
-                reception: None,
+                receiver: None,
                 keys: Vec::new(),
                 companion: None,
             })
@@ -108,7 +108,7 @@ impl Channel {
         match self.grant.as_mut().filter(|grant| grant.opener.has_key(key_sequence)) {
             Some(grant) => {
                 (grant.invited, grant.last_wanted) = (true, now);
-                if grant.reception.is_some() {
+                if grant.receiver.is_some() {
                     outbox.send_with_next(self.state(ChannelState::Joined));
                 }
                 true
@@ -120,9 +120,9 @@ impl Channel {
         }
     }
 
-    pub fn join(&mut self, reception: Reception, outbox: &mut Outbox) {
+    pub fn join(&mut self, receiver: ChannelReceiver, outbox: &mut Outbox) {
         let Some(grant) = &mut self.grant else { return };
-        grant.reception = Some(reception);
+        grant.receiver = Some(receiver);
         outbox.push(Output::Join(self.group, self.sources.joined().to_vec()));
         outbox.event(Event::Joined {
             channel: self.id,
@@ -163,11 +163,11 @@ impl Channel {
 
     /// Sends the acknowledgements that have built up, with the next message.
     pub fn acknowledge(&mut self, now: Time, outbox: &mut Outbox) {
-        let Some(reception) = self.grant.as_mut().and_then(|grant| grant.reception.as_mut()) else {
+        let Some(receiver) = self.grant.as_mut().and_then(|grant| grant.receiver.as_mut()) else {
             return;
         };
         let (ranges, delay) =
-            (reception.take_acknowledgements(), now - reception.last_heard.unwrap_or(now));
+            (receiver.take_acknowledgements(), now - receiver.last_heard.unwrap_or(now));
         if !ranges.is_empty() {
             outbox.send_with_next(Frame::Ack(frame::Ack { channel: self.id, delay, ranges }));
         }
@@ -182,7 +182,7 @@ impl Channel {
     ) -> Option<Box<Grant>> {
         self.acknowledge(now, outbox);
         self.groups().for_each(|group| outbox.push(Output::Leave(group)));
-        let joined = self.grant.take().filter(|grant| grant.reception.is_some());
+        let joined = self.grant.take().filter(|grant| grant.receiver.is_some());
         let state = if joined.is_some() {
             // An edge only tells a console to leave when it has not confirmed a key.
             let for_want_of_key =
@@ -206,6 +206,6 @@ impl Channel {
         let companion = self.grant.as_ref().and_then(|grant| grant.companion.as_ref());
         let companion =
             companion.map(|joined| companion_group(self.group, joined.companion.protection()));
-        self.reception().map(|_| self.group).into_iter().chain(companion)
+        self.receiver().map(|_| self.group).into_iter().chain(companion)
     }
 }

@@ -3,20 +3,20 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::blocks::Reception;
+use crate::blocks::ChannelReceiver;
 use tidecast_wire::time::Time;
 
 /// Packets may be handed over in batches, this long after they came off the line.
 const DELAY: RangeInclusive<Duration> = Duration::from_millis(60)..=Duration::from_millis(500);
 
-pub(crate) struct Handover {
+pub(crate) struct ReadDelay {
     /// When the latest packet to be handed over came off the line.
     pub latest: Time,
     /// How late packets have been handed over lately, with a margin.
     pub delay: Duration,
 }
 
-impl Handover {
+impl ReadDelay {
     pub fn new() -> Self {
         Self { latest: Time::default(), delay: *DELAY.end() }
     }
@@ -33,10 +33,10 @@ impl Handover {
     }
 
     /// A channel's position at its last packet, and how long it has run unseen by `until`.
-    pub fn last_seen(&self, reception: &Reception, until: Time) -> Option<(f64, Duration)> {
-        let (position, at) = reception.position()?;
+    pub fn last_seen(&self, receiver: &ChannelReceiver, until: Time) -> Option<(f64, Duration)> {
+        let (position, at) = receiver.position()?;
         // While other packets came and none of its own, it was standing still.
-        let unseen_from = at.max(self.latest - reception.packet_interval() * 3);
+        let unseen_from = at.max(self.latest - receiver.packet_interval() * 3);
         Some((position, (until - unseen_from).min(self.delay)))
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::channel::{Channel, Grant};
 use super::companions::JoinedCompanion;
 use super::sources::Sources;
-use crate::blocks::Reception;
+use crate::blocks::ChannelReceiver;
 use crate::keyring::Keyring;
 use crate::outbox::Outbox;
 use tidecast_wire::frame::{self, ChannelState, Reason};
@@ -15,7 +15,7 @@ use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::message::{MAX_GRANTS, Request};
 use tidecast_wire::time::Time;
 
-pub(crate) struct Roster {
+pub(crate) struct ChannelTable {
     pub keyring: Keyring,
     channels: BTreeMap<ChannelIndex, Channel>,
     /// The channels whose keys it holds. Every packet is looked up here.
@@ -34,7 +34,7 @@ pub(super) struct Trail {
     pub left: Time,
 }
 
-impl Roster {
+impl ChannelTable {
     pub fn new() -> Self {
         Self {
             keyring: Keyring::default(),
@@ -46,14 +46,14 @@ impl Roster {
         }
     }
 
-    pub fn joined(&self) -> impl Iterator<Item = (ChannelIndex, &Reception)> {
-        self.granted.iter().filter_map(|(_, i)| Some((*i, self.channels[i].reception()?)))
+    pub fn joined(&self) -> impl Iterator<Item = (ChannelIndex, &ChannelReceiver)> {
+        self.granted.iter().filter_map(|(_, i)| Some((*i, self.channels[i].receiver()?)))
     }
 
-    /// The receptions of the joined channels, and of those just left.
-    pub fn receptions(&self) -> impl Iterator<Item = &Reception> {
-        let left = self.trails.iter().filter_map(|trail| trail.grant.reception.as_ref());
-        self.joined().map(|(_, reception)| reception).chain(left)
+    /// The receivers of the joined channels, and of those just left.
+    pub fn receivers(&self) -> impl Iterator<Item = &ChannelReceiver> {
+        let left = self.trails.iter().filter_map(|trail| trail.grant.receiver.as_ref());
+        self.joined().map(|(_, receiver)| receiver).chain(left)
     }
 
     /// The grant under which to read a packet of channel `id` that came off the line at `arrived`.
@@ -117,8 +117,9 @@ impl Roster {
     /// Joins for the reserves of each channel that has been silent since before `cutoff`, when
     /// even a standby would have taken over. If all of several are silent, the line is to blame.
     pub(super) fn try_reserves(&mut self, cutoff: Time, outbox: &mut Outbox) {
-        let is_silent =
-            |r: &Reception| r.last_heard.is_some_and(|at| at + r.packet_interval() * 2 < cutoff);
+        let is_silent = |r: &ChannelReceiver| {
+            r.last_heard.is_some_and(|at| at + r.packet_interval() * 2 < cutoff)
+        };
         let silent: Vec<_> = self.joined().filter(|(_, r)| is_silent(r)).map(|(i, _)| i).collect();
         if silent.len() == 1 || silent.len() < self.joined().count() {
             for index in silent {
@@ -185,7 +186,7 @@ impl Roster {
         self.asked.clear();
         for (index, channel) in &mut self.channels {
             channel.state_sequence = 0;
-            channel.grant.take_if(|grant| grant.reception.is_none());
+            channel.grant.take_if(|grant| grant.receiver.is_none());
             if let Some(grant) = &mut channel.grant {
                 grant.invited = false;
                 self.asked.insert(*index, now);
@@ -210,8 +211,13 @@ impl Roster {
         self.asked.remove(&index);
     }
 
-    pub(super) fn join(&mut self, index: ChannelIndex, reception: Reception, outbox: &mut Outbox) {
-        self.channel(index).join(reception, outbox);
+    pub(super) fn join(
+        &mut self,
+        index: ChannelIndex,
+        receiver: ChannelReceiver,
+        outbox: &mut Outbox,
+    ) {
+        self.channel(index).join(receiver, outbox);
     }
 
     /// Tells the gateway of every joined group again.

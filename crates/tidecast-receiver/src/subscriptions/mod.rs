@@ -1,9 +1,9 @@
 //! Keeps a console on the channels that its planner picks, and off those that have failed it.
 
 mod channel;
+mod channel_table;
 mod companions;
-mod handover;
-mod roster;
+mod read_delay;
 mod sources;
 mod steering;
 mod watch;
@@ -11,8 +11,8 @@ mod watch;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use self::handover::Handover;
-use self::roster::Roster;
+use self::channel_table::ChannelTable;
+use self::read_delay::ReadDelay;
 use super::gateway::Gateway;
 use super::outbox::Outbox;
 use crate::planner::Planner;
@@ -29,14 +29,14 @@ use tidecast_wire::time::Time;
 /// How long a failed channel is passed over.
 const AVOID: Duration = Duration::from_secs(2);
 
-pub(super) struct Tuner {
+pub(super) struct Subscriptions {
     layout: Layout,
     stripes: Vec<Stripe>,
     planner: Planner,
     pub channel_status: ChannelStatus,
     pub gateway: Gateway,
-    pub roster: Roster,
-    pub handover: Handover,
+    pub channels: ChannelTable,
+    pub read_delay: ReadDelay,
     /// The companions that it joins with its channels.
     pub protection: Option<Protection>,
     avoided: BTreeMap<ChannelIndex, Time>,
@@ -56,7 +56,7 @@ pub(super) struct Tuner {
     pub plan_at: Time,
 }
 
-impl Tuner {
+impl Subscriptions {
     pub fn new(layout: Layout, stripes: Vec<Stripe>, channel_status: ChannelStatus) -> Self {
         Self {
             planner: Planner::new(&layout, &stripes),
@@ -64,8 +64,8 @@ impl Tuner {
             stripes,
             channel_status,
             gateway: Gateway::new(),
-            roster: Roster::new(),
-            handover: Handover::new(),
+            channels: ChannelTable::new(),
+            read_delay: ReadDelay::new(),
             protection: None,
             avoided: BTreeMap::new(),
             left: Vec::new(),
@@ -88,7 +88,7 @@ impl Tuner {
 
     /// The joined channels that have delivered.
     pub fn flowing(&self) -> impl Iterator<Item = &Stripe> {
-        let heard = self.roster.joined().filter(|(_, reception)| reception.last_heard.is_some());
+        let heard = self.channels.joined().filter(|(_, receiver)| receiver.last_heard.is_some());
         heard.map(|(index, _)| self.stripe(index))
     }
 
@@ -100,11 +100,11 @@ impl Tuner {
     pub fn load(&self, now: Time) -> Load {
         let rate = |index: ChannelIndex| self.stripe(index).rate_bps as f64 * self.line_cost();
         let is_joined =
-            |index: ChannelIndex| self.roster.joined().any(|(joined, _)| joined == index);
+            |index: ChannelIndex| self.channels.joined().any(|(joined, _)| joined == index);
         let leaving =
             self.left.iter().filter(|(at, index)| now - *at < SLOW_LEAVE && !is_joined(*index));
         Load {
-            joined_bps: self.roster.joined().map(|(index, _)| rate(index)).sum(),
+            joined_bps: self.channels.joined().map(|(index, _)| rate(index)).sum(),
             flowing_bps: self.flowing_bps() as f64,
             leaving_bps: leaving.map(|(_, index)| rate(*index)).sum(),
             last_leave: self.left.last().map_or(Time::default(), |(at, _)| *at),
@@ -122,37 +122,37 @@ impl Tuner {
     }
 
     pub fn reconnected(&mut self, now: Time, outbox: &mut Outbox) {
-        self.roster.ask_again(now, outbox);
+        self.channels.ask_again(now, outbox);
         (self.refused_until, self.plan_at) = (now, now);
     }
 
     pub fn invited(&mut self, now: Time, join: &frame::Join, outbox: &mut Outbox) {
-        self.roster.invited(now, join, outbox);
+        self.channels.invited(now, join, outbox);
         self.plan_at = now;
     }
 
     pub fn refused(&mut self, now: Time, index: ChannelIndex, retry_after: Duration) {
-        self.roster.refused(index);
+        self.channels.refused(index);
         self.avoided.insert(index, now + AVOID);
         (self.refused_until, self.plan_at) = (self.refused_until.max(now + retry_after), now);
     }
 
     /// Obeys `MC_LEAVE`, unless the console has asked for the channel again since.
     pub fn dismissed(&mut self, now: Time, id: ChannelId, outbox: &mut Outbox) {
-        if let Some(index) = self.roster.index_of(id).filter(|i| !self.roster.is_asked(*i)) {
+        if let Some(index) = self.channels.index_of(id).filter(|i| !self.channels.is_asked(*i)) {
             self.release(now, index, Reason::RequestedByServer, outbox);
         }
     }
 
     pub fn retired(&mut self, now: Time, id: ChannelId, outbox: &mut Outbox) {
-        if let Some(index) = self.roster.index_of(id) {
+        if let Some(index) = self.channels.index_of(id) {
             self.release(now, index, Reason::Unspecified, outbox);
-            self.roster.retire(now, index, outbox);
+            self.channels.retire(now, index, outbox);
         }
     }
 
     pub fn release_all(&mut self, now: Time, outbox: &mut Outbox) {
-        for index in self.roster.granted() {
+        for index in self.channels.granted() {
             self.release(now, index, Reason::Unspecified, outbox);
         }
         self.planned_bps = 0;
@@ -160,10 +160,10 @@ impl Tuner {
 
     /// Puts where a channel really is on the channel status, so that a missed block is not chased again.
     fn correct_channel_status(&mut self, index: ChannelIndex) {
-        let reception = self.roster.grant(index).and_then(|grant| grant.reception.as_ref());
-        let Some((seen, at)) = reception.and_then(|reception| reception.position()) else { return };
+        let receiver = self.channels.grant(index).and_then(|grant| grant.receiver.as_ref());
+        let Some((seen, at)) = receiver.and_then(|receiver| receiver.position()) else { return };
         let stripe = self.stripe(index);
-        let since_channel_status = self.roster.keyring.fleet_time(at).0.as_secs_f64()
+        let since_channel_status = self.channels.keyring.fleet_time(at).0.as_secs_f64()
             - self.channel_status.at.0.as_secs_f64();
         let speed = position::blocks_per_second(&self.layout, stripe, self.channel_status.parity);
         let laps = (seen - speed * since_channel_status) / f64::from(stripe.blocks);
@@ -173,7 +173,7 @@ impl Tuner {
     fn release(&mut self, now: Time, index: ChannelIndex, reason: Reason, outbox: &mut Outbox) {
         self.correct_channel_status(index);
         // A silent channel takes nothing of the line, however slowly it is left.
-        if self.roster.release(now, index, reason, outbox) && reason != Reason::HighLoss {
+        if self.channels.release(now, index, reason, outbox) && reason != Reason::HighLoss {
             self.left.retain(|(at, _)| now - *at < 2 * SLOW_LEAVE);
             self.left.push((now, index));
         }
