@@ -1,5 +1,6 @@
 """Computes any symbol of an object, proof and parity included, by docs/packets.md."""
 
+import math
 from functools import cache
 
 import numpy as np
@@ -10,6 +11,8 @@ from .tree import proof_levels
 Bytes = npt.NDArray[np.uint8]
 BLOCK_SIZES = [2**power for power in range(14, 19)]
 USABLE_SYMBOLS = 240
+MTU = 1400
+SYMBOL_OVERHEAD = 93
 
 
 @cache
@@ -32,11 +35,12 @@ def parity_weights(sources: int, row: int) -> Bytes:
 
 
 class Coder:
-    def __init__(self, data: bytes, block_size: int, symbol_size: int) -> None:
+    def __init__(self, data: bytes, block_size: int) -> None:
         self.data = data
         self.block_size = block_size
-        self.symbol_size = symbol_size
         self._levels = proof_levels(data, block_size)
+        coded = block_size + 32 * len(self._levels)
+        self.symbol_size = math.ceil(coded / math.ceil(coded / (MTU - SYMBOL_OVERHEAD)))
 
     def proof(self, block: int) -> bytes:
         siblings = ((level, (block >> height) ^ 1) for height, level in enumerate(self._levels))

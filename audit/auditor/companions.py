@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from blake3 import blake3
 
-from .coding import BLOCK_SIZES, Coder, parity_symbol
+from .coding import Coder, parity_symbol
 from .findings import Findings
 
 HEADER = struct.Struct(">BIBIHI")
@@ -19,7 +19,6 @@ class Window(NamedTuple):
     block_size: int
     first_block: int
     blocks: int
-    symbol_size: int
 
 
 def is_companion(frames: bytes) -> bool:
@@ -34,21 +33,22 @@ class Companions:
     def add(self, frames: bytes, name: str) -> None:
         _, stream_id, log2, first_block, blocks, index = HEADER.unpack_from(frames)
         symbol = frames[HEADER.size :]
-        window = Window(stream_id, 2**log2, first_block, blocks, len(symbol))
+        window = Window(stream_id, 2**log2, first_block, blocks)
         self._seen[window][index, blake3(symbol).digest(12)] = name
 
-    def finish(self, objects: dict[int, bytes]) -> None:
-        coders: dict[tuple[int, int, int], Coder] = {}
+    def finish(self, coders: dict[int, Coder], streams: set[int]) -> None:
+        """`streams` are all that the channels carried, and `coders` those whose objects are at hand."""
         checked = 0
         for window, symbols in self._seen.items():
-            if (data := objects.get(window.stream_id)) is None:
+            first = next(iter(symbols.values()))
+            if window.stream_id not in streams:
+                self._findings.breach("unknown-stream", f"{first} has parity for stream {window.stream_id}")
+            if (coder := coders.get(window.stream_id)) is None:
                 continue
             blocks = range(window.first_block, window.first_block + window.blocks)
-            if window.block_size not in BLOCK_SIZES or not blocks or blocks[-1] * window.block_size >= len(data):
-                self._findings.breach("malformed-packet", f"{next(iter(symbols.values()))} names no window")
+            if window.block_size != coder.block_size or not blocks or blocks[-1] * coder.block_size >= len(coder.data):
+                self._findings.breach("malformed-packet", f"{first} names no window")
                 continue
-            shape = (window.stream_id, window.block_size, window.symbol_size)
-            coder = coders[shape] = coders.get(shape) or Coder(data, window.block_size, window.symbol_size)
             sources = np.concatenate([coder.sources(block) for block in blocks])
             codewords = -(-len(sources) // LONGEST_CODEWORD)
             for (index, content), name in symbols.items():

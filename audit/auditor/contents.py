@@ -28,7 +28,6 @@ class StreamSeen:
     pieces: dict[int, bytes] = field(default_factory=dict)
     ends: set[int] = field(default_factory=set)
     reach_in_block: int = 0
-    symbol_size: int = 0
 
     def whole(self) -> bytes | None:
         """The object, if every byte of it went by."""
@@ -78,7 +77,6 @@ class Contents:
             self._findings.breach("offset-conflict", f"{key} number {number} differs at offset {frame.offset}")
         if frame.fin:
             stream.ends.add(frame.offset + frame.length)
-        stream.symbol_size = len(symbol)
         in_block = number % 256 * len(symbol)
         stream.reach_in_block = max(stream.reach_in_block, in_block + frame.length)
         place = (frame.stream_id, frame.offset - in_block)
@@ -100,9 +98,9 @@ class Contents:
             else:
                 self._compare(stream_id, stream, data)
                 fitting = (size for size in BLOCK_SIZES if size >= stream.reach_in_block)
-                coders[stream_id] = Coder(data, next(fitting, BLOCK_SIZES[-1]), stream.symbol_size)
+                coders[stream_id] = Coder(data, next(fitting, BLOCK_SIZES[-1]))
         self._check_coded(coders)
-        self._companions.finish({stream_id: coder.data for stream_id, coder in coders.items()})
+        self._companions.finish(coders, set(self._streams))
 
     def _compare(self, stream_id: int, stream: StreamSeen, data: bytes) -> None:
         for offset, piece in stream.pieces.items():

@@ -17,7 +17,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from .findings import Findings
-from .history import Call, History
+from .history import TAKE_DOWN, Call, History
 from .leaks import check_leaks, check_private
 from .local_fleet import LocalFleet
 
@@ -27,6 +27,8 @@ LONG_TITLE = 6_000_000
 HUNG_S = 120
 ASKING_S = 90
 DOWNLOADS_AT_ONCE = 12
+KEPT_BACK = "kept-back-"
+LATER = ("--release-in", "1d")
 
 
 class Drill:
@@ -58,13 +60,14 @@ class Drill:
     def confirmed(self, verb: str) -> list[Call]:
         return [call for call in self.calls if call.verb == verb and call.ok]
 
-    def publish(self, name: str, data: bytes) -> None:
+    def publish(self, name: str, data: bytes, embargoed: bool = False) -> Call:
         path = self.folder / f"file-{next(self._serial)}"
         path.write_bytes(data)
-        call = self.run("publish", "--fleet", self.fleet.folder, path, "--name", name)
-        call.name, call.digest = name, blake3(data).hexdigest()
+        call = self.run("publish", "--fleet", self.fleet.folder, path, "--name", name, *(LATER if embargoed else ()))
+        call.name, call.digest, call.embargoed = name, blake3(data).hexdigest(), embargoed
         self.calls.append(call)
         path.unlink()
+        return call
 
     def revoke(self, console: str) -> None:
         call = self.run("revoke", "--fleet", self.fleet.folder, console)
@@ -91,7 +94,16 @@ class Drill:
         time.sleep(rng.uniform(0, 3))
 
     def downloader(self, rng: random.Random) -> None:
-        self.get(rng.choice(self.confirmed("publish")[-3:]).name, "customer", rng.randrange(self.edges))
+        names = [call.name for call in self.confirmed("publish") if not call.name.startswith(KEPT_BACK)]
+        self.get(rng.choice(names[-3:]), "customer", rng.randrange(self.edges))
+
+    def embargoer(self, rng: random.Random) -> None:
+        """Keeps a title from consoles in one of three ways, and then asks for it."""
+        name, way = f"{KEPT_BACK}{next(self._serial)}", rng.choice(["publish", *TAKE_DOWN])
+        if self.publish(name, rng.randbytes(1000), embargoed=way == "publish").ok and way in TAKE_DOWN:
+            self.admin(way, name, *(LATER if way == "reschedule" else ())).name = name
+        self.get(name, "customer", rng.randrange(self.edges))
+        time.sleep(rng.uniform(3, 9))
 
     def revoker(self, rng: random.Random) -> None:
         console = f"victim-{next(self._serial)}"
@@ -135,11 +147,12 @@ class Drill:
         self.publish("tiny", b"tiny")
         self.publish("long", random.Random(self.seed).randbytes(LONG_TITLE))
         actors = [self.saboteur, self.watcher, *[self.publisher, self.downloader, self.revoker, self.outcast] * 2]
+        actors.append(self.embargoer)
         with ThreadPoolExecutor(len(actors)) as pool:
             list(pool.map(repeat, itertools.count(), actors))
 
     def ask_every_edge(self) -> None:
-        """With every fault undone, each edge must serve every confirmed title and refuse every revoked console."""
+        """With every fault undone, each edge must serve every released title, and refuse the rest and the revoked."""
         self.admin("status", "--json", "--wait", "60s")
         time.sleep(8)
         self.healed = True

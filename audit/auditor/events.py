@@ -75,19 +75,24 @@ class Events:
     def failovers(self) -> list[Outage]:
         return [outage for outage in self._outages if self.majority_around(outage.start)]
 
-    def silent_spells(self, edge: int) -> Iterator[tuple[float, float]]:
+    def down_spells(self, edge: int) -> list[tuple[float, float]]:
+        """When this edge was surely dead or frozen."""
+        down = (outage for outage in self._outages if outage.do != "isolate" and edge in outage.edges)
+        return [(outage.start, outage.due_end) for outage in down]
+
+    def spells_without_majority(self, edge: int) -> Iterator[tuple[float, float]]:
         """When this edge was surely down, or in touch with no majority."""
         changes = sorted({math.inf, *(at for outage in self._outages for at in (outage.start, outage.due_end))})
         since = None
         for at, following in pairwise(changes):
-            if self._may_send(edge, at):
+            if self._has_majority(edge, at):
                 continue
             since = at if since is None else since
-            if following == math.inf or self._may_send(edge, following):
+            if following == math.inf or self._has_majority(edge, following):
                 yield since, following
                 since = None
 
-    def _may_send(self, edge: int, at: float) -> bool:
+    def _has_majority(self, edge: int, at: float) -> bool:
         in_force = [outage for outage in self._outages if outage.start <= at < outage.due_end]
         reached = set(range(self._scenario.edges))
         if cuts := [outage.edges for outage in in_force if outage.do == "isolate"]:

@@ -5,12 +5,18 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from .consoles import LOCKOUT_S
-from .findings import Findings
+from .findings import Findings, Json
+
+TAKE_DOWN = {"withdraw": "withdrawn", "reschedule": "not released"}
+"""The commands that keep a title from consoles, and the refusal that each leads to."""
 
 
 @dataclass
 class Call:
-    """One command. `digest` is the hash of the file that it was given, or of the file that it left."""
+    """One command. `digest` is the hash of the file that it was given, or of the file that it left.
+
+    `embargoed` marks a publish whose release time is after the drill's end.
+    """
 
     verb: str
     start: float
@@ -23,6 +29,7 @@ class Call:
     edge: int | None = None
     digest: str | None = None
     healed: bool = False
+    embargoed: bool = False
 
     @property
     def ok(self) -> bool:
@@ -46,6 +53,8 @@ class History:
         self.offered: dict[str, set[str | None]] = defaultdict(set)
         self.published: dict[str, Call] = {}
         self.revoked: dict[str, Call] = {}
+        self.embargoed = {call.name for call in self.of("publish") if call.embargoed}
+        self.taken_down = {call.name for verb in TAKE_DOWN for call in self.of(verb) if call.ok}
         for call in self.of("revoke"):
             if call.ok:
                 self.revoked.setdefault(call.console, call)
@@ -61,13 +70,18 @@ class History:
         for call in self.calls:
             if call.code not in (0, 1):
                 self.findings.breach("hang-or-crash", str(call))
-            elif call.healed and not call.ok and not call.said("revoked"):
+            elif call.healed and not call.ok and not call.said("revoked") and not self._is_kept_back(call):
                 self.findings.breach("not-recovered", str(call))
         if not self.published or not self.revoked:
             self.findings.breach("void-run", "no publish or no revocation was confirmed")
         done, tried = Counter(c.verb for c in self.calls if c.ok), Counter(c.verb for c in self.calls)
         self.findings.note("succeeded: " + ", ".join(f"{done[verb]} of {tried[verb]} {verb}" for verb in tried))
         return self.findings
+
+    def _is_kept_back(self, get: Call) -> bool:
+        """Whether it got a refusal that the operator had asked for."""
+        asked = {text for verb, text in TAKE_DOWN.items() if any(call.name == get.name for call in self.of(verb))}
+        return any(map(get.said, asked | ({"not released"} if get.name in self.embargoed else set())))
 
     def _publish(self, call: Call) -> None:
         self.offered[call.name].add(call.digest)
@@ -86,6 +100,10 @@ class History:
             self.findings.breach("wrong-copy", str(call))
         if not call.ok and call.digest:
             self.findings.breach("wrong-copy", f"a file was left by {call}")
+        if call.ok and call.name in self.embargoed:
+            self.findings.breach("embargo-broken", str(call))
+        if call.ok and call.healed and call.name in self.taken_down:
+            self.findings.breach("confirmed-lost", f"{call}, though it was withdrawn or put off")
         publish = self.published.get(call.name)
         if publish and publish.end < call.start and call.said("no title has this name"):
             self.findings.breach("confirmed-lost", f"{call} after {publish}")
@@ -109,8 +127,11 @@ class History:
         for name, title in titles.items():
             if not self._may_hold(name, title["object"]):
                 self.findings.breach("name-changed", f"{call} lists {name} as {title['object']}")
-            if call.healed and len(title["held_by"]) != self.edges:
+            if call.healed and len(title["held_by"]) != self.edges and not self._was_withdrawn(title):
                 self.findings.breach("not-recovered", f"{name} is held only by edges {title['held_by']}")
+
+    def _was_withdrawn(self, title: Json) -> bool:
+        return any(call.name == title["name"] for call in self.of("withdraw")) and bool(title["withdrawn"])
 
     def _statuses(self) -> None:
         epochs = [(call, json.loads(call.stdout)["key_epoch"]) for call in self.of("status") if call.ok]

@@ -7,6 +7,7 @@ from .consoles import check_files, check_rows
 from .contents import Contents
 from .events import Events
 from .findings import Findings, Json
+from .groups import Groups
 from .keys import Keyring, check_keys, expand, load_keys
 from .leaks import check_leaks, check_private
 from .lockout import check_lockouts
@@ -41,7 +42,7 @@ def audit_run(scenario: Scenario, folder: Path) -> Findings:
     packets = audit_capture(scenario, folder, list(objects.values()), report["time_zero_unix_s"], timeline, findings)
     events.check(report["duration_s"], findings)
     timeline.check_epochs(scenario.may_rewind_log())
-    timeline.check_channels(events.failovers(), report["channels"]["longest_gap_s"])
+    timeline.check_channels(events, report["channels"]["longest_gap_s"])
     timeline.check_senders(events)
     if not scenario.may_rewind_log():
         check_lockouts(events, rows, timeline.epoch_ends(), findings)
@@ -58,16 +59,18 @@ def audit_capture(
     """Checks the packets and keys, and returns how many packets there were."""
     keys = load_keys(folder / "keys.jsonl")
     check_keys(keys, scenario.may_rewind_log(), findings)
-    keyring, contents = Keyring(keys), Contents(findings)
+    keyring, contents, groups = Keyring(keys), Contents(findings), Groups()
     packets = 0
     for packets, datagram in enumerate(datagrams(folder / "channels.pcap"), 1):
         at = datagram.at - time_zero
         if opened := keyring.open(datagram.payload):
             contents.add(opened, datagram.payload, at)
             timeline.add(opened, datagram, at)
+            groups.add(opened, datagram)
         else:
             findings.breach("unopened", f"packet {packets}, of channel {datagram.payload[1:9].hex()}, at {at:.3f}")
     findings.note(f"{packets} packets under {len(keys)} keys, {contents.repeats} of them exact repeats")
+    groups.check(findings)
     contents.finish(objects, set(scenario.sizes.values()), len(objects) == len(scenario.sizes))
 
     secrets = [

@@ -21,8 +21,13 @@ FAILOVER_S = 1.0
 SENDING_S = 0.3
 # A peer counts as down after 0.6 s, and a busy host signals and notices late.
 STOPPING_S = 2.0
+# The longest that a key which is committed now stays in use.
+LEASE_S = 19.0
 DOUBLED_S = 3
 DOUBLE = 1.75
+
+Spells = dict[int, list[tuple[float, float]]]
+"""The starts and ends of spells of time, by edge."""
 
 
 def edge_of(source: bytes) -> int:
@@ -58,11 +63,15 @@ class Track:
             if old != new and abs(first // 256 - last // 256) <= 1
         ]
 
-    def doubled_runs(self) -> list[tuple[int, int]]:
-        """The start and length of each run of seconds in which two edges together sent near twice the usual rate."""
+    def doubled_runs(self, without_majority: Spells) -> list[tuple[int, int]]:
+        """The start and length of each run of seconds in which two edges together sent near twice the usual rate.
+
+        An edge with no majority keeps its channels for its own members, so `check_senders` judges its packets.
+        """
         seconds: dict[int, list[int]] = defaultdict(list)
         for at, sender in zip(self.times, self.senders, strict=True):
-            seconds[int(at // 1)].append(sender)
+            if not any(start < at < end for start, end in without_majority[sender]):
+                seconds[int(at // 1)].append(sender)
         alone = [len(senders) for senders in seconds.values() if len(set(senders)) == 1]
         limit = DOUBLE * median(alone or [0])
         doubled = sorted(at for at, senders in seconds.items() if len(set(senders)) > 1 and len(senders) > limit)
@@ -86,8 +95,6 @@ class Timeline:
         self._used[key] = (min(first, at), max(last, at))
         if not key.first_number <= opened.number < key.first_number // max(key.sequence, 1) * (key.sequence + 1):
             self._findings.breach("key-range", f"{key} sealed number {opened.number}, another epoch's, at {at:.3f}")
-        if datagram.group[0] != 232:
-            self._findings.breach("not-ssm", f"{key} went to {'.'.join(map(str, datagram.group))} at {at:.3f}")
 
     def check_epochs(self, log_may_rewind: bool) -> None:
         """No key, and no epoch fleet-wide, outlasts its 10 s or the start of the next."""
@@ -117,22 +124,38 @@ class Timeline:
             ends[key.sequence] = max(last, ends.get(key.sequence, last))
         return ends
 
-    def check_senders(self, events: Events) -> None:
-        """An edge that is down, or in touch with no majority, sends nothing."""
+    def _without_majority(self, events: Events) -> Spells:
         edges = {edge for track in self._tracks.values() for edge in track.senders}
-        spells = {edge: list(events.silent_spells(edge)) for edge in edges}
-        for channel, track in self._tracks.items():
-            for at, edge in zip(track.times, track.senders, strict=True):
-                for start, end in spells[edge]:
-                    if start + STOPPING_S < at < end:
-                        evidence = f"edge {edge}, out since {start:.3f}, sent on channel {channel.hex()} at {at:.3f}"
-                        self._findings.breach("sent-without-majority", evidence)
+        return {edge: list(events.spells_without_majority(edge)) for edge in edges}
 
-    def check_channels(self, failovers: list[Outage], longest_with_members: float) -> None:
+    def check_senders(self, events: Events) -> None:
+        """An edge that is down sends nothing. One with no majority takes on no channel, and stops with its lease."""
+        longest = 0.0
+        for edge, spells in self._without_majority(events).items():
+            for channel, track in self._tracks.items():
+                times = [at for at, sender in zip(track.times, track.senders, strict=True) if sender == edge]
+                sent = f"sent on channel {channel.hex()}"
+                for start, end in events.down_spells(edge):
+                    if late := [at for at in times if start + STOPPING_S < at < end]:
+                        evidence = f"edge {edge}, down since {start:.3f}, {sent} at {late[0]:.3f}"
+                        self._findings.breach("sent-while-down", evidence)
+                for start, end in spells:
+                    # A companion starts whenever a member asks for it.
+                    kept = track.is_companion or any(start - SLACK_S < at <= start + STOPPING_S for at in times)
+                    last = max((at for at in times if start < at < end), default=start)
+                    longest = max(longest, last - start)
+                    if last > start + (LEASE_S + SLACK_S if kept else STOPPING_S):
+                        whose = "its own" if kept else "not its own"
+                        evidence = f"edge {edge}, out since {start:.3f}, {sent}, {whose}, until {last:.3f}"
+                        self._findings.breach("sent-without-majority", evidence)
+        self._findings.note(f"longest sending without a majority {longest:.2f} s")
+
+    def check_channels(self, events: Events, longest_with_members: float) -> None:
         """The capture doesn't show members, and a channel that had none may restart from the same block.
 
         So a gap counts only if it begins as its sender fails, and for no longer than the fabric saw any member wait.
         """
+        failovers, without_majority = events.failovers(), self._without_majority(events)
         gaps = [
             gap._replace(seconds=min(gap.seconds, longest_with_members))
             for channel, track in self._tracks.items()
@@ -144,7 +167,11 @@ class Timeline:
             if gap.seconds > FAILOVER_S:
                 evidence = f"channel {gap.channel} was silent for {gap.seconds:.2f} s from {gap.start:.3f}"
                 self._findings.breach("channel-gap", evidence)
-        runs = [(length, at, channel) for channel, track in self._tracks.items() for at, length in track.doubled_runs()]
+        runs = [
+            (length, at, channel)
+            for channel, track in self._tracks.items()
+            for at, length in track.doubled_runs(without_majority)
+        ]
         for length, at, channel in runs:
             if length >= DOUBLED_S:
                 self._findings.breach("double-rate", f"channel {channel.hex()} for {length} s from {at}")

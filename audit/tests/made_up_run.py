@@ -5,6 +5,7 @@ import random
 import struct
 from dataclasses import dataclass, field
 from pathlib import Path
+from socket import inet_aton
 
 import numpy as np
 
@@ -25,7 +26,7 @@ event = [{{ at = "5s", do = "kill", edge = "sender", for = "4s" }}, {{ at = "3s"
 expect = {{ "channels.epochs" = {{ min = 1 }} }}
 """
 DATA = random.Random(1).randbytes(SIZE)
-CODER = Coder(DATA, BLOCK, 1371)
+CODER = Coder(DATA, BLOCK)
 
 
 def make_key(sequence: int, channel: bytes = b"channel0", secret: bytes | None = None) -> Key:
@@ -58,7 +59,7 @@ class Packet:
     number: int
     frames: bytes
     edge: int = 0
-    group: int = 232
+    group: str = "232.0.4.0"
 
     def flip(self, index: int) -> None:
         self.frames = self.frames[:index] + bytes([self.frames[index] ^ 1]) + self.frames[index + 1 :]
@@ -69,7 +70,7 @@ class Packet:
         body = key.aead.encrypt((key.iv ^ self.number).to_bytes(12), self.frames, header)
         mask = key.masker.update(body[:16])
         number = (self.number ^ int.from_bytes(mask[1:5])).to_bytes(4)
-        ip = b"\x45" + bytes(8) + bytes([17, 0, 0, 198, 18, 0, self.edge + 1, self.group, 0, 0, 1]) + bytes(8)
+        ip = b"\x45" + bytes(8) + bytes([17, 0, 0, 198, 18, 0, self.edge + 1]) + inet_aton(self.group) + bytes(8)
         packet = ip + bytes([header[0] ^ mask[0] & 0x1F]) + key.channel + number + body
         return struct.pack("<IIII", 1000 + int(self.at), int(self.at % 1 * 1e6), len(packet), len(packet)) + packet
 
@@ -145,6 +146,7 @@ class Run:
         default_factory=lambda: {"objects/patch": DATA, "files/homes-0": DATA, "files/homes-1": DATA[:BLOCK]}
     )
     keys_mode: int = 0o600
+    scenario: str = SCENARIO
 
     def write(self, folder: Path) -> None:
         keys = [
@@ -155,7 +157,7 @@ class Run:
         fabric = {"fabric": {"checked_packets": len(self.packets), "unchecked_packets": 0}}
         pcap_header = struct.pack("<IHHIIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101)
         for name, data in {
-            "scenario.toml": SCENARIO.encode(),
+            "scenario.toml": self.scenario.encode(),
             "channels.pcap": pcap_header + b"".join(packet.record() for packet in self.packets),
             "keys.jsonl": "\n".join(map(json.dumps, keys)).encode(),
             "consoles.jsonl": "\n".join(map(json.dumps, self.rows)).encode(),

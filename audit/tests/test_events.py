@@ -21,9 +21,10 @@ def five_edges(*faults: tuple[str, list[int], int, int]) -> Events:
     return Events(Scenario("made-up", 5, {}, {}, {}, events, {}), rows)
 
 
-def test_a_cut_silences_the_minority_and_a_death_then_silences_the_rest() -> None:
+def test_a_cut_takes_the_majority_from_one_side_and_a_death_then_from_the_other() -> None:
     events = five_edges(("isolate", [0, 1], 10, 30), ("kill", [4], 20, 40))
-    assert [list(events.silent_spells(edge)) for edge in (0, 2, 4)] == [[(10, 30)], [(20, 30)], [(20, 40)]]
+    assert [list(events.spells_without_majority(edge)) for edge in (0, 2, 4)] == [[(10, 30)], [(20, 30)], [(20, 40)]]
+    assert [events.down_spells(edge) for edge in (0, 4)] == [[], [(20, 40)]]
     assert [outage.do for outage in events.failovers()] == ["isolate"]
 
 

@@ -12,6 +12,11 @@ CLEAN = [
     Call("get", 10, 11, 1, stderr="error: revoked", name="patch", console="thief", healed=True),
     Call("list", 2, 3, 0, '[{"name": "patch", "object": "aa", "held_by": [0, 1, 2]}]', healed=True),
     Call("status", 2, 3, 0, '{"key_epoch": 2}'),
+    Call("publish", 30, 31, 0, "ee  file", name="secret", digest="ee", embargoed=True),
+    Call("get", 32, 33, 1, stderr="error: the title is not released yet", name="secret", healed=True),
+    Call("publish", 30, 31, 0, "ff  file", name="faulty", digest="ff"),
+    Call("withdraw", 32, 33, 0, name="faulty"),
+    Call("get", 34, 35, 1, stderr="error: the title has been withdrawn", name="faulty", healed=True),
 ]
 
 
@@ -38,6 +43,10 @@ def test_a_history_with_nothing_confirmed_is_void() -> None:
         (Call("get", 20, 21, 1, stderr="error: revoked", name="patch", console="customer"), "wrongly-revoked"),
         (Call("get", 20, 21, 1, name="patch", healed=True), "not-recovered"),
         (Call("get", 20, 21, -11, name="patch"), "hang-or-crash"),
+        (Call("get", 40, 41, 0, "ee  copy", name="secret", digest="ee"), "embargo-broken"),
+        (Call("get", 40, 41, 0, "ff  copy", name="faulty", digest="ff", healed=True), "confirmed-lost"),
+        (Call("get", 40, 41, 1, stderr="error: withdrawn", name="patch", healed=True), "not-recovered"),
+        (Call("get", 40, 41, 1, stderr="error: not released", name="faulty", healed=True), "not-recovered"),
         (Call("list", 20, 21, 0, "[]"), "confirmed-lost"),
         (Call("list", 20, 21, 0, '[{"name": "patch", "object": "bb"}]'), "name-changed"),
         (Call("list", 20, 21, 0, '[{"name": "patch", "object": "aa", "held_by": []}]', healed=True), "not-recovered"),

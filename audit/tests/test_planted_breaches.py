@@ -29,7 +29,7 @@ def test_an_exact_repeat_by_another_edge_is_allowed(run: Run, tmp_path: Path) ->
 
 
 def test_one_number_with_two_contents(run: Run, tmp_path: Path) -> None:
-    run.packets.append(replace(run.packets[13], edge=1))
+    run.packets.append(replace(run.packets[14], edge=1))
     run.packets[-1].flip(100)
     assert run.breaches(tmp_path) == {"nonce-reuse", "wrong-symbol"}
 
@@ -51,9 +51,9 @@ def test_the_same_wrong_byte_in_every_lap(run: Run, tmp_path: Path, files: bool,
 @pytest.mark.parametrize(
     ("packet", "index", "check"),
     [
-        (11, -20, "wrong-symbol"),  # in the proof
-        (12, 100, "wrong-symbol"),  # in parity
-        (12, -1, "malformed-packet"),
+        (12, -20, "wrong-symbol"),  # in the proof
+        (13, 100, "wrong-symbol"),  # in parity
+        (13, -1, "malformed-packet"),
         (0, 0, "wrong-end"),
         (0, 3, "unknown-stream"),
         (1, 12, "misplaced-symbol"),
@@ -82,7 +82,7 @@ def test_a_sender_that_wakes_with_its_old_key(run: Run, tmp_path: Path) -> None:
 
 def test_a_channel_that_is_an_epoch_behind(run: Run, tmp_path: Path) -> None:
     run.keys.append(make_key(1, b"channel1"))
-    run.packets.append(replace(run.packets[0], at=15, key=run.keys[-1]))
+    run.packets.append(replace(run.packets[0], at=15, key=run.keys[-1], group="232.0.4.4"))
     assert run.breaches(tmp_path) == {"key-outside-epoch", "early-confirmation"}
 
 
@@ -120,6 +120,34 @@ def test_a_channel_whose_last_member_left_as_its_sender_died(run: Run, tmp_path:
 
 def test_a_dead_edge_that_sends(run: Run, tmp_path: Path) -> None:
     run.events[0]["edges"] = [0]
+    assert run.breaches(tmp_path) == {"sent-while-down"}
+
+
+def cut_off(edge: int, start: int) -> Run:
+    """A run in which this edge is isolated from `start` to the end."""
+    run = Run()
+    kill = 'at = "5s", do = "kill", edge = "sender", for = "4s"'
+    run.scenario = run.scenario.replace(kill, f'at = "{start}s", do = "isolate", edge = {edge}')
+    run.events[0] |= {"do": "isolate", "at_s": start, "from_s": start, "until_s": None, "edges": [edge]}
+    return run
+
+
+def test_an_edge_that_is_cut_off_may_keep_its_channel_beside_the_new_sender(tmp_path: Path) -> None:
+    run = cut_off(0, 12)
+    run.packets += [replace(packet, edge=1) for packet in run.packets if packet.at > 12.5]
+    assert run.breaches(tmp_path) == set()
+
+
+def test_an_edge_that_is_cut_off_and_takes_on_a_channel(tmp_path: Path) -> None:
+    run = cut_off(1, 12)
+    run.packets = [replace(packet, edge=int(packet.at > 15)) for packet in run.packets]
+    assert run.breaches(tmp_path) == {"sent-without-majority"}
+
+
+def test_an_edge_that_is_cut_off_and_outlasts_its_lease(tmp_path: Path) -> None:
+    run = cut_off(0, 0)
+    run.keys.append(key := make_key(3))
+    run.packets.append(replace(run.packets[0], at=20.5, key=key, number=key.first_number))
     assert run.breaches(tmp_path) == {"sent-without-majority"}
 
 
@@ -155,9 +183,28 @@ def test_two_senders_at_once(run: Run, tmp_path: Path) -> None:
     assert run.breaches(tmp_path) == {"double-rate"}
 
 
-def test_a_group_outside_the_ssm_range(run: Run, tmp_path: Path) -> None:
-    run.packets[0].group = 239
-    assert run.breaches(tmp_path) == {"not-ssm"}
+@pytest.mark.parametrize(
+    ("group", "check"), [("239.0.4.0", "not-ssm"), ("232.0.4.1", "wrong-group"), ("232.128.1.0", "wrong-group")]
+)
+def test_a_channel_in_the_wrong_group(run: Run, tmp_path: Path, group: str, check: str) -> None:
+    run.packets = [replace(packet, group=group) for packet in run.packets]
+    assert run.breaches(tmp_path) == {check}
+
+
+def test_a_channel_in_two_groups(run: Run, tmp_path: Path) -> None:
+    run.packets[0].group = "232.0.4.4"
+    assert run.breaches(tmp_path) == {"wrong-group"}
+
+
+def test_two_channels_in_one_group(run: Run, tmp_path: Path) -> None:
+    run.keys.append(make_key(1, b"channel1"))
+    run.packets.append(replace(run.packets[0], key=run.keys[-1]))
+    assert run.breaches(tmp_path) == {"wrong-group"}
+
+
+def test_a_packet_over_the_mtu(run: Run, tmp_path: Path) -> None:
+    run.packets[13].frames += bytes(42)
+    assert "over-mtu" in run.breaches(tmp_path)
 
 
 @pytest.mark.parametrize(
@@ -226,10 +273,12 @@ def test_a_cut_capture_is_an_error(run: Run, tmp_path: Path) -> None:
         list(datagrams(capture))
 
 
-@pytest.mark.parametrize(("index", "checks"), [(None, set()), (100, {"wrong-symbol"}), (6, {"malformed-packet"})])
+@pytest.mark.parametrize(
+    ("index", "checks"), [(None, set()), (100, {"wrong-symbol"}), (6, {"malformed-packet"}), (2, {"unknown-stream"})]
+)
 def test_a_companions_parity(run: Run, tmp_path: Path, index: int | None, checks: set[str]) -> None:
     run.keys.append(key := make_key(1, b"parity00"))
-    run.packets.append(Packet(1, key, key.first_number + 250, companion_frames(1)))
+    run.packets.append(Packet(1, key, key.first_number + 250, companion_frames(1), group="232.0.4.1"))
     if index is not None:
         run.packets[-1].flip(index)
     assert run.breaches(tmp_path) == checks
