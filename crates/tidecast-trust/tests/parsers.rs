@@ -88,6 +88,12 @@ proptest! {
     }
 
     #[test]
+    fn a_token_leaves_a_plainly_spelt_identity_as_it_is(name in "[!-~à-ÿа-я一-龥]{1,16}( [!-~]{1,8})?") {
+        let console: ConsoleId = name.parse().unwrap();
+        prop_assert_eq!(verify(&ISSUER.issue(&console, HOUR)), Ok(console));
+    }
+
+    #[test]
     fn an_altered_token_is_refused(at: Index, with in "[A-Za-z0-9_-]{0,2}") {
         let token = ISSUER.issue(&"console".parse().unwrap(), HOUR);
         let (mut altered, at) = (token.clone(), at.index(token.len()));

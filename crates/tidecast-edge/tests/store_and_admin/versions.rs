@@ -32,7 +32,7 @@ struct EarlierTitle {
     withdrawn: bool,
 }
 
-fn call<T: DeserializeOwned>(fleet: &TestFleet, call: LaterCall) -> Result<T, Failure> {
+fn call<T: DeserializeOwned>(fleet: &TestFleet, call: impl Serialize) -> Result<T, Failure> {
     fleet.edge(0).runtime.block_on(async {
         let admin = admin_connect(&fleet.folder, id(0)).await.unwrap();
         let (mut send, mut receive) = admin.open(Service::Admin).await.unwrap();
@@ -52,6 +52,13 @@ fn builds_skip_each_others_fields_and_an_unknown_call_is_named() {
     let Failure::Incompatible(cause) =
         call::<Done>(&fleet, LaterCall::Preload { name: "patch" }).unwrap_err();
     assert!(cause.contains("does not know this call") && cause.contains("Preload"), "{cause}");
+}
+
+#[test]
+fn garbage_gets_only_an_error_and_the_edge_goes_on() {
+    let fleet = TestFleet::start(1);
+    assert!(matches!(call::<Done>(&fleet, [0xffu8; 9]), Err(Failure::Incompatible(_))));
+    assert!(fleet.full_status().can_serve);
 }
 
 #[test]

@@ -20,7 +20,7 @@ async fn with_edge_0_ahead_by(seconds: i64) -> Cluster {
 }
 
 fn all_know_the_time(cluster: &Cluster) -> bool {
-    let (now, margin) = (SystemTime::now(), Duration::from_secs(60));
+    let (now, margin) = (SystemTime::now(), Duration::from_secs(5));
     let right = |edge| (now - margin..now + margin).contains(&cluster.edge(edge).wall_clock());
     cluster.up().into_iter().all(right)
 }
