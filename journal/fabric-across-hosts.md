@@ -49,7 +49,30 @@ be restamped on arrival. A node adds the smallest difference that it has seen be
 peer's send time, and lets that grow by 0.05% to follow drift. In a test with 9 ms of jitter and 100 ppm
 of drift either way, times stay within 0.1 ms.
 
-## Not yet shown
+## Gathering unicast
 
-These figures come from nodes on one machine's loopback, up to 129 of them, and from the model on a
-virtual clock.
+With a million consoles, the edges' hosts ran out of CPU in the fabric and their tunnels. A host sent what it had every millisecond,
+so most frames held a packet or two. Unicast is now held for a time that grows with the number of hosts, and the modelled delay grows
+by as much. Without that, a held packet would reach its line behind later multicast, and the hold would show as jitter.
+
+| `feedback` example, 100,000 packets a second each way, two runs | Frames a second into the edge's host | Its node's cores |
+|---|---|---|
+| 12 hosts, no hold | 10,200 | 0.22 to 0.23 |
+| **12 hosts, 3 ms** | 3,700 | 0.20 |
+| 80 hosts, no hold | 22,200 to 31,900 | 0.38 to 0.43 |
+| **80 hosts, 20 ms** | 4,700 | 0.27 to 0.29 |
+
+That is loopback, where a frame is cheap. What it saves in a tunnel has not been measured.
+
+We expected a host of consoles to be limited by wake-ups. In a profile of 3,190 consoles of `fleet-2m.toml` on three cores, which were
+94% busy, the fabric took 9% and the lab under 1%. The consoles' planner took about 45%. So the hold of 360 ms on slow lines was left
+alone: a longer one would blunt the rate control that the lab is there to judge.
+
+## A thousand hosts on one machine
+
+| Run, on six cores | What happened | What changed |
+|---|---|---|
+| 1,952 consoles | Setting up took 100 s, and hosts lost host 0 | Scratch folders in memory. An idle node wakes only when something is due, and says that it is alive only to its sources' hosts |
+| The same | Time 0 came for 962 hosts. Then the nodes, at the highest priority, filled every core and host 0 went silent | Nodes at normal priority, and 976 consoles on slower lines |
+| 976 consoles | With the cores half idle, 9 hosts lost host 0 before the start, and one of them ran an edge | A 16 MB buffer on host 0's socket. The default holds about a hundred packets, and all hosts dial at once |
+| The same | All 1,000 started together and wrote records, which merged in 0.4 s. The revocation hit exactly its 10 consoles. The run was void: nodes fell up to 18 s behind, and the starved edges refused everyone | |
