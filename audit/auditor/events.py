@@ -92,10 +92,23 @@ class Events:
                 yield since, following
                 since = None
 
+    def lost_majorities(self, lasting: float) -> list[float]:
+        """The times from which no edge had a majority for this long, in a fleet that had had one just before."""
+        edges = range(self._scenario.edges)
+        changes = [at for outage in self._outages for at in (outage.start, outage.due_end)]
+        return [
+            at
+            for at in (outage.start for outage in self._outages)
+            if self.majority_around(at - RECOVERY_S - 1)
+            and not any(
+                self._has_majority(edge, then) for then in changes if at <= then < at + lasting for edge in edges
+            )
+        ]
+
     def _has_majority(self, edge: int, at: float) -> bool:
         in_force = [outage for outage in self._outages if outage.start <= at < outage.due_end]
-        reached = set(range(self._scenario.edges))
-        if cuts := [outage.edges for outage in in_force if outage.do == "isolate"]:
-            reached = reached & cuts[-1] if edge in cuts[-1] else reached - cuts[-1]
+        # An edge is on the side of the latest cut that names it.
+        side = {named: outage for outage in in_force if outage.do == "isolate" for named in outage.edges}
+        reached = {other for other in range(self._scenario.edges) if side.get(other) is side.get(edge)}
         reached -= {down for outage in in_force if outage.do != "isolate" for down in outage.edges}
         return edge in reached and 2 * len(reached) > self._scenario.edges

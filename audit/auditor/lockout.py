@@ -11,8 +11,10 @@ COMMIT_S = 2.0
 READ_LATE_S = EPOCH_S / 2
 
 
-def check_lockouts(events: Events, rows: list[Json], epoch_ends: dict[int, float], findings: Findings) -> None:
-    """`epoch_ends` has the time of each key sequence number's last packet."""
+def check_lockouts(
+    events: Events, rows: list[Json], epochs: dict[int, tuple[float, float]], findings: Findings
+) -> None:
+    """`epochs` has the times of each key sequence number's first and last packets."""
     consoles = {row["console"]: row for row in rows}
     confirmations = [confirmation for event in events.revocations() for confirmation in event["confirmations"]]
     confirmed = {name for confirmation in confirmations for name in confirmation["consoles"]}
@@ -22,13 +24,19 @@ def check_lockouts(events: Events, rows: list[Json], epoch_ends: dict[int, float
     longest = 0.0
     for confirmation in confirmations:
         locked_from = confirmation["locked_out_from"]
-        readable_until = max((end for sequence, end in epoch_ends.items() if sequence < locked_from), default=0)
+        earlier = {sequence: used for sequence, used in epochs.items() if sequence < locked_from}
+        readable_until = max((last for _, last in earlier.values()), default=0)
+        # The rows count any block that a member gets as an opened packet, even by unicast while channels are silent.
+        # So where channels stop early, the limit is when its keys were due to end.
+        due = [first + EPOCH_S * (locked_from - sequence) for sequence, (first, _) in earlier.items()]
+        cut_short = locked_from not in epochs or epochs[locked_from][0] > readable_until + SLACK_S
+        keys_end = max(readable_until, due[-1]) if due and cut_short else readable_until
         sent = f"epochs before {locked_from} were sent until {readable_until:.3f}"
         if readable_until > confirmation["at_s"] + EPOCH_S + SLACK_S:
             findings.breach("early-confirmation", f"{sent}, though confirmed at {confirmation['at_s']}")
         for name in filter(consoles.__contains__, confirmation["consoles"]):
             asked, opened = consoles[name]["revoked_s"], consoles[name]["last_decrypt_s"] or 0
-            if opened > events.awake_after(name, readable_until) + READ_LATE_S:
+            if opened > events.awake_after(name, keys_end) + READ_LATE_S:
                 findings.breach("opened-after-lockout", f"{sent}, but {name} opened a packet at {opened}")
             if asked is not None and events.majority_around(asked):
                 longest = max(longest, readable_until - asked)

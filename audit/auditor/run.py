@@ -44,8 +44,9 @@ def audit_run(scenario: Scenario, folder: Path) -> Findings:
     timeline.check_epochs(scenario.may_rewind_log())
     timeline.check_channels(events, report["channels"]["longest_gap_s"])
     timeline.check_senders(events)
+    timeline.check_kept(events)
     if not scenario.may_rewind_log():
-        check_lockouts(events, rows, timeline.epoch_ends(), findings)
+        check_lockouts(events, rows, timeline.epochs(), findings)
     check_rows(scenario, rows, findings)
     check_report(scenario, report, rows, packets, findings)
     if kept:

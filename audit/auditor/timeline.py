@@ -23,6 +23,8 @@ SENDING_S = 0.3
 STOPPING_S = 2.0
 # The longest that a key which is committed now stays in use.
 LEASE_S = 19.0
+# An edge that loses its majority has a key for 9 s more at least.
+KEPT_S = 4.0
 DOUBLED_S = 3
 DOUBLE = 1.75
 
@@ -106,10 +108,7 @@ class Timeline:
                 "not checked: the order of epochs and lockout by epoch, since the scenario loses half the disks at once"
             )
             return
-        uses: dict[int, list[float]] = defaultdict(list)
-        for key, used in self._used.items():
-            uses[key.sequence] += used
-        epochs = [(sequence, min(times), max(times)) for sequence, times in sorted(uses.items())]
+        epochs = [(sequence, *used) for sequence, used in self.epochs().items()]
         for index, (sequence, first, last) in enumerate(epochs):
             successor = min((start for _, start, _ in epochs[index + 1 :]), default=last)
             if last > min(first + EPOCH_S, successor) + SLACK_S:
@@ -118,11 +117,12 @@ class Timeline:
         longest = max((last - first for _, first, last in epochs), default=0)
         self._findings.note(f"{len(epochs)} epochs, the longest in use for {longest:.2f} s")
 
-    def epoch_ends(self) -> dict[int, float]:
-        ends: dict[int, float] = {}
-        for key, (_, last) in self._used.items():
-            ends[key.sequence] = max(last, ends.get(key.sequence, last))
-        return ends
+    def epochs(self) -> dict[int, tuple[float, float]]:
+        """The times of each key sequence number's first and last packets."""
+        uses: dict[int, list[float]] = defaultdict(list)
+        for key, used in self._used.items():
+            uses[key.sequence] += used
+        return {sequence: (min(times), max(times)) for sequence, times in sorted(uses.items())}
 
     def _without_majority(self, events: Events) -> Spells:
         edges = {edge for track in self._tracks.values() for edge in track.senders}
@@ -149,6 +149,26 @@ class Timeline:
                         evidence = f"edge {edge}, out since {start:.3f}, {sent}, {whose}, until {last:.3f}"
                         self._findings.breach("sent-without-majority", evidence)
         self._findings.note(f"longest sending without a majority {longest:.2f} s")
+
+    def check_kept(self, events: Events) -> None:
+        """When the whole fleet loses its majority, no edge can take a channel over, so those that are up go on."""
+        for start in events.lost_majorities(KEPT_S + SLACK_S):
+            end = start + KEPT_S + SLACK_S
+            sent = [
+                (at, edge)
+                for track in self._tracks.values()
+                for at, edge in zip(track.times, track.senders, strict=True)
+                if start - SENDING_S < at < end
+            ]
+            up = {
+                edge
+                for edge in {edge for at, edge in sent if at < start}
+                if not any(down < end and start < back for down, back in events.down_spells(edge))
+            }
+            last = max((at for at, edge in sent if edge in up), default=end)
+            if last < start + KEPT_S:
+                evidence = f"edges {sorted(up)}, with no majority from {start:.3f}, sent nothing after {last:.3f}"
+                self._findings.breach("channels-dropped", evidence)
 
     def check_channels(self, events: Events, longest_with_members: float) -> None:
         """The capture doesn't show members, and a channel that had none may restart from the same block.

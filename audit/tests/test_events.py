@@ -32,3 +32,10 @@ def test_a_paused_console_reads_when_it_wakes() -> None:
     events = five_edges(("pause", [], 10, 30))
     assert [events.awake_after("homes-0", at) for at in (5, 15, 35)] == [5, 30, 35]
     assert events.awake_after("homes-1", 15) == 15
+
+
+def test_each_cut_makes_a_side_of_its_own() -> None:
+    events = five_edges(("isolate", [0], 10, 30), ("isolate", [4], 14, 22), ("kill", [1], 18, 20))
+    spells = [list(events.spells_without_majority(edge)) for edge in (0, 2, 4)]
+    assert spells == [[(10, 30)], [(18, 20)], [(14, 22)]]
+    assert [events.lost_majorities(lasting) for lasting in (2, 3)] == [[18], []]

@@ -151,6 +151,27 @@ def test_an_edge_that_is_cut_off_and_outlasts_its_lease(tmp_path: Path) -> None:
     assert run.breaches(tmp_path) == {"sent-without-majority"}
 
 
+def without_majority(start: int, stop: float) -> Run:
+    """A run in which edge 0 is the only one left from `start` on, and sends until `stop`."""
+    run = cut_off(1, start)
+    run.scenario = run.scenario.replace('do = "isolate", edge = 1', 'do = "kill", edge = [1, 2]')
+    run.events[0] |= {"do": "kill", "edges": [1, 2]}
+    run.packets = [packet for packet in run.packets if packet.at < stop]
+    return run
+
+
+@pytest.mark.parametrize(("stop", "checks"), [(20, set()), (12.5, {"channels-dropped"})])
+def test_the_last_edge_keeps_its_channels(tmp_path: Path, stop: float, checks: set[str]) -> None:
+    assert without_majority(12, stop).breaches(tmp_path) == checks
+
+
+@pytest.mark.parametrize(("opened", "checks"), [(14, set()), (16, {"opened-after-lockout"})])
+def test_channels_that_stop_early_do_not_move_a_lockout(tmp_path: Path, opened: int, checks: set[str]) -> None:
+    run = without_majority(1, 6)
+    run.rows[1]["last_decrypt_s"], run.report["promises"]["longest_lockout_s"] = opened, opened - 3
+    assert run.breaches(tmp_path) == checks
+
+
 @pytest.mark.parametrize(("field", "value"), [("from_s", None), ("until_s", 6), ("edges", []), ("do", "skew")])
 def test_an_event_played_wrongly(run: Run, tmp_path: Path, field: str, value: object) -> None:
     run.events[0][field] = value
