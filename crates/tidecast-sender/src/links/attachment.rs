@@ -186,12 +186,11 @@ impl Attachment {
             } else {
                 unicast_loss
             };
-            let Sample { loss: earlier_loss, backed_off: backed_off_earlier, .. } =
-                self.last_sample;
+            let earlier_loss = self.last_sample.loss;
             let backed_off = now.backoffs > before.backoffs;
             let queue =
                 Duration::from_millis(if packets > 0 { now.queue_delay_ms.into() } else { 0 });
-            self.last_sample = Sample { loss, earlier_loss, queue, backed_off, backed_off_earlier };
+            self.last_sample = Sample { loss, earlier_loss, queue, backed_off };
             self.add_sample(self.last_sample);
         }
     }

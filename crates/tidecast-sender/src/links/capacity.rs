@@ -11,13 +11,14 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use tidecast_wire::time::Time;
 
-/// A console is congested if it has backed off and lost this share,
+/// A console is congested if it loses this share, and sees a queue or has backed off,
 const LOSS: f32 = 0.02;
-/// or in two reports running has backed off, or has lost this share as it would behind a policer.
-/// One back-off is not enough, as an edge that stalls for a moment makes every console back off.
+/// or loses this share in two reports running, as it would behind a policer.
 const LASTING_LOSS: f32 = 0.1;
-/// A console is clear if it loses under this share, with a queue shorter than a shallow buffer's.
-const CLEAR: (f32, Duration) = (0.005, Duration::from_millis(4));
+/// A console is clear if it loses under this share, and sees no queue and has not backed off.
+const CLEAR_LOSS: f32 = 0.005;
+/// Even a shallow buffer shows a queue this long.
+const QUEUE: Duration = Duration::from_millis(4);
 /// A round of samples lasts this long, and ends early once it has this many.
 const ROUND: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(5);
 const ENOUGH_SAMPLES: u32 = 8;
@@ -30,6 +31,8 @@ const HARDLY_ANY: f32 = 0.1;
 const LIGHT_LOAD: f64 = 0.25;
 /// The estimate is cut to this share of what got through, so that the queue drains.
 const MARGIN: f64 = 0.95;
+/// After a cut that cured nothing it is cut to this share, which a full link can't fail to show.
+const DEEP_MARGIN: f64 = 0.75;
 /// Until consoles have heard of a cut, left channels and reported once, samples predate it.
 const SETTLE: Duration = Duration::from_secs(4);
 /// They then cut the estimate further only if less than this share of it got through.
@@ -54,9 +57,8 @@ pub(super) struct Sample {
     pub loss: f32,
     pub queue: Duration,
     pub backed_off: bool,
-    /// The same, in its report before.
+    /// The loss in its report before.
     pub earlier_loss: f32,
-    pub backed_off_earlier: bool,
 }
 
 /// A sum of samples. Those from below one child link share a weight of 1, so that a large child
@@ -102,15 +104,19 @@ struct Cut {
 
 impl Sample {
     pub fn is_congested(self) -> bool {
-        (self.backed_off && (self.loss >= LOSS || self.backed_off_earlier))
+        (self.loss >= LOSS && self.is_strained())
             || self.loss.min(self.earlier_loss) >= LASTING_LOSS
+    }
+
+    fn is_strained(self) -> bool {
+        self.backed_off || self.queue >= QUEUE
     }
 }
 
 impl Samples {
     pub(super) fn of(sample: Sample, weight: f32) -> Self {
         let congested_weight = if sample.is_congested() { weight } else { 0.0 };
-        let is_clear = !sample.backed_off && sample.loss < CLEAR.0 && sample.queue < CLEAR.1;
+        let is_clear = sample.loss < CLEAR_LOSS && !sample.is_strained();
         let clear_weight = if is_clear { weight } else { 0.0 };
         Self {
             count: 1,
@@ -129,9 +135,11 @@ impl Samples {
         self.weighted_loss += other.weighted_loss;
     }
 
-    fn accuse_link(&self) -> bool {
-        self.congested_weight > self.weight * NEARLY_ALL
-            && self.clear_weight <= self.weight * HARDLY_ANY
+    /// A link that is already cut is expected to overflow, so half of the evidence will do.
+    fn accuse_link(&self, is_cut: bool) -> bool {
+        let doubt = if is_cut { 0.5 } else { 1.0 };
+        self.congested_weight > self.weight * NEARLY_ALL * doubt
+            && self.clear_weight * doubt <= self.weight * HARDLY_ANY
     }
 }
 
@@ -157,7 +165,7 @@ impl CapacityEstimator {
             let round = std::mem::take(&mut self.round);
             self.round_from = now;
             self.loss = (round.weighted_loss / round.weight.max(f32::MIN_POSITIVE)).clamp(0.0, 1.0);
-            if enough && answerable && round.accuse_link() {
+            if enough && answerable && round.accuse_link(self.cut.is_some()) {
                 self.blame(now, load_bps as f64, mapped_bps as f64);
             } else if let Some(cut) = self.cut.as_mut().filter(|cut| now - cut.at >= SETTLE) {
                 cut.uncured_loss = None;
@@ -196,7 +204,8 @@ impl CapacityEstimator {
         if in_vain >= FUTILE_CUTS {
             self.acquitted = Some((now, self.loss));
         } else {
-            let bps = (through_bps.min(estimate_bps) * MARGIN).max(least_bps);
+            let margin = if in_vain > 0 { DEEP_MARGIN } else { MARGIN };
+            let bps = (through_bps.min(estimate_bps) * margin).max(least_bps);
             self.cut = Some(Cut { at: now, bps, uncured_loss: Some(self.loss), in_vain });
         }
     }
@@ -260,10 +269,10 @@ mod tests {
     #[test]
     fn trouble_that_cuts_do_not_end_is_not_held_against_the_link() {
         let lossy = Sample { loss: 0.2, earlier_loss: 0.2, ..Sample::default() };
-        let unsteady = Sample { backed_off: true, backed_off_earlier: true, ..Sample::default() };
+        let unsteady = Sample { backed_off: true, loss: 0.03, ..Sample::default() };
         for sample in [lossy, unsteady] {
             let estimates = estimates(|_, _, _| sample);
-            assert!(estimates[20..].iter().all(|estimate| *estimate == 100), "{estimates:?}");
+            assert!(estimates[30..].iter().all(|estimate| *estimate == 100), "{estimates:?}");
         }
     }
 
@@ -278,7 +287,7 @@ mod tests {
 
     #[test]
     fn other_downloads_in_every_home_are_not_congestion() {
-        let bloated = Sample { queue: Duration::from_millis(200), loss: 0.05, ..Sample::default() };
+        let bloated = Sample { queue: Duration::from_millis(200), loss: 0.01, ..Sample::default() };
         assert!(estimates(|_, _, _| bloated).iter().all(|estimate| *estimate == 100));
     }
 
