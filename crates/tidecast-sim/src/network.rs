@@ -55,7 +55,8 @@ impl Network {
     pub fn new(scenario: &Scenario) -> Self {
         let mut rng = scenario.generator("network");
         let shared = LineKind { delay: Duration::from_millis(1), ..LineKind::default() };
-        let backbone = Household::new(rng.random(), scenario.provider.backbone_bps, &shared);
+        let link = LineKind { buffer: scenario.backbone_buffer, ..shared.clone() };
+        let backbone = Household::new(rng.random(), scenario.provider.backbone_bps, &link);
         let honest = scenario.customers.iter().map(|customer| (customer.rate_bps, &customer.line));
         let hostile =
             scenario.hostile.iter().map(|_| (scenario.provider.fastest_line_bps, &shared));

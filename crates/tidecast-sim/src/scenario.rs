@@ -32,6 +32,8 @@ pub struct Scenario {
     pub limits: Limits,
     /// The network, as the operator states it and as it is.
     pub provider: Provider,
+    /// The backbone's queue.
+    pub backbone_buffer: Duration,
     /// Links that the map puts below the backbone, one for each console. They never fill.
     pub access_links: usize,
     /// The object's bytes.
@@ -75,6 +77,7 @@ impl Scenario {
             edges: pick(rng, &[1, 2, 3, 3, 3, 5, 5, 7]),
             limits: Limits { members: u64::MAX, connections: u64::MAX },
             provider,
+            backbone_buffer: LineKind::default().buffer,
             access_links: 0,
             length: pick(rng, lengths),
             channels: pick(rng, &[None, None, Some(1), Some(6), Some(24)]),

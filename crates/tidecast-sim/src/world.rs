@@ -38,6 +38,10 @@ pub struct Outcome {
     pub stats: Vec<StatsSnapshot>,
     /// What each console's line had carried when the last download ended.
     pub lines: Vec<LineCounters>,
+    /// The same for the backbone.
+    pub backbone: LineCounters,
+    /// The longest that any console went with no block and no refusal.
+    pub longest_silence: Duration,
     /// A hash of every channel packet, QUIC datagram's length and delivered block, and their times.
     pub digest: u64,
 }
@@ -101,6 +105,8 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
         lasted: world.around.now - START,
         stats: world.edges.iter().flat_map(|edge| &edge.stats).map(|s| s.snapshot()).collect(),
         lines,
+        backbone: world.around.network.backbone.counters(),
+        longest_silence: world.around.checks.silence.longest,
         digest: world.around.checks.digest(),
     })
 }

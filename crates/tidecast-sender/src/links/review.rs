@@ -85,6 +85,7 @@ impl LinkReview {
                 let link = table.map.link(link).name.as_str();
                 tracing::info!(link, estimate_bps = bps, "a link carries less than the map says");
             }
+            tracing::debug!(?now, edge = me.0, status = ?state.status(&table.map.link(link).name), "reviewed a link");
             let edges = catalogue.edges.keys().copied();
             if state.is_shared() || table.homes.first(link, edges) != Some(*me) {
                 told += 1;
