@@ -144,8 +144,9 @@ impl<'a> World<'a> {
             Some((&mut process.replica, edge.ailments.lag))
         });
         self.log.step(&mut replicas.collect::<Vec<_>>(), around);
-        self.edges.iter_mut().for_each(|edge| edge.step(&mut self.log, &mut self.forger, around));
-        self.consoles.iter_mut().for_each(|console| console.step(around));
+        let now = around.now;
+        in_turn(&mut self.edges, now).for_each(|e| e.step(&mut self.log, &mut self.forger, around));
+        in_turn(&mut self.consoles, now).for_each(|console| console.step(around));
         self.hostile.iter_mut().for_each(|hostile| hostile.step(around));
 
         let reachable = |(index, edge): (usize, &Edge)| {
@@ -244,4 +245,14 @@ impl<'a> World<'a> {
             }
         }
     }
+}
+
+/// All of them, with another going first in each step of the clock. In a fixed order, the last
+/// would never get a packet into a queue that is overfull.
+fn in_turn<T>(machines: &mut [T], now: Time) -> impl Iterator<Item = &mut T> {
+    let step = (now.0.as_nanos() / TICK.as_nanos()) as f64;
+    // Multiples of the golden ratio keep in step with no channel's pace.
+    let first = (step * 0.618_033_988_749_895).fract() * machines.len() as f64;
+    let (later, sooner) = machines.split_at_mut(first as usize);
+    sooner.iter_mut().chain(later)
 }
