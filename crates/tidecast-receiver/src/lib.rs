@@ -6,6 +6,7 @@
 mod account;
 mod blocks;
 mod client;
+mod congestion_breaker;
 mod connections;
 mod download;
 mod event;
@@ -16,6 +17,7 @@ mod lag;
 mod outbox;
 pub mod planner;
 mod rate;
+mod recent_loss;
 mod reporter;
 mod stall;
 mod subscriptions;

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use super::account::Account;
+use super::congestion_breaker::CongestionBreaker;
 use super::forgery_breaker::ForgeryBreaker;
 use super::outbox::{Outbox, Output};
+use super::recent_loss::{RecentLoss, Totals};
 use super::subscriptions::Subscriptions;
 use super::{Event, PathEstimate, Progress};
 use crate::blocks::BlockTracker;
@@ -56,6 +58,8 @@ pub(super) struct Transfer {
     repair_reported: u64,
     losses: [u32; LOSS_BUCKETS],
     breaker: ForgeryBreaker,
+    congestion_breaker: CongestionBreaker,
+    recent_loss: RecentLoss,
     /// Blocks to order at the next stall.
     rescue: usize,
     estimate: PathEstimate,
@@ -96,6 +100,8 @@ impl Transfer {
             repair_reported: 0,
             losses: [0; LOSS_BUCKETS],
             breaker: ForgeryBreaker::default(),
+            congestion_breaker: CongestionBreaker::default(),
+            recent_loss: RecentLoss::default(),
             rescue: 1,
             estimate: PathEstimate::default(),
             started: now,
@@ -120,7 +126,7 @@ impl Transfer {
             elapsed_ms: (now - self.started).as_millis() as u64,
             missing_blocks: self.layout.blocks() - self.blocks.have.len(),
             channel_packets: self.account.channel_packets,
-            lost_packets: self.account.lost,
+            loss_permille: self.recent_loss.permille(self.channel_totals(now)),
             unicast_symbols: self.account.unicast_symbols,
             queue_delay_ms: self.rate.queue().as_millis().min(u16::MAX.into()) as u16,
             line_bps: self.rate.line_bps() as u64,
@@ -164,6 +170,7 @@ impl Transfer {
             );
         }
         self.breaker.note_packet(arrived);
+        self.congestion_breaker.note_packet(self.layout.packet_bits());
         self.account.channel_packets += 1;
         self.account.lost += step.missed;
         let added = self.blocks.add_from_channel((block, number), symbol, step.in_place);
@@ -256,6 +263,10 @@ impl Transfer {
     /// Brings the rate up to date, and asks for the probes that it needs.
     pub fn measure(&mut self, now: Time, allowed: Allowed, outbox: &mut Outbox) {
         let load = self.subscriptions.load(now);
+        if self.congestion_breaker.trips(now, load.joined_bps, self.last_proven) {
+            self.subscriptions.release_all(now, outbox);
+        }
+        self.recent_loss.review(now, self.channel_totals(now));
         self.rate.cap_bps = allowed.cap_bps;
         if !self.falling_back {
             self.fell_back_at = now;
@@ -387,6 +398,11 @@ impl Transfer {
             wants_channel_status: false,
             protection: self.subscriptions.protection,
         }
+    }
+
+    fn channel_totals(&self, now: Time) -> Totals {
+        let received = self.account.channel_packets;
+        Totals { due: received + self.account.lost + self.subscriptions.overdue(now), received }
     }
 
     fn deliver_rebuilt(&mut self, now: Time, outbox: &mut Outbox) {

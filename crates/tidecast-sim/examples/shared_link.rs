@@ -81,7 +81,9 @@ impl Kind {
             Self::Narrow => {
                 Setting { mib: 64, lines_mbit: (6, 20), arrivals_s: 30.0, link_mbit: 60, ..wide }
             }
-            Self::Halved => Setting { consoles: 60, arrivals_s: 15.0, ..falling(40, (15, 45, 0.5)) },
+            Self::Halved => {
+                Setting { consoles: 60, arrivals_s: 15.0, ..falling(40, (15, 45, 0.5)) }
+            }
             Self::Shallow => {
                 Setting { consoles: 60, mib: 24, buffer_ms: 8, ..falling(60, (12, 30, 0.4)) }
             }

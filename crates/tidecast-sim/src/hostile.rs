@@ -257,7 +257,7 @@ impl Session {
                 elapsed_ms: number,
                 missing_blocks: number as u32,
                 channel_packets: number,
-                lost_packets: u64::MAX,
+                loss_permille: u16::MAX,
                 unicast_symbols: number,
                 queue_delay_ms: u16::MAX,
                 line_bps: number,

@@ -61,3 +61,16 @@ fn a_crowd_comes_through_a_link_that_falls_to_a_twentieth() {
         assert!(took.unwrap().as_secs_f64() < 1.5 * bare + 30.0, "{took:?} for {bare} s");
     }
 }
+
+/// Consoles that each kept one slow channel would still swamp it, and never hear their edge.
+#[test]
+fn a_large_crowd_with_slow_leaves_hears_its_edge_through_a_link_that_all_but_fails() {
+    let trouble = Trouble::Backbone(Change::Rate { factor: 0.02 });
+    let fault = Fault { at: Duration::from_secs(12), lasts: Duration::from_secs(25), trouble };
+    let mut scenario = Scenario { faults: vec![fault], ..Scenario::steady(3, 80) };
+    for (nth, customer) in (0..).zip(&mut scenario.customers) {
+        customer.rate_bps = 1_000_000 + 37_000 * nth;
+        customer.line.leave_delay = Duration::from_secs(2);
+    }
+    run(&scenario, false).unwrap();
+}

@@ -142,9 +142,9 @@ pub struct Measurements {
     /// Packets received on channels.
     #[n(2)]
     pub channel_packets: u64,
-    /// Packets that channels sent while it was on them, and that never came.
+    /// Not a total: the thousandths of its channels' packets that it lost in about the last 0.6 s.
     #[n(3)]
-    pub lost_packets: u64,
+    pub loss_permille: u16,
     /// Symbols received by unicast.
     #[n(4)]
     pub unicast_symbols: u64,

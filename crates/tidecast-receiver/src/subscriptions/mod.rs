@@ -15,6 +15,7 @@ use self::channel_table::ChannelTable;
 use self::read_delay::ReadDelay;
 use super::gateway::Gateway;
 use super::outbox::Outbox;
+use crate::blocks::ChannelReceiver;
 use crate::planner::Planner;
 use crate::rate::{Load, SLOW_LEAVE};
 use tidecast_wire::catalogue::Stripe;
@@ -28,6 +29,8 @@ use tidecast_wire::time::Time;
 
 /// How long a failed channel is passed over.
 const AVOID: Duration = Duration::from_secs(2);
+/// A channel that is no further behind than this may only have a busy sender.
+const LATE_SENDER: Duration = Duration::from_millis(50);
 
 pub(super) struct Subscriptions {
     layout: Layout,
@@ -44,6 +47,8 @@ pub(super) struct Subscriptions {
     left: Vec<(Time, ChannelIndex)>,
     /// When the planner last took leaves to be fast.
     hasty_at: Option<Time>,
+    /// Packets that channels owed when they were left.
+    overdue_when_left: u64,
     /// When the groups were last joined afresh.
     renewed: Time,
     /// Until when the edge refuses joins.
@@ -70,6 +75,7 @@ impl Subscriptions {
             avoided: BTreeMap::new(),
             left: Vec::new(),
             hasty_at: None,
+            overdue_when_left: 0,
             renewed: Time::default(),
             refused_until: Time::default(),
             down_since: None,
@@ -94,6 +100,18 @@ impl Subscriptions {
 
     pub fn flowing_bps(&self) -> u64 {
         (self.flowing().map(|stripe| stripe.rate_bps as f64).sum::<f64>() * self.line_cost()) as u64
+    }
+
+    /// Packets that channels have failed to bring since their last, which no gap shows.
+    pub fn overdue(&self, now: Time) -> u64 {
+        let joined = self.channels.joined().map(|(_, receiver)| self.overdue_on(now, receiver));
+        self.overdue_when_left + joined.sum::<u64>()
+    }
+
+    fn overdue_on(&self, now: Time, receiver: &ChannelReceiver) -> u64 {
+        let since = receiver.last_heard.unwrap_or(receiver.joined + self.gateway.join_delay);
+        let silence = (self.read_delay.heard_until(now) - since).saturating_sub(LATE_SENDER);
+        silence.div_duration_f32(receiver.packet_interval()) as u64
     }
 
     /// What channels put on the line.
@@ -172,6 +190,8 @@ impl Subscriptions {
 
     fn release(&mut self, now: Time, index: ChannelIndex, reason: Reason, outbox: &mut Outbox) {
         self.correct_channel_status(index);
+        let receiver = self.channels.grant(index).and_then(|grant| grant.receiver.as_ref());
+        self.overdue_when_left += receiver.map_or(0, |receiver| self.overdue_on(now, receiver));
         // A silent channel takes nothing of the line, however slowly it is left.
         if self.channels.release(now, index, reason, outbox) && reason != Reason::HighLoss {
             self.left.retain(|(at, _)| now - *at < 2 * SLOW_LEAVE);

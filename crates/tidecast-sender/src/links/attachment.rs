@@ -20,8 +20,6 @@ use super::usage::Crowd;
 
 /// Fewer packets than this between two reports say nothing of a path.
 const FEWEST_PACKETS: u64 = 16;
-/// Joins and handovers take time, so only this share of a channel's packets is counted on.
-const SURELY_SENT: f64 = 0.8;
 
 /// Counts a console on each of its links for as long as it lives.
 pub(crate) struct Attachment {
@@ -34,9 +32,6 @@ pub(crate) struct Attachment {
     demand_bps: u64,
     /// The channels that it is counted on.
     channels: ChannelSet,
-    /// Those that it has been on all the time since its last report.
-    steady: ChannelSet,
-    packet_bits: u64,
     opening: Opening,
     /// Whether channels could have brought the whole object, all the time since its last report.
     was_covered: bool,
@@ -77,8 +72,6 @@ impl Attachment {
             reception: Reception::default(),
             demand_bps: 0,
             channels: ChannelSet::default(),
-            steady: ChannelSet::default(),
-            packet_bits: title.layout.packet_bits(),
             opening: Opening::unlimited(),
             was_covered: true,
             last_sample: Sample::default(),
@@ -115,7 +108,6 @@ impl Attachment {
     /// Counts the console on these channels, and finds out what its links now allow.
     pub fn update(&mut self, channels: ChannelSet) {
         let before = std::mem::replace(&mut self.channels, channels);
-        self.steady = self.steady.without(before.without(channels));
         let mut part = Part {
             line: Crowd { consoles: 1, lines_bps: self.line_bps },
             unicast_only: self.reception.mostly_unicast,
@@ -160,7 +152,6 @@ impl Attachment {
     /// Takes in what the console measured between two reports. Only the edge knows `unicast_loss`.
     pub fn measure(&mut self, before: &Measurements, now: &Measurements, unicast_loss: f32) {
         let packets = now.channel_packets.saturating_sub(before.channel_packets);
-        let lost = now.lost_packets.saturating_sub(before.lost_packets);
         let symbols = now.unicast_symbols.saturating_sub(before.unicast_symbols);
         let covered = std::mem::replace(&mut self.was_covered, true);
         let lines = self.table.map.description();
@@ -175,17 +166,11 @@ impl Attachment {
         let mostly_unicast = unreached || (covered && symbols > packets && relies_on_unicast);
         self.reception = Reception { receiving: packets > 0, unreached, mostly_unicast };
         self.update(self.channels);
-        // A console can't count the loss on a channel that brings nothing at all.
-        let steady_bps = self.title.rate_bps(std::mem::replace(&mut self.steady, self.channels));
-        let seconds = now.elapsed_ms.saturating_sub(before.elapsed_ms) as f64 / 1000.0;
-        let sent = (steady_bps * seconds * SURELY_SENT) as u64 / self.packet_bits;
-        let due = if mostly_unicast { 0 } else { packets.saturating_add(lost).max(sent) };
-        if due > 0 || symbols > 0 {
-            let loss = if due >= FEWEST_PACKETS {
-                1.0 - packets as f32 / due as f32
-            } else {
-                unicast_loss
-            };
+        // Multicast that is broken brings nothing either, and is no reason to cut a link.
+        let by_channels = packets > 0 && !mostly_unicast;
+        if packets > 0 || symbols > 0 || unicast_loss > 0.0 {
+            let channel_loss = f32::from(now.loss_permille.min(1000)) / 1000.0;
+            let loss = if by_channels { channel_loss } else { unicast_loss };
             let earlier_loss = self.last_sample.loss;
             let backed_off = now.backoffs > before.backoffs;
             let queue =

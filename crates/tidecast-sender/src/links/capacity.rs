@@ -2,8 +2,10 @@
 //!
 //! Consoles that back off alone don't relieve a shared link, since it carries every channel that
 //! any of them is on. So when nearly all the consoles below a link are congested, the link is
-//! blamed, and its estimate is cut to what got through. The estimate then grows back, to find out
-//! whether the link has recovered. If cuts don't end the trouble, it was never the link's.
+//! blamed, and its estimate is cut to what got through. To find out whether the link has recovered,
+//! the estimate then grows. It does so slowly until the link has carried more than it did before,
+//! since every packet that overflows it is lost to the whole crowd. If cuts don't end the trouble,
+//! it was never the link's.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -20,7 +22,7 @@ const CLEAR_LOSS: f32 = 0.005;
 /// Even a shallow buffer shows a queue this long.
 const QUEUE: Duration = Duration::from_millis(4);
 /// A round of samples lasts this long, and ends early once it has this many.
-const ROUND: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(5);
+const ROUND: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(5);
 const ENOUGH_SAMPLES: u32 = 8;
 /// The link is blamed if more than this share of a round's weight is congested,
 const NEARLY_ALL: f32 = 0.75;
@@ -36,7 +38,7 @@ const DEEP_MARGIN: f64 = 0.75;
 /// Until consoles have heard of a cut, left channels and reported once, samples predate it.
 const SETTLE: Duration = Duration::from_secs(4);
 /// They then cut the estimate further only if less than this share of it got through.
-const FAR_SHORT: f64 = 0.7;
+const FAR_SHORT: f64 = 0.85;
 /// The first cut may fall short, as its round began before the trouble did. If the link has
 /// obeyed this many in a row and is no better, the trouble is in the homes.
 const FUTILE_CUTS: u8 = 2;
@@ -44,12 +46,15 @@ const FUTILE_CUTS: u8 = 2;
 const WORSE: f32 = 1.5;
 /// or this long has passed.
 const ACQUITTAL: Duration = Duration::from_secs(300);
-/// The estimate grows e-fold in this long after a cut: slowly at first, and then ever faster.
-const REGROWTH: Duration = Duration::from_secs(12);
+/// Once a cut has settled, the estimate grows by this share a second, so an overshoot is small.
+const GROWTH: f64 = 0.03;
+/// A link that has carried more than got through at the cut has changed. The estimate then also
+/// grows by this many times that gain a second, up to the second figure.
+const HASTE: (f64, f64) = (2.0, 0.5);
 /// The least that is believed, as a share of the map's rate.
 const LEAST: f64 = 0.01;
-/// A fall in the load is believed over about this long. Reports lag it, and so do gateways' leaves.
-const LOAD_MEMORY: Duration = Duration::from_secs(4);
+/// The load is averaged over about this long, which is as old as the samples of a round are.
+const LOAD_MEMORY: Duration = Duration::from_millis(700);
 
 /// What one console measured between two reports.
 #[derive(Clone, Copy, Default)]
@@ -76,6 +81,9 @@ pub struct Samples {
     weighted_loss: f32,
     #[n(4)]
     clear_weight: f32,
+    /// Of those that see a queue.
+    #[n(5)]
+    queued_weight: f32,
 }
 
 #[derive(Default)]
@@ -87,6 +95,8 @@ pub(super) struct CapacityEstimator {
     round: Samples,
     round_from: Time,
     load_bps: f64,
+    /// The same, when the round began.
+    earlier_load_bps: f64,
     last_review: Time,
     /// The share of packets lost in the last round.
     pub loss: f32,
@@ -96,6 +106,11 @@ pub(super) struct CapacityEstimator {
 struct Cut {
     at: Time,
     bps: f64,
+    /// The load that led to it.
+    load_bps: f64,
+    /// The most that the link has carried well since, or else `bps`.
+    carried_bps: f64,
+    estimate_bps: f64,
     /// The loss that led to it, until a round has shown that it cured that.
     uncured_loss: Option<f32>,
     /// Cuts in a row before it that were obeyed in vain.
@@ -123,6 +138,7 @@ impl Samples {
             weight,
             congested_weight,
             clear_weight,
+            queued_weight: if sample.queue >= QUEUE { weight } else { 0.0 },
             weighted_loss: sample.loss * weight,
         }
     }
@@ -132,6 +148,7 @@ impl Samples {
         self.weight += other.weight;
         self.congested_weight += other.congested_weight;
         self.clear_weight += other.clear_weight;
+        self.queued_weight += other.queued_weight;
         self.weighted_loss += other.weighted_loss;
     }
 
@@ -159,61 +176,78 @@ impl CapacityEstimator {
     ) -> Option<u64> {
         let elapsed = now - std::mem::replace(&mut self.last_review, now);
         let kept = (-elapsed.div_duration_f64(LOAD_MEMORY)).exp();
-        self.load_bps = load_bps as f64 + (self.load_bps - load_bps as f64).max(0.0) * kept;
+        self.load_bps = load_bps as f64 + (self.load_bps - load_bps as f64) * kept;
         let enough = self.round.count >= ENOUGH_SAMPLES;
         if now >= self.round_from + *if enough { ROUND.start() } else { ROUND.end() } {
             let round = std::mem::take(&mut self.round);
             self.round_from = now;
             self.loss = (round.weighted_loss / round.weight.max(f32::MIN_POSITIVE)).clamp(0.0, 1.0);
             if enough && answerable && round.accuse_link(self.cut.is_some()) {
-                self.blame(now, load_bps as f64, mapped_bps as f64);
+                self.blame(now, mapped_bps as f64);
             } else if let Some(cut) = self.cut.as_mut().filter(|cut| now - cut.at >= SETTLE) {
                 cut.uncured_loss = None;
+                // A deep buffer takes in an excess for seconds before it drops any.
+                if round.queued_weight <= round.weight * NEARLY_ALL {
+                    cut.carried_bps = cut.carried_bps.max(self.load_bps.min(self.earlier_load_bps));
+                }
             }
+            self.earlier_load_bps = self.load_bps;
         }
-        self.cut = self.cut.filter(|cut| cut.estimate_bps(now) < mapped_bps as f64);
-        self.cut.map(|cut| cut.estimate_bps(now) as u64)
+        if let Some(cut) = self.cut.as_mut().filter(|cut| cut.uncured_loss.is_none()) {
+            cut.grow(elapsed);
+        }
+        self.cut = self.cut.filter(|cut| cut.estimate_bps < mapped_bps as f64);
+        self.cut.map(|cut| cut.estimate_bps as u64)
     }
 
-    fn blame(&mut self, now: Time, load_bps: f64, mapped_bps: f64) {
+    fn blame(&mut self, now: Time, mapped_bps: f64) {
         let is_known =
             |(since, loss): (Time, f32)| now - since < ACQUITTAL && self.loss < loss * WORSE + LOSS;
-        let is_light = self.cut.is_none() && self.load_bps < mapped_bps * LIGHT_LOAD;
+        // Consoles that back off lower the load, but their routers may take seconds to obey.
+        let settling = self.cut.filter(|cut| now - cut.at < SETTLE);
+        let load_bps = settling.map_or(self.load_bps, |cut| cut.load_bps.max(self.load_bps));
+        let is_light = self.cut.is_none() && load_bps < mapped_bps * LIGHT_LOAD;
         if self.acquitted.is_some_and(is_known) || (is_light && self.loss < LASTING_LOSS) {
             return;
         }
-        let estimate_bps = self.cut.map_or(mapped_bps, |cut| cut.estimate_bps(now));
-        let mut through_bps = self.load_bps * f64::from(1.0 - self.loss);
-        let (mut in_vain, mut least_bps) = (0, mapped_bps * LEAST);
+        let (mut bps, mut in_vain) = (load_bps * f64::from(1.0 - self.loss) * MARGIN, 0);
         if let Some(cut) = self.cut {
-            let is_near = through_bps > cut.bps * FAR_SHORT;
+            let is_near = bps > cut.bps * FAR_SHORT;
+            let is_obeyed = load_bps * FAR_SHORT <= cut.bps || cut.bps <= mapped_bps * LEAST;
             match cut.uncured_loss {
-                _ if now - cut.at < SETTLE && is_near => return,
-                _ if now - cut.at < SETTLE => in_vain = cut.in_vain,
+                _ if settling.is_some() && is_near => return,
+                _ if settling.is_some() => in_vain = cut.in_vain,
                 // The estimate has grown too far, and goes back to a rate that was carried well.
-                None if is_near => {
-                    (least_bps, through_bps) =
-                        (cut.bps, through_bps.min(cut.estimate_bps(now - SETTLE)));
+                None if is_near => bps = bps.clamp(cut.bps, cut.carried_bps),
+                Some(loss) if is_obeyed && self.loss * WORSE >= loss => {
+                    (bps, in_vain) = (bps * DEEP_MARGIN / MARGIN, cut.in_vain + 1);
                 }
-                Some(loss) if load_bps <= estimate_bps && self.loss * WORSE >= loss => {
-                    in_vain = cut.in_vain + 1;
-                }
-                _ => {}
+                // The load is an edge's belief, which is stale if consoles can't be heard.
+                _ => bps = bps.min(cut.bps * f64::from(1.0 - self.loss)),
             }
         }
         if in_vain >= FUTILE_CUTS {
-            self.acquitted = Some((now, self.loss));
+            (self.cut, self.acquitted) = (None, Some((now, self.loss)));
         } else {
-            let margin = if in_vain > 0 { DEEP_MARGIN } else { MARGIN };
-            let bps = (through_bps.min(estimate_bps) * margin).max(least_bps);
-            self.cut = Some(Cut { at: now, bps, uncured_loss: Some(self.loss), in_vain });
+            let (bps, uncured_loss) = (bps.max(mapped_bps * LEAST), Some(self.loss));
+            self.cut = Some(Cut {
+                at: now,
+                bps,
+                load_bps,
+                carried_bps: bps,
+                estimate_bps: bps,
+                uncured_loss,
+                in_vain,
+            });
         }
     }
 }
 
 impl Cut {
-    fn estimate_bps(&self, now: Time) -> f64 {
-        self.bps * (now - self.at).div_duration_f64(REGROWTH).powi(3).exp()
+    fn grow(&mut self, elapsed: Duration) {
+        let gain = (self.carried_bps * MARGIN / self.bps - 1.0).max(0.0);
+        let haste = (gain * HASTE.0).min(HASTE.1);
+        self.estimate_bps *= ((GROWTH + haste) * elapsed.as_secs_f64()).exp();
     }
 }
 
@@ -241,13 +275,7 @@ mod tests {
     fn behind(real_bps: u64, load_bps: u64, buffer_ms: u64) -> Sample {
         let loss = 1.0 - (real_bps as f32 / load_bps as f32).min(1.0);
         let queue = Duration::from_millis(if loss > 0.0 { buffer_ms } else { 0 });
-        Sample {
-            loss,
-            earlier_loss: loss,
-            queue,
-            backed_off: !queue.is_zero(),
-            ..Sample::default()
-        }
+        Sample { loss, earlier_loss: loss, queue, backed_off: !queue.is_zero() }
     }
 
     #[test]
@@ -272,7 +300,7 @@ mod tests {
         let unsteady = Sample { backed_off: true, loss: 0.03, ..Sample::default() };
         for sample in [lossy, unsteady] {
             let estimates = estimates(|_, _, _| sample);
-            assert!(estimates[30..].iter().all(|estimate| *estimate == 100), "{estimates:?}");
+            assert!(estimates[20..].iter().all(|estimate| *estimate == 100), "{estimates:?}");
         }
     }
 

@@ -112,7 +112,7 @@ fn only_the_link_whose_consoles_all_lose_is_cut_and_it_ranks_worst() {
                 elapsed_ms: 1000 * second,
                 missing_blocks: 1,
                 channel_packets: 100 * second,
-                lost_packets: if console < EAST { 100 * second } else { 0 },
+                loss_permille: if console < EAST { 500 } else { 0 },
                 ..Measurements::default()
             };
             fleet.shards[console % 3].say(console, Request::Measured(measurements));
