@@ -1,6 +1,7 @@
 //! One edge's view of the fleet, for the operator.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use openraft::Instant;
 use serde::{Deserialize, Serialize};
@@ -8,9 +9,12 @@ use tidecast_wire::ids::EdgeId;
 
 use crate::node::Node;
 use crate::raft_config::LEADER_LEASE;
+use crate::tasks::changes::CHANGE_TIMEOUT;
 
 /// A wall clock that is further off than this is not being synchronised.
 const CLOCK_TOLERANCE_S: i64 = 10;
+/// A disk that takes longer than this over a write is as good as failed: changes time out meanwhile.
+const DISK_TOLERANCE: Duration = CHANGE_TIMEOUT;
 
 /// One edge's view of the fleet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,13 +88,19 @@ impl FleetStatus {
                 }),
             epoch,
             applied,
-            log_fault: node.disk_failure.borrow().clone(),
+            log_fault: node.disk_failure.borrow().clone().or_else(|| hanging_disk(node)),
             clock_fault: clock_fault(node.mesh.clocks.wall.seconds_ahead(tidecast_net::now())),
             voters,
             votes,
             reachable,
         }
     }
+}
+
+fn hanging_disk(node: &Node) -> Option<String> {
+    let (path, limit) = (node.log_file.display(), DISK_TOLERANCE.as_secs());
+    (node.store.disk_wait() > DISK_TOLERANCE)
+        .then(|| format!("can't write the fleet log {path}: a write has waited over {limit} s"))
 }
 
 fn clock_fault(seconds_ahead: i64) -> Option<String> {

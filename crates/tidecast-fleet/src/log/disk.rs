@@ -24,7 +24,7 @@ const VERSION: u8 = 2;
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("facts");
 /// Writes that may wait for the disk. After that, raft waits.
-const QUEUE: usize = 256;
+pub const QUEUE: usize = 256;
 /// The pause before a failed write is tried again, as on a full disk.
 const RETRY: Duration = Duration::from_millis(500);
 

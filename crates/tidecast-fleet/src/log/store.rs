@@ -1,9 +1,11 @@
 //! openraft's log storage. Reads come from a copy in memory, so only acknowledgements wait for the disk.
 
+use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
@@ -18,11 +20,19 @@ pub struct LogStore {
     contents: Arc<Mutex<Contents>>,
     /// Weak, so that the file closes when the log's thread ends, whoever still holds a handle.
     writes: mpsc::WeakSender<(Write, Synced)>,
+    /// When each write that is not synced yet was started.
+    unsynced: Arc<Mutex<VecDeque<Instant>>>,
 }
 
 impl LogStore {
     pub fn new(contents: Contents, writes: &mpsc::Sender<(Write, Synced)>) -> Self {
-        Self { contents: Arc::new(Mutex::new(contents)), writes: writes.downgrade() }
+        let contents = Arc::new(Mutex::new(contents));
+        Self { contents, writes: writes.downgrade(), unsynced: Arc::default() }
+    }
+
+    /// How long the oldest write that is not synced has waited.
+    pub fn disk_wait(&self) -> Duration {
+        self.unsynced.lock().unwrap().front().map(Instant::elapsed).unwrap_or_default()
     }
 
     pub fn contents(&self) -> MutexGuard<'_, Contents> {
@@ -70,7 +80,13 @@ impl LogStore {
         // Under one lock, so that memory and disk see the same order.
         let mut contents = self.contents();
         contents.apply(write.clone());
-        slot.send((write, synced));
+        let unsynced = self.unsynced.clone();
+        unsynced.lock().unwrap().push_back(Instant::now());
+        let done = move || {
+            synced();
+            unsynced.lock().unwrap().pop_front();
+        };
+        slot.send((write, Box::new(done)));
         Ok(())
     }
 }

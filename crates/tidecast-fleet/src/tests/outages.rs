@@ -12,6 +12,8 @@ use super::cluster::{Cluster, name, until};
 use super::contradictions::until_waiting_for;
 use crate::Error;
 use crate::log::command::Command;
+use crate::log::contents::Write;
+use crate::log::disk;
 use crate::log::types::Entry;
 use crate::tasks::revocations;
 
@@ -158,6 +160,27 @@ async fn retries_add_nothing_to_the_log() {
     cluster.settle().await;
     cluster.edge(leader).revoke(vec![name("thief"); 2]).await.unwrap();
     assert_eq!(revocations(), 1);
+}
+
+#[tokio::test]
+async fn a_leader_whose_disk_hangs_says_so_and_the_fleet_goes_on() {
+    let mut cluster = Cluster::start(3).await;
+    let sick = cluster.settle().await;
+    let others = cluster.all_but(&[sick]);
+    let hanging = cluster.edge(sick).node.store.stall().await;
+    until("it says so", || cluster.edge(sick).status().log_fault.is_some()).await;
+    // The others' disks confirm each change, until the leader's queue of writes is full.
+    cluster.publish(others[0]).await.unwrap();
+    for _ in 0..disk::QUEUE {
+        let store = cluster.edge(sick).node.store.clone();
+        tokio::spawn(async move { store.write(Write::Append(Vec::new())).await });
+    }
+    cluster.settle_among(&others).await;
+    cluster.publish(others[0]).await.unwrap();
+
+    drop(hanging);
+    cluster.settle().await;
+    until("the fault is over", || cluster.edge(sick).status().log_fault.is_none()).await;
 }
 
 #[tokio::test]
