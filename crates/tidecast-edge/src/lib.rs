@@ -6,6 +6,7 @@
 pub mod admin;
 mod block_cache;
 mod context;
+mod data_dir;
 mod disk;
 mod fingerprints;
 mod key_log;

@@ -22,7 +22,7 @@ use crate::disk::Disk;
 use crate::key_log::KeyLog;
 use crate::sender::{self, ChannelSocket};
 use crate::shard::{Shard, Tokens};
-use crate::{BlockCache, Stats, admin, metrics};
+use crate::{BlockCache, Stats, admin, data_dir, metrics};
 
 /// Connections where the config sets no limit. They take about 6 GB.
 const MAX_CONNECTIONS: u32 = 130_000;
@@ -71,6 +71,8 @@ pub fn run(
     sockets: &dyn Sockets,
     ready: impl FnOnce() + Send + 'static,
 ) -> Result<(), Error> {
+    let _only_user = data_dir::lock(&config.data_dir)
+        .map_err(cannot(format!("use {}", config.data_dir.display())))?;
     let workers = shards(&config).min(8);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build();

@@ -1,10 +1,12 @@
 use std::os::unix::net::UnixDatagram;
+use std::thread::sleep;
+use std::time::Duration;
 
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 use tidecast_fabric::FreePorts;
 
-use crate::harness::{PATIENCE, Running, Workdir, choosing_ports, has_ended, wait_for};
+use crate::harness::{PATIENCE, Running, Workdir, choosing_ports, wait_for};
 
 fn start_edge(work: &Workdir, edge: u16) -> Running {
     let arguments = format!("edge --config fleet/edge-{edge}/edge.toml --log-format json");
@@ -107,8 +109,8 @@ fn status_names_the_command_that_lets_a_restarted_fleet_go_on_without_an_edge() 
     work.refuse("continue-without --fleet fleet 0", "no edge is waiting for only edge 0");
     let edges = up.children()[1..3].to_vec();
     edges.iter().for_each(|pid| kill_process(*pid, Signal::KILL).unwrap());
-    wait_for("the edges to end", || edges.iter().all(|pid| has_ended(*pid)));
 
+    // At once, while the kernel may still be closing the old process's ports.
     let _restarted = start_edge(&work, 1);
     wait_for("status to name the command", || {
         let status = work.command("status --fleet fleet").output().unwrap();
@@ -117,4 +119,14 @@ fn status_names_the_command_that_lets_a_restarted_fleet_go_on_without_an_edge() 
     work.run("continue-without --fleet fleet 0");
     work.run("get --fleet fleet patch -o copy");
     assert_eq!(work.hash("copy"), object);
+}
+
+#[test]
+fn an_edge_waits_a_moment_for_the_process_that_has_its_folder() {
+    let (work, up) = Workdir::with_fleet();
+    work.refuse("edge --config fleet/edge-0/edge.toml", "another edge is running on it");
+    let _successor = start_edge(&work, 0);
+    sleep(Duration::from_millis(500));
+    kill_process(up.children()[1], Signal::KILL).unwrap();
+    work.wait_until_serving(0);
 }

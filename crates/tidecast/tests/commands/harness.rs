@@ -16,9 +16,10 @@ pub const PATIENCE: Duration = Duration::from_secs(90);
 
 pub struct Workdir(TempDir);
 
-/// A command in the background, which is killed when this is dropped.
+/// A command in the background, which is killed when this is dropped. A failing test shows its output.
 pub struct Running {
     child: Child,
+    command: String,
     log: PathBuf,
 }
 
@@ -80,6 +81,7 @@ impl Workdir {
             tempfile::NamedTempFile::new_in(&self.0).unwrap().keep().unwrap();
         Running {
             child: command.stdout(file.try_clone().unwrap()).stderr(file).spawn().unwrap(),
+            command: format!("{command:?}"),
             log,
         }
     }
@@ -187,6 +189,9 @@ impl Drop for Running {
     fn drop(&mut self) {
         let _ = self.child.kill();
         let _ = self.child.wait();
+        if std::thread::panicking() {
+            eprintln!("{}:\n{}", self.command, fs::read_to_string(&self.log).unwrap_or_default());
+        }
     }
 }
 
