@@ -23,13 +23,14 @@ The hard question was an edge that does not answer. Options:
 | Option | Verdict |
 |---|---|
 | `--wait` fails until every edge is ready | Not built. A fleet of 24 is meant to run with 4 down, and scripts that wait and then publish would stop working. |
-| `--wait` fails if the fleet has no edge to spare | Not built. It changes the documented answer for 3 edges with one down. |
-| `--wait` passes and warns, and `drain` refuses | Chosen. |
+| `--wait` passes and warns, and `drain` refuses | Built first, to keep the old answer for 3 edges with one down. It lost a majority, as told below. |
+| `--wait` fails if edges are down and the fleet has none to spare | Chosen. Exit 0 now always means that the next edge may stop. Plain `status` still says whether the fleet can serve. |
 
-This has a cost, which a mistake in the test script showed. It started edge 0 again at once after the kill, and the edge never
-came up, most likely because the old process still had its port. `--wait` passed with two copies, the script killed edge 1 and
-emptied it, and the fleet lost its majority. No command can refuse a `kill`. The manual's steps now begin with `drain`, which is
-refused at that point, and `status` warns. If operators are found to skip `drain`, the second option is the one to take.
+The test script started edge 0 again at once after a kill, and the edge never came up. `--wait` passed with two copies, the script
+killed edge 1 and emptied it, and the fleet lost its majority. No command can refuse a `kill`, so the one before it has to fail.
+
+The edge most likely found its port still held by the process that had been killed. A test that restarts an edge at once failed in the
+same way on a busy machine. An edge now locks its `data_dir` before it opens anything else, and waits up to 5 s for that lock.
 
 ## Two operators
 

@@ -27,7 +27,8 @@ pub struct Status {
     pub can_serve: bool,
     /// Whether it can serve, and waits for nothing.
     pub ready: bool,
-    /// The edges that are catching up or filling, and the titles with too few copies, in words.
+    /// The edges that are catching up or filling, those that it can't do without, and the titles
+    /// with too few copies, in words.
     pub waiting_for: Vec<String>,
     /// What the operator should know, though the fleet does not wait for it.
     pub warnings: Vec<String>,
@@ -90,7 +91,8 @@ impl Status {
         self.edges.iter().find(|status| status.id == edge)?.report.as_ref()
     }
 
-    /// An edge that is down is not waited for, as long as a majority has every title.
+    /// An edge that is down is not waited for, as long as the fleet could lose another and a majority
+    /// has every title.
     fn shortcomings(&self) -> Vec<String> {
         let edges = self.edges.iter().filter_map(|edge| match edge.report.as_ref()?.health {
             Health::CatchingUp => Some(format!("edge {} to catch up", edge.id)),
@@ -108,17 +110,21 @@ impl Status {
                 false => Some(format!("{needed} good copies of {name:?}, which has {copies}")),
             }
         });
-        edges.chain(titles).collect()
+        let spare = self.lack_of_spare().filter(|_| edges.clone().next().is_none());
+        edges.chain(spare).chain(titles).collect()
+    }
+
+    /// What must mend before another edge can stop, if those that serve are a bare majority or fewer.
+    fn lack_of_spare(&self) -> Option<String> {
+        let absent = self.voters.iter().filter(|&&id| !self.is_dependable(id));
+        let absent: Vec<_> = absent.map(|&id| self.describe(id)).collect();
+        (!absent.is_empty() && self.voters.len() - absent.len() <= majority(self.voters.len()))
+            .then(|| format!("an edge to spare, so stop no other: {}", absent.join("; ")))
     }
 
     fn risks(&self) -> Vec<String> {
         let unlisted = self.voters.iter().filter(|&&id| self.edges.iter().all(|e| e.id != id));
-        let unlisted = unlisted.map(|id| format!("edge {id} votes, but this fleet.toml lacks it"));
-        let dependable = self.voters.iter().filter(|&&id| self.is_dependable(id)).count();
-        let no_spare = (dependable < self.voters.len()
-            && dependable == majority(self.voters.len()))
-        .then(|| "stop no other edge: those that still serve are a bare majority".to_owned());
-        unlisted.chain(no_spare).collect()
+        unlisted.map(|id| format!("edge {id} votes, but this fleet.toml lacks it")).collect()
     }
 }
 

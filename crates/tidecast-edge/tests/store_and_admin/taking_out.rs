@@ -16,14 +16,25 @@ fn assert_needed(fleet: &TestFleet, edge: usize, step: Step, because: &str) {
 #[test]
 fn an_edge_that_the_majority_needs_is_not_taken_out() {
     let mut fleet = TestFleet::start(3);
-    assert!(fleet.full_status().warnings.is_empty());
+    assert!(fleet.full_status().ready);
     fleet.stop(2);
-    assert!(fleet.full_status().warnings[0].starts_with("stop no other edge"));
+    let status = fleet.full_status();
+    assert!(status.can_serve && !status.ready);
+    assert_eq!(status.waiting_for, ["an edge to spare, so stop no other: edge 2 does not answer"]);
     assert_needed(&fleet, 0, Step::Stop, "edge 2 does not answer");
     assert_needed(&fleet, 0, Step::Remove, "edge 2 does not answer");
     fleet.client.if_spare(id(2), Step::Remove, || ()).unwrap();
     fleet.stop(1);
     assert_needed(&fleet, 2, Step::Remove, "fewer than a majority");
+}
+
+#[test]
+fn a_fleet_that_could_lose_another_edge_is_ready() {
+    let mut fleet = TestFleet::start(5);
+    fleet.stop(4);
+    eventually("it is ready without one of five", || fleet.full_status().ready);
+    fleet.stop(3);
+    assert!(!fleet.full_status().ready);
 }
 
 #[test]

@@ -47,6 +47,7 @@ fn an_edge_with_a_new_disk_is_not_ready_until_it_has_every_title() {
     let blocker = copy_on(&work, 0).with_extension("partial");
     stop_edge(&mut up, 0);
     work.refuse("drain --fleet fleet 1", "edge 0 does not answer");
+    work.refuse("status --fleet fleet --wait 4s", "edge 0 does not answer");
     fs::remove_dir_all(work.path("fleet/edge-0/data")).unwrap();
     fs::create_dir_all(blocker.parent().unwrap()).unwrap();
     fs::write(&blocker, "").unwrap();
