@@ -4,6 +4,7 @@
 //! that a host needs few links' packets and talks to few edges.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::num::NonZeroU16;
 use std::ops::Range;
 
 use crate::Topology;
@@ -25,7 +26,9 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    pub fn new(topology: &Topology, hosts: &Range<usize>) -> Self {
+    /// `hosts` are those with consoles, each with its weight.
+    pub fn new(topology: &Topology, hosts: impl Iterator<Item = (u16, NonZeroU16)>) -> Self {
+        let mut hosts = host_of_each(topology.lines.len(), &Vec::from_iter(hosts)).into_iter();
         let mut under = vec![Vec::new(); topology.links.len()];
         (0u32..)
             .zip(&topology.lines)
@@ -39,14 +42,12 @@ impl Directory {
             Vec::from_iter((0..under.len()).filter(|&link| !under[link].is_empty()));
         largest_first.sort_by_key(|&link| std::cmp::Reverse(under[link].len().next_power_of_two()));
         let (mut blocks, mut lines) = (vec![0..0; under.len()], Vec::new());
-        let (mut places, mut placed) = (vec![(0, 0); topology.lines.len()], 0);
+        let mut places = vec![(0, 0); topology.lines.len()];
         for link in largest_first {
             let first = lines.len();
             for &line in &under[link] {
-                let host = hosts.start + placed * hosts.len() / topology.lines.len();
-                places[line as usize] = (lines.len() as u32, host as u16);
+                places[line as usize] = (lines.len() as u32, hosts.next().unwrap_or_default());
                 lines.push(line);
-                placed += 1;
             }
             lines.resize(first + under[link].len().next_power_of_two(), NO_LINE);
             blocks[link] = first as u32..lines.len() as u32;
@@ -85,6 +86,17 @@ impl Directory {
     }
 }
 
+/// Each host in turn, as many times as its weight's share of `lines`.
+fn host_of_each(lines: usize, hosts: &[(u16, NonZeroU16)]) -> Vec<u16> {
+    let total: u64 = hosts.iter().map(|(_, weight)| u64::from(weight.get())).sum();
+    let (mut placed, mut so_far) = (Vec::with_capacity(lines), 0);
+    for &(host, weight) in hosts {
+        so_far += u64::from(weight.get());
+        placed.resize((so_far * lines as u64).div_ceil(total) as usize, host);
+    }
+    placed
+}
+
 fn first_address(slot: u32) -> u32 {
     NETWORK + slot * ADDRESSES_PER_SLOT
 }
@@ -102,7 +114,7 @@ mod tests {
             |line: u32| [1, 2, 2, 3, 3, 3, 3, 3, 4, 4][line as usize % 10] + u32::from(line == 9);
         topology.lines =
             (0..1000).map(|line| Line { link: link_of(line), ..topology.lines[0] }).collect();
-        let directory = Directory::new(&topology, &(3..13));
+        let directory = Directory::new(&topology, (3..13).map(|host| (host, NonZeroU16::MIN)));
         assert_eq!(directory.prefix(0), None);
         for (line, moves) in (0..1000).flat_map(|line| [(line, 0), (line, 1)]) {
             let address = *directory.address(line, moves, 1).ip();
@@ -123,5 +135,14 @@ mod tests {
             [[9, 255, 255, 255], [10, 9, 0, 0]].map(|ip| directory.line_at(ip.into())),
             [None; 2]
         );
+    }
+
+    #[test]
+    fn hosts_take_lines_in_proportion_to_their_weights() {
+        let mut topology = Topology::simple(1, 1_000_000);
+        topology.lines = vec![topology.lines[0]; 1001];
+        let weights = [100, 50, 250].map(|weight| NonZeroU16::new(weight).unwrap());
+        let directory = Directory::new(&topology, (1..).zip(weights));
+        assert_eq!([0, 1, 2, 3].map(|host| directory.lines_on(host).count()), [0, 251, 125, 625]);
     }
 }

@@ -1,6 +1,7 @@
 //! A topology placed on hosts. Every host works the same placement out from the same inputs.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU16;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -38,6 +39,8 @@ pub struct Placement {
     pub edge_hosts: Range<usize>,
     /// The hosts with consoles. They also model the lines.
     pub console_hosts: Range<usize>,
+    /// By host. Those with consoles take lines in these proportions.
+    pub weights: Vec<NonZeroU16>,
 }
 
 impl Fabric {
@@ -50,10 +53,11 @@ impl Fabric {
     pub fn across(topology: Topology, hosts: Vec<SocketAddr>, edge_hosts: usize) -> Self {
         let console_hosts = if edge_hosts < hosts.len() { edge_hosts } else { 0 }..hosts.len();
         let edge_hosts = 0..edge_hosts.min(hosts.len()).min(topology.edges);
+        let weights = vec![NonZeroU16::MIN; hosts.len()];
         Self {
             id: topology.seed as u32,
             topology,
-            placement: Placement { hosts, edge_hosts, console_hosts },
+            placement: Placement { hosts, edge_hosts, console_hosts, weights },
             directory: OnceLock::new(),
         }
     }
@@ -75,8 +79,9 @@ impl Fabric {
     }
 
     pub(crate) fn directory(&self) -> &Directory {
-        self.directory
-            .get_or_init(|| Arc::new(Directory::new(&self.topology, &self.placement.console_hosts)))
+        let Placement { console_hosts, weights, .. } = &self.placement;
+        let hosts = || console_hosts.clone().map(|host| (host as u16, weights[host]));
+        self.directory.get_or_init(|| Arc::new(Directory::new(&self.topology, hosts())))
     }
 
     /// How this edge attaches, on its host.
@@ -109,7 +114,8 @@ impl Fabric {
 
     pub(crate) fn check(&self, host: usize) -> Result<(), Error> {
         self.topology.check()?;
-        let Placement { hosts, edge_hosts, console_hosts } = &self.placement;
+        let Placement { hosts, edge_hosts, console_hosts, weights } = &self.placement;
+        require(weights.len() == hosts.len(), || "every host needs a weight".into())?;
         require(hosts.len() <= MAX_HOSTS, || format!("there can be at most {MAX_HOSTS} hosts"))?;
         let fits = hosts.len() == 1 || self.topology.links.len() <= MAX_LINKS_ACROSS_HOSTS;
         require(fits, || format!("several hosts can have at most {MAX_LINKS_ACROSS_HOSTS} links"))?;

@@ -146,7 +146,7 @@ pub fn run(
     let fleet = bundle::unpack(&bundle, &scratch.path().join("fleet"), &scenario, peers)?;
     let record =
         Record::new(&scenario, options.unicast_only, hosts.me as u32, hosts.count() as u32);
-    let agreed = postcard::to_stdvec(&(&record.run, hosts.fabric_addresses(), hosts.edge_hosts));
+    let agreed = postcard::to_stdvec(&(&record.run, &fabric.placement));
     let digest = *blake3::hash(&agreed.map_err(cannot("describe the run"))?).as_bytes();
     fabric.id = u32::from_le_bytes([digest[0], digest[1], digest[2], digest[3]]);
     let fabric = Arc::new(fabric);

@@ -30,7 +30,9 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
         line_kinds: scenario.crowds.iter().map(line_kind).collect(),
         lines: lines.collect(),
     };
-    Fabric::across(topology, hosts.fabric_addresses(), hosts.edge_hosts)
+    let mut fabric = Fabric::across(topology, hosts.fabric_addresses(), hosts.edge_hosts);
+    fabric.placement.weights.clone_from(&hosts.weights);
+    fabric
 }
 
 /// In the fabric's order.
