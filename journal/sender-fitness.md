@@ -57,3 +57,19 @@ one member in ten lags. Lockout does not depend on eviction, as a revoked consol
 
 A core sends about a third less than it did. Shorter bursts explain only 5%, and they stay, because consoles measure delay by them. The
 other causes were not told apart. One edge can now send a whole title's 12 Gbit/s, which one thread barely could.
+
+## Packets that are lost after they leave
+
+Fitness counts only what an edge can see. With a bridge dropping one edge's channel packets, as a router port with no multicast routing
+does, that edge said `serving` throughout. Six consoles on three edges took 27.6 s for 21.5 s of bare bytes, and wrongly concluded that their
+gateways allowed six groups. When that edge was the only unimpaired one, every byte went by unicast.
+
+| Option | Why or why not |
+|---|---|
+| Edges join each other's channels | It tests the path between edges and not the path to homes, and needs routers to deliver multicast to servers. Set aside on paper |
+| Blame a sender whose members acknowledge nothing | One home behind a firewall would then mark every edge in an idle fleet as sick. Set aside on paper |
+| Count consoles that miss one sender while they receive from others | Kept. It needs no new message from consoles, as `MC_STATE` and `MC_ACK` already say it |
+
+A console must find two channels silent, because homes with the same small gateway all fail the same join. A wrong verdict costs a handover of
+about 20 ms and 15 s of `degraded`. The price is a slow verdict: it comes only when consoles' plans have led them to that edge twice, which took
+26 s in the run above.

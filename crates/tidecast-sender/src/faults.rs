@@ -35,6 +35,8 @@ macro_rules! faults {
 faults! {
     /// The system refuses its channel packets.
     SendsFailing = "sends_failing",
+    /// Its channel packets leave it, and reach no console.
+    NotReaching = "not_reaching",
     /// The thread that sends channels keeps missing its deadlines.
     Stuttering = "stuttering",
     /// Its channels keep waiting for blocks that are unread or bad.

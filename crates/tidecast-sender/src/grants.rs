@@ -13,9 +13,10 @@ use super::channels::{SourceTable, Urgency};
 use super::join_policer::JoinPolicer;
 use super::laggards::Laggards;
 use super::links::ChannelSet;
+use super::reach::SilentSenders;
 use super::shared::SharedState;
 use tidecast_wire::catalogue::{EPOCH_LEAD, Epoch};
-use tidecast_wire::frame::{self, ChannelState, Frame};
+use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::keys::CHANNEL_SUITE;
 use tidecast_wire::message::{MAX_GRANTS, Notice, ToConsole};
@@ -45,6 +46,7 @@ pub(super) struct Grants {
     keyed: (u64, Time),
     confirmed: u64,
     join_policer: JoinPolicer,
+    silent_senders: SilentSenders,
 }
 
 struct Grant {
@@ -164,6 +166,7 @@ impl Grants {
 
     pub fn note_state(
         &mut self,
+        now: Time,
         state: &frame::State,
         shared: &SharedState,
         channel_map: &ChannelMap,
@@ -173,9 +176,19 @@ impl Grants {
         };
         if state.sequence > self.channels[place].state_sequence {
             self.channels[place].state_sequence = state.sequence;
+            if state.state == ChannelState::Left(Reason::HighLoss) {
+                self.silent_senders.note_silence(now, self.channels[place].sources[0]);
+            }
             if state.state != ChannelState::Joined {
                 self.release(place, shared, channel_map);
             }
+        }
+    }
+
+    /// Notes that the console has acknowledged a block of a channel.
+    pub fn note_block(&mut self, now: Time, id: ChannelId, shared: &SharedState) {
+        if let Some(grant) = self.channels.iter().find(|grant| grant.id == id) {
+            self.silent_senders.note_block(now, grant.sources[0], &mut shared.demand().reach);
         }
     }
 

@@ -3,9 +3,12 @@
 //! A heartbeat is a version byte and [`tagged`] items. Each item stands alone, so any
 //! datagram may be lost. Nothing here affects a packet's bytes, only which are sent, and by whom.
 
+use std::net::IpAddr;
+
 use minicbor::{Decode, Encode};
 
 use crate::links::{LinkUsage, TitleUsage};
+use crate::reach::Reach;
 use tidecast_wire::companion::Protection;
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
 use tidecast_wire::network_map::LinkIndex;
@@ -158,6 +161,16 @@ pub enum Item {
         /// The companions.
         #[n(1)]
         protection: Protection,
+    },
+    /// Whether an edge's channels have reached its consoles, since it last said.
+    #[n(9)]
+    Reach {
+        /// The address that those channels come from.
+        #[n(0)]
+        source: IpAddr,
+        /// What its consoles have shown.
+        #[n(1)]
+        reach: Reach,
     },
 }
 

@@ -18,6 +18,7 @@ pub mod links;
 mod parity;
 mod places;
 pub mod plan;
+mod reach;
 mod server;
 mod session;
 mod session_table;

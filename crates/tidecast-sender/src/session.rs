@@ -179,10 +179,13 @@ impl Session {
         }
         match message {
             Message::Draft(Frame::State(state)) => {
-                self.grants.note_state(&state, shared, &self.channel_map)
+                self.grants.note_state(moment.now, &state, shared, &self.channel_map)
             }
             Message::Draft(Frame::Limits(limits)) => self.grants.note_limits(&limits),
-            Message::Draft(Frame::Ack(ack)) => self.count_delivered(&ack, shared),
+            Message::Draft(Frame::Ack(ack)) => {
+                self.grants.note_block(moment.now, ack.channel, shared);
+                self.count_delivered(&ack, shared);
+            }
             Message::Own(Request::Join(channel)) => {
                 self.join(channel, (moment, shared, fleet_view), tell)?;
             }
@@ -274,7 +277,7 @@ impl Session {
         }
     }
 
-    /// Acknowledgements decide nothing, so a false one can only flatter this figure.
+    /// A false acknowledgement can only flatter this figure.
     fn count_delivered(&self, ack: &frame::Ack, shared: &SharedState) {
         let layout = &self.channel_map.title.layout;
         let slots = ack.ranges.iter().map(Numbering::slots_in);

@@ -1,11 +1,13 @@
 //! What an edge's session tables and its channel sender share.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use super::channels::SourceTable;
 use super::links::{EdgeLoads, LinkTable};
 use super::places::Places;
+use super::reach::Reach;
 use super::stats::Stats;
 use tidecast_wire::catalogue::{Provider, Title};
 use tidecast_wire::companion::Protection;
@@ -40,6 +42,8 @@ pub(super) struct Demand {
     pub titles: BTreeMap<u32, TitleDemand>,
     /// Set when a channel gains its first member here, so that its sender hears at once.
     pub news: bool,
+    /// What they have shown of each sender, since the other edges were last told.
+    pub reach: BTreeMap<IpAddr, Reach>,
 }
 
 #[derive(Default)]

@@ -17,6 +17,7 @@ use super::title_state::TitleState;
 use super::transmitter::{Transmitter, Transmitters};
 use crate::heartbeat::{self, Item};
 use crate::links::{EdgeLoads, LinkReview};
+use crate::reach::OwnReach;
 use crate::shared::{FleetView, SharedState};
 use crate::{Blocks, Moment};
 use tidecast_wire::ids::EdgeId;
@@ -41,6 +42,7 @@ pub struct ChannelSender {
     peers: Peers,
     transmitters: Transmitters,
     fitness: Fitness,
+    reach: OwnReach,
     title_states: BTreeMap<u32, TitleState>,
     links: LinkReview,
     /// Counts the reviews in which a running channel had another sender.
@@ -62,6 +64,7 @@ impl ChannelSender {
             peers: Peers::new(me),
             transmitters: Transmitters::default(),
             fitness: Fitness::default(),
+            reach: OwnReach::default(),
             title_states: BTreeMap::new(),
             handovers: 0,
             draining: false,
@@ -125,6 +128,8 @@ impl ChannelSender {
                 );
             }
             Item::Link { .. } | Item::LinkTitle { .. } => self.links.hear(now, from, &item),
+            Item::Reach { source, reach } if source == self.source => self.reach.hear(now, reach),
+            Item::Reach { .. } => {}
             Item::Receivers { title, .. }
             | Item::Protected { title, .. }
             | Item::Members { title, .. }
@@ -151,6 +156,9 @@ impl ChannelSender {
         }
         self.peers.review(moment);
         self.fitness.review(now, elapsed, self.transmitters.renew(now), &self.shared.stats.faults);
+        if let Some(consoles) = self.reach.take_verdict(now) {
+            self.fitness.note_unreached(now, consoles, &self.shared.stats.faults);
+        }
 
         let beat = now >= self.next_beat;
         if beat {
@@ -216,6 +224,9 @@ impl ChannelSender {
         let refresh = now >= self.next_refresh;
         if refresh {
             self.next_refresh = now + REFRESH;
+            let mut reach = std::mem::take(&mut demand.reach);
+            reach.remove(&self.source).into_iter().for_each(|own| self.reach.hear(now, own));
+            items.extend(reach.into_iter().map(|(source, reach)| Item::Reach { source, reach }));
         }
         demand.titles.retain(|title, demand| {
             if let Some(title_state) = self.title_states.get_mut(title) {

@@ -102,7 +102,8 @@ impl Fitness {
             let overflows = self.meters[index].add(elapsed, &missed);
             self.error = missed.error.unwrap_or(std::mem::take(&mut self.error));
             if overflows {
-                self.impair(now, self.meters[index], faults);
+                let meter = self.meters[index];
+                self.impair(now, meter.share(), self.fault_of(meter), faults);
             }
         }
         if let Some(ended) = self.impairment.take_if(|impairment| now >= impairment.until) {
@@ -126,22 +127,37 @@ impl Fitness {
         self.bad_disk || (slow && self.impairment.is_some())
     }
 
-    fn impair(&mut self, now: Time, meter: Meter, faults: &Faults) {
-        let (worst, hold) = match (&self.impairment, self.recovered) {
-            (Some(going_on), _) => (going_on.worst.max(meter.share()), going_on.hold),
-            (None, Some((at, hold))) if now - at < FORGIVEN => (meter.share(), hold * 2),
-            (None, _) => (meter.share(), *HOLD.start()),
-        };
-        let hold = hold.min(*HOLD.end());
-        let missed = percent(worst);
-        let (fault, cause) = if meter.refused >= meter.stalled.max(meter.starved) {
+    /// Takes in that so many consoles get other edges' channels, and no console gets this one's.
+    pub fn note_unreached(&mut self, now: Time, consoles: u32, faults: &Faults) {
+        // A fault that the edge can see for itself is the likelier cause.
+        if self.impairment.as_ref().is_none_or(|going_on| going_on.fault == Fault::NotReaching) {
+            let cause = format!(
+                "its channels reach no console, and {consoles} that tried get those of other edges"
+            );
+            self.impair(now, 1.0, (Fault::NotReaching, cause), faults);
+        }
+    }
+
+    fn fault_of(&self, meter: Meter) -> (Fault, String) {
+        let held = self.impairment.as_ref().map_or(0.0, |impairment| impairment.worst);
+        let missed = percent(meter.share().max(held));
+        if meter.refused >= meter.stalled.max(meter.starved) {
             (Fault::SendsFailing, format!("the system refuses its channel packets: {}", self.error))
         } else if meter.starved >= meter.stalled {
             (Fault::BlocksLate, format!("its channels waited for blocks {missed}% of the time"))
         } else {
             let cause = format!("it was paused or short of CPU for {missed}% of its sending time");
             (Fault::Stuttering, cause)
+        }
+    }
+
+    fn impair(&mut self, now: Time, share: f32, (fault, cause): (Fault, String), faults: &Faults) {
+        let (worst, hold) = match (&self.impairment, self.recovered) {
+            (Some(going_on), _) => (going_on.worst.max(share), going_on.hold),
+            (None, Some((at, hold))) if now - at < FORGIVEN => (share, hold * 2),
+            (None, _) => (share, *HOLD.start()),
         };
+        let hold = hold.min(*HOLD.end());
         faults.set(fault, Some(cause));
         let earlier = self.impairment.replace(Impairment { fault, worst, hold, until: now + hold });
         if let Some(earlier) = earlier.filter(|earlier| earlier.fault != fault) {

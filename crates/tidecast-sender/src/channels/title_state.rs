@@ -86,7 +86,8 @@ impl TitleState {
     pub fn hear(&mut self, now: Time, from: EdgeId, item: &Item) {
         let elections = &mut self.elections;
         match *item {
-            Item::Edge { .. } | Item::Link { .. } | Item::LinkTitle { .. } => {}
+            Item::Edge { .. } | Item::Link { .. } | Item::LinkTitle { .. } | Item::Reach { .. } => {
+            }
             Item::Receivers { ref losses, .. } => {
                 self.last_taken = now;
                 self.losses.add(losses);

@@ -65,8 +65,7 @@ fn replacement(bridge: &Bridge) {
     assert!(sent("multicast_bytes") > OBJECT && sent("unicast_bytes") < OBJECT / 4);
 }
 
-fn release(bridge: &Bridge) {
-    let work = Workdir::new();
+fn start_fleet(bridge: &Bridge, work: &Workdir) -> [Running; 3] {
     let hosts = EDGES.map(|host| bridge.address(host)).join(",");
     let rates = "--backbone 100Mbit --slowest-line 20Mbit --fastest-line 20Mbit";
     work.run(&format!("init --dir fleet {rates} --interface eth0 {hosts}"));
@@ -75,8 +74,14 @@ fn release(bridge: &Bridge) {
             work.start(&format!("edge --config fleet/edge-{id}/edge.toml"))
         })
     };
-    let mut edges: [Running; 3] = std::array::from_fn(start_edge);
+    let edges = std::array::from_fn(start_edge);
     (0..3).for_each(|edge| work.wait_until_serving(edge));
+    edges
+}
+
+fn release(bridge: &Bridge) {
+    let work = Workdir::new();
+    let mut edges = start_fleet(bridge, &work);
     let hash = work.write("patch", OBJECT as usize);
     work.run("publish --fleet fleet patch --name patch --channels 1");
     let holds_it = |edge: u8| bridge.bytes(edge, RECEIVED) > OBJECT;
@@ -106,6 +111,36 @@ fn release(bridge: &Bridge) {
     // Headers, parity and each console's first and last blocks come on top of one copy.
     assert!((OBJECT..OBJECT * 3 / 2).contains(&total));
     assert!(bridge.bytes(BYSTANDER, RECEIVED) < OBJECT / 100, "the bridge flooded the channel");
+}
+
+#[test]
+fn an_edge_whose_channels_the_network_drops_says_so_and_hands_them_over() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let work = Workdir::new();
+        let _edges = start_fleet(bridge, &work);
+        let hash = work.publish("patch", 2 * OBJECT as usize);
+        system("nft add table bridge router");
+        system("nft add chain bridge router out { type filter hook forward priority 0 ; }");
+        let port = EDGES[2];
+        system(&format!(
+            "nft add rule bridge router out iifname port{port} ip daddr 232.0.0.0/8 drop"
+        ));
+        let mut consoles = CONSOLES.map(|host| {
+            let get = format!("get --fleet fleet patch -o copy-{host}");
+            bridge.on_new_host(host, || work.start(&get))
+        });
+        wait_for("edge 2 to say so, and to send no channel", || {
+            let edges = &work.status()["edges"];
+            let is_blamed =
+                |edge: usize| edges[edge]["report"]["faults"]["not_reaching"].is_string();
+            assert!(!is_blamed(0) && !is_blamed(1), "{edges}");
+            is_blamed(2) && edges[2]["report"]["stats"]["channels_sending"] == 0
+        });
+        for (host, console) in CONSOLES.iter().zip(&mut consoles) {
+            console.succeed();
+            assert_eq!(work.hash(&format!("copy-{host}")), hash);
+        }
+    });
 }
 
 #[test]
