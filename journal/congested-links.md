@@ -5,7 +5,7 @@
 The audit broke promise 3 with a backbone at 5% of its rate (`audit/scenarios/narrow.toml`) and with 33% loss on lines while
 a sender died (`lossy.toml`). In the first, each console backed off alone, but the link still carried the union of their
 channels, and they turned to a unicast budget that was sized from the configured rate. A merely halved link
-(`scenarios/extra/halved-link.toml`) was slow for the same reason. [Protocol](../docs/protocol.md#crowded-links) has the result.
+(`scenarios/extra/halved-link.toml`) was slow for the same reason. [The network](../docs/network.md) has the result.
 
 ## Which signal
 

@@ -6,7 +6,6 @@ mod cluster;
 mod connections;
 mod contradictions;
 mod disks;
-mod imports;
 mod members;
 mod outages;
 mod relay;

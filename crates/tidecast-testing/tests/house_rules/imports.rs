@@ -1,4 +1,4 @@
-//! The crate's modules import each other in one direction only.
+//! The modules of the fleet and of the report import each other in one direction only.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -7,16 +7,20 @@ use std::path::Path;
 use syn::visit::{self, Visit};
 use syn::{ItemMod, ItemUse, UseTree};
 
+use crate::{entries, root};
+
 /// A module's path from the crate's root.
 type Module = Vec<String>;
 type Graph = BTreeMap<Module, BTreeSet<Module>>;
 
 #[test]
 fn no_modules_import_each_other() {
-    let mut files = BTreeMap::new();
-    read_folder(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src"), &[], &mut files);
-    assert!(files.len() > 30, "found only {} files", files.len());
-    assert_eq!(on_cycles(&files), Vec::<String>::new());
+    for name in ["tidecast-fleet", "tidecast-report"] {
+        let mut files = BTreeMap::new();
+        read_folder(&root().join("crates").join(name).join("src"), &[], &mut files);
+        assert!(files.len() > 30, "found only {} files in {name}", files.len());
+        assert_eq!(on_cycles(&files), [""; 0], "in {name}");
+    }
 }
 
 #[test]
@@ -31,7 +35,7 @@ fn a_cycle_through_a_folder_or_a_re_export_is_found() {
 }
 
 fn read_folder(folder: &Path, parent: &[String], files: &mut BTreeMap<Module, String>) {
-    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+    for path in entries(folder) {
         let stem = path.file_stem().unwrap().to_str().unwrap().to_owned();
         let module = match stem.as_str() {
             "tests" => continue,
@@ -40,7 +44,7 @@ fn read_folder(folder: &Path, parent: &[String], files: &mut BTreeMap<Module, St
         };
         if path.is_dir() {
             read_folder(&path, &module, files);
-        } else {
+        } else if path.extension().is_some_and(|extension| extension == "rs") {
             files.insert(module, fs::read_to_string(path).unwrap());
         }
     }
