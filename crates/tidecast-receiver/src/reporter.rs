@@ -14,9 +14,9 @@ use tidecast_wire::time::Time;
 const INTERVAL: Duration = Duration::from_secs(2);
 /// A fast line reports after this many bytes, since blocks that await repair take memory.
 const REPORT_BYTES: f64 = 16e6;
-const BOARD_INTERVAL: Duration = Duration::from_secs(5);
+const CHANNEL_STATUS_INTERVAL: Duration = Duration::from_secs(5);
 /// A slow line gets this many bytes between channel statuses, which keeps them a small share of it.
-const BOARD_BYTES: u64 = 1_500_000;
+const CHANNEL_STATUS_BYTES: u64 = 1_500_000;
 /// With no next key this long before it is needed, the console checks that its edge is alive.
 const KEY_OVERDUE: Duration = Duration::from_millis(4800);
 
@@ -46,7 +46,7 @@ impl Reporter {
     /// Starts reporting to a new edge.
     pub fn start(&mut self, now: Time) {
         self.next_report = now + INTERVAL.mul_f32(self.rng.random_range(0.1..1.0));
-        self.next_channel_status = now + BOARD_INTERVAL;
+        self.next_channel_status = now + CHANNEL_STATUS_INTERVAL;
     }
 
     /// Sends what is due.
@@ -76,8 +76,8 @@ impl Reporter {
         let mut report = transfer.report(now, now - self.last_report, outbox);
         report.wants_channel_status = now >= self.next_channel_status;
         if report.wants_channel_status {
-            let spacing = time_to_send(8 * BOARD_BYTES, transfer.rate.line_bps() as u64);
-            self.next_channel_status = now + BOARD_INTERVAL.max(spacing);
+            let spacing = time_to_send(8 * CHANNEL_STATUS_BYTES, transfer.rate.line_bps() as u64);
+            self.next_channel_status = now + CHANNEL_STATUS_INTERVAL.max(spacing);
         }
         // The edge judges the report's losses by these.
         outbox.send(Request::Measured(transfer.measurements(now)));

@@ -21,6 +21,7 @@ use tidecast_wire::ids::ConsoleId;
 use crate::interrupt::Interrupt;
 use crate::logging::LogOptions;
 use crate::meter::Meter;
+use crate::output::counted;
 use crate::say;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -114,7 +115,11 @@ impl Get {
             *interface = self.interface.clone().or(interface.take());
         }
         let token = match &self.token_file {
-            Some(path) => read_text(path)?.trim().to_owned(),
+            Some(path) => {
+                let token = read_text(path)?.trim().to_owned();
+                ensure!(!token.is_empty(), "{} is empty, and should hold a token", path.display());
+                token
+            }
             None => fleet()?.token_issuer()?.issue(&self.identity()?, OWN_TOKEN_LIFE),
         };
         Ok(Options { profile, token, name: self.name.clone(), multicast: !self.unicast_only })
@@ -218,7 +223,6 @@ fn describe(progress: &Progress, refusal: Option<Refusal>, wait: Option<Wait>) -
         (Some(why), ..) => why,
         (None, 0, _) => "no edge has answered".into(),
         (None, _, 0) => "on no channel".into(),
-        (None, _, 1) => "on 1 channel".into(),
-        (None, _, channels) => format!("on {channels} channels"),
+        (None, _, channels) => format!("on {}", counted(channels as u64, "channel")),
     }
 }

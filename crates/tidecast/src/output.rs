@@ -30,3 +30,8 @@ pub fn print_table<const N: usize>(
     }
     Ok(table.flush()?)
 }
+
+/// A number and its noun, such as "1 channel" or "2 channels".
+pub fn counted(count: u64, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}

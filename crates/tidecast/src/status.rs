@@ -11,6 +11,7 @@ use tidecast_edge::admin::{self, EdgeReport, EdgeStatus};
 use tidecast_trust::units::Span;
 
 use crate::network::print_links;
+use crate::output::counted;
 use crate::titles::print_titles;
 use crate::{FleetOption, print_json, print_table, say};
 
@@ -59,7 +60,8 @@ fn print_status(status: &admin::Status) -> Result<()> {
         Some(epoch) => say!("The fleet can serve, in key epoch {epoch}")?,
         None => say!("The fleet can't serve: that takes a majority of its edges")?,
     }
-    say!("Consoles: {connections} connected, {members} of them members of {channels} channels")?;
+    let channels = counted(*channels, "channel");
+    say!("Consoles: {connections} connected, {members} of them members of {channels}")?;
     say!(
         "Backbone: {} sent for {} delivered, so {} saved\n",
         DecimalBytes(status.sent_bytes),
@@ -84,7 +86,9 @@ fn print_status(status: &admin::Status) -> Result<()> {
     let headings =
         ["EDGE", "ADDRESS", "CONSOLES", "MEMBERS", "CHANNELS", "OBJECTS", "VERSION", "STATE"];
     print_table(headings, rows)?;
-    if status.edges.iter().any(|edge| edge.report.is_some()) {
+    // An edge that has not caught up knows of no titles, which is not to say that there are none.
+    let knows_titles = |report: &EdgeReport| report.fleet.caught_up && !report.fleet.contradicted;
+    if status.edges.iter().filter_map(|edge| edge.report.as_ref()).any(knows_titles) {
         say!("")?;
         print_titles(&status.titles)?;
     }

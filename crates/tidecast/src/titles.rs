@@ -11,6 +11,7 @@ use tidecast_trust::units::Span;
 use tidecast_wire::ids::Name;
 
 use crate::meter::Meter;
+use crate::output::counted;
 use crate::{FleetOption, print_json, print_table, say};
 
 /// A release time further back than this is taken for a slip, such as last year's date.
@@ -99,9 +100,9 @@ impl Publish {
             () => "Published",
         };
         eprintln!(
-            "{news}: {} on {} channels, {}",
+            "{news}: {} on {}, {}",
             DecimalBytes(title.bytes),
-            title.channels,
+            counted(title.channels as u64, "channel"),
             state(title)
         );
         Ok(say!("{}  {}", title.object, title.name)?)

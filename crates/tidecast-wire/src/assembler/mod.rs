@@ -171,12 +171,6 @@ impl Assembler {
         self.open.is_empty()
     }
 
-    /// Changes how many blocks may be open. Those already open stay.
-    pub fn set_limit(&mut self, max_partial_blocks: usize) {
-        self.limit = max_partial_blocks;
-        self.spare.truncate(self.limit.saturating_sub(self.open.len()));
-    }
-
     fn find(&self, block: BlockIndex) -> Result<usize, usize> {
         self.open.binary_search_by_key(&block, |open| open.block)
     }

@@ -93,4 +93,6 @@ fn a_token_from_another_fleet_is_refused() {
     work.run("init --dir other --backbone 1Gbit 127.0.0.1");
     fs::write(work.path("token"), work.run("token --fleet other visitor")).unwrap();
     work.refuse("get --fleet fleet --token-file token patch -o copy", "token");
+    fs::write(work.path("token"), "\n").unwrap();
+    work.refuse("get --fleet fleet --token-file token patch -o copy", "token is empty");
 }
