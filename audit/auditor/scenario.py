@@ -44,7 +44,7 @@ class Scenario:
         sizes = {o["name"]: round(quantity(o["size"])) for o in file["object"] if "size" in o}
         sizes |= {name: source.stat().st_size for name, source in sources.items()}
         crowds = {crowd["name"]: crowd for crowd in file["crowd"]}
-        events, expect = file.get("event", []), file.get("expect", {})
+        events, expect = sorted(file.get("event", []), key=lambda event: span(event)[0]), file.get("expect", {})
         return Scenario(file["name"], file["fleet"]["edges"], sizes, sources, crowds, events, expect)
 
     def events(self, *kinds: str) -> list[Json]:
