@@ -1,0 +1,291 @@
+//! A crowd of stand-ins, spread over the links of a map, and what it costs its edge.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::io::{IoSlice, IoSliceMut};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::os::fd::AsRawFd;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use nix::libc::{in_addr, in_pktinfo};
+use nix::sys::socket::{
+    ControlMessage, ControlMessageOwned, MsgFlags, SockaddrIn, recvmsg, sendmsg, setsockopt,
+    sockopt,
+};
+use tidecast_edge::admin::Client;
+use tidecast_net::{now, udp};
+use tidecast_quic::{Arrival, Endpoint};
+use tidecast_trust::FLEET_SERVER_NAME;
+use tidecast_wire::catalogue::{EPOCH_LENGTH, Provider};
+use tidecast_wire::network_map::{Description, Link, NetworkMap};
+use tidecast_wire::pacer::Pacer;
+use tidecast_wire::time::Time;
+
+use crate::Outcome;
+use crate::edge::Edge;
+use crate::stand_in::{LINES_BPS, StandIn};
+
+/// Links are as fast as this, so that none of them holds repair back.
+const LINK_BPS: u64 = 400_000_000_000;
+const METROS: usize = 16;
+const ACCESS_LINKS: usize = 1024;
+/// Long enough for the last arrival to have joined and reported.
+const SETTLE: Duration = Duration::from_secs(10);
+const PASS: Duration = Duration::from_millis(1);
+
+#[derive(clap::Args)]
+pub struct Settings {
+    members: usize,
+    /// The share of its bytes that a member fetches as repair, in percent
+    #[arg(long, default_value_t = 0.06)]
+    repair: f64,
+    /// Arrivals a second
+    #[arg(long, default_value_t = 1000.0)]
+    arrivals: f64,
+    /// The object's size in MiB. Members behave as for 48 GB, whatever it is
+    #[arg(long, default_value_t = 2048)]
+    object: usize,
+    /// The edge's shards
+    #[arg(long, default_value_t = 1)]
+    shards: usize,
+    /// Threads that run stand-ins
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
+    /// The cores to run the edge on, as `taskset` lists them
+    #[arg(long)]
+    edge_cores: Option<String>,
+}
+
+/// What all stand-ins have done so far.
+#[derive(Default)]
+pub struct Tally {
+    pub members: AtomicU64,
+    pub reports: AtomicU64,
+    pub joins: AtomicU64,
+    pub ordered_bytes: AtomicU64,
+    pub repair_bytes: AtomicU64,
+    packets_up: AtomicU64,
+    packets_down: AtomicU64,
+    /// How many were turned away or dropped, for each reason. Each is replaced.
+    fates: Mutex<BTreeMap<String, u64>>,
+    over: AtomicBool,
+}
+
+pub fn measure(settings: &Settings) -> Outcome<()> {
+    let provider = Provider {
+        slowest_line_bps: *LINES_BPS.start(),
+        fastest_line_bps: *LINES_BPS.end(),
+        backbone_bps: LINK_BPS,
+        narrowest_link_bps: LINK_BPS,
+    };
+    let edge =
+        &Edge::start(provider, settings.object, settings.shards, settings.edge_cores.as_deref())?;
+    Client::new(&edge.fleet)?.set_network(map()?)?;
+    let tally = &Tally::default();
+    thread::scope(|scope| {
+        let run = |first| scope.spawn(move || Crowd::new(edge, tally)?.run(first, settings));
+        let crowds: Vec<_> = (0..settings.threads).map(run).collect();
+        let outcome = observe(edge, tally, settings);
+        tally.over.store(true, Relaxed);
+        crowds.into_iter().try_for_each(|crowd| crowd.join().expect("a crowd panicked"))?;
+        outcome
+    })
+}
+
+/// Waits for the crowd to arrive, and then times two key epochs.
+fn observe(edge: &Edge, tally: &Tally, settings: &Settings) -> Outcome<()> {
+    let (count, span) = (settings.members as f64, 2 * EPOCH_LENGTH);
+    let (cpu_at_start, kib_at_start) = (edge.cpu()?, edge.resident_kib()?);
+    let (began, patience) = (now(), Duration::from_secs_f64(3.0 * count / settings.arrivals));
+    while (tally.members.load(Relaxed) as f64) < count && now() - began < patience {
+        thread::sleep(100 * PASS);
+    }
+    let arriving = now() - began;
+    thread::sleep(SETTLE);
+    let Tally { reports, joins, packets_up, packets_down, ordered_bytes, repair_bytes, .. } = tally;
+    let counts = || {
+        [reports, joins, packets_up, packets_down, ordered_bytes, repair_bytes]
+            .map(|count| count.load(Relaxed) as f64)
+    };
+    eprintln!("timing");
+    let (cpu_settled, counts_settled) = (edge.cpu()?, counts());
+    thread::sleep(span);
+    let (cpu, mut rates) = (edge.cpu()?.since(&cpu_settled), counts());
+    for (rate, before) in rates.iter_mut().zip(counts_settled) {
+        *rate = (*rate - before) / span.as_secs_f64() / count;
+    }
+    let [reports, joins, up, down, ordered, repair] = rates;
+    let cores = |seconds| seconds / span.as_secs_f64();
+    let steady = cores(cpu.for_consoles()) / count;
+    let arrival = cpu_settled.since(&cpu_at_start).for_consoles() / count
+        - steady * (arriving / 2 + SETTLE).as_secs_f64();
+
+    let members = tally.members.load(Relaxed);
+    println!("{members} members: {:.2} cores for the whole edge", cores(cpu.total()));
+    let threads = cpu.0.iter().map(|(kind, seconds)| format!("{kind} {:.2}", cores(*seconds)));
+    println!("  {}", threads.collect::<Vec<_>>().join(", "));
+    println!(
+        "  {:.1} us a member-second, {:.0} us an arrival, {:.1} KiB each",
+        steady * 1e6,
+        arrival * 1e6,
+        (edge.resident_kib()? - kib_at_start) / count
+    );
+    println!(
+        "  a second, each: {reports:.2} reports, {joins:.3} joins, {up:.2} packets up and \
+         {down:.2} down, {:.1} kbit of repair of {:.1} ordered",
+        repair / 125.0,
+        ordered / 125.0
+    );
+    for (fate, count) in &*tally.fates.lock().expect("no thread panics") {
+        println!("  {count} came back after: {fate}");
+    }
+    if members < settings.members as u64 || repair < 0.95 * ordered {
+        return Err("the edge did not keep up, or the stand-ins did not".into());
+    }
+    Ok(())
+}
+
+/// A backbone, its metro links, and their access links, each with 256 loopback addresses.
+fn map() -> Outcome<NetworkMap> {
+    let link = |index: usize| -> Outcome<_> {
+        let (parent, prefixes) = match index.checked_sub(1 + METROS) {
+            None => ((index > 0).then_some(0), Vec::new()),
+            Some(access) => {
+                let prefix = format!("{}/24", address_of(access)).parse()?;
+                (Some((1 + access % METROS) as u16), vec![prefix])
+            }
+        };
+        let name = format!("link-{index}").parse()?;
+        Ok(Link { name, parent, rate_bps: LINK_BPS, prefixes, multicast: true })
+    };
+    let links = (0..1 + METROS + ACCESS_LINKS).map(link).collect::<Outcome<_>>()?;
+    let (slowest_line_bps, fastest_line_bps) = LINES_BPS.into_inner();
+    Ok(Description { slowest_line_bps, fastest_line_bps, links }.try_into()?)
+}
+
+fn address_of(console: usize) -> Ipv4Addr {
+    let (link, host) = (console % ACCESS_LINKS, console / ACCESS_LINKS % 256);
+    Ipv4Addr::new(127, 1 + (link / 256) as u8, link as u8, host as u8)
+}
+
+/// One thread's stand-ins, each at the index of its connection's handle. They share a socket, and
+/// each sends from an address of its own.
+struct Crowd<'a> {
+    edge: &'a Edge,
+    tally: &'a Tally,
+    socket: UdpSocket,
+    endpoint: Endpoint,
+    members: Vec<Member>,
+    /// A timer that is not its member's `wake` is stale.
+    timers: BinaryHeap<Reverse<(Time, usize)>>,
+    /// The consoles that have yet to arrive, or to come back.
+    waiting: VecDeque<usize>,
+    buffer: Vec<u8>,
+}
+
+struct Member {
+    stand_in: StandIn,
+    console: usize,
+    wake: Time,
+}
+
+impl<'a> Crowd<'a> {
+    fn new(edge: &'a Edge, tally: &'a Tally) -> Outcome<Self> {
+        let tls = edge.fleet.console_profile().tls();
+        let endpoint = Endpoint::console(tls, FLEET_SERVER_NAME, rand::random());
+        let socket = udp::bind((Ipv4Addr::UNSPECIFIED, 0).into(), 64 << 20)?;
+        setsockopt(&socket, sockopt::UdpGroSegment, &true)?;
+        let (members, timers, waiting, buffer) = Default::default();
+        Ok(Self { edge, tally, socket, endpoint, members, timers, waiting, buffer })
+    }
+
+    /// Runs every so many of the consoles, from `first`.
+    fn run(mut self, first: usize, settings: &Settings) -> Outcome<()> {
+        let (mut arrivals, mut batch) = (Pacer::default(), vec![0; udp::MAX_DATAGRAM]);
+        let spacing = Duration::from_secs_f64(settings.threads as f64 / settings.arrivals);
+        self.waiting = (first..settings.members).step_by(settings.threads).collect();
+        while !self.tally.over.load(Relaxed) {
+            let pass = now();
+            while arrivals.try_spend(pass, spacing, 10 * PASS)
+                && let Some(console) = self.waiting.pop_front()
+            {
+                self.arrive(console, settings.repair / 100.0)?;
+            }
+            let mut touched = self.receive(&mut batch)?;
+            while let Some(&Reverse((due, index))) = self.timers.peek().filter(|t| t.0.0 <= pass) {
+                self.timers.pop();
+                touched.extend((self.members[index].wake == due).then_some(index));
+            }
+            touched.dedup();
+            touched.into_iter().try_for_each(|index| self.attend(index))?;
+            thread::sleep(pass + PASS - now());
+        }
+        Ok(())
+    }
+
+    fn arrive(&mut self, console: usize, repair_share: f64) -> Outcome<()> {
+        let connection = self.endpoint.connect(now(), self.edge.address)?;
+        let hello = (self.edge.token(console)?, self.edge.title.clone());
+        let stand_in = StandIn::new(now(), connection, hello, repair_share, console as u64);
+        self.members.push(Member { stand_in, console, wake: now() });
+        self.attend(self.members.len() - 1)
+    }
+
+    /// Hands over what has arrived, and returns the members that it was for.
+    fn receive(&mut self, batch: &mut [u8]) -> Outcome<Vec<usize>> {
+        let (mut touched, mut control) = (Vec::new(), nix::cmsg_space!(i32));
+        let (socket, flags) = (self.socket.as_raw_fd(), MsgFlags::empty());
+        for _ in 0..256 {
+            let mut parts = [IoSliceMut::new(batch)];
+            let Ok(read) = recvmsg::<()>(socket, &mut parts, Some(&mut control), flags) else {
+                break;
+            };
+            let (length, segment_size) = match read.cmsgs()?.next() {
+                Some(ControlMessageOwned::UdpGroSegments(size)) => (read.bytes, size as usize),
+                _ => (read.bytes, read.bytes.max(1)),
+            };
+            for datagram in batch[..length].chunks(segment_size) {
+                self.tally.packets_down.fetch_add(1, Relaxed);
+                let arrival = self.endpoint.handle(now(), self.edge.address, datagram);
+                if let Arrival::ForConnection(handle, event) = arrival {
+                    self.endpoint.deliver(&mut self.members[handle.0].stand_in.connection, event);
+                    touched.push(handle.0);
+                }
+            }
+        }
+        Ok(touched)
+    }
+
+    fn attend(&mut self, index: usize) -> Outcome<()> {
+        let Member { stand_in, console, wake } = &mut self.members[index];
+        let due = stand_in.run(now(), self.tally)?;
+        if let Some(fate) = stand_in.fate.take() {
+            *self.tally.fates.lock().expect("no thread panics").entry(fate).or_default() += 1;
+            self.waiting.push_back(*console);
+        }
+        let (connection, buffer) = (&mut stand_in.connection, &mut self.buffer);
+        while let Some(transmit) = self.endpoint.transmit(now(), connection, buffer) {
+            for packet in buffer.chunks(transmit.segment_size) {
+                self.tally.packets_up.fetch_add(1, Relaxed);
+                send_from(&self.socket, address_of(*console), transmit.to, packet)?;
+            }
+        }
+        let due = connection.deadline().map_or(due, |deadline| deadline.min(due));
+        if std::mem::replace(wake, due) != due {
+            self.timers.push(Reverse((due, index)));
+        }
+        Ok(())
+    }
+}
+
+fn send_from(socket: &UdpSocket, from: Ipv4Addr, to: SocketAddr, packet: &[u8]) -> Outcome<()> {
+    let SocketAddr::V4(to) = to else { return Err("the edge is not on IPv4".into()) };
+    let from = in_addr { s_addr: u32::from_ne_bytes(from.octets()) };
+    let source = in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: from, ipi_addr: from };
+    let (control, to) = ([ControlMessage::Ipv4PacketInfo(&source)], SockaddrIn::from(to));
+    sendmsg(socket.as_raw_fd(), &[IoSlice::new(packet)], &control, MsgFlags::empty(), Some(&to))?;
+    Ok(())
+}
