@@ -11,7 +11,7 @@ use tidecast_wire::time::Time;
 /// Well inside the 25 ms by which QUIC lets an acknowledgement be late.
 const LONGEST: Duration = Duration::from_millis(10);
 /// The bytes that may gather. The least suits Linux's default buffer, and the most stays in cache.
-const BYTES: RangeInclusive<usize> = 64_000..=512_000;
+const BYTES: RangeInclusive<usize> = 64_000..=1_200_000;
 /// The kernel charges a packet about twice its size, and a wake can be late.
 const BUFFER_SHARE: usize = 8;
 

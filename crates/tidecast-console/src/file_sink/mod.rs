@@ -9,6 +9,7 @@ mod checkpoint;
 mod destination;
 mod reader;
 mod record;
+mod reservations;
 mod survey;
 mod work_file;
 
@@ -21,6 +22,7 @@ use checkpoint::Checkpoints;
 use destination::Destination;
 pub use reader::ProvenReader;
 use record::Record;
+use reservations::Reservations;
 use survey::{Survey, Unproven};
 use work_file::{WorkFile, naming};
 
@@ -35,6 +37,7 @@ pub struct FileSink {
     partial: Arc<WorkFile>,
     record: Arc<Record>,
     checkpoints: Checkpoints,
+    reservations: Reservations,
     held: ProvenReader,
     unproven: Unproven,
     repairs: u32,
@@ -71,6 +74,7 @@ impl FileSink {
         }
         let mut sink = Self {
             checkpoints: Checkpoints::new(partial.clone(), record.clone()),
+            reservations: Reservations::default(),
             held: ProvenReader::default(),
             unproven: Unproven::default(),
             repairs: 0,
@@ -139,6 +143,7 @@ impl FileSink {
             self.resize(0)?;
         }
         self.unproven.drop_short_runs();
+        self.reservations = Reservations::default();
         self.check_room(layout)?;
         self.resize(layout.length())?;
         self.record.prepare(layout).map_err(naming("can't write", self.record.0.path()))?;
@@ -223,6 +228,7 @@ impl Sink for FileSink {
         if self.state != State::Open(*block.layout()) {
             return Err(io::Error::other("the sink is not open for this object").into());
         }
+        self.reservations.reserve(self.partial.file(), offset, block.layout().length());
         let written = self.partial.file().write_all_at(block.data(), offset);
         written
             .map_err(naming("can't write", self.partial.path()))
