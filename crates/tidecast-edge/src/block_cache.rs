@@ -3,15 +3,12 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use lru::LruCache;
-use tidecast_store::Store;
+use tidecast_store::{Store, Wait};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
 
-use crate::fingerprints::{Fingerprints, Prints};
-
-/// Past this many symbols, one read of their whole block is cheaper.
-const MOST_READ_SINGLY: usize = 32;
+use crate::fingerprints::{Fingerprints, hash};
 
 /// The blocks that have been read and proven lately. Clones share them.
 #[derive(Clone)]
@@ -63,36 +60,47 @@ impl BlockCache {
 
     /// These source symbols of a block, end to end. It may wait for the disk.
     pub fn symbols(&self, layout: &Layout, index: BlockIndex, symbols: &[u8]) -> Option<Vec<u8>> {
-        let prints = self.fingerprints.of(layout, index);
-        if let Some(prints) = &prints
-            && symbols.len() <= MOST_READ_SINGLY
-            && let Some(bytes) = self.read_singly(layout, index, symbols, prints)
-        {
+        let mut bytes = vec![0; symbols.len() * layout.symbol_size()];
+        if self.read_proven_before(layout, (index, symbols), &mut bytes, Wait::ForDisk).is_some() {
             return Some(bytes);
         }
         // After a mismatch, this is how the store learns of the damage.
         let block = self.block(layout, index)?;
-        if prints.is_none() {
-            self.fingerprints.take_from(&block);
-        }
+        self.fingerprints.of(layout).learn(&block);
         Some(block.copy_of(symbols))
     }
 
-    /// Reads symbols without the rest of their block, and checks each against its hash.
-    fn read_singly(
+    /// The same symbols in `buffer`, if their block was proven before and the kernel has them in
+    /// its page cache. It never waits for the disk.
+    pub fn cached_symbols<'a>(
         &self,
         layout: &Layout,
-        index: BlockIndex,
-        symbols: &[u8],
-        prints: &Prints,
-    ) -> Option<Vec<u8>> {
-        let object = self.store.object(&layout.stored())?;
-        let mut bytes = vec![0; symbols.len() * layout.symbol_size()];
-        let mut places = symbols.iter().zip(bytes.chunks_exact_mut(layout.symbol_size()));
-        let sound = places.all(|(&symbol, place)| {
-            object.read_unchecked(index, symbol, place).is_ok() && prints.matches(symbol, place)
-        });
-        sound.then_some(bytes)
+        (index, symbols): (BlockIndex, &[u8]),
+        buffer: &'a mut Vec<u8>,
+    ) -> Option<&'a [u8]> {
+        let length = symbols.len() * layout.symbol_size();
+        buffer.resize(length.max(buffer.len()), 0);
+        self.read_proven_before(layout, (index, symbols), &mut buffer[..length], Wait::Never)?;
+        Some(&buffer[..length])
+    }
+
+    /// Reads symbols without the rest of their block, and checks each against its hash.
+    fn read_proven_before(
+        &self,
+        layout: &Layout,
+        (index, symbols): (BlockIndex, &[u8]),
+        out: &mut [u8],
+        wait: Wait,
+    ) -> Option<()> {
+        let (prints, size) = (self.fingerprints.of(layout), layout.symbol_size());
+        let (hashes, object) = (prints.of_block(index)?, self.store.object(&layout.stored())?);
+        let mut rest = &mut *out;
+        for run in symbols.chunk_by(|a, b| a.checked_add(1) == Some(*b)) {
+            let place = rest.split_off_mut(..run.len() * size)?;
+            object.read_unchecked(index, usize::from(run[0]) * size, place, wait).ok()?;
+        }
+        let mut pairs = symbols.iter().zip(out.chunks_exact(size));
+        pairs.all(|(&at, symbol)| hashes.get(usize::from(at)) == Some(&hash(symbol))).then_some(())
     }
 
     fn recent(&self) -> MutexGuard<'_, Recent> {

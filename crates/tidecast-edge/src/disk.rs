@@ -22,6 +22,8 @@ type Job = Box<dyn FnOnce(&BlockCache) + Send>;
 pub(crate) struct Disk {
     cache: BlockCache,
     jobs: Sender<Job>,
+    /// For symbols that are read without a thread.
+    buffer: Vec<u8>,
 }
 
 impl Disk {
@@ -32,7 +34,7 @@ impl Disk {
             let work = move || queue.into_iter().for_each(|job| job(&cache));
             thread::Builder::new().name(name.to_owned()).spawn(work)?;
         }
-        Ok(Self { cache, jobs })
+        Ok(Self { cache, jobs, buffer: Vec::new() })
     }
 
     fn request<T: Send + Sync + 'static>(
@@ -59,10 +61,11 @@ impl Blocks for Disk {
     }
 
     fn read_symbols(&mut self, &layout: &Layout, index: BlockIndex, list: &[u8]) -> Read<Vec<u8>> {
-        if let Some(block) = self.cache.cached(&layout, index) {
-            return Read::ready(Some(block.copy_of(list)));
-        }
         let list = list.to_vec();
         self.request(move |cache| cache.symbols(&layout, index, &list))
+    }
+
+    fn cached_symbols(&mut self, layout: &Layout, index: BlockIndex, list: &[u8]) -> Option<&[u8]> {
+        self.cache.cached_symbols(layout, (index, list), &mut self.buffer)
     }
 }

@@ -1,58 +1,59 @@
-//! What an edge remembers of the blocks that it has proven for repair.
+//! What an edge remembers of the blocks that it has proven for unicast.
 //!
 //! With a short hash of each symbol, one symbol can be read from disk and checked alone. These
 //! catch rot since the proof. They are never enough for a channel, and a console still proves
 //! every block for itself.
+//!
+//! A crowd's repairs range over the whole object within a minute, so all of an object's hashes are
+//! kept. They take 0.3% of its size.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::time::{Duration, Instant};
 
-use lru::LruCache;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
-/// At most 50 MB, for what 12 Gbit/s of channels pass in over 5 s.
-const MAX_BLOCKS: usize = 32 << 10;
+/// An object that has had no unicast for this long loses its hashes when another needs some.
+const IDLE: Duration = Duration::from_secs(600);
 
-/// The hashes of lately proven blocks. Clones share them.
+/// The hashes of each object that is being served, and when they were last used. Clones share them.
+#[derive(Clone, Default)]
+pub struct Fingerprints(Arc<Mutex<HashMap<Layout, (Prints, Instant)>>>);
+
+/// The hash of each source symbol of one object's proven blocks.
 #[derive(Clone)]
-pub struct Fingerprints(Arc<Mutex<Known>>);
-
-type Known = LruCache<(Layout, BlockIndex), Prints>;
-
-/// The hash of each of one block's source symbols.
-#[derive(Clone)]
-pub(crate) struct Prints(Arc<[u64]>);
-
-impl Default for Fingerprints {
-    fn default() -> Self {
-        Self(Arc::new(Mutex::new(LruCache::unbounded())))
-    }
-}
+pub(crate) struct Prints(Arc<[OnceLock<Box<[u32]>>]>);
 
 impl Fingerprints {
-    pub(crate) fn of(&self, layout: &Layout, block: BlockIndex) -> Option<Prints> {
-        self.known().get(&(*layout, block)).cloned()
-    }
-
-    pub(crate) fn take_from(&self, block: &ProvenBlock) {
-        let symbols = block.coded().chunks_exact(block.layout().symbol_size());
-        let prints = Prints(symbols.map(xxh3_64).collect());
-        let mut known = self.known();
-        known.put((*block.layout(), block.index()), prints);
-        if known.len() > MAX_BLOCKS {
-            known.pop_lru();
+    pub(crate) fn of(&self, layout: &Layout) -> Prints {
+        let mut objects = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let now = Instant::now();
+        if let Some((prints, used)) = objects.get_mut(layout) {
+            *used = now;
+            return prints.clone();
         }
-    }
-
-    fn known(&self) -> MutexGuard<'_, Known> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        objects.retain(|_, (_, used)| now - *used < IDLE);
+        let prints = Prints((0..layout.blocks()).map(|_| OnceLock::new()).collect());
+        objects.insert(*layout, (prints.clone(), now));
+        prints
     }
 }
 
 impl Prints {
-    pub fn matches(&self, symbol: u8, bytes: &[u8]) -> bool {
-        self.0.get(usize::from(symbol)) == Some(&xxh3_64(bytes))
+    pub fn learn(&self, block: &ProvenBlock) {
+        let symbols = block.coded().chunks_exact(block.layout().symbol_size());
+        self.0[block.index() as usize].get_or_init(|| symbols.map(hash).collect());
     }
+
+    /// The hash of each of a block's symbols, if it has been proven.
+    pub fn of_block(&self, block: BlockIndex) -> Option<&[u32]> {
+        self.0.get(block as usize)?.get().map(|hashes| &hashes[..])
+    }
+}
+
+pub(crate) fn hash(symbol: &[u8]) -> u32 {
+    XxHash3_64::oneshot(symbol) as u32
 }

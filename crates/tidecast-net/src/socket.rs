@@ -148,6 +148,11 @@ impl Socket {
         }
     }
 
+    /// Whether the last [`receive`](Self::receive) may have left packets waiting.
+    pub fn is_behind(&self) -> bool {
+        self.behind
+    }
+
     /// Whether multicast already comes in batches, so that [`gather`](Self::gather) would only
     /// add a wake.
     pub fn batches_multicast(&self) -> bool {

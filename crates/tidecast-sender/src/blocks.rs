@@ -17,6 +17,15 @@ pub trait Blocks {
     /// check will do.
     fn read_symbols(&mut self, layout: &Layout, block: BlockIndex, symbols: &[u8])
     -> Read<Vec<u8>>;
+    /// A run of consecutive source symbols at once, if they are in memory.
+    fn cached_symbols(
+        &mut self,
+        _layout: &Layout,
+        _block: BlockIndex,
+        _symbols: &[u8],
+    ) -> Option<&[u8]> {
+        None
+    }
 }
 
 /// A read that may not have finished. Dropping it cancels it.

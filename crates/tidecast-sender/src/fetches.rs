@@ -1,7 +1,7 @@
 //! The symbols that one console is waiting for by unicast.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -16,9 +16,12 @@ use tidecast_wire::time::Time;
 const QUANTUM: Duration = Duration::from_millis(10);
 /// Two symbols make a pair of packets that the console can time, and 44 fill one batched send.
 const QUANTUM_SYMBOLS: std::ops::RangeInclusive<u64> = 2..=44;
+/// Repair goes in turns of this much of the console's line, if that is more. What one report asks
+/// for then mostly leaves in one send, and draws one acknowledgement.
+const REPAIR_BURST: Duration = Duration::from_millis(3);
 /// Time lost to a late thread is made up to this much.
 const CATCH_UP: Duration = Duration::from_millis(10);
-/// Reads start this long before they are needed, at the pace that the console has been served.
+/// Reads from disk start this long before they are needed, at the pace that the console has been served.
 /// So the memory that they hold is bounded by the edge's rate, whatever consoles ask for.
 const READ_AHEAD: Duration = Duration::from_millis(30);
 /// A read that is not ready is looked at again after a quarter of its age, within these bounds.
@@ -44,6 +47,8 @@ pub(super) struct Fetches {
     recent: (f64, Time),
     /// The rate that the console has asked for.
     pub allowed_bps: u64,
+    /// What the console takes its line to carry.
+    pub line_bps: u64,
     /// Symbols sent on this connection.
     sent: u64,
     pacer: Pacer,
@@ -51,14 +56,8 @@ pub(super) struct Fetches {
 
 struct Queued {
     fetch: Fetch,
-    /// Its read, and when that began.
-    read: Option<(Source, Time)>,
-}
-
-enum Source {
-    Whole(Read<Arc<ProvenBlock>>),
-    /// Repair is copied, or a few bytes in flight could keep any number of blocks in memory.
-    Repair(Read<Vec<u8>>),
+    /// If its symbols were not in memory: the read of them all, and when that began.
+    read: Option<(Read<Vec<u8>>, Time)>,
 }
 
 /// What one turn sent.
@@ -118,10 +117,18 @@ impl Fetches {
 
     /// The symbols of its next turn, if its links give each console no more than `fair_bps`.
     pub fn quantum(&self, layout: &Layout, fair_bps: u64) -> u64 {
-        let bits = (self.rate_bps(layout).min(fair_bps) as f64 * QUANTUM.as_secs_f64()) as u64;
-        let most =
-            (bits / layout.packet_bits()).clamp(*QUANTUM_SYMBOLS.start(), *QUANTUM_SYMBOLS.end());
-        let sizes = self.queue.iter().take(most as usize).map(|queued| queued.symbols(layout));
+        let symbols_in = |time: Duration, rate_bps: u64| {
+            let bits = (rate_bps.min(fair_bps) as f64 * time.as_secs_f64()) as u64;
+            (bits / layout.packet_bits()).clamp(*QUANTUM_SYMBOLS.start(), *QUANTUM_SYMBOLS.end())
+        };
+        let is_repair = self.queue.back().is_some_and(|last| !last.fetch.symbols.is_empty());
+        let burst = if is_repair { symbols_in(REPAIR_BURST, self.line_bps) } else { 0 };
+        let most = symbols_in(QUANTUM, self.rate_bps(layout)).max(burst);
+        let sizes = self
+            .queue
+            .iter()
+            .take(most as usize)
+            .map(|queued| symbols_of(&queued.fetch, layout).len());
         most.min((sizes.sum::<usize>() - self.progress) as u64)
     }
 
@@ -137,41 +144,46 @@ impl Fetches {
         let rate_bps = self.rate_bps(layout);
         self.recent =
             (self.recent.0 * (-(now - self.recent.1).div_duration_f64(READ_AHEAD)).exp(), now);
-        self.start_reads(now, quantum as usize + self.recent.0 as usize, layout, blocks);
-        let mut served = Served::default();
+        let (mut served, mut is_reading) = (Served::default(), false);
         // Word of an unreadable block is paced as a symbol is, but brings the console no nearer a copy.
         let mut unavailable = 0;
         while served.symbols + unavailable < quantum
-            && let Some(Queued { fetch, read: Some((source, began)) }) = self.queue.front()
+            && let Some(Queued { fetch, read }) = self.queue.front()
         {
-            let (all, whole) = match source.poll() {
-                Poll::Ready(Some(read)) => read,
-                Poll::Ready(None) => {
-                    send(ToConsole::Own(Notice::Unavailable(fetch.block)), None);
-                    self.queue.pop_front();
-                    unavailable += 1;
-                    continue;
-                }
-                Poll::Pending => {
-                    let wait = (now - *began) / 4;
-                    self.recheck_at = now + wait.clamp(*READ_RECHECK.start(), *READ_RECHECK.end());
-                    break;
-                }
+            let (symbols, sent) = (symbols_of(fetch, layout), self.progress);
+            let run = symbols[sent..].chunk_by(|a, b| a + 1 == *b).next().unwrap_or_default();
+            let run = &run[..run.len().min((quantum - served.symbols) as usize)];
+            let bytes = match read {
+                None => blocks.cached_symbols(layout, fetch.block, run),
+                Some(_) if !is_reading => None,
+                Some((read, began)) => match read.poll() {
+                    Poll::Ready(Some(all)) => {
+                        let size = layout.symbol_size();
+                        Some(&all[sent * size..][..run.len() * size])
+                    }
+                    Poll::Ready(None) => {
+                        send(ToConsole::Own(Notice::Unavailable(fetch.block)), None);
+                        self.queue.pop_front();
+                        (self.progress, unavailable) = (0, unavailable + 1);
+                        continue;
+                    }
+                    Poll::Pending => {
+                        let wait = (now - *began) / 4;
+                        self.recheck_at =
+                            now + wait.clamp(*READ_RECHECK.start(), *READ_RECHECK.end());
+                        break;
+                    }
+                },
             };
-            let sent = self.progress;
-            let (total, first, run) = match &fetch.symbols[..] {
-                [] => (layout.source_symbols(fetch.block), sent, usize::MAX),
-                list => {
-                    let run = list[sent..].chunk_by(|a, b| a + 1 == *b).next().unwrap_or_default();
-                    (list.len(), list[sent].into(), run.len())
-                }
+            let Some(bytes) = bytes else {
+                self.start_reads(now, quantum as usize + self.recent.0 as usize, layout, blocks);
+                is_reading = true;
+                continue;
             };
-            let count = run.min(total - sent).min((quantum - served.symbols) as usize);
-            let bytes = &all[sent * layout.symbol_size()..][..count * layout.symbol_size()];
-            send(ToConsole::Symbols { block: fetch.block, first: first as u8, bytes }, whole);
-            served.symbols += count as u64;
-            served.repair_symbols += if fetch.symbols.is_empty() { 0 } else { count as u64 };
-            self.progress = (sent + count) % total;
+            send(ToConsole::Symbols { block: fetch.block, first: run[0], bytes }, None);
+            served.symbols += run.len() as u64;
+            served.repair_symbols += if fetch.symbols.is_empty() { 0 } else { run.len() as u64 };
+            self.progress = (sent + run.len()) % symbols.len();
             if self.progress == 0 {
                 self.queue.pop_front();
             }
@@ -186,17 +198,18 @@ impl Fetches {
         served
     }
 
-    /// Starts to read the fetches that the next `symbols` belong to.
+    /// Starts to read the first fetch, and those others of the next `symbols` that are not in memory.
     fn start_reads(&mut self, now: Time, symbols: usize, layout: &Layout, blocks: &mut dyn Blocks) {
         let mut left = self.progress + symbols;
-        for queued in &mut self.queue {
-            left = left.saturating_sub(queued.symbols(layout));
-            let Queued { fetch: Fetch { block, symbols }, read } = queued;
-            let whole = symbols.is_empty();
-            read.get_or_insert_with(|| match whole {
-                true => (Source::Whole(blocks.read_block(layout, *block)), now),
-                false => (Source::Repair(blocks.read_symbols(layout, *block, symbols)), now),
-            });
+        for (place, Queued { fetch, read }) in self.queue.iter_mut().enumerate() {
+            let symbols = symbols_of(fetch, layout);
+            if read.is_none()
+                && (place == 0
+                    || blocks.cached_symbols(layout, fetch.block, &symbols[..1]).is_none())
+            {
+                *read = Some((blocks.read_symbols(layout, fetch.block, symbols), now));
+            }
+            left = left.saturating_sub(symbols.len());
             if left == 0 {
                 break;
             }
@@ -204,23 +217,98 @@ impl Fetches {
     }
 }
 
-impl Queued {
-    fn symbols(&self, layout: &Layout) -> usize {
-        match self.fetch.symbols.len() {
-            0 => layout.source_symbols(self.fetch.block),
-            listed => listed,
-        }
+/// The numbers of the symbols that a fetch asks for.
+fn symbols_of<'a>(fetch: &'a Fetch, layout: &Layout) -> &'a [u8] {
+    static ALL: LazyLock<Vec<u8>> = LazyLock::new(|| (0..=u8::MAX).collect());
+    if fetch.symbols.is_empty() {
+        &ALL[..layout.source_symbols(fetch.block)]
+    } else {
+        &fetch.symbols
     }
 }
 
-/// The symbols to send, and the block that they lie in if it is sent whole.
-type Symbols<'a> = (&'a [u8], Option<&'a Arc<ProvenBlock>>);
+#[cfg(test)]
+mod tests {
+    use tidecast_wire::ids::{BlockIndex, ObjectId};
 
-impl Source {
-    fn poll(&self) -> Poll<Option<Symbols<'_>>> {
-        match self {
-            Self::Whole(read) => read.poll().map(|block| block.map(|b| (b.coded(), Some(b)))),
-            Self::Repair(read) => read.poll().map(|bytes| bytes.map(|bytes| (&bytes[..], None))),
+    use super::*;
+
+    fn layout() -> Layout {
+        Layout::new(ObjectId([0; 32]), 1 << 20, 16).unwrap()
+    }
+
+    /// Every byte of a symbol is its number. Those below `cached` are in memory.
+    struct Numbered {
+        cached: u8,
+        readable: bool,
+        reads: usize,
+        buffer: Vec<u8>,
+    }
+
+    fn bytes_of(symbols: &[u8]) -> Vec<u8> {
+        symbols.iter().flat_map(|&symbol| vec![symbol; layout().symbol_size()]).collect()
+    }
+
+    impl Blocks for Numbered {
+        fn holds(&mut self, _: &Layout) -> bool {
+            true
         }
+
+        fn read_block(&mut self, _: &Layout, _: BlockIndex) -> Read<Arc<ProvenBlock>> {
+            unreachable!("unicast needs no proven block")
+        }
+
+        fn read_symbols(&mut self, _: &Layout, block: BlockIndex, list: &[u8]) -> Read<Vec<u8>> {
+            self.reads += 1;
+            Read::ready((self.readable || block > 0).then(|| bytes_of(list)))
+        }
+
+        fn cached_symbols(&mut self, _: &Layout, _: BlockIndex, run: &[u8]) -> Option<&[u8]> {
+            self.buffer = bytes_of(run);
+            run.iter().all(|symbol| *symbol < self.cached).then_some(&self.buffer)
+        }
+    }
+
+    /// Fetches blocks 0 and 1 whole. Returns the symbols that are sent of each, and the reads.
+    fn fetch_two(cached: u8, readable: bool) -> ([Vec<u8>; 2], usize) {
+        let mut blocks = Numbered { cached, readable, reads: 0, buffer: Vec::new() };
+        let (mut fetches, mut sent) = (Fetches::default(), [Vec::new(), Vec::new()]);
+        for block in 0..2 {
+            assert!(fetches.push(Fetch { block, symbols: Vec::new() }, &layout()));
+        }
+        while !fetches.is_empty() {
+            fetches.serve(Time::default(), 5, &layout(), &mut blocks, &mut |message, _| {
+                if let ToConsole::Symbols { block, first, bytes } = message {
+                    let run: Vec<_> =
+                        (first..).take(bytes.len() / layout().symbol_size()).collect();
+                    assert_eq!(bytes, bytes_of(&run));
+                    sent[block as usize].extend(run);
+                }
+            });
+        }
+        (sent, blocks.reads)
+    }
+
+    #[test]
+    fn a_block_is_sent_once_and_in_order_however_much_of_it_is_in_memory() {
+        let all: Vec<_> = (0..layout().source_symbols(0) as u8).collect();
+        for (cached, reads) in [(0, 2), (12, 2), (u8::MAX, 0)] {
+            assert_eq!(fetch_two(cached, true), ([all.clone(), all.clone()], reads));
+        }
+        // The first block can't be read after its first two turns.
+        assert_eq!(fetch_two(12, false).0, [all[..10].to_vec(), all]);
+    }
+
+    #[test]
+    fn repair_goes_in_one_turn_unless_a_link_is_short_or_whole_blocks_follow() {
+        let mut fetches =
+            Fetches { allowed_bps: 800_000, line_bps: 100_000_000, ..Default::default() };
+        for block in 0..5 {
+            assert!(fetches.push(Fetch { block, symbols: vec![3, 4] }, &layout()));
+        }
+        assert_eq!(fetches.quantum(&layout(), u64::MAX), 10);
+        assert_eq!(fetches.quantum(&layout(), 800_000), 2);
+        assert!(fetches.push(Fetch { block: 9, symbols: Vec::new() }, &layout()));
+        assert_eq!(fetches.quantum(&layout(), u64::MAX), 2);
     }
 }

@@ -35,13 +35,16 @@ pub(crate) struct Storage<'a> {
 }
 
 impl Storage<'_> {
+    fn is_readable(&self, block: BlockIndex) -> bool {
+        self.filled && self.rot.is_none_or(|one_in| !block.is_multiple_of(one_in))
+    }
+
     fn read<T: 'static>(
         &mut self,
         block: BlockIndex,
         take: impl FnOnce(&Arc<ProvenBlock>) -> T,
     ) -> Read<T> {
-        let readable = self.filled && self.rot.is_none_or(|one_in| !block.is_multiple_of(one_in));
-        let result = readable.then(|| take(&self.object.blocks[block as usize]));
+        let result = self.is_readable(block).then(|| take(&self.object.blocks[block as usize]));
         let (read, completion) = Read::pending();
         self.reads.0.push((self.now, Box::new(|| completion.complete_with(|| result))));
         read
@@ -59,5 +62,13 @@ impl Blocks for Storage<'_> {
 
     fn read_symbols(&mut self, _: &Layout, block: BlockIndex, symbols: &[u8]) -> Read<Vec<u8>> {
         self.read(block, |block| block.copy_of(symbols))
+    }
+
+    /// The first half of two blocks in three is in memory, so that fetches take every route.
+    fn cached_symbols(&mut self, layout: &Layout, block: BlockIndex, run: &[u8]) -> Option<&[u8]> {
+        let (first, size) = (usize::from(run[0]), layout.symbol_size());
+        let is_cached = !block.is_multiple_of(3) && first < layout.source_symbols(block) / 2;
+        let coded = self.object.blocks[block as usize].coded();
+        (is_cached && self.is_readable(block)).then(|| &coded[first * size..][..run.len() * size])
     }
 }

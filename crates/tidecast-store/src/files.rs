@@ -1,13 +1,14 @@
 //! The two files of a copy: the object's plain bytes, and every block's whole proof in turn.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use rustix::buffer::spare_capacity;
 use rustix::fs::Advice;
+use rustix::io::{ReadWriteFlags, preadv2};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
@@ -20,6 +21,25 @@ pub(crate) struct Files {
     pub layout: Layout,
     pub data: File,
     pub proofs: File,
+}
+
+/// Whether a read may wait.
+#[derive(Clone, Copy, Debug)]
+pub enum Wait {
+    /// It takes as long as the disk does.
+    ForDisk,
+    /// It fails unless all its bytes are in the page cache.
+    Never,
+}
+
+impl Wait {
+    fn read(self, file: &File, out: &mut [u8], offset: u64) -> io::Result<()> {
+        if matches!(self, Self::ForDisk) || out.is_empty() {
+            return file.read_exact_at(out, offset);
+        }
+        let read = preadv2(file, &mut [IoSliceMut::new(out)], offset, ReadWriteFlags::NOWAIT)?;
+        if read == out.len() { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
+    }
 }
 
 impl Files {
@@ -35,20 +55,26 @@ impl Files {
         let read = rustix::io::pread(&self.data, spare_capacity(&mut buffer), start);
         let read = read.unwrap_or(0).min(layout.block_len(block));
         buffer.resize(coded_len, 0);
-        self.read_part(block, read, &mut buffer[read..])?;
+        self.read_part(block, read, &mut buffer[read..], Wait::ForDisk)?;
         Ok(buffer)
     }
 
     /// Reads a block's coded form from byte `at`, with no check.
-    pub fn read_part(&self, block: BlockIndex, at: usize, out: &mut [u8]) -> io::Result<()> {
+    pub fn read_part(
+        &self,
+        block: BlockIndex,
+        at: usize,
+        out: &mut [u8],
+        wait: Wait,
+    ) -> io::Result<()> {
         let (layout, data_len) = (&self.layout, self.layout.block_len(block));
         let (data, rest) = out.split_at_mut(data_len.saturating_sub(at).min(out.len()));
         let in_proof = at.saturating_sub(data_len);
         let (proof, padding) =
             rest.split_at_mut(layout.proof_len().saturating_sub(in_proof).min(rest.len()));
         padding.fill(0);
-        self.data.read_exact_at(data, layout.block_range(block).start + at as u64)?;
-        self.proofs.read_exact_at(proof, proof_offset(layout, block) + in_proof as u64)
+        wait.read(&self.data, data, layout.block_range(block).start + at as u64)?;
+        wait.read(&self.proofs, proof, proof_offset(layout, block) + in_proof as u64)
     }
 
     /// Only proven bytes are ever written, so writers need no lock, even in different processes.

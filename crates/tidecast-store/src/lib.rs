@@ -27,6 +27,7 @@ use std::sync::{Mutex, MutexGuard};
 
 pub use disk_health::DiskHealth;
 pub use error::{Error, ReadError};
+pub use files::Wait;
 pub use folder::import;
 pub use hold::{CopyCheck, CopyState, Hold};
 pub use object::StoredObject;

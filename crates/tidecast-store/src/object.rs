@@ -10,7 +10,7 @@ use tidecast_wire::proof::ProvenBlock;
 use tokio::sync::watch;
 
 use crate::damage::Damage;
-use crate::files::{self, Files, stored_bytes, uncache};
+use crate::files::{self, Files, Wait, stored_bytes, uncache};
 use crate::open_files::Handle;
 use crate::store::Disk;
 use crate::{Error, ReadError};
@@ -56,11 +56,20 @@ impl StoredObject {
         files::prove(&self.layout, block, read).inspect_err(|error| self.note_bad(block, error))
     }
 
-    /// Reads one source symbol, of the size of `out`, of a block that exists.
-    /// It may be wrong: the caller must check it.
-    pub fn read_unchecked(&self, block: BlockIndex, symbol: u8, out: &mut [u8]) -> io::Result<()> {
-        let at = usize::from(symbol) * out.len();
-        self.disk.read_times.time(|| self.files()?.read_part(block, at, out))
+    /// Reads the coded form of a block that exists, from byte `at`. It may be wrong: the caller
+    /// must check it.
+    pub fn read_unchecked(
+        &self,
+        block: BlockIndex,
+        at: usize,
+        out: &mut [u8],
+        wait: Wait,
+    ) -> io::Result<()> {
+        let read = |files: Arc<Files>, out| files.read_part(block, at, out, wait);
+        match wait {
+            Wait::ForDisk => self.disk.read_times.time(|| read(self.files()?, out)),
+            Wait::Never => read(self.handle.files().ok_or(io::ErrorKind::WouldBlock)?, out),
+        }
     }
 
     /// The object's identity and shape.

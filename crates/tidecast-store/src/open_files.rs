@@ -18,6 +18,13 @@ pub(crate) struct OpenFiles(Mutex<VecDeque<Arc<Files>>>);
 #[derive(Debug, Default)]
 pub(crate) struct Handle(Mutex<Weak<Files>>);
 
+impl Handle {
+    /// Its files, unless they have been closed.
+    pub fn files(&self) -> Option<Arc<Files>> {
+        lock(&self.0).upgrade()
+    }
+}
+
 impl OpenFiles {
     /// The handle's files, from `open` if they have been closed.
     pub fn get(
@@ -25,8 +32,7 @@ impl OpenFiles {
         handle: &Handle,
         open: impl FnOnce() -> io::Result<Files>,
     ) -> io::Result<Arc<Files>> {
-        let files = lock(&handle.0).upgrade();
-        files.map_or_else(|| Ok(self.keep(handle, open()?)), Ok)
+        handle.files().map_or_else(|| Ok(self.keep(handle, open()?)), Ok)
     }
 
     /// Gives a handle its files, and closes the oldest if there are too many.

@@ -18,7 +18,7 @@ pub mod numbering;
 pub mod pacer;
 pub mod packet;
 pub mod position;
-mod prefetch;
+pub mod prefetch;
 pub mod probe;
 pub mod proof;
 pub mod refusal;

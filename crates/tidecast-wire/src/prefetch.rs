@@ -7,19 +7,20 @@ pub(crate) fn prefetch_next_symbol(coded: &[u8], symbol_size: usize, number: u8)
     prefetch(coded.get(start..start + symbol_size).unwrap_or_default());
 }
 
-/// Starts to load `bytes` into cache, and does not wait for them.
+/// Starts to load `value` into cache, and does not wait for it.
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code, reason = "the standard library has no stable portable prefetch")]
-fn prefetch(bytes: &[u8]) {
+pub fn prefetch<T: ?Sized>(value: &T) {
     use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
 
     const CACHE_LINE: usize = 64;
-    for line in bytes.chunks(CACHE_LINE) {
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    for offset in (0..size_of_val(value)).step_by(CACHE_LINE) {
         // SAFETY: every x86-64 processor has SSE, and a prefetch changes nothing and never faults.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast()) }
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(start.wrapping_add(offset)) }
     }
 }
 
 /// Other processors are left to their own prefetchers.
 #[cfg(not(target_arch = "x86_64"))]
-fn prefetch(_: &[u8]) {}
+pub fn prefetch<T: ?Sized>(_: &T) {}

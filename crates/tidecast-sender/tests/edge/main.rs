@@ -15,8 +15,7 @@ use std::time::Duration;
 
 use tidecast_sender::stats::Stats;
 use tidecast_sender::{
-    Blocks, ChannelOutput, ChannelSender, Completion, Limits, Moment, Read, SharedState,
-    Transmitter, Unsent,
+    Blocks, ChannelOutput, ChannelSender, Limits, Moment, Read, SharedState, Transmitter, Unsent,
 };
 use tidecast_wire::catalogue::{Catalogue, EPOCH_LENGTH, Epoch, Provider, Stripe, Title};
 use tidecast_wire::ids::{BlockIndex, ChannelId, ChannelIndex, EdgeId};
@@ -112,10 +111,11 @@ fn room_for(consoles: u64) -> Limits {
     Limits { members: consoles, connections: consoles }
 }
 
-/// The blocks, and the reads of whole ones that wait while the disk hangs.
+/// The blocks, and the reads that wait while the disk hangs.
 struct Store(Vec<Arc<ProvenBlock>>, Option<Vec<Waiting>>);
 
-type Waiting = (BlockIndex, Completion<Arc<ProvenBlock>>);
+/// Finishes a read, and returns its block if it was still wanted.
+type Waiting = Box<dyn FnOnce() -> Option<BlockIndex>>;
 
 impl Store {
     fn hang(&mut self) {
@@ -124,13 +124,25 @@ impl Store {
 
     /// Finishes the reads that are still wanted, and returns their blocks.
     fn recover(&mut self) -> Vec<BlockIndex> {
-        let mut read = Vec::new();
-        for (block, completion) in self.1.take().unwrap() {
+        self.1.take().unwrap().into_iter().filter_map(|finish| finish()).collect()
+    }
+
+    fn read<T: 'static>(
+        &mut self,
+        block: BlockIndex,
+        take: impl FnOnce(&Arc<ProvenBlock>) -> T,
+    ) -> Read<T> {
+        let result = self.0.get(block as usize).map(take);
+        let Some(waiting) = &mut self.1 else { return Read::ready(result) };
+        let (read, completion) = Read::pending();
+        waiting.push(Box::new(move || {
+            let mut wanted = None;
             completion.complete_with(|| {
-                read.push(block);
-                Some(self.0[block as usize].clone())
+                wanted = Some(block);
+                result
             });
-        }
+            wanted
+        }));
         read
     }
 }
@@ -141,16 +153,11 @@ impl Blocks for Store {
     }
 
     fn read_block(&mut self, _: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
-        let Some(waiting) = &mut self.1 else {
-            return Read::ready(self.0.get(block as usize).cloned());
-        };
-        let (read, completion) = Read::pending();
-        waiting.push((block, completion));
-        read
+        self.read(block, Arc::clone)
     }
 
     fn read_symbols(&mut self, _: &Layout, block: BlockIndex, symbols: &[u8]) -> Read<Vec<u8>> {
-        Read::ready(self.0.get(block as usize).map(|block| block.copy_of(symbols)))
+        self.read(block, |block| block.copy_of(symbols))
     }
 }
 
