@@ -289,9 +289,9 @@ pub struct ChannelStatus {
     /// Parity symbols now sent with every block.
     #[n(1)]
     pub parity: u8,
-    /// Channels of higher tiers can't be joined.
+    /// Channels that can be finished, and not joined.
     #[n(2)]
-    pub open_tier: u8,
+    pub closed: Vec<ChannelIndex>,
     /// How readily to fetch by unicast what a channel would bring later.
     #[cbor(n(3), decode_with = "tagged::known_or_default")]
     pub unicast_price: UnicastPrice,
