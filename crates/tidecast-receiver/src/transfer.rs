@@ -255,7 +255,7 @@ impl Transfer {
         self.rate.set_link_congested(now, channel_status.link_congested);
         let old = std::mem::replace(&mut self.subscriptions.channel_status, channel_status);
         let new = &self.subscriptions.channel_status;
-        if (&old.closed, &old.shed) != (&new.closed, &new.shed) {
+        if (old.open_tier, &old.shed) != (new.open_tier, &new.shed) {
             self.subscriptions.plan_at = now;
         }
     }

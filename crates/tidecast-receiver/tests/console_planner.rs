@@ -132,7 +132,7 @@ fn with_no_channel_to_join_unicast_is_ordered_at_the_budgets_pace() {
 #[test]
 fn stripes_that_make_no_sense_are_passed_over() {
     let mut title = title(4 << 20, Some(1));
-    let stripe = |first_block, blocks, rate_bps| Stripe { first_block, blocks, rate_bps };
+    let stripe = |first_block, blocks, rate_bps| Stripe { first_block, blocks, rate_bps, tier: 0 };
     title.stripes.extend([stripe(u32::MAX, u32::MAX, 1), stripe(3, 0, 0), stripe(0, 9, u64::MAX)]);
     let view = ChannelView { position: f64::NAN, open: true, ..ChannelView::default() };
     assert_eq!(first_decision(&title, 9_000_000, view).join, [0]);

@@ -18,7 +18,7 @@ fn at(millis: u64) -> Time {
 fn offer() -> Offer {
     Offer {
         layout: Layout::new(ObjectId([0; 32]), 256 << 14, 14).unwrap(),
-        stripes: vec![Stripe { first_block: 0, blocks: 256, rate_bps: 900_000 }],
+        stripes: vec![Stripe { first_block: 0, blocks: 256, rate_bps: 900_000, tier: 0 }],
         slowest_line_bps: 1_000_000,
         fastest_line_bps: 1_000_000,
         edges: Vec::new(),
@@ -161,7 +161,7 @@ fn offered_again(again: Offer) -> DownloadState {
 
 #[test]
 fn the_same_object_on_other_channels_is_taken_up_with_the_blocks_so_far() {
-    let half = |first_block| Stripe { first_block, blocks: 128, rate_bps: 400_000 };
+    let half = |first_block| Stripe { first_block, blocks: 128, rate_bps: 400_000, tier: 0 };
     let channel_status = ChannelStatus { positions: vec![0, 0], ..ChannelStatus::default() };
     let mut download =
         offered_again(Offer { stripes: vec![half(0), half(128)], channel_status, ..offer() });

@@ -230,8 +230,9 @@ impl Session {
         tell: Tell<'_>,
     ) -> Result<(), Violation> {
         let title = &self.channel_map.title;
-        title.stripes.get(usize::from(channel)).ok_or(Violation)?;
-        let open = !self.links.attachment.access().barred().contains(channel);
+        let stripe = title.stripes.get(usize::from(channel)).ok_or(Violation)?;
+        let opening = self.links.attachment.opening();
+        let open = stripe.tier <= opening.tier && !opening.shed.contains(channel);
         let granted = open
             && self.joins.try_spend(moment.now, JOIN_COST, BURST)
             && fleet_view.sources.get(&title.number).is_some_and(|sources| {

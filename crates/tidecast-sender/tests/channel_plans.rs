@@ -60,7 +60,7 @@ proptest! {
 #[test]
 fn one_channel_nearly_fills_the_slowest_line() {
     let plan = derive(16 << 20, &provider(600_000, 900_000, 500 * MBIT), Some(1));
-    assert_eq!(plan.stripes, [Stripe { first_block: 0, blocks: 256, rate_bps: 579_000 }]);
+    assert_eq!(plan.stripes, [Stripe { first_block: 0, blocks: 256, rate_bps: 579_000, tier: 0 }]);
 }
 
 #[test]

@@ -74,7 +74,7 @@ impl Bench {
             Layout::new(lone_block_hash(&object), OBJECT_BYTES as u64, block_log2).unwrap();
         let title = Title::new(
             layout,
-            vec![Stripe { first_block: 0, blocks: layout.blocks(), rate_bps: 1 }],
+            vec![Stripe { first_block: 0, blocks: layout.blocks(), rate_bps: 1, tier: 0 }],
             Secret::new([1; 32]),
         );
         let descriptor = Descriptor::new(&title, 0);

@@ -289,9 +289,9 @@ pub struct ChannelStatus {
     /// Parity symbols now sent with every block.
     #[n(1)]
     pub parity: u8,
-    /// Channels that can be finished, and not joined.
+    /// Channels of higher tiers can't be joined.
     #[n(2)]
-    pub closed: Vec<ChannelIndex>,
+    pub open_tier: u8,
     /// How readily to fetch by unicast what a channel would bring later.
     #[cbor(n(3), decode_with = "tagged::known_or_default")]
     pub unicast_price: UnicastPrice,

@@ -37,7 +37,7 @@ libfuzzer_sys::fuzz_target!(|input: (u64, u8, u32, u8, &[u8])| {
             assert_eq!(symbol.size(), layout.symbol_size());
         }
         for protection in Protection::ALL {
-            let stripe = Stripe { first_block: 0, blocks: 3, rate_bps: from };
+            let stripe = Stripe { first_block: 0, blocks: 3, rate_bps: from, tier: 0 };
             if let Ok(parity) = Companion::new(layout, &stripe, protection).read(number, payload) {
                 assert!(parity.index < parity.window.parity_symbols());
                 assert_eq!(parity.bytes.len(), layout.symbol_size());

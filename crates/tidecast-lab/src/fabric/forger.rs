@@ -131,7 +131,7 @@ mod tests {
         let layout = Layout::new(ObjectId(*blake3::hash(&object).as_bytes()), 4 << 14, 14).unwrap();
         let title = Title::new(
             layout,
-            vec![Stripe { first_block: 0, blocks: 4, rate_bps: 1 << 20 }],
+            vec![Stripe { first_block: 0, blocks: 4, rate_bps: 1 << 20, tier: 0 }],
             Secret::new([1; 32]),
         );
         let (start, end) = Default::default();

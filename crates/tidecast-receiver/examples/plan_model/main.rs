@@ -19,7 +19,7 @@ use world::{Home, Outcome, Title, Trouble};
 const MIB: u64 = 1 << 20;
 
 /// Name, object bytes, then the slowest line, fastest line and narrowest link in Mbit/s.
-const NETWORKS: [(&str, u64, f64, f64, f64); 21] = [
+const NETWORKS: [(&str, u64, f64, f64, f64); 19] = [
     ("256M 9-60", 256 * MIB, 9.0, 60.0, 1200.0),
     ("48G 700-1000", 48_000_000_000, 700.0, 1000.0, 14_000.0),
     ("48G 25-1000", 48_000_000_000, 25.0, 1000.0, 100_000.0),
@@ -39,8 +39,6 @@ const NETWORKS: [(&str, u64, f64, f64, f64); 21] = [
     ("2G 25-1000", 2048 * MIB, 25.0, 1000.0, 100_000.0),
     ("192M 4-24", 192 * MIB, 4.0, 24.0, 2000.0),
     ("10M 0.3-0.5", 10 * MIB, 0.3, 0.5, 2000.0),
-    ("32M 3-8", 32 * MIB, 3.0, 8.0, 80.0),
-    ("32M 3-8 x5", 32 * MIB, 3.0, 8.0, 40.0),
 ];
 
 /// Name, groups (0: a mix of 8, 16 and 25), leave delay and trouble.
@@ -92,7 +90,7 @@ struct Options {
     /// The operator's limit on channels.
     #[arg(long)]
     channels: Option<u32>,
-    /// Open only the highest tier that takes at most this many fastest lines, or else tier 0.
+    /// Close tiers until the rest take at most this many fastest lines. Tier 0 stays.
     #[arg(long)]
     open: Option<f64>,
     /// One whole-object carousel for each line speed, in place of the derived plan.
@@ -161,16 +159,13 @@ impl Options {
         let lines = |stripes: &[Stripe]| {
             stripes.iter().map(|stripe| stripe.rate_bps as f64).sum::<f64>() / (fastest * 1e6)
         };
-        let tiers = plan::tiers(&plan.stripes, provider.slowest_line_bps);
-        let segments = tiers[0].iter().count();
-        if let Some(most) = self.open {
-            let mut tiers = tiers.iter().map(|tier| -> Vec<_> {
-                tier.iter().map(|channel| plan.stripes[usize::from(channel)]).collect()
-            });
-            let lowest = tiers.next().unwrap_or_default();
-            plan.stripes = tiers.rfind(|tier| lines(tier) <= most).unwrap_or(lowest);
+        while self.open.is_some_and(|open| lines(&plan.stripes) > open)
+            && let Some(top) = plan.stripes.iter().map(|s| s.tier).max().filter(|top| *top > 0)
+        {
+            plan.stripes.retain(|stripe| stripe.tier < top);
         }
         let rate = lines(&plan.stripes);
+        let segments = plan.stripes.iter().filter(|stripe| stripe.tier == 0).count();
         let (channels, block, took) =
             (plan.stripes.len(), layout.block_size() >> 10, started.elapsed().as_millis());
         let mut row =

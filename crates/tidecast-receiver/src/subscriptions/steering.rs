@@ -163,7 +163,7 @@ impl Subscriptions {
         let granted = joined || grant.is_some_and(|grant| grant.invited);
         let obtainable = connected
             && now >= self.refused_until
-            && !self.channel_status.closed.contains(&index)
+            && stripe.tier <= self.channel_status.open_tier
             && !self.avoided.contains_key(&index);
         ChannelView {
             position: position::advance(

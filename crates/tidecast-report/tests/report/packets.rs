@@ -40,7 +40,7 @@ impl Channel {
             Layout::new(ObjectId(blake3::hash(&bytes).into()), bytes.len() as u64, 14).unwrap();
         let title = Title::new(
             layout,
-            vec![Stripe { first_block: 0, blocks: layout.blocks(), rate_bps: 1 << 27 }],
+            vec![Stripe { first_block: 0, blocks: layout.blocks(), rate_bps: 1 << 27, tier: 0 }],
             Secret::new([1; 32]),
         );
         Self { descriptor: Descriptor::new(&title, 0), blocks: prove_all(&layout, &bytes).unwrap() }

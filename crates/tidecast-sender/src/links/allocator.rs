@@ -10,7 +10,6 @@ use std::sync::Arc;
 use tidecast_wire::message::UnicastPrice;
 
 use super::channel_set::ChannelSet;
-use super::opening::Opening;
 use super::title_cost::{Loads, TitleCost};
 use super::usage::{LinkUsage, TitleUsage};
 
@@ -51,6 +50,20 @@ pub(super) struct Allocation {
     pub unicast_bps: u64,
     /// What the link is expected to carry.
     pub planned_bps: u64,
+}
+
+/// Which of a title's channels a console may be on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Opening {
+    /// Channels of higher tiers can be finished, and not joined.
+    pub tier: u8,
+    /// Channels that there is no room for. They can't be joined, and must be left.
+    pub shed: ChannelSet,
+    /// Whether the title has channels at all. If not, they are all shed.
+    pub multicast: bool,
+    /// Whether none of tier 0 is shed, so that channels can bring the whole object.
+    pub covers_object: bool,
+    pub unicast_price: UnicastPrice,
 }
 
 /// How a title is served at some level.
@@ -165,36 +178,55 @@ impl<'a> Title<'a> {
     /// own part of the link, or more while other titles leave theirs unused.
     fn open(&self, service: Service, link: &Room) -> Opening {
         let unicast_price = self.unicast_price(link);
-        let Some(tier) = service.tier else {
-            let shed = self.cost.tier(usize::MAX);
-            return Opening { tier: 0, shed, multicast: false, unicast_price };
+        let Some(tier) = service.tier.map(|tier| tier as u8) else {
+            let shed = self.cost.ranked().map(|(channel, _)| channel).collect();
+            return Opening {
+                tier: 0,
+                shed,
+                multicast: false,
+                covers_object: false,
+                unicast_price,
+            };
         };
-        let (open, flowing) = (self.cost.tier(tier), self.usage.flowing);
         let mut to_keep = service.cost_bps.max(self.flowing_bps + link.before_overflow);
-        let own = self.flowing_bps;
-        let to_join = (service.cost_bps - own).max(link.for_joins);
-        let mut shed = ChannelSet::default();
-        for (channel, rate) in self.cost.ranked(tier) {
-            let flows = flowing.contains(channel);
-            if rate
-                > if flows {
-                    to_keep
-                } else if open.contains(channel) {
-                    to_join
-                } else {
-                    link.for_joins
-                }
-            {
+        let to_join = (service.cost_bps - self.flowing_bps).max(link.for_joins);
+        let (mut shed, mut covers_object) = (ChannelSet::default(), true);
+        for (channel, stripe) in self.cost.ranked() {
+            let (flows, rate) = (self.usage.flowing.contains(channel), stripe.rate_bps as f64);
+            let fits = if flows { rate <= to_keep } else { rate <= to_join || stripe.tier > tier };
+            if !fits {
                 shed.insert(channel);
+                covers_object &= stripe.tier > 0;
             } else if flows {
                 to_keep -= rate;
             }
         }
-        Opening { tier, shed, multicast: true, unicast_price }
+        Opening { tier, shed, multicast: true, covers_object, unicast_price }
     }
 
     fn unicast_price(&self, link: &Room) -> UnicastPrice {
         let wanted_bps = self.usage.crowd.lines_bps as f64 * LAST_BLOCKS_SHARE;
         if wanted_bps > link.for_unicast { UnicastPrice::Dear } else { UnicastPrice::Usual }
+    }
+}
+
+impl Opening {
+    /// What a path of no links allows.
+    pub(super) fn unlimited() -> Self {
+        let (shed, unicast_price) = (ChannelSet::default(), UnicastPrice::Usual);
+        Self { tier: u8::MAX, shed, multicast: true, covers_object: true, unicast_price }
+    }
+
+    /// What two links allow between them.
+    pub(super) fn and(self, other: Self) -> Self {
+        Self {
+            tier: self.tier.min(other.tier),
+            shed: self.shed.union(other.shed),
+            multicast: self.multicast && other.multicast,
+            covers_object: self.covers_object && other.covers_object,
+            unicast_price: std::cmp::max_by_key(self.unicast_price, other.unicast_price, |price| {
+                *price as u8
+            }),
+        }
     }
 }

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::companion::Protection;
-use tidecast_wire::message::{Measurements, UnicastPrice};
+use tidecast_wire::message::Measurements;
 use tidecast_wire::network_map::LinkIndex;
 use tidecast_wire::time::Time;
 
+use super::allocator::Opening;
 use super::capacity::{Sample, Samples};
 use super::channel_set::ChannelSet;
 use super::link_state::{LinkState, count_down};
-use super::opening::{Access, Opening};
 use super::table::LinkTable;
 use super::title_cost::TitleCost;
 use super::usage::Crowd;
@@ -33,7 +33,6 @@ pub(crate) struct Attachment {
     /// The channels that it is counted on.
     channels: ChannelSet,
     opening: Opening,
-    access: Access,
     /// Whether channels could have brought the whole object, all the time since its last report.
     was_covered: bool,
     last_sample: Sample,
@@ -74,7 +73,6 @@ impl Attachment {
             demand_bps: 0,
             channels: ChannelSet::default(),
             opening: Opening::unlimited(),
-            access: Access::default(),
             was_covered: true,
             last_sample: Sample::default(),
             link_congested: false,
@@ -103,12 +101,8 @@ impl Attachment {
     }
 
     /// What its links allowed at the last [`Self::update`].
-    pub fn access(&self) -> Access {
-        self.access
-    }
-
-    pub fn unicast_price(&self) -> UnicastPrice {
-        self.opening.unicast_price
+    pub fn opening(&self) -> Opening {
+        self.opening
     }
 
     /// Counts the console on these channels, and finds out what its links now allow.
@@ -144,10 +138,8 @@ impl Attachment {
             part.demand_bps = (part.demand_bps as f64 * met).ceil() as u64;
             child = Some(*link);
         }
-        if std::mem::replace(&mut self.opening, opening) != opening || before != channels {
-            self.access = opening.access(&self.title, channels);
-        }
-        self.was_covered &= !self.access.lacks_segment;
+        self.opening = opening;
+        self.was_covered &= opening.covers_object;
     }
 
     /// Sets the rate at which the console could take the fetches that it has waiting.

@@ -10,10 +10,10 @@ use tidecast_wire::message::{ChannelStatus, Measurements};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
+use super::allocator::Opening;
 use super::attachment::Attachment;
 use super::channel_set::ChannelSet;
 use super::home::EdgeLoads;
-use super::opening::Access;
 use super::table::LinkTable;
 
 /// A console's measurements count once in this long, however often it sends them.
@@ -34,7 +34,7 @@ pub(crate) struct ConsoleLinks {
     measured: Option<Measurements>,
     sampled: (Time, Option<Measurements>),
     /// What its last channel status allowed.
-    told: Access,
+    told: Opening,
     told_congested: bool,
     invited: Option<Time>,
 }
@@ -43,7 +43,7 @@ impl ConsoleLinks {
     pub fn new(now: Time, table: Arc<LinkTable>, address: IpAddr, title: &Arc<Title>) -> Self {
         let attachment = Attachment::new(table, address, title);
         Self {
-            told: attachment.access(),
+            told: attachment.opening(),
             told_congested: false,
             attachment,
             title: title.clone(),
@@ -67,11 +67,12 @@ impl ConsoleLinks {
     /// The title's channel status, with what the console's links allow.
     pub fn channel_status(&mut self, title_wide: &ChannelStatus) -> ChannelStatus {
         (self.told, self.told_congested) =
-            (self.attachment.access(), self.attachment.link_congested);
+            (self.attachment.opening(), self.attachment.link_congested);
+        let Opening { tier: open_tier, shed, unicast_price, .. } = self.told;
         ChannelStatus {
-            closed: self.told.closed.iter().collect(),
-            shed: self.told.shed.iter().collect(),
-            unicast_price: self.attachment.unicast_price(),
+            open_tier,
+            shed: shed.iter().collect(),
+            unicast_price,
             link_congested: self.told_congested,
             ..title_wide.clone()
         }
@@ -79,12 +80,13 @@ impl ConsoleLinks {
 
     /// Whether its links allow other channels than it was told.
     pub fn has_news(&self) -> bool {
-        self.attachment.access().barred() != self.told.barred()
+        let opening = self.attachment.opening();
+        (opening.tier, opening.shed) != (self.told.tier, self.told.shed)
     }
 
     /// Whether it has yet to be told to leave one of these channels, or of congestion.
     pub fn has_urgent_news(&self, channels: ChannelSet) -> bool {
-        let untold = self.attachment.access().shed.without(self.told.shed);
+        let untold = self.attachment.opening().shed.without(self.told.shed);
         channels.without(untold) != channels
             || self.attachment.link_congested != self.told_congested
     }

@@ -9,10 +9,9 @@ use tidecast_wire::ids::{ChannelIndex, EdgeId, Name};
 use tidecast_wire::network_map::LinkIndex;
 use tidecast_wire::time::Time;
 
-use super::allocator::{Demand, allocate};
+use super::allocator::{Demand, Opening, allocate};
 use super::capacity::CapacityEstimator;
 use super::channel_set::ChannelSet;
-use super::opening::Opening;
 use super::status::LinkStatus;
 use super::title_cost::TitleCost;
 use super::unicast_share::UnicastShare;

@@ -13,7 +13,6 @@ mod channel_set;
 mod console_links;
 mod home;
 mod link_state;
-mod opening;
 mod review;
 mod status;
 mod table;

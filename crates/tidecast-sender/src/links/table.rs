@@ -48,13 +48,10 @@ impl LinkTable {
     }
 
     pub(super) fn cost_of(&self, title: &Title) -> Arc<TitleCost> {
-        let slowest_line_bps = self.map.description().slowest_line_bps;
         let mut costs = lock(&self.costs);
         costs
             .entry(title.number)
-            .or_insert_with(|| {
-                TitleCost::new(title.number, &title.stripes, slowest_line_bps).into()
-            })
+            .or_insert_with(|| TitleCost::new(title.number, &title.stripes).into())
             .clone()
     }
 

@@ -11,7 +11,6 @@ use tidecast_wire::ids::ChannelIndex;
 
 use super::channel_set::ChannelSet;
 use super::usage::Crowd;
-use crate::plan;
 use crate::shared::lock;
 
 /// Crowds and lines are rounded to this many steps for each doubling, so that costs can be reused.
@@ -24,13 +23,9 @@ pub(super) struct TitleCost {
     /// The title's number.
     pub number: u32,
     stripes: Vec<Stripe>,
-    /// The channels of each tier.
-    tiers: Vec<ChannelSet>,
-    /// The channels of each segment.
-    segments: Vec<ChannelSet>,
-    /// The channels in the order that a full link keeps them: each segment's slowest, and so on up.
+    /// The channels, lowest tier first.
     ranked: Vec<ChannelIndex>,
-    /// For each tier, the speed in bits a second that it is good for.
+    /// For each tier, the speed in bits a second that it and those below it are good for.
     paces: Vec<f64>,
     /// Each tier's load, by the rounded size of a crowd and rate of its lines.
     loads: Mutex<BTreeMap<(i32, i32), Loads>>,
@@ -44,13 +39,13 @@ struct Segment {
 }
 
 impl TitleCost {
-    pub fn new(number: u32, stripes: &[Stripe], slowest_line_bps: u64) -> Self {
-        let (tiers, by_segment) = (plan::tiers(stripes, slowest_line_bps), plan::segments(stripes));
-        let mut ranked: Vec<_> = by_segment.iter().flat_map(|s| s.iter().enumerate()).collect();
-        ranked.sort_by_key(|(rung, _)| *rung);
-        let (mut pace_per_bit, mut fastest) = (0.0_f64, 0.0_f64);
-        let pace = |open: &ChannelSet| {
-            let segments = segments(stripes, *open);
+    pub fn new(number: u32, stripes: &[Stripe]) -> Self {
+        let mut ranked: Vec<_> = (0..stripes.len() as ChannelIndex).collect();
+        ranked.sort_by_key(|channel| stripes[usize::from(*channel)].tier);
+        let top = stripes.iter().map(|stripe| stripe.tier).max().unwrap_or(0);
+        let mut pace_per_bit = 0.0_f64;
+        let pace = |tier| {
+            let segments = segments(stripes, tier);
             // No console can finish before the slowest segment has come round once. A tier that
             // leaves that segment as it was still helps consoles to fill their lines, by its rate.
             let of_segment = |segment: &Segment| {
@@ -59,30 +54,10 @@ impl TitleCost {
             let slowest = segments.iter().map(of_segment).fold(f64::INFINITY, f64::min);
             let rate: f64 = segments.iter().flat_map(|segment| &segment.rates).sum();
             pace_per_bit = pace_per_bit.max(slowest / rate);
-            fastest = fastest.max(pace_per_bit * rate);
-            fastest
+            pace_per_bit * rate
         };
-        let channels =
-            |segment: &plan::Segment| segment.iter().map(|(channel, _)| *channel).collect();
-        Self {
-            number,
-            stripes: stripes.to_vec(),
-            paces: tiers.iter().map(pace).collect(),
-            tiers,
-            segments: by_segment.iter().map(channels).collect(),
-            ranked: ranked.into_iter().map(|(_, (channel, _))| *channel).collect(),
-            loads: Mutex::default(),
-        }
-    }
-
-    /// The channels of a tier, or all of them if there is none so high.
-    pub fn tier(&self, tier: usize) -> ChannelSet {
-        self.tiers[tier.min(self.tiers.len() - 1)]
-    }
-
-    /// The channels of each segment.
-    pub fn segments(&self) -> &[ChannelSet] {
-        &self.segments
+        let paces = (0..=top).map(pace).collect();
+        Self { number, stripes: stripes.to_vec(), ranked, paces, loads: Mutex::default() }
     }
 
     /// The lowest tier that is good for this speed, or else the highest.
@@ -90,13 +65,9 @@ impl TitleCost {
         self.paces.partition_point(|pace| *pace < speed_bps).min(self.paces.len() - 1)
     }
 
-    /// Each channel and its rate, in the order that a full link keeps them: this tier's first.
-    pub fn ranked(&self, tier: usize) -> impl Iterator<Item = (ChannelIndex, f64)> {
-        let open = self.tier(tier);
-        let those =
-            move |are_open| self.ranked.iter().filter(move |c| open.contains(**c) == are_open);
-        let ranked = those(true).chain(those(false));
-        ranked.map(|channel| (*channel, self.stripes[usize::from(*channel)].rate_bps as f64))
+    /// Each channel and its stripe, lowest tier first.
+    pub fn ranked(&self) -> impl Iterator<Item = (ChannelIndex, &Stripe)> {
+        self.ranked.iter().map(|channel| (*channel, &self.stripes[usize::from(*channel)]))
     }
 
     /// The sum of these channels' rates.
@@ -105,7 +76,7 @@ impl TitleCost {
         stripes.map(|stripe| stripe.rate_bps as f64).sum()
     }
 
-    /// For each tier, what channels are expected to carry to a crowd while it is open.
+    /// For each tier, what channels are expected to carry to a crowd while it is the highest open.
     pub fn loads_bps(&self, crowd: Crowd) -> Loads {
         if crowd.consoles == 0 {
             return vec![0.0; self.paces.len()].into();
@@ -117,7 +88,7 @@ impl TitleCost {
         let work_out = || {
             let mut most = 0.0_f64;
             let load = |tier: usize| {
-                let segments = segments(&self.stripes, self.tiers[tier]);
+                let segments = segments(&self.stripes, tier as u8);
                 let loads =
                     segments.iter().map(|segment| segment.load_bps(value(steps.0), value(steps.1)));
                 most = most.max(loads.sum());
@@ -139,10 +110,10 @@ impl Segment {
     }
 }
 
-fn segments(stripes: &[Stripe], open: ChannelSet) -> Vec<Segment> {
+fn segments(stripes: &[Stripe], open_tier: u8) -> Vec<Segment> {
     let object = stripes.iter().map(|stripe| stripe.range().end).max().unwrap_or(1);
     let mut segments = BTreeMap::new();
-    for stripe in open.iter().map(|channel| stripes[usize::from(channel)]) {
+    for stripe in stripes.iter().filter(|stripe| stripe.tier <= open_tier) {
         let share = f64::from(stripe.blocks) / f64::from(object);
         let segment = segments.entry((stripe.first_block, stripe.blocks));
         segment.or_insert(Segment { share, rates: Vec::new() }).rates.push(stripe.rate_bps as f64);

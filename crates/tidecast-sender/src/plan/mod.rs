@@ -9,8 +9,6 @@ mod shape;
 mod tiers;
 
 pub use shape::Shape;
-pub use tiers::tiers;
-pub(crate) use tiers::{Segment, segments};
 
 use tidecast_wire::catalogue::{MAX_CHANNELS, Provider, Stripe};
 use tidecast_wire::layout::{BLOCK_LOG2, MAX_BLOCKS};
@@ -91,8 +89,8 @@ impl Limits {
         // A lone channel has no other to cover the wait for its first whole block.
         let block_log2 = self.block_log2_for(self.slowest / 2.0);
         let blocks = self.blocks(block_log2);
-        let stripe = |rate: f64| Stripe { first_block: 0, blocks, rate_bps: rate as u64 };
-        Plan { block_log2, stripes: rates(rungs).map(stripe).collect() }
+        let stripe = |rate: f64| Stripe { first_block: 0, blocks, rate_bps: rate as u64, tier: 0 };
+        Plan { block_log2, stripes: tiers::ranked(rates(rungs).map(stripe).collect()) }
     }
 
     /// The block size that leaves the slowest line room for several channels.

@@ -7,7 +7,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{BLOCK_SECONDS, FASTEST_LINES, Limits, Plan};
+use super::{BLOCK_SECONDS, FASTEST_LINES, Limits, Plan, tiers};
 use tidecast_wire::catalogue::Stripe;
 
 /// The slowest line over the slowest channel that is worth having.
@@ -76,7 +76,7 @@ impl Shape {
             .take_while(|step| STEPS.contains(step))
             .map(|step| self.stripes(&sizes, step, limits))
             .find(fits)?;
-        Some(Plan { block_log2: self.block_log2, stripes })
+        Some(Plan { block_log2: self.block_log2, stripes: tiers::ranked(stripes) })
     }
 
     fn slowest_channel(&self) -> f64 {
@@ -115,7 +115,7 @@ impl Shape {
             let most = (top * share.powf(TILT)).max(floor * step).min(limits.fastest);
             let mut rate = top * share * step.powf((1e-9 + (most / top / share).log(step)).floor());
             loop {
-                stripes.push(Stripe { first_block, blocks, rate_bps: rate as u64 });
+                stripes.push(Stripe { first_block, blocks, rate_bps: rate as u64, tier: 0 });
                 if rate / step < floor && rate <= limits.slowest {
                     break;
                 }

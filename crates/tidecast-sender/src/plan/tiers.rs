@@ -1,96 +1,45 @@
-//! The sets of a title's channels that a link can open, from the cheapest to all of them.
+//! The order in which a link opens a title's channels.
 //!
-//! A console takes each segment once, so a narrow link is best spent on one channel for each, as fast
-//! as it can afford. Slower channels of the same segment would only take room from that one. The
-//! lower tiers therefore replace channels with faster ones, and only the upper tiers add to them.
+//! A console that wants a closed channel takes the next slower open one of the same segment. So the
+//! channel to open next is the one that makes up most speed, for most of the object, at least cost.
 
 use tidecast_wire::catalogue::Stripe;
-use tidecast_wire::ids::ChannelIndex;
 
-use crate::links::ChannelSet;
+/// Each tier raises a title's open rate by this factor at least.
+const TIER_GROWTH: f64 = 1.08;
 
-/// Each tier takes at least this many times the rate of the one below.
-const TIER_GROWTH: f64 = 1.06;
-/// A segment's rate goes with this power of its size. Of all rates with the same sum, those at a
-/// half hold a gateway's groups for the least time.
-const SIZE_POWER: f64 = 0.5;
-/// A channel that takes more than this share of the slowest line leaves it no room for others. Its
-/// segment then also gets one that is so many times slower.
-const SLOW_LINES: (f64, f64) = (0.6, 4.0);
+/// Sorts channels by worth and sets their tiers. Tier 0 is each segment's slowest channel.
+pub(super) fn ranked(mut stripes: Vec<Stripe>) -> Vec<Stripe> {
+    stripes.sort_by_key(|stripe| (stripe.first_block, stripe.rate_bps));
+    let is_slowest = |at: usize| at == 0 || stripes[at - 1].range() != stripes[at].range();
+    let mut open: Vec<_> = (0..stripes.len()).map(is_slowest).collect();
+    let slowest = stripes.iter().zip(&open).filter(|(_, open)| **open);
+    let mut ranked: Vec<_> = slowest.map(|(stripe, _)| Stripe { tier: 0, ..*stripe }).collect();
 
-/// A segment's channels, slowest first.
-pub(crate) type Segment = Vec<(ChannelIndex, Stripe)>;
-
-/// The channels of each tier. Every tier covers the object. Tier 0 is each segment's slowest channel.
-pub fn tiers(stripes: &[Stripe], slowest_line_bps: u64) -> Vec<ChannelSet> {
-    let segments = segments(stripes);
-    let Some(largest) = segments.iter().max_by_key(|segment| segment[0].1.blocks) else {
-        return vec![ChannelSet::default()];
-    };
-    let top = largest[largest.len() - 1].1;
-    let lean = |share: f64| -> ChannelSet {
-        let channels = segments.iter().flat_map(|segment| {
-            let size = f64::from(segment[0].1.blocks) / f64::from(top.blocks);
-            let rate = top.rate_bps as f64 * share * size.powf(SIZE_POWER);
-            near(segment, rate, slowest_line_bps as f64)
-        });
-        channels.collect()
-    };
-    let slowest = segments.iter().map(|segment| segment[0].0).collect();
-    let replacing = (0..256).rev().map(|step| lean(1.25 * 0.97_f64.powi(step)));
-    let adding = std::iter::successors(Some(lean(1.25)), |open| {
-        Some(open.union([worthiest(&segments, *open)?].into_iter().collect()))
-    });
-
-    let rate = |open: ChannelSet| -> f64 {
-        open.iter().map(|channel| stripes[usize::from(channel)].rate_bps as f64).sum()
-    };
-    let mut tiers = vec![slowest];
-    for open in replacing.chain(adding) {
-        let below = tiers[tiers.len() - 1];
-        let is_all = open.iter().count() == stripes.len();
-        if rate(open) >= rate(below) * TIER_GROWTH || (is_all && open != below) {
-            tiers.push(open);
+    let mut open_bps: f64 = ranked.iter().map(|stripe| stripe.rate_bps as f64).sum();
+    let (mut tier, mut tier_ends_bps) = (0_u8, 0.0);
+    while let Some(next) = worthiest(&stripes, &open) {
+        if open_bps >= tier_ends_bps {
+            (tier, tier_ends_bps) = (tier.saturating_add(1), open_bps * TIER_GROWTH);
         }
+        open[next] = true;
+        open_bps += stripes[next].rate_bps as f64;
+        ranked.push(Stripe { tier, ..stripes[next] });
     }
-    tiers
+    ranked
 }
 
-/// The title's channels, by the run of blocks that they loop over.
-pub(crate) fn segments(stripes: &[Stripe]) -> Vec<Segment> {
-    let mut channels: Vec<_> = (0..).zip(stripes.iter().copied()).collect();
-    channels.sort_by_key(|(_, stripe)| (stripe.first_block, stripe.blocks, stripe.rate_bps));
-    channels.chunk_by(|a, b| a.1.range() == b.1.range()).map(Vec::from).collect()
-}
-
-/// The segment's channel that is nearest to this rate, and those that slower lines need.
-fn near(segment: &Segment, mut rate: f64, slowest_line: f64) -> Vec<ChannelIndex> {
-    let mut channels = Vec::new();
-    loop {
-        let distance = |stripe: &Stripe| (stripe.rate_bps as f64 / rate).ln().abs();
-        let nearest = segment.iter().min_by(|a, b| distance(&a.1).total_cmp(&distance(&b.1)));
-        let (channel, stripe) = nearest.expect("a segment has a channel");
-        channels.push(*channel);
-        let is_slowest = stripe.rate_bps == segment[0].1.rate_bps;
-        if is_slowest || stripe.rate_bps as f64 <= slowest_line * SLOW_LINES.0 {
-            return channels;
-        }
-        rate /= SLOW_LINES.1;
-    }
-}
-
-/// The closed channel that makes up most speed, for most of the object, at least cost. A console
-/// that wants a closed channel takes the nearest open one of the same segment.
-fn worthiest(segments: &[Segment], open: ChannelSet) -> Option<ChannelIndex> {
-    let candidates = segments.iter().flat_map(|segment| {
-        let closed = segment.iter().filter(|(channel, _)| !open.contains(*channel));
-        closed.map(|(channel, stripe)| {
-            let rate = stripe.rate_bps as f64;
-            let others = segment.iter().filter(|(other, _)| open.contains(*other));
-            let distances = others.map(|(_, other)| (rate / other.rate_bps as f64).ln().abs());
-            let gap = distances.fold(f64::INFINITY, f64::min);
-            (*channel, f64::from(stripe.blocks) * gap / rate)
-        })
-    });
-    candidates.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(channel, _)| channel)
+/// The closed channel to open next. Channels are sorted by segment, slowest first.
+fn worthiest(stripes: &[Stripe], open: &[bool]) -> Option<usize> {
+    let worth = |at: usize| {
+        let slower =
+            open[..at].iter().rposition(|open| *open).expect("a segment's slowest is open");
+        let stands_in_for = open[at..].iter().take_while(|open| !**open).count() as f64;
+        let rate = stripes[at].rate_bps as f64;
+        let speed_up = (rate / stripes[slower].rate_bps as f64).ln();
+        // A fast channel has members for less of the time, so it costs less than its rate.
+        f64::from(stripes[at].blocks) * stands_in_for * speed_up / rate.sqrt()
+    };
+    let closed = (0..stripes.len()).filter(|at| !open[*at]);
+    closed.map(|at| (at, worth(at))).max_by(|a, b| a.1.total_cmp(&b.1)).map(|(at, _)| at)
 }

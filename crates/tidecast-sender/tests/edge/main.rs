@@ -51,7 +51,7 @@ impl Edge {
     fn numbered(me: u16, edges: u16, channels: ChannelIndex, limits: Limits) -> Self {
         let object = vec![7; 64 << 14];
         let layout = Layout::new(lone_block_hash(&object), object.len() as u64, 14).unwrap();
-        let stripe = Stripe { first_block: 0, blocks: 64, rate_bps: LINE_BPS / 2 };
+        let stripe = Stripe { first_block: 0, blocks: 64, rate_bps: LINE_BPS / 2, tier: 0 };
         let title = Title::new(layout, vec![stripe; channels.into()], Secret::new([1; 32]));
         let epoch = |index: u8| {
             let (start, secret) =

@@ -104,6 +104,9 @@ pub struct Stripe {
     /// The channel's constant rate in whole IPv4 packets, parity and repair included.
     #[n(2)]
     pub rate_bps: u64,
+    /// Tier 0 covers the whole object. Higher tiers close first when the backbone is short.
+    #[n(3)]
+    pub tier: u8,
 }
 
 impl Stripe {

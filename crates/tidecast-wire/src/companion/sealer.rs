@@ -60,7 +60,7 @@ pub(super) fn reference_digest() -> &'static [u8; 32] {
         let layout =
             Layout::new(ObjectId([1; 32]), 650_000, *BLOCK_LOG2.start()).expect("in range");
         let layout = layout.with_mtu(1400.try_into().expect("in range"));
-        let stripe = Stripe { first_block: 1, blocks: 39, rate_bps: 1 << 20 };
+        let stripe = Stripe { first_block: 1, blocks: 39, rate_bps: 1 << 20, tier: 0 };
         let key = ChannelKey {
             channel: ChannelId(*b"tidecast"),
             header_secret: Secret::new([0; 32]),

@@ -38,7 +38,7 @@ struct Rig {
 impl Rig {
     fn new(protection: Protection) -> Self {
         let (layout, blocks) = object(990_000, 14);
-        let stripe = Stripe { first_block: 1, blocks: 60, rate_bps: 8_000_000 };
+        let stripe = Stripe { first_block: 1, blocks: 60, rate_bps: 8_000_000, tier: 0 };
         let companion = Companion::new(&layout, &stripe, protection);
         let window = companion.window_of(60);
         let (assembler, decoder) = (Assembler::new(layout, 64), WindowDecoder::new(window));
@@ -194,7 +194,7 @@ fn windows_tile_any_stripe_and_their_numbers_fit_an_epoch() {
         let layout = Layout::new(ObjectId([0; 32]), (MAX_BLOCKS << log2) - 16_000, log2).unwrap();
         let layout = layout.with_mtu(mtu.try_into().unwrap());
         for (blocks, rate_bps) in [(1, 1), (997, 1), (997, 9_000_000), (1 << 20, u64::MAX)] {
-            let stripe = Stripe { first_block: (1 << 20) - blocks, blocks, rate_bps };
+            let stripe = Stripe { first_block: (1 << 20) - blocks, blocks, rate_bps, tier: 0 };
             for protection in Protection::ALL {
                 let companion = Companion::new(&layout, &stripe, protection);
                 let first = companion.window_of(stripe.first_block);

@@ -14,7 +14,7 @@ use tidecast_wire::secret::Secret;
 const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
 fn title(channels: usize, first_group: Option<IpAddr>) -> Title {
-    let stripes = vec![Stripe { first_block: 0, blocks: 1, rate_bps: 1 }; channels];
+    let stripes = vec![Stripe { first_block: 0, blocks: 1, rate_bps: 1, tier: 0 }; channels];
     let layout = Layout::new(ObjectId([0; 32]), 1, 14).unwrap();
     Title { first_group, ..Title::new(layout, stripes, Secret::new([1; 32])) }
 }

@@ -25,6 +25,7 @@ fn stripes(layout: &Layout, rate_bps: u64) -> [Stripe; 3] {
         first_block: layout.blocks() - blocks,
         blocks,
         rate_bps,
+        tier: 0,
     })
 }
 
@@ -73,7 +74,7 @@ proptest! {
     #[test]
     fn a_number_names_one_symbol_of_one_lap(number in 0..1u64 << 62, first_block in 0..500u32, blocks in 1..500u32) {
         let layout = Layout::new(ObjectId([0; 32]), 1000 << 14, 14).unwrap();
-        let stripe = Stripe { first_block, blocks, rate_bps: 8_000_000 };
+        let stripe = Stripe { first_block, blocks, rate_bps: 8_000_000, tier: 0 };
         let numbering = Numbering::new(&layout, &stripe);
         let (block, symbol) = numbering.locate(number);
         prop_assert_eq!(numbering.number(numbering.lap(number), block, symbol), number);

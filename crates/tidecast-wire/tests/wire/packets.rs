@@ -21,7 +21,7 @@ use crate::{object, symbol};
 fn title(layout: Layout) -> Title {
     Title::new(
         layout,
-        vec![Stripe { first_block: 0, blocks: layout.blocks(), rate_bps: 8_000_000 }],
+        vec![Stripe { first_block: 0, blocks: layout.blocks(), rate_bps: 8_000_000, tier: 0 }],
         Secret::new([1; 32]),
     )
 }

@@ -25,10 +25,11 @@ pub fn catalogue(state: old::State) -> Result<Catalogue, Failure> {
 }
 
 pub fn title(old: old::Title) -> Result<Title, Failure> {
-    let stripe = |old::Stripe { first_block, blocks, rate_bps, .. }| Stripe {
+    let stripe = |old::Stripe { first_block, blocks, rate_bps, tier }| Stripe {
         first_block,
         blocks,
         rate_bps,
+        tier,
     };
     // Version 1's packets were larger. The symbol size and the reference digest both go into a
     // descriptor's hash, so the title gets new channels, which share no key with its old ones.

@@ -8,7 +8,7 @@ use tidecast_wire::secret::Secret;
 use super::*;
 
 /// 120 blocks of 13 symbols. A medium window has 30 of them, with 20 parity symbols in 2 codewords.
-const STRIPE: Stripe = Stripe { first_block: 0, blocks: 120, rate_bps: 1_100_000 };
+const STRIPE: Stripe = Stripe { first_block: 0, blocks: 120, rate_bps: 1_100_000, tier: 0 };
 const LATER: Time = Time(Duration::from_secs(9));
 
 /// One channel, a tracker and an edge.
