@@ -90,8 +90,12 @@ impl Peers {
         if self.heard.is_empty() {
             self.last_alone = now;
         }
+        // Edges that lose their majority together each still have the other's word from before.
+        let settled = self.last_in_touch.unwrap_or_default() + ROLL_CALL;
+        let is_news =
+            |peer: &Peer| now - peer.heard < RECENT && (!peer.hears_me || peer.heard > settled);
         self.left_out = !self.in_touch
-            && self.heard.values().any(|peer| peer.ready && now - peer.heard < RECENT)
+            && self.heard.values().any(|peer| peer.ready && is_news(peer))
             && now - self.last_alone >= ROLL_CALL;
 
         let is_vouched = |edge: &EdgeId| {

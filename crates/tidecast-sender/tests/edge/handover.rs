@@ -121,6 +121,18 @@ fn channels_and_members_stay_put_while_every_heartbeat_is_lost() {
 }
 
 #[test]
+fn edges_that_lose_their_majority_together_keep_their_channels() {
+    let mut fleet = Fleet::new(5, 5);
+    let had = [0, 1].map(|edge| fleet.channels_of(edge));
+    assert!(had.iter().all(|channels| *channels > 0));
+    fleet.stopped.extend([2, 3, 4]);
+    for _ in 0..30 {
+        fleet.run(100);
+        assert_eq!([0, 1].map(|edge| fleet.channels_of(edge)), had);
+    }
+}
+
+#[test]
 fn an_isolated_edge_sends_until_its_keys_end_and_no_member_gets_two_copies() {
     let mut fleet = Fleet::new(5, 5);
     [0, 1].into_iter().for_each(|edge| enrol(&mut fleet, edge));
