@@ -53,6 +53,14 @@ pub(crate) fn server(
     tokens.sent(0);
     let mut transport = transport(EDGE_WINDOW, side_channel);
     transport.max_concurrent_bidi_streams(1u8.into()).max_concurrent_uni_streams(0u8.into());
+    // A connection starts with packets that fit a tunnel, and tries once whether its path takes
+    // Ethernet's. Each step of a search would cost every newcomer a full packet.
+    let mut discovery = MtuDiscoveryConfig::default();
+    discovery
+        .upper_bound(MAX_UDP_PAYLOAD as u16)
+        .minimum_change((MAX_UDP_PAYLOAD - DEFAULT_UDP_PAYLOAD) as u16)
+        .black_hole_cooldown(Duration::from_secs(5));
+    transport.mtu_discovery_config(Some(discovery));
     let crypto = QuicServerConfig::try_from(tls).expect(SUITE);
     let mut config = ServerConfig::with_crypto(Arc::new(crypto));
     config.transport_config(Arc::new(transport)).validation_token_config(tokens);
@@ -60,16 +68,13 @@ pub(crate) fn server(
 }
 
 fn transport(window: u32, side_channel: Arc<SideChannel>) -> TransportConfig {
-    // A connection starts with packets that fit a tunnel, and finds out if its path takes more.
-    let mut discovery = MtuDiscoveryConfig::default();
-    discovery.upper_bound(MAX_UDP_PAYLOAD as u16).black_hole_cooldown(Duration::from_secs(5));
     let mut transport = TransportConfig::default();
     transport
         .max_idle_timeout(Some(IDLE.try_into().expect("it is only seconds")))
         .congestion_controller_factory(side_channel)
         .initial_rtt(INITIAL_RTT)
         .initial_mtu(DEFAULT_UDP_PAYLOAD as u16)
-        .mtu_discovery_config(Some(discovery))
+        .mtu_discovery_config(None)
         .stream_receive_window(window.into())
         .datagram_receive_buffer_size(Some(DATAGRAM_BYTES))
         .datagram_send_buffer_size(DATAGRAM_BYTES);

@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use quinn_proto::{ConnectionHandle, Dir, Event, Side, StreamEvent};
@@ -25,6 +26,8 @@ const CONTROL_BACKLOG: usize = 128 << 10;
 const PACKET_BYTES: usize = 64;
 /// Data that is buffered beyond two congestion windows.
 const DATA_BACKLOG: u64 = 64 << 10;
+/// While the peer holds off, its acknowledgements come this late, so nothing is repeated sooner.
+const HELD_RETRANSMIT: Duration = Duration::from_millis(2500);
 
 /// A connection to or from a console.
 pub struct Connection {
@@ -34,6 +37,7 @@ pub struct Connection {
     pub(crate) dirty: bool,
     /// The connection's next timer, as of that transmit.
     pub(crate) deadline: Option<Time>,
+    pub(crate) acknowledged: bool,
     last_flight: LastFlight,
     /// When the edge next asks for an acknowledgement of its data, unless a packet comes first.
     pub(crate) ping_at: Option<Time>,
@@ -46,6 +50,11 @@ pub struct Connection {
     blocked: bool,
     /// Packets sent and lost when the loss was last taken.
     counted: (u64, u64),
+    /// Bytes of IP packets that have been sent since they were last taken.
+    sent_bytes: u64,
+    last_sent: Time,
+    /// Until when the peer has been told to hold off.
+    held_until: Time,
 }
 
 /// Lends a block's symbols to quinn.
@@ -65,6 +74,7 @@ impl Connection {
             quic,
             dirty: true,
             deadline: None,
+            acknowledged: false,
             last_flight,
             control,
             data,
@@ -74,6 +84,9 @@ impl Connection {
             pacing: Pacing::default(),
             blocked: false,
             counted: (0, 0),
+            sent_bytes: 0,
+            last_sent: Time::default(),
+            held_until: Time::default(),
         }
     }
 
@@ -92,9 +105,16 @@ impl Connection {
         self.blocked || self.quic.is_closed()
     }
 
-    /// How many acknowledgements the peer has sent. It rises only while the peer hears this end.
-    pub fn acks_received(&self) -> u64 {
-        self.quic.stats().frame_rx.acks
+    /// Whether the peer has acknowledged something new since the last call. It also repeats old
+    /// acknowledgements, which show nothing of whether it still hears this end.
+    pub fn take_acknowledged(&mut self) -> bool {
+        std::mem::take(&mut self.acknowledged)
+    }
+
+    /// How many frames it has sent that the peer must acknowledge, retransmissions included.
+    pub fn requests_sent(&self) -> u64 {
+        let sent = self.quic.stats().frame_tx;
+        sent.stream + sent.datagram + sent.ping + sent.immediate_ack
     }
 
     /// Where the peer is now.
@@ -108,6 +128,21 @@ impl Connection {
         let (sent, lost) =
             std::mem::replace(&mut self.counted, (path.sent_packets, path.lost_packets));
         (100 * (path.lost_packets - lost) / (path.sent_packets - sent).max(1)).min(100) as u8
+    }
+
+    /// The bits of the IP packets sent since the last call, whatever they carried.
+    pub fn take_sent_bits(&mut self) -> u64 {
+        8 * std::mem::take(&mut self.sent_bytes)
+    }
+
+    /// Notes that the peer has been told to hold off until then, so its silence is no sign of loss.
+    pub fn expect_silence(&mut self, until: Time) {
+        self.held_until = until;
+    }
+
+    /// Whether the peer has been told to hold off.
+    pub fn is_held(&self, now: Time) -> bool {
+        now < self.held_until
     }
 
     /// Asks the peer for an acknowledgement, without waiting for QUIC's timer, which backs off.
@@ -244,11 +279,18 @@ impl Connection {
         }
         buffer.clear();
         let (rate_bps, mtu) = (self.pacing_rate_bps(), self.quic.current_mtu());
-        let batch =
-            rate_bps.map_or(Ok(MAX_BATCH), |rate_bps| self.pacing.batch(now, rate_bps, mtu));
+        // A console's budget for retries admits one packet at a time, and QUIC repeats in pairs.
+        let most = if self.quic.side() == Side::Client { 1 } else { MAX_BATCH };
+        let batch = rate_bps.map_or(Ok(most), |rate_bps| self.pacing.batch(now, rate_bps, mtu));
         let poll = |batch| self.quic.poll_transmit(clock::instant(now), batch, buffer);
         let Some(sent) = batch.ok().and_then(poll) else {
             let timer = self.quic.poll_timeout().map(clock::time);
+            if self.is_held(now) {
+                let timer = timer.map(|at| at.max(self.last_sent + HELD_RETRANSMIT));
+                let deadline = timer.into_iter().chain(batch.err()).min();
+                (self.dirty, self.deadline, self.ping_at) = (false, deadline, None);
+                return None;
+            }
             if rate_bps.is_some() && self.ping_at.is_none() {
                 // With no data left to send as extra packets, pings stand in for it.
                 self.quic.congestion_state().window();
@@ -262,8 +304,11 @@ impl Connection {
             self.pacing.on_sent(now, rate_bps, sent.size);
         }
         let (to, segment_size) = (sent.destination, sent.segment_size.unwrap_or(sent.size));
+        let transmit = Transmit { to, segment_size };
+        self.sent_bytes += transmit.wire_bytes(sent.size);
+        self.last_sent = now;
         self.last_flight.note_sent(now, to, &buffer[..segment_size]);
-        Some(Transmit { to, segment_size })
+        Some(transmit)
     }
 
     /// The controller's rate, once this end sends data. Until then it sends too little to pace.

@@ -37,7 +37,6 @@ pub struct Endpoint {
     client: Option<(ClientConfig, String)>,
     side_channel: Arc<SideChannel>,
     rng: StdRng,
-    overloaded: bool,
     arena: BytesMut,
     buffer: Vec<u8>,
     /// Datagrams that belong to no open connection.
@@ -54,8 +53,10 @@ pub enum Arrival {
     ForConnection(ConnectionHandle, quinn_proto::ConnectionEvent),
     /// A console that wants to connect.
     Incoming(Box<Incoming>),
-    /// A probe, which has been answered, or the answer to one.
-    Probe {
+    /// A console that asks whether the edge is there. Pass it to [`Endpoint::answer_probe`].
+    Probe,
+    /// An edge's answer to a probe.
+    ProbeAnswer {
         /// Whether the answer says that the edge is overloaded.
         overloaded: bool,
     },
@@ -92,7 +93,7 @@ impl Endpoint {
         config.cid_generator(move || Box::new(ids.clone())).rng_seed(Some(rng.random()));
         let quic = quinn_proto::Endpoint::new(config.into(), server.map(Arc::new), true, None);
         let (arena, buffer, queued) = Default::default();
-        Self { quic, client: None, overloaded: false, side_channel, rng, arena, buffer, queued }
+        Self { quic, client: None, side_channel, rng, arena, buffer, queued }
     }
 
     /// Starts a console's handshake.
@@ -109,9 +110,12 @@ impl Endpoint {
         self.queued.push_back((edge, PROBE.to_vec()));
     }
 
-    /// Sets what an edge says in answer to probes.
-    pub fn set_overloaded(&mut self, overloaded: bool) {
-        self.overloaded = overloaded;
+    /// Tells a console that the edge is there, and whether it is overloaded.
+    pub fn answer_probe(&mut self, console: SocketAddr, overloaded: bool) {
+        let answer = if overloaded { OVERLOADED_ANSWER } else { PROBE_ANSWER };
+        if self.queued.len() < MAX_ANSWERS {
+            self.queued.push_back((console, answer.to_vec()));
+        }
     }
 
     /// Finds out what a datagram is. `arrived` may be earlier than times already passed in:
@@ -119,14 +123,10 @@ impl Endpoint {
     pub fn handle(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) -> Arrival {
         let at_edge = self.client.is_none();
         if at_edge && datagram == PROBE {
-            let answer = if self.overloaded { OVERLOADED_ANSWER } else { PROBE_ANSWER };
-            if self.queued.len() < MAX_ANSWERS {
-                self.queued.push_back((from, answer.to_vec()));
-            }
-            return Arrival::Probe { overloaded: self.overloaded };
+            return Arrival::Probe;
         }
         if !at_edge && matches!(datagram, PROBE_ANSWER | OVERLOADED_ANSWER) {
-            return Arrival::Probe { overloaded: datagram == OVERLOADED_ANSWER };
+            return Arrival::ProbeAnswer { overloaded: datagram == OVERLOADED_ANSWER };
         }
         if self.arena.capacity() < datagram.len() {
             self.arena.reserve(ARENA_BYTES);
@@ -149,6 +149,7 @@ impl Endpoint {
     pub fn deliver(&mut self, connection: &mut Connection, event: quinn_proto::ConnectionEvent) {
         (connection.dirty, connection.ping_at) = (true, None);
         connection.quic.handle_event(event);
+        connection.acknowledged |= self.side_channel.take_acknowledged();
     }
 
     /// Takes a console's connection, unless its first packet is no good.

@@ -33,6 +33,11 @@ pub struct Transmit {
 }
 
 impl Transmit {
+    /// What `len` bytes of its datagrams take as IP packets.
+    pub fn wire_bytes(&self, len: usize) -> u64 {
+        (len + len.div_ceil(self.segment_size) * tidecast_wire::layout::IP_UDP_OVERHEAD) as u64
+    }
+
     fn single(to: SocketAddr, datagram: &[u8], buffer: &mut Vec<u8>) -> Self {
         buffer.clear();
         buffer.extend_from_slice(datagram);

@@ -87,6 +87,8 @@ pub struct DownloadState {
     stall: StallTimer,
     /// Until when no fetch is sent, because the whole way to the fleet seems to be down.
     suspended_until: Option<Time>,
+    /// When its edge last said that it is congested, which is no reason to try another.
+    congested_at: Time,
     /// What the application was last told of its wait, and when it last had a block or a refusal then.
     told: Option<(Wait, Time)>,
     dropped_packets: u64,
@@ -116,6 +118,7 @@ impl DownloadState {
             next_watch: now,
             stall: StallTimer::new(now),
             suspended_until: None,
+            congested_at: now,
             told: None,
             dropped_packets: 0,
         }
@@ -338,7 +341,8 @@ impl DownloadState {
         let Some((since, offered)) = self.connection else { return false };
         let waited = self.waited(now);
         let no_offer = !offered && self.offer.is_none() && now - since > OFFER_PATIENCE;
-        let hopeless = waited.min(now - since) > HOPELESS && self.cap_bps.is_none();
+        let hopeless =
+            waited.min(now - since.max(self.congested_at)) > HOPELESS && self.cap_bps.is_none();
         no_offer || hopeless || self.stall.edge_is_mute(now, waited)
     }
 
@@ -378,6 +382,17 @@ impl DownloadState {
     pub(crate) fn suspend_fetches(&mut self, now: Time) {
         if self.channel_packets().0 > 0 && self.suspended_until.replace(now + RECOVERY).is_none() {
             self.outbox.send(Request::CancelFetches);
+        }
+    }
+
+    /// The fleet has been heard from. If channels fell silent with it, they are taken to be back too.
+    pub(crate) fn end_outage(&mut self, now: Time) {
+        if let Some(transfer) = self.transfer.as_mut().filter(|_| self.suspended_until.is_some())
+            && transfer.subscriptions.down_since.take().is_some()
+        {
+            transfer.blocks.recall_orders();
+            transfer.blocks.resolve_shorts(now, false);
+            transfer.subscriptions.plan_at = now;
         }
     }
 
@@ -518,7 +533,10 @@ impl DownloadState {
             self.stall.refused(now, retry_after);
         }
         match reason {
-            Refusal::Congested => self.outbox.commands.push_back(Command::HoldOff(retry_after)),
+            Refusal::Congested => {
+                self.congested_at = now;
+                self.outbox.commands.push_back(Command::HoldOff(retry_after));
+            }
             Refusal::Unheard => self.outbox.commands.push_back(Command::Answer),
             _ if reason.keeps_connection() => {}
             _ if reason.is_final() => self.fail(Failure::Refused(reason)),

@@ -211,6 +211,12 @@ impl Connections for Consoles {
 
     fn send_data(&mut self, _: SessionId, _: &ToConsole<'_>, _: Option<&Arc<ProvenBlock>>) {}
 
+    fn take_sent_bits(&mut self, _: SessionId) -> u64 {
+        0
+    }
+
+    fn expect_silence(&mut self, _: SessionId, _: Time) {}
+
     fn take_loss(&mut self, _: SessionId) -> u8 {
         0
     }

@@ -318,6 +318,15 @@ impl Grant {
     }
 }
 
+/// Whether the next keys are being handed out, give or take the time between two looks at a member.
+pub(super) fn is_handout(Moment { fleet_now, catalogue, .. }: Moment<'_>) -> bool {
+    let margin = Duration::from_millis(500);
+    let next = fleet_now.and_then(|now| Some((now, catalogue.epoch_after(now)?)));
+    next.is_some_and(|(now, next)| {
+        (handout_time(next, 0.0) - margin..handout_time(next, 1.0) + margin).contains(&now)
+    })
+}
+
 fn handout_time(epoch: &Epoch, turn: f32) -> FleetTime {
     epoch.start - (HANDOUT_LEAD - HANDOUT_SPREAD.mul_f32(turn))
 }

@@ -79,6 +79,10 @@ pub trait Connections {
     );
     /// The percentage of the packets sent since the last call that were lost.
     fn take_loss(&mut self, session_id: SessionId) -> u8;
+    /// The bits of the IP packets sent since the last call.
+    fn take_sent_bits(&mut self, session_id: SessionId) -> u64;
+    /// Notes that the console has been told to hold off until then, and will be slow to acknowledge.
+    fn expect_silence(&mut self, session_id: SessionId, until: Time);
     /// The console's address. At its hello, the handshake has proven it. It can change later.
     fn address(&self, session_id: SessionId) -> Option<SocketAddr>;
     /// Closes the connection. The session table has already forgotten it.

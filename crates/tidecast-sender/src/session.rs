@@ -139,7 +139,7 @@ impl Session {
         blocks: &mut dyn Blocks,
         send: &mut dyn FnMut(ToConsole<'_>, Option<&Arc<ProvenBlock>>),
     ) -> Served {
-        let (layout, links) = (&self.channel_map.title.layout, &self.links.attachment);
+        let (layout, links) = (&self.channel_map.title.layout, &mut self.links.attachment);
         if self.booked.0 == 0 {
             let symbols = self.fetches.quantum(layout, links.fair_rate_bps());
             self.booked = (symbols, links.book(now, symbols * layout.packet_bits()));
@@ -260,7 +260,9 @@ impl Session {
         (moment, shared, fleet_view): (Moment<'_>, &SharedState, &FleetView),
         tell: Tell<'_>,
     ) {
-        self.links.measure(moment.now, measured, self.place.speaks());
+        // What a console lost in an outage says nothing of its links' rates.
+        let speaks = self.place.speaks() && !self.contact.was_held_lately(moment.now);
+        self.links.measure(moment.now, measured, speaks);
         let home = self.links.invite_home(moment.now, &fleet_view.loads);
         if let Some(address) = home.and_then(|home| moment.catalogue.edges.get(&home)) {
             shared.stats.invitations.add(1);

@@ -18,7 +18,7 @@ use super::laggards::Laggards;
 use super::links::ConsoleLinks;
 use super::session::{Session, Violation, answer_complaint};
 use super::shared::{FleetView, SharedState};
-use super::silence::{Silence, Verdict};
+use super::silence::{HOLD, Silence, Verdict, hold_off};
 use super::{Blocks, Connections, Moment};
 use tidecast_wire::ids::Name;
 use tidecast_wire::message::{Message, Notice, Offer, Request, ToConsole, ToEdge};
@@ -94,9 +94,11 @@ impl SessionTable {
         self.strained = strained;
     }
 
-    /// Whether it has stopped hearing many of its consoles.
-    pub fn is_congested(&self, now: Time) -> bool {
-        self.silence.is_outage(now)
+    /// Whether it is no place for a console at this address to move to.
+    pub fn is_overloaded(&self, now: Time, address: IpAddr) -> bool {
+        self.is_full()
+            || self.silence.is_total_outage(now)
+            || self.fleet_view.links.is_overloaded(address.to_canonical())
     }
 
     /// Whether a new console would be refused for want of room.
@@ -110,12 +112,25 @@ impl SessionTable {
     }
 
     /// Whether a console's links have room for a probe of so many bits. If so, it is counted on them.
-    pub fn afford_probe(&self, now: Time, session_id: SessionId, bits: u64) -> bool {
+    pub fn afford_probe(&self, now: Time, session_id: SessionId, bits: u64, first: bool) -> bool {
         match self.entries.get(session_id) {
             Some(Some(Entry::Admitted(session))) => {
-                session.links.attachment.afford_probe(now, bits)
+                session.links.attachment.afford_probe(now, bits, first)
             }
             _ => false,
+        }
+    }
+
+    /// Whether the links to an address have room for a handshake. If so, it is charged to them.
+    pub fn afford_handshake(&self, now: Time, address: IpAddr) -> bool {
+        self.fleet_view.links.afford_handshake(now, address.to_canonical())
+    }
+
+    /// Books packets of a console that has been told to hold off, and returns when they may go.
+    pub fn book_held(&self, now: Time, session_id: SessionId, bits: u64) -> Time {
+        match self.entries.get(session_id) {
+            Some(Some(Entry::Admitted(session))) => session.links.attachment.book_held(now, bits),
+            _ => now,
         }
     }
 
@@ -328,8 +343,15 @@ impl SessionTable {
         connections: &mut dyn Connections,
     ) {
         let Some(Entry::Admitted(session)) = &mut self.entries[session_id] else { return };
+        let attachment = &mut session.links.attachment;
+        attachment.count_sent(connections.take_sent_bits(session_id), !session.fetches.is_empty());
+        session.contact.link_overloaded = attachment.link_overloaded;
         match self.silence.review(now, session_id, &mut session.contact) {
             Verdict::Nothing => {}
+            Verdict::Hold => {
+                connections.expect_silence(session_id, now + HOLD);
+                connections.tell(session_id, &ToConsole::Own(hold_off()));
+            }
             Verdict::Tell(notice) => connections.tell(session_id, &ToConsole::Own(notice)),
             Verdict::Close => {
                 self.disconnect(session_id);

@@ -6,7 +6,6 @@
 //! console to hold off, and keeps their connections, which would cost a handshake each to rebuild.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidecast_wire::message::Notice;
@@ -20,28 +19,42 @@ const SILENT: Duration = Duration::from_millis(3500);
 /// How long a silent console keeps its place, and how long while many are silent.
 const PATIENCE: Duration = Duration::from_secs(12);
 const PATIENCE_IN_OUTAGE: Duration = Duration::from_secs(80);
-/// Many means this many, and a half of all. It goes on meaning that down to a quarter.
+/// An outage takes this many silent consoles, and one in so many of all. If they are a half,
+/// the rest will soon be silent too.
 const FEWEST_FOR_OUTAGE: usize = 16;
+const OUTAGE_ONE_IN: usize = 8;
 /// An outage is over once it has not shown for this long, so that stragglers can come back.
 const OUTAGE_LINGERS: Duration = Duration::from_secs(3);
 /// How long consoles are told to hold off. They are told twice in that time, as one may be lost.
-const HOLD: Duration = Duration::from_secs(6);
+pub(super) const HOLD: Duration = Duration::from_secs(6);
 const REMINDER: Duration = Duration::from_millis(2500);
 /// A line can lose a hundred packets in a row, so calls come this often. Their answers are load,
-/// so each round goes to one console in 200, within these bounds, and the silent ones take turns.
+/// so each round goes to one console in 200, and the silent ones take turns. While they are few, it
+/// goes to this many.
 const CALL_INTERVAL: Duration = Duration::from_millis(25);
-const CALLS_AT_ONCE: RangeInclusive<usize> = 3..=64;
+const CALLS_AT_ONCE: usize = 3;
+const FEW_TO_CALL: usize = 6;
 
 /// One console's part of it.
 pub(super) struct Contact {
     pub heard: Time,
+    /// Whether one of its links is overloaded, which is an outage for those below it.
+    pub link_overloaded: bool,
     told: Time,
+    /// Until when it has been told to hold off.
+    held_until: Time,
     is_called: bool,
 }
 
 impl Contact {
     pub fn new(now: Time) -> Self {
-        Self { heard: now, told: Time::default(), is_called: false }
+        let (told, held_until) = Default::default();
+        Self { heard: now, link_overloaded: false, told, held_until, is_called: false }
+    }
+
+    /// Whether it was holding off for some of the time that its next report covers.
+    pub fn was_held_lately(&self, now: Time) -> bool {
+        now < self.held_until + REMINDER
     }
 
     fn is_silent(&self, now: Time) -> bool {
@@ -54,6 +67,8 @@ impl Contact {
 pub(super) enum Verdict {
     Nothing,
     Tell(Notice),
+    /// Tell it to [`hold_off`].
+    Hold,
     Close,
 }
 
@@ -61,40 +76,56 @@ pub(super) enum Verdict {
 pub(super) struct Silence {
     /// Consoles looked at in this sweep, and how many of them were silent.
     counted: (usize, usize),
+    /// Until when there is an outage, and one that is taken to include every console.
     outage_until: Time,
+    total_until: Time,
     to_call: VecDeque<SessionId>,
     next_calls: Time,
 }
 
 impl Silence {
-    pub fn is_outage(&self, now: Time) -> bool {
-        now < self.outage_until
+    /// Whether most consoles are silent.
+    pub fn is_total_outage(&self, now: Time) -> bool {
+        now < self.total_until
     }
 
     /// Looks at one console, in a sweep of all.
     pub fn review(&mut self, now: Time, session_id: SessionId, contact: &mut Contact) -> Verdict {
-        let (silent, outage) = (contact.is_silent(now), self.is_outage(now));
+        let silent = contact.is_silent(now);
+        let held = now < contact.held_until;
+        let outage = (silent && now < self.outage_until)
+            || self.is_total_outage(now)
+            || contact.link_overloaded;
         self.counted = (self.counted.0 + 1, self.counted.1 + usize::from(silent));
         // A console that an edge has slept through is first called, like any other.
         let was_called = contact.told > contact.heard;
-        if was_called && now - contact.heard > if outage { PATIENCE_IN_OUTAGE } else { PATIENCE } {
+        let patience = if outage || held { PATIENCE_IN_OUTAGE } else { PATIENCE };
+        if was_called && now - contact.heard > patience {
             return Verdict::Close;
         }
-        if silent && !outage && !std::mem::replace(&mut contact.is_called, true) {
-            self.to_call.push_back(session_id);
+        if outage && now + HOLD >= contact.held_until + REMINDER {
+            (contact.told, contact.held_until) = (now, now + HOLD);
+            return Verdict::Hold;
         }
-        if (silent || outage) && now - contact.told >= REMINDER {
-            contact.told = now;
-            return Verdict::Tell(if outage { refusal(Refusal::Congested, HOLD) } else { call() });
+        if silent && !outage && !held {
+            if !std::mem::replace(&mut contact.is_called, true) {
+                self.to_call.push_back(session_id);
+            }
+            if now - contact.told >= REMINDER {
+                contact.told = now;
+                return Verdict::Tell(call());
+            }
         }
         Verdict::Nothing
     }
 
     pub fn end_sweep(&mut self, now: Time) {
         let (all, silent) = std::mem::take(&mut self.counted);
-        let one_in = if self.is_outage(now) { 4 } else { 2 };
-        if silent >= FEWEST_FOR_OUTAGE && silent * one_in >= all {
+        if silent >= FEWEST_FOR_OUTAGE && silent * OUTAGE_ONE_IN >= all {
             self.outage_until = now + OUTAGE_LINGERS;
+            if 2 * silent >= all {
+                self.total_until = self.outage_until;
+            }
         }
     }
 
@@ -104,7 +135,8 @@ impl Silence {
             return Vec::new();
         }
         self.next_calls = now + CALL_INTERVAL;
-        let most = (consoles / 200).clamp(*CALLS_AT_ONCE.start(), *CALLS_AT_ONCE.end());
+        let least = if self.to_call.len() <= FEW_TO_CALL { CALLS_AT_ONCE } else { 1 };
+        let most = (consoles / 200).max(least);
         self.to_call.drain(..self.to_call.len().min(most)).collect()
     }
 
@@ -115,7 +147,8 @@ impl Silence {
         session_id: SessionId,
         contact: &mut Contact,
     ) -> Option<Notice> {
-        contact.is_called &= contact.is_silent(now) && !self.is_outage(now);
+        contact.is_called &=
+            contact.is_silent(now) && now >= self.outage_until.max(contact.held_until);
         contact.is_called.then(|| {
             self.to_call.push_back(session_id);
             call()
@@ -125,6 +158,10 @@ impl Silence {
     pub fn deadline(&self) -> Option<Time> {
         (!self.to_call.is_empty()).then_some(self.next_calls)
     }
+}
+
+pub(super) fn hold_off() -> Notice {
+    refusal(Refusal::Congested, HOLD)
 }
 
 fn call() -> Notice {
@@ -168,8 +205,8 @@ mod tests {
                     contacts[id].heard = at(millis);
                 }
                 match silence.review(at(millis), id, &mut contacts[id]) {
-                    Verdict::Tell(notice) if notice == call() => fate.calls += 1,
-                    Verdict::Tell(_) => fate.holds += 1,
+                    Verdict::Tell(_) => fate.calls += 1,
+                    Verdict::Hold => fate.holds += 1,
                     Verdict::Close => fate.closed = Some(millis / 1000),
                     Verdict::Nothing => {}
                 }

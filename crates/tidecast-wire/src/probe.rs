@@ -20,7 +20,7 @@ pub struct Probe {
     /// Each packet repeats it.
     #[n(0)]
     pub token: u64,
-    /// How many packets. An edge that can't afford them all sends one.
+    /// How many packets. An edge that can't afford them all sends one. A lone packet is short.
     #[n(1)]
     pub packets: u32,
     /// How fast to send them, in bits a second of IP packets.
@@ -42,6 +42,9 @@ pub struct ProbePacket {
 }
 
 impl ProbePacket {
+    /// The length of a packet with no zeros after its fields.
+    pub const LEAST_LEN: usize = 17;
+
     /// Appends a packet of `len` bytes.
     pub fn encode(&self, len: usize, out: &mut Vec<u8>) {
         let end = out.len() + len;

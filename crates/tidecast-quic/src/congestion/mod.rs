@@ -10,7 +10,7 @@ mod silence;
 
 use std::any::Any;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use quinn_proto::RttEstimator;
@@ -34,6 +34,7 @@ pub(crate) struct SideChannel {
     next_extra: AtomicU64,
     /// The window at `now`, or zero. quinn asks for it twice for each packet.
     window: AtomicU64,
+    acknowledged: AtomicBool,
 }
 
 impl SideChannel {
@@ -41,6 +42,13 @@ impl SideChannel {
         self.now.store(now.0.as_nanos() as u64, Relaxed);
         self.next_extra.store(0, Relaxed);
         self.window.store(0, Relaxed);
+    }
+
+    /// Whether a packet has been acknowledged for the first time since the last call.
+    pub fn take_acknowledged(&self) -> bool {
+        let acknowledged = self.acknowledged.load(Relaxed);
+        self.acknowledged.store(false, Relaxed);
+        acknowledged
     }
 
     /// When [`silence`] next allows an extra packet, if the controller has been asked for its window
@@ -97,6 +105,7 @@ impl congestion::Controller for Controller {
     fn on_ack(&mut self, _: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
         self.rounds.on_packet_acked(clock::time(sent), bytes);
         self.model.smoothed_rtt = rtt.get();
+        self.side_channel.acknowledged.store(true, Relaxed);
     }
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, app_limited: bool, _: Option<u64>) {

@@ -11,7 +11,7 @@ use tidecast_quic::{Arrival, Connection, ConnectionEvent, Endpoint, Transmit};
 use tidecast_wire::message::Notice;
 use tidecast_wire::time::Time;
 
-use self::dialer::{Call, Dialer, Need, Pace};
+use self::dialer::{Call, Dialer, Need, OVERLOADED_GRACE, Pace};
 use self::retries::Retries;
 use crate::{Command, DownloadState, Event, Failure, Wait};
 
@@ -24,6 +24,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const SERVED_PATIENCE: Duration = Duration::from_millis(4500);
 /// The same for a console whose silence is nearing its limit.
 const PRESSED_PATIENCE: Duration = Duration::from_millis(700);
+/// The same for a stalled console that has been told to hold off, and sends little.
+const HELD_PATIENCE: Duration = Duration::from_secs(6);
 /// An edge that answers is kept this long, doubled for each edge in a row that brought no block.
 /// When the path is at fault every edge is useless, and each handshake crowds the path further.
 const TRIAL: Duration = Duration::from_secs(1);
@@ -47,15 +49,15 @@ pub(crate) struct Connections {
     last_turn: Time,
     /// Connections made since the last block.
     fruitless: u32,
+    /// Whether any edge has been heard since the last turn.
+    heard: bool,
 }
 
 struct Current {
     connection: Connection,
     trial_ends: Time,
-    /// Acknowledgements that had come at the last look.
-    acks: u64,
-    /// Whether packets have come since.
-    heard: bool,
+    /// Frames that had been sent at the last transmit, of those that must be acknowledged.
+    requests: u64,
 }
 
 impl Connections {
@@ -71,31 +73,38 @@ impl Connections {
             moving,
             patience_ends,
             fruitless: 0,
+            heard: false,
             last_turn: now,
         }
     }
 
     pub fn handle_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
+        self.heard = true;
         let (handle, event) = match self.endpoint.handle(arrived, from, datagram) {
             Arrival::ForConnection(handle, event) => (handle, event),
-            Arrival::Probe { overloaded } => {
+            Arrival::ProbeAnswer { overloaded } => {
+                if overloaded {
+                    self.retries.blame_fleet(arrived);
+                }
                 if let Some(current) =
                     self.current.as_mut().filter(|_| self.dialer.need() == Some(Need::Replacement))
                 {
+                    if overloaded {
+                        self.retries.pace(arrived, OVERLOADED_GRACE);
+                    }
                     current.connection.ping();
                     self.retries.earn(arrived);
                 }
                 return self.dialer.answered(arrived, from, overloaded);
             }
-            Arrival::Incoming(_) | Arrival::Dropped => return,
+            Arrival::Probe | Arrival::Incoming(_) | Arrival::Dropped => return,
         };
         let mut attempts = self.attempts.iter_mut().map(|(attempt, _)| attempt);
         if let Some(current) =
             self.current.as_mut().filter(|current| current.connection.handle() == handle)
         {
-            current.heard = true;
             if datagram.len() >= DATA_BYTES {
-                self.retries.earn(arrived);
+                self.retries.on_data(arrived);
             }
             self.endpoint.deliver(&mut current.connection, event);
         } else if let Some(attempt) = attempts.find(|attempt| attempt.handle() == handle) {
@@ -111,10 +120,13 @@ impl Connections {
             self.moving = Some((home, now));
             self.shake_hands(now, home);
         }
+        if std::mem::take(&mut self.heard) {
+            download.end_outage(now);
+        }
         self.follow_handshakes(now, download);
-        let Some(Current { connection, acks, heard, .. }) = &mut self.current else { return };
+        let Some(Current { connection, .. }) = &mut self.current else { return };
         let fault = read_events(now, connection, download);
-        if std::mem::take(heard) && std::mem::replace(acks, connection.acks_received()) < *acks {
+        if connection.take_acknowledged() {
             self.retries.answered(now);
         }
         if let Some(fault) = fault {
@@ -137,7 +149,7 @@ impl Connections {
                 }
                 Command::LearnEdges(edges) => self.dialer.learn(&edges),
                 Command::Answer => self.retries.earn(now),
-                Command::HoldOff(time) => self.retries.hold(now + time),
+                Command::HoldOff(time) => self.retries.hold(now, time),
                 Command::HangUp(retry_after) => {
                     self.close_current(now);
                     self.dialer.rebuffed(now, Some(retry_after));
@@ -162,12 +174,16 @@ impl Connections {
             false => PATIENCE,
         };
         let held = self.retries.is_held(now);
-        let patience_ends = self.retries.unanswered_since().map(|since| since + patience);
+        let unanswered_since = self.retries.unanswered_since();
+        let patience_ends = unanswered_since.map(|since| since + patience);
         let silent = patience_ends.is_some_and(|end| now >= end);
         self.patience_ends = patience_ends.filter(|_| !silent);
         let need = match &self.current {
             None => Some(Need::Connection),
-            Some(_) if held => download.is_stalled(now).then_some(Need::IdlerEdge),
+            Some(_) if held => {
+                let is_unheard = unanswered_since.is_some_and(|since| now - since > HELD_PATIENCE);
+                (is_unheard && download.is_stalled(now)).then_some(Need::IdlerEdge)
+            }
             Some(current) => (silent
                 || now >= current.trial_ends && download.wants_another_edge(now))
             .then_some(Need::Replacement),
@@ -205,7 +221,12 @@ impl Connections {
             self.current.as_mut().filter(|_| self.retries.blocked_until(now).is_none())
             && let Some(transmit) = self.endpoint.transmit(now, &mut current.connection, buffer)
         {
-            self.retries.sent(now, buffer.len().div_ceil(transmit.segment_size));
+            // An acknowledgement of one packet leaves QUIC still repeating the others.
+            let requests = current.connection.requests_sent();
+            if std::mem::replace(&mut current.requests, requests) < requests {
+                self.retries.await_answer(now);
+            }
+            self.retries.sent(now);
             return Some(transmit);
         }
         let transmit = self
@@ -254,8 +275,7 @@ impl Connections {
                     download.connected(now);
                     let trial_ends = now + TRIAL * (1 << self.fruitless.min(5));
                     self.fruitless += 1;
-                    self.current =
-                        Some(Current { connection: attempt, trial_ends, acks: 0, heard: false });
+                    self.current = Some(Current { connection: attempt, trial_ends, requests: 0 });
                     continue;
                 }
                 None if wanted && now - began < HANDSHAKE_PATIENCE => {
@@ -267,6 +287,7 @@ impl Connections {
                 Some(ConnectionEvent::Refused) if wanted => {
                     download.tell_application(Event::Refused { reason: None, retry_after: None });
                     self.dialer.rebuffed(now, None);
+                    self.retries.blame_fleet(now);
                     None
                 }
                 Some(ConnectionEvent::Untrusted(why)) => Some(Failure::Untrusted(why)),

@@ -14,15 +14,15 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidecast_wire::time::Time;
 
-/// A message and one repeat go at once. The wait before each further packet doubles between these.
-const FIRST_GAP: Duration = Duration::from_millis(800);
+/// A message and one repeat go at once. These are the waits before the next, and each after it.
+const FIRST_GAP: Duration = Duration::from_millis(1200);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
-/// A batch counts for no more packets than this, so that no wait nears promise 3's limit.
-const MOST_COUNTED: usize = 2;
 /// Enough packets to get through a third lost, in bursts, within promise 3's ten seconds.
 const RESERVE: f32 = 150.0;
 const REFILL_A_SECOND: f32 = 0.25;
 const REFILL_AN_ANSWER: f32 = 10.0;
+/// How long word of an overload is believed.
+const BLAME: Duration = Duration::from_secs(6);
 /// A line is clean while its channels lose less than this share, once this many packets have come.
 const CLEAN_LOSS: f32 = 0.03;
 const FEWEST_PACKETS: u64 = 32;
@@ -32,9 +32,17 @@ const LOSS_MEMORY: (f32, f32) = (256.0, 4096.0);
 
 pub(crate) struct Retries {
     unanswered: Option<Unanswered>,
+    /// Whether the last answer was slow to come. The next message then has no prompt repeat.
+    was_slow: bool,
     reserve: (f32, Time),
+    /// Until when silence is put down to the fleet, and not to the line.
+    blamed_until: Time,
     /// Until when the edge has said that it is overloaded.
     held_until: Time,
+    /// Until when any packet must wait its turn.
+    paced_until: Time,
+    /// When the next turn is, and whether data has earned one before that.
+    held_turn: (Time, bool),
     /// The share lost, lately and at its fading peak, and the counts of packets and losses so far.
     loss: ((f32, f32), (u64, u64)),
     rng: SmallRng,
@@ -52,8 +60,12 @@ impl Retries {
     pub fn new(now: Time, seed: u64) -> Self {
         Self {
             unanswered: None,
+            was_slow: false,
             reserve: (RESERVE, now),
+            blamed_until: now,
             held_until: now,
+            paced_until: now,
+            held_turn: (now, false),
             loss: Default::default(),
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -75,17 +87,20 @@ impl Retries {
 
     /// The console has a message that its edge must acknowledge.
     pub fn await_answer(&mut self, now: Time) {
-        self.unanswered.get_or_insert(Unanswered { since: now, sent: 0, next: now, earned: false });
+        let sent = u32::from(self.was_slow);
+        self.unanswered.get_or_insert(Unanswered { since: now, sent, next: now, earned: false });
     }
 
     /// The edge acknowledged something.
     pub fn answered(&mut self, now: Time) {
         self.reserve = (self.reserve_at(now) + REFILL_AN_ANSWER, now);
-        self.unanswered = None;
+        if let Some(unanswered) = self.unanswered.take() {
+            self.was_slow = now - unanswered.since > FIRST_GAP / 2;
+        }
     }
 
     pub fn disconnected(&mut self) {
-        (self.unanswered, self.held_until) = (None, Time::default());
+        (self.unanswered, self.was_slow, self.held_until, self.paced_until) = Default::default();
     }
 
     /// A packet came that shows the way to the fleet to be open.
@@ -94,8 +109,26 @@ impl Retries {
         self.unanswered.iter_mut().for_each(|unanswered| unanswered.earned = !held);
     }
 
-    pub fn hold(&mut self, until: Time) {
-        self.held_until = until;
+    /// A packet of blocks came. The edge paces those, so they earn an answer even while it holds off.
+    pub fn on_data(&mut self, now: Time) {
+        self.earn(now);
+        self.held_turn.1 = true;
+    }
+
+    /// An edge has said that it or the way to it is overloaded, which explains any loss too.
+    pub fn blame_fleet(&mut self, now: Time) {
+        (self.blamed_until, self.loss.0) = (now + BLAME, (0.0, 0.0));
+    }
+
+    pub fn hold(&mut self, now: Time, time: Duration) {
+        self.pace(now, time);
+        self.held_until = now + time;
+    }
+
+    /// Lets packets go only in turns, as while it is held.
+    pub fn pace(&mut self, now: Time, time: Duration) {
+        self.blame_fleet(now);
+        self.paced_until = self.paced_until.max(now + time);
     }
 
     pub fn is_held(&self, now: Time) -> bool {
@@ -108,28 +141,33 @@ impl Retries {
 
     /// When the connection may send again, if it may not now.
     pub fn blocked_until(&self, now: Time) -> Option<Time> {
+        if now < self.paced_until {
+            let (turn, earned) = self.held_turn;
+            return (now < turn && !earned).then_some(turn.min(self.paced_until));
+        }
         let unanswered = self.unanswered.as_ref()?;
         (now < unanswered.next && !unanswered.earned && !self.has_reserve(now))
             .then_some(unanswered.next)
     }
 
-    /// The connection sent a batch of `packets`. QUIC retransmits in pairs.
-    pub fn sent(&mut self, now: Time, packets: usize) {
+    /// The connection sent a packet.
+    pub fn sent(&mut self, now: Time) {
+        let jitter = self.rng.random_range(0.7..1.3);
+        if !std::mem::take(&mut self.held_turn.1) {
+            self.held_turn.0 = now + LONGEST_GAP.mul_f32(jitter);
+        }
         let Some(mut unanswered) = self.unanswered.take() else { return };
         if !std::mem::take(&mut unanswered.earned) {
             if now < unanswered.next {
                 self.spend_reserve(now);
             }
-            // The message itself counts once, however long it is.
-            let packets = if unanswered.sent == 0 { 1 } else { packets.min(MOST_COUNTED) as u32 };
-            let gap = |sent| match sent {
-                _ if self.is_held(now) => LONGEST_GAP,
+            let gap = match unanswered.sent {
                 0 => Duration::ZERO,
-                sent => (FIRST_GAP * (1 << u32::min(sent - 1, 8))).min(LONGEST_GAP),
+                1 => FIRST_GAP,
+                _ => LONGEST_GAP,
             };
-            let gap: Duration = (unanswered.sent..unanswered.sent + packets).map(gap).sum();
-            unanswered.sent += packets;
-            unanswered.next = now + gap.mul_f32(self.rng.random_range(0.7..1.3));
+            unanswered.sent += 1;
+            unanswered.next = now + gap.mul_f32(jitter);
         }
         self.unanswered = Some(unanswered);
     }
@@ -137,7 +175,7 @@ impl Retries {
     pub fn has_reserve(&self, now: Time) -> bool {
         let ((_, peak), (packets, _)) = self.loss;
         (peak >= CLEAN_LOSS || packets < FEWEST_PACKETS)
-            && !self.is_held(now)
+            && now >= self.blamed_until.max(self.held_until)
             && self.reserve_at(now) >= 1.0
     }
 
@@ -164,7 +202,7 @@ mod tests {
             let now = Time(Duration::from_millis(10 * step));
             each_step(&mut retries, now);
             if retries.blocked_until(now).is_none() {
-                retries.sent(now, 1);
+                retries.sent(now);
                 sent[step as usize / 1000] += 1;
             }
         }
@@ -185,7 +223,7 @@ mod tests {
     fn an_edge_draws_answers_unless_it_has_said_that_it_is_overloaded() {
         assert_eq!(sent(1, Retries::earn), [1000; 6]);
         let held = sent(300, |retries, now| {
-            retries.hold(now + Duration::from_secs(5));
+            retries.hold(now, Duration::from_secs(5));
             retries.earn(now);
         });
         assert!(held.iter().all(|sent| *sent <= 7), "{held:?}");

@@ -15,8 +15,9 @@ use super::parameters::P;
 use super::search::{Capacity, Search, Train, USUAL_BUCKET};
 use super::train::Stamp;
 
-/// The first train is a usual bucket of a middling line, within these packets.
-const FIRST_PACKETS: std::ops::RangeInclusive<f64> = 4.0..=32.0;
+/// The first train is a usual bucket of a middling line, within these packets. Fewer can't build
+/// a queue that shows.
+const FIRST_PACKETS: std::ops::RangeInclusive<f64> = 5.0..=32.0;
 /// A first packet is given up on after this many seconds, and two round trips.
 const UNANSWERED: f64 = 0.3;
 /// The longest that packets are held back for a batch.
@@ -178,7 +179,9 @@ impl Prober {
         // An edge with no unicast to spare answers with one packet.
         let declined = ended && probe.packets > 1 && stamps[stamps.len() - 1].index == 0;
         match (purpose, round_trip.zip(known)) {
-            (Purpose::Capacity(_), _) if declined => Some(Outcome::Unanswered),
+            (Purpose::Capacity(search), _) if declined => {
+                Some(search.conclude().map_or(Outcome::Unanswered, Outcome::Capacity))
+            }
             (Purpose::Capacity(search), _) => self.search(now, search, probe, &stamps),
             (Purpose::Room(excess), Some(_)) if !declined => {
                 Some(Outcome::Room(self.had_room(probe, excess, &stamps)))

@@ -99,6 +99,8 @@ pub(super) fn allocate(demand: &Demand<'_>) -> Allocation {
 
     let on_channels = services.iter().filter(|service| service.tier.is_some());
     let channels_bps: f64 = on_channels.map(|service| service.cost_bps).sum();
+    // Unicast can stop at once, so it may use what control traffic leaves of its allowance.
+    let unplanned = demand.usage.overhead_bps as f64 - control;
     let link = Room {
         for_joins: channels_bps + unspent - flowing,
         before_overflow: usable - flowing,
@@ -107,7 +109,7 @@ pub(super) fn allocate(demand: &Demand<'_>) -> Allocation {
     Allocation {
         titles: titles.iter().zip(services).map(|(title, how)| title.open(how, &link)).collect(),
         multicast_bps: (flowing + companions) as u64,
-        unicast_bps: (usable - flowing).max(reserve) as u64,
+        unicast_bps: (usable - flowing - unplanned).max(reserve) as u64,
         planned_bps: (usable - reserve - unspent) as u64,
     }
 }

@@ -16,6 +16,7 @@ use super::channel_set::ChannelSet;
 use super::link_state::{LinkState, count_down};
 use super::table::LinkTable;
 use super::title_cost::TitleCost;
+use super::unicast_share::HANDSHAKE_BITS;
 use super::usage::Crowd;
 
 /// Fewer packets than this between two reports say nothing of a path.
@@ -38,6 +39,10 @@ pub(crate) struct Attachment {
     last_sample: Sample,
     /// Whether one of its links is taken to carry less than the map says.
     pub link_congested: bool,
+    /// Whether one of its links is overfilled by what connections send unasked.
+    pub link_overloaded: bool,
+    /// Bits that have been booked, and that its connection has yet to send.
+    unsent_bits: u64,
     /// The companions that it takes.
     pub protection: Option<Protection>,
 }
@@ -76,6 +81,8 @@ impl Attachment {
             was_covered: true,
             last_sample: Sample::default(),
             link_congested: false,
+            link_overloaded: false,
+            unsent_bits: HANDSHAKE_BITS,
             protection: None,
         };
         attachment.update(ChannelSet::default());
@@ -116,7 +123,7 @@ impl Attachment {
             // A console on unicast allows any rate, and leaves the rest to congestion control.
             demand_bps: self.demand_bps.min(self.line_bps.saturating_mul(2)),
         };
-        self.link_congested = false;
+        (self.link_congested, self.link_overloaded) = (false, false);
         let (mut opening, mut child) = (Opening::unlimited(), None);
         for (link, counted) in &mut self.hops {
             let mut state = self.table.state(*link);
@@ -132,6 +139,7 @@ impl Attachment {
             let allowed = state.title(&self.title).opening;
             opening = opening.and(allowed.expect("the title has a console here"));
             self.link_congested |= state.is_congested();
+            self.link_overloaded |= state.is_overloaded();
             // Links above see only what this one lets through.
             part.unicast_only |= !opening.multicast;
             let met = state.unicast.met(state.own.unicast_demand_bps);
@@ -186,12 +194,13 @@ impl Attachment {
     }
 
     /// Whether its links have room for a probe of so many bits. If so, it is counted on them.
-    pub fn afford_probe(&self, now: Time, bits: u64) -> bool {
+    pub fn afford_probe(&self, now: Time, bits: u64, first: bool) -> bool {
         let states = || self.hops.iter().map(|(link, _)| self.table.state(*link));
-        let has_room = states().all(|state| state.unicast.has_room_for_probe(now));
+        let has_room = !self.link_overloaded
+            && states().all(|state| state.unicast.has_room_for_probe(now, first));
         for mut state in states().filter(|_| has_room) {
             let capacity_bps = state.capacity_bps();
-            state.unicast.charge_probe(now, bits, capacity_bps);
+            state.unicast.charge_probe(now, bits, first, capacity_bps);
         }
         has_room
     }
@@ -206,12 +215,31 @@ impl Attachment {
     }
 
     /// Books so many bits of unicast on each of its links, and returns when they may go.
-    pub fn book(&self, now: Time, bits: u64) -> Time {
+    pub fn book(&mut self, now: Time, bits: u64) -> Time {
+        self.unsent_bits += bits;
         let turn = |(link, _): &(LinkIndex, _)| {
             let LinkState { unicast, own, .. } = &mut *self.table.state(*link);
             unicast.book(now, bits, own.unicast_demand_bps)
         };
         self.hops.iter().map(turn).fold(now, Time::max)
+    }
+
+    /// Books packets of any kind on each of its links, while it is told to hold off, and returns
+    /// when they may go.
+    pub fn book_held(&self, now: Time, bits: u64) -> Time {
+        let turn = |(link, _): &(LinkIndex, _)| self.table.state(*link).book_held(now, bits);
+        self.hops.iter().map(turn).fold(now, Time::max)
+    }
+
+    /// Takes in the bits that its connection has sent lately. Those beyond its bookings are overhead.
+    pub fn count_sent(&mut self, bits: u64, is_fetching: bool) {
+        let overhead = bits.saturating_sub(self.unsent_bits);
+        // Fetches may be cancelled once they are booked.
+        let is_idle = bits == 0 && !is_fetching;
+        self.unsent_bits = if is_idle { 0 } else { self.unsent_bits.saturating_sub(bits) };
+        for (link, _) in self.hops.iter().filter(|_| overhead > 0) {
+            self.table.state(*link).unicast.count_overhead(overhead);
+        }
     }
 
     /// Counts a download that has ended on each of its links.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tidecast_wire::ids::{ChannelIndex, EdgeId, Name};
 use tidecast_wire::network_map::LinkIndex;
+use tidecast_wire::pacer::{Pacer, time_to_send};
 use tidecast_wire::time::Time;
 
 use super::allocator::{Demand, Opening, allocate};
@@ -22,6 +23,14 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(200);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// What another edge said is believed for this long, which outlasts two lost heartbeats.
 const MEMORY: Duration = Duration::from_millis(3500);
+/// Overhead is measured a second late, so this much more is allowed for each console: usually, and
+/// while the next keys are handed out.
+const UNFORESEEN_BPS: (u64, u64) = (300, 1400);
+/// Consoles that are told to hold off get this share of what channels leave, as channels come back
+/// meanwhile, and this much of it at once. The link is overloaded while their queue is this long.
+const HELD_FILL: f64 = 0.7;
+const HELD_BURST: Duration = Duration::from_millis(20);
+const LONGEST_HELD_QUEUE: Duration = Duration::from_millis(1200);
 
 pub(super) struct LinkState {
     rate_bps: u64,
@@ -37,6 +46,9 @@ pub(super) struct LinkState {
     pub total: LinkUsage,
     estimator: CapacityEstimator,
     pub unicast: UnicastShare,
+    /// Whether members are being sent their next keys, or are about to be.
+    pub is_handout: bool,
+    held: Pacer,
     multicast_bps: u64,
     busy: bool,
     /// When it was last reviewed, and how many consoles this edge had then.
@@ -78,6 +90,8 @@ impl LinkState {
             total,
             estimator,
             unicast,
+            is_handout: false,
+            held: Pacer::default(),
             multicast_bps: 0,
             busy: false,
             reviewed: Default::default(),
@@ -110,6 +124,29 @@ impl LinkState {
         self.total.estimate_bps.is_some()
     }
 
+    /// Whether traffic that never waits for a turn is overfilling it. Unless that is a good part
+    /// of the link, it is the channels that don't fit. It goes by the map, since an estimate may
+    /// come of loss in the homes, whose consoles must then go on trying hard.
+    pub fn is_overloaded(&self) -> bool {
+        self.own.consoles > 0
+            && (self.total.overhead_bps > self.spare_bps()
+                || self.held.free_at() > self.reviewed.0 + LONGEST_HELD_QUEUE)
+    }
+
+    /// Books packets of a console that has been told to hold off, and returns when they may go.
+    pub fn book_held(&mut self, now: Time, bits: u64) -> Time {
+        let share = f64::from(self.own.consoles.max(1)) / f64::from(self.total.consoles.max(1));
+        let rate_bps = self.spare_bps() as f64 * HELD_FILL * share.min(1.0);
+        let turn = self.held.free_at();
+        self.held.spend(now, time_to_send(bits, rate_bps as u64), HELD_BURST);
+        turn
+    }
+
+    /// What channels leave of it, or else a quarter.
+    fn spare_bps(&self) -> u64 {
+        self.rate_bps.saturating_sub(self.multicast_bps).max(self.rate_bps / 4)
+    }
+
     /// Whether another edge has consoles below it too.
     pub fn is_shared(&self) -> bool {
         !self.others.is_empty()
@@ -131,11 +168,12 @@ impl LinkState {
         if self.own.consoles == 0 && consoles_then == 0 {
             return None;
         }
-        self.own.unicast_bps = self.unicast.take_rate_bps(now - then);
+        (self.own.unicast_bps, self.own.overhead_bps) = self.unicast.take_rates_bps(now - then);
         let only_child = self.by_child.keys().next().filter(|_| self.by_child.len() == 1);
         self.own.only_child = only_child.copied().flatten();
         self.estimator.hear(self.own.samples);
         let load_bps = self.multicast_bps.saturating_add(self.total.unicast_bps);
+        let load_bps = load_bps.saturating_sub(self.total.overhead_bps);
         let answerable = self.total.only_child.is_none();
         self.own.estimate_bps = self.estimator.review(now, load_bps, self.rate_bps, answerable);
         self.allocate();
@@ -158,10 +196,16 @@ impl LinkState {
         self.total.add(&others);
         let titles: Vec<_> = self.titles.values().map(|t| (t.cost.clone(), t.total())).collect();
         let capacity_bps = self.capacity_bps();
+        // Overhead is held against the map's rate. Under an estimate that comes of loss in the
+        // homes, their retransmissions would leave no room for anything else.
+        let measured_bps = self.total.overhead_bps.saturating_sub(self.rate_bps - capacity_bps);
+        let (usual, with_keys) = UNFORESEEN_BPS;
+        let each_bps = if self.is_handout { with_keys } else { usual };
+        let overhead_bps = measured_bps.saturating_add(each_bps * u64::from(self.total.consoles));
         let allocation = allocate(&Demand {
             capacity_bps,
             multicast: self.multicast,
-            usage: &self.total,
+            usage: &LinkUsage { overhead_bps, ..self.total },
             titles: &titles,
         });
         for (title, opening) in self.titles.values_mut().zip(allocation.titles) {

@@ -14,6 +14,7 @@ use tidecast_wire::time::Time;
 use super::link_state::Word;
 use super::table::LinkTable;
 use crate::Moment;
+use crate::grants::is_handout;
 use crate::heartbeat::Item;
 use crate::shared::SharedState;
 
@@ -63,11 +64,12 @@ impl LinkReview {
     /// An edge that is not `in_touch` can't tell what has become of the others, so it forgets none.
     pub fn run(
         &mut self,
-        Moment { now, catalogue, .. }: Moment<'_>,
+        moment: Moment<'_>,
         in_touch: bool,
         shared: &SharedState,
         items: &mut Vec<Item>,
     ) {
+        let (Moment { now, catalogue, .. }, is_handout) = (moment, is_handout(moment));
         self.follow(catalogue, shared);
         let Self { table, me, next, .. } = self;
         let map = table.map.digest();
@@ -78,6 +80,7 @@ impl LinkReview {
                 break;
             }
             let mut state = table.state(link);
+            state.is_handout = is_handout;
             let was_bps = state.own.estimate_bps;
             let Some(Word { link: usage, titles }) = state.review(now, in_touch) else { continue };
             if let Some(bps) = usage.estimate_bps.filter(|bps| was_bps.is_none_or(|was| *bps < was))

@@ -1,10 +1,12 @@
 //! An edge's state for every link of one map.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::network_map::{LinkIndex, NetworkMap};
+use tidecast_wire::time::Time;
 
 use super::home::Homes;
 use super::link_state::LinkState;
@@ -37,6 +39,23 @@ impl LinkTable {
         let mut statuses: Vec<_> = self.map.indices().filter_map(status).collect();
         LinkStatus::sort_worst_first(&mut statuses);
         statuses
+    }
+
+    /// Whether one of the links to an address is overloaded.
+    pub fn is_overloaded(&self, address: IpAddr) -> bool {
+        self.map.path(self.map.link_of(address)).any(|link| self.state(link).is_overloaded())
+    }
+
+    /// Whether the links to an address have room for a handshake. If so, it is charged to them.
+    pub fn afford_handshake(&self, now: Time, address: IpAddr) -> bool {
+        let path = || self.map.path(self.map.link_of(address));
+        let has_room = path()
+            .map(|link| self.state(link))
+            .all(|state| !state.is_overloaded() && state.unicast.has_room_for_handshake(now));
+        for link in path().filter(|_| has_room) {
+            self.state(link).unicast.charge_handshake(now, self.map.link(link).rate_bps);
+        }
+        has_room
     }
 
     pub(super) fn state(&self, index: LinkIndex) -> MutexGuard<'_, LinkState> {

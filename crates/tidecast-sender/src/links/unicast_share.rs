@@ -11,7 +11,15 @@ const BURST: Duration = Duration::from_millis(10);
 const LEAST_SHARE: f64 = 0.25;
 /// Probes may take this share of a link even while it has less room, since a console that can't
 /// measure its line wastes more. They may run this far ahead of that rate, or behind it.
-const PROBES: (f64, Duration) = (0.1, Duration::from_secs(2));
+const PROBES: (f64, Duration) = (0.1, Duration::from_secs(1));
+/// A console's first probe tells it most, so those have an allowance of their own.
+const FIRST_PROBES: (f64, Duration) = (0.25, Duration::from_secs(2));
+/// Handshakes may take this share of a link, and run this far ahead of that rate or behind it.
+const HANDSHAKES: (f64, Duration) = (0.25, Duration::from_secs(2));
+/// What an edge sends for a handshake, its test of the packet size, an offer and the first keys.
+pub(super) const HANDSHAKE_BITS: u64 = 8 * 4000;
+/// Each console's overhead is counted twice a second, so the rate is a mean over about this long.
+const OVERHEAD_MEMORY: Duration = Duration::from_millis(700);
 
 #[derive(Default)]
 pub(super) struct UnicastShare {
@@ -23,8 +31,12 @@ pub(super) struct UnicastShare {
     /// This edge's consoles with fetches waiting.
     pub waiting: u32,
     queue: Pacer,
-    probes: Pacer,
+    /// Later probes, and first ones.
+    probes: [Pacer; 2],
+    handshakes: Pacer,
     booked_bits: u64,
+    /// Bits that were sent without a booking since the rates were last taken, and their mean rate.
+    overhead: (u64, f64),
 }
 
 impl UnicastShare {
@@ -55,20 +67,40 @@ impl UnicastShare {
         turn
     }
 
-    pub fn has_room_for_probe(&self, now: Time) -> bool {
-        self.probes.free_at() <= now + PROBES.1
+    pub fn has_room_for_probe(&self, now: Time, first: bool) -> bool {
+        let (_, ahead) = if first { FIRST_PROBES } else { PROBES };
+        self.probes[usize::from(first)].free_at() <= now + ahead
     }
 
     /// Charges for a probe, which goes ahead of the queue.
-    pub fn charge_probe(&mut self, now: Time, bits: u64, capacity_bps: u64) {
-        let rate_bps = (self.room_bps / 2.0).max(capacity_bps as f64 * PROBES.0) / self.edges;
-        self.probes.spend(now, time_to_send(bits, rate_bps as u64), PROBES.1);
-        self.booked_bits += bits;
+    pub fn charge_probe(&mut self, now: Time, bits: u64, first: bool, capacity_bps: u64) {
+        let (share, behind) = if first { FIRST_PROBES } else { PROBES };
+        let rate_bps = (self.room_bps / 2.0).max(capacity_bps as f64 * share) / self.edges;
+        self.probes[usize::from(first)].spend(now, time_to_send(bits, rate_bps as u64), behind);
+        self.count_overhead(bits);
     }
 
-    /// The rate of the bookings since the last call, which was `elapsed` ago.
-    pub fn take_rate_bps(&mut self, elapsed: Duration) -> u64 {
-        (std::mem::take(&mut self.booked_bits) as f64 / elapsed.as_secs_f64().max(1e-3)) as u64
+    pub fn has_room_for_handshake(&self, now: Time) -> bool {
+        self.handshakes.free_at() <= now + HANDSHAKES.1
+    }
+
+    pub fn charge_handshake(&mut self, now: Time, capacity_bps: u64) {
+        let rate_bps = capacity_bps as f64 * HANDSHAKES.0 / self.edges.max(1.0);
+        self.handshakes.spend(now, time_to_send(HANDSHAKE_BITS, rate_bps as u64), HANDSHAKES.1);
+        self.count_overhead(HANDSHAKE_BITS);
+    }
+
+    /// Counts bits that went without a booking.
+    pub fn count_overhead(&mut self, bits: u64) {
+        self.overhead.0 += bits;
+    }
+
+    /// The rate of all unicast since the last call, which was `elapsed` ago, and of its overhead.
+    pub fn take_rates_bps(&mut self, elapsed: Duration) -> (u64, u64) {
+        let rate = |bits: &mut u64| std::mem::take(bits) as f64 / elapsed.as_secs_f64().max(1e-3);
+        let (bits, mean_bps) = &mut self.overhead;
+        *mean_bps += (rate(bits) - *mean_bps) * elapsed.div_duration_f64(OVERHEAD_MEMORY).min(1.0);
+        ((rate(&mut self.booked_bits) + *mean_bps) as u64, *mean_bps as u64)
     }
 }
 

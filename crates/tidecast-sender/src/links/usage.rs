@@ -52,6 +52,10 @@ pub struct LinkUsage {
     /// For each strength of companion, the sum of the lines of those that take it.
     #[n(9)]
     pub protected_bps: [u64; Protection::ALL.len()],
+    /// The part of `unicast_bps` that no fetch was booked for: handshakes, trains, keys,
+    /// acknowledgements and retransmissions.
+    #[cbor(n(10), default)]
+    pub overhead_bps: u64,
 }
 
 /// One edge's consoles of one title below one link.
@@ -97,6 +101,7 @@ impl LinkUsage {
         self.unicast_only.add(other.unicast_only);
         self.unicast_demand_bps = self.unicast_demand_bps.saturating_add(other.unicast_demand_bps);
         self.unicast_bps = self.unicast_bps.saturating_add(other.unicast_bps);
+        self.overhead_bps = self.overhead_bps.saturating_add(other.overhead_bps);
         self.estimate_bps = self.estimate_bps.into_iter().chain(other.estimate_bps).min();
         for (sum, bps) in self.protected_bps.iter_mut().zip(other.protected_bps) {
             *sum = sum.saturating_add(bps);

@@ -115,6 +115,13 @@ impl ConnectionTable {
         }
     }
 
+    /// Passes over this connection. Its timers don't run until it is marked as unsent again.
+    pub fn skip_unsent(&mut self) {
+        if let Some(entry) = self.unsent.pop().and_then(|session_id| self.get_mut(session_id)) {
+            entry.unsent = false;
+        }
+    }
+
     /// Marks the connections whose timers have run out as unsent.
     pub fn expire_timers(&mut self, now: Time) {
         while let Some(&Reverse((due, session_id))) =

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::message::{Notice, ToConsole, ToEdge};
 use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::time::Time;
 
 use super::connection_table::ConnectionTable;
 use super::trains::TrainAllowance;
@@ -72,6 +73,16 @@ impl Connections for Hosted<'_> {
 
     fn take_loss(&mut self, session_id: SessionId) -> u8 {
         self.table.get_mut(session_id).map_or(0, |entry| entry.connection.take_loss())
+    }
+
+    fn take_sent_bits(&mut self, session_id: SessionId) -> u64 {
+        self.table.get_mut(session_id).map_or(0, |entry| entry.connection.take_sent_bits())
+    }
+
+    fn expect_silence(&mut self, session_id: SessionId, until: Time) {
+        if let Some(entry) = self.table.get_mut(session_id) {
+            entry.connection.expect_silence(until);
+        }
     }
 
     fn address(&self, session_id: SessionId) -> Option<SocketAddr> {

@@ -2,6 +2,7 @@
 
 mod connection_table;
 mod host;
+mod shaper;
 mod trains;
 
 use std::net::SocketAddr;
@@ -19,6 +20,7 @@ use tidecast_wire::time::Time;
 use self::connection_table::ConnectionTable;
 use self::host::Hosted;
 pub use self::host::{Activity, Host};
+use self::shaper::Shaper;
 use self::trains::Trains;
 use crate::{Blocks, Moment, SessionId, SessionTable, SharedState};
 
@@ -55,6 +57,7 @@ pub struct Server {
     sessions: SessionTable,
     sessions_due: Time,
     trains: Trains,
+    shaper: Shaper,
     control_bytes: usize,
     handshakes: usize,
     refusals: Pacer,
@@ -71,6 +74,7 @@ impl Server {
             sessions: SessionTable::new(shared.clone(), rng.random()),
             sessions_due: Time::default(),
             trains: Trains::default(),
+            shaper: Shaper::default(),
             shared,
             control_bytes: 0,
             handshakes: 0,
@@ -98,8 +102,11 @@ impl Server {
                 entry.map(|entry| self.endpoint.deliver(&mut entry.connection, event)).is_some()
             }
             Arrival::Incoming(incoming) => self.answer(arrived, *incoming, host),
-            Arrival::Probe { .. } => true,
-            Arrival::Dropped => false,
+            Arrival::Probe => {
+                self.endpoint.answer_probe(from, self.sessions.is_overloaded(arrived, from.ip()));
+                true
+            }
+            Arrival::ProbeAnswer { .. } | Arrival::Dropped => false,
         };
         if !used {
             self.shared.stats.dropped_datagrams.add(1);
@@ -113,8 +120,6 @@ impl Server {
         blocks: &mut dyn Blocks,
         host: &mut dyn Host,
     ) {
-        self.endpoint
-            .set_overloaded(self.sessions.is_full() || self.sessions.is_congested(moment.now));
         self.connections.expire_timers(moment.now);
         while let Some(session_id) = self.connections.pop_unread() {
             if !self.read(moment, session_id, blocks, host) {
@@ -132,11 +137,27 @@ impl Server {
         if let Some(transmit) = self.trains.poll_transmit(now, buffer) {
             return Some(transmit);
         }
+        if let Some((session_id, transmit)) = self.shaper.pop(now, buffer) {
+            self.connections.mark_unsent(session_id);
+            return Some(transmit);
+        }
         while let Some(session_id) = self.connections.peek_unsent() {
+            if self.shaper.is_holding(session_id) {
+                self.connections.skip_unsent();
+                continue;
+            }
             if let Some(entry) = self.connections.get_mut(session_id)
                 && let Some(transmit) = self.endpoint.transmit(now, &mut entry.connection, buffer)
             {
-                return Some(transmit);
+                let bits = 8 * transmit.wire_bytes(buffer.len());
+                let is_held = entry.connection.is_held(now);
+                match is_held.then(|| self.sessions.book_held(now, session_id, bits)) {
+                    Some(turn) if turn > now => {
+                        self.shaper.push(session_id, turn, transmit, buffer)
+                    }
+                    _ => return Some(transmit),
+                }
+                continue;
             }
             self.connections.pop_unsent();
         }
@@ -146,7 +167,7 @@ impl Server {
     /// When [`Self::handle_timeout`] is due if nothing arrives first.
     pub fn poll_timeout(&self) -> Time {
         let unread = self.connections.has_unread().then(Time::default);
-        [unread, self.connections.next_timer(), self.trains.due()]
+        [unread, self.connections.next_timer(), self.trains.due(), self.shaper.due()]
             .into_iter()
             .flatten()
             .fold(self.sessions_due, Time::min)
@@ -162,11 +183,12 @@ impl Server {
     fn answer(&mut self, now: Time, incoming: Incoming, host: &mut dyn Host) -> bool {
         let too_costly = self.sessions.is_full()
             && !self.refusals.try_spend(now, REASONED_REFUSAL, REFUSAL_BURST);
-        if too_costly || self.handshakes >= MAX_HANDSHAKES {
+        let is_busy = too_costly || self.handshakes >= MAX_HANDSHAKES;
+        if !is_busy && self.handshakes >= RETRY_PAST && !incoming.remote_address_validated() {
+            self.endpoint.retry(incoming);
+        } else if is_busy || !self.sessions.afford_handshake(now, incoming.remote_address().ip()) {
             self.shared.stats.bare_refusals.add(1);
             self.endpoint.refuse(incoming);
-        } else if self.handshakes >= RETRY_PAST && !incoming.remote_address_validated() {
-            self.endpoint.retry(incoming);
         } else {
             let Some(connection) = self.endpoint.accept(now, incoming) else { return false };
             let address = connection.remote_address();
@@ -206,8 +228,11 @@ impl Server {
                         if let Message::Own(Request::Probe(probe)) = message {
                             let train = hosted.table.get_mut(session_id).and_then(|entry| {
                                 let from = entry.connection.remote_address();
-                                entry.trains.as_mut()?.admit(probe, from, |bits| {
-                                    sessions.afford_probe(moment.now, session_id, bits)
+                                let is_held = entry.connection.is_held(moment.now);
+                                entry.trains.as_mut()?.admit(probe, from, |bits, first| {
+                                    !is_held
+                                        && sessions
+                                            .afford_probe(moment.now, session_id, bits, first)
                                 })
                             });
                             train.into_iter().for_each(|train| trains.start(session_id, train));
@@ -230,6 +255,7 @@ impl Server {
             self.handshakes -= usize::from(entry.handshaking);
             self.sessions.disconnect(session_id);
             self.trains.stop(session_id);
+            self.shaper.remove(session_id);
             self.endpoint.close(now, entry.connection);
             host.observe(session_id, Activity::Closed);
         }

@@ -29,6 +29,7 @@ pub(super) struct TrainAllowance {
     layout: Layout,
     fastest_line_bps: u64,
     packets: u64,
+    has_had_train: bool,
 }
 
 #[derive(Default)]
@@ -52,16 +53,16 @@ pub(super) struct Train {
 impl TrainAllowance {
     pub fn new(address: SocketAddr, layout: Layout, fastest_line_bps: u64) -> Self {
         let packets = layout.length() / layout.symbol_size() as u64 / OBJECT_PARTS + SPARE_PACKETS;
-        Self { address, layout, fastest_line_bps, packets }
+        Self { address, layout, fastest_line_bps, packets, has_had_train: false }
     }
 
-    /// The train for a probe that came `from` an address. It has one packet if the probe is past a
-    /// limit, or if the links can't `afford` its bits.
+    /// The train for a probe that came `from` an address. It has one short packet if the probe is past a
+    /// limit, or if the links can't `afford` its bits, knowing whether it is the connection's first.
     pub fn admit(
         &mut self,
         probe: Probe,
         from: SocketAddr,
-        afford: impl FnOnce(u64) -> bool,
+        afford: impl FnOnce(u64, bool) -> bool,
     ) -> Option<Train> {
         let Self { address: to, layout, fastest_line_bps, .. } = *self;
         if from != to || self.packets == 0 {
@@ -71,10 +72,12 @@ impl TrainAllowance {
         let spacing = time_to_send(layout.packet_bits(), rate_bps);
         let fits = (2..=self.packets).contains(&probe.packets.into())
             && spacing.saturating_mul(probe.packets) <= LONGEST
-            && afford(u64::from(probe.packets) * layout.packet_bits());
+            && afford(u64::from(probe.packets) * layout.packet_bits(), !self.has_had_train);
         let packets = if fits { probe.packets } else { 1 };
         self.packets -= u64::from(packets);
-        let (token, packet_len) = (probe.token, layout.packet_len());
+        let packet_len = if fits { layout.packet_len() } else { ProbePacket::LEAST_LEN };
+        self.has_had_train |= fits;
+        let token = probe.token;
         Some(Train {
             to,
             token,
@@ -163,7 +166,8 @@ mod tests {
     #[test]
     fn a_train_is_paced_at_no_more_than_the_limit() {
         let (mut trains, mut buffer, mut packets) = (Trains::default(), Vec::new(), Vec::new());
-        let train = TrainAllowance::new(HOME, layout(), FASTEST).admit(probe(100), HOME, |_| true);
+        let train =
+            TrainAllowance::new(HOME, layout(), FASTEST).admit(probe(100), HOME, |_, _| true);
         trains.start(3, train.unwrap());
         while let Some(now) = trains.due() {
             let transmit = trains.poll_transmit(now, &mut buffer).unwrap();
@@ -183,7 +187,7 @@ mod tests {
     fn trains_are_limited_to_a_proven_address_a_share_of_the_object_and_spare_links() {
         let mut allowance = TrainAllowance::new(HOME, layout(), FASTEST);
         let mut sent = |packets, from, spare| {
-            allowance.admit(probe(packets), from, |_| spare).map(|train| train.packets)
+            allowance.admit(probe(packets), from, |_, _| spare).map(|train| train.packets)
         };
         assert_eq!(sent(10, ([127, 0, 0, 2], 9).into(), true), None);
         assert_eq!(sent(10, HOME, false), Some(1));

@@ -71,6 +71,12 @@ impl Connections for Transcript {
         true
     }
 
+    fn take_sent_bits(&mut self, _: SessionId) -> u64 {
+        0
+    }
+
+    fn expect_silence(&mut self, _: SessionId, _: Time) {}
+
     fn take_loss(&mut self, _: SessionId) -> u8 {
         0
     }

@@ -26,6 +26,8 @@ const HURRIED_GAP: Duration = Duration::from_millis(80);
 const IDLE_GAP: Duration = Duration::from_secs(3);
 /// Once probes are known to pass, a handshake with an edge that has not answered is this rare.
 const BLIND_GAP: Duration = Duration::from_secs(20);
+/// If another edge is overloaded, the console's own probably is too, and has this long to say so.
+pub(super) const OVERLOADED_GRACE: Duration = Duration::from_millis(2500);
 /// Consoles that lose one edge come back spread over this long.
 const JITTER: Duration = Duration::from_millis(400);
 /// The longest that a console holds off by its own choice, which keeps its silence short.
@@ -47,7 +49,8 @@ pub(crate) enum Need {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Pace {
     Steady,
-    /// Twice as fast, as the console's silence is nearing its limit.
+    /// The console's silence is nearing its limit. A search that begins so late makes its first
+    /// round twice as fast.
     Pressed,
     /// As fast as a line that loses many probes calls for.
     Hurried,
@@ -91,6 +94,7 @@ struct Search {
     /// The last handshake, or else the search's start.
     last_handshake: Time,
     any_answered: bool,
+    began_pressed: bool,
 }
 
 impl Dialer {
@@ -130,6 +134,7 @@ impl Dialer {
             handshakes: 0,
             last_handshake: start,
             any_answered: false,
+            began_pressed: false,
         });
     }
 
@@ -156,11 +161,13 @@ impl Dialer {
             .take(count)
             .map(|index| index % count)
             .find(|&index| self.edges[index].rejected.is_none())?;
+        search.began_pressed |= search.probes == 0 && pace == Pace::Pressed;
+        let is_late = search.began_pressed && (search.probes as usize) < count;
         let gap = match search.need {
             Need::IdlerEdge => IDLE_GAP,
             _ if self.edges[index].dialled == Some(now) => 2 * FIRST_GAP,
             _ if pace == Pace::Hurried => HURRIED_GAP,
-            _ if pace == Pace::Pressed => ROUND / 2 / count.max(3) as u32,
+            _ if is_late => ROUND / 2 / count.max(3) as u32,
             _ => doubled(search.probes).min(ROUND / count.max(3) as u32),
         };
         search.next_probe = now + gap.mul_f32(self.rng.random_range(0.8..1.2));
@@ -181,11 +188,18 @@ impl Dialer {
         let Some(search) = &mut self.search else { return };
         search.any_answered = true;
         // If it was the path that failed, the old connection answers first, and saves a handshake.
-        let grace = if search.need == Need::Connection { Duration::ZERO } else { FIRST_GAP };
+        let grace = match search.need {
+            Need::Connection => Duration::ZERO,
+            _ if overloaded && !search.began_pressed => OVERLOADED_GRACE,
+            _ => FIRST_GAP,
+        };
         let edge = &mut self.edges[index];
         let is_being_dialled = edge.dialled.is_some_and(|at| now - at < 4 * FIRST_GAP);
         if !(is_being_dialled || overloaded && search.need == Need::IdlerEdge) {
             edge.answered.get_or_insert(now + grace);
+            if overloaded {
+                search.next_probe = search.next_probe.max(now + grace / 2);
+            }
         }
     }
 
