@@ -49,6 +49,8 @@ pub enum Trouble {
     StrainEdge(usize),
     /// An edge still hears its peers, but no console.
     StrandEdge(usize),
+    /// Each edge's port takes only this many packets a second from consoles.
+    ThrottleEdges(u32),
     /// An edge applies the log this much late.
     LagEdge(usize, Duration),
     /// Each read of an edge's disk takes this long.

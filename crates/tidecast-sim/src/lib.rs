@@ -17,6 +17,7 @@ mod servers;
 mod storage;
 mod sweep;
 mod tls;
+mod traffic;
 mod world;
 
 pub use check::Breach;
@@ -24,4 +25,5 @@ pub use fault::{Disk, Fault, Sabotage, Trouble};
 pub use hostile::Vice;
 pub use scenario::{Customer, Scenario};
 pub use sweep::{Trial, compare, sweep};
+pub use traffic::{Cause, Count, Second};
 pub use world::{Outcome, run};

@@ -8,20 +8,26 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_fabric::{Household, LineKind, edge_address};
+use tidecast_wire::pacer::Pacer;
 use tidecast_wire::time::Time;
 
 use crate::Scenario;
 use crate::scenario::pick;
+use crate::traffic::{Cause, Traffic};
 
 /// Packets that a socket holds for a process that is not reading.
 const SOCKET_PACKETS: usize = 8192;
 /// Sockets hand multicast over in batches, to save wake-ups.
 const HANDOVER_MS: [u64; 3] = [1, 20, 160];
 const FIRST_CONSOLE: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
+/// A throttled port takes this much of its rate at once.
+const PORT_BURST: Duration = Duration::from_millis(50);
 const PEER_DELAY: Duration = Duration::from_millis(2);
 
 pub(crate) struct Network {
     pub backbone: Household,
+    /// The way up a symmetric backbone.
+    pub backbone_up: Option<Household>,
     pub lines: Vec<Household>,
     pub at_consoles: Vec<Mailbox<Arrival>>,
     /// Datagrams, and where they are from.
@@ -33,6 +39,10 @@ pub(crate) struct Network {
     /// Edges that are cut off from every console.
     pub stranded: Vec<usize>,
     pub heartbeat_loss: f64,
+    /// The packets a second that each edge's port takes from consoles, if that is limited.
+    pub throttle: Option<u32>,
+    ports: Vec<Pacer>,
+    pub traffic: Traffic,
     /// How often each console is handed its multicast.
     handovers: Vec<Duration>,
     rng: SmallRng,
@@ -66,6 +76,9 @@ impl Network {
             .collect();
         Self {
             backbone,
+            backbone_up: scenario
+                .symmetric
+                .then(|| Household::new(rng.random(), scenario.provider.backbone_bps, &shared)),
             at_consoles: Mailbox::many(lines.len()),
             handovers: lines
                 .iter()
@@ -77,6 +90,9 @@ impl Network {
             severed: Vec::new(),
             stranded: Vec::new(),
             heartbeat_loss: 0.0,
+            throttle: None,
+            ports: (0..scenario.edges).map(|_| Pacer::default()).collect(),
+            traffic: Traffic::default(),
             rng,
         }
     }
@@ -87,7 +103,7 @@ impl Network {
         if pruned || self.stranded.contains(&edge) {
             return;
         }
-        let Some(below) = self.backbone.down(now, packet.len(), true) else { return };
+        let Some(below) = self.cross_backbone(now, Cause::Channel, packet) else { return };
         let packet: Rc<[u8]> = packet.into();
         for (console, line) in self.lines.iter_mut().enumerate() {
             if let Some(wanted) = line.carries(source, group)
@@ -104,7 +120,7 @@ impl Network {
     pub fn send_down(&mut self, now: Time, edge: usize, to: SocketAddr, packet: &[u8]) {
         let console = console_at(to);
         if !self.stranded.contains(&edge)
-            && let Some(below) = self.backbone.down(now, packet.len(), false)
+            && let Some(below) = self.cross_backbone(now, Cause::of_unicast(packet), packet)
             && let Some(arrives) = self.lines[console].down(below, packet.len(), false)
         {
             self.at_consoles[console]
@@ -116,13 +132,26 @@ impl Network {
         let console = console_at(from);
         let edge = (0..self.at_edges.len()).find(|edge| edge_address(*edge) == to);
         let edge = edge.expect("consoles know only real edges");
+        self.traffic.up(now, packet);
         // The shared link takes packets in order, so it goes first.
         if !self.stranded.contains(&edge)
-            && let Some(crossed) = self.backbone.up(now, packet.len())
+            && let Some(crossed) = match &mut self.backbone_up {
+                Some(link) => link.down(now, packet.len(), false),
+                None => self.backbone.up(now, packet.len()),
+            }
             && let Some(arrives) = self.lines[console].up(crossed, packet.len())
+            && self.throttle.is_none_or(|rate| {
+                self.ports[edge].try_spend(now, Duration::from_secs(1) / rate, PORT_BURST)
+            })
         {
             self.at_edges[edge].put(arrives, (from, packet.into()));
         }
+    }
+
+    fn cross_backbone(&mut self, now: Time, cause: Cause, packet: &[u8]) -> Option<Time> {
+        let below = self.backbone.down(now, packet.len(), cause == Cause::Channel);
+        self.traffic.down(now, cause, packet, below.is_some());
+        below
     }
 
     pub fn broadcast(&mut self, now: Time, from: usize, heartbeat: &[u8]) {

@@ -34,6 +34,8 @@ pub struct Scenario {
     pub provider: Provider,
     /// The backbone's queue.
     pub backbone_buffer: Duration,
+    /// Whether the backbone is as fast towards the edges. If not, it is as lopsided as a line.
+    pub symmetric: bool,
     /// Links that the map puts below the backbone, one for each console. They never fill.
     pub access_links: usize,
     /// The object's bytes.
@@ -78,6 +80,7 @@ impl Scenario {
             limits: Limits { members: u64::MAX, connections: u64::MAX },
             provider,
             backbone_buffer: LineKind::default().buffer,
+            symmetric: false,
             access_links: 0,
             length: pick(rng, lengths),
             channels: pick(rng, &[None, None, Some(1), Some(6), Some(24)]),

@@ -15,7 +15,7 @@ use crate::hostile::Hostile;
 use crate::log::Log;
 use crate::network::Network;
 use crate::object::Object;
-use crate::{Breach, Scenario, Trouble};
+use crate::{Breach, Scenario, Second, Trouble};
 
 /// What every machine's clock reads when a run begins.
 pub(crate) const START: Time = Time(Duration::from_secs(1000));
@@ -42,6 +42,8 @@ pub struct Outcome {
     pub backbone: LineCounters,
     /// The longest that any console went with no block and no refusal.
     pub longest_silence: Duration,
+    /// What was offered to the shared link, in each second.
+    pub traffic: Vec<Second>,
     /// A hash of every channel packet, QUIC datagram's length and delivered block, and their times.
     pub digest: u64,
 }
@@ -107,6 +109,7 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
         lines,
         backbone: world.around.network.backbone.counters(),
         longest_silence: world.around.checks.silence.longest,
+        traffic: world.around.network.traffic.0,
         digest: world.around.checks.digest(),
     })
 }
@@ -178,7 +181,10 @@ impl<'a> World<'a> {
                 Trouble::Line(console, change) => {
                     network.lines[*console].change(id, on.then_some(*change))
                 }
-                Trouble::Backbone(change) => network.backbone.change(id, on.then_some(*change)),
+                Trouble::Backbone(change) => {
+                    let ways = network.backbone_up.iter_mut().chain([&mut network.backbone]);
+                    ways.for_each(|way| way.change(id, on.then_some(*change)));
+                }
                 Trouble::ExpireGroups(console) if on => network.lines[*console].expire(),
                 Trouble::Revoke(console) if on => {
                     checks.lockout.requested(*console, *now);
@@ -202,7 +208,8 @@ impl<'a> World<'a> {
         } = self;
         edges.iter_mut().for_each(|edge| edge.ailments = Default::default());
         consoles.iter_mut().for_each(|console| console.restraints = Default::default());
-        (network.severed, network.stranded, network.heartbeat_loss) = Default::default();
+        (network.severed, network.stranded, network.heartbeat_loss, network.throttle) =
+            Default::default();
         for (fault, _) in scenario.faults.iter().zip(active).filter(|(_, active)| **active) {
             match &fault.trouble {
                 Trouble::Line(console, Change::Cut | Change::BlockUnicast) => {
@@ -226,6 +233,7 @@ impl<'a> World<'a> {
                 Trouble::DrainEdge(edge) => edges[*edge].ailments.draining = true,
                 Trouble::StrainEdge(edge) => edges[*edge].ailments.strained = true,
                 Trouble::StrandEdge(edge) => network.stranded.push(*edge),
+                Trouble::ThrottleEdges(rate) => network.throttle = Some(*rate),
                 Trouble::LagEdge(edge, lag) => edges[*edge].ailments.lag = *lag,
                 Trouble::SlowDisk(edge, latency) => edges[*edge].ailments.read_latency = *latency,
                 Trouble::RotBlocks(edge, one_in) => edges[*edge].ailments.rot = Some(*one_in),

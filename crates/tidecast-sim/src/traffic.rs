@@ -1,0 +1,100 @@
+//! Counts what is offered to the shared link, by cause.
+
+use std::collections::BTreeMap;
+
+use tidecast_wire::layout::IP_UDP_OVERHEAD;
+use tidecast_wire::probe::ProbePacket;
+use tidecast_wire::time::Time;
+
+use crate::world::START;
+
+/// A QUIC packet this large carries blocks, an offer or a test of the path's packet size.
+const LARGE: usize = 600;
+/// The bit that marks the packets of a QUIC handshake.
+const LONG_HEADER: u8 = 0x80;
+const EDGE_PROBE_BYTES: usize = 18;
+
+/// Why a packet was sent, as far as its outside shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cause {
+    /// A channel's packet.
+    Channel,
+    /// Part of a train that measures a line.
+    Train,
+    /// Part of a handshake.
+    Handshake,
+    /// A probe that looks for an edge, or its answer.
+    EdgeProbe,
+    /// A large packet of a connection.
+    Data,
+    /// A small one.
+    Control,
+}
+
+/// Packets, and their bytes with IP headers.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Count {
+    /// Packets.
+    pub packets: u64,
+    /// Bytes.
+    pub bytes: u64,
+}
+
+/// One second of the shared link.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Second {
+    /// What edges sent.
+    pub down: BTreeMap<Cause, Count>,
+    /// What consoles sent.
+    pub up: BTreeMap<Cause, Count>,
+    /// Packets from edges that the link dropped.
+    pub dropped: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Traffic(pub Vec<Second>);
+
+impl Cause {
+    pub(crate) fn of_unicast(packet: &[u8]) -> Self {
+        match packet.len() {
+            EDGE_PROBE_BYTES => Self::EdgeProbe,
+            _ if packet[0] & LONG_HEADER != 0 => Self::Handshake,
+            _ if is_train(packet) => Self::Train,
+            LARGE.. => Self::Data,
+            _ => Self::Control,
+        }
+    }
+}
+
+/// A QUIC packet may begin as a train's does, but it does not end in zeros.
+fn is_train(packet: &[u8]) -> bool {
+    ProbePacket::decode(packet).is_some()
+        && packet[ProbePacket::LEAST_LEN..].iter().all(|b| *b == 0)
+}
+
+impl Count {
+    fn add(&mut self, packet: &[u8]) {
+        self.packets += 1;
+        self.bytes += (packet.len() + IP_UDP_OVERHEAD) as u64;
+    }
+}
+
+impl Traffic {
+    pub fn down(&mut self, now: Time, cause: Cause, packet: &[u8], passed: bool) {
+        let second = self.second(now);
+        second.down.entry(cause).or_default().add(packet);
+        second.dropped += u64::from(!passed);
+    }
+
+    pub fn up(&mut self, now: Time, packet: &[u8]) {
+        self.second(now).up.entry(Cause::of_unicast(packet)).or_default().add(packet);
+    }
+
+    fn second(&mut self, now: Time) -> &mut Second {
+        let index = (now - START).as_secs() as usize;
+        if self.0.len() <= index {
+            self.0.resize_with(index + 1, Second::default);
+        }
+        &mut self.0[index]
+    }
+}
