@@ -47,6 +47,8 @@ pub struct ChannelSender {
     links: LinkReview,
     /// Counts the reviews in which a running channel had another sender.
     handovers: u64,
+    /// Whether it has ever ranked the candidates. Until then it could name no sender to a console.
+    has_ranked: bool,
     draining: bool,
     last_review: Time,
     next_beat: Time,
@@ -67,6 +69,7 @@ impl ChannelSender {
             reach: OwnReach::default(),
             title_states: BTreeMap::new(),
             handovers: 0,
+            has_ranked: false,
             draining: false,
             last_review: Time::default(),
             next_beat: Time::default(),
@@ -179,6 +182,7 @@ impl ChannelSender {
         let mut items = Vec::new();
         let moved = self.review_titles(moment, (can_send, ready), beat, &mut items);
         self.handovers += u64::from(moved);
+        self.has_ranked |= beat && self.peers.is_certain();
         if beat {
             let Standing { impaired, missed_percent } = self.fitness.standing();
             let (hears, vouches) = (self.peers.hears(), self.peers.vouches(now));
@@ -300,7 +304,7 @@ impl ChannelSender {
         let own_load = (self.me, self.shared.stats.connections.get());
         let titles = || self.title_states.iter();
         self.shared.publish(FleetView {
-            in_touch: !cut_off,
+            in_touch: !cut_off && self.has_ranked,
             keeps_members: !(cut_off && (self.peers.is_left_out() || keys_run_out)),
             draining: self.draining,
             unfit: self.fitness.is_unfit_to_serve() && self.peers.are_fit(),

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use tidecast_sender::faults::Fault;
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::message::Request;
 use tidecast_wire::refusal::Refusal;
 
 use crate::fleet::{CHANNELS, Fleet, edge_at};
-use crate::test_shard::Told;
+use crate::test_shard::{TestShard, Told};
+use crate::{Edge, room_for};
 
 const SEAMLESS: Duration = Duration::from_millis(40);
 
@@ -270,4 +272,22 @@ fn an_edge_gives_up_its_channels_when_one_of_its_transmitters_hangs() {
     fleet.run(600);
     assert_eq!(fleet.channels_of(0), 0);
     assert_one_sender_each(&fleet);
+}
+
+#[test]
+fn an_edge_that_has_just_started_takes_no_console_before_it_can_name_senders() {
+    // With one of three absent, the others wait a moment for it before they rank the candidates.
+    let mut shards = [0, 1].map(|me| TestShard::of(Edge::numbered(me, 3, CHANNELS, room_for(8))));
+    let is_admitted = |session: &usize| {
+        for (from, to) in [(0, 1), (1, 0)] {
+            shards[from].tick();
+            for beat in std::mem::take(&mut shards[from].edge.heartbeats) {
+                let edge = &mut shards[to].edge;
+                edge.channel_sender.hear(edge.now, EdgeId(from as u16), &beat);
+            }
+        }
+        shards[0].hello(*session, "a") == Told::Offer
+    };
+    let session = (0..100).find(is_admitted).unwrap();
+    assert_eq!(shards[0].say(session, Request::Join(0)), [Told::Key(1)]);
 }
