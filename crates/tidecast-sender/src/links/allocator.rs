@@ -22,6 +22,9 @@ const CONTROL_BPS: f64 = 2_000.0;
 /// A title with n consoles gets n to this power times the level, because one more channel speeds
 /// up all n. At 0 every console would get one speed, and at 0.5 the mean time would be least.
 const CROWD_WEIGHT: f64 = 0.25;
+/// However many consoles need unicast, the others keep this part of their even share of a link.
+/// Otherwise a region that loses its multicast would close channels that cost little, for everyone.
+const ASSURED: f64 = 0.5;
 /// From this many consoles, a title that can't have all of tier 0 is still better off taking its
 /// channels in turn than on unicast.
 const TAKE_TURNS_FROM: u32 = 8;
@@ -89,13 +92,21 @@ pub(super) fn allocate(demand: &Demand<'_>) -> Allocation {
     let companions = demand.usage.companions_bps(flowing.min(capacity));
     let (usable, reserve) = (capacity * FILL - control - companions, capacity * REPAIR_RESERVE);
     let serve = |title: &Title<'_>, level| title.service(level, demand.multicast);
-    let cost_at = |level: f64| {
-        let titles = titles.iter().map(|title| serve(title, level).cost_bps);
-        titles.sum::<f64>() + demand.usage.unicast_only.unicast_bps(level)
+    let titles_at = |level| titles.iter().map(|title| serve(title, level).cost_bps).sum::<f64>();
+    let (unicast_only, planned) = (demand.usage.unicast_only, usable - reserve);
+    let level =
+        highest_level(|level| titles_at(level) + unicast_only.unicast_bps(level) <= planned);
+    let members: f64 = titles.iter().map(|title| f64::from(title.usage.crowd.consoles)).sum();
+    let assured =
+        planned * ASSURED * members / (members + f64::from(unicast_only.consoles)).max(1.0);
+    let titles_level = if titles_at(level) < assured {
+        highest_level(|level| titles_at(level) <= assured).max(level)
+    } else {
+        level
     };
-    let level = highest_level(|level| cost_at(level) <= usable - reserve);
-    let mut services: Vec<_> = titles.iter().map(|title| serve(title, level)).collect();
-    let unspent = spend_remainder(&titles, &mut services, usable - reserve - cost_at(level));
+    let mut services: Vec<_> = titles.iter().map(|title| serve(title, titles_level)).collect();
+    let remainder = planned - titles_at(titles_level) - unicast_only.unicast_bps(level);
+    let unspent = spend_remainder(&titles, &mut services, remainder);
 
     let on_channels = services.iter().filter(|service| service.tier.is_some());
     let channels_bps: f64 = on_channels.map(|service| service.cost_bps).sum();
@@ -110,7 +121,7 @@ pub(super) fn allocate(demand: &Demand<'_>) -> Allocation {
         titles: titles.iter().zip(services).map(|(title, how)| title.open(how, &link)).collect(),
         multicast_bps: (flowing + companions) as u64,
         unicast_bps: (usable - flowing - unplanned).max(reserve) as u64,
-        planned_bps: (usable - reserve - unspent) as u64,
+        planned_bps: (planned - unspent) as u64,
     }
 }
 

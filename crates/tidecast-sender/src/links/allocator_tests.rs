@@ -80,6 +80,11 @@ fn consoles_without_multicast_get_a_share_and_cannot_squeeze_a_crowd_out() {
 }
 
 #[test]
+fn a_region_that_loses_its_multicast_closes_no_channel_that_is_cheap_for_the_rest() {
+    assert_eq!(tiers(400, &[400], 600), [Some(TOP_TIER)]);
+}
+
+#[test]
 fn a_link_that_falls_below_tier_0_keeps_the_channels_that_fit() {
     let allocation = share(3, &[(100, (0..32).collect())], 0);
     let opening = allocation.titles[0];
