@@ -44,6 +44,8 @@ enum Kind {
     Collapsed,
     /// A healthy one under homes that all lose packets in spells.
     LossyHomes,
+    /// A healthy one under 8 homes that all lose 15%.
+    BrokenHomes,
     /// A crowd, a link, a buffer and a fall drawn from the seed.
     Random,
 }
@@ -96,6 +98,7 @@ impl Kind {
                 ..falling(150, (12, 50, 0.04))
             },
             Self::LossyHomes => Setting { home_loss: 0.03, link_mbit: 60, ..wide },
+            Self::BrokenHomes => Setting { consoles: 8, mib: 12, home_loss: 0.15, ..wide },
             Self::Random => Setting {
                 consoles: pick(rng, &[3, 10, 30, 80, 150]),
                 mib: pick(rng, &[12, 24]),

@@ -39,9 +39,13 @@ const DEEP_MARGIN: f64 = 0.75;
 const SETTLE: Duration = Duration::from_secs(4);
 /// They then cut the estimate further only if less than this share of it got through.
 const FAR_SHORT: f64 = 0.85;
+/// A cut has cured the trouble if the loss falls to this share of what it was.
+const CURED: f32 = 0.5;
 /// The first cut may fall short, as its round began before the trouble did. If the link has
-/// obeyed this many in a row and is no better, the trouble is in the homes.
+/// obeyed this many in a row and is no better, the trouble is in the homes. One is enough if there
+/// was no queue, and no more than the second share was lost.
 const FUTILE_CUTS: u8 = 2;
+const MOST_HOME_LOSS: f32 = 0.4;
 /// Trouble in the homes is not blamed on the link until the loss is this many times as heavy,
 const WORSE: f32 = 1.5;
 /// or this long has passed.
@@ -111,8 +115,13 @@ struct Cut {
     /// The most that the link has carried well since, or else `bps`.
     carried_bps: f64,
     estimate_bps: f64,
-    /// The loss that led to it, until a round has shown that it cured that.
-    uncured_loss: Option<f32>,
+    /// The loss that led to it, and whether a round has since had far less.
+    loss: f32,
+    is_cure: bool,
+    /// Whether a round has passed, since it settled, that did not accuse the link.
+    is_growing: bool,
+    /// Whether, here or at an earlier cut, anything but moderate loss spoke against the link.
+    is_suspect: bool,
     /// Cuts in a row before it that were obeyed in vain.
     in_vain: u8,
 }
@@ -183,9 +192,10 @@ impl CapacityEstimator {
             self.round_from = now;
             self.loss = (round.weighted_loss / round.weight.max(f32::MIN_POSITIVE)).clamp(0.0, 1.0);
             if enough && answerable && round.accuse_link(self.cut.is_some()) {
-                self.blame(now, mapped_bps as f64);
+                self.blame(now, mapped_bps as f64, round.queued_weight > round.weight / 2.0);
             } else if let Some(cut) = self.cut.as_mut().filter(|cut| now - cut.at >= SETTLE) {
-                cut.uncured_loss = None;
+                cut.is_growing = true;
+                cut.is_cure |= enough && self.loss < cut.loss * CURED;
                 // A deep buffer takes in an excess for seconds before it drops any.
                 if round.queued_weight <= round.weight * NEARLY_ALL {
                     cut.carried_bps = cut.carried_bps.max(self.load_bps.min(self.earlier_load_bps));
@@ -193,14 +203,14 @@ impl CapacityEstimator {
             }
             self.earlier_load_bps = self.load_bps;
         }
-        if let Some(cut) = self.cut.as_mut().filter(|cut| cut.uncured_loss.is_none()) {
+        if let Some(cut) = self.cut.as_mut().filter(|cut| cut.is_growing) {
             cut.grow(elapsed);
         }
         self.cut = self.cut.filter(|cut| cut.estimate_bps < mapped_bps as f64);
         self.cut.map(|cut| cut.estimate_bps as u64)
     }
 
-    fn blame(&mut self, now: Time, mapped_bps: f64) {
+    fn blame(&mut self, now: Time, mapped_bps: f64, has_queue: bool) {
         let is_known =
             |(since, loss): (Time, f32)| now - since < ACQUITTAL && self.loss < loss * WORSE + LOSS;
         // Consoles that back off lower the load, but their routers may take seconds to obey.
@@ -210,33 +220,42 @@ impl CapacityEstimator {
         if self.acquitted.is_some_and(is_known) || (is_light && self.loss < LASTING_LOSS) {
             return;
         }
+        let is_suspect =
+            has_queue || self.loss > MOST_HOME_LOSS || self.cut.is_some_and(|cut| cut.is_suspect);
         let (mut bps, mut in_vain) = (load_bps * f64::from(1.0 - self.loss) * MARGIN, 0);
         if let Some(cut) = self.cut {
             let is_near = bps > cut.bps * FAR_SHORT;
-            let is_obeyed = load_bps * FAR_SHORT <= cut.bps || cut.bps <= mapped_bps * LEAST;
-            match cut.uncured_loss {
-                _ if settling.is_some() && is_near => return,
-                _ if settling.is_some() => in_vain = cut.in_vain,
-                // The estimate has grown too far, and goes back to a rate that was carried well.
-                None if is_near => bps = bps.clamp(cut.bps, cut.carried_bps),
-                Some(loss) if is_obeyed && self.loss * WORSE >= loss => {
-                    (bps, in_vain) = (bps * DEEP_MARGIN / MARGIN, cut.in_vain + 1);
+            let is_obeyed =
+                load_bps * FAR_SHORT <= cut.estimate_bps || cut.bps <= mapped_bps * LEAST;
+            if settling.is_some() {
+                if is_near || !is_suspect {
+                    return;
                 }
+                in_vain = cut.in_vain;
+            } else if cut.is_cure && is_near {
+                // The estimate has grown too far, and goes back to a rate that was carried well.
+                bps = bps.clamp(cut.bps, cut.carried_bps);
+            } else if !cut.is_cure && is_obeyed && self.loss >= cut.loss * CURED {
+                (bps, in_vain) = (bps * DEEP_MARGIN / MARGIN, cut.in_vain + 1);
+            } else {
                 // The load is an edge's belief, which is stale if consoles can't be heard.
-                _ => bps = bps.min(cut.bps * f64::from(1.0 - self.loss)),
+                bps = bps.min(cut.bps * f64::from(1.0 - self.loss));
             }
         }
-        if in_vain >= FUTILE_CUTS {
+        if in_vain >= if is_suspect { FUTILE_CUTS } else { 1 } {
             (self.cut, self.acquitted) = (None, Some((now, self.loss)));
         } else {
-            let (bps, uncured_loss) = (bps.max(mapped_bps * LEAST), Some(self.loss));
+            let bps = bps.max(mapped_bps * LEAST);
             self.cut = Some(Cut {
                 at: now,
                 bps,
                 load_bps,
                 carried_bps: bps,
                 estimate_bps: bps,
-                uncured_loss,
+                loss: self.loss,
+                is_suspect,
+                is_cure: false,
+                is_growing: false,
                 in_vain,
             });
         }
@@ -302,6 +321,16 @@ mod tests {
             let estimates = estimates(|_, _, _| sample);
             assert!(estimates[20..].iter().all(|estimate| *estimate == 100), "{estimates:?}");
         }
+    }
+
+    #[test]
+    fn loss_that_comes_and_goes_in_every_home_is_not_held_against_the_link() {
+        let lossy = |second: u64, console: u32| {
+            let loss = if second.is_multiple_of(3) && console < 4 { 0.0 } else { 0.33 };
+            Sample { loss, earlier_loss: 0.33, ..Sample::default() }
+        };
+        let estimates = estimates(|second, console, _| lossy(second, console));
+        assert!(estimates[20..].iter().all(|estimate| *estimate == 100), "{estimates:?}");
     }
 
     #[test]
