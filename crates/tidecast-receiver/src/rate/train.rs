@@ -78,7 +78,9 @@ fn fit<'a>(runs: impl Iterator<Item = &'a [Stamp]>) -> Option<(f64, f64)> {
     // The scatter in packets. Those of one batch err together, so they count as one.
     let scatter = ((yy - spacing * xy).max(0.0) / (gaps - 1.0)).sqrt() / spacing;
     let batch = (scatter * 12_f64.sqrt()).max(1.0);
-    Some((spacing.recip(), scatter * (batch / xx).sqrt()))
+    // A few packets may each fall in a batch of their own, and then show only the batches' rate.
+    let hidden = (1.5 / gaps).powi(2);
+    Some((spacing.recip(), (scatter * (batch / xx).sqrt()).max(hidden)))
 }
 
 #[cfg(test)]
@@ -155,6 +157,12 @@ pub(super) mod tests {
     fn batching_widens_the_error() {
         let found = assert_near(reading(Line { batch: 0.004, ..WIRE }, 190, 64e3, |_| false), 0.03);
         assert!(found.error > 0.01, "{found:?}");
+    }
+
+    #[test]
+    fn a_short_tail_that_falls_in_step_with_batches_is_not_trusted() {
+        let line = Line { rate: 1200.0, bucket: 12.0, batch: 0.001, ..WIRE };
+        assert!(reading(line, 18, 9e3, |_| false).unwrap().error > 0.1);
     }
 
     #[test]
