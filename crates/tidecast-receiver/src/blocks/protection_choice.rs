@@ -21,6 +21,8 @@ const MOST_PER_PERIOD: f64 = 0.4;
 /// Early in a download a change costs little, so two bad periods are enough.
 const EARLY_PERIODS: u32 = 16;
 const EARLY_STEP: f64 = 1.5 * MOST_PER_PERIOD;
+/// Congestion is noticed within this many periods.
+const RECENT_PERIODS: u32 = 6;
 /// A later change drops channels in mid-lap, so it takes this many times the savings.
 const STEP_UP: f64 = 4.0;
 const STEP_DOWN: f64 = 8.0;
@@ -41,6 +43,8 @@ pub(crate) struct ProtectionChoice {
     /// The most damaged blocks that can wait for their windows.
     most_waiting: usize,
     chosen: Option<Protection>,
+    /// The period of the last change, and the choice before it.
+    former: (u32, Option<Protection>),
     trials: [Trial; CHOICES.len()],
     period: Period,
     /// How many have ended.
@@ -80,6 +84,7 @@ impl ProtectionChoice {
             layout,
             most_waiting,
             chosen: None,
+            former: (0, None),
             trials,
             period,
             pace: 0.0,
@@ -106,6 +111,14 @@ impl ProtectionChoice {
         if lost > 0 {
             self.note_loss(lost as f64, parity.into());
         }
+    }
+
+    /// Takes back what the last seconds' loss suggested, as it came of taking too much.
+    pub fn discount_recent_loss(&mut self) {
+        if self.periods < self.former.0 + RECENT_PERIODS {
+            self.chosen = self.chosen.min(self.former.1);
+        }
+        (self.trials, self.period) = Default::default();
     }
 
     pub fn note_damaged_block(&mut self) {
@@ -169,6 +182,7 @@ impl ProtectionChoice {
         if is_due {
             let saving = trials().filter(|(trial, _)| trial.savings > 0.0);
             let best = saving.min_by(|(a, _), (b, _)| a.regret.total_cmp(&b.regret));
+            self.former = (self.periods, self.chosen);
             self.chosen = best.and_then(|(_, choice)| choice);
         }
         if is_due || self.trials.iter().all(|trial| trial.savings == 0.0) {

@@ -66,8 +66,8 @@ pub(super) enum Congestion {
     Queue,
     /// There is no delay to be seen, and more is lost than the line loses by itself.
     Loss,
-    /// There is no delay to be seen, yet the queue has no room. Someone else filled it, before
-    /// this download began or after it backed off.
+    /// No queue is seen to stand, yet it has no room. Channels are paced evenly, so someone else
+    /// fills it: in bursts, or since before this download began.
     FullQueue,
 }
 
@@ -142,7 +142,7 @@ impl Controller {
                 self.increase(now, P.step, false);
             }
             // Another download's packets can crowd a first measurement, which then reads too low.
-            (State::Shared, Some(found)) if found.bps > self.capacity * (P.step + found.error) => {
+            (State::Shared, Some(found)) if found.bps > self.capacity * (1.0 + P.same_rate + found.error) => {
                 (self.capacity, self.available, self.ceiling) =
                     (found.bps, found.bps * P.fair_share, found.bps);
             }
@@ -161,12 +161,16 @@ impl Controller {
         // While a queue is filling up and has begun to drop, neither figure says by how much.
         let is_filling =
             lost > 2.0 * P.margin && sample.gradient > 2.0 * P.margin && !sample.is_loss_steady;
-        let tolerated = match sample.queue > standing / 2.0 {
+        let overflows = sample.loss_delay > standing;
+        let tolerated = match overflows || sample.queue > standing / 2.0 {
             true => 2.0 * P.margin,
             false if self.policed => P.margin,
             false => P.tolerated_loss,
         };
         let drops = lost > tolerated && sample.is_loss_steady;
+        if drops && overflows && sample.last_queue < sample.loss_delay / 2.0 && !grows {
+            return Some(Congestion::FullQueue);
+        }
         // Unicast fills the rest of a line that caps multicast, and minds its own queue.
         if (grows || stands || (drops && sample.last_queue > standing / 2.0))
             && !self.is_multicast_capped()
@@ -198,14 +202,25 @@ impl Controller {
                 self.capacity = self.capacity.max(self.available);
                 self.increase(now, (step * step).min(2.0), false);
             }
-            State::Steady | State::Shared => {
-                let hoped = self.ceiling.min(self.capacity.max(self.available * P.step));
-                let forgone = (now - self.calm_since) * (1.0 - self.available / hoped);
-                if forgone > P.increase_cost * 2_f64.powi(self.failures) {
-                    self.increase(now, P.step, self.state == State::Shared);
-                }
-            }
+            State::Steady if self.is_increase_due(now) => self.increase(now, P.step, false),
             _ => {}
+        }
+    }
+
+    /// Whether the calm has lasted long enough to pay for an increase that fails.
+    pub fn is_increase_due(&self, now: f64) -> bool {
+        let hoped = self.ceiling.min(self.capacity.max(self.available * P.step));
+        let forgone = (now - self.calm_since) * (1.0 - self.available / hoped);
+        forgone > P.increase_cost * 2_f64.powi(self.failures)
+    }
+
+    /// Takes in whether a probe found the rest of a shared line free.
+    pub fn on_room(&mut self, now: f64, is_free: bool) {
+        self.calm_since = now;
+        if is_free {
+            self.increase(now, P.step, true);
+        } else {
+            self.available = (self.available * P.step).min(self.capacity * P.fair_share);
         }
     }
 
@@ -223,8 +238,12 @@ impl Controller {
     pub fn on_congestion(&mut self, now: f64, sample: &Sample, cause: Congestion) -> bool {
         self.calm_since = now;
         let is_yielding = self.available < self.capacity * (1.0 - P.same_rate);
-        let has_company = cause == Congestion::FullQueue
-            || (cause == Congestion::Queue && (is_yielding || self.cuts >= 2));
+        let overflows = sample.loss_delay > self.standing_queue() / 2.0;
+        let has_company = match cause {
+            Congestion::FullQueue => true,
+            Congestion::Queue => is_yielding || self.cuts >= 2,
+            Congestion::Loss => is_yielding && (overflows || self.policed),
+        };
         match self.state {
             State::Shared if !self.is_swamped(sample) => return false,
             // Several other downloads are on the line, or it has slowed.
@@ -233,19 +252,20 @@ impl Controller {
                 self.state = State::Shared;
                 self.failures += 1;
             }
-            State::Steady | State::Drain { .. } if has_company => {
-                (self.state, self.limited_by_loss) = (State::Shared, false);
-                self.available = self.capacity * P.fair_share;
-                self.ceiling = self.ceiling.max(self.capacity);
-            }
             // Taking less cured nothing, so the loss is the line's own.
             State::Drain { before, loss, .. }
                 if cause == Congestion::Loss
+                    && !overflows
                     && (loss / 2.0..P.most_own_loss).contains(&sample.loss) =>
             {
                 (self.own_loss, self.available) = (sample.loss.max(loss), before);
                 (self.state, self.cuts) = (State::Steady, 0);
                 return false;
+            }
+            State::Steady | State::Drain { .. } if has_company => {
+                (self.state, self.limited_by_loss) = (State::Shared, false);
+                (self.available, self.policed) = (self.capacity * P.fair_share, false);
+                self.ceiling = self.ceiling.max(self.capacity);
             }
             _ => self.drain(sample, cause),
         }
@@ -292,8 +312,8 @@ impl Controller {
     /// The share of what was offered that congestion did not drop, on the low side of chance.
     fn kept(&self, sample: &Sample) -> f64 {
         let chance = 2.0 * (sample.loss / sample.packets).sqrt();
-        let is_dropping = sample.gradient < P.margin || sample.loss > self.own_loss + chance;
-        if is_dropping {
+        // A queue that is still growing has room, so a spell of loss is not its doing.
+        if sample.is_loss_steady || (sample.gradient < P.margin / 2.0 && sample.loss_delay > 0.0) {
             ((1.0 - sample.loss - chance) / (1.0 - self.own_loss)).clamp(0.01, 1.0)
         } else {
             1.0

@@ -24,6 +24,7 @@ pub(crate) use self::monitor::Arrival;
 use self::monitor::{PathMonitor, Sample};
 use self::parameters::P;
 use self::prober::{Outcome, Prober};
+use self::search::LineLoad;
 use self::shared_link::SharedLink;
 
 /// A leave that a gateway acts on at once, and plain IGMP's (RFC 3376, section 8.14).
@@ -95,6 +96,7 @@ pub(crate) struct RateController {
     /// Whether the queue may be full with no delay to show it, as at the start and after a cut.
     may_hide_queue: bool,
     has_shared: bool,
+    backing_off_until: f64,
     /// What may be spent on measuring the capacity again.
     probe_credit_bits: f64,
     packet_bits: f64,
@@ -123,6 +125,7 @@ impl RateController {
             last_check: 0.0,
             may_hide_queue: true,
             has_shared: false,
+            backing_off_until: 0.0,
             probe_credit_bits: 0.0,
             packet_bits: lines.packet_bits,
             unicast: (0.0, 0.0),
@@ -158,6 +161,16 @@ impl RateController {
             self.total_bps()
         };
         (total - taken_bps / (1.0 - self.forgery.share())).max(self.total_bps() * self.reserve())
+    }
+
+    /// Whether its rate is a fair share beside another download, and so no hard limit.
+    pub fn is_shared(&self) -> bool {
+        self.controller.state == State::Shared
+    }
+
+    /// Whether loss at this time may be its own doing, as it has just had to take less.
+    pub fn is_backing_off(&self, now: Time) -> bool {
+        seconds(now) < self.backing_off_until
     }
 
     /// Whether channels are held back by something that unicast is not.
@@ -270,7 +283,7 @@ impl RateController {
         if self.prober.is_busy() {
             // One train at a time.
         } else if !self.is_ready() {
-            self.prober.measure_capacity(at, 0.0);
+            self.prober.measure_capacity(at, LineLoad::Empty);
         } else if self.leave_test_due().is_some_and(|due| now >= due) {
             self.leaves = Leaves::Untested(load.last_leave);
             let within = (load.last_leave + SLOW_LEAVE * 3 / 4 - now).as_secs_f64();
@@ -280,11 +293,20 @@ impl RateController {
                 (load.joined_bps, load.leaving_bps),
                 within,
             );
+        } else if self.controller.state == State::Shared && self.controller.is_increase_due(at) {
+            // Another download gives way to a slow increase, but not within one short train.
+            let rest_bps = self.line_bps() - load.joined_bps - load.leaving_bps;
+            let taken_bps = self.line_bps() - rest_bps;
+            self.prober.test_room(at, self.line_bps(), (taken_bps, rest_bps), P.drain_time);
+            if !self.prober.is_busy() {
+                self.controller.on_room(at, false);
+            }
         } else if self.probe_credit_bits > self.prober.cost_bits()
             && matches!(self.controller.state, State::Steady | State::Shared)
         {
             self.probe_credit_bits = 0.0;
-            self.prober.measure_capacity(at, load.flowing_bps.max(1.0));
+            let load = if self.is_shared() { LineLoad::Full(self.line_bps()) } else { LineLoad::Channels };
+            self.prober.measure_capacity(at, load);
         }
         // A fair share is no hard limit, so there repair comes on top.
         let reserve =
@@ -346,6 +368,12 @@ impl RateController {
         tracing::debug!(?outcome, "probed");
         self.controller.settle(now);
         match (outcome, self.suspect.take()) {
+            (Outcome::Room(free), _) if self.controller.state == State::Shared => {
+                self.controller.on_room(now, free);
+            }
+            (Outcome::Unanswered, None) if self.controller.state == State::Shared => {
+                self.controller.on_room(now, false);
+            }
             (Outcome::Room(free), _) => {
                 self.leaves = if free { Leaves::Fast } else { Leaves::Slow }
             }
@@ -392,12 +420,19 @@ impl RateController {
             }
             tracing::debug!(?cause, ?sample, state = ?self.controller.state, bps = self.total_bps(), "congested");
             let leave_delay = if self.leaves == Leaves::Fast { FAST_LEAVE } else { SLOW_LEAVE };
-            self.controller.settle(now + leave_delay.as_secs_f64() + sample.last_queue);
+            self.backing_off_until = now + leave_delay.as_secs_f64() + sample.last_queue;
+            self.controller.settle(self.backing_off_until);
             self.may_hide_queue = true;
+            // A line that was already too full would have failed the test of a fast leave too.
+            if self.leaves == Leaves::Slow && !self.is_shared() {
+                self.leaves = Leaves::Untested(self.load.last_leave);
+            }
             if self.controller.state == State::Shared
                 && !std::mem::replace(&mut self.has_shared, true)
             {
+                // The other download has spoiled what was measured before it was noticed.
                 self.probe_credit_bits += self.prober.cost_bits();
+                self.leaves = Leaves::Untested(Time::default());
             }
         }
     }
@@ -415,7 +450,8 @@ impl RateController {
         let excess_bps = sample.offered_bps * (sample.loss + sample.gradient);
         self.leave_delay() == FAST_LEAVE
             && match self.controller.state {
-                State::Shared => sample.loss > 3.0 * P.tolerated_loss && leaving_bps > 0.0,
+                State::Shared => {
+ sample.loss > 3.0 * P.tolerated_loss && leaving_bps > self.total_bps() / 2.0 }
                 _ => {
                     self.leaves == Leaves::Fast
                         && (leaving_bps / 8.0..leaving_bps).contains(&excess_bps)

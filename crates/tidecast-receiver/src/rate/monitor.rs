@@ -12,7 +12,9 @@ use super::parameters::P;
 
 /// Intervals in a sample.
 const INTERVALS: usize = 4;
-/// Lighter loss than this share must last twice as many intervals to count as steady.
+/// Heavy and light loss count as steady after this many intervals. Spells of interference seldom
+/// follow each other for as long.
+const STEADY: (usize, usize) = (6, 8);
 const HEAVY_LOSS: f64 = 0.3;
 /// Two clocks may differ in speed by this share.
 const CLOCK_SKEW: f64 = 2e-4;
@@ -67,6 +69,9 @@ pub(super) struct Sample {
     pub is_loss_steady: bool,
     /// Whether anything at all was lost.
     pub has_loss: bool,
+    /// The mean delay of the packets that followed a loss, in the interval where that was least.
+    /// A queue drops only when it is full.
+    pub loss_delay: f64,
 }
 
 struct Schedule {
@@ -87,6 +92,9 @@ struct Interval {
     /// The sum of the offered rate over its packets.
     offered: f64,
     unicast_bits: f64,
+    /// Packets that followed a loss, and the sum of their delays.
+    gaps: f64,
+    gap_delays: f64,
 }
 
 impl PathMonitor {
@@ -103,10 +111,15 @@ impl PathMonitor {
             delay_at: at,
             offered: 0.0,
             unicast_bits: 0.0,
+            gaps: 0.0,
+            gap_delays: 0.0,
         };
         let open = self.open.get_or_insert(fresh);
         (open.sent, open.received) = (open.sent + sent, open.received + 1);
         open.offered += offered_bps;
+        if sent > 1 {
+            (open.gaps, open.gap_delays) = (open.gaps + 1.0, open.gap_delays + delay);
+        }
         if sent > 0 && delay < open.delay {
             (open.delay, open.delay_at) = (delay, at);
         }
@@ -188,7 +201,10 @@ impl PathMonitor {
             gradient: (last.delay - first.delay) / (last.delay_at - first.delay_at),
             loss,
             has_loss: sum(lost) > 0.0,
-            is_loss_steady: self.lossy >= if loss > HEAVY_LOSS { INTERVALS } else { 2 * INTERVALS }
+            loss_delay: intervals()
+                .map(|interval| interval.gap_delays / interval.gaps.max(1.0))
+                .fold(f64::MAX, f64::min),
+            is_loss_steady: self.lossy >= if loss > HEAVY_LOSS { STEADY.0 } else { STEADY.1 }
                 && intervals()
                     .all(|interval| lost(interval) + 1.0 > loss * interval.sent as f64 / 2.0),
         }

@@ -12,7 +12,7 @@ use tidecast_wire::probe::{Probe, ProbePacket};
 
 use super::Lines;
 use super::parameters::P;
-use super::search::{Capacity, Search, Train, USUAL_BUCKET};
+use super::search::{Capacity, LineLoad, Search, Train, USUAL_BUCKET};
 use super::train::Stamp;
 
 /// The first train is a usual bucket of a middling line, within these packets. Fewer can't build
@@ -84,9 +84,9 @@ impl Prober {
         (2.0 * self.bucket() + self.first_packets()) * self.lines.packet_bits
     }
 
-    /// Starts measuring the capacity of a line that already carries `load_bps`.
-    pub fn measure_capacity(&mut self, now: f64, load_bps: f64) {
-        let search = Search::new(self.lines, load_bps);
+    /// Starts measuring the capacity of the line.
+    pub fn measure_capacity(&mut self, now: f64, load: LineLoad) {
+        let search = Search::new(self.lines, load);
         self.start(now, self.first_packets(), self.lines.burst_rate(), Purpose::Capacity(search));
     }
 
@@ -184,7 +184,7 @@ impl Prober {
             }
             (Purpose::Capacity(search), _) => self.search(now, search, probe, &stamps),
             (Purpose::Room(excess), Some(_)) if !declined => {
-                Some(Outcome::Room(self.had_room(probe, excess, &stamps)))
+                Some(self.had_room(probe, excess, &stamps).map_or(Outcome::Unanswered, Outcome::Room))
             }
             (Purpose::Queue(is_second), times) if heard.is_some() || times.is_some() => {
                 let is_full =
@@ -231,10 +231,12 @@ impl Prober {
         self.first.map_or(0.0, |first| first.bucket)
     }
 
-    /// Whether a train ended as promptly as it began, and with its packets.
-    fn had_room(&self, probe: Probe, excess: f64, stamps: &[Stamp]) -> bool {
+    /// Whether a train ended as promptly as it began. Loss alone may be the line's own, and leaves
+    /// that open, except behind a policer.
+    fn had_room(&self, probe: Probe, excess: f64, stamps: &[Stamp]) -> Option<bool> {
+        let lost = f64::from(probe.packets) - stamps.len() as f64;
         if self.first.is_some_and(|first| first.policed) {
-            return f64::from(probe.packets) - (stamps.len() as f64) < excess / 4.0;
+            return Some(lost < excess / 4.0);
         }
         let delay = |stamps: &[Stamp]| {
             stamps.iter().map(|stamp| stamp.arrived - stamp.sent).fold(f64::MAX, f64::min)
@@ -243,7 +245,9 @@ impl Prober {
         let whole = stamps
             .last()
             .is_some_and(|last| f64::from(probe.packets - last.index) < excess / 3.0 + 1.0);
-        whole && delay(&stamps[end..]) - delay(stamps) < P.queue_delay * 0.75
+        let is_prompt = delay(&stamps[end..]) - delay(stamps) < P.queue_delay * 0.75;
+        let is_intact = whole && lost < f64::from(probe.packets) * P.tolerated_loss;
+        (is_intact || !is_prompt).then_some(is_prompt)
     }
 
     fn start(&mut self, now: f64, packets: f64, rate: f64, purpose: Purpose) {

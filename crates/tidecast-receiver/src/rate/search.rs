@@ -34,10 +34,19 @@ pub(super) struct Train {
     pub rate: f64,
 }
 
+/// What else is on the line.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum LineLoad {
+    Empty,
+    /// The console's own channels. They make a reading a little low, which does no harm.
+    Channels,
+    /// Another download too, which fills it. It is thought to carry these bits a second.
+    Full(f64),
+}
+
 pub(super) struct Search {
     lines: Lines,
-    /// What else is on the line.
-    load: f64,
+    load: LineLoad,
     /// The most packets that it may cost.
     allowance: f64,
     arrivals: Vec<f64>,
@@ -49,12 +58,11 @@ pub(super) struct Search {
 }
 
 impl Search {
-    /// A search on a line that already carries `load_bps`.
-    pub fn new(lines: Lines, load_bps: f64) -> Self {
+    pub fn new(lines: Lines, load: LineLoad) -> Self {
         let object = lines.object_bits / lines.packet_bits;
         Self {
             lines,
-            load: load_bps / lines.packet_bits,
+            load,
             allowance: LEAST_ALLOWANCE.max(object * P.probe_limit),
             arrivals: Vec::new(),
             best: None,
@@ -66,18 +74,24 @@ impl Search {
     /// Takes in what came of a train, and returns the next one unless the search is over.
     pub fn next(&mut self, last: Train, stamps: &[Stamp], round_trip: f64) -> Option<Train> {
         let fastest = self.lines.fastest_bps / self.lines.packet_bits;
-        let came = stamps.len() as f64;
+        let (came, is_empty) = (stamps.len() as f64, self.load == LineLoad::Empty);
         self.arrivals.extend(stamps.iter().map(|stamp| stamp.arrived));
         // A faster reading is of the wire behind the bucket.
         let is_of_line = |reading: &Reading| {
             reading.rate < fastest * (1.0 + P.same_rate + reading.error.min(0.5))
         };
-        let reading = train::read(stamps, last.rate);
+        let reading = train::read(stamps, last.rate).map(|reading| {
+            let LineLoad::Full(bps) = self.load else { return reading };
+            // What else came while the train was being sent took its turn between its packets.
+            let sending = stamps[stamps.len() - 1].sent - stamps[0].sent;
+            let others = bps / self.lines.packet_bits * sending;
+            Reading { rate: reading.rate * (1.0 + others / last.packets), ..reading }
+        });
         tracing::trace!(?last, came, ?reading, "a train came");
         let rate = match reading.filter(is_of_line) {
             None if stamps.is_empty() => {
                 self.silent += 1;
-                return (self.silent < 2 && self.load == 0.0).then_some(last);
+                return (self.silent < 2 && is_empty).then_some(last);
             }
             // A policer has cut the train off. It has about a round trip to refill.
             None if came < 0.8 * last.packets => {
@@ -95,7 +109,7 @@ impl Search {
         let burst = self.lines.burst_rate();
         let next = Train {
             packets: 2.0 * last.packets,
-            rate: if self.load > 0.0 { burst } else { rate.min(burst) },
+            rate: if is_empty { rate.min(burst) } else { burst },
         };
         let is_unshaped = self.best.is_none() && last.packets > fastest * DEEPEST_BUCKET;
         (self.arrivals.len() as f64 + next.packets <= self.allowance && !is_unshaped)
@@ -105,9 +119,8 @@ impl Search {
     /// The best reading, or else a guess from the longest train that passed.
     pub fn conclude(&self) -> Option<Capacity> {
         let (rate, error, policed) = match self.best.filter(|best| best.error < 0.5) {
-            // Other packets that came between the train's make it read low, which does no harm.
             Some(best) => (best.rate, best.error, best.policed),
-            None if self.guess > 0.0 && self.load == 0.0 => {
+            None if self.guess > 0.0 && self.load == LineLoad::Empty => {
                 let slowest = self.lines.slowest_bps / self.lines.packet_bits;
                 (self.guess.max(slowest), f64::INFINITY, false)
             }
@@ -130,7 +143,7 @@ impl Search {
         }
         self.best = Some(reading);
         let cost = 2.0 * last.packets * self.lines.packet_bits / self.lines.object_bits;
-        let good_enough = if self.load > 0.0 { 1.0 } else { P.probe_exchange * cost };
+        let good_enough = if self.load == LineLoad::Empty { P.probe_exchange * cost } else { 1.0 };
         // A gentler train lasts longer before it overflows the queue, but gives way to other traffic.
         let overfill = if reading.policed || came < 0.5 * last.packets { OVERFILL } else { 1.4 };
         (reading.error > good_enough.clamp(P.margin, 4.0 * P.margin))
@@ -173,7 +186,7 @@ mod tests {
         let mut line =
             Line { rate, bucket: bucket * rate, queue: queue * rate, batch, full_at: 0.0 };
         let lines = Lines { object_bits: 60.0 * rate * LINES.packet_bits, ..LINES };
-        let (mut search, mut now) = (Search::new(lines, 0.0), 0.0);
+        let (mut search, mut now) = (Search::new(lines, LineLoad::Empty), 0.0);
         let mut next = Some(Train { packets: 32.0, rate: lines.burst_rate() });
         while let Some(train) = next {
             let stamp = |index: u32| {

@@ -81,12 +81,14 @@ impl Subscriptions {
         if !keeps_groups && rate.leave_delay() < SLOW_LEAVE {
             self.hasty_at = Some(now);
         }
+        // A fair share is one of useful bytes.
+        let line_cost = if rate.is_shared() { 1.0 } else { self.line_cost() };
         let decision = self.planner.decide(&Situation {
             now,
             needed: &blocks.needed,
             held: &held.collect::<Vec<_>>(),
             channels,
-            budget_bps: (rate.channels_bps() / self.line_cost()) as u64,
+            budget_bps: (rate.channels_bps() / line_cost) as u64,
             max_groups: self.max_channels(),
             parity: self.channel_status.parity,
             unicast: if late { UnicastPrice::Dear } else { self.channel_status.unicast_price },

@@ -43,7 +43,7 @@ impl Protection {
     /// them all until the window ends. So only the companion for spells has long windows.
     pub fn window_bytes(self) -> u64 {
         match self {
-            Self::Light => 256 << 10,
+            Self::Light => 2 << 20,
             Self::Medium => 64 << 20,
             Self::Heavy => 4 << 20,
         }

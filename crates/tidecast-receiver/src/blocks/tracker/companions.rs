@@ -24,6 +24,11 @@ impl BlockTracker {
         self.choice.note_packet(arrived, lost, parity);
     }
 
+    /// Passes over the last seconds' loss, which came of taking too much.
+    pub fn discount_recent_loss(&mut self) {
+        self.choice.discount_recent_loss();
+    }
+
     /// Says which companion of a joined channel the console is on.
     pub fn protect(&mut self, channel: ChannelIndex, companion: Option<Companion>) {
         self.windows.protect(channel, companion);
