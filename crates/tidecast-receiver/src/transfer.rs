@@ -80,6 +80,7 @@ impl Transfer {
         let lines = Lines {
             slowest_bps: offer.slowest_line_bps.max(1) as f64,
             fastest_bps: offer.fastest_line_bps.max(offer.slowest_line_bps).max(1) as f64,
+            least_channel_bps: offer.stripes.iter().map(|s| s.rate_bps).min().unwrap_or(0) as f64,
             packet_bits: offer.layout.packet_bits() as f64,
             object_bits: missing * 8.0 * offer.layout.block_size() as f64,
         };

@@ -132,9 +132,9 @@ impl Controller {
         match (self.state, found) {
             (State::Startup, Some(found)) if found.error.is_finite() => {
                 (self.capacity, self.ceiling, self.policed) =
-                    (found.bps, found.bps * (1.0 - found.error / 2.0), found.policed);
+                    (found.bps, found.bps, found.policed);
                 (self.state, self.calm_since) = (State::Steady, now);
-                self.available = self.ceiling;
+                self.available = found.bps * (1.0 - found.error / 2.0);
             }
             (State::Startup, guess) => {
                 self.capacity = guess.map_or(self.capacity, |guess| guess.bps);
@@ -148,6 +148,7 @@ impl Controller {
             }
             (_, Some(found)) if found.bps > self.ceiling * (1.0 + P.same_rate + found.error) => {
                 (self.ceiling, self.failures) = (ceiling(found), 0);
+                self.capacity = self.capacity.max(found.bps * (1.0 - found.error));
             }
             _ => {}
         }
@@ -227,8 +228,13 @@ impl Controller {
     /// Notes that no channel has been joined since `since`. A rate too low for any channel would
     /// never see that the line has mended, so it is raised until one fits.
     pub fn on_idle(&mut self, now: f64, since: f64) {
-        let patience = 2.0 * P.drain_time * 2_f64.powi(self.failures);
-        if self.is_multicast_capped() && now - since.max(self.settled_at) > patience {
+        let least = self.lines.least_channel_bps / (1.0 - 3.0 * P.margin);
+        let is_starved = self.state != State::Startup && self.rate_bps() < least;
+        let is_near_miss = is_starved && self.rate_bps() > least * (1.0 - 2.0 * P.same_rate);
+        let tries = 2_f64.powi(self.failures) - f64::from(u8::from(is_near_miss));
+        let is_due = now - since.max(self.settled_at) >= 2.0 * P.drain_time * tries;
+        if (is_starved || self.is_multicast_capped()) && is_due {
+            self.ceiling = self.ceiling.max(least);
             (self.available, self.state) = (self.rate_bps(), State::Steady);
             self.increase(now, 2.0, false);
         }

@@ -44,6 +44,8 @@ const MOST_REPAIR: f64 = 0.25;
 pub(crate) struct Lines {
     pub slowest_bps: f64,
     pub fastest_bps: f64,
+    /// The title's slowest channel.
+    pub least_channel_bps: f64,
     pub packet_bits: f64,
     /// What is left to download.
     pub object_bits: f64,
@@ -406,7 +408,7 @@ impl RateController {
 
     fn conclude(&mut self, now: f64, sample: &Sample, cause: Option<Congestion>) {
         let Some(cause) = cause else { return self.controller.on_calm(now, sample) };
-        let before = self.controller.clone();
+        let (before, before_bps) = (self.controller.clone(), self.controller.capacity);
         // An increase that fails has found the line's own limit.
         let may_be_link = !matches!(before.state, State::Increase { .. });
         self.shared_link.backoffs += u32::from(may_be_link && before.state != State::Shared);
@@ -427,12 +429,13 @@ impl RateController {
             if self.leaves == Leaves::Slow && !self.is_shared() {
                 self.leaves = Leaves::Untested(self.load.last_leave);
             }
-            if self.controller.state == State::Shared
-                && !std::mem::replace(&mut self.has_shared, true)
-            {
+            if self.is_shared() && !std::mem::replace(&mut self.has_shared, true) {
                 // The other download has spoiled what was measured before it was noticed.
                 self.probe_credit_bits += self.prober.cost_bits();
                 self.leaves = Leaves::Untested(Time::default());
+            } else if self.controller.capacity < before_bps * (1.0 - 2.0 * P.same_rate) {
+                // What stopped the channels may let unicast through.
+                self.probe_credit_bits += self.prober.cost_bits();
             }
         }
     }

@@ -169,7 +169,7 @@ mod tests {
     use super::*;
 
     const LINES: Lines =
-        Lines { slowest_bps: 4e6, fastest_bps: 400e6, packet_bits: 11e3, object_bits: 0.0 };
+        Lines { slowest_bps: 4e6, fastest_bps: 400e6, least_channel_bps: 1e6, packet_bits: 11e3, object_bits: 0.0 };
 
     /// The error of a search on a random line, and the seconds of the line that it cost.
     fn search(seed: u64) -> (f64, f64) {

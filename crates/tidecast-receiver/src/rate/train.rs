@@ -44,6 +44,9 @@ pub(super) fn read(stamps: &[Stamp], asked_rate: f64) -> Option<Reading> {
     let start = stamps.partition_point(|stamp| stamp.arrived < from).max(grown.unwrap_or(0));
     let tail = &stamps[start.min(stamps.len().saturating_sub(3))..];
     let (mut rate, mut error) = fit([tail].into_iter())?;
+    // A batch delays some of the last packets, and a queue delays them all.
+    let last_ones = &stamps[stamps.len() - (tail.len() / 3).max(1)..];
+    let waited = last_ones.iter().map(delay).fold(f64::MAX, f64::min) - least;
 
     let kept = tail.len() as f64 / f64::from(last.index - tail[0].index + 1);
     let queued = waited > LEAST_QUEUE.1.max(LEAST_QUEUE.0 / rate);
@@ -53,6 +56,10 @@ pub(super) fn read(stamps: &[Stamp], asked_rate: f64) -> Option<Reading> {
         error += (1.0 - kept).min(0.05);
         let runs = fit(tail.chunk_by(|a, b| a.index + 1 == b.index));
         (rate, error) = runs.filter(|runs| runs.1 < error).unwrap_or((rate, error));
+    } else if kept < THINNED {
+        // A policer passes a packet as it comes, so the sender's clock says when, with no batches.
+        let sent: Vec<_> = tail.iter().map(|&stamp| Stamp { arrived: stamp.sent, ..stamp }).collect();
+        (rate, error) = fit([&sent[..]].into_iter()).filter(|sent| sent.1 < error).unwrap_or((rate, error));
     }
     let is_held_back = rate < SLOWED * asked_rate && (queued || kept < THINNED);
     is_held_back.then_some(Reading { rate, error, policed: !queued })
@@ -79,7 +86,7 @@ fn fit<'a>(runs: impl Iterator<Item = &'a [Stamp]>) -> Option<(f64, f64)> {
     let scatter = ((yy - spacing * xy).max(0.0) / (gaps - 1.0)).sqrt() / spacing;
     let batch = (scatter * 12_f64.sqrt()).max(1.0);
     // A few packets may each fall in a batch of their own, and then show only the batches' rate.
-    let hidden = (1.5 / gaps).powi(2);
+    let hidden = (1.4 / gaps).powi(2);
     Some((spacing.recip(), (scatter * (batch / xx).sqrt()).max(hidden)))
 }
 
