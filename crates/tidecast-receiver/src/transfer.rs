@@ -37,8 +37,6 @@ const FALLBACK_WAIT: Duration = Duration::from_millis(250);
 const LAST_STRETCH: Duration = Duration::from_secs(3);
 /// With this little, it no longer waits for parity on a channel either.
 const LAST_MOMENT: Duration = Duration::from_millis(500);
-/// With this little, a change of companions would cost more than it saves.
-const LAST_PROTECTION: Duration = Duration::from_secs(5);
 /// Each stall orders twice as many blocks as the last, up to this many, so that a console whose
 /// channels keep missing its last blocks does not crawl at one block a stall.
 const LARGEST_RESCUE: usize = 32;
@@ -296,9 +294,7 @@ impl Transfer {
         self.deliver_rebuilt(now, outbox);
         let left_bits = 8.0 * f64::from(self.blocks.needed.len()) * self.layout.block_size() as f64;
         let seconds_left = left_bits / self.rate.line_bps();
-        if seconds_left > LAST_PROTECTION.as_secs_f64() {
-            self.subscriptions.want_protection(now, self.blocks.protection());
-        }
+        self.subscriptions.want_protection(now, self.blocks.protection());
         let estimate = PathEstimate {
             line_bps: self.rate.line_bps() as u64,
             budget_bps: self.rate.channels_bps() as u64,

@@ -26,6 +26,8 @@ const RECENT_PERIODS: u32 = 6;
 /// A later change drops channels in mid-lap, so it takes this many times the savings.
 const STEP_UP: f64 = 4.0;
 const STEP_DOWN: f64 = 8.0;
+/// A change must last this many times as long as it took to see the need for it.
+const PAYBACK: f64 = 8.0;
 /// More protection must save this share of the line, or chance would soon add up to a step.
 const LEAST_GAIN: f64 = 0.03;
 /// A period that loses more is an outage or an overfull line, which no parity mends.
@@ -73,6 +75,8 @@ struct Trial {
     unmended: f64,
     /// What it would have saved over the present choice, since it last saved nothing, in first steps.
     savings: f64,
+    /// The packets that those savings took.
+    packets: f64,
     /// What it has cost over each period's cheapest choice, since no choice had any savings.
     regret: f64,
 }
@@ -99,11 +103,12 @@ impl ProtectionChoice {
     }
 
     /// Notes a source packet, and how many of its channel were `lost` just before it. Every block
-    /// comes with `parity` symbols of its own.
-    pub fn note_packet(&mut self, arrived: Time, lost: u64, parity: u8) {
+    /// comes with `parity` symbols of its own, and `blocks_left` are still to come.
+    pub fn note_packet(&mut self, arrived: Time, lost: u64, parity: u8, blocks_left: u32) {
         let elapsed = arrived - *self.period.start.get_or_insert(arrived);
         if elapsed >= PERIOD && self.period.packets >= PERIOD_PACKETS {
-            self.end_period(elapsed.as_secs_f64());
+            let left = f64::from(blocks_left) * self.layout.source_symbols(0) as f64;
+ self.end_period(elapsed.as_secs_f64(), left);
         }
         self.period.packets += 1 + lost;
         self.period.lost += lost;
@@ -140,7 +145,7 @@ impl ProtectionChoice {
         }
     }
 
-    fn end_period(&mut self, seconds: f64) {
+    fn end_period(&mut self, seconds: f64, packets_left: f64) {
         let Period { packets, lost, damaged_blocks, .. } = std::mem::take(&mut self.period);
         let unmended = self.trials.each_mut().map(|trial| std::mem::take(&mut trial.unmended));
         let packets = packets as f64;
@@ -165,12 +170,13 @@ impl ProtectionChoice {
             let least = if CHOICES[place] > self.chosen { LEAST_GAIN * packets } else { 0.0 };
             let saved = (present - cost(place) - least) / first_step;
             trial.savings = (trial.savings + saved.min(MOST_PER_PERIOD)).max(0.0);
+            trial.packets = if trial.savings > 0.0 { trial.packets + packets } else { 0.0 };
             trial.regret += ((cost(place) - cheapest) / first_step).min(MOST_PER_PERIOD);
         }
-        self.decide();
+        self.decide(packets_left);
     }
 
-    fn decide(&mut self) {
+    fn decide(&mut self, packets_left: f64) {
         let trials = || self.trials.iter().zip(CHOICES);
         let step = |choice| match self.chosen {
             None if self.periods < EARLY_PERIODS => EARLY_STEP,
@@ -178,7 +184,7 @@ impl ProtectionChoice {
             chosen if choice > chosen => STEP_UP,
             _ => STEP_DOWN,
         };
-        let is_due = trials().any(|(trial, choice)| trial.savings > step(choice));
+        let is_due = trials().any(|(trial, choice)| trial.savings > step(choice) && packets_left > PAYBACK * trial.packets);
         if is_due {
             let saving = trials().filter(|(trial, _)| trial.savings > 0.0);
             let best = saving.min_by(|(a, _), (b, _)| a.regret.total_cmp(&b.regret));
@@ -186,7 +192,7 @@ impl ProtectionChoice {
             self.chosen = best.and_then(|(_, choice)| choice);
         }
         if is_due || self.trials.iter().all(|trial| trial.savings == 0.0) {
-            self.trials.iter_mut().for_each(|trial| (trial.savings, trial.regret) = (0.0, 0.0));
+            self.trials.iter_mut().for_each(|trial| (trial.savings, trial.packets, trial.regret) = (0.0, 0.0, 0.0));
         }
     }
 }
@@ -223,7 +229,7 @@ mod tests {
                     (lost, damaged) = (lost + 1, true);
                 } else {
                     let now = Time(Duration::from_secs(packet.into()) / pace);
-                    choice.note_packet(now, std::mem::take(&mut lost), 1);
+                    choice.note_packet(now, std::mem::take(&mut lost), 1, u32::MAX);
                 }
                 if packet % 200 == 0 && std::mem::take(&mut damaged) {
                     choice.note_damaged_block();

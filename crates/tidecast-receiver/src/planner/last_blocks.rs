@@ -14,8 +14,8 @@ use tidecast_wire::time::Time;
 
 /// The share of the object that a console may spend to finish sooner, rounded up to a block.
 const ALLOWANCE: f64 = 0.001;
-/// Beyond that, 1% of the object is spent to save this many percent of the time, as with parity.
-const EXCHANGE: f64 = 16.0;
+/// Beyond that, 1% of the object is spent to save this many percent of the time.
+const EXCHANGE: f64 = 10.0;
 /// It is spent only once the rest would take this many times as long as it does at the full budget,
 /// and while channels take no more than this share of that.
 const DRAWN_OUT: f64 = 1.5;

@@ -9,7 +9,7 @@ use tidecast_wire::layout::Layout;
 use tidecast_wire::message::UnicastPrice;
 
 /// How long before a needed block a channel should be flowing, since its position is an estimate.
-pub(super) const EARLY: f64 = 0.05;
+pub(super) const EARLY: f64 = 0.1;
 /// Slack for a late wake-up or grant.
 pub(super) const SPARE: f64 = 0.03;
 /// Timers this close count as due.

@@ -10,8 +10,11 @@ use tidecast_wire::layout::Layout;
 
 /// Trials before a switch, for an object of [`USUAL_BYTES`] with [`USUAL_SPANS`] to go.
 const USUAL_TRIALS: f64 = 16.0;
-const USUAL_BYTES: f64 = (256 << 20) as f64;
+const USUAL_BYTES: f64 = (24 << 20) as f64;
 const USUAL_SPANS: f64 = 16.0;
+/// A search holds up the socket. It may take 24 times the usual effort on any line, and on a slow
+/// one, this much for each second that a byte takes.
+const EFFORT_PER_BYTE_TIME: f64 = 6e8;
 
 /// Why a search is made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +32,7 @@ pub(super) struct Search {
     rng: SmallRng,
     /// A larger object pays for more search.
     effort: f64,
+    block_bytes: f64,
     trial: Schedule,
     order: Vec<Turn>,
 }
@@ -36,10 +40,11 @@ pub(super) struct Search {
 impl Search {
     /// The seed is fixed, so that a download can be replayed.
     pub fn new(layout: &Layout) -> Self {
-        let effort = (layout.length() as f64 / USUAL_BYTES).sqrt().clamp(0.25, 3.0);
+        let effort = (layout.length() as f64 / USUAL_BYTES).clamp(0.25, 10.0);
         Self {
             rng: SmallRng::seed_from_u64(0),
             effort,
+            block_bytes: layout.block_size() as f64,
             trial: Schedule::default(),
             order: Vec::new(),
         }
@@ -55,12 +60,13 @@ impl Search {
         if outlook.spans.is_empty() {
             return;
         }
-        // An upset's search is long enough for any object, and a longer one would hold up the socket.
         let (effort, restart_chance) = match occasion {
             Occasion::Switch => (self.effort, 0.1),
             Occasion::Slip => (4.0 * self.effort, 0.6),
-            Occasion::Upset => (24.0 * self.effort.min(1.5), 0.6),
+            Occasion::Upset => (24.0 * self.effort, 0.6),
         };
+        let byte_time = outlook.block_time / self.block_bytes;
+        let effort = effort.min((EFFORT_PER_BYTE_TIME * byte_time).max(24.0));
         // Trials get cheaper toward the end, where they also matter most.
         let trials =
             USUAL_TRIALS * effort * (USUAL_SPANS + 4.0) / (outlook.spans.len() as f64 + 4.0);

@@ -131,8 +131,10 @@ impl Controller {
             |found: Capacity| (found.bps * (1.0 + found.error)).min(self.lines.fastest_bps);
         match (self.state, found) {
             (State::Startup, Some(found)) if found.error.is_finite() => {
-                (self.capacity, self.ceiling, self.policed) =
-                    (found.bps, found.bps, found.policed);
+                // A rough reading is worth an increase that fails, as that measures exactly.
+                let doubt = if found.error > P.same_rate / 2.0 { 3.0 * found.error } else { 0.0 };
+                self.ceiling = (found.bps * (1.0 + doubt)).min(self.lines.fastest_bps);
+                (self.capacity, self.policed) = (found.bps, found.policed);
                 (self.state, self.calm_since) = (State::Steady, now);
                 self.available = found.bps * (1.0 - found.error / 2.0);
             }
@@ -318,8 +320,8 @@ impl Controller {
     /// The share of what was offered that congestion did not drop, on the low side of chance.
     fn kept(&self, sample: &Sample) -> f64 {
         let chance = 2.0 * (sample.loss / sample.packets).sqrt();
-        // A queue that is still growing has room, so a spell of loss is not its doing.
-        if sample.is_loss_steady || (sample.gradient < P.margin / 2.0 && sample.loss_delay > 0.0) {
+        // A full queue drops all the time, so a spell of loss is not its doing.
+        if sample.is_loss_steady || sample.loss_delay > 0.0 {
             ((1.0 - sample.loss - chance) / (1.0 - self.own_loss)).clamp(0.01, 1.0)
         } else {
             1.0

@@ -30,6 +30,8 @@ use self::shared_link::SharedLink;
 /// A leave that a gateway acts on at once, and plain IGMP's (RFC 3376, section 8.14).
 const FAST_LEAVE: Duration = Duration::from_millis(20);
 pub(crate) const SLOW_LEAVE: Duration = Duration::from_millis(2050);
+/// A leave that is lost is sent again within this long (RFC 3376, section 8.11).
+const REPEATED_LEAVE: Duration = Duration::from_secs(1);
 /// Until the first leave, the planner reckons with one between the two. A schedule that is made for
 /// slow leaves costs a fast gateway more than this one costs a slow gateway.
 const UNKNOWN_LEAVE: Duration = Duration::from_millis(450);
@@ -291,7 +293,7 @@ impl RateController {
             let within = (load.last_leave + SLOW_LEAVE * 3 / 4 - now).as_secs_f64();
             self.prober.test_room(
                 at,
-                self.controller.available,
+                self.controller.capacity.min(self.controller.available / (1.0 - P.same_rate)),
                 (load.joined_bps, load.leaving_bps),
                 within,
             );
@@ -344,6 +346,13 @@ impl RateController {
             self.leaves =
                 if is_shared { Leaves::Slow } else { Leaves::Untested(self.load.last_leave) };
             return self.controller.settle(seconds(self.load.last_leave + SLOW_LEAVE));
+        }
+        let repeated = seconds(self.load.last_leave + SLOW_LEAVE + REPEATED_LEAVE);
+        let may_be_lost_leave = self.controller.state == State::Steady
+            && self.leave_delay() == SLOW_LEAVE
+            && sample.since < repeated;
+        if cause.is_some() && may_be_lost_leave {
+            return self.controller.settle(repeated);
         }
         // A sender that has fallen behind looks like a queue, and so does lost parity, which can't
         // be counted.
@@ -425,10 +434,6 @@ impl RateController {
             self.backing_off_until = now + leave_delay.as_secs_f64() + sample.last_queue;
             self.controller.settle(self.backing_off_until);
             self.may_hide_queue = true;
-            // A line that was already too full would have failed the test of a fast leave too.
-            if self.leaves == Leaves::Slow && !self.is_shared() {
-                self.leaves = Leaves::Untested(self.load.last_leave);
-            }
             if self.is_shared() && !std::mem::replace(&mut self.has_shared, true) {
                 // The other download has spoiled what was measured before it was noticed.
                 self.probe_credit_bits += self.prober.cost_bits();

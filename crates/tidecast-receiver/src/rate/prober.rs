@@ -245,7 +245,9 @@ impl Prober {
         let whole = stamps
             .last()
             .is_some_and(|last| f64::from(probe.packets - last.index) < excess / 3.0 + 1.0);
-        let is_prompt = delay(&stamps[end..]) - delay(stamps) < P.queue_delay * 0.75;
+        let line_bps = self.first.map_or(self.lines.fastest_bps, |first| first.bps);
+        let standing = P.standing_queue(line_bps, self.lines.packet_bits);
+        let is_prompt = delay(&stamps[end..]) - delay(stamps) < standing * 0.75;
         let is_intact = whole && lost < f64::from(probe.packets) * P.tolerated_loss;
         (is_intact || !is_prompt).then_some(is_prompt)
     }

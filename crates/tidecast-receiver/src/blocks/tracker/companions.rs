@@ -21,7 +21,7 @@ impl BlockTracker {
 
     /// Notes a source packet, and how many of its channel were `lost` just before it.
     pub fn note_packet(&mut self, arrived: Time, lost: u64, parity: u8) {
-        self.choice.note_packet(arrived, lost, parity);
+        self.choice.note_packet(arrived, lost, parity, self.needed.len());
     }
 
     /// Passes over the last seconds' loss, which came of taking too much.
