@@ -108,7 +108,7 @@ impl ProtectionChoice {
         let elapsed = arrived - *self.period.start.get_or_insert(arrived);
         if elapsed >= PERIOD && self.period.packets >= PERIOD_PACKETS {
             let left = f64::from(blocks_left) * self.layout.source_symbols(0) as f64;
- self.end_period(elapsed.as_secs_f64(), left);
+            self.end_period(elapsed.as_secs_f64(), left);
         }
         self.period.packets += 1 + lost;
         self.period.lost += lost;
@@ -184,7 +184,9 @@ impl ProtectionChoice {
             chosen if choice > chosen => STEP_UP,
             _ => STEP_DOWN,
         };
-        let is_due = trials().any(|(trial, choice)| trial.savings > step(choice) && packets_left > PAYBACK * trial.packets);
+        let is_due = trials().any(|(trial, choice)| {
+            trial.savings > step(choice) && packets_left > PAYBACK * trial.packets
+        });
         if is_due {
             let saving = trials().filter(|(trial, _)| trial.savings > 0.0);
             let best = saving.min_by(|(a, _), (b, _)| a.regret.total_cmp(&b.regret));
@@ -192,7 +194,9 @@ impl ProtectionChoice {
             self.chosen = best.and_then(|(_, choice)| choice);
         }
         if is_due || self.trials.iter().all(|trial| trial.savings == 0.0) {
-            self.trials.iter_mut().for_each(|trial| (trial.savings, trial.packets, trial.regret) = (0.0, 0.0, 0.0));
+            self.trials
+                .iter_mut()
+                .for_each(|trial| (trial.savings, trial.packets, trial.regret) = (0.0, 0.0, 0.0));
         }
     }
 }

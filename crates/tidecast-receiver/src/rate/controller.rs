@@ -144,7 +144,9 @@ impl Controller {
                 self.increase(now, P.step, false);
             }
             // Another download's packets can crowd a first measurement, which then reads too low.
-            (State::Shared, Some(found)) if found.bps > self.capacity * (1.0 + P.same_rate + found.error) => {
+            (State::Shared, Some(found))
+                if found.bps > self.capacity * (1.0 + P.same_rate + found.error) =>
+            {
                 (self.capacity, self.available, self.ceiling) =
                     (found.bps, found.bps * P.fair_share, found.bps);
             }

@@ -309,7 +309,8 @@ impl RateController {
             && matches!(self.controller.state, State::Steady | State::Shared)
         {
             self.probe_credit_bits = 0.0;
-            let load = if self.is_shared() { LineLoad::Full(self.line_bps()) } else { LineLoad::Channels };
+            let load =
+                if self.is_shared() { LineLoad::Full(self.line_bps()) } else { LineLoad::Channels };
             self.prober.measure_capacity(at, load);
         }
         // A fair share is no hard limit, so there repair comes on top.
@@ -459,7 +460,8 @@ impl RateController {
         self.leave_delay() == FAST_LEAVE
             && match self.controller.state {
                 State::Shared => {
- sample.loss > 3.0 * P.tolerated_loss && leaving_bps > self.total_bps() / 2.0 }
+                    sample.loss > 3.0 * P.tolerated_loss && leaving_bps > self.total_bps() / 2.0
+                }
                 _ => {
                     self.leaves == Leaves::Fast
                         && (leaving_bps / 8.0..leaving_bps).contains(&excess_bps)
@@ -478,7 +480,7 @@ impl RateController {
 
     /// The share of the rate that channels leave for repair.
     fn reserve(&self) -> f64 {
-        (1.2 * self.repair_bps / self.total_bps()).clamp(P.margin, MOST_REPAIR)
+        (1.2 * self.repair_bps / self.total_bps()).clamp(P.margin / 2.0, MOST_REPAIR)
     }
 
     fn capped(&self, bps: f64) -> f64 {

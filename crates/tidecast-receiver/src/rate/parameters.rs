@@ -2,8 +2,8 @@
 
 /// The controller's parameters, each with where it comes from.
 pub(super) struct Parameters {
-    /// The share of the line that channels leave free. It drains a queue, and carries control
-    /// messages and light repair.
+    /// The least share of the line that can be told from noise. Channels leave half of it free,
+    /// to drain a queue and to carry control messages and light repair.
     pub margin: f64,
     /// A queue is standing once its least delay is over this. A home line's shortest queue is
     /// about 20 ms, and TCP keeps such a queue at least half full.

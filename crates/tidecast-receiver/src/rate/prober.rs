@@ -183,9 +183,9 @@ impl Prober {
                 Some(search.conclude().map_or(Outcome::Unanswered, Outcome::Capacity))
             }
             (Purpose::Capacity(search), _) => self.search(now, search, probe, &stamps),
-            (Purpose::Room(excess), Some(_)) if !declined => {
-                Some(self.had_room(probe, excess, &stamps).map_or(Outcome::Unanswered, Outcome::Room))
-            }
+            (Purpose::Room(excess), Some(_)) if !declined => Some(
+                self.had_room(probe, excess, &stamps).map_or(Outcome::Unanswered, Outcome::Room),
+            ),
             (Purpose::Queue(is_second), times) if heard.is_some() || times.is_some() => {
                 let is_full =
                     !declined && probe.packets > 1 && 5 * stamps.len() < 2 * probe.packets as usize;

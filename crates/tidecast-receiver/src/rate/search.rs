@@ -132,10 +132,9 @@ impl Search {
 
     /// Keeps the better reading, and returns the rate of another train if one is worth its bytes.
     fn refine(&mut self, reading: Reading, last: Train, came: f64) -> Option<f64> {
-        if let Some(best) = self.best.filter(|best| best.error < P.same_rate) {
+        if let Some(best) = self.best.filter(|best| best.error < P.same_rate / 2.0) {
             // A gentle train shows only its share of a queue that holds other traffic too.
-            let is_crowded_out = reading.rate < best.rate * (1.0 - P.same_rate - 2.0 * best.error)
-                && best.error < P.same_rate / 2.0;
+            let is_crowded_out = reading.rate < best.rate * (1.0 - P.same_rate - 2.0 * best.error);
             let agrees = (reading.rate / best.rate - 1.0).abs() < 2.0 * best.error;
             if is_crowded_out || (agrees && reading.error > best.error) {
                 return None;
@@ -168,8 +167,13 @@ mod tests {
     use super::super::train::tests::Line;
     use super::*;
 
-    const LINES: Lines =
-        Lines { slowest_bps: 4e6, fastest_bps: 400e6, least_channel_bps: 1e6, packet_bits: 11e3, object_bits: 0.0 };
+    const LINES: Lines = Lines {
+        slowest_bps: 4e6,
+        fastest_bps: 400e6,
+        least_channel_bps: 1e6,
+        packet_bits: 11e3,
+        object_bits: 0.0,
+    };
 
     /// The error of a search on a random line, and the seconds of the line that it cost.
     fn search(seed: u64) -> (f64, f64) {

@@ -56,8 +56,13 @@ enum Packet {
 
 /// Plays a home for `length` seconds.
 fn play(home: Home, length: usize) -> (Vec<Second>, RateController) {
-    let lines =
-        Lines { slowest_bps: 10e6, fastest_bps: 200e6, least_channel_bps: 1e6, packet_bits: BITS, object_bits: 2e9 };
+    let lines = Lines {
+        slowest_bps: 10e6,
+        fastest_bps: 200e6,
+        least_channel_bps: 1e6,
+        packet_bits: BITS,
+        object_bits: 2e9,
+    };
     let (mut rate, mut line, mut rng) =
         (RateController::new(lines, 0), home.line, SmallRng::seed_from_u64(1));
     let mut seconds = vec![Second::default(); length];

@@ -58,8 +58,10 @@ pub(super) fn read(stamps: &[Stamp], asked_rate: f64) -> Option<Reading> {
         (rate, error) = runs.filter(|runs| runs.1 < error).unwrap_or((rate, error));
     } else if kept < THINNED {
         // A policer passes a packet as it comes, so the sender's clock says when, with no batches.
-        let sent: Vec<_> = tail.iter().map(|&stamp| Stamp { arrived: stamp.sent, ..stamp }).collect();
-        (rate, error) = fit([&sent[..]].into_iter()).filter(|sent| sent.1 < error).unwrap_or((rate, error));
+        let sent: Vec<_> =
+            tail.iter().map(|&stamp| Stamp { arrived: stamp.sent, ..stamp }).collect();
+        (rate, error) =
+            fit([&sent[..]].into_iter()).filter(|sent| sent.1 < error).unwrap_or((rate, error));
     }
     let is_held_back = rate < SLOWED * asked_rate && (queued || kept < THINNED);
     is_held_back.then_some(Reading { rate, error, policed: !queued })

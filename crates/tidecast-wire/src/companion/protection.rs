@@ -9,7 +9,7 @@ use minicbor::{Decode, Encode};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Encode, Decode)]
 #[cbor(index_only)]
 pub enum Protection {
-    /// For scattered loss of up to about 1.5%.
+    /// For loss of up to about 1.5%, in short bursts at worst.
     #[n(1)]
     Light = 1,
     /// For loss of up to about 4%, even in spells, as on Wi-Fi.
@@ -40,7 +40,7 @@ impl Protection {
     }
 
     /// The most bytes in a window. Scattered loss damages every block, and a console must hold
-    /// them all until the window ends. So only the companion for spells has long windows.
+    /// them all until the window ends. So only the companion for spells has long windows on fast channels.
     pub fn window_bytes(self) -> u64 {
         match self {
             Self::Light => 2 << 20,
