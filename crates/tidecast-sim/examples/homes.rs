@@ -49,6 +49,8 @@ enum Kind {
     OldGateway,
     /// 2.5% lost in spells of 20 ms, with batching, jitter and slow joins.
     Wifi,
+    /// 1% lost in bursts of 3 packets, behind a deep bucket.
+    Bursts,
     /// Beside another download, on a queue of 20 or 250 ms.
     Cubic,
     Bbr,
@@ -93,6 +95,12 @@ impl Kind {
                 batch: Duration::from_millis(4),
                 jitter: Duration::from_millis(3),
                 join_delay: Duration::from_millis(100),
+                ..wire
+            },
+            Self::Bursts => LineKind {
+                loss: 0.01,
+                burst: 3.0,
+                bucket: Some(Duration::from_millis(100)),
                 ..wire
             },
             Self::Cubic => beside(Rival::Cubic, millis(&[20, 250])),

@@ -34,6 +34,8 @@ const LEAST_GAIN: f64 = 0.03;
 const HOPELESS: f64 = 0.3;
 /// A window's parity can't be carried over to the next, so a bucket holds only this much of it.
 const DEPTH: f64 = 0.75;
+/// Each channel's parity mends only that channel, so about this many symbols are on the wrong one.
+const STRANDED: f64 = 5.0;
 /// The weight of one period in the mean rate of damaged blocks.
 const DAMAGE_WEIGHT: f64 = 0.25;
 
@@ -138,7 +140,7 @@ impl ProtectionChoice {
                 most.min(self.pace * protection.window_time().as_secs_f64())
             });
             let drain = share(choice) + parity / self.layout.source_symbols(0) as f64;
-            let depth = parity + DEPTH * share(choice) * window;
+            let depth = parity + (DEPTH * share(choice) * window - STRANDED).max(0.0);
             let backlog = (trial.backlog - run * drain).max(0.0) + lost;
             trial.unmended += (backlog - depth).max(0.0);
             trial.backlog = backlog.min(depth);
@@ -173,10 +175,10 @@ impl ProtectionChoice {
             trial.packets = if trial.savings > 0.0 { trial.packets + packets } else { 0.0 };
             trial.regret += ((cost(place) - cheapest) / first_step).min(MOST_PER_PERIOD);
         }
-        self.decide(packets_left);
+        self.decide(packets_left, first_step);
     }
 
-    fn decide(&mut self, packets_left: f64) {
+    fn decide(&mut self, packets_left: f64, first_step: f64) {
         let trials = || self.trials.iter().zip(CHOICES);
         let step = |choice| match self.chosen {
             None if self.periods < EARLY_PERIODS => EARLY_STEP,
@@ -189,7 +191,12 @@ impl ProtectionChoice {
         });
         if is_due {
             let saving = trials().filter(|(trial, _)| trial.savings > 0.0);
-            let best = saving.min_by(|(a, _), (b, _)| a.regret.total_cmp(&b.regret));
+            // The light one's bucket takes seconds to fill with a loss that it can't keep up with.
+            let cost = |(trial, choice): &(&Trial, Option<Protection>)| {
+                let owed = if *choice == Some(Protection::Light) { trial.backlog } else { 0.0 };
+                trial.regret + f64::from(UNICAST_COST) * owed * 0.75 / first_step
+            };
+            let best = saving.min_by(|a, b| cost(a).total_cmp(&cost(b)));
             self.former = (self.periods, self.chosen);
             self.chosen = best.and_then(|(_, choice)| choice);
         }

@@ -133,7 +133,11 @@ impl Controller {
             (State::Startup, Some(found)) if found.error.is_finite() => {
                 // A rough reading is worth an increase that fails, as that measures exactly.
                 let doubt = if found.error > P.same_rate / 2.0 { 3.0 * found.error } else { 0.0 };
-                self.ceiling = (found.bps * (1.0 + doubt)).min(self.lines.fastest_bps);
+                // So is one that is below every line on sale.
+                let (slowest, fastest) = (self.lines.slowest_bps, self.lines.fastest_bps);
+                let is_odd = found.bps < slowest * (1.0 - 2.0 * P.same_rate);
+                self.ceiling =
+                    if is_odd { fastest } else { fastest.min(found.bps * (1.0 + doubt)) };
                 (self.capacity, self.policed) = (found.bps, found.policed);
                 (self.state, self.calm_since) = (State::Steady, now);
                 self.available = found.bps * (1.0 - found.error / 2.0);
@@ -166,11 +170,12 @@ impl Controller {
         // While a queue is filling up and has begun to drop, neither figure says by how much.
         let is_filling =
             lost > 2.0 * P.margin && sample.gradient > 2.0 * P.margin && !sample.is_loss_steady;
-        let overflows = sample.loss_delay > standing;
+        let overflows = self.overflow_delay(sample) > standing;
         let tolerated = match overflows || sample.queue > standing / 2.0 {
             true => 2.0 * P.margin,
             false if self.policed => P.margin,
-            false => P.tolerated_loss,
+            // Bursts come together by chance more often than single losses do.
+            false => P.tolerated_loss.max(sample.loss_error() * sample.burst.sqrt() * 1.5),
         };
         let drops = lost > tolerated && sample.is_loss_steady;
         if drops && overflows && sample.last_queue < sample.loss_delay / 2.0 && !grows {
@@ -201,6 +206,7 @@ impl Controller {
             // The planner may need a while to find channels for a new rate.
             State::Increase { step, .. }
                 if sample.gradient < P.margin
+                    && sample.loss < 1.5 * self.own_loss + P.tolerated_loss
                     && sample.offered_bps > self.rate_bps() * (1.0 - P.same_rate) =>
             {
                 (self.available, self.state, self.failures) = (self.rate_bps(), State::Steady, 0);
@@ -248,7 +254,7 @@ impl Controller {
     pub fn on_congestion(&mut self, now: f64, sample: &Sample, cause: Congestion) -> bool {
         self.calm_since = now;
         let is_yielding = self.available < self.capacity * (1.0 - P.same_rate);
-        let overflows = sample.loss_delay > self.standing_queue() / 2.0;
+        let overflows = self.overflow_delay(sample) > self.standing_queue() / 2.0;
         let has_company = match cause {
             Congestion::FullQueue => true,
             Congestion::Queue => is_yielding || self.cuts >= 2,
@@ -266,9 +272,11 @@ impl Controller {
             State::Drain { before, loss, .. }
                 if cause == Congestion::Loss
                     && !overflows
-                    && (loss / 2.0..P.most_own_loss).contains(&sample.loss) =>
+                    && sample.loss > loss / 2.0
+                    && !self.is_swamped(sample) =>
             {
-                (self.own_loss, self.available) = (sample.loss.max(loss), before);
+                (self.own_loss, self.available) =
+                    (sample.loss.max(loss).min(P.most_own_loss), before);
                 (self.state, self.cuts) = (State::Steady, 0);
                 return false;
             }
@@ -282,10 +290,14 @@ impl Controller {
         true
     }
 
+    /// The delay that losses met, beyond what the console's own unicast may have caused.
+    fn overflow_delay(&self, sample: &Sample) -> f64 {
+        sample.loss_delay - sample.unicast_bits / self.capacity
+    }
+
     /// Whether so much is lost that even a fair share is too much.
     fn is_swamped(&self, sample: &Sample) -> bool {
-        sample.is_loss_steady
-            && sample.loss - 2.0 * (sample.loss / sample.packets).sqrt() > P.most_own_loss
+        sample.is_loss_steady && sample.loss - sample.loss_error() > P.most_own_loss
     }
 
     fn drain(&mut self, sample: &Sample, cause: Congestion) {
@@ -321,10 +333,9 @@ impl Controller {
 
     /// The share of what was offered that congestion did not drop, on the low side of chance.
     fn kept(&self, sample: &Sample) -> f64 {
-        let chance = 2.0 * (sample.loss / sample.packets).sqrt();
         // A full queue drops all the time, so a spell of loss is not its doing.
         if sample.is_loss_steady || sample.loss_delay > 0.0 {
-            ((1.0 - sample.loss - chance) / (1.0 - self.own_loss)).clamp(0.01, 1.0)
+            ((1.0 - sample.loss - sample.loss_error()) / (1.0 - self.own_loss)).clamp(0.01, 1.0)
         } else {
             1.0
         }

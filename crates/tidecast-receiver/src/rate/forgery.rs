@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 
 /// The share is a mean over about this many packets, and over fewer at first.
-const PACKETS: RangeInclusive<f64> = 100.0..=1000.0;
+const PACKETS: RangeInclusive<f64> = 30.0..=1000.0;
 /// A new budget costs a switch, so smaller shares and smaller changes are passed over.
 const STEP: f64 = 0.03;
 /// Channels keep some budget, so that the console sees a flood end.

@@ -39,6 +39,8 @@ const UNKNOWN_LEAVE: Duration = Duration::from_millis(450);
 const CHECKS_APART: f64 = 8.0;
 /// Repair is averaged over about this many seconds, and may take this share of the rate.
 const REPAIR_MEMORY: f64 = 10.0;
+/// On a slow line it is averaged over this many packets, as a few losses say little of the next.
+const REPAIR_PACKETS: f64 = 4000.0;
 const MOST_REPAIR: f64 = 0.25;
 
 /// What a console knows before it has measured anything.
@@ -106,6 +108,8 @@ pub(crate) struct RateController {
     packet_bits: f64,
     /// Unicast bits that have come since this time.
     unicast: (f64, f64),
+    /// The bits that its own unicast had left in the line's queue at this time.
+    backlog: (f64, f64),
     /// The share that channels lost in the last sample.
     pub loss: f64,
 }
@@ -133,6 +137,7 @@ impl RateController {
             probe_credit_bits: 0.0,
             packet_bits: lines.packet_bits,
             unicast: (0.0, 0.0),
+            backlog: (0.0, 0.0),
             loss: 0.0,
         }
     }
@@ -172,9 +177,10 @@ impl RateController {
         self.controller.state == State::Shared
     }
 
-    /// Whether loss at this time may be its own doing, as it has just had to take less.
-    pub fn is_backing_off(&self, now: Time) -> bool {
-        seconds(now) < self.backing_off_until
+    /// Whether loss at this time may not be the line's: the console has just had to take less, or
+    /// forgeries make packets seem lost.
+    pub fn is_loss_explained(&self, now: Time) -> bool {
+        seconds(now) < self.backing_off_until || self.forgery.share() > 0.0
     }
 
     /// Whether channels are held back by something that unicast is not.
@@ -212,7 +218,10 @@ impl RateController {
 
     /// Takes in the edge's word on whether it is relieving one of the console's links.
     pub fn set_link_congested(&mut self, now: Time, congested: bool) {
-        self.shared_link.congested = congested;
+        if std::mem::replace(&mut self.shared_link.congested, congested) && !congested {
+            // What was measured meanwhile may have been the link.
+            self.probe_credit_bits += self.prober.cost_bits();
+        }
         self.restore(seconds(now));
     }
 
@@ -226,7 +235,10 @@ impl RateController {
         self.loss = sample.loss;
         // A train disturbs what it measures.
         if self.controller.is_settled(&sample) && !self.prober.is_busy() {
-            self.on_sample(arrival.at, sample);
+            // Repair comes in bursts, which on a slow line stand in the queue until the margin drains them.
+            let own = self.backlog_bits(arrival.at) / self.line_bps();
+            let queue = (sample.queue - own).max(0.0);
+            self.on_sample(arrival.at, Sample { queue, ..sample });
         }
     }
 
@@ -239,6 +251,8 @@ impl RateController {
     pub fn on_unicast(&mut self, arrived: Time, bits: f64) {
         self.monitor.on_unicast(bits);
         self.prober.on_unicast(seconds(arrived));
+        let backlog = self.backlog_bits(seconds(arrived)) + bits;
+        self.backlog = (backlog.min(P.queue_packets * self.packet_bits), seconds(arrived));
         let (elapsed, sum) = (seconds(arrived) - self.unicast.1, self.unicast.0 + bits);
         self.unicast.0 = sum;
         // A second outlasts any bucket, so the line has about this rate at least.
@@ -260,7 +274,8 @@ impl RateController {
         // One burst of loss is mended within the margin, and should not cost a change of channels.
         let bps =
             (bits as f64 / elapsed).min(self.repair_bps * 2.0 + self.total_bps() * 4.0 * P.margin);
-        self.repair_bps += (bps - self.repair_bps) * (elapsed / REPAIR_MEMORY).min(0.5);
+        let memory = REPAIR_MEMORY.max(REPAIR_PACKETS * self.packet_bits / self.total_bps());
+        self.repair_bps += (bps - self.repair_bps) * (elapsed / memory).min(0.5);
     }
 
     /// The probe to ask the edge for, if there is one.
@@ -294,7 +309,7 @@ impl RateController {
             self.prober.test_room(
                 at,
                 self.controller.capacity.min(self.controller.available / (1.0 - P.same_rate)),
-                (load.joined_bps, load.leaving_bps),
+                (load.joined_bps / (1.0 - self.forgery.share()), load.leaving_bps),
                 within,
             );
         } else if self.controller.state == State::Shared && self.controller.is_increase_due(at) {
@@ -309,6 +324,9 @@ impl RateController {
             && matches!(self.controller.state, State::Steady | State::Shared)
         {
             self.probe_credit_bits = 0.0;
+            if self.leaves == Leaves::Slow && !self.is_shared() {
+                self.leaves = Leaves::Untested(load.last_leave);
+            }
             let load =
                 if self.is_shared() { LineLoad::Full(self.line_bps()) } else { LineLoad::Channels };
             self.prober.measure_capacity(at, load);
@@ -339,6 +357,12 @@ impl RateController {
     /// Passes a sample on, once a probe has ruled out what it could only seem to show.
     fn on_sample(&mut self, now: f64, sample: Sample) {
         let cause = self.controller.judge(&sample);
+        // Channels that may have stopped already prove nothing about an increase.
+        let is_unsure = self.leave_delay() == SLOW_LEAVE
+            && sample.since < seconds(self.load.last_leave + SLOW_LEAVE);
+        if cause.is_none() && is_unsure && matches!(self.controller.state, State::Increase { .. }) {
+            return;
+        }
         if self.shared_link.congested {
             return self.conclude(now, &sample, cause);
         }
@@ -444,6 +468,11 @@ impl RateController {
                 self.probe_credit_bits += self.prober.cost_bits();
             }
         }
+    }
+
+    fn backlog_bits(&self, now: f64) -> f64 {
+        let spare_bps = (self.controller.available - self.load.flowing_bps).max(0.0);
+        (self.backlog.0 - spare_bps * (now - self.backlog.1).max(0.0)).max(0.0)
     }
 
     fn restore(&mut self, now: f64) {

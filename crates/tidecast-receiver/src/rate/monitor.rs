@@ -72,6 +72,17 @@ pub(super) struct Sample {
     /// The mean delay of the packets that followed a loss, in the interval where that was least.
     /// A queue drops only when it is full.
     pub loss_delay: f64,
+    /// The mean length of a run of losses.
+    pub burst: f64,
+    /// The console's own unicast in a mean interval. Unlike channels, it may come in bursts.
+    pub unicast_bits: f64,
+}
+
+impl Sample {
+    /// How far chance may have moved `loss`.
+    pub fn loss_error(&self) -> f64 {
+        2.0 * (self.loss * (1.0 - self.loss) / self.packets).sqrt()
+    }
 }
 
 struct Schedule {
@@ -201,6 +212,8 @@ impl PathMonitor {
             gradient: (last.delay - first.delay) / (last.delay_at - first.delay_at),
             loss,
             has_loss: sum(lost) > 0.0,
+            burst: (sum(lost) / sum(|interval| interval.gaps).max(1.0)).max(1.0),
+            unicast_bits: sum(|interval| interval.unicast_bits) / INTERVALS as f64,
             loss_delay: intervals()
                 .map(|interval| interval.gap_delays / interval.gaps.max(1.0))
                 .fold(f64::MAX, f64::min),

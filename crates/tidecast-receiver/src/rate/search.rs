@@ -91,7 +91,7 @@ impl Search {
         let rate = match reading.filter(is_of_line) {
             None if stamps.is_empty() => {
                 self.silent += 1;
-                return (self.silent < 2 && is_empty).then_some(last);
+                return (self.silent < 3 && is_empty).then_some(last);
             }
             // A policer has cut the train off. It has about a round trip to refill.
             None if came < 0.8 * last.packets => {
@@ -140,11 +140,17 @@ impl Search {
                 return None;
             }
         }
-        self.best = Some(reading);
+        // A train that was mostly lost says less than one before it.
+        let is_better = |best: &Reading| {
+            best.error < reading.error / 2.0
+                && (best.rate / reading.rate - 1.0).abs() < reading.error
+        };
+        self.best = self.best.filter(is_better).or(Some(reading));
         let cost = 2.0 * last.packets * self.lines.packet_bits / self.lines.object_bits;
         let good_enough = if self.load == LineLoad::Empty { P.probe_exchange * cost } else { 1.0 };
         // A gentler train lasts longer before it overflows the queue, but gives way to other traffic.
-        let overfill = if reading.policed || came < 0.5 * last.packets { OVERFILL } else { 1.4 };
+        let is_rough = reading.error > 2.0 * P.same_rate;
+        let overfill = if reading.policed || is_rough || came < 0.5 * last.packets { OVERFILL } else { 1.4 };
         (reading.error > good_enough.clamp(P.margin, 4.0 * P.margin))
             .then_some(reading.rate * overfill)
     }

@@ -55,7 +55,11 @@ pub(super) fn read(stamps: &[Stamp], asked_rate: f64) -> Option<Reading> {
         // Unbroken runs are right either way, though less exact.
         error += (1.0 - kept).min(0.05);
         let runs = fit(tail.chunk_by(|a, b| a.index + 1 == b.index));
-        (rate, error) = runs.filter(|runs| runs.1 < error).unwrap_or((rate, error));
+        let is_better = |&(runs_rate, runs_error): &(f64, f64)| {
+            let least = runs_rate * (1.0 - runs_error);
+            runs_error < error || (runs_rate > rate * 1.25 && (rate..rate / kept).contains(&least))
+        };
+        (rate, error) = runs.filter(is_better).unwrap_or((rate, error));
     } else if kept < THINNED {
         // A policer passes a packet as it comes, so the sender's clock says when, with no batches.
         let sent: Vec<_> =

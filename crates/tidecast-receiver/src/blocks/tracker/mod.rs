@@ -32,7 +32,7 @@ const MAX_SHORT: usize = MAX_FETCHES / 2;
 /// How long parity has to come on the channel, once a shortfall is reported.
 const CHANNEL_REPAIR_WAIT: Duration = Duration::from_millis(350);
 /// A block that lacks more than one symbol in this many waits to come round again.
-const REPAIRABLE: usize = 3;
+const REPAIRABLE: usize = 2;
 /// A block that the console left part way is worth finishing if it lacks one in this many.
 const NEARLY_WHOLE: usize = 8;
 
