@@ -194,7 +194,7 @@ impl ProtectionChoice {
             // The light one's bucket takes seconds to fill with a loss that it can't keep up with.
             let cost = |(trial, choice): &(&Trial, Option<Protection>)| {
                 let owed = if *choice == Some(Protection::Light) { trial.backlog } else { 0.0 };
-                trial.regret + f64::from(UNICAST_COST) * owed * 0.75 / first_step
+                trial.regret + f64::from(UNICAST_COST) * owed * 0.6 / first_step
             };
             let best = saving.min_by(|a, b| cost(a).total_cmp(&cost(b)));
             self.former = (self.periods, self.chosen);

@@ -9,6 +9,8 @@ use std::ops::RangeInclusive;
 const PACKETS: RangeInclusive<f64> = 30.0..=1000.0;
 /// A new budget costs a switch, so smaller shares and smaller changes are passed over.
 const STEP: f64 = 0.03;
+/// Forgeries that are a little early pass for true packets, so there are more than are seen.
+const UNSEEN: f64 = 1.4;
 /// Channels keep some budget, so that the console sees a flood end.
 const MOST: f64 = 0.75;
 
@@ -27,12 +29,12 @@ impl ForgeryShare {
         if self.lately < STEP / 3.0 {
             self.share = 0.0;
         } else if self.lately > self.share.max(STEP) || self.lately < self.share - 2.0 * STEP {
-            self.share = (self.lately + STEP / 2.0).min(MOST);
+            self.share = self.lately + STEP / 2.0;
         }
     }
 
     /// The share of what channels bring to allow for.
     pub fn share(&self) -> f64 {
-        self.share
+        (self.share * UNSEEN).min(MOST)
     }
 }

@@ -150,7 +150,8 @@ impl Search {
         let good_enough = if self.load == LineLoad::Empty { P.probe_exchange * cost } else { 1.0 };
         // A gentler train lasts longer before it overflows the queue, but gives way to other traffic.
         let is_rough = reading.error > 2.0 * P.same_rate;
-        let overfill = if reading.policed || is_rough || came < 0.5 * last.packets { OVERFILL } else { 1.4 };
+        let overfill =
+            if reading.policed || is_rough || came < 0.5 * last.packets { OVERFILL } else { 1.4 };
         (reading.error > good_enough.clamp(P.margin, 4.0 * P.margin))
             .then_some(reading.rate * overfill)
     }

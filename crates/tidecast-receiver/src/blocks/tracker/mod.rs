@@ -42,7 +42,7 @@ pub(crate) struct BlockTracker {
     pub needed: BlockSet,
     pub assembler: Assembler,
     short: BTreeMap<BlockIndex, Short>,
-    /// Blocks that a channel has once brought too little of, or spoiled.
+    /// Blocks that a channel has once brought too little of.
     failed: BlockSet,
     /// Symbols still to come for each block on order.
     fetching: BTreeMap<BlockIndex, usize>,
@@ -152,7 +152,7 @@ impl BlockTracker {
             false => self.assembler.add(block, number, Symbol::whole(bytes), Origin::Edge),
         };
         let added = self.settle(block, added);
-        // After a failed proof the forgery is among the rest, so this counts as one of the channels' tries.
+        // After a failed proof the forgery is among the rest, so the block is not to be trusted.
         let failed = added == Added::Spoiled || self.assembler.is_spoiled(block);
         if last && !self.have.contains(block) && (failed || self.windows.cover(block)) {
             self.fetching.remove(&block);
@@ -234,8 +234,10 @@ impl BlockTracker {
             } else {
                 self.needed.insert(block);
                 self.gaps.note_missed(1);
-                // A forger can spoil a block on every lap, so channels get only two tries at it.
-                if self.assembler.shortfall(block).is_some() && !self.failed.insert(block) {
+                // A forger can spoil a block on every lap, and a bad line can thin it on every lap.
+                let is_hopeless = self.assembler.is_spoiled(block)
+                    || (self.assembler.shortfall(block).is_some() && !self.failed.insert(block));
+                if is_hopeless {
                     self.order(block);
                 }
             }
