@@ -250,7 +250,7 @@ impl RateController {
     /// Takes in a packet of the connection.
     pub fn on_unicast(&mut self, arrived: Time, bits: f64) {
         self.monitor.on_unicast(bits);
-        self.prober.on_unicast(seconds(arrived));
+        self.prober.on_unicast(seconds(arrived), bits);
         let backlog = self.backlog_bits(seconds(arrived)) + bits;
         self.backlog = (backlog.min(P.queue_packets * self.packet_bits), seconds(arrived));
         let (elapsed, sum) = (seconds(arrived) - self.unicast.1, self.unicast.0 + bits);

@@ -16,6 +16,8 @@ const INTERVALS: usize = 4;
 /// follow each other for as long.
 const STEADY: (usize, usize) = (6, 8);
 const HEAVY_LOSS: f64 = 0.3;
+/// A channel's least delay is forgotten at this many seconds a second.
+const FLOOR_RISE: f64 = 0.05;
 /// Two clocks may differ in speed by this share.
 const CLOCK_SKEW: f64 = 2e-4;
 /// A channel that falls this many seconds and eight packets behind has had a change of sender, and
@@ -90,6 +92,8 @@ struct Schedule {
     /// When the channel's last packet would have come through empty queues, and when it did.
     due: f64,
     came: f64,
+    /// Its least delay lately. What that has over the standing queue is the sender's lateness.
+    floor: f64,
 }
 
 #[derive(Clone, Copy)]
@@ -113,7 +117,7 @@ impl PathMonitor {
     /// if that ends an interval.
     pub fn on_packet(&mut self, arrival: Arrival, offered_bps: f64) -> Option<Sample> {
         let Arrival { at, .. } = arrival;
-        let (sent, delay) = self.follow(arrival)?;
+        let (sent, delay, waited) = self.follow(arrival)?;
         let fresh = Interval {
             began: at,
             sent: 0,
@@ -129,7 +133,7 @@ impl PathMonitor {
         (open.sent, open.received) = (open.sent + sent, open.received + 1);
         open.offered += offered_bps;
         if sent > 1 {
-            (open.gaps, open.gap_delays) = (open.gaps + 1.0, open.gap_delays + delay);
+            (open.gaps, open.gap_delays) = (open.gaps + 1.0, open.gap_delays + waited);
         }
         if sent > 0 && delay < open.delay {
             (open.delay, open.delay_at) = (delay, at);
@@ -170,10 +174,11 @@ impl PathMonitor {
         misled
     }
 
-    /// The packets to count as sent, and this one's delay, unless it starts a channel's schedule.
-    fn follow(&mut self, Arrival { channel, at, spacing, sent }: Arrival) -> Option<(u64, f64)> {
+    /// The packets to count as sent, this one's delay, and the part of that which is not its sender's.
+    /// There are none if it starts a channel's schedule.
+    fn follow(&mut self, Arrival { channel, at, spacing, sent }: Arrival) -> Option<(u64, f64, f64)> {
         if sent == 0 {
-            return Some((0, self.latest));
+            return Some((0, self.latest, self.latest));
         }
         let outage = OUTAGE + 8.0 * spacing;
         if at - std::mem::replace(&mut self.last_packet, at) > 2.0 * outage {
@@ -185,12 +190,14 @@ impl PathMonitor {
             self.schedules.retain(|other| other.channel != channel && at - other.came < 5.0);
             // Too long a delay is passed over, but too short a one would hide the queue.
             let due = at - self.queue.max(self.latest);
-            self.schedules.push(Schedule { channel, due, came: at });
+            self.schedules.push(Schedule { channel, due, came: at, floor: at - due });
             return None;
         };
         schedule.due = at.min(schedule.due + sent as f64 * spacing * (1.0 + CLOCK_SKEW));
-        (schedule.came, self.latest) = (at, at - schedule.due);
-        Some((sent, self.latest))
+        self.latest = at - schedule.due;
+        schedule.floor = self.latest.min(schedule.floor + (at - schedule.came) * FLOOR_RISE);
+        schedule.came = at;
+        Some((sent, self.latest, self.latest - (schedule.floor - self.queue).max(0.0)))
     }
 
     fn sample(&self, now: f64) -> Sample {

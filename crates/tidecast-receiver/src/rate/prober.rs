@@ -60,6 +60,8 @@ struct Flight {
     ended: bool,
     /// When anything else last came from the edge since, to show that it got the request.
     heard: Option<f64>,
+    /// How much that was, in packets.
+    others: f64,
 }
 
 enum Purpose {
@@ -122,8 +124,11 @@ impl Prober {
     }
 
     /// Notes that a packet of the connection has come.
-    pub fn on_unicast(&mut self, arrived: f64) {
-        self.flight.iter_mut().for_each(|flight| flight.heard = Some(arrived));
+    pub fn on_unicast(&mut self, arrived: f64, bits: f64) {
+        if let Some(flight) = &mut self.flight {
+            flight.heard = Some(arrived);
+            flight.others += bits / self.lines.packet_bits;
+        }
     }
 
     /// The request to send, if there is one.
@@ -140,7 +145,7 @@ impl Prober {
         let is_next = flight.stamps.last().is_none_or(|last| last.index < packet.index);
         if is_next && packet.index < flight.probe.packets {
             let sent = Duration::from_micros(packet.sent_micros.into()).as_secs_f64();
-            flight.stamps.push(Stamp { index: packet.index, sent, arrived });
+            flight.stamps.push(Stamp { index: packet.index, sent, arrived, others: flight.others });
             flight.ended = packet.is_last;
         }
         true
@@ -172,7 +177,7 @@ impl Prober {
         // A request that a packet prompted goes only now, as packets are handed over late.
         self.flight.iter_mut().filter(|_| self.unsent).for_each(|flight| flight.asked = now);
         self.deadline().filter(|deadline| now >= *deadline)?;
-        let Flight { probe, purpose, asked, stamps, ended, heard } = self.flight.take()?;
+        let Flight { probe, purpose, asked, stamps, ended, heard, .. } = self.flight.take()?;
         let round_trip = stamps.first().map(|first| first.arrived - first.sent - asked);
         let least = round_trip.into_iter().chain(self.least_round_trip).reduce(f64::min);
         let known = std::mem::replace(&mut self.least_round_trip, least);
@@ -222,6 +227,10 @@ impl Prober {
             self.start(now, next.packets, next.rate, Purpose::Capacity(search));
             return None;
         }
+        if let Some(again) = search.retry() {
+            self.start(now, self.first_packets(), self.lines.burst_rate(), Purpose::Capacity(again));
+            return None;
+        }
         let capacity = search.conclude();
         self.first = self.first.or(capacity);
         Some(capacity.map_or(Outcome::Unanswered, Outcome::Capacity))
@@ -238,16 +247,18 @@ impl Prober {
         if self.first.is_some_and(|first| first.policed) {
             return Some(lost < excess / 4.0);
         }
+        let line_bps = self.first.map_or(self.lines.fastest_bps, |first| first.bps);
+        let packet_time = self.lines.packet_bits / line_bps;
+        let own_delay = |stamp: &Stamp| stamp.arrived - stamp.sent - stamp.others * packet_time;
         let delay = |stamps: &[Stamp]| {
-            stamps.iter().map(|stamp| stamp.arrived - stamp.sent).fold(f64::MAX, f64::min)
+            stamps.iter().map(own_delay).fold(f64::MAX, f64::min)
         };
         let end = stamps.len().saturating_sub((excess / 3.0).ceil() as usize);
         let whole = stamps
             .last()
             .is_some_and(|last| f64::from(probe.packets - last.index) < excess / 3.0 + 1.0);
-        let line_bps = self.first.map_or(self.lines.fastest_bps, |first| first.bps);
         let standing = P.standing_queue(line_bps, self.lines.packet_bits);
-        let is_prompt = delay(&stamps[end..]) - delay(stamps) < standing * 0.75;
+        let is_prompt = delay(&stamps[end..]) - delay(&stamps[..end.max(1)]) < standing * 0.75;
         let is_intact = whole && lost < f64::from(probe.packets) * P.tolerated_loss;
         (is_intact || !is_prompt).then_some(is_prompt)
     }
@@ -263,6 +274,7 @@ impl Prober {
             stamps: Vec::new(),
             ended: false,
             heard: None,
+            others: 0.0,
         });
         self.unsent = true;
     }

@@ -55,6 +55,7 @@ pub(super) struct Search {
     guess: f64,
     /// Trains of which nothing came.
     silent: u8,
+    is_retry: bool,
 }
 
 impl Search {
@@ -68,6 +69,7 @@ impl Search {
             best: None,
             guess: 0.0,
             silent: 0,
+            is_retry: false,
         }
     }
 
@@ -128,6 +130,13 @@ impl Search {
         };
         let bps = (rate * self.lines.packet_bits).min(self.lines.fastest_bps);
         Some(Capacity { bps, error, policed, bucket: deepest_burst(&self.arrivals, rate) })
+    }
+
+    /// A fresh search, if this first one's packets came faster than its result allows any bucket.
+    pub fn retry(&self) -> Option<Self> {
+        let found = self.conclude().filter(|_| self.load == LineLoad::Empty && !self.is_retry)?;
+        let deepest = DEEPEST_BUCKET * found.bps / self.lines.packet_bits + 2.0;
+        (found.bucket > deepest).then(|| Self { is_retry: true, ..Self::new(self.lines, self.load) })
     }
 
     /// Keeps the better reading, and returns the rate of another train if one is worth its bytes.
@@ -204,7 +213,7 @@ mod tests {
                 // The edge's timer ticks every 2 ms.
                 let sent = (f64::from(index) / train.rate / 0.002).floor() * 0.002;
                 let arrived = line.carry(now + sent).filter(|_| !rng.random_bool(loss))?;
-                Some(Stamp { index, sent, arrived })
+                Some(Stamp { index, sent, arrived, others: 0.0 })
             };
             let stamps: Vec<_> = (0..train.packets as u32).filter_map(stamp).collect();
             now = stamps.last().map_or(now, |last| last.arrived) + 0.02;
