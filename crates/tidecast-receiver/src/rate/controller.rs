@@ -272,7 +272,7 @@ impl Controller {
             State::Drain { before, loss, .. }
                 if cause == Congestion::Loss
                     && !overflows
-                    && sample.loss > loss / 2.0
+                    && loss < (2.0 * sample.loss).min(P.most_own_loss + P.tolerated_loss)
                     && !self.is_swamped(sample) =>
             {
                 (self.own_loss, self.available) =

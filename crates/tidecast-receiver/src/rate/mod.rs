@@ -375,6 +375,7 @@ impl RateController {
         let repeated = seconds(self.load.last_leave + SLOW_LEAVE + REPEATED_LEAVE);
         let may_be_lost_leave = self.controller.state == State::Steady
             && self.leave_delay() == SLOW_LEAVE
+            && sample.loss < P.most_own_loss
             && sample.since < repeated;
         if cause.is_some() && may_be_lost_leave {
             return self.controller.settle(repeated);

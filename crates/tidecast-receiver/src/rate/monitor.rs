@@ -12,10 +12,9 @@ use super::parameters::P;
 
 /// Intervals in a sample.
 const INTERVALS: usize = 4;
-/// Heavy and light loss count as steady after this many intervals. Spells of interference seldom
-/// follow each other for as long.
-const STEADY: (usize, usize) = (6, 8);
-const HEAVY_LOSS: f64 = 0.3;
+/// Loss counts as steady after this many intervals, less this many for each share that is lost.
+/// Spells of interference seldom follow each other for as long.
+const STEADY: (f64, f64) = (8.0, 6.0);
 /// A channel's least delay is forgotten at this many seconds a second.
 const FLOOR_RISE: f64 = 0.05;
 /// Two clocks may differ in speed by this share.
@@ -176,7 +175,10 @@ impl PathMonitor {
 
     /// The packets to count as sent, this one's delay, and the part of that which is not its sender's.
     /// There are none if it starts a channel's schedule.
-    fn follow(&mut self, Arrival { channel, at, spacing, sent }: Arrival) -> Option<(u64, f64, f64)> {
+    fn follow(
+        &mut self,
+        Arrival { channel, at, spacing, sent }: Arrival,
+    ) -> Option<(u64, f64, f64)> {
         if sent == 0 {
             return Some((0, self.latest, self.latest));
         }
@@ -224,7 +226,7 @@ impl PathMonitor {
             loss_delay: intervals()
                 .map(|interval| interval.gap_delays / interval.gaps.max(1.0))
                 .fold(f64::MAX, f64::min),
-            is_loss_steady: self.lossy >= if loss > HEAVY_LOSS { STEADY.0 } else { STEADY.1 }
+            is_loss_steady: self.lossy as f64 >= STEADY.0 - STEADY.1 * loss
                 && intervals()
                     .all(|interval| lost(interval) + 1.0 > loss * interval.sent as f64 / 2.0),
         }

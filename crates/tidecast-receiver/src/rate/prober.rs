@@ -228,7 +228,12 @@ impl Prober {
             return None;
         }
         if let Some(again) = search.retry() {
-            self.start(now, self.first_packets(), self.lines.burst_rate(), Purpose::Capacity(again));
+            self.start(
+                now,
+                self.first_packets(),
+                self.lines.burst_rate(),
+                Purpose::Capacity(again),
+            );
             return None;
         }
         let capacity = search.conclude();
@@ -250,9 +255,7 @@ impl Prober {
         let line_bps = self.first.map_or(self.lines.fastest_bps, |first| first.bps);
         let packet_time = self.lines.packet_bits / line_bps;
         let own_delay = |stamp: &Stamp| stamp.arrived - stamp.sent - stamp.others * packet_time;
-        let delay = |stamps: &[Stamp]| {
-            stamps.iter().map(own_delay).fold(f64::MAX, f64::min)
-        };
+        let delay = |stamps: &[Stamp]| stamps.iter().map(own_delay).fold(f64::MAX, f64::min);
         let end = stamps.len().saturating_sub((excess / 3.0).ceil() as usize);
         let whole = stamps
             .last()

@@ -136,7 +136,8 @@ impl Search {
     pub fn retry(&self) -> Option<Self> {
         let found = self.conclude().filter(|_| self.load == LineLoad::Empty && !self.is_retry)?;
         let deepest = DEEPEST_BUCKET * found.bps / self.lines.packet_bits + 2.0;
-        (found.bucket > deepest).then(|| Self { is_retry: true, ..Self::new(self.lines, self.load) })
+        (found.bucket > deepest)
+            .then(|| Self { is_retry: true, ..Self::new(self.lines, self.load) })
     }
 
     /// Keeps the better reading, and returns the rate of another train if one is worth its bytes.

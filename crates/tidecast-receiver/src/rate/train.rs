@@ -80,7 +80,8 @@ fn fit<'a>(runs: impl Iterator<Item = &'a [Stamp]>) -> Option<(f64, f64)> {
         let count = run.len() as f64;
         let time = |stamp: &Stamp| stamp.arrived - run[0].arrived;
         let mean = run.iter().map(time).sum::<f64>() / count;
-        let middle = (count - 1.0) / 2.0 + run.iter().map(|stamp| stamp.others).sum::<f64>() / count;
+        let middle =
+            (count - 1.0) / 2.0 + run.iter().map(|stamp| stamp.others).sum::<f64>() / count;
         for (place, stamp) in run.iter().enumerate() {
             let (x, y) = (place as f64 + stamp.others - middle, time(stamp) - mean);
             (xx, xy, yy) = (xx + x * x, xy + x * y, yy + y * y);
@@ -137,7 +138,12 @@ pub(super) mod tests {
     ) -> Option<Reading> {
         let stamp = |index: u32| {
             let sent = f64::from(index) / rate;
-            line.carry(sent).filter(|_| !lost(index)).map(|arrived| Stamp { index, sent, arrived, others: 0.0 })
+            line.carry(sent).filter(|_| !lost(index)).map(|arrived| Stamp {
+                index,
+                sent,
+                arrived,
+                others: 0.0,
+            })
         };
         read(&(0..packets).filter_map(stamp).collect::<Vec<_>>(), rate)
     }

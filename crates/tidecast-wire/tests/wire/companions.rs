@@ -184,7 +184,7 @@ fn packet_bytes_are_as_recorded() {
     let packets = Protection::ALL.map(|protection| Rig::new(protection).packets().concat());
     assert_eq!(
         blake3::hash(&packets.concat()).to_hex().as_str(),
-        "4676a415708d0d5fc223e03a8da5b56d12e1433433fad759521ddecab47a7866"
+        "10e2e8e794aa897d7f57dd0965bd7a13ebbcca926c4613a81ccda1277c19df3c"
     );
 }
 
