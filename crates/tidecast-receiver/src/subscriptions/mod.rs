@@ -51,6 +51,8 @@ pub(super) struct Subscriptions {
     overdue_when_left: u64,
     /// When the groups were last joined afresh.
     renewed: Time,
+    /// When the channels were last checked for silence.
+    watched: Time,
     /// Until when the edge refuses joins.
     pub refused_until: Time,
     /// Since when no channel has delivered.
@@ -77,6 +79,7 @@ impl Subscriptions {
             hasty_at: None,
             overdue_when_left: 0,
             renewed: Time::default(),
+            watched: Time::default(),
             refused_until: Time::default(),
             down_since: None,
             planned_bps: 0,

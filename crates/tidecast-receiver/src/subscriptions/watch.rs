@@ -44,6 +44,7 @@ impl Subscriptions {
     /// Leaves channels that are silent or about to be unreadable. The console was not listening
     /// before `awake_since`.
     pub fn watch(&mut self, now: Time, awake_since: Time, outbox: &mut Outbox) {
+        self.watched = now;
         self.gateway.review(now);
         self.avoided.retain(|_, until| now < *until);
         let heard_until = self.read_delay.heard_until(now);
@@ -104,7 +105,12 @@ impl Subscriptions {
     pub fn deadline(&self) -> Option<Time> {
         let wait = self.read_delay.delay + Duration::from_millis(1);
         let trails = self.channels.trails.iter().map(|trail| trail.left + wait);
-        trails.chain(self.channels.keys_end().map(|end| end - KEY_MARGIN)).min()
+        // A silent channel's reserves must be tried while there is still time for them to deliver.
+        let reserves = self.channels.joined().filter_map(|(_, receiver)| {
+            Some(receiver.last_heard? + receiver.packet_interval() * 2 + TAKEOVER + wait)
+        });
+        let reserves = reserves.filter(|due| *due > self.watched);
+        trails.chain(reserves).chain(self.channels.keys_end().map(|end| end - KEY_MARGIN)).min()
     }
 
     fn watch_keys(&mut self, now: Time, outbox: &mut Outbox) {
