@@ -64,6 +64,7 @@ impl Shard {
             }
             let deadline = self.server.poll_timeout().max(earliest);
             socket.receive(deadline, &mut |datagram| self.route(&datagram))?;
+            self.server.set_backlog(socket.is_behind());
         }
         Ok(())
     }

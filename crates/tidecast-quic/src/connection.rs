@@ -2,15 +2,12 @@
 //!
 //! Keys and refusals go on the control stream, which has priority, so they never wait behind blocks.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use quinn_proto::{ConnectionHandle, Dir, Event, Side, StreamEvent};
 use tidecast_wire::message::{Addition, MAX_NOTICE_LEN, MAX_REQUEST_LEN, Message};
-use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
 use tidecast_wire::varint::WireError;
 
@@ -45,7 +42,9 @@ pub struct Connection {
     control: Stream,
     data: Stream,
     control_out: Vec<u8>,
-    data_out: VecDeque<Bytes>,
+    /// Data that quinn has not taken, and after it, messages that it has not been offered.
+    data_out: Bytes,
+    data_next: Vec<u8>,
     /// Whether too much of `control_out` was left at the last transmit.
     blocked: bool,
     /// Packets sent and lost when the loss was last taken.
@@ -55,15 +54,6 @@ pub struct Connection {
     last_sent: Time,
     /// Until when the peer has been told to hold off.
     held_until: Time,
-}
-
-/// Lends a block's symbols to quinn.
-struct Coded(Arc<ProvenBlock>);
-
-impl AsRef<[u8]> for Coded {
-    fn as_ref(&self) -> &[u8] {
-        self.0.coded()
-    }
 }
 
 impl Connection {
@@ -80,6 +70,7 @@ impl Connection {
             data,
             control_out,
             data_out,
+            data_next: Vec::new(),
             ping_at: None,
             pacing: Pacing::default(),
             blocked: false,
@@ -242,26 +233,13 @@ impl Connection {
     /// Whether the data stream has taken all that it was given.
     pub fn has_room(&mut self) -> bool {
         self.write_data();
-        self.data_out.is_empty()
+        self.data_out.is_empty() && self.data_next.is_empty()
     }
 
-    /// Queues a message on the data stream. Given the `block` that its symbols lie in, it holds
-    /// that until they are acknowledged, and does not copy them.
-    pub fn send_data<Own: Addition>(
-        &mut self,
-        message: &Message<'_, Own>,
-        block: Option<&Arc<ProvenBlock>>,
-    ) {
-        let mut head = Vec::new();
-        let symbols = message.encode_head(&mut head);
-        if let Some(block) = block {
-            let symbols = Bytes::from_owner(Coded(block.clone())).slice_ref(symbols);
-            self.data_out.extend([head.into(), symbols]);
-        } else {
-            head.extend_from_slice(symbols);
-            self.data_out.push_back(head.into());
-        }
-        self.write_data();
+    /// Queues a message on the data stream.
+    pub fn send_data<Own: Addition>(&mut self, message: &Message<'_, Own>) {
+        self.dirty = true;
+        message.encode(&mut self.data_next);
     }
 
     pub(crate) fn poll_transmit(
@@ -337,6 +315,9 @@ impl Connection {
 
     fn write_data(&mut self) {
         if self.data_out.is_empty() {
+            self.data_out = std::mem::take(&mut self.data_next).into();
+        }
+        if self.data_out.is_empty() {
             return;
         }
         self.dirty = true;
@@ -349,9 +330,11 @@ impl Connection {
         }
         let Some(id) = self.data.id else { return };
         self.quic.set_send_window(self.data_window());
-        // quinn takes what it writes off the front of each chunk.
-        let written = self.quic.send_stream(id).write_chunks(self.data_out.make_contiguous());
-        self.data_out.drain(..written.map_or(0, |written| written.chunks));
+        // quinn takes what it writes off the front, and an error only means that it took nothing.
+        let _ = self.quic.send_stream(id).write_chunks(std::slice::from_mut(&mut self.data_out));
+        if self.data_out.is_empty() {
+            self.write_data();
+        }
     }
 
     fn data_window(&self) -> u64 {

@@ -209,7 +209,7 @@ impl Connections for Consoles {
         true
     }
 
-    fn send_data(&mut self, _: SessionId, _: &ToConsole<'_>, _: Option<&Arc<ProvenBlock>>) {}
+    fn send_data(&mut self, _: SessionId, _: &ToConsole<'_>) {}
 
     fn take_sent_bits(&mut self, _: SessionId) -> u64 {
         0

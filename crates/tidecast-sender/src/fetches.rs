@@ -1,15 +1,15 @@
 //! The symbols that one console is waiting for by unicast.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 use std::task::Poll;
 use std::time::Duration;
 
+use super::grants::Tell;
 use super::{Blocks, Read};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{Fetch, MAX_FETCHES, Notice, ToConsole};
 use tidecast_wire::pacer::{Pacer, time_to_send};
-use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
 
 /// A console is sent about this much of its allowance at a time.
@@ -139,7 +139,7 @@ impl Fetches {
         quantum: u64,
         layout: &Layout,
         blocks: &mut dyn Blocks,
-        send: &mut dyn FnMut(ToConsole<'_>, Option<&Arc<ProvenBlock>>),
+        send: Tell<'_>,
     ) -> Served {
         let rate_bps = self.rate_bps(layout);
         self.recent =
@@ -162,7 +162,7 @@ impl Fetches {
                         Some(&all[sent * size..][..run.len() * size])
                     }
                     Poll::Ready(None) => {
-                        send(ToConsole::Own(Notice::Unavailable(fetch.block)), None);
+                        send(ToConsole::Own(Notice::Unavailable(fetch.block)));
                         self.queue.pop_front();
                         (self.progress, unavailable) = (0, unavailable + 1);
                         continue;
@@ -180,7 +180,7 @@ impl Fetches {
                 is_reading = true;
                 continue;
             };
-            send(ToConsole::Symbols { block: fetch.block, first: run[0], bytes }, None);
+            send(ToConsole::Symbols { block: fetch.block, first: run[0], bytes });
             served.symbols += run.len() as u64;
             served.repair_symbols += if fetch.symbols.is_empty() { 0 } else { run.len() as u64 };
             self.progress = (sent + run.len()) % symbols.len();
@@ -229,7 +229,10 @@ fn symbols_of<'a>(fetch: &'a Fetch, layout: &Layout) -> &'a [u8] {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use tidecast_wire::ids::{BlockIndex, ObjectId};
+    use tidecast_wire::proof::ProvenBlock;
 
     use super::*;
 
@@ -277,7 +280,7 @@ mod tests {
             assert!(fetches.push(Fetch { block, symbols: Vec::new() }, &layout()));
         }
         while !fetches.is_empty() {
-            fetches.serve(Time::default(), 5, &layout(), &mut blocks, &mut |message, _| {
+            fetches.serve(Time::default(), 5, &layout(), &mut blocks, &mut |message| {
                 if let ToConsole::Symbols { block, first, bytes } = message {
                     let run: Vec<_> =
                         (first..).take(bytes.len() / layout().symbol_size()).collect();

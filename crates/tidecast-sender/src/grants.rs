@@ -22,6 +22,7 @@ use tidecast_wire::keys::CHANNEL_SUITE;
 use tidecast_wire::message::{MAX_GRANTS, Notice, ToConsole};
 use tidecast_wire::numbering::Numbering;
 use tidecast_wire::pacer::time_to_send;
+use tidecast_wire::prefetch::prefetch;
 use tidecast_wire::time::{FleetTime, Time};
 
 /// The first members get the next key this long before the switch, and the last this much later.
@@ -67,6 +68,10 @@ impl Grants {
 
     pub fn channels(&self) -> ChannelSet {
         self.held().map(|grant| grant.channel).collect()
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(&self.channels[..]);
     }
 
     pub fn is_member(&self) -> bool {

@@ -27,7 +27,6 @@ mod silence;
 pub mod stats;
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 pub use blocks::{Blocks, Completion, Read};
 pub use channel_map::CHANNEL_PORT;
@@ -41,7 +40,6 @@ pub use tidecast_quic::{Transmit, shard_of};
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::message::ToConsole;
-use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::{FleetTime, Time};
 
 /// What an edge knows at one moment.
@@ -69,14 +67,8 @@ pub trait Connections {
     fn tell(&mut self, session_id: SessionId, message: &ToConsole<'_>);
     /// Whether the data stream has taken all that it was given.
     fn has_room(&mut self, session_id: SessionId) -> bool;
-    /// Sends a message on the data stream. If its symbols are part of a `whole` block that is on
-    /// its way, they may be held by reference.
-    fn send_data(
-        &mut self,
-        session_id: SessionId,
-        message: &ToConsole<'_>,
-        whole: Option<&Arc<ProvenBlock>>,
-    );
+    /// Sends a message on the data stream.
+    fn send_data(&mut self, session_id: SessionId, message: &ToConsole<'_>);
     /// The percentage of the packets sent since the last call that were lost.
     fn take_loss(&mut self, session_id: SessionId) -> u8;
     /// The bits of the IP packets sent since the last call.

@@ -20,7 +20,7 @@ use tidecast_wire::message::{
 };
 use tidecast_wire::numbering::Numbering;
 use tidecast_wire::pacer::Pacer;
-use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::prefetch::prefetch;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
@@ -107,6 +107,13 @@ impl Session {
         shared.demand().title(&self.channel_map.title).receivers -= 1;
     }
 
+    /// Starts to load what it keeps elsewhere in memory.
+    pub fn prefetch_parts(&self) {
+        prefetch(self.name.as_str());
+        prefetch(&*self.place);
+        self.grants.prefetch();
+    }
+
     /// Whether the console may still be served on this connection.
     pub fn standing(
         &mut self,
@@ -133,18 +140,14 @@ impl Session {
     }
 
     /// Books its next turn on its links, or takes that turn if it has come.
-    pub fn serve(
-        &mut self,
-        now: Time,
-        blocks: &mut dyn Blocks,
-        send: &mut dyn FnMut(ToConsole<'_>, Option<&Arc<ProvenBlock>>),
-    ) -> Served {
+    pub fn serve(&mut self, now: Time, blocks: &mut dyn Blocks, send: Tell<'_>) -> Served {
         let (layout, links) = (&self.channel_map.title.layout, &mut self.links.attachment);
         if self.booked.0 == 0 {
             let symbols = self.fetches.quantum(layout, links.fair_rate_bps());
             self.booked = (symbols, links.book(now, symbols * layout.packet_bits()));
         }
         if self.booked.1 > now {
+            self.count_demand();
             return Served::default();
         }
         let served = self.fetches.serve(now, self.booked.0, layout, blocks, send);
@@ -155,6 +158,7 @@ impl Session {
 
     /// Brings its links up to date, and passes on what the console must hear at once.
     pub fn follow_links(&mut self, now: Time, fleet_view: &FleetView, tell: Tell<'_>) {
+        self.count_demand();
         let channels = self.grants.channels();
         self.links.attachment.update(channels);
         if self.links.has_urgent_news(channels) {
@@ -177,6 +181,11 @@ impl Session {
         if !self.messages.try_spend(moment.now, MESSAGE_COST, BURST) {
             return Err(Violation);
         }
+        let concerns_links = matches!(
+            message,
+            Message::Draft(Frame::State(_))
+                | Message::Own(Request::Join(_) | Request::Allow(_) | Request::CancelFetches)
+        );
         match message {
             Message::Draft(Frame::State(state)) => {
                 self.grants.note_state(moment.now, &state, shared, &self.channel_map)
@@ -218,8 +227,10 @@ impl Session {
             }
             _ => return Err(Violation),
         }
-        self.count_demand();
-        self.follow_links(moment.now, fleet_view, tell);
+        // This takes a lock on each of its links, and a report is a dozen messages.
+        if concerns_links {
+            self.follow_links(moment.now, fleet_view, tell);
+        }
         Ok(())
     }
 
@@ -263,6 +274,7 @@ impl Session {
         // What a console lost in an outage says nothing of its links' rates.
         let speaks = self.place.speaks() && !self.contact.was_held_lately(moment.now);
         self.links.measure(moment.now, measured, speaks);
+        self.fetches.line_bps = measured.line_bps;
         let home = self.links.invite_home(moment.now, &fleet_view.loads);
         if let Some(address) = home.and_then(|home| moment.catalogue.edges.get(&home)) {
             shared.stats.invitations.add(1);

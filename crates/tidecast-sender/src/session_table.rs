@@ -22,6 +22,7 @@ use super::silence::{HOLD, Silence, Verdict, hold_off};
 use super::{Blocks, Connections, Moment};
 use tidecast_wire::ids::Name;
 use tidecast_wire::message::{Message, Notice, Offer, Request, ToConsole, ToEdge};
+use tidecast_wire::prefetch::prefetch;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
@@ -380,6 +381,7 @@ impl SessionTable {
                 self.laggards.end_sweep(moment.now);
                 self.silence.end_sweep(moment.now);
             }
+            self.prefetch_after(session_id);
             self.review_contact(moment.now, session_id, connections);
             match &mut self.entries[session_id] {
                 Some(Entry::Unadmitted { until, .. }) if *until <= moment.now => {
@@ -419,6 +421,23 @@ impl SessionTable {
         }
     }
 
+    /// Starts to load the sessions that the sweep comes to next. Few are in cache.
+    fn prefetch_after(&self, session_id: SessionId) {
+        if let Some(Some(Entry::Admitted(session))) = self.entries.get(session_id + 4) {
+            prefetch(&**session);
+        }
+        if let Some(Some(Entry::Admitted(session))) = self.entries.get(session_id + 2) {
+            session.prefetch_parts();
+        }
+    }
+
+    /// Starts to load a session that is about to get a message.
+    pub fn prefetch(&self, session_id: SessionId) {
+        if let Some(Some(Entry::Admitted(session))) = self.entries.get(session_id) {
+            prefetch(&**session);
+        }
+    }
+
     /// Gives a console a turn, if it has fetches and no earlier one.
     fn queue(&mut self, earliest: Time, session_id: SessionId) {
         let Some(Entry::Admitted(session)) = &self.entries[session_id] else { return };
@@ -454,9 +473,8 @@ impl SessionTable {
                 continue;
             }
             let layout = session.channel_map.title.layout;
-            let served = session.serve(now, blocks, &mut |data, whole| {
-                connections.send_data(session_id, &data, whole)
-            });
+            let served =
+                session.serve(now, blocks, &mut |data| connections.send_data(session_id, &data));
             let (stats, symbol) = (&self.shared.stats, layout.symbol_size() as u64);
             stats.unicast_bytes.add(served.symbols * symbol);
             stats.unicast_repair_bytes.add(served.repair_symbols * symbol);

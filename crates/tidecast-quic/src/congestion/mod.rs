@@ -24,6 +24,9 @@ use crate::clock;
 
 /// The smallest window.
 const LEAST_PACKETS: u64 = 4;
+/// With no data left, extra packets are only pings, and are this far apart at least. A whole crowd
+/// gets them when a queue makes its acknowledgements late, and each one draws another.
+const PING_SPACING: Duration = Duration::from_millis(25);
 
 /// Passes what quinn does not between an endpoint and the controller of the connection that the
 /// endpoint is driving. It is also those controllers' factory.
@@ -134,9 +137,12 @@ impl congestion::Controller for Controller {
         let now = Time(Duration::from_nanos(self.side_channel.now.load(Relaxed)));
         let (extra, next) =
             self.silence.extra_packets(now, &self.model, self.mtu).unwrap_or_default();
-        self.side_channel.next_extra.store(next.0.as_nanos() as u64, Relaxed);
         // quinn sends a packet only if the window would still not be full.
-        let window = self.model.window().max(LEAST_PACKETS * self.mtu + 1) + extra * self.mtu;
+        let usual = self.model.window().max(LEAST_PACKETS * self.mtu + 1);
+        let has_no_data = next > now && self.in_flight + self.mtu < usual;
+        let next = if has_no_data { next.max(now + PING_SPACING) } else { next };
+        self.side_channel.next_extra.store(next.0.as_nanos() as u64, Relaxed);
+        let window = usual + extra * self.mtu;
         self.side_channel.window.store(window, Relaxed);
         window
     }

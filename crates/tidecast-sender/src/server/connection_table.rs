@@ -2,8 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::mem;
+use std::net::SocketAddr;
 
 use tidecast_quic::Connection;
+use tidecast_wire::prefetch::prefetch;
 use tidecast_wire::time::Time;
 
 use super::trains::TrainAllowance;
@@ -12,12 +15,29 @@ use crate::SessionId;
 #[derive(Default)]
 pub(super) struct ConnectionTable {
     entries: Vec<Option<Box<Entry>>>,
+    summaries: Vec<Summary>,
     /// Connections that may have something to read, or have ended.
     unread: Vec<SessionId>,
     /// Connections that may have something to send.
     unsent: Vec<SessionId>,
     /// Timers that are not their entry's `timer` or `later_timer` are stale.
     timers: BinaryHeap<Reverse<(Time, SessionId)>>,
+}
+
+/// What the session table asks about every connection twice a second. It is kept apart, since most
+/// connections are idle and out of cache.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Summary {
+    pub address: Option<SocketAddr>,
+    /// The bits of the IP packets sent since they were last taken.
+    pub sent_bits: u64,
+}
+
+impl Summary {
+    fn update(&mut self, connection: &mut Connection) {
+        self.address = Some(connection.remote_address());
+        self.sent_bits += connection.take_sent_bits();
+    }
 }
 
 pub(super) struct Entry {
@@ -39,7 +59,9 @@ impl ConnectionTable {
         let session_id = connection.handle().0;
         if self.entries.len() <= session_id {
             self.entries.resize_with(session_id + 1, || None);
+            self.summaries.resize(session_id + 1, Summary::default());
         }
+        self.summaries[session_id].address = Some(connection.remote_address());
         let (closing, trains, unread, unsent, timer, later_timer) = Default::default();
         let entry = Entry {
             connection,
@@ -57,11 +79,17 @@ impl ConnectionTable {
     }
 
     pub fn remove(&mut self, session_id: SessionId) -> Option<Box<Entry>> {
-        self.entries.get_mut(session_id)?.take()
+        *self.summaries.get_mut(session_id)? = Summary::default();
+        self.entries[session_id].take()
     }
 
-    pub fn get(&self, session_id: SessionId) -> Option<&Entry> {
-        self.entries.get(session_id)?.as_deref()
+    /// A connection as it was when it last had its turn to send.
+    pub fn summary(&self, session_id: SessionId) -> Summary {
+        self.summaries.get(session_id).copied().unwrap_or_default()
+    }
+
+    pub fn take_sent_bits(&mut self, session_id: SessionId) -> u64 {
+        self.summaries.get_mut(session_id).map_or(0, |summary| mem::take(&mut summary.sent_bits))
     }
 
     pub fn get_mut(&mut self, session_id: SessionId) -> Option<&mut Entry> {
@@ -70,7 +98,9 @@ impl ConnectionTable {
 
     pub fn mark_unread(&mut self, session_id: SessionId) -> Option<&mut Entry> {
         let entry = self.entries.get_mut(session_id)?.as_mut()?;
-        if !std::mem::replace(&mut entry.unread, true) {
+        // QUIC is about to touch most of it, and would wait for memory at every step.
+        prefetch(&**entry);
+        if !mem::replace(&mut entry.unread, true) {
             self.unread.push(session_id);
         }
         Some(entry)
@@ -78,7 +108,7 @@ impl ConnectionTable {
 
     pub fn mark_unsent(&mut self, session_id: SessionId) -> Option<&mut Entry> {
         let entry = self.entries.get_mut(session_id)?.as_mut()?;
-        if !std::mem::replace(&mut entry.unsent, true) {
+        if !mem::replace(&mut entry.unsent, true) {
             self.unsent.push(session_id);
         }
         Some(entry)
@@ -104,9 +134,7 @@ impl ConnectionTable {
 
     /// Notes that this connection has sent all that it can.
     pub fn pop_unsent(&mut self) {
-        let Some(session_id) = self.unsent.pop() else { return };
-        let Some(entry) = self.get_mut(session_id) else { return };
-        entry.unsent = false;
+        let Some((session_id, entry)) = self.take_unsent() else { return };
         // Its timers have now run, and may have ended it.
         if entry.connection.is_over() {
             self.mark_unread(session_id);
@@ -117,9 +145,15 @@ impl ConnectionTable {
 
     /// Passes over this connection. Its timers don't run until it is marked as unsent again.
     pub fn skip_unsent(&mut self) {
-        if let Some(entry) = self.unsent.pop().and_then(|session_id| self.get_mut(session_id)) {
-            entry.unsent = false;
-        }
+        self.take_unsent();
+    }
+
+    fn take_unsent(&mut self) -> Option<(SessionId, &mut Entry)> {
+        let session_id = self.unsent.pop()?;
+        let entry = self.entries[session_id].as_mut()?;
+        entry.unsent = false;
+        self.summaries[session_id].update(&mut entry.connection);
+        Some((session_id, entry))
     }
 
     /// Marks the connections whose timers have run out as unsent.

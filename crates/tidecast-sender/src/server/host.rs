@@ -2,11 +2,9 @@
 //! their connections.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::message::{Notice, ToConsole, ToEdge};
-use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
 
 use super::connection_table::ConnectionTable;
@@ -59,15 +57,10 @@ impl Connections for Hosted<'_> {
         self.table.mark_unsent(session_id).is_some_and(|entry| entry.connection.has_room())
     }
 
-    fn send_data(
-        &mut self,
-        session_id: SessionId,
-        message: &ToConsole<'_>,
-        whole: Option<&Arc<ProvenBlock>>,
-    ) {
+    fn send_data(&mut self, session_id: SessionId, message: &ToConsole<'_>) {
         if let Some(entry) = self.table.mark_unsent(session_id) {
             self.host.observe(session_id, Activity::Sent(message));
-            entry.connection.send_data(message, whole);
+            entry.connection.send_data(message);
         }
     }
 
@@ -76,7 +69,7 @@ impl Connections for Hosted<'_> {
     }
 
     fn take_sent_bits(&mut self, session_id: SessionId) -> u64 {
-        self.table.get_mut(session_id).map_or(0, |entry| entry.connection.take_sent_bits())
+        self.table.take_sent_bits(session_id)
     }
 
     fn expect_silence(&mut self, session_id: SessionId, until: Time) {
@@ -86,7 +79,7 @@ impl Connections for Hosted<'_> {
     }
 
     fn address(&self, session_id: SessionId) -> Option<SocketAddr> {
-        self.table.get(session_id).map(|entry| entry.connection.remote_address())
+        self.table.summary(session_id).address
     }
 
     fn close(&mut self, session_id: SessionId) {

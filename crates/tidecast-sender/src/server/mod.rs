@@ -61,6 +61,9 @@ pub struct Server {
     control_bytes: usize,
     handshakes: usize,
     refusals: Pacer,
+    /// When the last datagram arrived, and whether later ones are waiting to be read.
+    last_arrival: Time,
+    has_backlog: bool,
 }
 
 impl Server {
@@ -79,12 +82,21 @@ impl Server {
             control_bytes: 0,
             handshakes: 0,
             refusals: Pacer::default(),
+            last_arrival: Time::default(),
+            has_backlog: false,
         }
     }
 
     /// Says whether its thread is out of CPU. While it is, new consoles are refused.
     pub fn set_strained(&mut self, strained: bool) {
         self.sessions.set_strained(strained);
+    }
+
+    /// Says whether datagrams are waiting to be read. While they are, connections' timers run only
+    /// up to the last one that was. An acknowledgement that waits in the socket would otherwise be
+    /// asked for again and again, and a server that fell behind would never catch up.
+    pub fn set_backlog(&mut self, has_backlog: bool) {
+        self.has_backlog = has_backlog;
     }
 
     /// Takes in a datagram. `arrived` is when it came off the wire, which may be well before it
@@ -96,8 +108,10 @@ impl Server {
         datagram: &[u8],
         host: &mut dyn Host,
     ) {
+        self.last_arrival = self.last_arrival.max(arrived);
         let used = match self.endpoint.handle(arrived, from, datagram) {
             Arrival::ForConnection(handle, event) => {
+                self.sessions.prefetch(handle.0);
                 let entry = self.connections.mark_unread(handle.0);
                 entry.map(|entry| self.endpoint.deliver(&mut entry.connection, event)).is_some()
             }
@@ -120,7 +134,11 @@ impl Server {
         blocks: &mut dyn Blocks,
         host: &mut dyn Host,
     ) {
-        self.connections.expire_timers(moment.now);
+        self.connections.expire_timers(if self.has_backlog {
+            self.last_arrival
+        } else {
+            moment.now
+        });
         while let Some(session_id) = self.connections.pop_unread() {
             if !self.read(moment, session_id, blocks, host) {
                 self.close(moment.now, session_id, host);

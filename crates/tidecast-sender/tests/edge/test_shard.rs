@@ -10,7 +10,6 @@ use tidecast_wire::catalogue::Title;
 use tidecast_wire::frame::Frame;
 use tidecast_wire::ids::{ChannelIndex, ConsoleId};
 use tidecast_wire::message::{Message, Notice, Request, ToConsole};
-use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
@@ -81,12 +80,7 @@ impl Connections for Transcript {
         0
     }
 
-    fn send_data(
-        &mut self,
-        session_id: SessionId,
-        _: &ToConsole<'_>,
-        _: Option<&Arc<ProvenBlock>>,
-    ) {
+    fn send_data(&mut self, session_id: SessionId, _: &ToConsole<'_>) {
         self.told.push((session_id, Told::Symbols));
     }
 
