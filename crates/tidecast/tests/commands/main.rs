@@ -7,6 +7,7 @@ mod edges;
 mod harness;
 mod library;
 mod missing_multicast;
+mod real_homes;
 mod real_multicast;
 mod regions;
 mod releases;
