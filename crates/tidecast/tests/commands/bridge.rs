@@ -2,11 +2,15 @@
 
 use std::cell::RefCell;
 
+use rustix::process::setpriority_process;
 use serde_json::Value;
 use tidecast_testing::{NetworkNamespace, in_private_network, system};
 
 /// The bridge that the edges are on.
 pub const HUB: &str = "hub";
+/// Each host stands for a machine of its own, so its processes go before whatever else runs here. A
+/// sender that waits for a core sends in bursts, and its consoles rightly take those for congestion.
+const NICENESS: i32 = -15;
 const OPERATOR: u8 = 99;
 /// A bridge floods until one response interval after its querier starts.
 const SNOOPING: &str =
@@ -28,6 +32,8 @@ impl Bridge {
     /// Runs `test` on a thread in the bridge's namespace, from which the operator reaches every host.
     pub fn run(network: &'static str, prefix: &'static str, test: fn(&Self)) {
         in_private_network(|| {
+            // Without the right to this, a busy machine can fail the test but can't pass it.
+            setpriority_process(None, NICENESS).ok();
             system(&format!("ip link add hub type bridge {SNOOPING}"));
             system("ip link set hub up");
             system(&format!("ip address add {network}{OPERATOR}{prefix} dev hub"));

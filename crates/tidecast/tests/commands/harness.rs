@@ -212,6 +212,9 @@ pub fn wait_for(what: &str, mut done: impl FnMut() -> bool) {
     let started = Instant::now();
     while !done() {
         assert!(started.elapsed() < PATIENCE, "gave up waiting for {what}");
-        sleep(Duration::from_millis(20));
+        // Most checks start a process, so a long wait must not make them often.
+        sleep(
+            (started.elapsed() / 10).clamp(Duration::from_millis(20), Duration::from_millis(200)),
+        );
     }
 }

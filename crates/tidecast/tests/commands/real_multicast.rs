@@ -161,7 +161,8 @@ fn with_settings(bridge: &Bridge, mtu: u16) {
     work.run(&format!("init --dir fleet {rates} {settings} --interface eth0 192.0.2.1"));
     let with_mtu = |host: u8, command: &str| {
         let running = bridge.on_new_host(host, || {
-            system(&format!("ip link set eth0 mtu {mtu}"));
+            // Without batching, the filter sees packets of the size that a wire would carry.
+            system(&format!("ip link set eth0 mtu {mtu} gso_max_segs 1"));
             work.start(command)
         });
         system(&format!("ip link set port{host} mtu {mtu}"));
