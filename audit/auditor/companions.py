@@ -11,7 +11,7 @@ from .coding import Coder, parity_symbol
 from .findings import Findings
 
 HEADER = struct.Struct(">BIBIHI")
-LONGEST_CODEWORD = 224
+LONGEST_CODEWORD = 192
 
 
 class Window(NamedTuple):

@@ -32,7 +32,7 @@ class Groups:
                 group = IPv4Address(packed)
                 if group not in SSM:
                     findings.breach("not-ssm", f"{name} went to {group}")
-                if companion == (int(group) % 4 == 0) or int(group) % ETHERNET_GROUPS < FLOODED:
+                if companion == (int(group) % 8 == 0) or int(group) % ETHERNET_GROUPS < FLOODED:
                     findings.breach("wrong-group", f"{name} went to {group}")
                 if (owner := owners.setdefault(packed, channel)) != channel:
                     findings.breach("wrong-group", f"{name} shares {group} with channel {owner.hex()}")

@@ -31,7 +31,7 @@ const PAYBACK: f64 = 8.0;
 /// More protection must save this share of the line, or chance would soon add up to a step.
 const LEAST_GAIN: f64 = 0.03;
 /// A period that loses more is an outage or an overfull line, which no parity mends.
-const HOPELESS: f64 = 0.3;
+const HOPELESS: f64 = 0.4;
 /// A window's parity can't be carried over to the next, so a bucket holds only this much of it.
 const DEPTH: f64 = 0.75;
 /// Each channel's parity mends only that channel, so about this many symbols are on the wrong one.
@@ -39,8 +39,13 @@ const STRANDED: f64 = 5.0;
 /// The weight of one period in the mean rate of damaged blocks.
 const DAMAGE_WEIGHT: f64 = 0.25;
 
-const CHOICES: [Option<Protection>; 4] =
-    [None, Some(Protection::Light), Some(Protection::Medium), Some(Protection::Heavy)];
+const CHOICES: [Option<Protection>; 5] = [
+    None,
+    Some(Protection::Light),
+    Some(Protection::Medium),
+    Some(Protection::Heavy),
+    Some(Protection::Heaviest),
+];
 
 pub(crate) struct ProtectionChoice {
     layout: Layout,
@@ -219,7 +224,7 @@ mod tests {
     use tidecast_wire::ids::ObjectId;
 
     use super::*;
-    use Protection::{Heavy, Light, Medium};
+    use Protection::{Heaviest, Heavy, Light, Medium};
 
     /// The choice at the end of each of 120 seconds. `loss` gives the share that is lost in a
     /// second, and spells last `spell` packets on average.
@@ -262,6 +267,7 @@ mod tests {
             (1000, 20.0, 0.025, Some(Medium)),
             (30_000, 600.0, 0.025, Some(Medium)),
             (1000, 1.0, 0.08, Some(Heavy)),
+            (1000, 1.0, 0.18, Some(Heaviest)),
             // So many damaged blocks would not fit in memory for a long window.
             (30_000, 1.0, 0.04, Some(Heavy)),
         ] {

@@ -180,10 +180,10 @@ impl ChannelOutput for Recorder {
             return Err(Unsent { packets: packets.len() / packet_len, cause: "no route".into() });
         }
         let std::net::IpAddr::V4(group) = group.ip() else { unreachable!() };
-        let channel = usize::from(group.octets()[3] / 4);
+        let channel = usize::from(group.octets()[3] / 8);
         let opener = &self.openers[&channel_id_of(packets).unwrap()];
         let number = |packet: &[u8]| opener.open(&mut packet.to_vec()).unwrap().number;
-        if let companion @ 1.. = group.octets()[3] % 4 {
+        if let companion @ 1.. = group.octets()[3] % 8 {
             let record = |packet| (companion, number(packet), self.numbers.len());
             self.companions.extend(packets.chunks(packet_len).map(record));
             return Ok(());

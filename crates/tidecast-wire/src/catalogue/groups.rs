@@ -15,7 +15,7 @@ use crate::catalogue::{MAX_CHANNELS, Title};
 use crate::companion::Protection;
 use crate::ids::ChannelIndex;
 
-const GROUPS_PER_CHANNEL: u128 = 1 + Protection::ALL.len() as u128;
+const GROUPS_PER_CHANNEL: u128 = (1 + Protection::ALL.len() as u128).next_power_of_two();
 /// IPv4 groups share an Ethernet address when their low 23 bits agree (RFC 1112, section 6.4).
 const ETHERNET_PERIOD: u128 = 1 << 23;
 /// The first of each period are those of 224.0.0.0/23, which switches may flood to every port.

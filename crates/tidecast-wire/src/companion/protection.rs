@@ -1,4 +1,4 @@
-//! The three strengths of companion channel. Their figures are wire format, and
+//! The four strengths of companion channel. Their figures are wire format, and
 //! journal/companion-channels.md has the measurements behind them.
 
 use std::time::Duration;
@@ -18,11 +18,14 @@ pub enum Protection {
     /// For scattered loss of up to about 10%, as in a full queue.
     #[n(3)]
     Heavy = 3,
+    /// For loss of up to about 20%, as beside a download that does not yield to loss.
+    #[n(4)]
+    Heaviest = 4,
 }
 
 impl Protection {
     /// From the weakest to the strongest.
-    pub const ALL: [Self; 3] = [Self::Light, Self::Medium, Self::Heavy];
+    pub const ALL: [Self; 4] = [Self::Light, Self::Medium, Self::Heavy, Self::Heaviest];
 
     /// Its place in [`Self::ALL`].
     pub fn index(self) -> usize {
@@ -36,7 +39,7 @@ impl Protection {
 
     /// The longest that a window takes on its channel, unless one block takes longer.
     pub fn window_time(self) -> Duration {
-        Duration::from_secs(if self == Self::Heavy { 2 } else { 4 })
+        Duration::from_secs(if self >= Self::Heavy { 2 } else { 4 })
     }
 
     /// The most bytes in a window. Scattered loss damages every block, and a console must hold
@@ -45,7 +48,7 @@ impl Protection {
         match self {
             Self::Light => 2 << 20,
             Self::Medium => 64 << 20,
-            Self::Heavy => 4 << 20,
+            Self::Heavy | Self::Heaviest => 4 << 20,
         }
     }
 
@@ -54,6 +57,7 @@ impl Protection {
             Self::Light => 2,
             Self::Medium => 5,
             Self::Heavy => 13,
+            Self::Heaviest => 30,
         }
     }
 }

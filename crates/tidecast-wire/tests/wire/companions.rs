@@ -174,8 +174,8 @@ fn no_two_companions_epochs_or_channels_share_a_secret() {
     let keys = [3, 4].map(|sequence| rigs[0].descriptor.key(&epoch(sequence)));
     let derived = rigs.iter().flat_map(|rig| keys.each_ref().map(|key| rig.companion.key(key)));
     let all: Vec<_> = derived.chain(keys.clone()).collect();
-    assert_eq!(all.iter().map(|key| key.secret.expose()).collect::<BTreeSet<_>>().len(), 8);
-    assert_eq!(all.iter().map(|key| key.channel).collect::<BTreeSet<_>>().len(), 4);
+    assert_eq!(all.iter().map(|key| key.secret.expose()).collect::<BTreeSet<_>>().len(), 10);
+    assert_eq!(all.iter().map(|key| key.channel).collect::<BTreeSet<_>>().len(), 5);
 }
 
 /// If this fails, companions have changed, and their version and docs/companions.md must too.
@@ -203,7 +203,7 @@ fn windows_tile_any_stripe_and_their_numbers_fit_an_epoch() {
                     assert_eq!(window.blocks().start, next);
                     assert_eq!(companion.window_of(window.blocks().end - 1), window);
                     assert!(window.parity_symbols() <= first.parity_symbols());
-                    assert!(window.parity_symbols() <= 32 * window.symbols().div_ceil(224));
+                    assert!(window.parity_symbols() <= 64 * window.symbols().div_ceil(192));
                     numbers += u64::from(first.parity_symbols());
                     (next, window) = (window.blocks().end, companion.window_after(&window));
                 }

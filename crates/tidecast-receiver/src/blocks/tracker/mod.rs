@@ -181,8 +181,16 @@ impl BlockTracker {
     /// Notes that no more parity will come on a channel, and keeps what is nearly whole of it.
     pub fn left(&mut self, channel: ChannelIndex, stripe: Range<BlockIndex>) {
         self.windows.protect(channel, None);
-        for short in self.short.values_mut() {
-            short.source.take_if(|(source, _)| *source == channel);
+        let is_unfinished = self.needed.next_in(stripe.clone()).is_some();
+        let of_channel =
+            |_: &_, short: &mut Short| short.source.is_some_and(|(at, _)| at == channel);
+        for (block, short) in self.short.extract_if(.., of_channel).collect::<Vec<_>>() {
+            // The rest of the stripe is still to come, and may as well bring what an overload tore.
+            if is_unfinished && !self.lacks_at_most(block, NEARLY_WHOLE) {
+                self.needed.insert(block);
+            } else {
+                self.short.insert(block, Short { source: None, ..short });
+            }
         }
         for block in self.assembler.blocks().filter(|block| stripe.contains(block)) {
             if self.lacks_at_most(block, NEARLY_WHOLE) && self.needed.remove(block) {
