@@ -12,9 +12,15 @@ use tidecast_wire::layout::Layout;
 const USUAL_TRIALS: f64 = 16.0;
 const USUAL_BYTES: f64 = (24 << 20) as f64;
 const USUAL_SPANS: f64 = 16.0;
-/// A search holds up the socket. It may take 24 times the usual effort on any line, and on a slow
-/// one, this much for each second that a byte takes.
-const EFFORT_PER_BYTE_TIME: f64 = 6e8;
+/// A search holds up the socket and the joins that it decides, so none takes more than this many
+/// times the usual trials, or about 5 ms.
+const MOST_EFFORT: f64 = 40.0;
+/// A console that is short of CPU slips, and must not spend more for that. It saves up for this many
+/// of its longest searches, and earns one in this many seconds.
+const SAVED_SEARCHES: f64 = 4.0;
+const SECONDS_A_SEARCH: f64 = 5.0;
+/// What a search gets when that has run out.
+const LEAST_EFFORT: f64 = 2.0;
 
 /// Why a search is made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +38,8 @@ pub(super) struct Search {
     rng: SmallRng,
     /// A larger object pays for more search.
     effort: f64,
-    block_bytes: f64,
+    /// The effort that it may spend now.
+    credit: f64,
     trial: Schedule,
     order: Vec<Turn>,
 }
@@ -44,10 +51,17 @@ impl Search {
         Self {
             rng: SmallRng::seed_from_u64(0),
             effort,
-            block_bytes: layout.block_size() as f64,
+            credit: f64::INFINITY,
             trial: Schedule::default(),
             order: Vec::new(),
         }
+    }
+
+    /// Earns the credit for so many seconds.
+    pub fn wait(&mut self, seconds: f64) {
+        let longest = self.effort_for(Occasion::Upset);
+        self.credit =
+            (self.credit + longest * seconds / SECONDS_A_SEARCH).min(longest * SAVED_SEARCHES);
     }
 
     /// Adds steps until nothing is left to bring.
@@ -60,13 +74,9 @@ impl Search {
         if outlook.spans.is_empty() {
             return;
         }
-        let (effort, restart_chance) = match occasion {
-            Occasion::Switch => (self.effort, 0.1),
-            Occasion::Slip => (4.0 * self.effort, 0.6),
-            Occasion::Upset => (24.0 * self.effort, 0.6),
-        };
-        let byte_time = outlook.block_time / self.block_bytes;
-        let effort = effort.min((EFFORT_PER_BYTE_TIME * byte_time).max(24.0));
+        let effort = self.effort_for(occasion).min(self.credit.max(LEAST_EFFORT));
+        self.credit = (self.credit - effort).max(0.0);
+        let restart_chance = if occasion == Occasion::Switch { 0.1 } else { 0.6 };
         // Trials get cheaper toward the end, where they also matter most.
         let trials =
             USUAL_TRIALS * effort * (USUAL_SPANS + 4.0) / (outlook.spans.len() as f64 + 4.0);
@@ -80,6 +90,15 @@ impl Search {
                 std::mem::swap(best, &mut self.trial);
             }
         }
+    }
+
+    fn effort_for(&self, occasion: Occasion) -> f64 {
+        let weight = match occasion {
+            Occasion::Switch => 1.0,
+            Occasion::Slip => 4.0,
+            Occasion::Upset => 24.0,
+        };
+        (weight * self.effort).min(MOST_EFFORT)
     }
 
     /// Sets `order` to that of `steps`, with one random change.
