@@ -11,7 +11,7 @@ from .coding import Coder, parity_symbol
 from .findings import Findings
 
 HEADER = struct.Struct(">BIBIHI")
-LONGEST_CODEWORD = 192
+LONGEST_CODEWORD = 200
 
 
 class Window(NamedTuple):

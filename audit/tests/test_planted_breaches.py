@@ -82,7 +82,7 @@ def test_a_sender_that_wakes_with_its_old_key(run: Run, tmp_path: Path) -> None:
 
 def test_a_channel_that_is_an_epoch_behind(run: Run, tmp_path: Path) -> None:
     run.keys.append(make_key(1, b"channel1"))
-    run.packets.append(replace(run.packets[0], at=15, key=run.keys[-1], group="232.0.4.4"))
+    run.packets.append(replace(run.packets[0], at=15, key=run.keys[-1], group="232.0.4.8"))
     assert run.breaches(tmp_path) == {"key-outside-epoch", "early-confirmation"}
 
 
@@ -213,7 +213,7 @@ def test_a_channel_in_the_wrong_group(run: Run, tmp_path: Path, group: str, chec
 
 
 def test_a_channel_in_two_groups(run: Run, tmp_path: Path) -> None:
-    run.packets[0].group = "232.0.4.4"
+    run.packets[0].group = "232.0.4.8"
     assert run.breaches(tmp_path) == {"wrong-group"}
 
 

@@ -26,6 +26,8 @@ pub(super) struct Controller {
     pub available: f64,
     /// The most that an increase may try.
     ceiling: f64,
+    /// What the first probe read, if it did.
+    measured: f64,
     /// The share that the line loses however little it carries.
     own_loss: f64,
     /// Whether the line drops its excess without queueing it, so that loss is the only sign.
@@ -79,6 +81,7 @@ impl Controller {
             capacity: lines.slowest_bps,
             available: lines.slowest_bps,
             ceiling: lines.fastest_bps,
+            measured: f64::INFINITY,
             own_loss: 0.0,
             policed: false,
             limited_by_loss: false,
@@ -130,15 +133,21 @@ impl Controller {
         let ceiling =
             |found: Capacity| (found.bps * (1.0 + found.error)).min(self.lines.fastest_bps);
         match (self.state, found) {
+            (State::Startup, Some(found)) if found.crowded => {
+                (self.capacity, self.ceiling, self.measured) = (found.bps, found.bps, found.bps);
+                self.calm_since = now;
+                self.share();
+            }
             (State::Startup, Some(found)) if found.error.is_finite() => {
                 // A rough reading is worth an increase that fails, as that measures exactly.
-                let doubt = if found.error > P.same_rate / 2.0 { 3.0 * found.error } else { 0.0 };
+                let doubt = if found.error > P.same_rate { 3.0 * found.error } else { 0.0 };
                 // So is one that is below every line on sale.
                 let (slowest, fastest) = (self.lines.slowest_bps, self.lines.fastest_bps);
                 let is_odd = found.bps < slowest * (1.0 - 2.0 * P.same_rate);
                 self.ceiling =
                     if is_odd { fastest } else { fastest.min(found.bps * (1.0 + doubt)) };
-                (self.capacity, self.policed) = (found.bps, found.policed);
+                (self.capacity, self.measured, self.policed) =
+                    (found.bps, found.bps, found.policed);
                 (self.state, self.calm_since) = (State::Steady, now);
                 self.available = found.bps * (1.0 - found.error / 2.0);
             }
@@ -151,11 +160,11 @@ impl Controller {
             (State::Shared, Some(found))
                 if found.bps > self.capacity * (1.0 + P.same_rate + found.error) =>
             {
-                (self.capacity, self.available, self.ceiling) =
-                    (found.bps, found.bps * P.fair_share, found.bps);
+                (self.capacity, self.measured) = (found.bps, found.bps);
+                self.share();
             }
             (_, Some(found)) if found.bps > self.ceiling * (1.0 + P.same_rate + found.error) => {
-                (self.ceiling, self.failures) = (ceiling(found), 0);
+                (self.ceiling, self.measured, self.failures) = (ceiling(found), found.bps, 0);
                 self.capacity = self.capacity.max(found.bps * (1.0 - found.error));
             }
             _ => {}
@@ -280,14 +289,18 @@ impl Controller {
                 (self.state, self.cuts) = (State::Steady, 0);
                 return false;
             }
-            State::Steady | State::Drain { .. } if has_company => {
-                (self.state, self.limited_by_loss) = (State::Shared, false);
-                (self.available, self.policed) = (self.capacity * P.fair_share, false);
-                self.ceiling = self.ceiling.max(self.capacity);
-            }
+            State::Steady | State::Drain { .. } if has_company => self.share(),
             _ => self.drain(sample, cause),
         }
         true
+    }
+
+    fn share(&mut self) {
+        (self.state, self.limited_by_loss, self.policed) = (State::Shared, false, false);
+        // The other download may have crowded every measurement.
+        self.capacity = self.capacity.max(self.lines.slowest_bps.min(self.ceiling));
+        self.available = self.capacity * P.fair_share;
+        self.ceiling = self.ceiling.max(self.capacity);
     }
 
     /// The delay that losses met, beyond what the console's own unicast may have caused.
@@ -312,7 +325,8 @@ impl Controller {
             }
         }
         // What was delivered is more exact than any probe.
-        if delivered > self.ceiling * (1.0 - P.same_rate) {
+        let is_confirmed = (delivered / self.measured - 1.0).abs() < P.same_rate;
+        if is_confirmed || delivered > self.ceiling * (1.0 - P.same_rate) {
             self.ceiling = delivered;
         }
         (self.available, self.limited_by_loss) = (delivered, cause == Congestion::Loss);

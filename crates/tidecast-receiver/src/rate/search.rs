@@ -23,6 +23,8 @@ pub(super) struct Capacity {
     pub error: f64,
     /// Whether the line dropped what was too much for it without queueing it.
     pub policed: bool,
+    /// Whether the line's queue had next to no room, as another download was filling it.
+    pub crowded: bool,
     /// Packets that the line passed at once beyond its rate.
     pub bucket: f64,
 }
@@ -50,6 +52,10 @@ pub(super) struct Search {
     /// The most packets that it may cost.
     allowance: f64,
     arrivals: Vec<f64>,
+    /// The packets that were asked for.
+    asked: f64,
+    /// How far apart neighbours arrived that were sent together.
+    spacings: Vec<f64>,
     best: Option<Reading>,
     /// The rate that the longest train to pass suggests.
     guess: f64,
@@ -66,6 +72,8 @@ impl Search {
             load,
             allowance: LEAST_ALLOWANCE.max(object * P.probe_limit),
             arrivals: Vec::new(),
+            asked: 0.0,
+            spacings: Vec::new(),
             best: None,
             guess: 0.0,
             silent: 0,
@@ -78,6 +86,8 @@ impl Search {
         let fastest = self.lines.fastest_bps / self.lines.packet_bits;
         let (came, is_empty) = (stamps.len() as f64, self.load == LineLoad::Empty);
         self.arrivals.extend(stamps.iter().map(|stamp| stamp.arrived));
+        self.asked += last.packets;
+        self.spacings.extend(train::spacings(stamps));
         // A faster reading is of the wire behind the bucket.
         let is_of_line = |reading: &Reading| {
             reading.rate < fastest * (1.0 + P.same_rate + reading.error.min(0.5))
@@ -114,13 +124,16 @@ impl Search {
             rate: if is_empty { rate.min(burst) } else { burst },
         };
         let is_unshaped = self.best.is_none() && last.packets > fastest * DEEPEST_BUCKET;
-        (self.arrivals.len() as f64 + next.packets <= self.allowance && !is_unshaped)
+        let is_crowded = self.spacings.len() >= 8 && self.through_full_queue().is_some();
+        (self.arrivals.len() as f64 + next.packets <= self.allowance && !is_unshaped && !is_crowded)
             .then_some(next)
     }
 
     /// The best reading, or else a guess from the longest train that passed.
     pub fn conclude(&self) -> Option<Capacity> {
-        let (rate, error, policed) = match self.best.filter(|best| best.error < 0.5) {
+        let crowded = self.through_full_queue();
+        let best = self.best.filter(|best| best.error < 0.5);
+        let (rate, error, policed) = match crowded.or(best) {
             Some(best) => (best.rate, best.error, best.policed),
             None if self.guess > 0.0 && self.load == LineLoad::Empty => {
                 let slowest = self.lines.slowest_bps / self.lines.packet_bits;
@@ -129,7 +142,24 @@ impl Search {
             None => return None,
         };
         let bps = (rate * self.lines.packet_bits).min(self.lines.fastest_bps);
-        Some(Capacity { bps, error, policed, bucket: deepest_burst(&self.arrivals, rate) })
+        let bucket = deepest_burst(&self.arrivals, rate);
+        Some(Capacity { bps, error, policed, crowded: crowded.is_some(), bucket })
+    }
+
+    /// A full queue thins a train as a policer does, but still spaces out the neighbours that it takes.
+    fn through_full_queue(&self) -> Option<Reading> {
+        let mut spacings = self.spacings.clone();
+        spacings.sort_by(f64::total_cmp);
+        let rate = spacings.get(spacings.len() / 3).filter(|_| spacings.len() >= 3)?.recip();
+        let is_of_line =
+            rate * self.lines.packet_bits < self.lines.fastest_bps * (1.0 + P.same_rate);
+        let is_thinned = (self.arrivals.len() as f64) < 0.5 * self.asked;
+        let is_unread = self.best.is_none_or(|best| best.policed || best.error > P.same_rate);
+        (is_of_line && is_thinned && is_unread).then_some(Reading {
+            rate,
+            error: P.same_rate / 2.0,
+            policed: false,
+        })
     }
 
     /// A fresh search, if this first one's packets came faster than its result allows any bucket.

@@ -73,6 +73,13 @@ pub(super) fn read(stamps: &[Stamp], asked_rate: f64) -> Option<Reading> {
     is_held_back.then_some(Reading { rate, error, policed: !queued })
 }
 
+/// How far apart neighbours arrived that were sent together.
+pub(super) fn spacings(stamps: &[Stamp]) -> impl Iterator<Item = f64> {
+    let together =
+        |pair: &&[Stamp]| pair[0].index + 1 == pair[1].index && pair[0].sent == pair[1].sent;
+    stamps.windows(2).filter(together).map(|pair| pair[1].arrived - pair[0].arrived)
+}
+
 /// One slope for all runs, by least squares: packets a second, and its relative error.
 fn fit<'a>(runs: impl Iterator<Item = &'a [Stamp]>) -> Option<(f64, f64)> {
     let (mut xx, mut xy, mut yy, mut gaps) = (0.0, 0.0, 0.0, 0.0);

@@ -115,7 +115,7 @@ fn last_blocks_are_dear_for_a_crowd_that_the_link_could_not_send_them_to() {
 
 #[test]
 fn companions_take_their_share_of_the_channels_that_lossy_lines_are_on() {
-    let usage = LinkUsage { protected_bps: [100 * MBIT, 10 * MBIT, 0], ..LinkUsage::default() };
+    let usage = LinkUsage { protected_bps: [100 * MBIT, 10 * MBIT, 0, 0], ..LinkUsage::default() };
     let titles = [(title(), TitleUsage { crowd: crowd(100), flowing: (0..32).collect() })];
     let demand =
         Demand { capacity_bps: 100 * MBIT, multicast: true, usage: &usage, titles: &titles };

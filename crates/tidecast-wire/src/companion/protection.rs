@@ -57,7 +57,7 @@ impl Protection {
             Self::Light => 2,
             Self::Medium => 5,
             Self::Heavy => 13,
-            Self::Heaviest => 30,
+            Self::Heaviest => 28,
         }
     }
 }

@@ -6,8 +6,8 @@ use super::Protection;
 use crate::ids::BlockIndex;
 use crate::layout::Layout;
 
-/// The most source symbols in a codeword. That leaves 64 of the field's 256 elements for parity.
-const LONGEST_CODEWORD: u32 = 192;
+/// The most source symbols in a codeword. That leaves 56 of the field's 256 elements for parity.
+const LONGEST_CODEWORD: u32 = 200;
 
 /// A run of blocks that is coded as one.
 ///

@@ -184,7 +184,7 @@ fn packet_bytes_are_as_recorded() {
     let packets = Protection::ALL.map(|protection| Rig::new(protection).packets().concat());
     assert_eq!(
         blake3::hash(&packets.concat()).to_hex().as_str(),
-        "10e2e8e794aa897d7f57dd0965bd7a13ebbcca926c4613a81ccda1277c19df3c"
+        "eb80c9004fad7adcaaee574dfd1a11c9e8ba5de96381040a59a05cc37bf7a136"
     );
 }
 
@@ -203,7 +203,7 @@ fn windows_tile_any_stripe_and_their_numbers_fit_an_epoch() {
                     assert_eq!(window.blocks().start, next);
                     assert_eq!(companion.window_of(window.blocks().end - 1), window);
                     assert!(window.parity_symbols() <= first.parity_symbols());
-                    assert!(window.parity_symbols() <= 64 * window.symbols().div_ceil(192));
+                    assert!(window.parity_symbols() <= 56 * window.symbols().div_ceil(200));
                     numbers += u64::from(first.parity_symbols());
                     (next, window) = (window.blocks().end, companion.window_after(&window));
                 }

@@ -50,9 +50,9 @@ fn titles_start_at_random_places() {
 
 #[test]
 fn a_full_range_is_an_error_until_a_title_is_withdrawn() {
-    let range: GroupRange = "232.7.1.0/24".parse().unwrap();
+    let range: GroupRange = "232.7.2.0/23".parse().unwrap();
     let mut other = title(40, range.place(40, [], 9).ok());
-    assert_eq!(range.place(40, [&other], 9), Err(GroupError::Full(range, 160)));
+    assert_eq!(range.place(40, [&other], 9), Err(GroupError::Full(range, 320)));
     other.withdrawn = true;
     assert!(range.place(40, [&other], 9).is_ok());
 }
@@ -65,7 +65,7 @@ proptest! {
     fn titles_share_no_group_and_use_none_that_is_flooded(
         wanted in prop::collection::vec((1..200usize, any::<u64>()), 12),
     ) {
-        let range: GroupRange = "232.0.0.0/20".parse().unwrap();
+        let range: GroupRange = "232.0.0.0/19".parse().unwrap();
         let mut titles = vec![title(256, None)];
         for (channels, random) in wanted {
             if let Ok(first) = range.place(channels, &titles, random) {
@@ -73,7 +73,7 @@ proptest! {
             }
         }
         let all: Vec<_> = titles.iter().flat_map(groups).collect();
-        let allowed = IpAddr::from([232, 0, 2, 0])..=IpAddr::from([232, 0, 15, 255]);
+        let allowed = IpAddr::from([232, 0, 2, 0])..=IpAddr::from([232, 0, 31, 255]);
         prop_assert!(titles.len() > 2 && all.iter().all(|group| allowed.contains(group)));
         prop_assert_eq!(all.iter().collect::<BTreeSet<_>>().len(), all.len());
     }

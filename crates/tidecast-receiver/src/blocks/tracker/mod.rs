@@ -33,6 +33,8 @@ const MAX_SHORT: usize = MAX_FETCHES / 2;
 const CHANNEL_REPAIR_WAIT: Duration = Duration::from_millis(350);
 /// A block that lacks more than one symbol in this many waits to come round again.
 const REPAIRABLE: usize = 2;
+/// One that lacks more than one in this many does too, if its channel has to be joined again anyway.
+const TORN: usize = 4;
 /// A block that the console left part way is worth finishing if it lacks one in this many.
 const NEARLY_WHOLE: usize = 8;
 
@@ -185,8 +187,7 @@ impl BlockTracker {
         let of_channel =
             |_: &_, short: &mut Short| short.source.is_some_and(|(at, _)| at == channel);
         for (block, short) in self.short.extract_if(.., of_channel).collect::<Vec<_>>() {
-            // The rest of the stripe is still to come, and may as well bring what an overload tore.
-            if is_unfinished && !self.lacks_at_most(block, NEARLY_WHOLE) {
+            if is_unfinished && !self.lacks_at_most(block, TORN) {
                 self.needed.insert(block);
             } else {
                 self.short.insert(block, Short { source: None, ..short });
