@@ -26,8 +26,10 @@ const RECENT_PERIODS: u32 = 6;
 /// A later change drops channels in mid-lap, so it takes this many times the savings.
 const STEP_UP: f64 = 4.0;
 const STEP_DOWN: f64 = 8.0;
-/// A change must last this many times as long as it took to see the need for it.
+/// A change must last this many times as long as it took to see the need for it, and as the
+/// packets that it wastes.
 const PAYBACK: f64 = 8.0;
+const CHANGE_PACKETS: f64 = 700.0;
 /// More protection must save this share of the line, or chance would soon add up to a step.
 const LEAST_GAIN: f64 = 0.03;
 /// A period that loses more is an outage or an overfull line, which no parity mends.
@@ -192,7 +194,8 @@ impl ProtectionChoice {
             _ => STEP_DOWN,
         };
         let is_due = trials().any(|(trial, choice)| {
-            trial.savings > step(choice) && packets_left > PAYBACK * trial.packets
+            trial.savings > step(choice)
+                && packets_left > PAYBACK * trial.packets.max(CHANGE_PACKETS)
         });
         if is_due {
             let saving = trials().filter(|(trial, _)| trial.savings > 0.0);
