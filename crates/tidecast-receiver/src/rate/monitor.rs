@@ -32,6 +32,7 @@ pub(super) struct PathMonitor {
     queue: f64,
     latest: f64,
     last_packet: f64,
+    last_waited: f64,
     /// How many intervals running have lost something.
     lossy: usize,
 }
@@ -117,6 +118,8 @@ impl PathMonitor {
     pub fn on_packet(&mut self, arrival: Arrival, offered_bps: f64) -> Option<Sample> {
         let Arrival { at, .. } = arrival;
         let (sent, delay, waited) = self.follow(arrival)?;
+        // Lost parity can't be counted, and makes the packet after it seem late.
+        let waited = waited.min(std::mem::replace(&mut self.last_waited, waited));
         let fresh = Interval {
             began: at,
             sent: 0,
