@@ -146,6 +146,7 @@ impl Setting {
                 narrowest_link_bps: self.link_mbit * 1_000_000,
             },
             backbone_buffer: Duration::from_millis(self.buffer_ms),
+            symmetric: true,
             faults: self.fall.map(fault).into_iter().collect(),
             ..scenario
         }
