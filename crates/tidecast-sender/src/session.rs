@@ -161,6 +161,9 @@ impl Session {
         self.count_demand();
         let channels = self.grants.channels();
         self.links.attachment.update(channels);
+        if self.links.attachment.is_booking_void() && self.booked.1 > now {
+            self.booked = (0, now);
+        }
         if self.links.has_urgent_news(channels) {
             self.send_channel_status(now, fleet_view, tell);
         }

@@ -42,6 +42,8 @@ enum Kind {
     Metro,
     /// One that falls from 150 to 6 Mbit/s, under 90 consoles with 2 s leaves.
     Collapsed,
+    /// A wide one that is cut for 1 to 8 s.
+    Outage,
     /// A healthy one under homes that all lose packets in spells.
     LossyHomes,
     /// A healthy one under 8 homes that all lose 15%.
@@ -97,6 +99,7 @@ impl Kind {
                 leave_ms: 2000,
                 ..falling(150, (12, 50, 0.04))
             },
+            Self::Outage => falling(200, (15, pick(rng, &[1, 2, 4, 8]), 0.0)),
             Self::LossyHomes => Setting { home_loss: 0.03, link_mbit: 60, ..wide },
             Self::BrokenHomes => Setting { consoles: 8, mib: 12, home_loss: 0.15, ..wide },
             Self::Random => Setting {
@@ -134,7 +137,11 @@ impl Setting {
         let fault = |(at, lasts, factor)| Fault {
             at: Duration::from_secs(at),
             lasts: Duration::from_secs(lasts),
-            trouble: Trouble::Backbone(Change::Rate { factor }),
+            trouble: Trouble::Backbone(if factor > 0.0 {
+                Change::Rate { factor }
+            } else {
+                Change::Cut
+            }),
         };
         Scenario {
             seed,

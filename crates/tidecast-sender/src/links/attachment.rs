@@ -11,9 +11,9 @@ use tidecast_wire::network_map::LinkIndex;
 use tidecast_wire::time::Time;
 
 use super::allocator::Opening;
-use super::capacity::{Sample, Samples};
 use super::channel_set::ChannelSet;
 use super::link_state::{LinkState, count_down};
+use super::samples::{Sample, Samples};
 use super::table::LinkTable;
 use super::title_cost::TitleCost;
 use super::unicast_share::HANDSHAKE_BITS;
@@ -34,6 +34,8 @@ pub(crate) struct Attachment {
     /// The channels that it is counted on.
     channels: ChannelSet,
     opening: Opening,
+    /// How often its links' queues for unicast have been begun again, and the same at its last booking.
+    restarts: (u32, u32),
     /// Whether channels could have brought the whole object, all the time since its last report.
     was_covered: bool,
     last_sample: Sample,
@@ -78,6 +80,7 @@ impl Attachment {
             demand_bps: 0,
             channels: ChannelSet::default(),
             opening: Opening::unlimited(),
+            restarts: (0, 0),
             was_covered: true,
             last_sample: Sample::default(),
             link_congested: false,
@@ -124,6 +127,7 @@ impl Attachment {
             demand_bps: self.demand_bps.min(self.line_bps.saturating_mul(2)),
         };
         (self.link_congested, self.link_overloaded) = (false, false);
+        self.restarts.0 = 0;
         let (mut opening, mut child) = (Opening::unlimited(), None);
         for (link, counted) in &mut self.hops {
             let mut state = self.table.state(*link);
@@ -138,6 +142,7 @@ impl Attachment {
             }
             let allowed = state.title(&self.title).opening;
             opening = opening.and(allowed.expect("the title has a console here"));
+            self.restarts.0 = self.restarts.0.wrapping_add(state.unicast.restarts);
             self.link_congested |= state.is_congested();
             self.link_overloaded |= state.is_overloaded();
             // Links above see only what this one lets through.
@@ -176,10 +181,12 @@ impl Attachment {
         self.update(self.channels);
         // Multicast that is broken brings nothing either, and is no reason to cut a link.
         let by_channels = packets > 0 && !mostly_unicast;
-        if packets > 0 || symbols > 0 || unicast_loss > 0.0 {
+        if by_channels || symbols >= FEWEST_PACKETS || unicast_loss > 0.0 {
             let channel_loss = f32::from(now.loss_permille.min(1000)) / 1000.0;
             let loss = if by_channels { channel_loss } else { unicast_loss };
-            let earlier_loss = self.last_sample.loss;
+            // A newcomer has no better time to compare with.
+            let is_first = before.channel_packets == 0 && before.unicast_symbols == 0;
+            let earlier_loss = if is_first { loss } else { self.last_sample.loss };
             let backed_off = now.backoffs > before.backoffs;
             let queue =
                 Duration::from_millis(if packets > 0 { now.queue_delay_ms.into() } else { 0 });
@@ -217,6 +224,7 @@ impl Attachment {
     /// Books so many bits of unicast on each of its links, and returns when they may go.
     pub fn book(&mut self, now: Time, bits: u64) -> Time {
         self.unsent_bits += bits;
+        self.restarts.1 = self.restarts.0;
         let turn = |(link, _): &(LinkIndex, _)| {
             let LinkState { unicast, own, .. } = &mut *self.table.state(*link);
             unicast.book(now, bits, own.unicast_demand_bps)
@@ -240,6 +248,11 @@ impl Attachment {
         for (link, _) in self.hops.iter().filter(|_| overhead > 0) {
             self.table.state(*link).unicast.count_overhead(overhead);
         }
+    }
+
+    /// Whether the turn that it last booked was given up, as of the last [`Self::update`].
+    pub fn is_booking_void(&self) -> bool {
+        self.restarts.0 != self.restarts.1
     }
 
     /// Counts a download that has ended on each of its links.

@@ -10,24 +10,13 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use minicbor::{Decode, Encode};
 use tidecast_wire::time::Time;
 
-/// A console is congested if it loses this share, and sees a queue or has backed off,
-const LOSS: f32 = 0.02;
-/// or loses this share in two reports running, as it would behind a policer.
-const LASTING_LOSS: f32 = 0.1;
-/// A console is clear if it loses under this share, and sees no queue and has not backed off.
-const CLEAR_LOSS: f32 = 0.005;
-/// Even a shallow buffer shows a queue this long.
-const QUEUE: Duration = Duration::from_millis(4);
+use super::samples::{LASTING_LOSS, LOSS, NEARLY_ALL, Samples};
+
 /// A round of samples lasts this long, and ends early once it has this many.
 const ROUND: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(5);
 const ENOUGH_SAMPLES: u32 = 8;
-/// The link is blamed if more than this share of a round's weight is congested,
-const NEARLY_ALL: f32 = 0.75;
-/// and at most this share is clear, since a full link spares no console below it.
-const HARDLY_ANY: f32 = 0.1;
 /// A link that carries less than this share of its map's rate is blamed only for [`LASTING_LOSS`].
 /// Lighter trouble there is more likely in the homes, and consoles can relieve it themselves.
 const LIGHT_LOAD: f64 = 0.25;
@@ -50,45 +39,25 @@ const MOST_HOME_LOSS: f32 = 0.4;
 const WORSE: f32 = 1.5;
 /// or this long has passed.
 const ACQUITTAL: Duration = Duration::from_secs(300);
-/// Once a cut has settled, the estimate grows by this share a second, so an overshoot is small.
-const GROWTH: f64 = 0.03;
+/// A link that loses this share is flushed, since refusals could not get through it. Those who
+/// lose most can't report, so it is then cut to only the second share of what seemed to get through.
+const SWAMPED: (f32, f64) = (0.65, 0.5);
+/// A flush leaves this share of the estimate. It ends once the loss is under the next share, or
+/// after this long.
+const FLUSH_SHARE: f64 = 0.04;
+const FLUSHED: f32 = 0.3;
+const LONGEST_FLUSH: Duration = Duration::from_secs(8);
+/// The estimate grows by this share a second at first, so that an overshoot is small. The pace has
+/// doubled after this long, as a crowd may never put the estimate to the test.
+const GROWTH: (f64, Duration) = (0.03, Duration::from_secs(8));
 /// A link that has carried more than got through at the cut has changed. The estimate then also
-/// grows by this many times that gain a second, up to the second figure.
-const HASTE: (f64, f64) = (2.0, 0.5);
+/// grows by this many times that gain a second.
+const HASTE: f64 = 2.0;
+const FASTEST_GROWTH: f64 = 0.5;
 /// The least that is believed, as a share of the map's rate.
 const LEAST: f64 = 0.01;
 /// The load is averaged over about this long, which is as old as the samples of a round are.
 const LOAD_MEMORY: Duration = Duration::from_millis(700);
-
-/// What one console measured between two reports.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Sample {
-    pub loss: f32,
-    pub queue: Duration,
-    pub backed_off: bool,
-    /// The loss in its report before.
-    pub earlier_loss: f32,
-}
-
-/// A sum of samples. Those from below one child link share a weight of 1, so that a large child
-/// in trouble can't outvote the healthy ones beside it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
-pub struct Samples {
-    #[n(0)]
-    count: u32,
-    #[n(1)]
-    weight: f32,
-    #[n(2)]
-    congested_weight: f32,
-    /// Each sample's loss, times its weight.
-    #[n(3)]
-    weighted_loss: f32,
-    #[n(4)]
-    clear_weight: f32,
-    /// Of those that see a queue.
-    #[n(5)]
-    queued_weight: f32,
-}
 
 #[derive(Default)]
 pub(super) struct CapacityEstimator {
@@ -108,65 +77,33 @@ pub(super) struct CapacityEstimator {
 
 #[derive(Clone, Copy)]
 struct Cut {
-    at: Time,
+    phase: Phase,
+    since: Time,
+    /// The estimate that it began with, and the present one.
     bps: f64,
-    /// The load that led to it.
+    estimate_bps: f64,
+    /// The load that led to it, while channels that were left may still carry that.
     load_bps: f64,
+    /// The most that may have got through then.
+    through_bps: f64,
     /// The most that the link has carried well since, or else `bps`.
     carried_bps: f64,
-    estimate_bps: f64,
     /// The loss that led to it, and whether a round has since had far less.
     loss: f32,
     is_cure: bool,
-    /// Whether a round has passed, since it settled, that did not accuse the link.
-    is_growing: bool,
     /// Whether, here or at an earlier cut, anything but moderate loss spoke against the link.
     is_suspect: bool,
     /// Cuts in a row before it that were obeyed in vain.
     in_vain: u8,
 }
 
-impl Sample {
-    pub fn is_congested(self) -> bool {
-        (self.loss >= LOSS && self.is_strained())
-            || self.loss.min(self.earlier_loss) >= LASTING_LOSS
-    }
-
-    fn is_strained(self) -> bool {
-        self.backed_off || self.queue >= QUEUE
-    }
-}
-
-impl Samples {
-    pub(super) fn of(sample: Sample, weight: f32) -> Self {
-        let congested_weight = if sample.is_congested() { weight } else { 0.0 };
-        let is_clear = sample.loss < CLEAR_LOSS && !sample.is_strained();
-        let clear_weight = if is_clear { weight } else { 0.0 };
-        Self {
-            count: 1,
-            weight,
-            congested_weight,
-            clear_weight,
-            queued_weight: if sample.queue >= QUEUE { weight } else { 0.0 },
-            weighted_loss: sample.loss * weight,
-        }
-    }
-
-    pub(super) fn add(&mut self, other: Self) {
-        self.count = self.count.saturating_add(other.count);
-        self.weight += other.weight;
-        self.congested_weight += other.congested_weight;
-        self.clear_weight += other.clear_weight;
-        self.queued_weight += other.queued_weight;
-        self.weighted_loss += other.weighted_loss;
-    }
-
-    /// A link that is already cut is expected to overflow, so half of the evidence will do.
-    fn accuse_link(&self, is_cut: bool) -> bool {
-        let doubt = if is_cut { 0.5 } else { 1.0 };
-        self.congested_weight > self.weight * NEARLY_ALL * doubt
-            && self.clear_weight * doubt <= self.weight * HARDLY_ANY
-    }
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    /// Next to nothing new is sent, until what connections keep sending again has got through.
+    Flush,
+    /// The estimate is held, until a round after [`SETTLE`] does not accuse the link.
+    Settle,
+    Grow,
 }
 
 impl CapacityEstimator {
@@ -186,35 +123,46 @@ impl CapacityEstimator {
         let elapsed = now - std::mem::replace(&mut self.last_review, now);
         let kept = (-elapsed.div_duration_f64(LOAD_MEMORY)).exp();
         self.load_bps = load_bps as f64 + (self.load_bps - load_bps as f64) * kept;
-        let enough = self.round.count >= ENOUGH_SAMPLES;
+        let enough = self.round.count() >= ENOUGH_SAMPLES;
         if now >= self.round_from + *if enough { ROUND.start() } else { ROUND.end() } {
             let round = std::mem::take(&mut self.round);
-            self.round_from = now;
-            self.loss = (round.weighted_loss / round.weight.max(f32::MIN_POSITIVE)).clamp(0.0, 1.0);
-            if enough && answerable && round.accuse_link(self.cut.is_some()) {
-                self.blame(now, mapped_bps as f64, round.queued_weight > round.weight / 2.0);
-            } else if let Some(cut) = self.cut.as_mut().filter(|cut| now - cut.at >= SETTLE) {
-                cut.is_growing = true;
-                cut.is_cure |= enough && self.loss < cut.loss * CURED;
-                // A deep buffer takes in an excess for seconds before it drops any.
-                if round.queued_weight <= round.weight * NEARLY_ALL {
-                    cut.carried_bps = cut.carried_bps.max(self.load_bps.min(self.earlier_load_bps));
+            (self.round_from, self.loss) = (now, round.loss());
+            let accused = enough && answerable && round.accuse_link(self.cut.is_some());
+            match &mut self.cut {
+                Some(cut) if cut.phase == Phase::Flush => {
+                    if self.loss < FLUSHED || now - cut.since >= LONGEST_FLUSH {
+                        cut.enter(now, Phase::Settle);
+                        cut.load_bps = 0.0;
+                    }
                 }
+                _ if accused => {
+                    self.blame(now, load_bps as f64, mapped_bps as f64, round.have_queue(0.5))
+                }
+                Some(cut) if !cut.is_settling(now) => {
+                    if cut.phase == Phase::Settle {
+                        cut.enter(now, Phase::Grow);
+                    }
+                    cut.is_cure |= enough && self.loss < cut.loss * CURED;
+                    // A deep buffer takes in an excess for seconds before it drops any.
+                    if !round.have_queue(NEARLY_ALL) {
+                        let load_bps = self.load_bps.min(self.earlier_load_bps);
+                        cut.carried_bps = cut.carried_bps.max(load_bps);
+                    }
+                }
+                _ => {}
             }
             self.earlier_load_bps = self.load_bps;
         }
-        if let Some(cut) = self.cut.as_mut().filter(|cut| cut.is_growing) {
-            cut.grow(elapsed);
-        }
+        self.cut.iter_mut().for_each(|cut| cut.grow(now, elapsed));
         self.cut = self.cut.filter(|cut| cut.estimate_bps < mapped_bps as f64);
-        self.cut.map(|cut| cut.estimate_bps as u64)
+        self.cut.map(|cut| cut.allowed_bps() as u64)
     }
 
-    fn blame(&mut self, now: Time, mapped_bps: f64, has_queue: bool) {
+    fn blame(&mut self, now: Time, latest_bps: f64, mapped_bps: f64, has_queue: bool) {
         let is_known =
             |(since, loss): (Time, f32)| now - since < ACQUITTAL && self.loss < loss * WORSE + LOSS;
         // Consoles that back off lower the load, but their routers may take seconds to obey.
-        let settling = self.cut.filter(|cut| now - cut.at < SETTLE);
+        let settling = self.cut.filter(|cut| cut.is_settling(now));
         let load_bps = settling.map_or(self.load_bps, |cut| cut.load_bps.max(self.load_bps));
         let is_light = self.cut.is_none() && load_bps < mapped_bps * LIGHT_LOAD;
         if self.acquitted.is_some_and(is_known) || (is_light && self.loss < LASTING_LOSS) {
@@ -228,7 +176,8 @@ impl CapacityEstimator {
             let is_obeyed =
                 load_bps * FAR_SHORT <= cut.estimate_bps || cut.bps <= mapped_bps * LEAST;
             if settling.is_some() {
-                if is_near || !is_suspect {
+                // After a flush, the load is not yet known.
+                if is_near || !is_suspect || cut.load_bps == 0.0 {
                     return;
                 }
                 in_vain = cut.in_vain;
@@ -244,35 +193,54 @@ impl CapacityEstimator {
         }
         if in_vain >= if is_suspect { FUTILE_CUTS } else { 1 } {
             (self.cut, self.acquitted) = (None, Some((now, self.loss)));
-        } else {
-            let bps = bps.max(mapped_bps * LEAST);
-            self.cut = Some(Cut {
-                at: now,
-                bps,
-                load_bps,
-                carried_bps: bps,
-                estimate_bps: bps,
-                loss: self.loss,
-                is_suspect,
-                is_cure: false,
-                is_growing: false,
-                in_vain,
-            });
+            return;
         }
+        let through_bps = self.load_bps.max(latest_bps) * f64::from(1.0 - self.loss);
+        let is_swamped = self.loss > SWAMPED.0 && in_vain == 0;
+        let bps = (bps * if is_swamped { SWAMPED.1 } else { 1.0 }).max(mapped_bps * LEAST);
+        self.cut = Some(Cut {
+            phase: if is_swamped { Phase::Flush } else { Phase::Settle },
+            since: now,
+            bps,
+            load_bps,
+            through_bps: through_bps.max(bps / MARGIN),
+            carried_bps: bps,
+            estimate_bps: bps,
+            loss: self.loss,
+            is_cure: false,
+            is_suspect,
+            in_vain,
+        });
     }
 }
 
 impl Cut {
-    fn grow(&mut self, elapsed: Duration) {
-        let gain = (self.carried_bps * MARGIN / self.bps - 1.0).max(0.0);
-        let haste = (gain * HASTE.0).min(HASTE.1);
-        self.estimate_bps *= ((GROWTH + haste) * elapsed.as_secs_f64()).exp();
+    fn enter(&mut self, now: Time, phase: Phase) {
+        (self.since, self.phase) = (now, phase);
+    }
+
+    fn is_settling(&self, now: Time) -> bool {
+        self.phase == Phase::Settle && now - self.since < SETTLE
+    }
+
+    fn grow(&mut self, now: Time, elapsed: Duration) {
+        if self.phase == Phase::Grow {
+            let age = (now - self.since).div_duration_f64(GROWTH.1);
+            let gain = (self.carried_bps / self.through_bps - 1.0).max(0.0);
+            let growth = (GROWTH.0 * (1.0 + age * age) + gain * HASTE).min(FASTEST_GROWTH);
+            self.estimate_bps *= (growth * elapsed.as_secs_f64()).exp();
+        }
+    }
+
+    fn allowed_bps(&self) -> f64 {
+        self.estimate_bps * if self.phase == Phase::Flush { FLUSH_SHARE } else { 1.0 }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::links::samples::Sample;
 
     const MAPPED: u64 = 100_000;
 
@@ -300,11 +268,20 @@ mod tests {
     #[test]
     fn it_follows_a_link_down_and_up_again_whatever_its_buffer() {
         for buffer_ms in [0, 8, 200] {
-            let real = |second| if (10..50).contains(&second) { MAPPED / 5 } else { MAPPED };
+            let real = |second| if (10..50).contains(&second) { MAPPED * 2 / 5 } else { MAPPED };
             let estimates = estimates(|second, _, load| behind(real(second), load, buffer_ms));
-            assert!(estimates[10..49].iter().all(|e| (17..=25).contains(e)), "{estimates:?}");
+            assert!(estimates[10..49].iter().all(|e| (34..=50).contains(e)), "{estimates:?}");
             assert_eq!(estimates[70], 100);
         }
+    }
+
+    #[test]
+    fn a_swamped_link_is_flushed_and_then_approached_from_below() {
+        let real = |second| if (10..50).contains(&second) { MAPPED / 5 } else { MAPPED };
+        let estimates = estimates(|second, _, load| behind(real(second), load, 50));
+        assert!(estimates[9] < 2 && estimates[10..49].iter().all(|e| *e <= 25), "{estimates:?}");
+        assert!(estimates[28..49].iter().all(|e| *e >= 16), "{estimates:?}");
+        assert_eq!(estimates[70], 100);
     }
 
     #[test]

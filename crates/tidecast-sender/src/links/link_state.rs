@@ -177,6 +177,7 @@ impl LinkState {
         let answerable = self.total.only_child.is_none();
         self.own.estimate_bps = self.estimator.review(now, load_bps, self.rate_bps, answerable);
         self.allocate();
+        self.unicast.review(now);
 
         let titles = self.titles.iter_mut().filter_map(|(number, title)| {
             let told = std::mem::replace(&mut title.told, title.consoles > 0);

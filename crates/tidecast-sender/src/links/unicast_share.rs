@@ -7,6 +7,9 @@ use tidecast_wire::time::Time;
 
 /// Unicast that may go at once after a lull.
 const BURST: Duration = Duration::from_millis(10);
+/// Turns are timed when they are booked. A queue that is this long is begun again once the link has
+/// so many times the room that some of them were booked with, or it would idle while they wait.
+const RESTART: (Duration, f64) = (Duration::from_secs(2), 3.0);
 /// However small an edge's demand beside the others', it gets this much of an even share.
 const LEAST_SHARE: f64 = 0.25;
 /// Probes may take this share of a link even while it has less room, since a console that can't
@@ -31,10 +34,15 @@ pub(super) struct UnicastShare {
     /// This edge's consoles with fetches waiting.
     pub waiting: u32,
     queue: Pacer,
+    /// The least room that a turn in the queue was booked with.
+    least_room_bps: f64,
+    /// How often the queue has been begun again, which voids its turns.
+    pub restarts: u32,
     /// Later probes, and first ones.
     probes: [Pacer; 2],
     handshakes: Pacer,
-    booked_bits: u64,
+    /// Bits that have been booked and not yet counted as sent, and the rate of the last booking.
+    booked: (u64, u64),
     /// Bits that were sent without a booking since the rates were last taken, and their mean rate.
     overhead: (u64, f64),
 }
@@ -62,9 +70,20 @@ impl UnicastShare {
     /// Books the next place in the queue for so many bits, and returns when they may go.
     pub fn book(&mut self, now: Time, bits: u64, own_demand_bps: u64) -> Time {
         let turn = self.queue.free_at();
-        self.queue.spend(now, time_to_send(bits, self.rate_bps(own_demand_bps)), BURST);
-        self.booked_bits += bits;
+        self.booked = (self.booked.0 + bits, self.rate_bps(own_demand_bps));
+        self.queue.spend(now, time_to_send(bits, self.booked.1), BURST);
+        self.least_room_bps =
+            self.room_bps.min(if turn > now { self.least_room_bps } else { f64::MAX });
         turn
+    }
+
+    /// Begins the queue again if the link has far more room than it was booked with.
+    pub fn review(&mut self, now: Time) {
+        if self.queue.free_at() > now + RESTART.0 && self.room_bps > self.least_room_bps * RESTART.1
+        {
+            (self.queue, self.probes, self.handshakes, self.booked) = Default::default();
+            self.restarts = self.restarts.wrapping_add(1);
+        }
     }
 
     pub fn has_room_for_probe(&self, now: Time, first: bool) -> bool {
@@ -100,13 +119,29 @@ impl UnicastShare {
         let rate = |bits: &mut u64| std::mem::take(bits) as f64 / elapsed.as_secs_f64().max(1e-3);
         let (bits, mean_bps) = &mut self.overhead;
         *mean_bps += (rate(bits) - *mean_bps) * elapsed.div_duration_f64(OVERHEAD_MEMORY).min(1.0);
-        ((rate(&mut self.booked_bits) + *mean_bps) as u64, *mean_bps as u64)
+        // Turns that are still to come have not loaded the link.
+        let mut sent =
+            self.booked.0.min((self.booked.1 as f64 * (elapsed + BURST).as_secs_f64()) as u64);
+        self.booked.0 -= sent;
+        ((rate(&mut sent) + *mean_bps) as u64, *mean_bps as u64)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_queue_that_was_booked_on_a_full_link_is_begun_again_when_there_is_room() {
+        let (mut share, now) = (UnicastShare::default(), Time(Duration::from_secs(1)));
+        let mut wait_with = |room_bps| {
+            share.divide(room_bps, 0, 0);
+            share.review(now);
+            ((share.book(now, 60_000, 1) - now).as_secs(), share.restarts)
+        };
+        let waits = [1000, 1000, 2000, 100_000].map(&mut wait_with);
+        assert_eq!(waits, [(0, 0), (59, 0), (119, 0), (0, 1)]);
+    }
 
     #[test]
     fn two_edges_together_take_the_whole_room_and_no_more() {

@@ -4,8 +4,8 @@ use minicbor::{Decode, Encode};
 use tidecast_wire::companion::Protection;
 use tidecast_wire::network_map::LinkIndex;
 
-use super::capacity::Samples;
 use super::channel_set::ChannelSet;
+use super::samples::Samples;
 
 /// Some consoles, and their lines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]

@@ -1,0 +1,104 @@
+//! What consoles measure of their paths, and whether a round of that accuses a link.
+
+use std::time::Duration;
+
+use minicbor::{Decode, Encode};
+
+/// A console is congested if it loses this share, and sees a queue or has backed off,
+pub(super) const LOSS: f32 = 0.02;
+/// or loses this share in two reports running, as it would behind a policer.
+pub(super) const LASTING_LOSS: f32 = 0.1;
+/// A console is clear if it loses under this share, and sees no queue and has not backed off.
+const CLEAR_LOSS: f32 = 0.005;
+/// Even a shallow buffer shows a queue this long.
+const QUEUE: Duration = Duration::from_millis(4);
+/// The link is blamed if more than this share of a round's weight is congested,
+pub(super) const NEARLY_ALL: f32 = 0.75;
+/// and at most this share is clear, since a full link spares no console below it.
+const HARDLY_ANY: f32 = 0.1;
+
+/// What one console says in a report.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sample {
+    pub loss: f32,
+    pub queue: Duration,
+    pub backed_off: bool,
+    /// The loss in its report before.
+    pub earlier_loss: f32,
+}
+
+/// A sum of samples. Those from below one child link share a weight of 1, so that a large child
+/// in trouble can't outvote the healthy ones beside it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
+pub struct Samples {
+    #[n(0)]
+    count: u32,
+    #[n(1)]
+    weight: f32,
+    #[n(2)]
+    congested_weight: f32,
+    /// Each sample's loss, times its weight.
+    #[n(3)]
+    weighted_loss: f32,
+    #[n(4)]
+    clear_weight: f32,
+    /// Of those that see a queue.
+    #[n(5)]
+    queued_weight: f32,
+}
+
+impl Sample {
+    pub fn is_congested(self) -> bool {
+        (self.loss >= LOSS && self.is_strained())
+            || self.loss.min(self.earlier_loss) >= LASTING_LOSS
+    }
+
+    fn is_strained(self) -> bool {
+        self.backed_off || self.queue >= QUEUE
+    }
+}
+
+impl Samples {
+    pub(super) fn of(sample: Sample, weight: f32) -> Self {
+        let congested_weight = if sample.is_congested() { weight } else { 0.0 };
+        let is_clear = sample.loss < CLEAR_LOSS && !sample.is_strained();
+        let clear_weight = if is_clear { weight } else { 0.0 };
+        Self {
+            count: 1,
+            weight,
+            congested_weight,
+            clear_weight,
+            queued_weight: if sample.queue >= QUEUE { weight } else { 0.0 },
+            weighted_loss: sample.loss * weight,
+        }
+    }
+
+    pub(super) fn add(&mut self, other: Self) {
+        self.count = self.count.saturating_add(other.count);
+        self.weight += other.weight;
+        self.congested_weight += other.congested_weight;
+        self.clear_weight += other.clear_weight;
+        self.queued_weight += other.queued_weight;
+        self.weighted_loss += other.weighted_loss;
+    }
+
+    pub(super) fn count(&self) -> u32 {
+        self.count
+    }
+
+    pub(super) fn loss(&self) -> f32 {
+        (self.weighted_loss / self.weight.max(f32::MIN_POSITIVE)).clamp(0.0, 1.0)
+    }
+
+    /// Whether more than this share of them see a queue.
+    pub(super) fn have_queue(&self, share: f32) -> bool {
+        self.queued_weight > self.weight * share
+    }
+
+    /// A link that is already cut is expected to overflow, so half of the evidence will do.
+    pub(super) fn accuse_link(&self, is_cut: bool) -> bool {
+        let doubt = if is_cut { 0.5 } else { 1.0 };
+        self.congested_weight > self.weight * NEARLY_ALL * doubt
+            && self.clear_weight * doubt <= self.weight * HARDLY_ANY
+    }
+}
