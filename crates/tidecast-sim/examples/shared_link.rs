@@ -9,7 +9,7 @@ use clap::{Parser, ValueEnum};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tidecast_fabric::{Change, LineKind};
+use tidecast_fabric::{Change, LineKind, Rival};
 use tidecast_sim::{Fault, Scenario, Trouble, run};
 use tidecast_wire::catalogue::Provider;
 
@@ -48,6 +48,8 @@ enum Kind {
     LossyHomes,
     /// A healthy one under 8 homes that all lose 15%.
     BrokenHomes,
+    /// A healthy one under 12 homes that each have a BBR download too.
+    Rivals,
     /// A crowd, a link, a buffer and a fall drawn from the seed.
     Random,
 }
@@ -62,6 +64,7 @@ struct Setting {
     buffer_ms: u64,
     leave_ms: u64,
     home_loss: f64,
+    rival: Option<Rival>,
     /// When the link falls, for how long, and to what share of its rate.
     fall: Option<(u64, u64, f64)>,
 }
@@ -77,6 +80,7 @@ impl Kind {
             buffer_ms: 50,
             leave_ms: 0,
             home_loss: 0.001,
+            rival: None,
             fall: None,
         };
         let falling = |link_mbit, fall| Setting { link_mbit, fall: Some(fall), ..wide };
@@ -102,6 +106,9 @@ impl Kind {
             Self::Outage => falling(200, (15, pick(rng, &[1, 2, 4, 8]), 0.0)),
             Self::LossyHomes => Setting { home_loss: 0.03, link_mbit: 60, ..wide },
             Self::BrokenHomes => Setting { consoles: 8, mib: 12, home_loss: 0.15, ..wide },
+            Self::Rivals => {
+                Setting { consoles: 12, mib: 16, link_mbit: 60, rival: Some(Rival::Bbr), ..wide }
+            }
             Self::Random => Setting {
                 consoles: pick(rng, &[3, 10, 30, 80, 150]),
                 mib: pick(rng, &[12, 24]),
@@ -131,6 +138,7 @@ impl Setting {
                 loss: self.home_loss,
                 burst_time: (self.home_loss > 0.01).then_some(Duration::from_millis(20)),
                 leave_delay: Duration::from_millis(self.leave_ms),
+                rival: self.rival,
                 ..LineKind::default()
             };
         }

@@ -13,7 +13,7 @@ use tidecast_wire::time::Time;
 use super::allocator::Opening;
 use super::channel_set::ChannelSet;
 use super::link_state::{LinkState, count_down};
-use super::samples::{Sample, Samples};
+use super::samples::{History, Sample, Samples};
 use super::table::LinkTable;
 use super::title_cost::TitleCost;
 use super::unicast_share::HANDSHAKE_BITS;
@@ -38,7 +38,7 @@ pub(crate) struct Attachment {
     restarts: (u32, u32),
     /// Whether channels could have brought the whole object, all the time since its last report.
     was_covered: bool,
-    last_sample: Sample,
+    history: History,
     /// Whether one of its links is taken to carry less than the map says.
     pub link_congested: bool,
     /// Whether one of its links is overfilled by what connections send unasked.
@@ -82,7 +82,7 @@ impl Attachment {
             opening: Opening::unlimited(),
             restarts: (0, 0),
             was_covered: true,
-            last_sample: Sample::default(),
+            history: History::default(),
             link_congested: false,
             link_overloaded: false,
             unsent_bits: HANDSHAKE_BITS,
@@ -184,20 +184,17 @@ impl Attachment {
         if by_channels || symbols >= FEWEST_PACKETS || unicast_loss > 0.0 {
             let channel_loss = f32::from(now.loss_permille.min(1000)) / 1000.0;
             let loss = if by_channels { channel_loss } else { unicast_loss };
-            // A newcomer has no better time to compare with.
-            let is_first = before.channel_packets == 0 && before.unicast_symbols == 0;
-            let earlier_loss = if is_first { loss } else { self.last_sample.loss };
             let backed_off = now.backoffs > before.backoffs;
             let queue =
                 Duration::from_millis(if packets > 0 { now.queue_delay_ms.into() } else { 0 });
-            self.last_sample = Sample { loss, earlier_loss, queue, backed_off };
-            self.add_sample(self.last_sample);
+            let sample = self.history.add(loss, queue, backed_off);
+            self.add_sample(sample);
         }
     }
 
     /// Whether what the console loses is lost to congestion, which more parity would only worsen.
     pub fn is_congested(&self) -> bool {
-        self.link_congested || self.last_sample.is_congested()
+        self.link_congested || self.history.is_congested()
     }
 
     /// Whether its links have room for a probe of so many bits. If so, it is counted on them.

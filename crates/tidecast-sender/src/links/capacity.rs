@@ -129,12 +129,7 @@ impl CapacityEstimator {
             (self.round_from, self.loss) = (now, round.loss());
             let accused = enough && answerable && round.accuse_link(self.cut.is_some());
             match &mut self.cut {
-                Some(cut) if cut.phase == Phase::Flush => {
-                    if self.loss < FLUSHED || now - cut.since >= LONGEST_FLUSH {
-                        cut.enter(now, Phase::Settle);
-                        cut.load_bps = 0.0;
-                    }
-                }
+                Some(cut) if cut.phase == Phase::Flush => cut.review_flush(now, self.loss),
                 _ if accused => {
                     self.blame(now, load_bps as f64, mapped_bps as f64, round.have_queue(0.5))
                 }
@@ -219,6 +214,13 @@ impl Cut {
         (self.since, self.phase) = (now, phase);
     }
 
+    fn review_flush(&mut self, now: Time, loss: f32) {
+        if loss < FLUSHED || now - self.since >= LONGEST_FLUSH {
+            self.enter(now, Phase::Settle);
+            self.load_bps = 0.0;
+        }
+    }
+
     fn is_settling(&self, now: Time) -> bool {
         self.phase == Phase::Settle && now - self.since < SETTLE
     }
@@ -262,7 +264,7 @@ mod tests {
     fn behind(real_bps: u64, load_bps: u64, buffer_ms: u64) -> Sample {
         let loss = 1.0 - (real_bps as f32 / load_bps as f32).min(1.0);
         let queue = Duration::from_millis(if loss > 0.0 { buffer_ms } else { 0 });
-        Sample { loss, earlier_loss: loss, queue, backed_off: !queue.is_zero() }
+        Sample { loss, earlier_loss: loss, queue, backed_off: !queue.is_zero(), is_witness: true }
     }
 
     #[test]
@@ -293,7 +295,8 @@ mod tests {
     #[test]
     fn trouble_that_cuts_do_not_end_is_not_held_against_the_link() {
         let lossy = Sample { loss: 0.2, earlier_loss: 0.2, ..Sample::default() };
-        let unsteady = Sample { backed_off: true, loss: 0.03, ..Sample::default() };
+        let unsteady =
+            Sample { backed_off: true, loss: 0.03, is_witness: true, ..Sample::default() };
         for sample in [lossy, unsteady] {
             let estimates = estimates(|_, _, _| sample);
             assert!(estimates[20..].iter().all(|estimate| *estimate == 100), "{estimates:?}");
@@ -321,7 +324,7 @@ mod tests {
 
     #[test]
     fn other_downloads_in_every_home_are_not_congestion() {
-        let bloated = Sample { queue: Duration::from_millis(200), loss: 0.01, ..Sample::default() };
+        let bloated = Sample { queue: Duration::from_millis(200), loss: 0.05, ..Sample::default() };
         assert!(estimates(|_, _, _| bloated).iter().all(|estimate| *estimate == 100));
     }
 

@@ -8,6 +8,11 @@ use minicbor::{Decode, Encode};
 pub(super) const LOSS: f32 = 0.02;
 /// or loses this share in two reports running, as it would behind a policer.
 pub(super) const LASTING_LOSS: f32 = 0.1;
+/// A home with another download has a queue and loss of its own. So unless a console's path has
+/// lately been calm, light loss says nothing of its links, and it must lose this share.
+const TELLING_LOSS: f32 = 0.3;
+/// Calm reports are counted up to this many, and each of the others takes one off.
+const MOST_CALM: u8 = 6;
 /// A console is clear if it loses under this share, and sees no queue and has not backed off.
 const CLEAR_LOSS: f32 = 0.005;
 /// Even a shallow buffer shows a queue this long.
@@ -25,6 +30,15 @@ pub(super) struct Sample {
     pub backed_off: bool,
     /// The loss in its report before.
     pub earlier_loss: f32,
+    /// Whether its path has lately been calm, so that trouble is news.
+    pub is_witness: bool,
+}
+
+/// One console's samples so far.
+#[derive(Default)]
+pub(super) struct History {
+    last: Option<Sample>,
+    calm: u8,
 }
 
 /// A sum of samples. Those from below one child link share a weight of 1, so that a large child
@@ -47,9 +61,27 @@ pub struct Samples {
     queued_weight: f32,
 }
 
+impl History {
+    pub fn add(&mut self, loss: f32, queue: Duration, backed_off: bool) -> Sample {
+        // A newcomer has no earlier report to bear its loss out.
+        let first_loss = if loss >= TELLING_LOSS { loss } else { 0.0 };
+        let earlier_loss = self.last.map_or(first_loss, |last| last.loss);
+        let sample = Sample { loss, queue, backed_off, earlier_loss, is_witness: self.calm > 0 };
+        let is_calm = loss < LASTING_LOSS && !sample.is_strained();
+        self.calm =
+            if is_calm { MOST_CALM.min(self.calm + 1) } else { self.calm.saturating_sub(1) };
+        *self.last.insert(sample)
+    }
+
+    /// Whether the last sample showed congestion, wherever that is.
+    pub fn is_congested(&self) -> bool {
+        self.last.is_some_and(|last| last.is_congested(LOSS))
+    }
+}
+
 impl Sample {
-    pub fn is_congested(self) -> bool {
-        (self.loss >= LOSS && self.is_strained())
+    fn is_congested(self, least_loss: f32) -> bool {
+        (self.loss >= least_loss && self.is_strained())
             || self.loss.min(self.earlier_loss) >= LASTING_LOSS
     }
 
@@ -60,7 +92,8 @@ impl Sample {
 
 impl Samples {
     pub(super) fn of(sample: Sample, weight: f32) -> Self {
-        let congested_weight = if sample.is_congested() { weight } else { 0.0 };
+        let least_loss = if sample.is_witness { LOSS } else { TELLING_LOSS };
+        let congested_weight = if sample.is_congested(least_loss) { weight } else { 0.0 };
         let is_clear = sample.loss < CLEAR_LOSS && !sample.is_strained();
         let clear_weight = if is_clear { weight } else { 0.0 };
         Self {
@@ -100,5 +133,25 @@ impl Samples {
         let doubt = if is_cut { 0.5 } else { 1.0 };
         self.congested_weight > self.weight * NEARLY_ALL * doubt
             && self.clear_weight * doubt <= self.weight * HARDLY_ANY
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a console accuses its link with 5% loss and a queue, after these queues with no loss.
+    fn accuses_after(queues_ms: &[u64]) -> bool {
+        let mut history = History::default();
+        for queue in queues_ms {
+            history.add(0.0, Duration::from_millis(*queue), false);
+        }
+        Samples::of(history.add(0.05, Duration::from_millis(50), false), 1.0).accuse_link(false)
+    }
+
+    #[test]
+    fn light_loss_accuses_a_link_only_on_a_path_that_has_lately_been_calm() {
+        assert!(accuses_after(&[0]) && accuses_after(&[0, 0, 0, 50, 50]));
+        assert!(!accuses_after(&[]) && !accuses_after(&[50, 50, 0, 50]));
     }
 }
