@@ -100,6 +100,7 @@ impl Kind {
                 consoles: 90,
                 mib: 24,
                 lines_mbit: (3, 10),
+                buffer_ms: 200,
                 leave_ms: 2000,
                 ..falling(150, (12, 50, 0.04))
             },

@@ -187,7 +187,7 @@ impl Attachment {
             let backed_off = now.backoffs > before.backoffs;
             let queue =
                 Duration::from_millis(if packets > 0 { now.queue_delay_ms.into() } else { 0 });
-            let sample = self.history.add(loss, queue, backed_off);
+            let sample = self.history.add(loss, queue, backed_off, self.link_congested);
             self.add_sample(sample);
         }
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
-use super::samples::{LASTING_LOSS, LOSS, NEARLY_ALL, Samples};
+use super::samples::{LASTING_LOSS, LOSS, Samples};
 
 /// A round of samples lasts this long, and ends early once it has this many.
 const ROUND: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(5);
@@ -42,17 +42,18 @@ const ACQUITTAL: Duration = Duration::from_secs(300);
 /// A link that loses this share is flushed, since refusals could not get through it. Those who
 /// lose most can't report, so it is then cut to only the second share of what seemed to get through.
 const SWAMPED: (f32, f64) = (0.65, 0.5);
-/// A flush leaves this share of the estimate. It ends once the loss is under the next share, or
-/// after this long.
+/// A flush leaves this share of the estimate. It outlasts a slow leave, and goes on while more than
+/// the estimate is being sent, within these bounds.
 const FLUSH_SHARE: f64 = 0.04;
-const FLUSHED: f32 = 0.3;
-const LONGEST_FLUSH: Duration = Duration::from_secs(8);
+const FLUSH: RangeInclusive<Duration> = Duration::from_millis(2500)..=Duration::from_secs(8);
 /// The estimate grows by this share a second at first, so that an overshoot is small. The pace has
 /// doubled after this long, as a crowd may never put the estimate to the test.
 const GROWTH: (f64, Duration) = (0.03, Duration::from_secs(8));
 /// A link that has carried more than got through at the cut has changed. The estimate then also
 /// grows by this many times that gain a second.
 const HASTE: f64 = 2.0;
+/// An estimate that is far short of what got through grows by this many times its shortfall.
+const CATCH_UP: f64 = 0.6;
 const FASTEST_GROWTH: f64 = 0.5;
 /// The least that is believed, as a share of the map's rate.
 const LEAST: f64 = 0.01;
@@ -111,12 +112,13 @@ impl CapacityEstimator {
         self.round.add(samples);
     }
 
-    /// The link's rate if it is below `mapped_bps`, now that it is being sent `load_bps`. A link
-    /// whose consoles are all below one child is not `answerable`: that child answers for them.
+    /// The link's rate if it is below `mapped_bps`, now that it is being sent `load_bps` and that
+    /// overhead. A link whose consoles are all below one child is not `answerable`: that child
+    /// answers for them.
     pub fn review(
         &mut self,
         now: Time,
-        load_bps: u64,
+        (load_bps, overhead_bps): (u64, u64),
         mapped_bps: u64,
         answerable: bool,
     ) -> Option<u64> {
@@ -129,9 +131,9 @@ impl CapacityEstimator {
             (self.round_from, self.loss) = (now, round.loss());
             let accused = enough && answerable && round.accuse_link(self.cut.is_some());
             match &mut self.cut {
-                Some(cut) if cut.phase == Phase::Flush => cut.review_flush(now, self.loss),
+                Some(cut) if cut.phase == Phase::Flush => {}
                 _ if accused => {
-                    self.blame(now, load_bps as f64, mapped_bps as f64, round.have_queue(0.5))
+                    self.blame(now, load_bps as f64, mapped_bps as f64, round.most_see_a_queue())
                 }
                 Some(cut) if !cut.is_settling(now) => {
                     if cut.phase == Phase::Settle {
@@ -139,7 +141,7 @@ impl CapacityEstimator {
                     }
                     cut.is_cure |= enough && self.loss < cut.loss * CURED;
                     // A deep buffer takes in an excess for seconds before it drops any.
-                    if !round.have_queue(NEARLY_ALL) {
+                    if !round.nearly_all_see_it_grow() {
                         let load_bps = self.load_bps.min(self.earlier_load_bps);
                         cut.carried_bps = cut.carried_bps.max(load_bps);
                     }
@@ -148,7 +150,10 @@ impl CapacityEstimator {
             }
             self.earlier_load_bps = self.load_bps;
         }
-        self.cut.iter_mut().for_each(|cut| cut.grow(now, elapsed));
+        if let Some(cut) = &mut self.cut {
+            cut.review_flush(now, load_bps.saturating_add(overhead_bps) as f64);
+            cut.grow(now, elapsed);
+        }
         self.cut = self.cut.filter(|cut| cut.estimate_bps < mapped_bps as f64);
         self.cut.map(|cut| cut.allowed_bps() as u64)
     }
@@ -214,8 +219,9 @@ impl Cut {
         (self.since, self.phase) = (now, phase);
     }
 
-    fn review_flush(&mut self, now: Time, loss: f32) {
-        if loss < FLUSHED || now - self.since >= LONGEST_FLUSH {
+    fn review_flush(&mut self, now: Time, sent_bps: f64) {
+        let least = *if sent_bps < self.bps { FLUSH.start() } else { FLUSH.end() };
+        if self.phase == Phase::Flush && now - self.since >= least {
             self.enter(now, Phase::Settle);
             self.load_bps = 0.0;
         }
@@ -229,7 +235,9 @@ impl Cut {
         if self.phase == Phase::Grow {
             let age = (now - self.since).div_duration_f64(GROWTH.1);
             let gain = (self.carried_bps / self.through_bps - 1.0).max(0.0);
-            let growth = (GROWTH.0 * (1.0 + age * age) + gain * HASTE).min(FASTEST_GROWTH);
+            let shortfall = (1.0 - self.estimate_bps / (self.through_bps * FAR_SHORT)).max(0.0);
+            let growth = (GROWTH.0 * (1.0 + age * age) + gain * HASTE + shortfall * CATCH_UP)
+                .min(FASTEST_GROWTH);
             self.estimate_bps *= (growth * elapsed.as_secs_f64()).exp();
         }
     }
@@ -255,7 +263,7 @@ mod tests {
             for console in 0..10 {
                 estimator.hear(Samples::of(sample(second, console, estimate), 1.0));
             }
-            estimate = estimator.review(now, estimate, MAPPED, true).unwrap_or(MAPPED);
+            estimate = estimator.review(now, (estimate, 0), MAPPED, true).unwrap_or(MAPPED);
             100 * estimate / MAPPED
         });
         seconds.collect()
@@ -264,7 +272,14 @@ mod tests {
     fn behind(real_bps: u64, load_bps: u64, buffer_ms: u64) -> Sample {
         let loss = 1.0 - (real_bps as f32 / load_bps as f32).min(1.0);
         let queue = Duration::from_millis(if loss > 0.0 { buffer_ms } else { 0 });
-        Sample { loss, earlier_loss: loss, queue, backed_off: !queue.is_zero(), is_witness: true }
+        Sample {
+            loss,
+            earlier_loss: loss,
+            queue,
+            backed_off: !queue.is_zero(),
+            is_witness: true,
+            ..Sample::default()
+        }
     }
 
     #[test]
@@ -281,7 +296,7 @@ mod tests {
     fn a_swamped_link_is_flushed_and_then_approached_from_below() {
         let real = |second| if (10..50).contains(&second) { MAPPED / 5 } else { MAPPED };
         let estimates = estimates(|second, _, load| behind(real(second), load, 50));
-        assert!(estimates[9] < 2 && estimates[10..49].iter().all(|e| *e <= 25), "{estimates:?}");
+        assert!(estimates[9] < 2 && estimates[9..49].iter().all(|e| *e <= 25), "{estimates:?}");
         assert!(estimates[28..49].iter().all(|e| *e >= 16), "{estimates:?}");
         assert_eq!(estimates[70], 100);
     }

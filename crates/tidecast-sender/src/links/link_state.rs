@@ -175,7 +175,12 @@ impl LinkState {
         let load_bps = self.multicast_bps.saturating_add(self.total.unicast_bps);
         let load_bps = load_bps.saturating_sub(self.total.overhead_bps);
         let answerable = self.total.only_child.is_none();
-        self.own.estimate_bps = self.estimator.review(now, load_bps, self.rate_bps, answerable);
+        self.own.estimate_bps = self.estimator.review(
+            now,
+            (load_bps, self.total.overhead_bps),
+            self.rate_bps,
+            answerable,
+        );
         self.allocate();
         self.unicast.review(now);
 

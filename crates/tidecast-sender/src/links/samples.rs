@@ -18,7 +18,7 @@ const CLEAR_LOSS: f32 = 0.005;
 /// Even a shallow buffer shows a queue this long.
 const QUEUE: Duration = Duration::from_millis(4);
 /// The link is blamed if more than this share of a round's weight is congested,
-pub(super) const NEARLY_ALL: f32 = 0.75;
+const NEARLY_ALL: f32 = 0.75;
 /// and at most this share is clear, since a full link spares no console below it.
 const HARDLY_ANY: f32 = 0.1;
 
@@ -32,6 +32,8 @@ pub(super) struct Sample {
     pub earlier_loss: f32,
     /// Whether its path has lately been calm, so that trouble is news.
     pub is_witness: bool,
+    /// Whether its queue is longer than at its report before.
+    pub is_queue_growing: bool,
 }
 
 /// One console's samples so far.
@@ -59,17 +61,29 @@ pub struct Samples {
     /// Of those that see a queue.
     #[n(5)]
     queued_weight: f32,
+    /// Of those that see it grow.
+    #[n(6)]
+    growing_weight: f32,
 }
 
 impl History {
-    pub fn add(&mut self, loss: f32, queue: Duration, backed_off: bool) -> Sample {
+    /// Trouble while one of its links `is_cut` is put down to that link, and not to its home.
+    pub fn add(&mut self, loss: f32, queue: Duration, backed_off: bool, is_cut: bool) -> Sample {
         // A newcomer has no earlier report to bear its loss out.
         let first_loss = if loss >= TELLING_LOSS { loss } else { 0.0 };
-        let earlier_loss = self.last.map_or(first_loss, |last| last.loss);
-        let sample = Sample { loss, queue, backed_off, earlier_loss, is_witness: self.calm > 0 };
-        let is_calm = loss < LASTING_LOSS && !sample.is_strained();
-        self.calm =
-            if is_calm { MOST_CALM.min(self.calm + 1) } else { self.calm.saturating_sub(1) };
+        let sample = Sample {
+            loss,
+            queue,
+            backed_off,
+            earlier_loss: self.last.map_or(first_loss, |last| last.loss),
+            is_witness: self.calm > 0,
+            is_queue_growing: self.last.is_some_and(|last| queue >= last.queue + QUEUE),
+        };
+        if loss < LASTING_LOSS && !sample.is_strained() {
+            self.calm = MOST_CALM.min(self.calm + 1);
+        } else if !is_cut {
+            self.calm = self.calm.saturating_sub(1);
+        }
         *self.last.insert(sample)
     }
 
@@ -102,6 +116,7 @@ impl Samples {
             congested_weight,
             clear_weight,
             queued_weight: if sample.queue >= QUEUE { weight } else { 0.0 },
+            growing_weight: if sample.is_queue_growing { weight } else { 0.0 },
             weighted_loss: sample.loss * weight,
         }
     }
@@ -112,6 +127,7 @@ impl Samples {
         self.congested_weight += other.congested_weight;
         self.clear_weight += other.clear_weight;
         self.queued_weight += other.queued_weight;
+        self.growing_weight += other.growing_weight;
         self.weighted_loss += other.weighted_loss;
     }
 
@@ -123,9 +139,12 @@ impl Samples {
         (self.weighted_loss / self.weight.max(f32::MIN_POSITIVE)).clamp(0.0, 1.0)
     }
 
-    /// Whether more than this share of them see a queue.
-    pub(super) fn have_queue(&self, share: f32) -> bool {
-        self.queued_weight > self.weight * share
+    pub(super) fn most_see_a_queue(&self) -> bool {
+        self.queued_weight > self.weight / 2.0
+    }
+
+    pub(super) fn nearly_all_see_it_grow(&self) -> bool {
+        self.growing_weight > self.weight * NEARLY_ALL
     }
 
     /// A link that is already cut is expected to overflow, so half of the evidence will do.
@@ -144,9 +163,10 @@ mod tests {
     fn accuses_after(queues_ms: &[u64]) -> bool {
         let mut history = History::default();
         for queue in queues_ms {
-            history.add(0.0, Duration::from_millis(*queue), false);
+            history.add(0.0, Duration::from_millis(*queue), false, false);
         }
-        Samples::of(history.add(0.05, Duration::from_millis(50), false), 1.0).accuse_link(false)
+        Samples::of(history.add(0.05, Duration::from_millis(50), false, false), 1.0)
+            .accuse_link(false)
     }
 
     #[test]
