@@ -244,12 +244,22 @@ impl Controller {
         }
     }
 
+    /// The least rate that has room for a channel.
+    pub fn least_bps(&self) -> f64 {
+        self.lines.least_channel_bps / (1.0 - 3.0 * P.margin)
+    }
+
+    /// Whether a rate is too low for any channel, but only just.
+    pub fn is_near_miss(&self, bps: f64) -> bool {
+        (self.least_bps() * (1.0 - 2.0 * P.same_rate)..self.least_bps()).contains(&bps)
+    }
+
     /// Notes that no channel has been joined since `since`. A rate too low for any channel would
     /// never see that the line has mended, so it is raised until one fits.
     pub fn on_idle(&mut self, now: f64, since: f64) {
-        let least = self.lines.least_channel_bps / (1.0 - 3.0 * P.margin);
+        let least = self.least_bps();
         let is_starved = self.state != State::Startup && self.rate_bps() < least;
-        let is_near_miss = is_starved && self.rate_bps() > least * (1.0 - 2.0 * P.same_rate);
+        let is_near_miss = is_starved && self.is_near_miss(self.rate_bps());
         let tries = 2_f64.powi(self.failures) - f64::from(u8::from(is_near_miss));
         let is_due = now - since.max(self.settled_at) >= 2.0 * P.drain_time * tries;
         if (is_starved || self.is_multicast_capped()) && is_due {

@@ -340,6 +340,7 @@ impl RateController {
         } else {
             0.0
         };
+        let bps = if load.joined_bps > 0.0 { self.keeping_a_channel(bps) } else { bps };
         let moved = (bps - self.channels_bps).abs() > self.channels_bps * 1.5 * P.margin;
         if moved {
             self.channels_bps = bps;
@@ -506,6 +507,14 @@ impl RateController {
         let is_clear = self.monitor.queue() < self.controller.standing_queue();
         let is_due = is_new && is_clear && leaving_bps > 0.0 && self.leave_delay() == SLOW_LEAVE;
         is_due.then(|| last_leave + 2 * FAST_LEAVE)
+    }
+
+    /// Rounds a slight cut up to the slowest channel, since leaving that would only move the same
+    /// bytes to unicast. Congestion that lasts is soon taken for another download, and ends this.
+    fn keeping_a_channel(&self, bps: f64) -> f64 {
+        let least = self.controller.least_bps();
+        let is_slight = self.controller.is_near_miss(bps) && self.loss < P.tolerated_loss;
+        if is_slight && !self.is_shared() { self.capped(least).max(bps) } else { bps }
     }
 
     /// The share of the rate that channels leave for repair.
