@@ -53,6 +53,8 @@ pub(crate) struct ProtectionChoice {
     layout: Layout,
     /// The most damaged blocks that can wait for their windows.
     most_waiting: usize,
+    /// Whether parity comes on top of the channels, so that more of it displaces none.
+    pub is_free: bool,
     chosen: Option<Protection>,
     /// The period of the last change, and the choice before it.
     former: (u32, Option<Protection>),
@@ -96,6 +98,7 @@ impl ProtectionChoice {
         Self {
             layout,
             most_waiting,
+            is_free: false,
             chosen: None,
             former: (0, None),
             trials,
@@ -160,7 +163,7 @@ impl ProtectionChoice {
         let packets = packets as f64;
         (self.pace, self.periods) = (packets / seconds, self.periods.saturating_add(1));
         // Until the pace is known, no bucket has its depth.
-        if self.periods == 1 || lost as f64 >= HOPELESS * packets {
+        if self.periods == 1 || (lost as f64 >= HOPELESS * packets && !self.is_free) {
             return;
         }
         self.damage += (damaged_blocks as f64 / seconds - self.damage) * DAMAGE_WEIGHT;
@@ -188,6 +191,7 @@ impl ProtectionChoice {
     fn decide(&mut self, packets_left: f64, first_step: f64) {
         let trials = || self.trials.iter().zip(CHOICES);
         let step = |choice| match self.chosen {
+            chosen if self.is_free && choice > chosen => EARLY_STEP / 2.0,
             None if self.periods < EARLY_PERIODS => EARLY_STEP,
             None => 1.0,
             chosen if choice > chosen => STEP_UP,
@@ -195,7 +199,7 @@ impl ProtectionChoice {
         };
         let is_due = trials().any(|(trial, choice)| {
             trial.savings > step(choice)
-                && packets_left > PAYBACK * trial.packets.max(CHANGE_PACKETS)
+                && (self.is_free || packets_left > PAYBACK * trial.packets.max(CHANGE_PACKETS))
         });
         if is_due {
             let saving = trials().filter(|(trial, _)| trial.savings > 0.0);

@@ -1,14 +1,18 @@
 //! How fast a console may receive.
 //!
 //! [`prober`] measures the line's capacity with short trains of unicast packets, and [`monitor`]
-//! watches channel packets for a queue or loss. [`controller`] turns both into one rate, which this
+//! watches channel packets for a queue or loss. [`evidence`] checks one against the other, and
+//! [`controller`] turns both into one rate, which this
 //! file divides between channels and unicast. [`parameters`] has every number that they depend on.
 
 mod controller;
+mod evidence;
 mod forgery;
+mod leaves;
 mod monitor;
 mod parameters;
 mod prober;
+mod repair;
 mod search;
 mod shared_link;
 mod train;
@@ -18,30 +22,18 @@ use std::time::Duration;
 use tidecast_wire::probe::{MOST_LINES, Probe, ProbePacket};
 use tidecast_wire::time::Time;
 
-use self::controller::{Congestion, Controller, State};
+use self::controller::Congestion;
+use self::controller::{Controller, State};
 use self::forgery::ForgeryShare;
+pub(crate) use self::leaves::SLOW_LEAVE;
+use self::leaves::{FAST_LEAVE, Leaves};
 pub(crate) use self::monitor::Arrival;
 use self::monitor::{PathMonitor, Sample};
 use self::parameters::P;
-use self::prober::{Outcome, Prober};
+use self::prober::Prober;
+use self::repair::RepairLoad;
 use self::search::LineLoad;
 use self::shared_link::SharedLink;
-
-/// A leave that a gateway acts on at once, and plain IGMP's (RFC 3376, section 8.14).
-const FAST_LEAVE: Duration = Duration::from_millis(20);
-pub(crate) const SLOW_LEAVE: Duration = Duration::from_millis(2050);
-/// A leave that is lost is sent again within this long (RFC 3376, section 8.11).
-const REPEATED_LEAVE: Duration = Duration::from_secs(1);
-/// Until the first leave, the planner reckons with one between the two. A schedule that is made for
-/// slow leaves costs a fast gateway more than this one costs a slow gateway.
-const UNKNOWN_LEAVE: Duration = Duration::from_millis(450);
-/// On a shared line, a queue that has been confirmed is believed for this many seconds.
-const CHECKS_APART: f64 = 8.0;
-/// Repair is averaged over about this many seconds, and may take this share of the rate.
-const REPAIR_MEMORY: f64 = 10.0;
-/// On a slow line it is averaged over this many packets, as a few losses say little of the next.
-const REPAIR_PACKETS: f64 = 4000.0;
-const MOST_REPAIR: f64 = 0.25;
 
 /// What a console knows before it has measured anything.
 #[derive(Clone, Copy, Debug)]
@@ -73,13 +65,16 @@ pub(crate) struct Load {
     pub last_leave: Time,
 }
 
-/// What is known of the gateway's leaves. They are taken for slow until they are shown to be fast.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Leaves {
-    /// No test has been made of a leave after this time.
-    Untested(Time),
-    Fast,
-    Slow,
+/// Why channel packets are lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum LossCause {
+    #[default]
+    Line,
+    /// The console took too much, and has just begun to take less.
+    Overload,
+    /// Forged packets make true ones seem lost.
+    Forgery,
+    OtherDownload,
 }
 
 pub(crate) struct RateController {
@@ -95,7 +90,7 @@ pub(crate) struct RateController {
     /// What the planner was last given.
     channels_bps: f64,
     planned_leave_delay: Duration,
-    repair_bps: f64,
+    repair: RepairLoad,
     /// A sample and what it showed, while a probe checks the queue.
     suspect: Option<(Sample, Option<Congestion>)>,
     last_check: f64,
@@ -108,8 +103,6 @@ pub(crate) struct RateController {
     packet_bits: f64,
     /// Unicast bits that have come since this time.
     unicast: (f64, f64),
-    /// The bits that its own unicast had left in the line's queue at this time.
-    backlog: (f64, f64),
     /// The share that channels lost in the last sample.
     pub loss: f64,
 }
@@ -128,7 +121,7 @@ impl RateController {
             cap_bps: None,
             channels_bps: 0.0,
             planned_leave_delay: SLOW_LEAVE,
-            repair_bps: 0.0,
+            repair: RepairLoad::default(),
             suspect: None,
             last_check: 0.0,
             may_hide_queue: true,
@@ -137,7 +130,6 @@ impl RateController {
             probe_credit_bits: 0.0,
             packet_bits: lines.packet_bits,
             unicast: (0.0, 0.0),
-            backlog: (0.0, 0.0),
             loss: 0.0,
         }
     }
@@ -177,29 +169,19 @@ impl RateController {
         self.controller.state == State::Shared
     }
 
-    /// Whether loss at this time may not be the line's: the console has just had to take less, or
-    /// forgeries make packets seem lost.
-    pub fn is_loss_explained(&self, now: Time) -> bool {
-        seconds(now) < self.backing_off_until || self.forgery.share() > 0.0
+    /// What loss at this time is likely to come of.
+    pub fn loss_cause(&self, now: Time) -> LossCause {
+        match () {
+            () if seconds(now) < self.backing_off_until => LossCause::Overload,
+            () if self.forgery.share() > 0.0 => LossCause::Forgery,
+            () if self.is_shared() => LossCause::OtherDownload,
+            () => LossCause::Line,
+        }
     }
 
     /// Whether channels are held back by something that unicast is not.
     pub fn is_multicast_capped(&self) -> bool {
         self.controller.is_multicast_capped()
-    }
-
-    /// How long a channel that was left may keep another off the line.
-    pub fn leave_delay(&self) -> Duration {
-        // Beside another download there is no testing, but the line has room for a while.
-        let has_room_for_both = 2.0 * self.total_bps() < self.controller.available
-            || (self.controller.state == State::Shared && self.leaves != Leaves::Slow);
-        if self.leaves == Leaves::Fast || has_room_for_both { FAST_LEAVE } else { SLOW_LEAVE }
-    }
-
-    /// The leave delay to make a schedule for.
-    pub fn expected_leave_delay(&self) -> Duration {
-        let has_left = self.load.last_leave > Time::default();
-        if has_left { self.leave_delay() } else { self.leave_delay().min(UNKNOWN_LEAVE) }
     }
 
     /// The standing queue lately.
@@ -235,8 +217,7 @@ impl RateController {
         self.loss = sample.loss;
         // A train disturbs what it measures.
         if self.controller.is_settled(&sample) && !self.prober.is_busy() {
-            // Repair comes in bursts, which on a slow line stand in the queue until the margin drains them.
-            let own = self.backlog_bits(arrival.at) / self.line_bps();
+            let own = self.repair.backlog_bits(arrival.at, self.spare_bps()) / self.line_bps();
             let queue = (sample.queue - own).max(0.0);
             self.on_sample(arrival.at, Sample { queue, ..sample });
         }
@@ -251,8 +232,7 @@ impl RateController {
     pub fn on_unicast(&mut self, arrived: Time, bits: f64) {
         self.monitor.on_unicast(bits);
         self.prober.on_unicast(seconds(arrived), bits);
-        let backlog = self.backlog_bits(seconds(arrived)) + bits;
-        self.backlog = (backlog.min(P.queue_packets * self.packet_bits), seconds(arrived));
+        self.repair.on_arrival(seconds(arrived), bits, self.spare_bps(), self.packet_bits);
         let (elapsed, sum) = (seconds(arrived) - self.unicast.1, self.unicast.0 + bits);
         self.unicast.0 = sum;
         // A second outlasts any bucket, so the line has about this rate at least.
@@ -270,12 +250,7 @@ impl RateController {
 
     /// Notes the repair that was ordered in the last `elapsed`.
     pub fn on_repair(&mut self, bits: u64, elapsed: Duration) {
-        let elapsed = elapsed.as_secs_f64().max(P.interval);
-        // One burst of loss is mended within the margin, and should not cost a change of channels.
-        let bps =
-            (bits as f64 / elapsed).min(self.repair_bps * 2.0 + self.total_bps() * 4.0 * P.margin);
-        let memory = REPAIR_MEMORY.max(REPAIR_PACKETS * self.packet_bits / self.total_bps());
-        self.repair_bps += (bps - self.repair_bps) * (elapsed / memory).min(0.5);
+        self.repair.on_order(bits as f64, elapsed, self.total_bps(), self.packet_bits);
     }
 
     /// The probe to ask the edge for, if there is one.
@@ -304,15 +279,8 @@ impl RateController {
         } else if !self.is_ready() {
             self.prober.measure_capacity(at, LineLoad::Empty);
         } else if self.leave_test_due().is_some_and(|due| now >= due) {
-            self.leaves = Leaves::Untested(load.last_leave);
-            let within = (load.last_leave + SLOW_LEAVE * 3 / 4 - now).as_secs_f64();
-            self.prober.test_room(
-                at,
-                self.controller.capacity.min(self.controller.available / (1.0 - P.same_rate)),
-                (load.joined_bps / (1.0 - self.forgery.share()), load.leaving_bps),
-                within,
-            );
-        } else if self.controller.state == State::Shared && self.controller.is_increase_due(at) {
+            self.test_leave(now);
+        } else if self.is_shared() && self.controller.is_increase_due(at) {
             // Another download gives way to a slow increase, but not within one short train.
             let rest_bps = self.line_bps() - load.joined_bps - load.leaving_bps;
             let taken_bps = self.line_bps() - rest_bps;
@@ -332,8 +300,7 @@ impl RateController {
             self.prober.measure_capacity(at, load);
         }
         // A fair share is no hard limit, so there repair comes on top.
-        let reserve =
-            if self.controller.state == State::Shared { P.margin } else { self.reserve() };
+        let reserve = if self.is_shared() { P.margin } else { self.reserve() };
         // A new rate costs a change of channels, so small ones are passed over.
         let bps = if self.is_ready() {
             self.total_bps() * (1.0 - reserve) * (1.0 - self.forgery.share())
@@ -355,158 +322,11 @@ impl RateController {
         probe.or(self.leave_test_due())
     }
 
-    /// Passes a sample on, once a probe has ruled out what it could only seem to show.
-    fn on_sample(&mut self, now: f64, sample: Sample) {
-        let cause = self.controller.judge(&sample);
-        // Channels that may have stopped already prove nothing about an increase.
-        let is_unsure = self.leave_delay() == SLOW_LEAVE
-            && sample.since < seconds(self.load.last_leave + SLOW_LEAVE);
-        if cause.is_none() && is_unsure && matches!(self.controller.state, State::Increase { .. }) {
-            return;
-        }
-        if self.shared_link.congested {
-            return self.conclude(now, &sample, cause);
-        }
-        let is_shared = self.controller.state == State::Shared;
-        if cause.is_some() && self.is_leave_to_blame(&sample) {
-            self.leaves =
-                if is_shared { Leaves::Slow } else { Leaves::Untested(self.load.last_leave) };
-            return self.controller.settle(seconds(self.load.last_leave + SLOW_LEAVE));
-        }
-        let repeated = seconds(self.load.last_leave + SLOW_LEAVE + REPEATED_LEAVE);
-        let may_be_lost_leave = self.controller.state == State::Steady
-            && self.leave_delay() == SLOW_LEAVE
-            && sample.loss < P.most_own_loss
-            && sample.since < repeated;
-        if cause.is_some() && may_be_lost_leave {
-            return self.controller.settle(repeated);
-        }
-        // A sender that has fallen behind looks like a queue, and so does lost parity, which can't
-        // be counted.
-        let may_be_false = cause == Some(Congestion::Queue);
-        // A slow line's queue may hold too few packets to tell.
-        let room_bits = self.controller.standing_queue().min(2.0 * P.queue_delay) * self.line_bps();
-        let may_be_full = !is_shared
-            && room_bits > 4.0 * self.packet_bits
-            && !self.controller.policed
-            && !self.is_multicast_capped()
-            && match cause {
-                None => self.may_hide_queue && sample.has_loss,
-                Some(cause) => cause == Congestion::Loss,
-            };
-        if may_be_full || (may_be_false && (!is_shared || now - self.last_check > CHECKS_APART)) {
-            (self.suspect, self.last_check) = (Some((sample, cause)), now);
-            self.prober.check_queue(now, if may_be_full { room_bits } else { 0.0 });
-        } else {
-            self.conclude(now, &sample, cause);
-        }
-    }
-
-    fn on_outcome(&mut self, now: f64, outcome: Outcome) {
-        tracing::debug!(?outcome, "probed");
-        self.controller.settle(now);
-        match (outcome, self.suspect.take()) {
-            (Outcome::Room(free), _) if self.controller.state == State::Shared => {
-                self.controller.on_room(now, free);
-            }
-            (Outcome::Unanswered, None) if self.controller.state == State::Shared => {
-                self.controller.on_room(now, false);
-            }
-            (Outcome::Room(free), _) => {
-                self.leaves = if free { Leaves::Fast } else { Leaves::Slow }
-            }
-            (Outcome::Queue { is_full: true, .. }, Some((sample, _))) => {
-                // A queue that has come into view meanwhile is for the next samples to measure.
-                if self.monitor.queue() < 2.0 * self.controller.standing_queue() {
-                    self.conclude(now, &sample, Some(Congestion::FullQueue));
-                }
-            }
-            (Outcome::Queue { delay, .. }, Some((sample, _)))
-                if self.monitor.limit_queue(delay) =>
-            {
-                let sample = Sample { queue: delay, last_queue: delay, gradient: 0.0, ..sample };
-                if self.controller.judge(&sample) == Some(Congestion::Loss) {
-                    self.on_sample(now, sample);
-                }
-            }
-            // Loss that takes whole trains and acknowledgements too is no cap on multicast.
-            (Outcome::Unanswered, Some((sample, Some(Congestion::Loss)))) => {
-                self.conclude(now, &sample, Some(Congestion::Queue));
-            }
-            (_, Some((sample, cause))) => {
-                self.may_hide_queue = false;
-                self.conclude(now, &sample, cause);
-            }
-            (Outcome::Capacity(found), None) => self.controller.on_capacity(now, Some(found)),
-            (_, None) => self.controller.on_capacity(now, None),
-        }
-    }
-
-    fn conclude(&mut self, now: f64, sample: &Sample, cause: Option<Congestion>) {
-        let Some(cause) = cause else { return self.controller.on_calm(now, sample) };
-        let (before, before_bps) = (self.controller.clone(), self.controller.capacity);
-        // An increase that fails has found the line's own limit.
-        let may_be_link = !matches!(before.state, State::Increase { .. });
-        self.shared_link.backoffs += u32::from(may_be_link && before.state != State::Shared);
-        let is_heavy = sample.loss > 2.0 * P.tolerated_loss;
-        if may_be_link && self.shared_link.congested && !is_heavy {
-            return;
-        }
-        if self.controller.on_congestion(now, sample, cause) {
-            if may_be_link {
-                self.shared_link.on_backoff(now, before, is_heavy);
-            }
-            tracing::debug!(?cause, ?sample, state = ?self.controller.state, bps = self.total_bps(), "congested");
-            let leave_delay = if self.leaves == Leaves::Fast { FAST_LEAVE } else { SLOW_LEAVE };
-            self.backing_off_until = now + leave_delay.as_secs_f64() + sample.last_queue;
-            self.controller.settle(self.backing_off_until);
-            self.may_hide_queue = true;
-            if self.is_shared() && !std::mem::replace(&mut self.has_shared, true) {
-                // The other download has spoiled what was measured before it was noticed.
-                self.probe_credit_bits += self.prober.cost_bits();
-                self.leaves = Leaves::Untested(Time::default());
-            } else if self.controller.capacity < before_bps * (1.0 - 2.0 * P.same_rate) {
-                // What stopped the channels may let unicast through.
-                self.probe_credit_bits += self.prober.cost_bits();
-            }
-        }
-    }
-
-    fn backlog_bits(&self, now: f64) -> f64 {
-        let spare_bps = (self.controller.available - self.load.flowing_bps).max(0.0);
-        (self.backlog.0 - spare_bps * (now - self.backlog.1).max(0.0)).max(0.0)
-    }
-
     fn restore(&mut self, now: f64) {
         if let Some(before) = self.shared_link.take_restored(now) {
             self.controller = before;
             self.controller.settle(now + P.drain_time / 2.0);
         }
-    }
-
-    /// Whether congestion is what a slow or lost leave would cause, where none was allowed for.
-    fn is_leave_to_blame(&self, sample: &Sample) -> bool {
-        let leaving_bps = self.load.leaving_bps;
-        let excess_bps = sample.offered_bps * (sample.loss + sample.gradient);
-        self.leave_delay() == FAST_LEAVE
-            && match self.controller.state {
-                State::Shared => {
-                    sample.loss > 3.0 * P.tolerated_loss && leaving_bps > self.total_bps() / 2.0
-                }
-                _ => {
-                    self.leaves == Leaves::Fast
-                        && (leaving_bps / 8.0..leaving_bps).contains(&excess_bps)
-                }
-            }
-    }
-
-    /// When to test the last leave, if it has not been tested and the line is the console's own.
-    fn leave_test_due(&self) -> Option<Time> {
-        let Load { leaving_bps, last_leave, .. } = self.load;
-        let is_new = matches!(self.leaves, Leaves::Untested(after) if after < last_leave);
-        let is_clear = self.monitor.queue() < self.controller.standing_queue();
-        let is_due = is_new && is_clear && leaving_bps > 0.0 && self.leave_delay() == SLOW_LEAVE;
-        is_due.then(|| last_leave + 2 * FAST_LEAVE)
     }
 
     /// Rounds a slight cut up to the slowest channel, since leaving that would only move the same
@@ -517,9 +337,12 @@ impl RateController {
         if is_slight && !self.is_shared() { self.capped(least).max(bps) } else { bps }
     }
 
-    /// The share of the rate that channels leave for repair.
+    fn spare_bps(&self) -> f64 {
+        (self.controller.available - self.load.flowing_bps).max(0.0)
+    }
+
     fn reserve(&self) -> f64 {
-        (1.2 * self.repair_bps / self.total_bps()).clamp(P.margin / 2.0, MOST_REPAIR)
+        self.repair.share(self.total_bps())
     }
 
     fn capped(&self, bps: f64) -> f64 {

@@ -2,6 +2,7 @@
 
 use super::BlockTracker;
 use crate::blocks::windows::State;
+use crate::rate::LossCause;
 use tidecast_wire::assembler::{Added, Origin};
 use tidecast_wire::companion::{Companion, Parity, Protection, Rebuilt};
 use tidecast_wire::ids::ChannelIndex;
@@ -21,12 +22,11 @@ impl BlockTracker {
 
     /// Notes a source packet, and how many of its channel were `lost` just before it.
     pub fn note_packet(&mut self, arrived: Time, lost: u64, parity: u8) {
-        self.choice.note_packet(arrived, lost, parity, self.needed.len());
-    }
-
-    /// Passes over the last seconds' loss, which came of taking too much.
-    pub fn discount_recent_loss(&mut self) {
-        self.choice.discount_recent_loss();
+        self.choice.is_free = self.loss_cause == LossCause::OtherDownload;
+        match self.loss_cause {
+            LossCause::Overload | LossCause::Forgery => self.choice.discount_recent_loss(),
+            _ => self.choice.note_packet(arrived, lost, parity, self.needed.len()),
+        }
     }
 
     /// Says which companion of a joined channel the console is on.

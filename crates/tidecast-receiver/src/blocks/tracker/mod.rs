@@ -16,6 +16,7 @@ use super::gaps::Gaps;
 use super::protection_choice::ProtectionChoice;
 use super::windows::Windows;
 use crate::lag::Lag;
+use crate::rate::LossCause;
 use tidecast_wire::assembler::{Added, Assembler, Origin};
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::ids::{BlockIndex, ChannelIndex};
@@ -33,8 +34,8 @@ const MAX_SHORT: usize = MAX_FETCHES / 2;
 const CHANNEL_REPAIR_WAIT: Duration = Duration::from_millis(350);
 /// A block that lacks more than one symbol in this many waits to come round again.
 const REPAIRABLE: usize = 2;
-/// One that lacks more than one in this many does too, if its channel has to be joined again anyway.
-const TORN: usize = 4;
+/// So does one that lacks one in this many, if an overload has made the console leave its channel.
+const TORN: usize = 50;
 /// A block that the console left part way is worth finishing if it lacks one in this many.
 const NEARLY_WHOLE: usize = 8;
 
@@ -55,6 +56,7 @@ pub(crate) struct BlockTracker {
     /// The most short blocks that may wait for their windows.
     most_waiting: usize,
     choice: ProtectionChoice,
+    pub loss_cause: LossCause,
     pub lag: Lag,
     /// Symbols ordered as repair, ever.
     pub repair_symbols: u64,
@@ -88,6 +90,7 @@ impl BlockTracker {
             failed: BlockSet::empty(layout.blocks()),
             fetching: BTreeMap::new(),
             orders: Vec::new(),
+            loss_cause: LossCause::default(),
             lag: Lag::default(),
             repair_symbols: 0,
             rebuilt_symbols: 0,
@@ -183,18 +186,20 @@ impl BlockTracker {
     /// Notes that no more parity will come on a channel, and keeps what is nearly whole of it.
     pub fn left(&mut self, channel: ChannelIndex, stripe: Range<BlockIndex>) {
         self.windows.protect(channel, None);
-        let is_unfinished = self.needed.next_in(stripe.clone()).is_some();
+        let is_torn_off =
+            self.loss_cause == LossCause::Overload && self.needed.next_in(stripe.clone()).is_some();
         let of_channel =
             |_: &_, short: &mut Short| short.source.is_some_and(|(at, _)| at == channel);
         for (block, short) in self.short.extract_if(.., of_channel).collect::<Vec<_>>() {
-            if is_unfinished && !self.lacks_at_most(block, TORN) {
+            if is_torn_off && !self.lacks_at_most(block, TORN) {
                 self.needed.insert(block);
             } else {
                 self.short.insert(block, Short { source: None, ..short });
             }
         }
         for block in self.assembler.blocks().filter(|block| stripe.contains(block)) {
-            if self.lacks_at_most(block, NEARLY_WHOLE) && self.needed.remove(block) {
+            if !is_torn_off && self.lacks_at_most(block, NEARLY_WHOLE) && self.needed.remove(block)
+            {
                 self.short.insert(block, Short::default());
             }
         }

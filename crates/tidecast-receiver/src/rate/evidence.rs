@@ -1,0 +1,125 @@
+//! Weighs samples and probes against each other, before the controller acts on them.
+
+use std::time::Duration;
+
+use tidecast_wire::time::Time;
+
+use super::controller::{Congestion, State};
+use super::leaves::{FAST_LEAVE, Leaves, SLOW_LEAVE};
+use super::monitor::Sample;
+use super::parameters::P;
+use super::prober::Outcome;
+use super::{RateController, seconds};
+
+/// On a shared line, a queue that has been confirmed is believed for this many seconds.
+const CHECKS_APART: f64 = 8.0;
+
+impl RateController {
+    /// Passes a sample on, once a probe has ruled out what it could only seem to show.
+    pub(super) fn on_sample(&mut self, now: f64, sample: Sample) {
+        let cause = self.controller.judge(&sample);
+        // Channels that may have stopped already prove nothing about an increase.
+        let is_unsure = self.leave_delay() == SLOW_LEAVE
+            && sample.since < seconds(self.load.last_leave + SLOW_LEAVE);
+        if cause.is_none() && is_unsure && matches!(self.controller.state, State::Increase { .. }) {
+            return;
+        }
+        if self.shared_link.congested {
+            return self.conclude(now, &sample, cause);
+        }
+        let is_shared = self.controller.state == State::Shared;
+        if cause.is_some() && self.blame_leave(&sample) {
+            return;
+        }
+        // A sender that has fallen behind looks like a queue, and so does lost parity, which can't
+        // be counted.
+        let may_be_false = cause == Some(Congestion::Queue);
+        // A slow line's queue may hold too few packets to tell.
+        let room_bits = self.controller.standing_queue().min(2.0 * P.queue_delay) * self.line_bps();
+        let may_be_full = !is_shared
+            && room_bits > 4.0 * self.packet_bits
+            && !self.controller.policed
+            && !self.is_multicast_capped()
+            && match cause {
+                None => self.may_hide_queue && sample.has_loss,
+                Some(cause) => cause == Congestion::Loss,
+            };
+        if may_be_full || (may_be_false && (!is_shared || now - self.last_check > CHECKS_APART)) {
+            (self.suspect, self.last_check) = (Some((sample, cause)), now);
+            self.prober.check_queue(now, if may_be_full { room_bits } else { 0.0 });
+        } else {
+            self.conclude(now, &sample, cause);
+        }
+    }
+
+    pub(super) fn on_outcome(&mut self, now: f64, outcome: Outcome) {
+        tracing::debug!(?outcome, "probed");
+        self.controller.settle(now);
+        match (outcome, self.suspect.take()) {
+            (Outcome::Room(free), _) if self.controller.state == State::Shared => {
+                self.controller.on_room(now, free);
+            }
+            (Outcome::Unanswered, None) if self.controller.state == State::Shared => {
+                self.controller.on_room(now, false);
+            }
+            (Outcome::Room(free), _) => {
+                self.leaves = if free { Leaves::Fast } else { Leaves::Slow }
+            }
+            (Outcome::Queue { is_full: true, .. }, Some((sample, _))) => {
+                // A queue that has come into view meanwhile is for the next samples to measure.
+                if self.monitor.queue() < 2.0 * self.controller.standing_queue() {
+                    self.conclude(now, &sample, Some(Congestion::FullQueue));
+                }
+            }
+            (Outcome::Queue { delay, .. }, Some((sample, _)))
+                if self.monitor.limit_queue(delay) =>
+            {
+                let sample = Sample { queue: delay, last_queue: delay, gradient: 0.0, ..sample };
+                if self.controller.judge(&sample) == Some(Congestion::Loss) {
+                    self.on_sample(now, sample);
+                }
+            }
+            // Loss that takes whole trains and acknowledgements too is no cap on multicast.
+            (Outcome::Unanswered, Some((sample, Some(Congestion::Loss)))) => {
+                self.conclude(now, &sample, Some(Congestion::Queue));
+            }
+            (_, Some((sample, cause))) => {
+                self.may_hide_queue = false;
+                self.conclude(now, &sample, cause);
+            }
+            (Outcome::Capacity(found), None) => self.controller.on_capacity(now, Some(found)),
+            (_, None) => self.controller.on_capacity(now, None),
+        }
+    }
+
+    fn conclude(&mut self, now: f64, sample: &Sample, cause: Option<Congestion>) {
+        let Some(cause) = cause else { return self.controller.on_calm(now, sample) };
+        let (before, before_bps) = (self.controller.clone(), self.controller.capacity);
+        // An increase that fails has found the line's own limit.
+        let may_be_link = !matches!(before.state, State::Increase { .. });
+        self.shared_link.backoffs += u32::from(may_be_link && before.state != State::Shared);
+        let is_heavy = sample.loss > 2.0 * P.tolerated_loss;
+        if may_be_link && self.shared_link.congested && !is_heavy {
+            return;
+        }
+        if self.controller.on_congestion(now, sample, cause) {
+            if may_be_link {
+                self.shared_link.on_backoff(now, before, is_heavy);
+            }
+            tracing::debug!(?cause, ?sample, state = ?self.controller.state, bps = self.total_bps(), "congested");
+            let leave_delay = if self.leaves == Leaves::Fast { FAST_LEAVE } else { SLOW_LEAVE };
+            let settled = |delay: Duration| now + delay.as_secs_f64() + sample.last_queue;
+            self.controller.settle(settled(leave_delay));
+            self.backing_off_until = settled(self.leave_delay()) + P.interval;
+            self.may_hide_queue = true;
+            if self.is_shared() && !std::mem::replace(&mut self.has_shared, true) {
+                // The other download has spoiled what was measured before it was noticed.
+                self.probe_credit_bits += self.prober.cost_bits();
+                self.leaves = Leaves::Untested(Time::default());
+            } else if self.controller.capacity < before_bps * (1.0 - 2.0 * P.same_rate) {
+                // What stopped the channels may let unicast through.
+                self.probe_credit_bits += self.prober.cost_bits();
+            }
+        }
+    }
+}
