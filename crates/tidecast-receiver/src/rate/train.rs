@@ -28,6 +28,8 @@ pub(super) struct Reading {
 const SLOWED: f64 = 0.85;
 /// With no queue to show for it, it must be thinned to under this share, which random loss is not.
 const THINNED: f64 = 0.55;
+/// Batches are seldom more seconds apart than this, which matters little on a slow line.
+const USUAL_BATCH: f64 = 0.004;
 /// Less delay than these packets and seconds shows no queue.
 const LEAST_QUEUE: (f64, f64) = (2.5, 1e-3);
 
@@ -103,7 +105,7 @@ fn fit<'a>(runs: impl Iterator<Item = &'a [Stamp]>) -> Option<(f64, f64)> {
     let scatter = ((yy - spacing * xy).max(0.0) / (gaps - 1.0)).sqrt() / spacing;
     let batch = (scatter * 12_f64.sqrt()).max(1.0);
     // A few packets may each fall in a batch of their own, and then show only the batches' rate.
-    let hidden = (1.4 / gaps).powi(2);
+    let hidden = (1.4 / gaps * (USUAL_BATCH / spacing).min(1.0)).powi(2);
     Some((spacing.recip(), (scatter * (batch / xx).sqrt()).max(hidden)))
 }
 
