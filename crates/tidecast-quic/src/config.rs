@@ -22,6 +22,9 @@ const CONSOLE_WINDOW: u32 = 16 << 20;
 const EDGE_WINDOW: u32 = 64 << 10;
 /// Room for a few urgent messages. The oldest make way.
 const DATAGRAM_BYTES: usize = 256;
+/// A console acknowledges after this many packets, or else this long after the first of them.
+const PACKETS_PER_ACK: u8 = 64;
+pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
 const SUITE: &str = "the TLS provider has QUIC's initial cipher suite";
 
 /// A console's settings.
@@ -53,6 +56,10 @@ pub(crate) fn server(
     tokens.sent(0);
     let mut transport = transport(EDGE_WINDOW, side_channel);
     transport.max_concurrent_bidi_streams(1u8.into()).max_concurrent_uni_streams(0u8.into());
+    // Otherwise a console on unicast acknowledges every other packet. A loss is still told at once.
+    let mut sparing = AckFrequencyConfig::default();
+    sparing.ack_eliciting_threshold(PACKETS_PER_ACK.into()).max_ack_delay(Some(MAX_ACK_DELAY));
+    transport.ack_frequency_config(Some(sparing));
     // A connection starts with packets that fit a tunnel, and tries once whether its path takes
     // Ethernet's. Each step of a search would cost every newcomer a full packet.
     let mut discovery = MtuDiscoveryConfig::default();

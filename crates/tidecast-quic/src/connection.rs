@@ -25,6 +25,8 @@ const PACKET_BYTES: usize = 64;
 const DATA_BACKLOG: u64 = 64 << 10;
 /// While the peer holds off, its acknowledgements come this late, so nothing is repeated sooner.
 const HELD_RETRANSMIT: Duration = Duration::from_millis(2500);
+/// A packet that was held back has this long to be acknowledged.
+const DELAYED_RETRANSMIT: Duration = Duration::from_millis(200);
 
 /// A connection to or from a console.
 pub struct Connection {
@@ -54,6 +56,8 @@ pub struct Connection {
     last_sent: Time,
     /// Until when the peer has been told to hold off.
     held_until: Time,
+    /// Nothing is repeated before this.
+    patient_until: Time,
 }
 
 impl Connection {
@@ -78,6 +82,7 @@ impl Connection {
             sent_bytes: 0,
             last_sent: Time::default(),
             held_until: Time::default(),
+            patient_until: Time::default(),
         }
     }
 
@@ -108,6 +113,11 @@ impl Connection {
         sent.stream + sent.datagram + sent.ping + sent.immediate_ack
     }
 
+    /// The smoothed round trip.
+    pub fn round_trip(&self) -> Duration {
+        self.quic.rtt()
+    }
+
     /// Where the peer is now.
     pub fn remote_address(&self) -> SocketAddr {
         self.quic.remote_address()
@@ -129,6 +139,12 @@ impl Connection {
     /// Notes that the peer has been told to hold off until then, so its silence is no sign of loss.
     pub fn expect_silence(&mut self, until: Time) {
         self.held_until = until;
+    }
+
+    /// Notes that the last transmit leaves this much late, so that it is not taken for lost.
+    pub fn note_delay(&mut self, delay: Duration) {
+        self.patient_until = self.last_sent + delay + DELAYED_RETRANSMIT;
+        self.deadline = self.deadline.map(|deadline| deadline.max(self.patient_until));
     }
 
     /// Whether the peer has been told to hold off.
@@ -264,7 +280,10 @@ impl Connection {
         let Some(sent) = batch.ok().and_then(poll) else {
             let timer = self.quic.poll_timeout().map(clock::time);
             if self.is_held(now) {
-                let timer = timer.map(|at| at.max(self.last_sent + HELD_RETRANSMIT));
+                self.patient_until = self.patient_until.max(self.last_sent + HELD_RETRANSMIT);
+            }
+            if now < self.patient_until {
+                let timer = timer.map(|at| at.max(self.patient_until));
                 let deadline = timer.into_iter().chain(batch.err()).min();
                 (self.dirty, self.deadline, self.ping_at) = (false, deadline, None);
                 return None;

@@ -24,9 +24,11 @@ const ARENA_BYTES: usize = 16 << 10;
 /// section 15), and the answer is no longer, so it can't amplify an attack. It is the same in
 /// every version, so that a console gets far enough to learn that its edge speaks another.
 const PROBE: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1?";
-const PROBE_ANSWER: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1!";
-/// The answer of an edge that is no place to move to.
-const OVERLOADED_ANSWER: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1~";
+const ANSWERS: [(Availability, &[u8]); 3] = [
+    (Availability::Open, b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1!"),
+    (Availability::Congested, b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1~"),
+    (Availability::Full, b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1-"),
+];
 /// Answers to strangers that may wait to be sent.
 const MAX_ANSWERS: usize = 1024;
 
@@ -56,12 +58,20 @@ pub enum Arrival {
     /// A console that asks whether the edge is there. Pass it to [`Endpoint::answer_probe`].
     Probe,
     /// An edge's answer to a probe.
-    ProbeAnswer {
-        /// Whether the answer says that the edge is overloaded.
-        overloaded: bool,
-    },
+    ProbeAnswer(Availability),
     /// Nothing that any connection needs.
     Dropped,
+}
+
+/// What an edge says of itself in answer to a probe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Availability {
+    /// It takes new consoles.
+    Open,
+    /// It takes them, but has stopped hearing most of those that it has.
+    Congested,
+    /// It would refuse this console, for want of room on itself or on the console's links.
+    Full,
 }
 
 impl Endpoint {
@@ -110,10 +120,10 @@ impl Endpoint {
         self.queued.push_back((edge, PROBE.to_vec()));
     }
 
-    /// Tells a console that the edge is there, and whether it is overloaded.
-    pub fn answer_probe(&mut self, console: SocketAddr, overloaded: bool) {
-        let answer = if overloaded { OVERLOADED_ANSWER } else { PROBE_ANSWER };
-        if self.queued.len() < MAX_ANSWERS {
+    /// Tells a console that the edge is there, and how it fares.
+    pub fn answer_probe(&mut self, console: SocketAddr, availability: Availability) {
+        let answer = ANSWERS.iter().find(|(said, _)| *said == availability);
+        if let Some((_, answer)) = answer.filter(|_| self.queued.len() < MAX_ANSWERS) {
             self.queued.push_back((console, answer.to_vec()));
         }
     }
@@ -125,8 +135,8 @@ impl Endpoint {
         if at_edge && datagram == PROBE {
             return Arrival::Probe;
         }
-        if !at_edge && matches!(datagram, PROBE_ANSWER | OVERLOADED_ANSWER) {
-            return Arrival::ProbeAnswer { overloaded: datagram == OVERLOADED_ANSWER };
+        if !at_edge && let Some((said, _)) = ANSWERS.iter().find(|(_, bytes)| *bytes == datagram) {
+            return Arrival::ProbeAnswer(*said);
         }
         if self.arena.capacity() < datagram.len() {
             self.arena.reserve(ARENA_BYTES);

@@ -19,7 +19,7 @@ use std::net::SocketAddr;
 
 pub use connection::Connection;
 pub use connection_id::shard_of;
-pub use endpoint::{Arrival, Endpoint};
+pub use endpoint::{Arrival, Availability, Endpoint};
 pub use event::ConnectionEvent;
 pub use quinn_proto::{ConnectionHandle, Incoming};
 

@@ -82,6 +82,8 @@ pub struct DownloadState {
     /// When the first channel packet since then came off the line.
     batch_began: Option<Time>,
     awake_since: Time,
+    /// No wait began before this. A pause puts it off, so the waits before and after add up.
+    counted_from: Time,
     next_watch: Time,
     reporter: Reporter,
     stall: StallTimer,
@@ -115,6 +117,7 @@ impl DownloadState {
             last_run: now,
             batch_began: None,
             awake_since: now,
+            counted_from: now,
             next_watch: now,
             stall: StallTimer::new(now),
             suspended_until: None,
@@ -227,8 +230,8 @@ impl DownloadState {
 
     /// The connection has ended.
     pub fn disconnected(&mut self) {
-        (self.connection, self.announce, self.reporter.unconfirmed) = (None, None, None);
-        self.suspended_until = None;
+        (self.connection, self.announce, self.suspended_until) = (None, None, None);
+        self.reporter.disconnected();
         self.stall.disconnected();
         self.outbox.disconnect();
         if let Some(transfer) = &mut self.transfer {
@@ -257,6 +260,9 @@ impl DownloadState {
         let outbox = &mut self.outbox;
         match (message, self.transfer.as_mut().filter(|_| offered)) {
             (Message::Own(Notice::HomeEdge(edge)), _) => self.home_edge = Some(edge),
+            (Message::Own(Notice::ReportInterval(interval)), _) => {
+                self.reporter.set_interval(interval)
+            }
             (Message::Own(Notice::Refused { reason, retry_after, edges }), _) => {
                 outbox.commands.push_back(Command::LearnEdges(edges));
                 self.refused(now, reason, retry_after.min(LONGEST_RETRY));
@@ -274,6 +280,7 @@ impl DownloadState {
                 check_channel_status(&channel_status, transfer.subscriptions.stripes().len())?;
                 transfer.subscriptions.channels.keyring.refine(now, channel_status.at);
                 transfer.take_channel_status(now, channel_status);
+                self.reporter.last_channel_status = now;
             }
             // A channel status may follow the offer before the application has answered that.
             (Message::Own(Notice::ChannelStatus(_)), None) if self.offer.is_some() => {}
@@ -318,8 +325,9 @@ impl DownloadState {
 
     /// Does what is due, and returns when it next has something to do.
     pub fn run(&mut self, now: Time) -> Time {
-        if now - std::mem::replace(&mut self.last_run, now) > ASLEEP || self.paused {
-            self.awake_since = now;
+        let last_run = std::mem::replace(&mut self.last_run, now);
+        if now - last_run > ASLEEP || self.paused {
+            (self.awake_since, self.counted_from) = (now, now - self.waited(last_run));
         }
         let deadline =
             self.transfer.as_ref().and_then(|transfer| transfer.subscriptions.deadline());
@@ -352,6 +360,10 @@ impl DownloadState {
         self.waited(now) < WORTH_TELLING && keys_end.is_some_and(|end| now + TIME_TO_MOVE <= end)
     }
 
+    pub(crate) fn is_fetching_blocks(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|t| t.blocks.whole_orders().next().is_some())
+    }
+
     pub(crate) fn is_stalled(&self, now: Time) -> bool {
         self.waited(now) >= STALL
     }
@@ -374,7 +386,7 @@ impl DownloadState {
     /// When the application last had a block, woke, or came to the end of a refusal's retry time.
     fn last_news(&self) -> Time {
         let last_proven = self.transfer.as_ref().map_or(self.started, |t| t.last_proven);
-        last_proven.max(self.stall.waiting_since).max(self.awake_since)
+        last_proven.max(self.stall.waiting_since).max(self.counted_from)
     }
 
     /// Takes back its fetches, and sends none until a moment after the last such call. Channels
@@ -382,6 +394,15 @@ impl DownloadState {
     pub(crate) fn suspend_fetches(&mut self, now: Time) {
         if self.channel_packets().0 > 0 && self.suspended_until.replace(now + RECOVERY).is_none() {
             self.outbox.send(Request::CancelFetches);
+        }
+    }
+
+    /// An edge has said, without a handshake, that it has no room.
+    pub(crate) fn turned_away(&mut self, now: Time) {
+        if now - self.last_news() >= WORTH_TELLING {
+            let reason = Some(Refusal::Overloaded);
+            self.outbox.event(Event::Refused { reason, retry_after: None });
+            self.stall.waiting_since = now;
         }
     }
 
@@ -399,7 +420,7 @@ impl DownloadState {
     /// How long it has been awake with no new block.
     fn waited(&self, now: Time) -> Duration {
         let since = self.transfer.as_ref().map_or(self.stall.waiting_since, |t| t.last_proven);
-        now - since.max(self.awake_since)
+        now - since.max(self.counted_from)
     }
 
     fn run_transfer(&mut self, now: Time, watch: bool) -> Option<Time> {
@@ -540,6 +561,10 @@ impl DownloadState {
             Refusal::Unheard => self.outbox.commands.push_back(Command::Answer),
             _ if reason.keeps_connection() => {}
             _ if reason.is_final() => self.fail(Failure::Refused(reason)),
+            Refusal::Overloaded => {
+                self.hang_up(retry_after);
+                self.outbox.commands.push_back(Command::Queue);
+            }
             _ => self.hang_up(retry_after),
         }
     }

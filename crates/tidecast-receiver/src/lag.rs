@@ -8,6 +8,8 @@ use tidecast_wire::time::Time;
 const EXPECTED: f64 = 0.5;
 /// It is late once it is this far behind that.
 const LATE: Duration = Duration::from_secs(2);
+/// At this, even a few symbols of repair are better had from a channel's next lap.
+const STARVED: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(super) struct Lag {
@@ -24,12 +26,16 @@ impl Lag {
             let made_up = (bits - before) as f64 / (bps * EXPECTED).max(1.0);
             (self.behind + (now - then))
                 .saturating_sub(Duration::from_secs_f64(made_up))
-                .min(LATE * 2)
+                .min(STARVED + LATE)
         });
     }
 
     pub fn is_late(&self) -> bool {
         self.behind > LATE
+    }
+
+    pub fn is_starved(&self) -> bool {
+        self.behind > STARVED
     }
 }
 

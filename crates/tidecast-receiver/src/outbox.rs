@@ -55,6 +55,8 @@ pub enum Command {
     Answer,
     /// The edge is congested: send little for this long.
     HoldOff(Duration),
+    /// The edge is full, so the next should be asked whether it has room before a handshake.
+    Queue,
     /// Close the connection, and make another after this long.
     HangUp(Duration),
 }
@@ -98,6 +100,16 @@ impl Outbox {
 
     pub fn send_with_next(&mut self, frame: Frame) {
         self.hold(ToEdge::Draft(frame));
+    }
+
+    /// Whether a packet is about to go anyway. A probe's does not count, as any other answer would
+    /// disturb its train.
+    pub fn is_sending(&self) -> bool {
+        let sent = self.commands.iter().filter_map(|command| match command {
+            Command::Send(message) => Some(matches!(message, ToEdge::Own(Request::Probe(_)))),
+            _ => None,
+        });
+        sent.max() == Some(false)
     }
 
     pub fn flush(&mut self) {

@@ -17,7 +17,7 @@ const INSIST: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::f
 /// It asks at a pace that would fit this many more into the time that is left.
 const TRIES_IN_HAND: u32 = 24;
 /// The longest that it holds its peace once its edge has said that it is busy.
-const BUSY_WAIT: Duration = Duration::from_millis(2200);
+const BUSY_WAIT: Duration = Duration::from_secs(6);
 /// An edge that owes a block or a refusal is left for another after this long.
 const ANSWER_PATIENCE: Duration = Duration::from_millis(1500);
 /// It is kept until the console's silence is this long, as it may yet beat a handshake.

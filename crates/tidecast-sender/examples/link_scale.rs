@@ -215,6 +215,12 @@ impl Connections for Consoles {
         0
     }
 
+    fn shape(&mut self, _: SessionId, _: bool) {}
+
+    fn last_heard(&mut self, _: SessionId) -> Time {
+        Time::default()
+    }
+
     fn expect_silence(&mut self, _: SessionId, _: Time) {}
 
     fn take_loss(&mut self, _: SessionId) -> u8 {

@@ -52,6 +52,8 @@ pub(super) struct Fetches {
     /// Symbols sent on this connection.
     sent: u64,
     pacer: Pacer,
+    /// The rate at which the pacer was last charged.
+    paced_bps: u64,
 }
 
 struct Queued {
@@ -92,6 +94,17 @@ impl Fetches {
             least.max((self.allowed_bps as f64 * share) as u64)
         } else {
             least
+        }
+    }
+
+    /// Sets the rate that the console asks for. A higher one also shortens the wait for its next turn.
+    pub fn allow(&mut self, now: Time, bps: u64, layout: &Layout) {
+        self.allowed_bps = bps;
+        let rate_bps = self.rate_bps(layout);
+        if rate_bps > self.paced_bps {
+            let share = std::mem::replace(&mut self.paced_bps, rate_bps) as f64 / rate_bps as f64;
+            let wait = std::mem::take(&mut self.pacer).free_at() - now;
+            self.pacer.spend(now, wait.mul_f64(share), Duration::ZERO);
         }
     }
 
@@ -192,6 +205,7 @@ impl Fetches {
         self.sent += served.symbols;
         self.recent.0 += served.symbols as f64;
         self.pacer.spend(now, cost, CATCH_UP);
+        self.paced_bps = rate_bps;
         if self.queue.is_empty() {
             self.queue.shrink_to_fit();
         }

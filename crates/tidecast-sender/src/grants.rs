@@ -33,7 +33,7 @@ const CONFIRM_LEAD: Duration = Duration::from_millis(1200);
 /// A member always has this long to confirm, however late it was given the key.
 const CONFIRM_WAIT: Duration = Duration::from_secs(2);
 /// Reports are at most this far apart, and acknowledgements ride with them.
-const MAX_ACK_DELAY: Duration = Duration::from_millis(2500);
+const MAX_ACK_DELAY: Duration = Duration::from_millis(6500);
 
 pub(super) type Tell<'a> = &'a mut dyn FnMut(ToConsole<'_>);
 

@@ -30,8 +30,13 @@ impl Laggards {
 
     pub fn end_sweep(&mut self, now: Time) {
         if mem::take(&mut self.late) > (mem::take(&mut self.members) / FEW).max(1) {
-            self.excused_until = now + EXCUSE;
+            self.excuse(now);
         }
+    }
+
+    /// Members are late through no fault of their own, as when they have been told to hold off.
+    pub fn excuse(&mut self, now: Time) {
+        self.excused_until = now + EXCUSE;
     }
 
     pub fn are_excused(&self, now: Time) -> bool {

@@ -75,6 +75,10 @@ pub trait Connections {
     fn take_sent_bits(&mut self, session_id: SessionId) -> u64;
     /// Notes that the console has been told to hold off until then, and will be slow to acknowledge.
     fn expect_silence(&mut self, session_id: SessionId, until: Time);
+    /// When the last packet came from the console.
+    fn last_heard(&mut self, session_id: SessionId) -> Time;
+    /// Sets whether each of its packets must be [booked](SessionTable::book_packets) on its links.
+    fn shape(&mut self, session_id: SessionId, is_shaped: bool);
     /// The console's address. At its hello, the handshake has proven it. It can change later.
     fn address(&self, session_id: SessionId) -> Option<SocketAddr>;
     /// Closes the connection. The session table has already forgotten it.

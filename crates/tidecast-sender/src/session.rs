@@ -1,5 +1,6 @@
 //! One admitted console: its requests, and the limits on them.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,8 +16,8 @@ use super::{Blocks, Moment};
 use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::{ChannelIndex, ConsoleId, Name};
 use tidecast_wire::message::{
-    LOSS_BUCKETS, MAX_SHORTFALLS, Measurements, Message, Notice, Report, Request, TOO_LONG,
-    ToConsole, ToEdge,
+    LEAST_STATUS_INTERVAL, LOSS_BUCKETS, MAX_SHORTFALLS, Measurements, Message, Notice, Report,
+    Request, TOO_LONG, ToConsole, ToEdge, status_interval,
 };
 use tidecast_wire::numbering::Numbering;
 use tidecast_wire::pacer::Pacer;
@@ -31,9 +32,10 @@ const MESSAGE_COST: Duration = Duration::from_micros(500);
 const BURST: Duration = Duration::from_secs(2);
 const JOIN_RETRY: Duration = Duration::from_secs(3);
 /// One report speaks for at most this long, so no member outweighs another.
-const LONGEST_REPORT: Duration = Duration::from_secs(3);
+const LONGEST_REPORT: Duration = Duration::from_millis(6500);
 const CHANNEL_STATUS_INTERVAL: Duration = Duration::from_secs(1);
-const BUSY_RETRY: Duration = Duration::from_secs(2);
+/// A stalled console is told to wait a third of its stall so far, so a starved crowd asks ever less.
+const BUSY_RETRY: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(6);
 /// However little a console allows, this much keeps its queue from hanging for ever.
 const LEAST_ALLOWANCE_BPS: u64 = 16_000;
 
@@ -51,6 +53,7 @@ pub(super) struct Session {
     booked: (u64, Time),
     pub contact: Contact,
     last_report: Time,
+    last_channel_status: Time,
     joins: Pacer,
     messages: Pacer,
     channel_statuses: Pacer,
@@ -63,7 +66,8 @@ pub(super) struct Violation;
 pub(super) fn answer_complaint(waited: Duration, shared: &SharedState, tell: Tell<'_>) {
     if waited >= TOO_LONG {
         shared.stats.count_refusal(Refusal::Busy);
-        let (reason, retry_after) = (Refusal::Busy, BUSY_RETRY);
+        let (reason, retry_after) =
+            (Refusal::Busy, (waited / 3).clamp(*BUSY_RETRY.start(), *BUSY_RETRY.end()));
         tell(ToConsole::Own(Notice::Refused { reason, retry_after, edges: Vec::new() }));
     }
 }
@@ -93,6 +97,7 @@ impl Session {
             booked: (0, now),
             contact: Contact::new(now),
             last_report: now,
+            last_channel_status: now,
             joins,
             messages,
             channel_statuses,
@@ -145,6 +150,9 @@ impl Session {
         if self.booked.0 == 0 {
             let symbols = self.fetches.quantum(layout, links.fair_rate_bps());
             self.booked = (symbols, links.book(now, symbols * layout.packet_bits()));
+        }
+        if self.booked.1 <= now {
+            self.booked.1 = links.wait_for_control(now);
         }
         if self.booked.1 > now {
             self.count_demand();
@@ -221,7 +229,8 @@ impl Session {
             }
             Message::Own(Request::Allow(bps)) => {
                 let most = fleet_view.links.map.description().fastest_line_bps;
-                self.fetches.allowed_bps = bps.min(most).max(LEAST_ALLOWANCE_BPS);
+                let bps = bps.min(most).max(LEAST_ALLOWANCE_BPS);
+                self.fetches.allow(moment.now, bps, &self.channel_map.title.layout);
             }
             Message::Own(Request::CancelFetches) => self.fetches.cancel(),
             Message::Own(Request::Stalled(waited)) => answer_complaint(waited, shared, tell),
@@ -285,11 +294,21 @@ impl Session {
         }
     }
 
+    /// Adds a channel status to the packet of its next keys, unless it has had one lately. That
+    /// saves it a request, and an acknowledgement.
+    pub fn refresh_channel_status(&mut self, now: Time, fleet_view: &FleetView, tell: Tell<'_>) {
+        let interval = status_interval(self.links.line_bps());
+        if now - self.last_channel_status + LEAST_STATUS_INTERVAL >= interval {
+            self.send_channel_status(now, fleet_view, tell);
+        }
+    }
+
     fn send_channel_status(&mut self, now: Time, fleet_view: &FleetView, tell: Tell<'_>) {
         if let Some(channel_status) =
             fleet_view.channel_statuses.get(&self.channel_map.title.number)
             && self.channel_statuses.try_spend(now, CHANNEL_STATUS_INTERVAL, BURST)
         {
+            self.last_channel_status = now;
             tell(ToConsole::Own(Notice::ChannelStatus(self.links.channel_status(channel_status))));
         }
     }

@@ -20,6 +20,7 @@ use super::session::{Session, Violation, answer_complaint};
 use super::shared::{FleetView, SharedState};
 use super::silence::{HOLD, Silence, Verdict, hold_off};
 use super::{Blocks, Connections, Moment};
+use tidecast_quic::Availability;
 use tidecast_wire::ids::Name;
 use tidecast_wire::message::{Message, Notice, Offer, Request, ToConsole, ToEdge};
 use tidecast_wire::prefetch::prefetch;
@@ -95,11 +96,15 @@ impl SessionTable {
         self.strained = strained;
     }
 
-    /// Whether it is no place for a console at this address to move to.
-    pub fn is_overloaded(&self, now: Time, address: IpAddr) -> bool {
-        self.is_full()
-            || self.silence.is_total_outage(now)
-            || self.fleet_view.links.is_overloaded(address.to_canonical())
+    /// How it would receive a console at this address.
+    pub fn availability(&self, now: Time, address: IpAddr) -> Availability {
+        if self.is_full() || self.fleet_view.links.is_closed(address.to_canonical()) {
+            Availability::Full
+        } else if self.silence.is_total_outage(now) {
+            Availability::Congested
+        } else {
+            Availability::Open
+        }
     }
 
     /// Whether a new console would be refused for want of room.
@@ -127,10 +132,12 @@ impl SessionTable {
         self.fleet_view.links.afford_handshake(now, address.to_canonical())
     }
 
-    /// Books packets of a console that has been told to hold off, and returns when they may go.
-    pub fn book_held(&self, now: Time, session_id: SessionId, bits: u64) -> Time {
+    /// Books packets of any kind on a console's links, and returns when they may go.
+    pub fn book_packets(&self, now: Time, session_id: SessionId, bits: u64) -> Time {
         match self.entries.get(session_id) {
-            Some(Some(Entry::Admitted(session))) => session.links.attachment.book_held(now, bits),
+            Some(Some(Entry::Admitted(session))) => {
+                session.links.attachment.book_packets(now, bits, session.contact.is_held(now))
+            }
             _ => now,
         }
     }
@@ -184,6 +191,9 @@ impl SessionTable {
                 if session.title_is_lost(&self.shared) =>
             {
                 Err(Refusal::Lost)
+            }
+            (Some(Entry::Admitted(session)), Message::Own(Request::ReportInterval(interval))) => {
+                return session.contact.expect_reports(interval);
             }
             (Some(Entry::Admitted(session)), message) => {
                 // A console can't see what unicast loses, and may be on no channel.
@@ -307,7 +317,8 @@ impl SessionTable {
         connections.tell(session_id, &ToConsole::Own(Notice::Offer(Box::new(offer))));
         let channel_map =
             self.channel_maps.entry(title.number).or_insert_with(|| ChannelMap::new(title).into());
-        let session = Session::new(
+        let link_congested = links.attachment.link_congested;
+        let mut session = Session::new(
             moment.now,
             (console, name, title.release_at),
             place,
@@ -315,6 +326,9 @@ impl SessionTable {
             links,
             &self.shared,
         );
+        if let Some(notice) = session.contact.name_interval(link_congested) {
+            connections.tell(session_id, &ToConsole::Own(notice));
+        }
         self.entries[session_id] = Some(Entry::Admitted(Box::new(session)));
         Ok(())
     }
@@ -346,10 +360,21 @@ impl SessionTable {
         let Some(Entry::Admitted(session)) = &mut self.entries[session_id] else { return };
         let attachment = &mut session.links.attachment;
         attachment.count_sent(connections.take_sent_bits(session_id), !session.fetches.is_empty());
+        if session.contact.is_held(now) {
+            // Its few packets may be bare acknowledgements.
+            session.contact.heard = session.contact.heard.max(connections.last_heard(session_id));
+        }
         session.contact.link_overloaded = attachment.link_overloaded;
+        if let Some(is_shaped) = attachment.take_shaping() {
+            connections.shape(session_id, is_shaped);
+        }
+        if let Some(notice) = session.contact.name_interval(attachment.link_congested) {
+            connections.tell(session_id, &ToConsole::Own(notice));
+        }
         match self.silence.review(now, session_id, &mut session.contact) {
             Verdict::Nothing => {}
             Verdict::Hold => {
+                self.laggards.excuse(now);
                 connections.expect_silence(session_id, now + HOLD);
                 connections.tell(session_id, &ToConsole::Own(hold_off()));
             }
@@ -412,6 +437,9 @@ impl SessionTable {
                                 session.grants.follow_sources(sources, urgency, tell);
                             }
                             session.follow_links(moment.now, &self.fleet_view, tell);
+                            if keyed {
+                                session.refresh_channel_status(moment.now, &self.fleet_view, tell);
+                            }
                         }
                         Err(reason) => self.refuse(moment, session_id, reason, connections),
                     }

@@ -8,23 +8,25 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidecast_wire::message::Notice;
+use tidecast_wire::message::{CALM_REPORTS, Notice, PROMPT_REPORTS};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
 use crate::SessionId;
 
-/// A report is overdue by a second after this long.
-const SILENT: Duration = Duration::from_millis(3500);
-/// How long a silent console keeps its place, and how long while many are silent.
-const PATIENCE: Duration = Duration::from_secs(12);
+/// A report may come this many times its interval after the last. A console is silent this much later.
+const OVERDUE: (f32, Duration) = (1.2, Duration::from_millis(1100));
+/// How long a console keeps its place after a report was due, and how long while many are silent.
+const PATIENCE: Duration = Duration::from_secs(10);
 const PATIENCE_IN_OUTAGE: Duration = Duration::from_secs(80);
 /// An outage takes this many silent consoles, and one in so many of all. If they are a half,
 /// the rest will soon be silent too.
 const FEWEST_FOR_OUTAGE: usize = 16;
 const OUTAGE_ONE_IN: usize = 8;
 /// An outage is over once it has not shown for this long, so that stragglers can come back.
-const OUTAGE_LINGERS: Duration = Duration::from_secs(3);
+const OUTAGE_LINGERS: Duration = Duration::from_secs(10);
+/// Those that are heard need not hold off for so long.
+const TOTAL_LINGERS: Duration = Duration::from_secs(3);
 /// How long consoles are told to hold off. They are told twice in that time, as one may be lost.
 pub(super) const HOLD: Duration = Duration::from_secs(6);
 const REMINDER: Duration = Duration::from_millis(2500);
@@ -40,6 +42,9 @@ pub(super) struct Contact {
     pub heard: Time,
     /// Whether one of its links is overloaded, which is an outage for those below it.
     pub link_overloaded: bool,
+    /// The interval between reports that it has been told, and the one that it says it keeps.
+    named: Duration,
+    expected: Duration,
     told: Time,
     /// Until when it has been told to hold off.
     held_until: Time,
@@ -49,7 +54,32 @@ pub(super) struct Contact {
 impl Contact {
     pub fn new(now: Time) -> Self {
         let (told, held_until) = Default::default();
-        Self { heard: now, link_overloaded: false, told, held_until, is_called: false }
+        let (named, expected) = (PROMPT_REPORTS, PROMPT_REPORTS);
+        Self {
+            heard: now,
+            link_overloaded: false,
+            named,
+            expected,
+            told,
+            held_until,
+            is_called: false,
+        }
+    }
+
+    /// What to tell it if its interval should change. A link's estimate needs prompt reports.
+    pub fn name_interval(&mut self, link_congested: bool) -> Option<Notice> {
+        let interval = if link_congested { PROMPT_REPORTS } else { CALM_REPORTS };
+        let is_news = std::mem::replace(&mut self.named, interval) != interval;
+        is_news.then_some(Notice::ReportInterval(interval))
+    }
+
+    /// Takes in how far apart it says its reports will be.
+    pub fn expect_reports(&mut self, interval: Duration) {
+        self.expected = interval.clamp(PROMPT_REPORTS, CALM_REPORTS);
+    }
+
+    pub fn is_held(&self, now: Time) -> bool {
+        now < self.held_until
     }
 
     /// Whether it was holding off for some of the time that its next report covers.
@@ -58,7 +88,8 @@ impl Contact {
     }
 
     fn is_silent(&self, now: Time) -> bool {
-        now - self.heard >= SILENT
+        let expected = if self.was_held_lately(now) { CALM_REPORTS } else { self.expected };
+        now - self.heard >= expected.mul_f32(OVERDUE.0) + OVERDUE.1
     }
 }
 
@@ -99,7 +130,8 @@ impl Silence {
         self.counted = (self.counted.0 + 1, self.counted.1 + usize::from(silent));
         // A console that an edge has slept through is first called, like any other.
         let was_called = contact.told > contact.heard;
-        let patience = if outage || held { PATIENCE_IN_OUTAGE } else { PATIENCE };
+        let patience =
+            if outage || held { PATIENCE_IN_OUTAGE } else { contact.expected + PATIENCE };
         if was_called && now - contact.heard > patience {
             return Verdict::Close;
         }
@@ -121,10 +153,12 @@ impl Silence {
 
     pub fn end_sweep(&mut self, now: Time) {
         let (all, silent) = std::mem::take(&mut self.counted);
-        if silent >= FEWEST_FOR_OUTAGE && silent * OUTAGE_ONE_IN >= all {
+        let fewest =
+            if now < self.outage_until { FEWEST_FOR_OUTAGE / 4 } else { FEWEST_FOR_OUTAGE };
+        if silent >= fewest && silent * OUTAGE_ONE_IN >= all {
             self.outage_until = now + OUTAGE_LINGERS;
             if 2 * silent >= all {
-                self.total_until = self.outage_until;
+                self.total_until = now + TOTAL_LINGERS;
             }
         }
     }

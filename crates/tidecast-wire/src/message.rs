@@ -13,6 +13,7 @@ use crate::companion::Protection;
 use crate::frame::Frame;
 use crate::ids::{BlockIndex, ChannelId, ChannelIndex, Name};
 use crate::layout::Layout;
+use crate::pacer::time_to_send;
 use crate::probe::Probe;
 use crate::refusal::Refusal;
 use crate::tagged;
@@ -40,6 +41,19 @@ pub const MAX_SOURCES: usize = 5;
 pub const LOSS_BUCKETS: usize = 24;
 /// A console that has waited this long for a block is told to wait, rather than left in silence.
 pub const TOO_LONG: Duration = Duration::from_millis(5500);
+/// The time between reports of a console in trouble, and of any until its edge names another.
+pub const PROMPT_REPORTS: Duration = Duration::from_secs(2);
+/// The most that an edge may name. It must notice a silent console in time to keep promise 3.
+pub const CALM_REPORTS: Duration = Duration::from_secs(5);
+/// The time between a fast line's channel statuses.
+pub const LEAST_STATUS_INTERVAL: Duration = Duration::from_secs(5);
+/// A slow line gets this many bytes between them, which keeps them a small share of it.
+const STATUS_BYTES: u64 = 1_500_000;
+
+/// About how often a console on such a line needs a [`ChannelStatus`].
+pub fn status_interval(line_bps: u64) -> Duration {
+    time_to_send(8 * STATUS_BYTES, line_bps).max(LEAST_STATUS_INTERVAL)
+}
 
 const KIND_OWN: u64 = 1;
 const KIND_SYMBOLS: u64 = 2;
@@ -108,6 +122,9 @@ pub enum Request {
     /// Takes back every fetch that has not been answered yet.
     #[n(10)]
     CancelFetches,
+    /// Says about how far apart its reports will be from now on.
+    #[n(11)]
+    ReportInterval(#[n(0)] Duration),
 }
 
 /// What a console has seen since its last report.
@@ -250,6 +267,9 @@ pub enum Notice {
     /// Invites the console to move to the edge that serves its link. It may stay where it is.
     #[n(8)]
     HomeEdge(#[n(0)] SocketAddr),
+    /// Names how far apart the console's reports should be while all is well.
+    #[n(9)]
+    ReportInterval(#[n(0)] Duration),
 }
 
 /// A title and its channels.

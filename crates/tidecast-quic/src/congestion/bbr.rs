@@ -183,6 +183,11 @@ impl Bbr {
         }
     }
 
+    /// Whether the bandwidth has grown by almost a half in six rounds.
+    fn keeps_growing(&self) -> bool {
+        self.rates[0] > GROWTH.powi(4) * highest(&self.rates[BANDWIDTH_ROUNDS * 3 / 5..])
+    }
+
     fn next_state(&self, held_back: bool) -> State {
         let grew = self.rates[0] > GROWTH * highest(&self.rates[1..]);
         match self.state {
@@ -195,6 +200,10 @@ impl Bbr {
             }
             State::Startup { .. } => State::Drain,
             State::Cruise { rounds_left: 0 } => State::Up,
+            // The path has had much more room than was known.
+            State::Cruise { .. } | State::Down if grew && self.keeps_growing() => {
+                State::Startup { reached: self.bandwidth(), flat_rounds: FLAT_ROUNDS - 2 }
+            }
             State::Cruise { .. } | State::Down if grew => State::Up,
             State::Cruise { rounds_left } => State::Cruise { rounds_left: rounds_left - 1 },
             State::Up => State::Down,

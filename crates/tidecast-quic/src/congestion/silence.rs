@@ -11,9 +11,8 @@ use std::time::Duration;
 use tidecast_wire::time::Time;
 
 use super::bbr::Bbr;
+use crate::config::MAX_ACK_DELAY;
 
-/// How late QUIC lets an acknowledgement be (RFC 9000, section 18.2).
-const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
 /// This many packets go at the path's rate. After them, the time between two is the silence so
 /// far divided by this. That makes at most 200 in 10 s of silence, and 270 in 90 s.
 const BURST_PACKETS: f64 = 32.0;

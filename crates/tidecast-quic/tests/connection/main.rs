@@ -52,7 +52,7 @@ impl End {
                 Arrival::ForConnection(_, event) => {
                     self.endpoint.deliver(self.connection.as_mut().unwrap(), event)
                 }
-                Arrival::Probe | Arrival::ProbeAnswer { .. } | Arrival::Dropped => {}
+                Arrival::Probe | Arrival::ProbeAnswer(_) | Arrival::Dropped => {}
             }
         }
         let (connection, mut heard) = (self.connection.as_mut().unwrap(), Vec::new());

@@ -4,10 +4,11 @@ mod dialer;
 mod retries;
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::Rng;
-use tidecast_quic::{Arrival, Connection, ConnectionEvent, Endpoint, Transmit};
+use tidecast_quic::{Arrival, Availability, Connection, ConnectionEvent, Endpoint, Transmit};
 use tidecast_wire::message::Notice;
 use tidecast_wire::time::Time;
 
@@ -17,11 +18,17 @@ use crate::{Command, DownloadState, Event, Failure, Wait};
 
 /// How long one handshake may take before it is abandoned.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(6);
+/// Without the reserve, a handshake's packet is repeated after this long, and then at gaps that
+/// double. Each packet from the edge earns this many in return.
+const HANDSHAKE_REPEAT: Duration = Duration::from_millis(700);
+const FLIGHT_PACKETS: u8 = 2;
 /// How long an edge may leave the console's packets unanswered before it looks for another.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// The same while channels serve it, and its keys will last. It outlasts the time that a congested
 /// edge takes to say so.
 const SERVED_PATIENCE: Duration = Duration::from_millis(4500);
+/// The same for this long after its edge was congested, as it is most likely congested again.
+const RELAPSE: Duration = Duration::from_secs(30);
 /// The same for a console whose silence is nearing its limit.
 const PRESSED_PATIENCE: Duration = Duration::from_millis(700);
 /// The same for a stalled console that has been told to hold off, and sends little.
@@ -32,6 +39,10 @@ const TRIAL: Duration = Duration::from_secs(1);
 /// A packet this large carries blocks. Smaller ones may be QUIC's repeats, which a congested edge
 /// sends to every console, so they earn no answer.
 const DATA_BYTES: usize = 1000;
+/// Acknowledgements are usually few. Over these packets of a run of blocks they are prompt, since the
+/// edge's window starts small. A pause this long ends a run.
+const PROMPT_ANSWERS: RangeInclusive<u32> = 4..=64;
+const RUN_GAP: Duration = Duration::from_millis(500);
 /// A console tries to move no more often than this, so edges that disagree can't pass it around.
 const MOVE_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -39,8 +50,7 @@ pub(crate) struct Connections {
     endpoint: Endpoint,
     dialer: Dialer,
     retries: Retries,
-    /// Handshakes under way, and when each began.
-    attempts: Vec<(Connection, Time)>,
+    attempts: Vec<Attempt>,
     current: Option<Current>,
     /// The home edge that it last dialled, and when. It keeps its connection until that answers.
     moving: Option<(SocketAddr, Time)>,
@@ -49,8 +59,21 @@ pub(crate) struct Connections {
     last_turn: Time,
     /// Connections made since the last block.
     fruitless: u32,
-    /// Whether any edge has been heard since the last turn.
+    /// Whether channels were bringing blocks at the last turn.
+    is_served: bool,
+    /// Whether any edge has been heard since then.
     heard: bool,
+    /// Whether one has said since then that it has no room.
+    turned_away: bool,
+}
+
+/// A handshake under way.
+struct Attempt {
+    connection: Connection,
+    began: Time,
+    /// Packets that it may send at once, and when it may send another without the reserve.
+    credit: u8,
+    next_repeat: Time,
 }
 
 struct Current {
@@ -58,6 +81,8 @@ struct Current {
     trial_ends: Time,
     /// Frames that had been sent at the last transmit, of those that must be acknowledged.
     requests: u64,
+    /// Packets of data in a row, when the last came, and how many there were at the last prompt answer.
+    run: (u32, Time, u32),
 }
 
 impl Connections {
@@ -73,7 +98,9 @@ impl Connections {
             moving,
             patience_ends,
             fruitless: 0,
+            is_served: false,
             heard: false,
+            turned_away: false,
             last_turn: now,
         }
     }
@@ -82,33 +109,24 @@ impl Connections {
         self.heard = true;
         let (handle, event) = match self.endpoint.handle(arrived, from, datagram) {
             Arrival::ForConnection(handle, event) => (handle, event),
-            Arrival::ProbeAnswer { overloaded } => {
-                if overloaded {
-                    self.retries.blame_fleet(arrived);
-                }
-                if let Some(current) =
-                    self.current.as_mut().filter(|_| self.dialer.need() == Some(Need::Replacement))
-                {
-                    if overloaded {
-                        self.retries.pace(arrived, OVERLOADED_GRACE);
-                    }
-                    current.connection.ping();
-                    self.retries.earn(arrived);
-                }
-                return self.dialer.answered(arrived, from, overloaded);
-            }
+            Arrival::ProbeAnswer(said) => return self.on_probe_answer(arrived, from, said),
             Arrival::Probe | Arrival::Incoming(_) | Arrival::Dropped => return,
         };
-        let mut attempts = self.attempts.iter_mut().map(|(attempt, _)| attempt);
+        let mut attempts = self.attempts.iter_mut();
         if let Some(current) =
             self.current.as_mut().filter(|current| current.connection.handle() == handle)
         {
             if datagram.len() >= DATA_BYTES {
                 self.retries.on_data(arrived);
+                let (packets, last, answered) = current.run;
+                let goes_on = arrived - last < RUN_GAP;
+                current.run =
+                    if goes_on { (packets + 1, arrived, answered) } else { (1, arrived, 0) };
             }
             self.endpoint.deliver(&mut current.connection, event);
-        } else if let Some(attempt) = attempts.find(|attempt| attempt.handle() == handle) {
-            self.endpoint.deliver(attempt, event);
+        } else if let Some(attempt) = attempts.find(|a| a.connection.handle() == handle) {
+            attempt.credit = FLIGHT_PACKETS;
+            self.endpoint.deliver(&mut attempt.connection, event);
         }
     }
 
@@ -123,11 +141,23 @@ impl Connections {
         if std::mem::take(&mut self.heard) {
             download.end_outage(now);
         }
+        if std::mem::take(&mut self.turned_away) {
+            download.turned_away(now);
+        }
         self.follow_handshakes(now, download);
-        let Some(Current { connection, .. }) = &mut self.current else { return };
+        let Some(Current { connection, run, .. }) = &mut self.current else { return };
+        let (packets, _, answered) = run;
+        if *answered < *PROMPT_ANSWERS.end()
+            && *packets >= u32::max(*PROMPT_ANSWERS.start(), *answered * 3 / 2)
+        {
+            *answered = *packets;
+            if download.is_fetching_blocks() {
+                connection.ping();
+            }
+        }
         let fault = read_events(now, connection, download);
         if connection.take_acknowledged() {
-            self.retries.answered(now);
+            self.retries.answered(now, connection.round_trip());
         }
         if let Some(fault) = fault {
             tracing::debug!(fault, "moving to another edge");
@@ -150,6 +180,10 @@ impl Connections {
                 Command::LearnEdges(edges) => self.dialer.learn(&edges),
                 Command::Answer => self.retries.earn(now),
                 Command::HoldOff(time) => self.retries.hold(now, time),
+                Command::Queue => {
+                    self.dialer.crowded_out();
+                    self.retries.blame_fleet(now);
+                }
                 Command::HangUp(retry_after) => {
                     self.close_current(now);
                     self.dialer.rebuffed(now, Some(retry_after));
@@ -168,9 +202,11 @@ impl Connections {
     pub fn dial(&mut self, now: Time, download: &mut DownloadState) {
         self.retries.note_channels(download.channel_packets());
         let pressed = download.is_pressed(now);
+        self.is_served = download.is_served_by_channels(now);
         let patience = match pressed {
             true => PRESSED_PATIENCE,
-            false if download.is_served_by_channels(now) => SERVED_PATIENCE,
+            false if self.is_served && self.retries.was_held_within(now, RELAPSE) => RELAPSE,
+            false if self.is_served => SERVED_PATIENCE,
             false => PATIENCE,
         };
         let held = self.retries.is_held(now);
@@ -195,7 +231,7 @@ impl Connections {
             _ => self.dialer.finding(now),
         };
         download.note_wait(now, wait);
-        if silent && !self.retries.has_reserve(now) {
+        if silent && !held && !self.retries.has_reserve(now) {
             download.suspend_fetches(now);
         }
         loop {
@@ -226,31 +262,64 @@ impl Connections {
             if std::mem::replace(&mut current.requests, requests) < requests {
                 self.retries.await_answer(now);
             }
-            self.retries.sent(now);
+            self.retries.sent(now, self.is_served);
             return Some(transmit);
         }
-        let transmit = self
-            .attempts
-            .iter_mut()
-            .find_map(|(attempt, _)| self.endpoint.transmit(now, attempt, buffer));
-        transmit.or_else(|| self.endpoint.poll_transmit(buffer))
+        for attempt in &mut self.attempts {
+            let is_free = attempt.credit > 0 || now >= attempt.next_repeat;
+            if (is_free || self.retries.has_reserve(now))
+                && let Some(transmit) = self.endpoint.transmit(now, &mut attempt.connection, buffer)
+            {
+                if !is_free {
+                    self.retries.spend_reserve(now);
+                }
+                attempt.credit = attempt.credit.saturating_sub(1);
+                attempt.next_repeat = now + HANDSHAKE_REPEAT.max(now - attempt.began);
+                return Some(transmit);
+            }
+        }
+        self.endpoint.poll_transmit(buffer)
     }
 
     pub fn deadline(&self) -> Option<Time> {
         let current = self.current.as_ref().and_then(|current| current.connection.deadline());
         let current = self.retries.blocked_until(self.last_turn).or(current);
-        let attempts = self.attempts.iter().map(|(attempt, _)| attempt.deadline());
+        let attempts = self.attempts.iter().map(|attempt| {
+            let may_send = attempt.credit > 0 || self.retries.has_reserve(self.last_turn);
+            let deadline = attempt.connection.deadline();
+            if may_send { deadline } else { deadline.max(Some(attempt.next_repeat)) }
+        });
         attempts.chain([current, self.patience_ends, self.dialer.deadline()]).flatten().min()
     }
 
     pub fn close(&mut self, now: Time) {
         self.close_current(now);
-        self.attempts.drain(..).for_each(|(attempt, _)| self.endpoint.close(now, attempt));
+        self.attempts.drain(..).for_each(|attempt| self.endpoint.close(now, attempt.connection));
+    }
+
+    fn on_probe_answer(&mut self, now: Time, edge: SocketAddr, availability: Availability) {
+        self.dialer.answered(now, edge, availability);
+        let Some(need) = self.dialer.need() else { return };
+        if availability == Availability::Open {
+            self.retries.refill(now);
+        } else {
+            self.retries.blame_fleet(now);
+        }
+        self.turned_away |= availability == Availability::Full;
+        if let Some(current) = self.current.as_mut().filter(|_| need == Need::Replacement) {
+            if availability != Availability::Open {
+                self.retries.pace(now, OVERLOADED_GRACE);
+            }
+            current.connection.ping();
+            self.retries.earn(now);
+        }
     }
 
     fn shake_hands(&mut self, now: Time, edge: SocketAddr) {
         match self.endpoint.connect(now, edge) {
-            Ok(attempt) => self.attempts.push((attempt, now)),
+            Ok(connection) => {
+                self.attempts.push(Attempt { connection, began: now, credit: 1, next_repeat: now })
+            }
             Err(error) => tracing::warn!(%edge, %error, "can't dial an edge"),
         }
     }
@@ -263,7 +332,8 @@ impl Connections {
     }
 
     fn follow_handshakes(&mut self, now: Time, download: &mut DownloadState) {
-        for (mut attempt, began) in std::mem::take(&mut self.attempts) {
+        for under_way in std::mem::take(&mut self.attempts) {
+            let Attempt { connection: mut attempt, began, .. } = under_way;
             let edge = attempt.remote_address();
             let is_move = self.moving == Some((edge, began));
             let wanted = is_move || self.dialer.need().is_some();
@@ -275,11 +345,16 @@ impl Connections {
                     download.connected(now);
                     let trial_ends = now + TRIAL * (1 << self.fruitless.min(5));
                     self.fruitless += 1;
-                    self.current = Some(Current { connection: attempt, trial_ends, requests: 0 });
+                    self.current = Some(Current {
+                        connection: attempt,
+                        trial_ends,
+                        requests: 0,
+                        run: Default::default(),
+                    });
                     continue;
                 }
                 None if wanted && now - began < HANDSHAKE_PATIENCE => {
-                    self.attempts.push((attempt, began));
+                    self.attempts.push(Attempt { connection: attempt, ..under_way });
                     continue;
                 }
                 // The console is being served, so a home edge that fails it costs it nothing.
@@ -287,6 +362,7 @@ impl Connections {
                 Some(ConnectionEvent::Refused) if wanted => {
                     download.tell_application(Event::Refused { reason: None, retry_after: None });
                     self.dialer.rebuffed(now, None);
+                    self.dialer.crowded_out();
                     self.retries.blame_fleet(now);
                     None
                 }

@@ -17,12 +17,16 @@ use tidecast_wire::time::Time;
 /// A message and one repeat go at once. These are the waits before the next, and each after it.
 const FIRST_GAP: Duration = Duration::from_millis(1200);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
+/// A console that holds off while blocks are coming sends no more than it would with no trouble.
+const SERVED_GAP: Duration = Duration::from_millis(4500);
 /// Enough packets to get through a third lost, in bursts, within promise 3's ten seconds.
 const RESERVE: f32 = 150.0;
 const REFILL_A_SECOND: f32 = 0.25;
 const REFILL_AN_ANSWER: f32 = 10.0;
+/// Answers that take this long have waited in a queue, which more packets would only lengthen.
+const QUEUEING: Duration = Duration::from_millis(600);
 /// How long word of an overload is believed.
-const BLAME: Duration = Duration::from_secs(6);
+const BLAME: Duration = Duration::from_millis(4500);
 /// A line is clean while its channels lose less than this share, once this many packets have come.
 const CLEAN_LOSS: f32 = 0.03;
 const FEWEST_PACKETS: u64 = 32;
@@ -63,7 +67,7 @@ impl Retries {
             was_slow: false,
             reserve: (RESERVE, now),
             blamed_until: now,
-            held_until: now,
+            held_until: Time::default(),
             paced_until: now,
             held_turn: (now, false),
             loss: Default::default(),
@@ -92,11 +96,18 @@ impl Retries {
     }
 
     /// The edge acknowledged something.
-    pub fn answered(&mut self, now: Time) {
-        self.reserve = (self.reserve_at(now) + REFILL_AN_ANSWER, now);
+    pub fn answered(&mut self, now: Time, round_trip: Duration) {
+        if round_trip < QUEUEING {
+            self.refill(now);
+        }
         if let Some(unanswered) = self.unanswered.take() {
             self.was_slow = now - unanswered.since > FIRST_GAP / 2;
         }
+    }
+
+    /// An edge has shown that it is up, and keeping up.
+    pub fn refill(&mut self, now: Time) {
+        self.reserve = (self.reserve_at(now) + REFILL_AN_ANSWER, now);
     }
 
     pub fn disconnected(&mut self) {
@@ -115,14 +126,15 @@ impl Retries {
         self.held_turn.1 = true;
     }
 
-    /// An edge has said that it or the way to it is overloaded, which explains any loss too.
+    /// An edge has said that it or the way to it is overloaded.
     pub fn blame_fleet(&mut self, now: Time) {
-        (self.blamed_until, self.loss.0) = (now + BLAME, (0.0, 0.0));
+        self.blamed_until = now + BLAME;
     }
 
     pub fn hold(&mut self, now: Time, time: Duration) {
         self.pace(now, time);
-        self.held_until = now + time;
+        // That explains any loss too.
+        (self.held_until, self.loss.0) = (now + time, (0.0, 0.0));
     }
 
     /// Lets packets go only in turns, as while it is held.
@@ -133,6 +145,10 @@ impl Retries {
 
     pub fn is_held(&self, now: Time) -> bool {
         now < self.held_until
+    }
+
+    pub fn was_held_within(&self, now: Time, time: Duration) -> bool {
+        self.held_until > Time::default() && now < self.held_until + time
     }
 
     pub fn unanswered_since(&self) -> Option<Time> {
@@ -150,11 +166,12 @@ impl Retries {
             .then_some(unanswered.next)
     }
 
-    /// The connection sent a packet.
-    pub fn sent(&mut self, now: Time) {
+    /// The connection sent a packet. A console `is_served` while blocks are coming.
+    pub fn sent(&mut self, now: Time, is_served: bool) {
         let jitter = self.rng.random_range(0.7..1.3);
         if !std::mem::take(&mut self.held_turn.1) {
-            self.held_turn.0 = now + LONGEST_GAP.mul_f32(jitter);
+            let gap = if is_served { SERVED_GAP } else { LONGEST_GAP };
+            self.held_turn.0 = now + gap.mul_f32(jitter);
         }
         let Some(mut unanswered) = self.unanswered.take() else { return };
         if !std::mem::take(&mut unanswered.earned) {
@@ -202,7 +219,7 @@ mod tests {
             let now = Time(Duration::from_millis(10 * step));
             each_step(&mut retries, now);
             if retries.blocked_until(now).is_none() {
-                retries.sent(now);
+                retries.sent(now, false);
                 sent[step as usize / 1000] += 1;
             }
         }

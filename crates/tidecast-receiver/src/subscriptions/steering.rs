@@ -67,7 +67,10 @@ impl Subscriptions {
             .take_gaps(|needed| self.channels.receivers().flat_map(|r| r.coming(needed)).collect());
         // Orders can't be taken back, but channels can race those that are late.
         let late = blocks.lag.is_late();
-        let mut raced: Vec<_> = blocks.whole_orders().filter(|_| late).collect();
+        let mut raced: Vec<_> = match blocks.lag.is_starved() {
+            true => blocks.orders().collect(),
+            false => blocks.whole_orders().filter(|_| late).collect(),
+        };
         raced.retain(|block| blocks.needed.insert(*block));
         // Blocks that are on their way up from the line must not be planned for again.
         let mut unseen = self.unseen_blocks(now);

@@ -18,7 +18,7 @@ const FILL: f64 = 0.97;
 /// The share of a link that channels never take, so that repair never stops.
 const REPAIR_RESERVE: f64 = 0.03;
 /// What keys, channel statuses and acknowledgements take for each console.
-const CONTROL_BPS: f64 = 2_000.0;
+const CONTROL_BPS: f64 = 1_500.0;
 /// A title with n consoles gets n to this power times the level, because one more channel speeds
 /// up all n. At 0 every console would get one speed, and at 0.5 the mean time would be least.
 const CROWD_WEIGHT: f64 = 0.25;

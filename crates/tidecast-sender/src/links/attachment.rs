@@ -21,6 +21,8 @@ use super::usage::Crowd;
 
 /// Fewer packets than this between two reports say nothing of a path.
 const FEWEST_PACKETS: u64 = 16;
+/// Fetches wait while a link's shaped packets wait this long.
+const BACKLOG: Duration = Duration::from_millis(150);
 
 /// Counts a console on each of its links for as long as it lives.
 pub(crate) struct Attachment {
@@ -43,6 +45,8 @@ pub(crate) struct Attachment {
     pub link_congested: bool,
     /// Whether one of its links is overfilled by what connections send unasked.
     pub link_overloaded: bool,
+    /// Whether one is tight: now, and when that was last taken.
+    link_tight: (bool, bool),
     /// Bits that have been booked, and that its connection has yet to send.
     unsent_bits: u64,
     /// The companions that it takes.
@@ -50,7 +54,7 @@ pub(crate) struct Attachment {
 }
 
 /// How a console got its packets between its last two reports.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Reception {
     receiving: bool,
     unreached: bool,
@@ -58,7 +62,7 @@ struct Reception {
 }
 
 /// What a console adds to one link's usage.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct Part {
     line: Crowd,
     unicast_only: bool,
@@ -85,6 +89,7 @@ impl Attachment {
             history: History::default(),
             link_congested: false,
             link_overloaded: false,
+            link_tight: (false, false),
             unsent_bits: HANDSHAKE_BITS,
             protection: None,
         };
@@ -96,7 +101,7 @@ impl Attachment {
     pub fn moved_to(&self, table: Arc<LinkTable>, address: IpAddr, title: &Title) -> Self {
         let mut moved = Self::new(table, address, title);
         (moved.line_bps, moved.reception) = (self.line_bps, self.reception);
-        moved.demand_bps = self.demand_bps;
+        (moved.demand_bps, moved.link_tight) = (self.demand_bps, self.link_tight);
         moved.update(self.channels);
         moved
     }
@@ -126,15 +131,16 @@ impl Attachment {
             // A console on unicast allows any rate, and leaves the rest to congestion control.
             demand_bps: self.demand_bps.min(self.line_bps.saturating_mul(2)),
         };
-        (self.link_congested, self.link_overloaded) = (false, false);
         self.restarts.0 = 0;
+        (self.link_congested, self.link_overloaded, self.link_tight.0) = Default::default();
         let (mut opening, mut child) = (Opening::unlimited(), None);
         for (link, counted) in &mut self.hops {
             let mut state = self.table.state(*link);
-            if let Some(old) = counted.replace(part) {
-                old.uncount(&mut state, &self.title, child);
+            let old = counted.replace(part);
+            if old != Some(part) {
+                old.inspect(|old| old.uncount(&mut state, &self.title, child));
+                part.count(&mut state, &self.title, child);
             }
-            part.count(&mut state, &self.title, child);
             let title = state.title(&self.title);
             title.move_member(before, channels);
             if title.opening.is_none() {
@@ -145,6 +151,7 @@ impl Attachment {
             self.restarts.0 = self.restarts.0.wrapping_add(state.unicast.restarts);
             self.link_congested |= state.is_congested();
             self.link_overloaded |= state.is_overloaded();
+            self.link_tight.0 |= state.is_tight();
             // Links above see only what this one lets through.
             part.unicast_only |= !opening.multicast;
             let met = state.unicast.met(state.own.unicast_demand_bps);
@@ -201,10 +208,15 @@ impl Attachment {
     pub fn afford_probe(&self, now: Time, bits: u64, first: bool) -> bool {
         let states = || self.hops.iter().map(|(link, _)| self.table.state(*link));
         let has_room = !self.link_overloaded
-            && states().all(|state| state.unicast.has_room_for_probe(now, first));
+            && states().all(|state| {
+                state.unicast.has_room_for_probe(now, first) && (first || !state.is_queueing(now))
+            });
         for mut state in states().filter(|_| has_room) {
             let capacity_bps = state.capacity_bps();
             state.unicast.charge_probe(now, bits, first, capacity_bps);
+            if state.is_tight() && !first {
+                state.book_packets(now, bits, false);
+            }
         }
         has_room
     }
@@ -229,10 +241,23 @@ impl Attachment {
         self.hops.iter().map(turn).fold(now, Time::max)
     }
 
-    /// Books packets of any kind on each of its links, while it is told to hold off, and returns
-    /// when they may go.
-    pub fn book_held(&self, now: Time, bits: u64) -> Time {
-        let turn = |(link, _): &(LinkIndex, _)| self.table.state(*link).book_held(now, bits);
+    /// Whether one of its links is [tight](LinkState::is_tight), if that has changed.
+    pub fn take_shaping(&mut self) -> Option<bool> {
+        let (is_tight, was_tight) = &mut self.link_tight;
+        (std::mem::replace(was_tight, *is_tight) != *is_tight).then_some(*is_tight)
+    }
+
+    /// When to try a fetch's turn, which gives way to keys and refusals on a tight link.
+    pub fn wait_for_control(&self, now: Time) -> Time {
+        let is_queueing =
+            |(link, _): &(LinkIndex, _)| self.table.state(*link).is_queueing(now + BACKLOG);
+        if self.link_tight.0 && self.hops.iter().any(is_queueing) { now + BACKLOG } else { now }
+    }
+
+    /// Books packets of any kind on each of its links, and returns when they may go.
+    pub fn book_packets(&self, now: Time, bits: u64, is_held: bool) -> Time {
+        let turn =
+            |(link, _): &(LinkIndex, _)| self.table.state(*link).book_packets(now, bits, is_held);
         self.hops.iter().map(turn).fold(now, Time::max)
     }
 

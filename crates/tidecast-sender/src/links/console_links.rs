@@ -78,6 +78,11 @@ impl ConsoleLinks {
         }
     }
 
+    /// What the console takes its line's rate to be.
+    pub fn line_bps(&self) -> u64 {
+        self.measured.map_or(0, |measured| measured.line_bps)
+    }
+
     /// Whether its links allow other channels than it was told.
     pub fn has_news(&self) -> bool {
         let opening = self.attachment.opening();

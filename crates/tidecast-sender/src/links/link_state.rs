@@ -26,11 +26,18 @@ const MEMORY: Duration = Duration::from_millis(3500);
 /// Overhead is measured a second late, so this much more is allowed for each console: usually, and
 /// while the next keys are handed out.
 const UNFORESEEN_BPS: (u64, u64) = (300, 1400);
-/// Consoles that are told to hold off get this share of what channels leave, as channels come back
-/// meanwhile, and this much of it at once. The link is overloaded while their queue is this long.
-const HELD_FILL: f64 = 0.7;
-const HELD_BURST: Duration = Duration::from_millis(20);
-const LONGEST_HELD_QUEUE: Duration = Duration::from_millis(1200);
+/// A link is tight if a handout of keys takes this share of what its channels leave.
+const TIGHT: f64 = 0.1;
+/// Fetches then get this share of it at least.
+const TIGHT_REPAIR: f64 = 0.2;
+/// Shaped packets get this share of the link, less its channels, and this much of it at once.
+const SHAPED: (f64, Duration) = (0.94, Duration::from_millis(20));
+/// Those to consoles that are holding off get only this share of that, as channels are coming back.
+const HELD_SHARE: f64 = 0.8;
+/// It takes no newcomer while its consoles lose this share.
+const SWAMPED: f32 = 0.6;
+/// The link is overloaded while their queue is this long.
+const LONGEST_QUEUE: Duration = Duration::from_millis(1200);
 
 pub(super) struct LinkState {
     rate_bps: u64,
@@ -48,7 +55,7 @@ pub(super) struct LinkState {
     pub unicast: UnicastShare,
     /// Whether members are being sent their next keys, or are about to be.
     pub is_handout: bool,
-    held: Pacer,
+    shaped: Pacer,
     multicast_bps: u64,
     busy: bool,
     /// When it was last reviewed, and how many consoles this edge had then.
@@ -91,7 +98,7 @@ impl LinkState {
             estimator,
             unicast,
             is_handout: false,
-            held: Pacer::default(),
+            shaped: Pacer::default(),
             multicast_bps: 0,
             busy: false,
             reviewed: Default::default(),
@@ -130,21 +137,39 @@ impl LinkState {
     pub fn is_overloaded(&self) -> bool {
         self.own.consoles > 0
             && (self.total.overhead_bps > self.spare_bps()
-                || self.held.free_at() > self.reviewed.0 + LONGEST_HELD_QUEUE)
+                || self.shaped.free_at() > self.reviewed.0 + LONGEST_QUEUE)
     }
 
-    /// Books packets of a console that has been told to hold off, and returns when they may go.
-    pub fn book_held(&mut self, now: Time, bits: u64) -> Time {
+    /// Whether a handshake would only add to its trouble.
+    pub fn is_closed(&self) -> bool {
+        self.is_overloaded() || (self.own.consoles > 0 && self.estimator.loss > SWAMPED)
+    }
+
+    /// Whether its consoles' control traffic could overfill it before that was measured.
+    pub fn is_tight(&self) -> bool {
+        let keys_bps = UNFORESEEN_BPS.1 * u64::from(self.total.consoles);
+        keys_bps as f64 > TIGHT * self.spare_bps() as f64
+    }
+
+    /// Whether packets are waiting for room.
+    pub fn is_queueing(&self, now: Time) -> bool {
+        self.shaped.free_at() > now
+    }
+
+    /// Books packets of any kind, and returns when they may go.
+    pub fn book_packets(&mut self, now: Time, bits: u64, is_held: bool) -> Time {
         let share = f64::from(self.own.consoles.max(1)) / f64::from(self.total.consoles.max(1));
-        let rate_bps = self.spare_bps() as f64 * HELD_FILL * share.min(1.0);
-        let turn = self.held.free_at();
-        self.held.spend(now, time_to_send(bits, rate_bps as u64), HELD_BURST);
+        let share = share.min(1.0) * if is_held { HELD_SHARE } else { 1.0 };
+        let cost = time_to_send(bits, (self.spare_bps() as f64 * share) as u64);
+        let turn = self.shaped.free_at();
+        self.shaped.spend(now, cost, SHAPED.1);
         turn
     }
 
     /// What channels leave of it, or else a quarter.
     fn spare_bps(&self) -> u64 {
-        self.rate_bps.saturating_sub(self.multicast_bps).max(self.rate_bps / 4)
+        let usable_bps = (self.rate_bps as f64 * SHAPED.0) as u64;
+        usable_bps.saturating_sub(self.multicast_bps).max(self.rate_bps / 4)
     }
 
     /// Whether another edge has consoles below it too.
@@ -217,7 +242,14 @@ impl LinkState {
         for (title, opening) in self.titles.values_mut().zip(allocation.titles) {
             title.opening = (title.consoles > 0).then_some(opening);
         }
-        self.unicast.divide(allocation.unicast_bps, others.unicast_demand_bps, other_edges);
+        // On a tight link the shaper makes the room, or else complaints would crowd out their cure.
+        let is_shaped = self.is_tight() && !self.is_congested();
+        let least_bps = if is_shaped { (self.rate_bps as f64 * TIGHT_REPAIR) as u64 } else { 0 };
+        self.unicast.divide(
+            allocation.unicast_bps.max(least_bps),
+            others.unicast_demand_bps,
+            other_edges,
+        );
         self.multicast_bps = allocation.multicast_bps;
         self.busy = self.own.consoles > 0
             && allocation.planned_bps.max(self.multicast_bps + self.total.unicast_bps)

@@ -41,9 +41,9 @@ impl LinkTable {
         statuses
     }
 
-    /// Whether one of the links to an address is overloaded.
-    pub fn is_overloaded(&self, address: IpAddr) -> bool {
-        self.map.path(self.map.link_of(address)).any(|link| self.state(link).is_overloaded())
+    /// Whether one of the links to an address takes no newcomer.
+    pub fn is_closed(&self, address: IpAddr) -> bool {
+        self.map.path(self.map.link_of(address)).any(|link| self.state(link).is_closed())
     }
 
     /// Whether the links to an address have room for a handshake. If so, it is charged to them.
@@ -51,7 +51,7 @@ impl LinkTable {
         let path = || self.map.path(self.map.link_of(address));
         let has_room = path()
             .map(|link| self.state(link))
-            .all(|state| !state.is_overloaded() && state.unicast.has_room_for_handshake(now));
+            .all(|state| !state.is_closed() && state.unicast.has_room_for_handshake(now));
         for link in path().filter(|_| has_room) {
             self.state(link).unicast.charge_handshake(now, self.map.link(link).rate_bps);
         }

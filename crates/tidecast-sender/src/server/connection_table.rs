@@ -44,6 +44,10 @@ pub(super) struct Entry {
     pub connection: Connection,
     pub handshaking: bool,
     pub closing: bool,
+    /// When the last packet came.
+    pub heard: Time,
+    /// Whether its links are so tight that each packet must wait for room.
+    pub is_shaped: bool,
     /// Set once the console has been offered a title.
     pub trains: Option<Box<TrainAllowance>>,
     unread: bool,
@@ -66,6 +70,8 @@ impl ConnectionTable {
         let entry = Entry {
             connection,
             handshaking: true,
+            heard: Time::default(),
+            is_shaped: false,
             closing,
             trains,
             unread,

@@ -78,6 +78,16 @@ impl Connections for Hosted<'_> {
         }
     }
 
+    fn last_heard(&mut self, session_id: SessionId) -> Time {
+        self.table.get_mut(session_id).map_or(Time::default(), |entry| entry.heard)
+    }
+
+    fn shape(&mut self, session_id: SessionId, is_shaped: bool) {
+        if let Some(entry) = self.table.get_mut(session_id) {
+            entry.is_shaped = is_shaped;
+        }
+    }
+
     fn address(&self, session_id: SessionId) -> Option<SocketAddr> {
         self.table.summary(session_id).address
     }
@@ -85,6 +95,7 @@ impl Connections for Hosted<'_> {
     fn close(&mut self, session_id: SessionId) {
         if let Some(entry) = self.table.mark_unread(session_id) {
             entry.closing = true;
+            self.host.observe(session_id, Activity::Closed);
         }
     }
 

@@ -17,7 +17,7 @@ use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
-use self::connection_table::ConnectionTable;
+use self::connection_table::{ConnectionTable, Entry};
 use self::host::Hosted;
 pub use self::host::{Activity, Host};
 use self::shaper::Shaper;
@@ -31,6 +31,8 @@ const REFUSAL_BURST: Duration = Duration::from_secs(1);
 const RETRY_PAST: usize = 1024;
 /// Past this many, it is refused.
 const MAX_HANDSHAKES: usize = 4096;
+/// An acknowledgement is no longer than this, and one that came late would draw a repeat.
+const NEVER_DELAYED: u64 = 72;
 
 /// What sets one [`Server`] of an edge apart.
 pub struct ServerConfig {
@@ -113,14 +115,18 @@ impl Server {
             Arrival::ForConnection(handle, event) => {
                 self.sessions.prefetch(handle.0);
                 let entry = self.connections.mark_unread(handle.0);
-                entry.map(|entry| self.endpoint.deliver(&mut entry.connection, event)).is_some()
+                let deliver = |entry: &mut Entry| {
+                    entry.heard = arrived;
+                    self.endpoint.deliver(&mut entry.connection, event)
+                };
+                entry.map(deliver).is_some()
             }
             Arrival::Incoming(incoming) => self.answer(arrived, *incoming, host),
             Arrival::Probe => {
-                self.endpoint.answer_probe(from, self.sessions.is_overloaded(arrived, from.ip()));
+                self.endpoint.answer_probe(from, self.sessions.availability(arrived, from.ip()));
                 true
             }
-            Arrival::ProbeAnswer { .. } | Arrival::Dropped => false,
+            Arrival::ProbeAnswer(_) | Arrival::Dropped => false,
         };
         if !used {
             self.shared.stats.dropped_datagrams.add(1);
@@ -167,14 +173,16 @@ impl Server {
             if let Some(entry) = self.connections.get_mut(session_id)
                 && let Some(transmit) = self.endpoint.transmit(now, &mut entry.connection, buffer)
             {
-                let bits = 8 * transmit.wire_bytes(buffer.len());
-                let is_held = entry.connection.is_held(now);
-                match is_held.then(|| self.sessions.book_held(now, session_id, bits)) {
-                    Some(turn) if turn > now => {
-                        self.shaper.push(session_id, turn, transmit, buffer)
-                    }
-                    _ => return Some(transmit),
+                if !entry.is_shaped && !entry.connection.is_held(now) {
+                    return Some(transmit);
                 }
+                let bytes = transmit.wire_bytes(buffer.len());
+                let turn = self.sessions.book_packets(now, session_id, 8 * bytes);
+                if turn <= now || bytes <= NEVER_DELAYED {
+                    return Some(transmit);
+                }
+                entry.connection.note_delay(turn - now);
+                self.shaper.push(session_id, turn, transmit, buffer);
                 continue;
             }
             self.connections.pop_unsent();
@@ -275,7 +283,9 @@ impl Server {
             self.trains.stop(session_id);
             self.shaper.remove(session_id);
             self.endpoint.close(now, entry.connection);
-            host.observe(session_id, Activity::Closed);
+            if !entry.closing {
+                host.observe(session_id, Activity::Closed);
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
-//! Holds back the packets of connections that have been told to hold off, until their links have
-//! room. After an outage every console is owed keys at once, which no fetch queue would limit.
+//! Holds back a connection's packets until its links have room, if one of them is tight or the
+//! console is holding off. Keys, statuses and retransmissions wait in no other queue, and a crowd
+//! can be owed them all at once.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};

@@ -225,3 +225,21 @@ fn blocks_that_an_edge_could_not_read_do_not_count_as_had() {
     let sent = shard.run_until(22_000).into_iter().filter(|(_, told)| *told == Told::Symbols);
     assert!(sent.count() > 50);
 }
+
+#[test]
+fn a_few_silent_consoles_are_called_and_many_are_told_to_hold_off() {
+    let told = |silent: usize| {
+        let mut shard = TestShard::new(room_for(400));
+        (0..400).for_each(|id| assert_eq!(shard.hello(id, &id.to_string()), Told::Offer));
+        shard.run_until(1500);
+        shard.consoles -= silent;
+        let told = shard.run_until(8000);
+        [Refusal::Unheard, Refusal::Congested].map(|reason| {
+            let hearers = told.iter().filter(|(_, told)| *told == Told::Refused(reason));
+            hearers.map(|(id, _)| *id).collect::<std::collections::BTreeSet<_>>().len()
+        })
+    };
+    assert_eq!(told(4), [4, 0]);
+    assert_eq!(told(100)[1], 100);
+    assert_eq!(told(240)[1], 400);
+}

@@ -74,6 +74,12 @@ impl Connections for Transcript {
         0
     }
 
+    fn shape(&mut self, _: SessionId, _: bool) {}
+
+    fn last_heard(&mut self, _: SessionId) -> Time {
+        Time::default()
+    }
+
     fn expect_silence(&mut self, _: SessionId, _: Time) {}
 
     fn take_loss(&mut self, _: SessionId) -> u8 {
@@ -107,7 +113,7 @@ pub struct TestShard {
     /// Whether console 0 confirms every key.
     pub confirms_keys: bool,
     /// Consoles below this say something harmless every second, as real ones report.
-    consoles: SessionId,
+    pub consoles: SessionId,
 }
 
 impl TestShard {

@@ -108,11 +108,14 @@ impl BlockTracker {
         self.fetching.len()
     }
 
-    /// The blocks on order that lack too much to count as repairs.
+    /// The blocks on order that no channel has brought meanwhile.
+    pub fn orders(&self) -> impl Iterator<Item = BlockIndex> {
+        self.fetching.keys().copied().filter(|block| !self.have.contains(*block))
+    }
+
+    /// Those of them that lack too much to count as repairs.
     pub fn whole_orders(&self) -> impl Iterator<Item = BlockIndex> {
-        let ordered = self.fetching.keys().copied();
-        ordered
-            .filter(|block| !self.have.contains(*block) && !self.lacks_at_most(*block, REPAIRABLE))
+        self.orders().filter(|block| !self.lacks_at_most(*block, REPAIRABLE))
     }
 
     /// The symbols held of blocks that repair is about to finish.

@@ -12,6 +12,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
+use tidecast_quic::Availability;
 use tidecast_wire::time::Time;
 
 use crate::{Failure, Wait};
@@ -73,6 +74,8 @@ pub(crate) struct Dialer {
     resting_until: Time,
     /// Times turned away since the console was last served.
     rebuffs: u32,
+    /// Whether it was last turned away for want of room. It then asks with probes alone.
+    is_queueing: bool,
     probes_pass: bool,
     rng: SmallRng,
 }
@@ -95,14 +98,23 @@ struct Search {
     last_handshake: Time,
     any_answered: bool,
     began_pressed: bool,
+    is_pressed: bool,
 }
 
 impl Dialer {
     pub fn new(edges: &[SocketAddr], seed: u64) -> Self {
         let (known, next_probed, search, resting_until, rebuffs, probes_pass) = Default::default();
         let rng = SmallRng::seed_from_u64(seed);
-        let mut dialer =
-            Self { edges: known, next_probed, search, resting_until, rebuffs, probes_pass, rng };
+        let mut dialer = Self {
+            edges: known,
+            next_probed,
+            search,
+            resting_until,
+            rebuffs,
+            is_queueing: false,
+            probes_pass,
+            rng,
+        };
         dialer.learn(edges);
         dialer
     }
@@ -135,6 +147,7 @@ impl Dialer {
             last_handshake: start,
             any_answered: false,
             began_pressed: false,
+            is_pressed: false,
         });
     }
 
@@ -161,10 +174,12 @@ impl Dialer {
             .take(count)
             .map(|index| index % count)
             .find(|&index| self.edges[index].rejected.is_none())?;
-        search.began_pressed |= search.probes == 0 && pace == Pace::Pressed;
+        search.is_pressed = pace == Pace::Pressed;
+        search.began_pressed |= search.probes == 0 && search.is_pressed;
         let is_late = search.began_pressed && (search.probes as usize) < count;
         let gap = match search.need {
             Need::IdlerEdge => IDLE_GAP,
+            _ if self.is_queueing && search.probes == 0 => IDLE_GAP / 2,
             _ if self.edges[index].dialled == Some(now) => 2 * FIRST_GAP,
             _ if pace == Pace::Hurried => HURRIED_GAP,
             _ if is_late => ROUND / 2 / count.max(3) as u32,
@@ -182,15 +197,24 @@ impl Dialer {
     }
 
     /// An edge answered a probe.
-    pub fn answered(&mut self, now: Time, address: SocketAddr, overloaded: bool) {
+    pub fn answered(&mut self, now: Time, address: SocketAddr, availability: Availability) {
         let Some(index) = self.edge(address) else { return };
         self.probes_pass = true;
         let Some(search) = &mut self.search else { return };
         search.any_answered = true;
+        if availability == Availability::Full {
+            // Other edges are asked at once the first time, as one full edge says little of them.
+            if std::mem::replace(&mut self.is_queueing, true) {
+                let gap = IDLE_GAP.mul_f32(self.rng.random_range(0.7..1.3));
+                (search.probes, search.next_probe, search.began_pressed) = (0, now + gap, false);
+            }
+            return;
+        }
+        let overloaded = availability == Availability::Congested;
         // If it was the path that failed, the old connection answers first, and saves a handshake.
         let grace = match search.need {
             Need::Connection => Duration::ZERO,
-            _ if overloaded && !search.began_pressed => OVERLOADED_GRACE,
+            _ if overloaded && !search.is_pressed => OVERLOADED_GRACE,
             _ => FIRST_GAP,
         };
         let edge = &mut self.edges[index];
@@ -216,7 +240,7 @@ impl Dialer {
 
     /// An edge made an offer.
     pub fn served(&mut self) {
-        self.rebuffs = 0;
+        (self.rebuffs, self.is_queueing) = (0, false);
     }
 
     /// The connection was lost.
@@ -234,11 +258,16 @@ impl Dialer {
         self.restart(now + backoff.max(retry_after.unwrap_or_default()));
     }
 
+    /// The last edge to turn the console away had no room for it.
+    pub fn crowded_out(&mut self) {
+        self.is_queueing = true;
+    }
+
     /// What the search has found so far, unless the console is resting after a refusal.
     pub fn finding(&self, now: Time) -> Option<Wait> {
         let search = self.search.as_ref().filter(|_| now >= self.resting_until)?;
         let foreign = self.edges.len() - self.usable().count();
-        Some(if search.any_answered && search.handshakes > 1 {
+        Some(if search.any_answered && search.handshakes > 1 && !self.is_queueing {
             Wait::NoHandshake
         } else {
             Wait::NoAnswer { foreign }
@@ -260,7 +289,7 @@ impl Dialer {
         }
         let gap = match (need, handshakes) {
             (Need::IdlerEdge, _) => return None,
-            (Need::Connection, 0) => Duration::ZERO,
+            (Need::Connection, 0) if !self.is_queueing => Duration::ZERO,
             _ if self.probes_pass => BLIND_GAP,
             _ => doubled(handshakes + 1).min(BLIND_GAP / 2),
         };

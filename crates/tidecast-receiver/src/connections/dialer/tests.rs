@@ -8,6 +8,7 @@ enum Kind {
     DropsLargePackets,
     FiltersProbes,
     Foreign,
+    Full,
 }
 
 #[derive(Debug, Default)]
@@ -37,13 +38,23 @@ fn search(edges: &[Kind], need: Need, seed: u64) -> Outcome {
                         return Outcome { connected: Some(now.0), ..outcome };
                     }
                     Kind::Foreign => outcome.failure = dialer.rejected(edge, Failure::Incompatible),
+                    Kind::Full => {
+                        dialer.rebuffed(now, None);
+                        dialer.crowded_out();
+                    }
                     Kind::Dead | Kind::DropsLargePackets => {}
                 }
             }
             Some(Call::Probe(edge)) => {
                 outcome.probes += 1;
                 if !matches!(edges[usize::from(edge.port())], Kind::Dead | Kind::FiltersProbes) {
-                    dialer.answered(now, edge, need == Need::IdlerEdge);
+                    let is_congested = need == Need::IdlerEdge;
+                    let availability = match edges[usize::from(edge.port())] {
+                        Kind::Full => Availability::Full,
+                        _ if is_congested => Availability::Congested,
+                        _ => Availability::Open,
+                    };
+                    dialer.answered(now, edge, availability);
                 }
             }
             None => now = dialer.deadline().filter(|due| *due > now).unwrap(),
@@ -93,6 +104,13 @@ fn a_fleet_that_is_down_or_slow_costs_few_handshakes_and_an_overloaded_one_none(
 }
 
 #[test]
+fn a_full_fleet_is_asked_with_a_probe_every_few_seconds() {
+    let full = search(&[Kind::Full; 24], Need::Connection, 1);
+    assert!(full.handshakes <= 4 && (15..30).contains(&full.probes), "{full:?}");
+    assert!(slowest(&[Kind::Full, Kind::Full, Kind::Good], Need::Connection) < IDLE_GAP * 3);
+}
+
+#[test]
 fn a_download_fails_only_when_every_edge_is_foreign() {
     assert_eq!(
         search(&[Kind::Foreign; 24], Need::Connection, 1).failure,
@@ -111,4 +129,17 @@ fn a_named_retry_time_is_kept() {
         dialer.dial(Time(Duration::from_secs(5)), Pace::Hurried),
         Some(Call::Handshake(address(1)))
     );
+}
+
+#[test]
+fn a_search_that_begins_late_makes_only_its_first_round_faster() {
+    let rounds = |pace| {
+        let mut dialer = Dialer::new(&(0..24).map(address).collect::<Vec<_>>(), 1);
+        dialer.set_need(Time::default(), Some(Need::Replacement));
+        let steps = (0..1000).map(|step| Time(Duration::from_millis(10 * step)));
+        let is_probe = |now: &Time| matches!(dialer.dial(*now, pace), Some(Call::Probe(_)));
+        let probes: Vec<_> = steps.filter(is_probe).collect();
+        [probes[23] - probes[0], probes[47] - probes[24]].map(|took| took.as_secs_f32().round())
+    };
+    assert_eq!((rounds(Pace::Steady), rounds(Pace::Pressed)), ([4.0, 4.0], [2.0, 4.0]));
 }
