@@ -144,6 +144,7 @@ impl Console {
                 bytes[0] ^= u8::from(around.scenario.sabotage == Some(Sabotage::WrongByte));
                 let offset = block.layout().block_range(block.index()).start;
                 checks.delivered(now, index, offset, &bytes);
+                around.network.traffic.deliver(now, bytes.len());
                 self.stored.as_mut().expect("the object was opened").insert(block.index());
                 client.recycle(block);
             }

@@ -49,6 +49,15 @@ pub struct Second {
     pub up: BTreeMap<Cause, Count>,
     /// Packets from edges that the link dropped.
     pub dropped: u64,
+    /// Proven bytes that applications were handed.
+    pub delivered: u64,
+}
+
+impl Second {
+    /// All the packets that consoles sent.
+    pub fn upstream_packets(&self) -> u64 {
+        self.up.values().map(|count| count.packets).sum()
+    }
 }
 
 #[derive(Default)]
@@ -88,6 +97,10 @@ impl Traffic {
 
     pub fn up(&mut self, now: Time, packet: &[u8]) {
         self.second(now).up.entry(Cause::of_unicast(packet)).or_default().add(packet);
+    }
+
+    pub fn deliver(&mut self, now: Time, bytes: usize) {
+        self.second(now).delivered += bytes as u64;
     }
 
     fn second(&mut self, now: Time) -> &mut Second {

@@ -1,0 +1,121 @@
+//! A fleet that is offered 2, 5 and 10 times what it can take, and one that is cut off.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tidecast_fabric::Change;
+use tidecast_sim::{Cause, Fault, Outcome, Scenario, Second, Trouble, run};
+
+const TIMES: [u64; 3] = [2, 5, 10];
+const LINE_BPS: u64 = 400_000;
+/// A fleet must be back to normal this many seconds after an overload.
+const RECOVERY: usize = 30;
+
+/// Consoles on slow lines, which arrive within 10 s and take about `seconds` each.
+fn crowd(edges: usize, consoles: u64, seconds: u64) -> Scenario {
+    let mut scenario = Scenario::steady(edges, consoles);
+    (scenario.symmetric, scenario.length) = (true, seconds * LINE_BPS / 9);
+    (scenario.provider.slowest_line_bps, scenario.provider.fastest_line_bps) = (LINE_BPS, LINE_BPS);
+    for (nth, customer) in (0..).zip(&mut scenario.customers) {
+        customer.arrives = Duration::from_millis(1000 + 10_000 * nth / consoles);
+        customer.rate_bps = LINE_BPS;
+    }
+    scenario
+}
+
+fn during(seconds: &Range<usize>, trouble: Trouble) -> Vec<Fault> {
+    let [at, lasts] = [seconds.start, seconds.len()].map(|s| Duration::from_secs(s as u64));
+    vec![Fault { at, lasts, trouble }]
+}
+
+fn mean(outcome: &Outcome, seconds: &Range<usize>, of: fn(&Second) -> u64) -> f64 {
+    outcome.traffic[seconds.clone()].iter().map(of).sum::<u64>() as f64 / seconds.len() as f64
+}
+
+fn goodput(outcome: &Outcome, seconds: &Range<usize>) -> f64 {
+    mean(outcome, seconds, |second| second.delivered)
+}
+
+fn upstream(outcome: &Outcome, seconds: &Range<usize>) -> f64 {
+    mean(outcome, seconds, Second::upstream_packets)
+}
+
+fn handshakes(outcome: &Outcome, seconds: &Range<usize>) -> f64 {
+    mean(outcome, seconds, |second| second.up.get(&Cause::Handshake).map_or(0, |up| up.packets))
+}
+
+#[test]
+fn members_keep_their_speed_while_the_edges_hear_only_a_part_of_them() {
+    let (calm, choked) = (crowd(2, 120, 130), 20..60);
+    let after = choked.end + RECOVERY..choked.end + RECOVERY + 20;
+    let usual = run(&calm, false).unwrap();
+    for times in TIMES {
+        let port = (upstream(&usual, &choked) / 2.0 / times as f64).max(1.0) as u32;
+        let faults = during(&choked, Trouble::ThrottleEdges(port));
+        let outcome = run(&Scenario { faults, ..calm.clone() }, false).unwrap();
+        let share = |of: fn(&Outcome, &Range<usize>) -> f64, seconds| {
+            of(&outcome, seconds) / of(&usual, seconds)
+        };
+        let (load, late_load) = (share(upstream, &choked), share(upstream, &after));
+        let (speed, late_speed) = (share(goodput, &choked), share(goodput, &after));
+        let figures = format!(
+            "{times} times: goodput {speed:.3}, then {late_speed:.3}; load {load:.2}, then {late_load:.2}"
+        );
+        println!("{figures}");
+        assert!(speed > 0.9 && late_speed > 0.95, "{figures}");
+        assert!(load < 2.0 && late_load < 1.1, "{figures}");
+        assert_eq!(handshakes(&outcome, &after), 0.0, "{figures}");
+    }
+}
+
+#[test]
+fn a_full_fleet_stays_busy_and_those_who_wait_cost_it_little() {
+    let (places, seconds) = (16, 40);
+    let limited = |consoles| {
+        let mut scenario = crowd(2, consoles, seconds);
+        scenario.limits.connections = places / 2;
+        scenario
+    };
+    let alone = run(&crowd(2, 1, seconds), false).unwrap().took[0].unwrap();
+    let length = limited(1).length as f64;
+    let capacity = places as f64 * length / alone.as_secs_f64();
+    for times in TIMES {
+        // The overload ends when the last of the crowd has a place, if all goes well.
+        let end = 11 + (alone.as_secs_f64() * (times - 1) as f64 / 0.9) as usize;
+        let mut scenario = limited(times * places);
+        let mut latecomer = scenario.customers[0].clone();
+        latecomer.arrives = Duration::from_secs((end + RECOVERY) as u64) + alone / 2;
+        scenario.customers.push(latecomer);
+        let outcome = run(&scenario, false).unwrap();
+        let speed = goodput(&outcome, &(11..end)) / capacity;
+        let asking = mean(&outcome, &(15..35), |second| {
+            let causes = [Cause::Handshake, Cause::EdgeProbe];
+            causes.iter().filter_map(|cause| second.up.get(cause)).map(|up| up.packets).sum()
+        });
+        let load = asking / ((times - 1) * places) as f64;
+        let late = outcome.took.last().unwrap().unwrap().div_duration_f64(alone);
+        let figures =
+            format!("{times} times: goodput {speed:.3}, {load:.2} packets each, then {late:.3}");
+        println!("{figures}");
+        assert!(speed > 0.9 && load < 0.7 && late < 1.05, "{figures}");
+    }
+}
+
+#[test]
+fn a_crowd_on_a_narrow_link_comes_back_from_a_cut_without_handshakes_or_loss() {
+    let (mut scenario, cut) = (crowd(2, 200, 100), 30..45);
+    (scenario.provider.backbone_bps, scenario.provider.narrowest_link_bps) = (3_000_000, 3_000_000);
+    for (nth, customer) in (0..).zip(&mut scenario.customers) {
+        customer.arrives = Duration::from_millis(1000 + 100 * nth);
+    }
+    let usual = run(&scenario, false).unwrap();
+    scenario.faults = during(&cut, Trouble::Backbone(Change::Cut));
+    let outcome = run(&scenario, false).unwrap();
+    let (recovery, after) = (cut.end + 1..cut.end + RECOVERY, 65..85);
+    let dropped = mean(&outcome, &recovery, |second| second.dropped);
+    let speed = goodput(&outcome, &after) / goodput(&usual, &after);
+    let handshakes = handshakes(&outcome, &recovery);
+    let figures = format!("{dropped:.1} dropped and {handshakes:.1} a second, then {speed:.3}");
+    println!("{figures}");
+    assert!(dropped < 5.0 && handshakes < 2.0 && speed > 0.85, "{figures}");
+}
