@@ -1,7 +1,6 @@
 //! A scratch folder in which to run `tidecast`, and the processes started there.
 
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -134,9 +133,9 @@ impl Workdir {
 
     pub fn wait_for_partial(&self, name: &str, bytes: u64) {
         let partial = self.path(&format!("{name}.partial"));
-        wait_for("part of a download", || {
-            partial.metadata().is_ok_and(|file| file.blocks() * 512 >= bytes)
-        });
+        // The file's size on disk would count the room that is reserved ahead.
+        let written = |file: Vec<u8>| file.iter().filter(|byte| **byte != 0).count() as u64;
+        wait_for("part of a download", || fs::read(&partial).map_or(0, written) >= bytes);
     }
 
     pub fn command(&self, arguments: &str) -> Command {
