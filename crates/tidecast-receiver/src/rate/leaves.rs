@@ -81,8 +81,7 @@ impl RateController {
             self.leaves == Leaves::Fast && (leaving_bps / 8.0..leaving_bps).contains(&excess_bps)
         };
         if is_to_blame && self.leave_delay() == FAST_LEAVE {
-            self.leaves =
-                if self.is_shared() { Leaves::Slow } else { Leaves::Untested(last_leave) };
+            self.leaves = Leaves::Slow;
         }
         if is_to_blame {
             self.controller.settle(seconds(over));
