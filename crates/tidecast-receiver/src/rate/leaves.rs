@@ -81,7 +81,8 @@ impl RateController {
             self.leaves == Leaves::Fast && (leaving_bps / 8.0..leaving_bps).contains(&excess_bps)
         };
         if is_to_blame && self.leave_delay() == FAST_LEAVE {
-            self.leaves = Leaves::Slow;
+            self.leaves =
+                if self.is_shared() { Leaves::Slow } else { Leaves::Untested(last_leave) };
         }
         if is_to_blame {
             self.controller.settle(seconds(over));

@@ -116,7 +116,7 @@ impl RateController {
             prober: Prober::new(lines, token),
             shared_link: SharedLink::default(),
             forgery: ForgeryShare::default(),
-            leaves: Leaves::Fast,
+            leaves: Leaves::Untested(Time::default()),
             load: Load::default(),
             cap_bps: None,
             channels_bps: 0.0,
@@ -277,7 +277,7 @@ impl RateController {
         if self.prober.is_busy() {
             // One train at a time.
         } else if !self.is_ready() {
-            self.controller.on_capacity(at, None);
+            self.prober.measure_capacity(at, LineLoad::Empty);
         } else if self.leave_test_due().is_some_and(|due| now >= due) {
             self.test_leave(now);
         } else if self.is_shared() && self.controller.is_increase_due(at) {
@@ -288,8 +288,7 @@ impl RateController {
             if !self.prober.is_busy() {
                 self.controller.on_room(at, false);
             }
-        } else if self.is_shared()
-            && self.probe_credit_bits > self.prober.cost_bits()
+        } else if self.probe_credit_bits > self.prober.cost_bits()
             && matches!(self.controller.state, State::Steady | State::Shared)
         {
             self.probe_credit_bits = 0.0;
