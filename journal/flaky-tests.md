@@ -17,6 +17,8 @@ and each is a race that a quiet machine can lose too.
 | A fleet outlives its founder's disk | 1 of 40 | The founder listened for 0.5 s and then founded a second fleet. Redialling and a heartbeat take about 0.35 s. | It listens for 2.5 s if it is alone in its config. |
 | A revocation precedes the next epoch | Once | It had a fixed 0.4 s to reach the leader, of which redialling takes 0.2. | The leader also asks every voter, for up to 1 s more. |
 | A removed leader is shut out | 1 of 40 | A removal was refused for good if a needed edge had been silent for 0.6 s. | It waits 1.5 s for it. |
+| An edge is restarted at once after a kill | 1 of 2 whole runs | Most likely the old process still had its ports. Its output was not kept. | An edge waits up to 5 s for its `data_dir`. |
+| Bytes go out once; a region without multicast | 8 of 20 on a busy machine | These publish one channel at 96.5% of the slowest line. A console whose first measurement was 4% low, or that cut its rate once, had no channel that fitted. With no channel it got no samples, so it stayed on unicast for good. | A rate that fits no channel is raised, and a slight cut keeps the slowest channel. |
 | A restarted leader takes the time from others | 1 of 40 | From reading: a survey that ended after the edge had caught up turned elections back on. | It is dropped. |
 
 Waiting in the first test until the old leader had noticed would have made it pass, and left two edges saying that they led.
@@ -31,6 +33,8 @@ states the limit.
 |---|---|---|
 | The audit's `short` | 7 of 48 | A channel with no members stopped near a fault, and started on another edge a lap later, at the same block. That looked like a slow failover. The lab now writes `events.jsonl`, and the audit counts only the gaps of the edge that was hit. |
 | Status sums the edges | 1 of 20 | It wanted every edge in one status, which leaves out an edge 0.4 s late. It now takes the next full one. Waiting longer in the product would slow every status just after an edge dies. |
+| Channels have the operator's MTU | 11 of 11, once bursts had changed | The port's filter judged the length of a whole batch of packets, and dropped half of them. The edge's interface now sends single packets. |
+| A killed download resumes | Once | It took room on disk for bytes written, and the sink had begun to reserve room ahead. |
 | Two of the commands' | Never | From reading: they let go of ports that another test could then take. |
 
 ## After the fixes
@@ -47,15 +51,32 @@ These have limits that a machine with no CPU to spare can't meet. They were left
 | Test | Limit | With CPU to spare | Load average when it failed |
 |---|---|---|---|
 | The lab's smoke run | Stretch of 2 | 1.15 to 1.20 | Over 350 |
-| Real multicast | 1.5 copies sent | 1.08 to 1.12 | Over 450, where it was noted |
+| Real multicast, and shaped homes | 1.5 copies sent; 5% by unicast | 1.10 to 1.15; 0.5% | Over 180 on 20 cores, with six sets of them at once |
 | The fleet's changes and handshakes | 4 s and 2 s | | Over 170 |
 | The founder's wait; a stale broadcast | 2.5 s; 0.15 s to spare | | Once each, at about 350 |
 | The lab's and the audit's fault runs | 1 s for a failover, 60 s in all | 0.38 to 0.49 s | Over 400, where it was noted |
 
 Freezing a test's processes for 0.3 s every 1 to 3 s, as a busy host does to a virtual machine, failed nothing in 8 runs each of
-the fleet's and the edge's tests, 4 of the lab's and 30 each of the fabric's and the sockets'. Real multicast sent 1.5 to 3.1
-copies in 3 of its 10 tests under that treatment, and 3.9 in one of 20 with a single freeze. Why the consoles then take
-so much by unicast is not known. One test of the commands can't be treated so, since a stop interrupts its `recv`.
+the fleet's and the edge's tests, 4 of the lab's and 30 each of the fabric's and the sockets'. One test of the commands can't be treated so, since a stop interrupts its `recv`.
+
+## The kernel tests on a busy machine
+
+The first guess was that a token bucket of 3 kB loses rate when its timer is late. It was wrong. These are the copies sent in six runs
+each of the test that kills a sender, all at once on 6 cores beside 24 busy loops:
+
+| Bucket | The test's niceness | Copies |
+|---|---|---|
+| 3 kB | 0 | 1.14 to 1.97 |
+| 30 kB | 0 | 1.23 to 1.78 |
+| 30 kB | -15 | 1.22 to 1.70 |
+| 3 kB | -15 | 1.12 to 1.15 |
+
+A sender that waits for a core sends in bursts, which really do fill its members' lines. So the tests' hosts now go before other work, as
+machines of their own would. No bound was changed. Why the larger bucket costs a tenth more with this single channel was not found.
+
+The second guess was that one short pause of the sender takes consoles off a lone channel. Pauses of 50 ms cost no unicast in 10 downloads. A
+line that dips from 22 or 20.5 to 17 Mbit/s for 0.3 to 0.6 s, twice, does: 8 consoles took 25.9 to 28.5 s, and 5.5 to 21 MB of 50 by unicast. With the
+slowest channel kept through a slight cut, seven took 22.1 to 23.2 s and under 0.2 MB, and one took 39.7 s and 18 MB.
 
 ## The fleet's tests on 2 starved cores
 
