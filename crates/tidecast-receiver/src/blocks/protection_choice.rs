@@ -36,6 +36,8 @@ const LEAST_GAIN: f64 = 0.03;
 const HOPELESS: f64 = 0.4;
 /// A window's parity can't be carried over to the next, so a bucket holds only this much of it.
 const DEPTH: f64 = 0.75;
+/// Where parity is free, loss may use up only this much of it, as a full queue's loss swings widely.
+const FREE_HEADROOM: f64 = 0.55;
 /// Each channel's parity mends only that channel, so about this many symbols are on the wrong one.
 const STRANDED: f64 = 5.0;
 /// The weight of one period in the mean rate of damaged blocks.
@@ -149,7 +151,8 @@ impl ProtectionChoice {
                 let most = protection.window_bytes() as f64 / self.layout.symbol_size() as f64;
                 most.min(self.pace * protection.window_time().as_secs_f64())
             });
-            let drain = share(choice) + parity / self.layout.source_symbols(0) as f64;
+            let trusted = if self.is_free { FREE_HEADROOM } else { 1.0 };
+            let drain = share(choice) * trusted + parity / self.layout.source_symbols(0) as f64;
             let depth = parity + (DEPTH * share(choice) * window - STRANDED).max(0.0);
             let backlog = (trial.backlog - run * drain).max(0.0) + lost;
             trial.unmended += (backlog - depth).max(0.0);

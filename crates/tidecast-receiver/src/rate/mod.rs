@@ -31,7 +31,7 @@ pub(crate) use self::monitor::Arrival;
 use self::monitor::{PathMonitor, Sample};
 use self::parameters::P;
 use self::prober::Prober;
-use self::repair::RepairLoad;
+use self::repair::{MOST_REPAIR, RepairLoad};
 use self::search::LineLoad;
 use self::shared_link::SharedLink;
 
@@ -161,7 +161,9 @@ impl RateController {
         } else {
             self.total_bps()
         };
-        (total - taken_bps / (1.0 - self.forgery.share())).max(self.total_bps() * self.reserve())
+        // A fair share is no hard limit, so there repair need not wait for room.
+        let least = if self.is_shared() { MOST_REPAIR } else { self.reserve() };
+        (total - taken_bps / (1.0 - self.forgery.share())).max(self.total_bps() * least)
     }
 
     /// Whether its rate is a fair share beside another download, and so no hard limit.

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use super::parameters::P;
 
-/// Repair is averaged over about this many seconds, and may take this share of the rate.
+/// Repair is averaged over about this many seconds.
 const REPAIR_MEMORY: f64 = 10.0;
 /// On a slow line it is averaged over this many packets, as a few losses say little of the next.
 const REPAIR_PACKETS: f64 = 4000.0;
-const MOST_REPAIR: f64 = 0.25;
+/// It may take this share of the rate.
+pub(super) const MOST_REPAIR: f64 = 0.25;
 
 #[derive(Default)]
 pub(super) struct RepairLoad {
