@@ -62,14 +62,23 @@ fn a_crowd_comes_through_a_link_that_falls_to_a_twentieth() {
     }
 }
 
-/// Consoles that each kept one slow channel would still swamp it, and never hear their edge.
+/// Unless the link is flushed, what connections send again drowns every refusal.
 #[test]
 fn a_large_crowd_with_slow_leaves_hears_its_edge_through_a_link_that_all_but_fails() {
-    let trouble = Trouble::Backbone(Change::Rate { factor: 0.02 });
-    let fault = Fault { at: Duration::from_secs(12), lasts: Duration::from_secs(25), trouble };
-    let mut scenario = Scenario { faults: vec![fault], ..Scenario::steady(3, 80) };
+    let trouble = Trouble::Backbone(Change::Rate { factor: 0.03 });
+    let fault = Fault { at: Duration::from_secs(9), lasts: Duration::from_secs(14), trouble };
+    let mut scenario = Scenario {
+        faults: vec![fault],
+        symmetric: true,
+        backbone_buffer: Duration::from_millis(200),
+        ..Scenario::steady(3, 130)
+    };
+    scenario.provider.slowest_line_bps = 3_000_000;
+    scenario.provider.fastest_line_bps = 10_000_000;
+    scenario.length = 9_000_000;
     for (nth, customer) in (0..).zip(&mut scenario.customers) {
-        customer.rate_bps = 1_000_000 + 37_000 * nth;
+        customer.rate_bps = 3_000_000 + nth * 37 % 70 * 100_000;
+        customer.arrives = Duration::from_millis(1000 + 40 * nth);
         customer.line.leave_delay = Duration::from_secs(2);
     }
     run(&scenario, false).unwrap();

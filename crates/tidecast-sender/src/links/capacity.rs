@@ -48,10 +48,10 @@ const FLUSH_SHARE: f64 = 0.04;
 const FLUSH: RangeInclusive<Duration> = Duration::from_millis(2500)..=Duration::from_secs(8);
 /// The estimate grows by this share a second at first, so that an overshoot is small. The pace has
 /// doubled after this long, as a crowd may never put the estimate to the test.
-const GROWTH: (f64, Duration) = (0.03, Duration::from_secs(8));
+const GROWTH: (f64, Duration) = (0.03, Duration::from_secs(12));
 /// A link that has carried more than got through at the cut has changed. The estimate then also
 /// grows by this many times that gain a second.
-const HASTE: f64 = 2.0;
+const HASTE: f64 = 1.5;
 /// An estimate that is far short of what got through grows by this many times its shortfall.
 const CATCH_UP: f64 = 0.6;
 const FASTEST_GROWTH: f64 = 0.5;
@@ -85,7 +85,7 @@ struct Cut {
     estimate_bps: f64,
     /// The load that led to it, while channels that were left may still carry that.
     load_bps: f64,
-    /// The most that may have got through then.
+    /// The most that may have got through then, overhead included.
     through_bps: f64,
     /// The most that the link has carried well since, or else `bps`.
     carried_bps: f64,
@@ -125,6 +125,7 @@ impl CapacityEstimator {
         let elapsed = now - std::mem::replace(&mut self.last_review, now);
         let kept = (-elapsed.div_duration_f64(LOAD_MEMORY)).exp();
         self.load_bps = load_bps as f64 + (self.load_bps - load_bps as f64) * kept;
+        let sent_bps = load_bps.saturating_add(overhead_bps) as f64;
         let enough = self.round.count() >= ENOUGH_SAMPLES;
         if now >= self.round_from + *if enough { ROUND.start() } else { ROUND.end() } {
             let round = std::mem::take(&mut self.round);
@@ -133,7 +134,7 @@ impl CapacityEstimator {
             match &mut self.cut {
                 Some(cut) if cut.phase == Phase::Flush => {}
                 _ if accused => {
-                    self.blame(now, load_bps as f64, mapped_bps as f64, round.most_see_a_queue())
+                    self.blame(now, sent_bps, mapped_bps as f64, round.most_see_a_queue())
                 }
                 Some(cut) if !cut.is_settling(now) => {
                     if cut.phase == Phase::Settle {
@@ -151,14 +152,14 @@ impl CapacityEstimator {
             self.earlier_load_bps = self.load_bps;
         }
         if let Some(cut) = &mut self.cut {
-            cut.review_flush(now, load_bps.saturating_add(overhead_bps) as f64);
+            cut.review_flush(now, sent_bps);
             cut.grow(now, elapsed);
         }
         self.cut = self.cut.filter(|cut| cut.estimate_bps < mapped_bps as f64);
         self.cut.map(|cut| cut.allowed_bps() as u64)
     }
 
-    fn blame(&mut self, now: Time, latest_bps: f64, mapped_bps: f64, has_queue: bool) {
+    fn blame(&mut self, now: Time, sent_bps: f64, mapped_bps: f64, has_queue: bool) {
         let is_known =
             |(since, loss): (Time, f32)| now - since < ACQUITTAL && self.loss < loss * WORSE + LOSS;
         // Consoles that back off lower the load, but their routers may take seconds to obey.
@@ -195,7 +196,7 @@ impl CapacityEstimator {
             (self.cut, self.acquitted) = (None, Some((now, self.loss)));
             return;
         }
-        let through_bps = self.load_bps.max(latest_bps) * f64::from(1.0 - self.loss);
+        let through_bps = self.load_bps.max(sent_bps) * f64::from(1.0 - self.loss);
         let is_swamped = self.loss > SWAMPED.0 && in_vain == 0;
         let bps = (bps * if is_swamped { SWAMPED.1 } else { 1.0 }).max(mapped_bps * LEAST);
         self.cut = Some(Cut {
