@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidecast_fabric::Change;
 use tidecast_sim::{Fault, Scenario, Trouble, Vice, run};
 
 /// The slowest console's time, over what its line needs for the bare bytes.
@@ -86,4 +87,20 @@ fn an_old_gateway_is_spared_the_leaves_that_cost_most() {
     (line.max_groups, line.leave_delay) = (4, Duration::from_secs(2));
     let stretch = worst_stretch(&scenario);
     assert!(stretch < 1.45, "{stretch}");
+}
+
+#[test]
+fn a_brief_dip_takes_no_console_off_the_only_channel() {
+    let mut scenario = Scenario { channels: Some(1), length: 24 << 20, ..Scenario::steady(3, 1) };
+    scenario.customers[0].rate_bps = 22_000_000;
+    let provider = &mut scenario.provider;
+    (provider.slowest_line_bps, provider.fastest_line_bps) = (20_000_000, 20_000_000);
+    for millis in [300, 400, 500, 600] {
+        let (at, lasts) = (Duration::from_secs(5), Duration::from_millis(millis));
+        let trouble = Trouble::Line(0, Change::Rate { factor: 0.8 });
+        scenario.faults = vec![Fault { at, lasts, trouble }];
+        let stats = run(&scenario, false).unwrap().stats;
+        let unicast: u64 = stats.iter().map(|stats| stats.unicast_bytes).sum();
+        assert!(unicast < scenario.length / 50, "{unicast} after a dip of {lasts:?}");
+    }
 }
