@@ -14,6 +14,8 @@ use crate::{Store, blocking, lock};
 const SAMPLE: Duration = Duration::from_millis(500);
 /// The least time between two reads that only test the disk.
 const PROBE_GAP: Duration = Duration::from_secs(2);
+/// Copies that are looked for on disk in each of those gaps.
+const LOOKED_FOR: usize = 256;
 /// Objects always leave more than this, so something else has taken the log's room.
 const FULL_BELOW: u64 = KEEP_FREE / 2;
 
@@ -34,7 +36,12 @@ pub struct DiskHealth {
 /// so that one goes on when the disk hangs.
 pub(crate) async fn watch(store: &Store) {
     let idle = Notify::new();
-    tokio::join!(judge_reads(store, &idle), probe(store, &idle), measure_room(store));
+    tokio::join!(
+        judge_reads(store, &idle),
+        probe(store, &idle),
+        measure_room(store),
+        find_deleted(store)
+    );
 }
 
 async fn judge_reads(store: &Store, idle: &Notify) {
@@ -64,6 +71,25 @@ async fn probe(store: &Store, idle: &Notify) {
         };
         blocking(move || object.map(|object| object.probe())).await;
         sleep(PROBE_GAP).await;
+    }
+}
+
+/// A copy that is deleted can still be read through its open files. It must not count as a copy,
+/// since it would be gone after a restart.
+async fn find_deleted(store: &Store) {
+    loop {
+        sleep(PROBE_GAP).await;
+        let objects = {
+            let entries = store.entries();
+            let objects = entries.values().map(|entry| &entry.object);
+            let whole = objects.filter(|object| object.is_whole()).cloned();
+            whole.choose_multiple(&mut rand::rng(), LOOKED_FOR)
+        };
+        blocking(move || {
+            let gone = objects.iter().filter(|one| !one.disk.folder.has_whole(&one.layout()));
+            gone.for_each(|object| object.reopen());
+        })
+        .await;
     }
 }
 

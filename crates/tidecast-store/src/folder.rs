@@ -101,6 +101,11 @@ impl Folder {
         open().map_err(Error::writing(&self.path, stored_bytes(layout)))
     }
 
+    /// Whether both files of a whole copy are here.
+    pub fn has_whole(&self, layout: &Layout) -> bool {
+        has_full_length(&self.whole(layout), layout)
+    }
+
     /// Opens the files of a copy that has been open before.
     pub fn reopen(&self, layout: &Layout) -> io::Result<Files> {
         let open = |folder: PathBuf| -> io::Result<Files> {

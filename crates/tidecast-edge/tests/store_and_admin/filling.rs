@@ -20,6 +20,17 @@ fn an_edge_that_missed_a_publish_or_lost_its_disk_fills_itself() {
 }
 
 #[test]
+fn a_copy_that_is_deleted_under_a_running_edge_is_filled_again() {
+    let fleet = TestFleet::start(2);
+    let bytes = random(1_000_000, 17);
+    fleet.publish_to_all("patch", &bytes);
+    let data = fleet.copies(0)[0].join("data");
+    fs::remove_dir_all(fleet.configs[0].data_dir.join("objects")).unwrap();
+    eventually("it is on disk again", || data.exists());
+    assert!(fleet.stored_bytes(0) == bytes);
+}
+
+#[test]
 fn an_added_edge_fills_itself_and_a_removed_one_stops_counting() {
     let mut fleet = TestFleet::start(2);
     let layout = fleet.publish_to_all("patch", &random(1_000_000, 15));
