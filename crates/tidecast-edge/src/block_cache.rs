@@ -6,6 +6,7 @@ use lru::LruCache;
 use tidecast_store::{Store, Wait};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
+use tidecast_wire::prefetch::prefetch;
 use tidecast_wire::proof::ProvenBlock;
 
 use crate::fingerprints::{Fingerprints, hash};
@@ -94,6 +95,7 @@ impl BlockCache {
     ) -> Option<()> {
         let (prints, size) = (self.fingerprints.of(layout), layout.symbol_size());
         let (hashes, object) = (prints.of_block(index)?, self.store.object(&layout.stored())?);
+        prefetch(hashes.get(usize::from(*symbols.first()?))?);
         let mut rest = &mut *out;
         for run in symbols.chunk_by(|a, b| a.checked_add(1) == Some(*b)) {
             let place = rest.split_off_mut(..run.len() * size)?;

@@ -124,3 +124,60 @@ impl Host for Watcher<'_, '_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidecast_quic::Endpoint;
+    use tidecast_sender::Limits;
+    use tidecast_trust::FLEET_SERVER_NAME;
+    use tidecast_wire::catalogue::Catalogue;
+    use tidecast_wire::time::Time;
+
+    use super::*;
+    use crate::Scenario;
+    use tidecast_fabric::edge_address;
+    use crate::object::Object;
+    use crate::storage::{Reads, Storage};
+
+    struct Nobody;
+
+    impl Host for Nobody {
+        fn identify(&self, _: &str) -> Option<ConsoleId> {
+            None
+        }
+
+        fn wall_clock(&self) -> u64 {
+            0
+        }
+    }
+
+    #[test]
+    fn a_server_repeats_nothing_while_the_answer_may_be_in_its_socket() {
+        let (scenario, catalogue) = (Scenario::calm(0), Catalogue::default());
+        let limits = Limits { members: 1, connections: 1 };
+        let config = ServerConfig { tls: tls::edge(), shard: 0, shards: 1, seed: [0; 32] };
+        let shared = SharedState::new(Arc::default(), limits, scenario.provider);
+        let mut server = Server::new(shared, config);
+        let at = |seconds| Time(Duration::from_secs(seconds));
+        let (mut console, mut buffer) =
+            (Endpoint::console(tls::console(), FLEET_SERVER_NAME, [1; 32]), Vec::new());
+        let mut connection = console.connect(at(1), edge_address(0)).unwrap();
+        while console.transmit(at(1), &mut connection, &mut buffer).is_some() {
+            server.handle_datagram(at(1), edge_address(1), &buffer, &mut Nobody);
+        }
+        let (object, mut reads) = (Object::of(&scenario), Reads::default());
+        let mut sends = |now, has_backlog| {
+            let mut storage =
+                Storage { now, object: &object, filled: true, rot: None, reads: &mut reads };
+            server.set_backlog(has_backlog);
+            let moment = Moment { now, fleet_now: None, catalogue: &catalogue };
+            server.handle_timeout(moment, &mut storage, &mut Nobody);
+            std::iter::from_fn(|| server.poll_transmit(now, &mut buffer)).count()
+        };
+        assert!(sends(at(1), false) > 0);
+        assert_eq!(sends(at(3), true), 0);
+        assert!(sends(at(3), false) > 0);
+    }
+}
