@@ -21,6 +21,9 @@ const IDLE: Duration = Duration::from_millis(10);
 /// The usual lateness is a mean over about this many runs, each counted up to [`IDLE`], so that
 /// one stall hardly moves it.
 const LATENESS_RUNS: u32 = 128;
+/// A transmitter of slow channels waits until its fastest has this many packets to send, but no
+/// longer than this. Waking costs far more than a packet does.
+const SLOW_BURST: (u32, Duration) = (2, Duration::from_millis(4));
 /// The most that is sealed for one channel before it is handed over.
 const BATCH_BYTES: usize = 64_000;
 
@@ -53,6 +56,8 @@ pub struct Transmitter {
     wake_time: Option<Time>,
     /// How late it usually is. Its bursts must cover that, or its channels would lose their rates.
     lateness: Duration,
+    /// The time between its runs, while no channel is behind.
+    pause: Duration,
     buffer: Vec<u8>,
 }
 
@@ -92,6 +97,8 @@ impl Transmitter {
                 assignment.carousels.iter().filter(|_| now < assignment.permitted_until);
             permitted.filter_map(|(carousel, _)| carousel.upgrade()).collect()
         };
+        let interval = carousels.iter().map(|carousel| lock(carousel).interval).min();
+        self.pause = (interval.unwrap_or_default() * SLOW_BURST.0).clamp(Self::BURST, SLOW_BURST.1);
         let (mut due, mut missed) = (now + IDLE, Missed::default());
         match moment.lease().filter(|_| !carousels.is_empty()) {
             Some((_, epoch)) => {
@@ -103,6 +110,9 @@ impl Transmitter {
             }
             // An edge with nothing to send still shows whether it would be on time.
             None => missed.stalled = late.saturating_sub(CATCH_UP),
+        }
+        if due > now {
+            due = due.max(now + self.pause);
         }
         self.wake_time = Some(Self::wake_time(now, due));
         let mut assignment = lock(&self.assignment);
@@ -125,7 +135,7 @@ impl Transmitter {
         output: &mut dyn ChannelOutput,
     ) -> (Time, Missed) {
         // A quarter more than the time between runs, so that a channel that is behind gains.
-        let longest_burst = Self::BURST.max(Self::BURST / 2 + self.lateness) * 5 / 4;
+        let longest_burst = self.pause.max(self.pause - Self::BURST / 2 + self.lateness) * 5 / 4;
         let turn = &mut Turn { now, longest_burst, epoch, blocks, output };
         // A send may block, and the channel sender must still be able to hand the channel over.
         let mut locked = lock(carousel);
@@ -180,6 +190,7 @@ impl Transmitters {
             assignment,
             wake_time: None,
             lateness: Duration::ZERO,
+            pause: Transmitter::BURST,
             buffer: vec![0; BATCH_BYTES],
         }
     }
