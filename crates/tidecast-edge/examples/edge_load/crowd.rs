@@ -69,6 +69,7 @@ pub struct Tally {
     pub repair_bytes: AtomicU64,
     packets_up: AtomicU64,
     packets_down: AtomicU64,
+    sends_down: AtomicU64,
     /// How many were turned away or dropped, for each reason. Each is replaced.
     fates: Mutex<BTreeMap<String, u64>>,
     over: AtomicBool,
@@ -105,9 +106,10 @@ fn observe(edge: &Edge, tally: &Tally, settings: &Settings) -> Outcome<()> {
     }
     let arriving = now() - began;
     thread::sleep(SETTLE);
-    let Tally { reports, joins, packets_up, packets_down, ordered_bytes, repair_bytes, .. } = tally;
+    let Tally { reports, joins, packets_up, packets_down, sends_down, .. } = tally;
+    let (ordered, repair) = (&tally.ordered_bytes, &tally.repair_bytes);
     let counts = || {
-        [reports, joins, packets_up, packets_down, ordered_bytes, repair_bytes]
+        [reports, joins, packets_up, packets_down, sends_down, ordered, repair]
             .map(|count| count.load(Relaxed) as f64)
     };
     eprintln!("timing");
@@ -117,7 +119,7 @@ fn observe(edge: &Edge, tally: &Tally, settings: &Settings) -> Outcome<()> {
     for (rate, before) in rates.iter_mut().zip(counts_settled) {
         *rate = (*rate - before) / span.as_secs_f64() / count;
     }
-    let [reports, joins, up, down, ordered, repair] = rates;
+    let [reports, joins, up, down, sends, ordered, repair] = rates;
     let cores = |seconds| seconds / span.as_secs_f64();
     let steady = cores(cpu.for_consoles()) / count;
     let arrival = cpu_settled.since(&cpu_at_start).for_consoles() / count
@@ -135,7 +137,7 @@ fn observe(edge: &Edge, tally: &Tally, settings: &Settings) -> Outcome<()> {
     );
     println!(
         "  a second, each: {reports:.2} reports, {joins:.3} joins, {up:.2} packets up and \
-         {down:.2} down, {:.1} kbit of repair of {:.1} ordered",
+         {down:.2} down in {sends:.2} sends, {:.1} kbit of repair of {:.1} ordered",
         repair / 125.0,
         ordered / 125.0
     );
@@ -247,6 +249,7 @@ impl<'a> Crowd<'a> {
                 Some(ControlMessageOwned::UdpGroSegments(size)) => (read.bytes, size as usize),
                 _ => (read.bytes, read.bytes.max(1)),
             };
+            self.tally.sends_down.fetch_add(1, Relaxed);
             for datagram in batch[..length].chunks(segment_size) {
                 self.tally.packets_down.fetch_add(1, Relaxed);
                 let arrival = self.endpoint.handle(now(), self.edge.address, datagram);

@@ -13,7 +13,8 @@ use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
 use tidecast_wire::ids::{ChannelId, ChannelIndex, Name};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{
-    Fetch, Measurements, Message, Notice, Offer, Report, Request, ToEdge,
+    Fetch, LEAST_STATUS_INTERVAL, MAX_SHORTFALLS, Measurements, Message, Notice, Offer,
+    PROMPT_REPORTS, Report, Request, ToEdge,
 };
 use tidecast_wire::numbering::Numbering;
 use tidecast_wire::time::Time;
@@ -31,9 +32,11 @@ const CHANNELS_HELD: usize = 6;
 const CHANNELS_BPS: u64 = 600_000_000;
 /// A damaged block lacks so many symbols in a row.
 const LOST_SYMBOLS: RangeInclusive<u8> = 1..=3;
+const MEAN_LOST: f64 = 2.0;
 /// The share of its line that a console keeps for repair.
 const RESERVE: f64 = 0.008;
-const CHANNEL_STATUS_INTERVAL: Duration = Duration::from_secs(5);
+/// A console reports early when 80 blocks await repair, and each waits for two reports.
+const DAMAGED_BLOCKS: f64 = 40.0;
 
 pub struct StandIn {
     pub connection: Connection,
@@ -56,7 +59,9 @@ pub struct StandIn {
     last_report: Time,
     next_report: Time,
     next_switch: Time,
-    next_channel_status: Time,
+    last_channel_status: Time,
+    /// The time between reports that the edge has named.
+    interval: Duration,
     rng: SmallRng,
 }
 
@@ -86,22 +91,23 @@ impl StandIn {
             fate: None,
             is_over: false,
             measurements: Measurements { line_bps: line_bps as u64, ..Measurements::default() },
-            lost: rng.random_range(0.0..2.0),
+            lost: rng.random_range(0.0..MEAN_LOST),
             began: now,
             last_report: now,
             next_report: now,
             next_switch: now,
-            next_channel_status: now + CHANNEL_STATUS_INTERVAL,
+            last_channel_status: now,
+            interval: PROMPT_REPORTS,
             rng,
         };
-        stand_in.next_report += stand_in.report_interval().mul_f64(stand_in.rng.random());
+        stand_in.next_report += PROMPT_REPORTS.mul_f64(stand_in.rng.random());
         stand_in.next_switch += stand_in.switch_interval().mul_f64(stand_in.rng.random());
         stand_in
     }
 
     /// Answers the edge and does what is due. Returns when it next has something to do.
     pub fn run(&mut self, now: Time, tally: &Tally) -> Outcome<Time> {
-        self.listen(now, tally)?;
+        let is_keyed = self.listen(now, tally)?;
         if now >= self.next_switch {
             self.next_switch = now + self.switch_interval();
             if let Some(channel) = self.joined.pop_front() {
@@ -110,8 +116,8 @@ impl StandIn {
                 self.asked.pop_front();
             }
         }
-        if now >= self.next_report {
-            self.report(now, tally);
+        if now >= self.next_report || is_keyed {
+            self.report(now, is_keyed, tally);
         }
         let is_member = !self.joined.is_empty();
         match (std::mem::replace(&mut self.is_member, is_member), is_member) {
@@ -122,16 +128,13 @@ impl StandIn {
         Ok(self.next_report.min(self.next_switch))
     }
 
-    fn report_interval(&self) -> Duration {
-        Duration::from_secs_f64((8.0 * 16e6 / self.line_bps).min(2.0))
-    }
-
     fn switch_interval(&self) -> Duration {
         Duration::from_secs_f64(DOWNLOAD_BITS / self.line_bps / JOINS_IN_A_DOWNLOAD)
     }
 
-    fn listen(&mut self, now: Time, tally: &Tally) -> Outcome<()> {
-        let mut heard = Vec::new();
+    /// Returns whether it has confirmed a key.
+    fn listen(&mut self, now: Time, tally: &Tally) -> Outcome<bool> {
+        let (mut heard, mut is_keyed) = (Vec::new(), false);
         while let Some(event) = self.connection.poll() {
             match event {
                 ConnectionEvent::Connected => {}
@@ -155,9 +158,12 @@ impl StandIn {
                 Message::Own(Notice::Offer(offer)) => self.take_offer(&offer),
                 Message::Own(Notice::Epoch { sequence, .. }) => {
                     self.send(Request::HasKeys(sequence));
-                    if self.next_report - now < now - self.last_report {
-                        self.next_report = now;
-                    }
+                    is_keyed = true;
+                }
+                Message::Own(Notice::ChannelStatus(_)) => self.last_channel_status = now,
+                Message::Own(Notice::ReportInterval(interval)) => {
+                    self.interval = interval;
+                    self.send(Request::ReportInterval(interval));
                 }
                 Message::Draft(Frame::Join(join)) => {
                     tally.joins.fetch_add(1, Relaxed);
@@ -170,7 +176,7 @@ impl StandIn {
                 _ => {}
             }
         }
-        Ok(())
+        Ok(is_keyed)
     }
 
     fn end(&mut self, fate: String) {
@@ -202,11 +208,18 @@ impl StandIn {
         }
     }
 
-    fn report(&mut self, now: Time, tally: &Tally) {
+    fn report(&mut self, now: Time, with_key: bool, tally: &Tally) {
         let elapsed = now - std::mem::replace(&mut self.last_report, now);
-        self.next_report = now + self.report_interval().mul_f64(self.rng.random_range(0.8..1.2));
-        let Some((layout, _)) = self.title.as_ref().filter(|_| self.is_member) else { return };
+        let jitter = self.rng.random_range(if with_key { 0.9..1.1 } else { 1.15..1.2 });
+        self.next_report = now + self.interval.mul_f64(jitter);
+        let Some((layout, _)) = &self.title else { return };
         let layout = *layout;
+        let lost_bps = (self.line_bps * self.repair_share).max(1.0);
+        let time_to_fill = DAMAGED_BLOCKS * MEAN_LOST * layout.packet_bits() as f64 / lost_bps;
+        self.next_report = self.next_report.min(now + Duration::from_secs_f64(time_to_fill));
+        if !self.is_member {
+            return;
+        }
         let packets = self.line_bps * elapsed.as_secs_f64() / layout.packet_bits() as f64;
         let blocks = packets as u32 / layout.source_symbols(0) as u32;
         let slots = u64::from(blocks).div_ceil(self.joined.len().max(1) as u64).max(1);
@@ -224,17 +237,15 @@ impl StandIn {
         measurements.channel_packets += (packets as u64)
             .max((CHANNELS_BPS as f64 * elapsed.as_secs_f64()) as u64 / layout.packet_bits());
         measurements.unicast_symbols += symbols as u64;
-        let wants_channel_status = now >= self.next_channel_status;
-        if wants_channel_status {
-            self.next_channel_status = now + CHANNEL_STATUS_INTERVAL;
-        }
+        let wants_channel_status =
+            now - self.last_channel_status >= LEAST_STATUS_INTERVAL.mul_f64(0.85);
         let shortfall = |fetch: &Fetch| {
             let channel = self.asked[fetch.block as usize % self.asked.len()];
             (channel, Numbering::in_slot(self.measurements.elapsed_ms, fetch.symbols[0]))
         };
         let report = Report {
             losses: vec![blocks, fetches.len() as u32],
-            shortfalls: fetches.iter().map(shortfall).collect(),
+            shortfalls: fetches.iter().map(shortfall).take(MAX_SHORTFALLS).collect(),
             wants_channel_status,
             ..Report::default()
         };
@@ -251,7 +262,7 @@ impl StandIn {
     fn lose(&mut self, packets: f64, layout: &Layout) -> Vec<Fetch> {
         self.lost += packets * self.repair_share;
         let mut fetches = Vec::new();
-        while self.lost >= 2.0 {
+        while self.lost >= MEAN_LOST {
             let block = self.rng.random_range(0..layout.blocks() - 1);
             let count = self.rng.random_range(LOST_SYMBOLS);
             let first = self.rng.random_range(0..=layout.source_symbols(block) as u8 - count);

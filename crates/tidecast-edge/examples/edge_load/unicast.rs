@@ -70,7 +70,8 @@ impl Sink for Discard {
         let wanted = (WANTED_BYTES / layout.block_size()) as u32;
         let last = layout.blocks().checked_sub(wanted);
         let last = last.ok_or_else(|| io::Error::other("the object must have 64 MiB or more"))?;
-        let (first, mut held) = ((self.place * f64::from(last)) as u32, BlockSet::full(layout.blocks()));
+        let (first, mut held) =
+            ((self.place * f64::from(last)) as u32, BlockSet::full(layout.blocks()));
         (first..first + wanted).for_each(|block| _ = held.remove(block));
         Ok(held)
     }
