@@ -117,6 +117,7 @@ impl Session {
         prefetch(self.name.as_str());
         prefetch(&*self.place);
         self.grants.prefetch();
+        self.links.attachment.prefetch();
     }
 
     /// Whether the console may still be served on this connection.

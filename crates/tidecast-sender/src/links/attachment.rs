@@ -8,6 +8,7 @@ use tidecast_wire::catalogue::Title;
 use tidecast_wire::companion::Protection;
 use tidecast_wire::message::Measurements;
 use tidecast_wire::network_map::LinkIndex;
+use tidecast_wire::prefetch::prefetch;
 use tidecast_wire::time::Time;
 
 use super::allocator::Opening;
@@ -104,6 +105,10 @@ impl Attachment {
         (moved.demand_bps, moved.link_tight) = (self.demand_bps, self.link_tight);
         moved.update(self.channels);
         moved
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(&self.hops[..]);
     }
 
     pub fn table(&self) -> &Arc<LinkTable> {
