@@ -137,9 +137,9 @@ mod tests {
 
     use super::*;
     use crate::Scenario;
-    use tidecast_fabric::edge_address;
     use crate::object::Object;
     use crate::storage::{Reads, Storage};
+    use tidecast_fabric::edge_address;
 
     struct Nobody;
 

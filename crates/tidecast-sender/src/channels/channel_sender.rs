@@ -222,7 +222,11 @@ impl ChannelSender {
     /// Adds items for what this edge's consoles want.
     fn gather_demand(&mut self, now: Time, beat: bool, items: &mut Vec<Item>) {
         let mut demand = self.shared.demand();
-        if !(std::mem::take(&mut demand.news) || beat) {
+        let is_pressing = std::mem::take(&mut demand.news)
+            && demand.titles.iter().any(|(title, demand)| {
+                self.title_states.get(title).is_some_and(|state| state.has_pressing_news(demand))
+            });
+        if !(is_pressing || beat) {
             return;
         }
         let refresh = now >= self.next_refresh;
@@ -275,6 +279,7 @@ impl ChannelSender {
             let review = Review {
                 now,
                 fleet_now: moment.fleet_now.unwrap_or_default(),
+                beat,
                 me,
                 can_send: can_send && sendable,
                 peers,
@@ -290,7 +295,9 @@ impl ChannelSender {
             if beat || !changes.is_empty() {
                 title_state.tell_claims(now, me, items);
             }
-            moved |= title_state.review_sources(now, peers, moment.catalogue);
+            if beat || !changes.is_empty() || std::mem::take(&mut title_state.has_new_claim) {
+                moved |= title_state.review_sources(now, peers, moment.catalogue);
+            }
             sending += title_state.channels_sending();
         }
         self.shared.stats.channels_sending.set(sending as u64);

@@ -71,6 +71,8 @@ pub(super) struct Claim {
 pub(super) struct Review<'a> {
     pub now: Time,
     pub fleet_now: FleetTime,
+    /// Whether this review makes a heartbeat. The nine between two such do only what is pressing.
+    pub beat: bool,
     pub me: EdgeId,
     /// Whether this edge may go on with a channel that it has.
     pub can_send: bool,
@@ -107,15 +109,20 @@ impl Election {
         self.members.values().fold(0, |sum, (count, _)| sum.saturating_add(*count))
     }
 
-    pub fn note_claim(&mut self, claim: Claim) {
+    /// Returns whether it names other edges than the last one, or comes after a silence.
+    pub fn note_claim(&mut self, claim: Claim) -> bool {
         let stands = |known: &Claim| {
             (known.term, known.edge) > (claim.term, claim.edge)
                 && claim.heard - known.heard < SILENCE
         };
-        if !self.claim.as_ref().is_some_and(stands) {
-            self.claim = Some(claim);
-            self.carousel = None;
+        if self.claim.as_ref().is_some_and(stands) {
+            return false;
         }
+        self.carousel = None;
+        self.claim.replace(claim).is_none_or(|last| {
+            (last.edge, last.standby) != (claim.edge, claim.standby)
+                || claim.heard - last.heard >= SILENCE
+        })
     }
 
     /// This edge's claim, while it sends and until a successor answers its release.
@@ -146,6 +153,7 @@ impl Election {
         } else if self.carousel.is_some() {
             self.keep_or_release(ranked(), review)
         } else if review.peers.is_certain()
+            && !self.is_claimed(review.now, review.me)
             && (review.candidacy)(review.me).is_some()
             && self.successor(ranked(), review) == Some(review.me)
         {
@@ -178,6 +186,11 @@ impl Election {
         position::advance(&title.layout, stripe, parity, from, elapsed)
     }
 
+    /// Whether another edge has lately claimed it, and not released it.
+    fn is_claimed(&self, now: Time, me: EdgeId) -> bool {
+        self.claim.is_some_and(|c| c.edge != me && !c.released && now - c.heard < SILENCE)
+    }
+
     /// Brings `wanted_until` up to date. Returns whether the channel was wanted before now.
     fn review_demand(&mut self, review: &Review<'_>) -> bool {
         let now = review.now;
@@ -185,7 +198,9 @@ impl Election {
             // An edge that hears too little to count members keeps its last count.
             self.members.values_mut().for_each(|(_, heard)| *heard = now);
         }
-        self.members.retain(|_, (_, heard)| now - *heard < ORPHAN_GRACE);
+        if review.beat {
+            self.members.retain(|_, (_, heard)| now - *heard < ORPHAN_GRACE);
+        }
         // Its members may all be on edges that fell with the sender, before this one heard of them.
         let fell = |claim: Claim| {
             now - claim.heard < SUCCESSION

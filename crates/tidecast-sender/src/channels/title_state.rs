@@ -42,6 +42,8 @@ pub(super) struct TitleState {
     protected_until: [Time; Protection::ALL.len()],
     /// Whether each channel had members here at the last heartbeat.
     told: Vec<bool>,
+    /// Whether a channel has had another sender or standby since its sources were reviewed.
+    pub has_new_claim: bool,
 }
 
 impl TitleState {
@@ -59,6 +61,7 @@ impl TitleState {
             last_taken: now,
             losses: LossRecord::default(),
             protected_until: Default::default(),
+            has_new_claim: false,
             told: vec![false; title.stripes.len()],
         }
     }
@@ -107,7 +110,7 @@ impl TitleState {
             }
             Item::Sending { channel, term, next, standby, released, .. } => {
                 if let Some(election) = elections.get_mut(usize::from(channel)) {
-                    election.note_claim(Claim {
+                    self.has_new_claim |= election.note_claim(Claim {
                         edge: from,
                         term,
                         next,
@@ -126,6 +129,13 @@ impl TitleState {
                 }
             }
         }
+    }
+
+    /// Whether a channel has gained its first member here, and may have none elsewhere by the next
+    /// heartbeat.
+    pub fn has_pressing_news(&self, demand: &TitleDemand) -> bool {
+        let mut channels = demand.members.iter().zip(&self.told).zip(&self.elections);
+        channels.any(|((count, told), election)| *count > 0 && !told && election.members() < 3)
     }
 
     /// Turns what this edge's consoles have said into items. Counts of members go out when they

@@ -15,11 +15,15 @@ const FAST_BPS: u64 = 100_000_000;
 /// A lone edge that is sending its channels, of which the first is fast. Also returns that
 /// channel's time between packets.
 fn sending_edge() -> (Edge, Duration) {
+    sending_edge_at(FAST_BPS)
+}
+
+fn sending_edge_at(rate_bps: u64) -> (Edge, Duration) {
     let mut interval = Duration::ZERO;
     let mut fleet = Fleet::with(1, 1, |edge| {
         let title = Arc::make_mut(edge.catalogue.titles.values_mut().next().unwrap());
-        title.stripes[0].rate_bps = FAST_BPS;
-        interval = time_to_send(title.layout.packet_bits(), FAST_BPS);
+        title.stripes[0].rate_bps = rate_bps;
+        interval = time_to_send(title.layout.packet_bits(), rate_bps);
     });
     let mut edge = fleet.shards.remove(0).edge;
     // The fleet's clock moves in long steps, which the transmitter has taken for lateness.
@@ -111,4 +115,15 @@ fn a_disk_that_answers_within_the_read_ahead_never_holds_a_channel_up() {
         edge.store.recover();
     }
     assert!((interval * packets).abs_diff(edge.now - began) <= Transmitter::BURST * 2);
+}
+
+#[test]
+fn slow_channels_wake_their_transmitter_less_often_and_keep_their_rates() {
+    let (mut edge, interval) = sending_edge_at(8_000_000);
+    let began = edge.now;
+    let bursts = transmit(&mut edge, Duration::from_millis(300));
+    assert!(bursts.len() as u32 <= 2 + (edge.now - began).div_duration_f32(2 * interval) as u32);
+    assert!(bursts.iter().all(|(_, packets)| *packets <= 3), "{bursts:?}");
+    let sent = interval * bursts.iter().map(|(_, packets)| *packets as u32).sum::<u32>();
+    assert!(sent.abs_diff(edge.now - began) <= interval * 2, "{sent:?}");
 }
