@@ -110,6 +110,7 @@ fn first_decision(title: &Title, budget_bps: u64, view: ChannelView) -> Decision
         max_groups: 8,
         parity: 2,
         unicast: UnicastPrice::Usual,
+        link_tight: false,
         fetching: false,
         grant_delay: delay,
         join_delay: delay,

@@ -325,6 +325,9 @@ pub struct ChannelStatus {
     /// relieving it, and the congestion says nothing of the console's own line.
     #[cbor(n(6), default)]
     pub link_congested: bool,
+    /// Whether one of those links has so little room that changes of channel should be few.
+    #[cbor(n(7), default)]
+    pub link_tight: bool,
 }
 
 /// What it costs the fleet when a console fetches a block to finish sooner.

@@ -77,6 +77,8 @@ pub struct Situation<'a> {
     pub parity: u8,
     /// How readily to fetch by unicast what a channel would bring later.
     pub unicast: UnicastPrice,
+    /// Whether its links have little room for the messages and repair that each join brings.
+    pub link_tight: bool,
     /// Whether whole blocks are on order by unicast.
     pub fetching: bool,
     /// From asking for a key to holding it.

@@ -60,6 +60,7 @@ pub(super) struct Outlook {
     /// Channels that were left, and how long they still load the line.
     pub leaving: Vec<(usize, f64)>,
     pub groups: usize,
+    pub link_tight: bool,
     pub join_delay: f64,
     pub leave_delay: f64,
     /// How long before a switch it has to be settled, for the key and the join to be in time.
@@ -134,6 +135,7 @@ impl Outlook {
             spans,
             stranded,
             groups: situation.max_groups,
+            link_tight: situation.link_tight,
             join_delay,
             leave_delay,
             notice: grant_delay + join_delay + SPARE,

@@ -11,6 +11,9 @@ const JOIN_TOLL: f64 = 0.005;
 const TIMED_TOLL: (f64, f64) = (0.03, 0.002);
 /// The share of the horizon that is charged for leaving a channel now, so that near ties don't switch.
 const DROP_TOLL: f64 = 0.0005;
+/// On a tight link a join costs these seconds more. A timed one costs this many times its toll
+/// more, up to these seconds.
+const TIGHT_TOLLS: (f64, f64, f64) = (0.3, 5.0, 1.0);
 /// With this many spans to go, the mean time at which bytes arrive counts as much as the finish.
 const FAR_FROM_THE_END: f64 = 20.0;
 
@@ -314,11 +317,12 @@ impl Schedule {
         self.moment += length * outlook.block_time * (start + end) / 2.0;
 
         if !stays {
-            self.tolls += if span.nearly_whole {
-                JOIN_TOLL
-            } else {
-                TIMED_TOLL.0 + TIMED_TOLL.1 * outlook.horizon
+            let timed = TIMED_TOLL.0 + TIMED_TOLL.1 * outlook.horizon;
+            let (toll, tight_toll) = match span.nearly_whole {
+                true => (JOIN_TOLL, TIGHT_TOLLS.0),
+                false => (timed, (timed * TIGHT_TOLLS.1).min(TIGHT_TOLLS.2)),
             };
+            self.tolls += toll + if outlook.link_tight { tight_toll } else { 0.0 };
         }
     }
 }

@@ -55,6 +55,9 @@ impl RateController {
     pub(super) fn on_outcome(&mut self, now: f64, outcome: Outcome) {
         tracing::debug!(?outcome, "probed");
         self.controller.settle(now);
+        if outcome == Outcome::Unanswered && self.suspect.is_none() {
+            self.guess_leaves();
+        }
         match (outcome, self.suspect.take()) {
             (Outcome::Room(free), _) if self.controller.state == State::Shared => {
                 self.controller.on_room(now, free);

@@ -65,6 +65,19 @@ impl RateController {
         );
     }
 
+    /// Takes in the edge's word on whether one of the console's links is tight.
+    pub fn set_link_tight(&mut self, tight: bool) {
+        self.shared_link.tight = tight;
+    }
+
+    /// A tight link has no room for a crowd's tests, so there the next leave is the test, once.
+    pub(super) fn guess_leaves(&mut self) {
+        let was_asked = matches!(self.leaves, Leaves::Untested(after) if after > Time::default());
+        if was_asked && self.shared_link.tight && !self.shared_link.has_guessed_leaves {
+            (self.leaves, self.shared_link.has_guessed_leaves) = (Leaves::Fast, true);
+        }
+    }
+
     /// Waits congestion out if a leave that was slow or lost can explain it, and returns whether one can.
     pub(super) fn blame_leave(&mut self, sample: &Sample) -> bool {
         let Load { leaving_bps, last_leave, .. } = self.load;

@@ -15,6 +15,9 @@ const HOLD: f64 = 4.0;
 pub(super) struct SharedLink {
     /// Whether the edge says that a link is congested.
     pub congested: bool,
+    /// Whether it says that one is tight, and whether leaves have been taken for fast because of that.
+    pub tight: bool,
+    pub has_guessed_leaves: bool,
     /// Samples that have shown congestion. The edge learns of a link's trouble from these.
     pub backoffs: u32,
     episode: Option<Episode>,

@@ -17,6 +17,9 @@ use tidecast_wire::time::Time;
 /// Keys that were asked for ahead, and then not used, are given back after this long.
 /// Their channels are sent meanwhile.
 const UNUSED_GRANT: Duration = Duration::from_millis(300);
+/// On a tight link keys wait in a queue, so they are asked for this much sooner and kept this long.
+const TIGHT_GRANT_DELAY: Duration = Duration::from_millis(400);
+const TIGHT_UNUSED_GRANT: Duration = Duration::from_millis(1800);
 
 impl Subscriptions {
     /// Joins and leaves channels within what `rate` allows, and returns the blocks to fetch by unicast.
@@ -66,7 +69,7 @@ impl Subscriptions {
         blocks
             .take_gaps(|needed| self.channels.receivers().flat_map(|r| r.coming(needed)).collect());
         // Orders can't be taken back, but channels can race those that are late.
-        let late = blocks.lag.is_late();
+        let (late, link_tight) = (blocks.lag.is_late(), self.channel_status.link_tight);
         let mut raced: Vec<_> = match blocks.lag.is_starved() {
             true => blocks.orders().collect(),
             false => blocks.whole_orders().filter(|_| late).collect(),
@@ -95,8 +98,10 @@ impl Subscriptions {
             max_groups: self.max_channels(),
             parity: self.channel_status.parity,
             unicast: if late { UnicastPrice::Dear } else { self.channel_status.unicast_price },
+            link_tight,
             fetching: blocks.whole_orders().next().is_some(),
-            grant_delay: self.channels.grant_delay,
+            grant_delay: self.channels.grant_delay
+                + if link_tight { TIGHT_GRANT_DELAY } else { Duration::ZERO },
             join_delay: self.gateway.join_delay,
             leave_delay,
         });
@@ -110,15 +115,16 @@ impl Subscriptions {
     }
 
     fn release_unwanted(&mut self, now: Time, decision: &mut Decision, outbox: &mut Outbox) {
+        let unused = if self.channel_status.link_tight { TIGHT_UNUSED_GRANT } else { UNUSED_GRANT };
         for index in self.channels.granted() {
             let Some(grant) = self.channels.grant_mut(index) else { continue };
             let joined = grant.receiver.is_some();
             if decision.join.contains(&index) || (!joined && decision.soon.contains(&index)) {
                 grant.last_wanted = now;
-            } else if joined || now - grant.last_wanted >= UNUSED_GRANT {
+            } else if joined || now - grant.last_wanted >= unused {
                 self.release(now, index, Reason::Unspecified, outbox);
             } else {
-                decision.review_in = decision.review_in.min(UNUSED_GRANT);
+                decision.review_in = decision.review_in.min(unused);
             }
         }
     }

@@ -67,6 +67,8 @@ pub(crate) struct Opening {
     /// Whether none of tier 0 is shed, so that channels can bring the whole object.
     pub covers_object: bool,
     pub unicast_price: UnicastPrice,
+    /// Whether a link has little room for control traffic. Only its state knows.
+    pub is_tight: bool,
 }
 
 /// How a title is served at some level.
@@ -199,6 +201,7 @@ impl<'a> Title<'a> {
                 multicast: false,
                 covers_object: false,
                 unicast_price,
+                is_tight: false,
             };
         };
         let mut to_keep = service.cost_bps.max(self.flowing_bps + link.before_overflow);
@@ -214,7 +217,7 @@ impl<'a> Title<'a> {
                 to_keep -= rate;
             }
         }
-        Opening { tier, shed, multicast: true, covers_object, unicast_price }
+        Opening { tier, shed, multicast: true, covers_object, unicast_price, is_tight: false }
     }
 
     fn unicast_price(&self, link: &Room) -> UnicastPrice {
@@ -227,7 +230,14 @@ impl Opening {
     /// What a path of no links allows.
     pub(super) fn unlimited() -> Self {
         let (shed, unicast_price) = (ChannelSet::default(), UnicastPrice::Usual);
-        Self { tier: u8::MAX, shed, multicast: true, covers_object: true, unicast_price }
+        Self {
+            tier: u8::MAX,
+            shed,
+            multicast: true,
+            covers_object: true,
+            unicast_price,
+            is_tight: false,
+        }
     }
 
     /// What two links allow between them.
@@ -237,6 +247,7 @@ impl Opening {
             shed: self.shed.union(other.shed),
             multicast: self.multicast && other.multicast,
             covers_object: self.covers_object && other.covers_object,
+            is_tight: self.is_tight || other.is_tight,
             unicast_price: std::cmp::max_by_key(self.unicast_price, other.unicast_price, |price| {
                 *price as u8
             }),

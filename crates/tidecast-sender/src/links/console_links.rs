@@ -68,12 +68,13 @@ impl ConsoleLinks {
     pub fn channel_status(&mut self, title_wide: &ChannelStatus) -> ChannelStatus {
         (self.told, self.told_congested) =
             (self.attachment.opening(), self.attachment.link_congested);
-        let Opening { tier: open_tier, shed, unicast_price, .. } = self.told;
+        let Opening { tier: open_tier, shed, unicast_price, is_tight, .. } = self.told;
         ChannelStatus {
             open_tier,
             shed: shed.iter().collect(),
             unicast_price,
             link_congested: self.told_congested,
+            link_tight: is_tight,
             ..title_wide.clone()
         }
     }

@@ -28,10 +28,12 @@ const MEMORY: Duration = Duration::from_millis(3500);
 const UNFORESEEN_BPS: (u64, u64) = (300, 1400);
 /// A link is tight if a handout of keys takes this share of what its channels leave.
 const TIGHT: f64 = 0.1;
-/// Fetches then get this share of it at least.
-const TIGHT_REPAIR: f64 = 0.2;
+/// Fetches then get at least this share of what shaped packets may have.
+const TIGHT_FETCHES: f64 = 0.5;
 /// Shaped packets get this share of the link, less its channels, and this much of it at once.
 const SHAPED: (f64, Duration) = (0.94, Duration::from_millis(20));
+/// However full of channels it is, they get this share, and this much for each console.
+const LEAST_SHAPED: (f64, u64) = (0.03, 1000);
 /// Those to consoles that are holding off get only this share of that, as channels are coming back.
 const HELD_SHARE: f64 = 0.8;
 /// It takes no newcomer while its consoles lose this share.
@@ -160,16 +162,22 @@ impl LinkState {
     pub fn book_packets(&mut self, now: Time, bits: u64, is_held: bool) -> Time {
         let share = f64::from(self.own.consoles.max(1)) / f64::from(self.total.consoles.max(1));
         let share = share.min(1.0) * if is_held { HELD_SHARE } else { 1.0 };
-        let cost = time_to_send(bits, (self.spare_bps() as f64 * share) as u64);
+        let cost = time_to_send(bits, (self.shaped_bps() as f64 * share) as u64);
         let turn = self.shaped.free_at();
         self.shaped.spend(now, cost, SHAPED.1);
         turn
     }
 
+    fn shaped_bps(&self) -> u64 {
+        let [usable_bps, least_bps] =
+            [SHAPED.0, LEAST_SHAPED.0].map(|share| (self.rate_bps as f64 * share) as u64);
+        let least_bps = least_bps + LEAST_SHAPED.1 * u64::from(self.total.consoles);
+        usable_bps.saturating_sub(self.multicast_bps).max(least_bps)
+    }
+
     /// What channels leave of it, or else a quarter.
     fn spare_bps(&self) -> u64 {
-        let usable_bps = (self.rate_bps as f64 * SHAPED.0) as u64;
-        usable_bps.saturating_sub(self.multicast_bps).max(self.rate_bps / 4)
+        self.shaped_bps().max(self.rate_bps / 4)
     }
 
     /// Whether another edge has consoles below it too.
@@ -239,18 +247,19 @@ impl LinkState {
             usage: &LinkUsage { overhead_bps, ..self.total },
             titles: &titles,
         });
+        self.multicast_bps = allocation.multicast_bps;
+        let is_tight = self.is_tight();
         for (title, opening) in self.titles.values_mut().zip(allocation.titles) {
-            title.opening = (title.consoles > 0).then_some(opening);
+            title.opening = (title.consoles > 0).then_some(Opening { is_tight, ..opening });
         }
         // On a tight link the shaper makes the room, or else complaints would crowd out their cure.
-        let is_shaped = self.is_tight() && !self.is_congested();
-        let least_bps = if is_shaped { (self.rate_bps as f64 * TIGHT_REPAIR) as u64 } else { 0 };
+        let share = if is_tight && !self.is_congested() { TIGHT_FETCHES } else { 0.0 };
+        let least_bps = (self.shaped_bps() as f64 * share) as u64;
         self.unicast.divide(
             allocation.unicast_bps.max(least_bps),
             others.unicast_demand_bps,
             other_edges,
         );
-        self.multicast_bps = allocation.multicast_bps;
         self.busy = self.own.consoles > 0
             && allocation.planned_bps.max(self.multicast_bps + self.total.unicast_bps)
                 > capacity_bps / 2;
