@@ -216,6 +216,7 @@ impl LinkState {
         );
         self.allocate();
         self.unicast.review(now);
+        self.unicast.tell(self.own.unicast_demand_bps);
 
         let titles = self.titles.iter_mut().filter_map(|(number, title)| {
             let told = std::mem::replace(&mut title.told, title.consoles > 0);

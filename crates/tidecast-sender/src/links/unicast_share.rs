@@ -29,6 +29,8 @@ pub(super) struct UnicastShare {
     /// What the link has room for, from all edges.
     room_bps: f64,
     others_demand_bps: f64,
+    /// This edge's demand as it last told the others, and the time before.
+    told_bps: Option<[u64; 2]>,
     /// Edges with consoles below the link, this one included.
     edges: f64,
     /// This edge's consoles with fetches waiting.
@@ -54,8 +56,15 @@ impl UnicastShare {
         self.edges = (other_edges + 1) as f64;
     }
 
+    /// Notes the demand that the other edges are being told of.
+    pub fn tell(&mut self, own_demand_bps: u64) {
+        self.told_bps = Some([own_demand_bps, self.told_bps.map_or(0, |[last, _]| last)]);
+    }
+
     /// This edge's rate. Room is divided by demand, and any that is over is divided evenly.
+    /// A rise counts only once the others have had time to hear of it, as theirs may have risen too.
     pub fn rate_bps(&self, own_demand_bps: u64) -> u64 {
+        let own_demand_bps = self.told_bps.into_iter().flatten().fold(own_demand_bps, u64::min);
         let own = own_demand_bps as f64;
         let over = (self.room_bps - own - self.others_demand_bps).max(0.0);
         let by_demand = own * self.met(own_demand_bps) + over / self.edges;
@@ -96,7 +105,13 @@ impl UnicastShare {
         let (share, behind) = if first { FIRST_PROBES } else { PROBES };
         let rate_bps = (self.room_bps / 2.0).max(capacity_bps as f64 * share) / self.edges;
         self.probes[usize::from(first)].spend(now, time_to_send(bits, rate_bps as u64), behind);
-        self.count_overhead(bits);
+        if self.room_bps / 2.0 < capacity_bps as f64 * share {
+            return self.count_overhead(bits);
+        }
+        // It is taken from the fetches' room at once, where overhead would be a second late.
+        self.booked.0 += bits;
+        self.booked.1 = self.booked.1.max((self.room_bps / self.edges) as u64);
+        self.queue.spend(now, time_to_send(bits, self.booked.1), BURST);
     }
 
     pub fn has_room_for_handshake(&self, now: Time) -> bool {
@@ -141,6 +156,14 @@ mod tests {
         };
         let waits = [1000, 1000, 2000, 100_000].map(&mut wait_with);
         assert_eq!(waits, [(0, 0), (59, 0), (119, 0), (0, 1)]);
+    }
+
+    #[test]
+    fn demand_that_rises_at_every_edge_at_once_does_not_overfill_the_link() {
+        let mut share = UnicastShare::default();
+        share.divide(1000, 300, 3);
+        (0..2).for_each(|_| share.tell(100));
+        assert_eq!(share.rate_bps(5000), 250);
     }
 
     #[test]
