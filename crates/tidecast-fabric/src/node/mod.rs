@@ -39,6 +39,8 @@ const TICK: Nanos = MILLISECOND;
 /// Several sockets share the node's port only so that it has several receive buffers.
 const SOCKETS: usize = 8;
 const SOCKET_BUFFER: usize = 128 << 20;
+/// These keep a worker a fifth busy, which leaves it room for when every console is sent a key at once.
+const LINES_PER_WORKER: usize = 2500;
 /// How many rounds a worker may fall behind.
 const WORK_BACKLOG: usize = 1024;
 /// The fabric stands in for hardware, so it goes ahead of the processes that it serves where that is allowed.
@@ -47,7 +49,7 @@ const NICENESS: i32 = -20;
 /// How a node uses its host.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
-    /// Threads that feed the lines. By default, one for every three cores.
+    /// Threads that feed the lines. By default, one for every three cores, or more for a large crowd.
     pub workers: Option<usize>,
     /// How many taps to spread the groups over.
     pub taps: usize,
@@ -302,9 +304,9 @@ fn listen(fabric: &mut Fabric, host: usize) -> io::Result<Vec<UdpSocket>> {
 
 /// Gives each worker a like mix of this host's lines, under as few links as can be.
 fn share_lines(fabric: &Fabric, host: usize, workers: Option<usize>) -> Vec<Vec<u32>> {
-    let workers = workers
-        .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, |cores| cores.get() / 3));
     let here = Vec::from_iter(fabric.directory().lines_on(host));
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let workers = workers.unwrap_or((here.len() / LINES_PER_WORKER).clamp(cores / 3, cores));
     here.chunks(here.len().div_ceil(workers.max(1)).max(1)).map(<[u32]>::to_vec).collect()
 }
 
