@@ -11,6 +11,7 @@ mod disk;
 mod fingerprints;
 mod key_log;
 mod link_metrics;
+mod load;
 pub mod metrics;
 mod run;
 mod sender;

@@ -15,10 +15,8 @@ use tidecast_wire::time::Time;
 
 use crate::context::{Context, View};
 use crate::disk::Disk;
+use crate::load::Load;
 
-/// A thread this busy over a second is out of CPU, and takes no more consoles.
-const STRAINED: f64 = 0.95;
-const LOAD_WINDOW: Duration = Duration::from_secs(1);
 /// The least time between wakes. QUIC's pacer sends no more than 2 ms of a window at once.
 const WAKE_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -44,7 +42,7 @@ pub(crate) struct Tokens {
 impl Shard {
     pub fn run(mut self, mut socket: Socket, strays: &Receiver<Stray>) -> io::Result<()> {
         let (mut view, mut buffer) = (View::new(&self.context.fleet), Vec::new());
-        let (mut last_began, mut load_from) = (now(), (now(), Duration::ZERO));
+        let (mut last_began, mut load) = (now(), Load::new(now(), cpu_time()));
         while !self.context.is_stopping() {
             for (arrived, from, datagram) in strays.try_iter() {
                 self.server.handle_datagram(arrived, from, &datagram, &mut self.tokens);
@@ -55,7 +53,7 @@ impl Shard {
             while let Some(transmit) = self.server.poll_transmit(now(), &mut buffer) {
                 socket.send(transmit.to, &buffer, transmit.segment_size);
             }
-            self.take_load(&mut load_from);
+            self.server.set_strained(load.is_strained(now(), cpu_time));
 
             let earliest = if self.server.is_behind(began) { began } else { began + WAKE_INTERVAL };
             // On a quiet shard, nothing would gather, and the pause would only add a wake.
@@ -63,7 +61,10 @@ impl Shard {
                 socket.gather(earliest);
             }
             let deadline = self.server.poll_timeout().max(earliest);
-            socket.receive(deadline, &mut |datagram| self.route(&datagram))?;
+            socket.receive(deadline, &mut |datagram| {
+                load.note_wait(now() - datagram.arrived);
+                self.route(&datagram);
+            })?;
             self.server.set_backlog(socket.is_behind());
         }
         Ok(())
@@ -81,17 +82,11 @@ impl Shard {
             _ => self.server.handle_datagram(*arrived, *from, bytes, &mut self.tokens),
         }
     }
+}
 
-    /// `from` has the clock and this thread's CPU time when its load was last taken.
-    fn take_load(&mut self, from: &mut (Time, Duration)) {
-        let ((then, cpu_then), now) = (*from, now());
-        if now - then >= LOAD_WINDOW {
-            let cpu = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-            let load = cpu.saturating_sub(cpu_then).div_duration_f64(now - then);
-            self.server.set_strained(load > STRAINED);
-            *from = (now, cpu);
-        }
-    }
+/// The calling thread's.
+fn cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 impl Host for Tokens {
