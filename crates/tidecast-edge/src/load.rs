@@ -15,8 +15,11 @@ const BUSIEST: f64 = 0.95;
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
 /// With fewer datagrams than this, consoles are not the load, and refusing them would not help.
 const FEWEST_DATAGRAMS: u32 = 100;
-/// So many of the last eight windows. One alone is a burst, or a pause of the whole machine.
-const STRAINED_WINDOWS: u32 = 2;
+/// A shard is strained if so many of its last eight windows were. Fewer are a burst, such as a lost
+/// edge's consoles, who need their next keys and are better kept waiting than refused.
+const STRAINED_WINDOWS: u32 = 5;
+/// For this long afterwards it is known to be near its limit, and so many windows are enough.
+const RELAPSE: (Duration, u32) = (Duration::from_secs(30), 2);
 
 pub(crate) struct Load {
     /// When this window began, and the thread's CPU time then.
@@ -25,11 +28,13 @@ pub(crate) struct Load {
     waited: Duration,
     /// A bit for each recent window, set if it was strained.
     history: u8,
+    near_limit_until: Time,
 }
 
 impl Load {
     pub fn new(now: Time, cpu_time: Duration) -> Self {
-        Self { since: (now, cpu_time), datagrams: 0, waited: Duration::ZERO, history: 0 }
+        let (datagrams, waited, history, near_limit_until) = Default::default();
+        Self { since: (now, cpu_time), datagrams, waited, history, near_limit_until }
     }
 
     /// Notes a datagram that was read this long after it arrived.
@@ -46,10 +51,15 @@ impl Load {
             let is_busy = cpu_time.saturating_sub(self.since.1).div_duration_f64(elapsed) > BUSIEST;
             let is_late =
                 self.datagrams >= FEWEST_DATAGRAMS && self.waited / self.datagrams > LONGEST_WAIT;
-            let history = self.history << 1 | u8::from(is_busy || is_late);
-            *self = Self { history, ..Self::new(now, cpu_time) };
+            self.history = self.history << 1 | u8::from(is_busy || is_late);
+            (self.since, self.datagrams, self.waited) = ((now, cpu_time), 0, Duration::ZERO);
         }
-        self.history.count_ones() >= STRAINED_WINDOWS
+        let enough = if now < self.near_limit_until { RELAPSE.1 } else { STRAINED_WINDOWS };
+        let is_strained = self.history.count_ones() >= enough;
+        if is_strained {
+            self.near_limit_until = now + RELAPSE.0;
+        }
+        is_strained
     }
 }
 
@@ -74,14 +84,15 @@ mod tests {
     #[test]
     fn a_thread_that_fills_its_core_or_is_starved_of_one_is_strained_until_that_ends() {
         for strain in [(0.99, 5000, 10), (0.3, 2000, 80)] {
-            let seen = verdicts(&[[CALM; 2].as_slice(), &[strain; 3], &[CALM; 8]].concat());
-            assert_eq!(seen, [[false; 3].as_slice(), &[true; 8], &[false; 2]].concat());
+            let seen = verdicts(&[[strain; 6].as_slice(), &[CALM; 9], &[strain; 2]].concat());
+            assert_eq!(seen, [[false; 4].as_slice(), &[true; 8], &[false; 4], &[true]].concat());
         }
     }
 
     #[test]
-    fn one_pause_or_a_few_late_datagrams_are_no_strain() {
+    fn a_burst_a_pause_or_a_few_late_datagrams_are_no_strain() {
         assert!(!verdicts(&[CALM, (0.1, 50_000, 3000), CALM, CALM]).contains(&true));
+        assert!(!verdicts(&[(1.0, 5000, 400); 4]).contains(&true));
         assert!(!verdicts(&[(0.01, 20, 200); 8]).contains(&true));
     }
 }

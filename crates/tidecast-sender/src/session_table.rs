@@ -107,6 +107,11 @@ impl SessionTable {
         }
     }
 
+    /// Whether its thread is out of CPU.
+    pub fn is_strained(&self) -> bool {
+        self.strained
+    }
+
     /// Whether a new console would be refused for want of room.
     pub fn is_full(&self) -> bool {
         self.strained || self.shared.stats.connections.get() >= self.shared.limits.connections
@@ -296,9 +301,6 @@ impl SessionTable {
             .get(&title.number)
             .filter(|_| blocks.holds(&title.layout));
         let channel_status = channel_status.ok_or_else(lacking)?;
-        if self.strained {
-            return Err(Refusal::Overloaded);
-        }
         let room = (&self.shared.stats.connections, self.shared.limits.connections);
         let place =
             self.shared.places.take(&console, title.number, room).ok_or(Refusal::Overloaded)?;

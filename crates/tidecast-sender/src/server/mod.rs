@@ -2,6 +2,7 @@
 
 mod connection_table;
 mod host;
+mod ramp;
 mod shaper;
 mod trains;
 
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tidecast_quic::{Arrival, ConnectionEvent, Endpoint, Incoming, Transmit};
+use tidecast_quic::{Arrival, Availability, ConnectionEvent, Endpoint, Incoming, Transmit};
 use tidecast_wire::message::{Message, Request};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
@@ -20,11 +21,13 @@ use tidecast_wire::time::Time;
 use self::connection_table::{ConnectionTable, Entry};
 use self::host::Hosted;
 pub use self::host::{Activity, Host};
+use self::ramp::Ramp;
 use self::shaper::Shaper;
 use self::trains::Trains;
 use crate::{Blocks, Moment, SessionId, SessionTable, SharedState};
 
-/// A full shard spends a handshake on 200 reasoned refusals a second. The rest are bare.
+/// A full shard spends a handshake on 200 reasoned refusals a second, unless it is out of CPU.
+/// The rest are bare.
 const REASONED_REFUSAL: Duration = Duration::from_millis(5);
 const REFUSAL_BURST: Duration = Duration::from_secs(1);
 /// Past this many handshakes under way, a console must first prove its address.
@@ -63,6 +66,7 @@ pub struct Server {
     control_bytes: usize,
     handshakes: usize,
     refusals: Pacer,
+    ramp: Ramp,
     /// When the last datagram arrived, and whether later ones are waiting to be read.
     last_arrival: Time,
     has_backlog: bool,
@@ -84,6 +88,7 @@ impl Server {
             control_bytes: 0,
             handshakes: 0,
             refusals: Pacer::default(),
+            ramp: Ramp::default(),
             last_arrival: Time::default(),
             has_backlog: false,
         }
@@ -123,7 +128,12 @@ impl Server {
             }
             Arrival::Incoming(incoming) => self.answer(arrived, *incoming, host),
             Arrival::Probe => {
-                self.endpoint.answer_probe(from, self.sessions.availability(arrived, from.ip()));
+                let availability = match self.sessions.availability(arrived, from.ip()) {
+                    Availability::Full => Availability::Full,
+                    _ if !self.ramp.invite(arrived) => Availability::Full,
+                    availability => availability,
+                };
+                self.endpoint.answer_probe(from, availability);
                 true
             }
             Arrival::ProbeAnswer(_) | Arrival::Dropped => false,
@@ -145,6 +155,7 @@ impl Server {
         } else {
             moment.now
         });
+        self.ramp.update(moment.now, self.sessions.is_strained());
         while let Some(session_id) = self.connections.pop_unread() {
             if !self.read(moment, session_id, blocks, host) {
                 self.close(moment.now, session_id, host);
@@ -207,12 +218,16 @@ impl Server {
     /// Answers every console, since one that is ignored waits in silence. Returns false if its
     /// packet was no good.
     fn answer(&mut self, now: Time, incoming: Incoming, host: &mut dyn Host) -> bool {
-        let too_costly = self.sessions.is_full()
-            && !self.refusals.try_spend(now, REASONED_REFUSAL, REFUSAL_BURST);
+        let too_costly = self.sessions.is_strained()
+            || (self.sessions.is_full()
+                && !self.refusals.try_spend(now, REASONED_REFUSAL, REFUSAL_BURST));
         let is_busy = too_costly || self.handshakes >= MAX_HANDSHAKES;
         if !is_busy && self.handshakes >= RETRY_PAST && !incoming.remote_address_validated() {
             self.endpoint.retry(incoming);
-        } else if is_busy || !self.sessions.afford_handshake(now, incoming.remote_address().ip()) {
+        } else if is_busy
+            || !self.ramp.admit(now)
+            || !self.sessions.afford_handshake(now, incoming.remote_address().ip())
+        {
             self.shared.stats.bare_refusals.add(1);
             self.endpoint.refuse(incoming);
         } else {
