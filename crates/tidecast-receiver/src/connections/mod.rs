@@ -63,8 +63,8 @@ pub(crate) struct Connections {
     is_served: bool,
     /// Whether any edge has been heard since then.
     heard: bool,
-    /// Whether one has said since then that it has no room.
-    turned_away: bool,
+    /// If one has said since then that it has no room, how long until the next is asked.
+    turned_away: Option<Duration>,
 }
 
 /// A handshake under way.
@@ -100,7 +100,7 @@ impl Connections {
             fruitless: 0,
             is_served: false,
             heard: false,
-            turned_away: false,
+            turned_away: None,
             last_turn: now,
         }
     }
@@ -141,8 +141,8 @@ impl Connections {
         if std::mem::take(&mut self.heard) {
             download.end_outage(now);
         }
-        if std::mem::take(&mut self.turned_away) {
-            download.turned_away(now);
+        if let Some(rest) = self.turned_away.take() {
+            download.turned_away(now, rest);
         }
         self.follow_handshakes(now, download);
         let Some(Current { connection, run, .. }) = &mut self.current else { return };
@@ -181,7 +181,7 @@ impl Connections {
                 Command::Answer => self.retries.earn(now),
                 Command::HoldOff(time) => self.retries.hold(now, time),
                 Command::Queue => {
-                    self.dialer.crowded_out();
+                    self.dialer.crowded_out(now);
                     self.retries.blame_fleet(now);
                 }
                 Command::HangUp(retry_after) => {
@@ -298,14 +298,16 @@ impl Connections {
     }
 
     fn on_probe_answer(&mut self, now: Time, edge: SocketAddr, availability: Availability) {
-        self.dialer.answered(now, edge, availability);
+        let rest = self.dialer.answered(now, edge, availability);
+        if availability == Availability::Full {
+            self.turned_away = Some(rest.unwrap_or_default());
+        }
         let Some(need) = self.dialer.need() else { return };
         if availability == Availability::Open {
             self.retries.refill(now);
         } else {
             self.retries.blame_fleet(now);
         }
-        self.turned_away |= availability == Availability::Full;
         if let Some(current) = self.current.as_mut().filter(|_| need == Need::Replacement) {
             if availability != Availability::Open {
                 self.retries.pace(now, OVERLOADED_GRACE);
@@ -362,7 +364,7 @@ impl Connections {
                 Some(ConnectionEvent::Refused) if wanted => {
                     download.tell_application(Event::Refused { reason: None, retry_after: None });
                     self.dialer.rebuffed(now, None);
-                    self.dialer.crowded_out();
+                    self.dialer.crowded_out(now);
                     self.retries.blame_fleet(now);
                     None
                 }

@@ -73,10 +73,10 @@ mod tests {
             };
             (0..1000).filter(admit).count()
         };
-        let strained = |second| (2..4).contains(&second) || (10..30).contains(&second);
+        let strained = |second| (2..4).contains(&second) || (12..30).contains(&second);
         let admitted = Vec::from_iter((1..50).map(|at| (at, strained(at))).map(second));
         let at = |second: usize| admitted[second - 1];
-        assert_eq!([at(1), at(9), at(49)], [1000; 3]);
+        assert_eq!([at(1), at(11), at(49)], [1000; 3]);
         assert!((120..=320).contains(&at(4)), "{admitted:?}");
         assert!((25..=32).contains(&at(30)) && at(33) < 100, "{admitted:?}");
     }

@@ -25,6 +25,9 @@ const LONGEST_HANDSHAKE_GAP: Duration = Duration::from_millis(2400);
 /// The gap between probes on a lossy line, and for a console whose own edge is only overloaded.
 const HURRIED_GAP: Duration = Duration::from_millis(80);
 const IDLE_GAP: Duration = Duration::from_secs(3);
+/// A console that full edges turn away asks again after a quarter of the time that it has waited,
+/// up to this long. A large crowd's probes would otherwise take the CPU that it is waiting for.
+const LONGEST_QUEUE_GAP: Duration = Duration::from_secs(12);
 /// Once probes are known to pass, a handshake with an edge that has not answered is this rare.
 const BLIND_GAP: Duration = Duration::from_secs(20);
 /// If another edge is overloaded, the console's own probably is too, and has this long to say so.
@@ -74,8 +77,8 @@ pub(crate) struct Dialer {
     resting_until: Time,
     /// Times turned away since the console was last served.
     rebuffs: u32,
-    /// Whether it was last turned away for want of room. It then asks with probes alone.
-    is_queueing: bool,
+    /// Since when it has been turned away for want of room. It then asks with probes alone.
+    queueing_since: Option<Time>,
     probes_pass: bool,
     rng: SmallRng,
 }
@@ -111,7 +114,7 @@ impl Dialer {
             search,
             resting_until,
             rebuffs,
-            is_queueing: false,
+            queueing_since: None,
             probes_pass,
             rng,
         };
@@ -179,7 +182,8 @@ impl Dialer {
         let is_late = search.began_pressed && (search.probes as usize) < count;
         let gap = match search.need {
             Need::IdlerEdge => IDLE_GAP,
-            _ if self.is_queueing && search.probes == 0 => IDLE_GAP / 2,
+            // An edge that is out of CPU answers late, and must not be asked more for that.
+            _ if self.queueing_since.is_some() && search.probes < 3 => IDLE_GAP / 2,
             _ if self.edges[index].dialled == Some(now) => 2 * FIRST_GAP,
             _ if pace == Pace::Hurried => HURRIED_GAP,
             _ if is_late => ROUND / 2 / count.max(3) as u32,
@@ -196,19 +200,27 @@ impl Dialer {
         Some(self.next_handshake().map_or(probe, |(_, due)| due.min(probe)))
     }
 
-    /// An edge answered a probe.
-    pub fn answered(&mut self, now: Time, address: SocketAddr, availability: Availability) {
-        let Some(index) = self.edge(address) else { return };
+    /// An edge answered a probe. Returns how long the console now rests, if it does.
+    pub fn answered(
+        &mut self,
+        now: Time,
+        address: SocketAddr,
+        availability: Availability,
+    ) -> Option<Duration> {
+        let index = self.edge(address)?;
         self.probes_pass = true;
-        let Some(search) = &mut self.search else { return };
+        let search = self.search.as_mut()?;
         search.any_answered = true;
         if availability == Availability::Full {
             // Other edges are asked at once the first time, as one full edge says little of them.
-            if std::mem::replace(&mut self.is_queueing, true) {
-                let gap = IDLE_GAP.mul_f32(self.rng.random_range(0.7..1.3));
-                (search.probes, search.next_probe, search.began_pressed) = (0, now + gap, false);
-            }
-            return;
+            let since = self.queueing_since;
+            self.queueing_since.get_or_insert(now);
+            let gap = ((now - since?) / 4).clamp(IDLE_GAP, LONGEST_QUEUE_GAP);
+            let gap = gap.mul_f32(self.rng.random_range(0.7..1.3));
+            (search.probes, search.next_probe, search.began_pressed) = (0, now + gap, false);
+            // Probes are getting through, so there is no call for a handshake without an answer.
+            search.last_handshake = now;
+            return Some(gap);
         }
         let overloaded = availability == Availability::Congested;
         // If it was the path that failed, the old connection answers first, and saves a handshake.
@@ -225,6 +237,7 @@ impl Dialer {
                 search.next_probe = search.next_probe.max(now + grace / 2);
             }
         }
+        None
     }
 
     /// An edge's certificate or version was not acceptable. Returns that once it is true of all.
@@ -240,7 +253,7 @@ impl Dialer {
 
     /// An edge made an offer.
     pub fn served(&mut self) {
-        (self.rebuffs, self.is_queueing) = (0, false);
+        (self.rebuffs, self.queueing_since) = (0, None);
     }
 
     /// The connection was lost.
@@ -259,15 +272,15 @@ impl Dialer {
     }
 
     /// The last edge to turn the console away had no room for it.
-    pub fn crowded_out(&mut self) {
-        self.is_queueing = true;
+    pub fn crowded_out(&mut self, now: Time) {
+        self.queueing_since.get_or_insert(now);
     }
 
     /// What the search has found so far, unless the console is resting after a refusal.
     pub fn finding(&self, now: Time) -> Option<Wait> {
         let search = self.search.as_ref().filter(|_| now >= self.resting_until)?;
         let foreign = self.edges.len() - self.usable().count();
-        Some(if search.any_answered && search.handshakes > 1 && !self.is_queueing {
+        Some(if search.any_answered && search.handshakes > 1 && self.queueing_since.is_none() {
             Wait::NoHandshake
         } else {
             Wait::NoAnswer { foreign }
@@ -289,7 +302,7 @@ impl Dialer {
         }
         let gap = match (need, handshakes) {
             (Need::IdlerEdge, _) => return None,
-            (Need::Connection, 0) if !self.is_queueing => Duration::ZERO,
+            (Need::Connection, 0) if self.queueing_since.is_none() => Duration::ZERO,
             _ if self.probes_pass => BLIND_GAP,
             _ => doubled(handshakes + 1).min(BLIND_GAP / 2),
         };

@@ -40,7 +40,7 @@ fn search(edges: &[Kind], need: Need, seed: u64) -> Outcome {
                     Kind::Foreign => outcome.failure = dialer.rejected(edge, Failure::Incompatible),
                     Kind::Full => {
                         dialer.rebuffed(now, None);
-                        dialer.crowded_out();
+                        dialer.crowded_out(now);
                     }
                     Kind::Dead | Kind::DropsLargePackets => {}
                 }
@@ -104,9 +104,9 @@ fn a_fleet_that_is_down_or_slow_costs_few_handshakes_and_an_overloaded_one_none(
 }
 
 #[test]
-fn a_full_fleet_is_asked_with_a_probe_every_few_seconds() {
+fn a_full_fleet_is_asked_with_probes_alone_and_ever_less_often() {
     let full = search(&[Kind::Full; 24], Need::Connection, 1);
-    assert!(full.handshakes <= 4 && (15..30).contains(&full.probes), "{full:?}");
+    assert!(full.handshakes == 1 && (9..16).contains(&full.probes), "{full:?}");
     assert!(slowest(&[Kind::Full, Kind::Full, Kind::Good], Need::Connection) < IDLE_GAP * 3);
 }
 
