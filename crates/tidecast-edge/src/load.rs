@@ -15,11 +15,15 @@ const BUSIEST: f64 = 0.95;
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
 /// With fewer datagrams than this, consoles are not the load, and refusing them would not help.
 const FEWEST_DATAGRAMS: u32 = 100;
-/// A shard is strained if so many of its last eight windows were. Fewer are a burst, such as a lost
-/// edge's consoles, who need their next keys and are better kept waiting than refused.
-const STRAINED_WINDOWS: u32 = 5;
-/// For this long afterwards it is known to be near its limit, and so many windows are enough.
-const RELAPSE: (Duration, u32) = (Duration::from_secs(30), 2);
+/// So many strained windows in the last 32 s are a burst, such as a lost edge's consoles. Those
+/// need their next keys, and are better kept waiting than refused.
+const BURST_WINDOWS: u32 = 4;
+/// Each further one keeps newcomers out for this many windows after the last, up to the most.
+/// That outlasts a key epoch, so a shard that is strained by each handout of keys takes no more.
+const HOLD_WINDOWS: (u32, u32) = (4, 48);
+/// A strained shard drops datagrams that have waited this long. Their consoles have repeated them
+/// or given up, and answering them would make every later one as late.
+const STALE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Load {
     /// When this window began, and the thread's CPU time then.
@@ -27,20 +31,19 @@ pub(crate) struct Load {
     datagrams: u32,
     waited: Duration,
     /// A bit for each recent window, set if it was strained.
-    history: u8,
-    near_limit_until: Time,
+    history: u128,
 }
 
 impl Load {
     pub fn new(now: Time, cpu_time: Duration) -> Self {
-        let (datagrams, waited, history, near_limit_until) = Default::default();
-        Self { since: (now, cpu_time), datagrams, waited, history, near_limit_until }
+        Self { since: (now, cpu_time), datagrams: 0, waited: Duration::ZERO, history: 0 }
     }
 
-    /// Notes a datagram that was read this long after it arrived.
-    pub fn note_wait(&mut self, wait: Duration) {
+    /// Notes a datagram that was read this long after it arrived, and returns whether to handle it.
+    pub fn note_wait(&mut self, wait: Duration) -> bool {
         self.datagrams += 1;
         self.waited += wait;
+        wait < STALE || !self.is_holding()
     }
 
     /// Whether the shard is strained. `cpu_time` reads the thread's CPU clock.
@@ -51,15 +54,15 @@ impl Load {
             let is_busy = cpu_time.saturating_sub(self.since.1).div_duration_f64(elapsed) > BUSIEST;
             let is_late =
                 self.datagrams >= FEWEST_DATAGRAMS && self.waited / self.datagrams > LONGEST_WAIT;
-            self.history = self.history << 1 | u8::from(is_busy || is_late);
+            self.history = self.history << 1 | u128::from(is_busy || is_late);
             (self.since, self.datagrams, self.waited) = ((now, cpu_time), 0, Duration::ZERO);
         }
-        let enough = if now < self.near_limit_until { RELAPSE.1 } else { STRAINED_WINDOWS };
-        let is_strained = self.history.count_ones() >= enough;
-        if is_strained {
-            self.near_limit_until = now + RELAPSE.0;
-        }
-        is_strained
+        self.is_holding()
+    }
+
+    fn is_holding(&self) -> bool {
+        let excess = self.history.count_ones().saturating_sub(BURST_WINDOWS);
+        self.history.trailing_zeros() < (excess * HOLD_WINDOWS.0).min(HOLD_WINDOWS.1)
     }
 }
 
@@ -72,7 +75,7 @@ mod tests {
         let (mut now, mut cpu_time) = (Time::default(), Duration::ZERO);
         let mut load = Load::new(now, cpu_time);
         let verdict = |&(cpu, datagrams, wait): &(f64, u32, u64)| {
-            (0..datagrams).for_each(|_| load.note_wait(Duration::from_millis(wait)));
+            (0..datagrams).for_each(|_| _ = load.note_wait(Duration::from_millis(wait)));
             (now, cpu_time) = (now + WINDOW, cpu_time + WINDOW.mul_f64(cpu));
             load.is_strained(now, || cpu_time)
         };
@@ -84,9 +87,25 @@ mod tests {
     #[test]
     fn a_thread_that_fills_its_core_or_is_starved_of_one_is_strained_until_that_ends() {
         for strain in [(0.99, 5000, 10), (0.3, 2000, 80)] {
-            let seen = verdicts(&[[strain; 6].as_slice(), &[CALM; 9], &[strain; 2]].concat());
-            assert_eq!(seen, [[false; 4].as_slice(), &[true; 8], &[false; 4], &[true]].concat());
+            let seen = verdicts(&[[strain; 6].as_slice(), &[CALM; 9]].concat());
+            assert_eq!(seen, [[false; 4].as_slice(), &[true; 9], &[false; 2]].concat());
         }
+    }
+
+    #[test]
+    fn strain_at_every_handout_of_keys_keeps_newcomers_out_in_between() {
+        let epoch = [[(0.5, 9000, 200); 5].as_slice(), &[CALM; 35]].concat();
+        let seen = verdicts(&[epoch.repeat(6), vec![CALM; 20]].concat());
+        assert!(!seen[125..240].contains(&false) && !seen[259], "{seen:?}");
+    }
+
+    #[test]
+    fn only_a_strained_shard_drops_stale_datagrams() {
+        let mut load = Load::new(Time::default(), Duration::ZERO);
+        assert!(load.note_wait(2 * STALE));
+        let is_strained = |window| load.is_strained(Time(WINDOW * window), || WINDOW * window);
+        assert_eq!((1..10).position(is_strained), Some(4));
+        assert!(!load.note_wait(2 * STALE) && load.note_wait(STALE / 2));
     }
 
     #[test]

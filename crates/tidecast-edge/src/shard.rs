@@ -62,8 +62,11 @@ impl Shard {
             }
             let deadline = self.server.poll_timeout().max(earliest);
             socket.receive(deadline, &mut |datagram| {
-                load.note_wait(now() - datagram.arrived);
-                self.route(&datagram);
+                if load.note_wait(now() - datagram.arrived) {
+                    self.route(&datagram);
+                } else {
+                    self.context.stats.dropped_datagrams.add(1);
+                }
             })?;
             self.server.set_backlog(socket.is_behind());
         }

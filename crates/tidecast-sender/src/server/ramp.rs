@@ -2,7 +2,7 @@
 //!
 //! A crowd that was refused is still waiting. Let in at once, its handshakes would use up the CPU
 //! that has just come free. So the rate is halved each second that the shard is strained, and
-//! grows by half each second that it is not.
+//! grows by a fifth each second that it is not.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use tidecast_wire::pacer::Pacer;
 use tidecast_wire::time::Time;
 
 const STEP: Duration = Duration::from_secs(1);
-const GROWTH: f64 = 1.5;
+const GROWTH: f64 = 1.2;
 /// Newcomers a second. One thread can't shake hands with as many as the most, so that is no limit.
 const RATES: std::ops::Range<f64> = 25.0..10_000.0;
 const BURST: Duration = Duration::from_millis(200);
@@ -73,10 +73,10 @@ mod tests {
             };
             (0..1000).filter(admit).count()
         };
-        let strained = |second| (2..4).contains(&second) || (12..30).contains(&second);
-        let admitted = Vec::from_iter((1..50).map(|at| (at, strained(at))).map(second));
+        let strained = |second| (2..4).contains(&second) || (20..30).contains(&second);
+        let admitted = Vec::from_iter((1..60).map(|at| (at, strained(at))).map(second));
         let at = |second: usize| admitted[second - 1];
-        assert_eq!([at(1), at(11), at(49)], [1000; 3]);
+        assert_eq!([at(1), at(19), at(59)], [1000; 3]);
         assert!((120..=320).contains(&at(4)), "{admitted:?}");
         assert!((25..=32).contains(&at(30)) && at(33) < 100, "{admitted:?}");
     }
