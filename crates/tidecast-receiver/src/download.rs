@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::outbox::{Command, Failure, Outbox, Output};
-use super::reporter::Reporter;
+use super::reporter::{KEY_OVERDUE, Reporter};
 use super::stall::{STALL, StallTimer};
 use super::transfer::{Allowed, Transfer};
 use super::{Event, Progress, TimeSpent, Wait};
@@ -358,6 +358,12 @@ impl DownloadState {
     pub(crate) fn is_served_by_channels(&self, now: Time) -> bool {
         let keys_end = self.transfer.as_ref().and_then(|t| t.subscriptions.channels.keys_end());
         self.waited(now) < WORTH_TELLING && keys_end.is_some_and(|end| now + TIME_TO_MOVE <= end)
+    }
+
+    /// Whether the next keys should have come by now.
+    pub(crate) fn is_key_overdue(&self, now: Time) -> bool {
+        let keys_end = self.transfer.as_ref().and_then(|t| t.subscriptions.channels.keys_end());
+        keys_end.is_some_and(|end| now + KEY_OVERDUE > end)
     }
 
     pub(crate) fn is_fetching_blocks(&self) -> bool {

@@ -29,7 +29,7 @@ const UNMENDED_LOSS: f64 = 0.015;
 /// Reports stay prompt for this long after it.
 const WARY: Duration = Duration::from_secs(8);
 /// With no next key this long before it is needed, the console checks that its edge is alive.
-const KEY_OVERDUE: Duration = Duration::from_millis(5400);
+pub(super) const KEY_OVERDUE: Duration = Duration::from_millis(5400);
 
 pub(super) struct Reporter {
     /// An epoch whose keys the edge is waiting to hear about.

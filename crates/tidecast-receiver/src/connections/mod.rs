@@ -29,7 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const SERVED_PATIENCE: Duration = Duration::from_millis(4500);
 /// The same for this long after its edge was congested, as it is most likely congested again.
 const RELAPSE: Duration = Duration::from_secs(30);
-/// The same for a console whose silence is nearing its limit.
+/// The same for a console whose silence is nearing its limit, or whose next keys are overdue.
 const PRESSED_PATIENCE: Duration = Duration::from_millis(700);
 /// The same for a stalled console that has been told to hold off, and sends little.
 const HELD_PATIENCE: Duration = Duration::from_secs(6);
@@ -203,7 +203,7 @@ impl Connections {
         self.retries.note_channels(download.channel_packets());
         let pressed = download.is_pressed(now);
         self.is_served = download.is_served_by_channels(now);
-        let patience = match pressed {
+        let patience = match pressed || download.is_key_overdue(now) {
             true => PRESSED_PATIENCE,
             false if self.is_served && self.retries.was_held_within(now, RELAPSE) => RELAPSE,
             false if self.is_served => SERVED_PATIENCE,
