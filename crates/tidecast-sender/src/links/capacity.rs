@@ -42,6 +42,8 @@ const ACQUITTAL: Duration = Duration::from_secs(300);
 /// A link that loses this share is flushed, since refusals could not get through it. Those who
 /// lose most can't report, so it is then cut to only the second share of what seemed to get through.
 const SWAMPED: (f32, f64) = (0.65, 0.5);
+/// A link that still carries this much for each console can bear what their connections send again.
+const BEARABLE_BPS: f64 = 100_000.0;
 /// A flush leaves this share of the estimate. It outlasts a slow leave, and goes on while more than
 /// the estimate is being sent, within these bounds.
 const FLUSH_SHARE: f64 = 0.04;
@@ -59,6 +61,16 @@ const FASTEST_GROWTH: f64 = 0.5;
 const LEAST: f64 = 0.01;
 /// The load is averaged over about this long, which is as old as the samples of a round are.
 const LOAD_MEMORY: Duration = Duration::from_millis(700);
+
+/// What is being sent down a link, and to how many.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Load {
+    /// Channels and fetches.
+    pub bps: u64,
+    /// Everything else.
+    pub overhead_bps: u64,
+    pub consoles: u32,
+}
 
 #[derive(Default)]
 pub(super) struct CapacityEstimator {
@@ -112,20 +124,18 @@ impl CapacityEstimator {
         self.round.add(samples);
     }
 
-    /// The link's rate if it is below `mapped_bps`, now that it is being sent `load_bps` and that
-    /// overhead. A link whose consoles are all below one child is not `answerable`: that child
-    /// answers for them.
+    /// The link's rate if it is below `mapped_bps`. A link whose consoles are all below one child is
+    /// not `answerable`: that child answers for them.
     pub fn review(
         &mut self,
         now: Time,
-        (load_bps, overhead_bps): (u64, u64),
+        load: Load,
         mapped_bps: u64,
         answerable: bool,
     ) -> Option<u64> {
         let elapsed = now - std::mem::replace(&mut self.last_review, now);
         let kept = (-elapsed.div_duration_f64(LOAD_MEMORY)).exp();
-        self.load_bps = load_bps as f64 + (self.load_bps - load_bps as f64) * kept;
-        let sent_bps = load_bps.saturating_add(overhead_bps) as f64;
+        self.load_bps = load.bps as f64 + (self.load_bps - load.bps as f64) * kept;
         let enough = self.round.count() >= ENOUGH_SAMPLES;
         if now >= self.round_from + *if enough { ROUND.start() } else { ROUND.end() } {
             let round = std::mem::take(&mut self.round);
@@ -133,9 +143,7 @@ impl CapacityEstimator {
             let accused = enough && answerable && round.accuse_link(self.cut.is_some());
             match &mut self.cut {
                 Some(cut) if cut.phase == Phase::Flush => {}
-                _ if accused => {
-                    self.blame(now, sent_bps, mapped_bps as f64, round.most_see_a_queue())
-                }
+                _ if accused => self.blame(now, load, mapped_bps as f64, round.most_see_a_queue()),
                 Some(cut) if !cut.is_settling(now) => {
                     if cut.phase == Phase::Settle {
                         cut.enter(now, Phase::Grow);
@@ -152,14 +160,14 @@ impl CapacityEstimator {
             self.earlier_load_bps = self.load_bps;
         }
         if let Some(cut) = &mut self.cut {
-            cut.review_flush(now, sent_bps);
+            cut.review_flush(now, load.sent_bps());
             cut.grow(now, elapsed);
         }
         self.cut = self.cut.filter(|cut| cut.estimate_bps < mapped_bps as f64);
         self.cut.map(|cut| cut.allowed_bps() as u64)
     }
 
-    fn blame(&mut self, now: Time, sent_bps: f64, mapped_bps: f64, has_queue: bool) {
+    fn blame(&mut self, now: Time, load: Load, mapped_bps: f64, has_queue: bool) {
         let is_known =
             |(since, loss): (Time, f32)| now - since < ACQUITTAL && self.loss < loss * WORSE + LOSS;
         // Consoles that back off lower the load, but their routers may take seconds to obey.
@@ -196,8 +204,9 @@ impl CapacityEstimator {
             (self.cut, self.acquitted) = (None, Some((now, self.loss)));
             return;
         }
-        let through_bps = self.load_bps.max(sent_bps) * f64::from(1.0 - self.loss);
-        let is_swamped = self.loss > SWAMPED.0 && in_vain == 0;
+        let through_bps = self.load_bps.max(load.sent_bps()) * f64::from(1.0 - self.loss);
+        let is_swamped =
+            self.loss > SWAMPED.0 && in_vain == 0 && bps < BEARABLE_BPS * f64::from(load.consoles);
         let bps = (bps * if is_swamped { SWAMPED.1 } else { 1.0 }).max(mapped_bps * LEAST);
         self.cut = Some(Cut {
             phase: if is_swamped { Phase::Flush } else { Phase::Settle },
@@ -212,6 +221,12 @@ impl CapacityEstimator {
             is_suspect,
             in_vain,
         });
+    }
+}
+
+impl Load {
+    fn sent_bps(self) -> f64 {
+        self.bps as f64 + self.overhead_bps as f64
     }
 }
 
@@ -264,7 +279,9 @@ mod tests {
             for console in 0..10 {
                 estimator.hear(Samples::of(sample(second, console, estimate), 1.0));
             }
-            estimate = estimator.review(now, (estimate, 0), MAPPED, true).unwrap_or(MAPPED);
+            estimate = estimator
+                .review(now, Load { bps: estimate, overhead_bps: 0, consoles: 10 }, MAPPED, true)
+                .unwrap_or(MAPPED);
             100 * estimate / MAPPED
         });
         seconds.collect()

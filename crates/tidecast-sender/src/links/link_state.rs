@@ -11,7 +11,7 @@ use tidecast_wire::pacer::{Pacer, time_to_send};
 use tidecast_wire::time::Time;
 
 use super::allocator::{Demand, Opening, allocate};
-use super::capacity::CapacityEstimator;
+use super::capacity::{CapacityEstimator, Load};
 use super::channel_set::ChannelSet;
 use super::status::LinkStatus;
 use super::title_cost::TitleCost;
@@ -206,14 +206,10 @@ impl LinkState {
         self.own.only_child = only_child.copied().flatten();
         self.estimator.hear(self.own.samples);
         let load_bps = self.multicast_bps.saturating_add(self.total.unicast_bps);
-        let load_bps = load_bps.saturating_sub(self.total.overhead_bps);
+        let LinkUsage { overhead_bps, consoles, .. } = self.total;
+        let load = Load { bps: load_bps.saturating_sub(overhead_bps), overhead_bps, consoles };
         let answerable = self.total.only_child.is_none();
-        self.own.estimate_bps = self.estimator.review(
-            now,
-            (load_bps, self.total.overhead_bps),
-            self.rate_bps,
-            answerable,
-        );
+        self.own.estimate_bps = self.estimator.review(now, load, self.rate_bps, answerable);
         self.allocate();
         self.unicast.review(now);
         self.unicast.tell(self.own.unicast_demand_bps);
