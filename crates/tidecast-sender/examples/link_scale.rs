@@ -12,11 +12,12 @@ use std::time::{Duration, Instant};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidecast_sender::{
-    Blocks, ChannelSender, Connections, Limits, Moment, Read, SessionId, SessionTable, SharedState,
-    plan,
+    Blocks, ChannelOutput, ChannelSender, Connections, Limits, Moment, Read, SessionId,
+    SessionTable, SharedState, Transmitter, Unsent, plan,
 };
 use tidecast_wire::catalogue::{Catalogue, Epoch, Provider, Title};
 use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, ObjectId};
+use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{Measurements, Message, Notice, Request, ToConsole};
 use tidecast_wire::network_map::{Description, Link, NetworkMap, Prefix};
@@ -75,6 +76,12 @@ fn measure(links: usize, moves: bool) -> (Duration, usize) {
         }
         for edge in &mut edges {
             edge.sessions.run(moment, &mut NoBlocks, &mut edge.consoles);
+            // With no lease it sends nothing, but an edge whose transmitter never ran would be unfit.
+            edge.transmitter.run(
+                Moment { fleet_now: None, ..moment },
+                &mut NoBlocks,
+                &mut NoOutput,
+            );
         }
         if tick == MEASURED.start {
             (cpu, bytes) = (Duration::ZERO, 0);
@@ -90,6 +97,8 @@ fn measure(links: usize, moves: bool) -> (Duration, usize) {
         }
         cpu += began.elapsed();
     }
+    let sessions: usize = edges.iter().map(|edge| edge.consoles.addresses.len()).sum();
+    assert_eq!(sessions > consoles * 5 / 4, moves, "{sessions} sessions of {consoles} consoles");
     (cpu, bytes)
 }
 
@@ -141,6 +150,7 @@ fn edge_address(id: usize) -> SocketAddr {
 
 struct Edge {
     sender: ChannelSender,
+    transmitter: Transmitter,
     sessions: SessionTable,
     consoles: Consoles,
 }
@@ -149,9 +159,14 @@ impl Edge {
     fn new(id: usize, provider: Provider) -> Self {
         let limits = Limits { members: u64::MAX, connections: u64::MAX };
         let shared = SharedState::new(Arc::default(), limits, provider);
-        let (sender, _) =
+        let (sender, transmitter) =
             ChannelSender::new(EdgeId(id as u16), edge_address(id).ip(), shared.clone());
-        Self { sender, sessions: SessionTable::new(shared, 1), consoles: Consoles::default() }
+        Self {
+            sender,
+            transmitter,
+            sessions: SessionTable::new(shared, 1),
+            consoles: Consoles::default(),
+        }
     }
 
     fn say(&mut self, moment: Moment<'_>, session: SessionId, request: Request) {
@@ -257,4 +272,14 @@ impl Blocks for NoBlocks {
     fn read_symbols(&mut self, _: &Layout, _: BlockIndex, _: &[u8]) -> Read<Vec<u8>> {
         Read::ready(None)
     }
+}
+
+struct NoOutput;
+
+impl ChannelOutput for NoOutput {
+    fn send(&mut self, _: SocketAddr, _: &[u8], _: usize) -> Result<(), Unsent> {
+        Ok(())
+    }
+
+    fn key_in_use(&mut self, _: ChannelKey) {}
 }
