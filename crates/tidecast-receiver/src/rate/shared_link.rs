@@ -8,7 +8,9 @@ use super::controller::Controller;
 
 /// The fleet takes less than this many seconds to trace congestion. Older back-offs stand.
 const EPISODE: f64 = 10.0;
-/// After heavy loss, the rate stays low for this long, so that the edge's word can get through.
+/// Heavy loss that comes back once the rate has been taken back may be the console's own, so the rate
+/// then stays low for this long. The first time it does not, or the planner would settle on channels
+/// so slow that they outlast the download.
 const HOLD: f64 = 4.0;
 
 #[derive(Default)]
@@ -21,6 +23,7 @@ pub(super) struct SharedLink {
     /// Samples that have shown congestion. The edge learns of a link's trouble from these.
     pub backoffs: u32,
     episode: Option<Episode>,
+    restored_at: Option<f64>,
 }
 
 /// A run of back-offs.
@@ -36,7 +39,8 @@ impl SharedLink {
     pub fn on_backoff(&mut self, now: f64, before: Controller, is_heavy: bool) {
         let earlier = self.episode.take().filter(|episode| now - episode.last_backoff < EPISODE);
         let before = earlier.map_or(before, |episode| episode.before);
-        let held_until = if is_heavy { now + HOLD } else { now };
+        let is_back = self.restored_at.is_some_and(|at| now - at < EPISODE / 2.0);
+        let held_until = if is_heavy && is_back { now + HOLD } else { now };
         self.episode = Some(Episode { before, last_backoff: now, held_until });
     }
 
@@ -46,6 +50,8 @@ impl SharedLink {
             (episode.held_until..episode.last_backoff + EPISODE).contains(&now)
         };
         let congested = self.congested;
-        self.episode.take_if(|episode| congested && is_due(episode)).map(|episode| episode.before)
+        let episode = self.episode.take_if(|episode| congested && is_due(episode))?;
+        self.restored_at = Some(now);
+        Some(episode.before)
     }
 }
