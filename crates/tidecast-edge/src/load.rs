@@ -21,6 +21,9 @@ const BURST_WINDOWS: u32 = 4;
 /// Each further one keeps newcomers out for this many windows after the last, up to the most.
 /// That outlasts a key epoch, so a shard that is strained by each handout of keys takes no more.
 const HOLD_WINDOWS: (u32, u32) = (4, 48);
+/// Consoles that leave are replaced all the same, up to this share of the most that the edge has
+/// had, unless datagrams wait this long. A host that only stutters would otherwise end up empty.
+const REPLACED: (f64, Duration) = (0.8, Duration::from_millis(250));
 /// A strained shard drops datagrams that have waited this long. Their consoles have repeated them
 /// or given up, and answering them would make every later one as late.
 const STALE: Duration = Duration::from_secs(1);
@@ -32,11 +35,15 @@ pub(crate) struct Load {
     waited: Duration,
     /// A bit for each recent window, set if it was strained.
     history: u128,
+    /// The same for those in which even replacements were too much.
+    swamped: u8,
+    most_connections: u64,
 }
 
 impl Load {
     pub fn new(now: Time, cpu_time: Duration) -> Self {
-        Self { since: (now, cpu_time), datagrams: 0, waited: Duration::ZERO, history: 0 }
+        let (datagrams, waited, history, swamped, most_connections) = Default::default();
+        Self { since: (now, cpu_time), datagrams, waited, history, swamped, most_connections }
     }
 
     /// Notes a datagram that was read this long after it arrived, and returns whether to handle it.
@@ -46,18 +53,27 @@ impl Load {
         wait < STALE || !self.is_holding()
     }
 
-    /// Whether the shard is strained. `cpu_time` reads the thread's CPU clock.
-    pub fn is_strained(&mut self, now: Time, cpu_time: impl FnOnce() -> Duration) -> bool {
+    /// Whether the shard is strained, while its edge has `connections`. `cpu_time` reads the thread's CPU clock.
+    pub fn is_strained(
+        &mut self,
+        now: Time,
+        connections: u64,
+        cpu_time: impl FnOnce() -> Duration,
+    ) -> bool {
         let elapsed = now - self.since.0;
         if elapsed >= WINDOW {
             let cpu_time = cpu_time();
             let is_busy = cpu_time.saturating_sub(self.since.1).div_duration_f64(elapsed) > BUSIEST;
-            let is_late =
-                self.datagrams >= FEWEST_DATAGRAMS && self.waited / self.datagrams > LONGEST_WAIT;
+            let waits =
+                |limit| self.datagrams >= FEWEST_DATAGRAMS && self.waited / self.datagrams > limit;
+            let (is_late, is_swamped) = (waits(LONGEST_WAIT), waits(REPLACED.1));
+            self.swamped = self.swamped << 1 | u8::from(is_busy || is_swamped);
             self.history = self.history << 1 | u128::from(is_busy || is_late);
             (self.since, self.datagrams, self.waited) = ((now, cpu_time), 0, Duration::ZERO);
         }
-        self.is_holding()
+        self.most_connections = self.most_connections.max(connections);
+        let has_room = (connections as f64) < REPLACED.0 * self.most_connections as f64;
+        self.is_holding() && (!has_room || self.swamped != 0)
     }
 
     fn is_holding(&self) -> bool {
@@ -77,7 +93,7 @@ mod tests {
         let verdict = |&(cpu, datagrams, wait): &(f64, u32, u64)| {
             (0..datagrams).for_each(|_| _ = load.note_wait(Duration::from_millis(wait)));
             (now, cpu_time) = (now + WINDOW, cpu_time + WINDOW.mul_f64(cpu));
-            load.is_strained(now, || cpu_time)
+            load.is_strained(now, 1000, || cpu_time)
         };
         windows.iter().map(verdict).collect()
     }
@@ -100,10 +116,25 @@ mod tests {
     }
 
     #[test]
+    fn a_stuttering_host_replaces_those_who_leave_and_a_swamped_one_does_not() {
+        for (wait, replaces) in [(80, true), (400, false)] {
+            let mut load = Load::new(Time::default(), Duration::ZERO);
+            let mut is_strained = |window, connections| {
+                (0..500).for_each(|_| _ = load.note_wait(Duration::from_millis(wait)));
+                load.is_strained(Time(WINDOW * window), connections, Duration::default)
+            };
+            assert_eq!((1..20).filter(|&window| is_strained(window, 1000)).count(), 15);
+            assert!(is_strained(20, 810));
+            assert_eq!(is_strained(21, 790), !replaces);
+        }
+    }
+
+    #[test]
     fn only_a_strained_shard_drops_stale_datagrams() {
         let mut load = Load::new(Time::default(), Duration::ZERO);
         assert!(load.note_wait(2 * STALE));
-        let is_strained = |window| load.is_strained(Time(WINDOW * window), || WINDOW * window);
+        let is_strained =
+            |window| load.is_strained(Time(WINDOW * window), 1000, || WINDOW * window);
         assert_eq!((1..10).position(is_strained), Some(4));
         assert!(!load.note_wait(2 * STALE) && load.note_wait(STALE / 2));
     }

@@ -53,7 +53,8 @@ impl Shard {
             while let Some(transmit) = self.server.poll_transmit(now(), &mut buffer) {
                 socket.send(transmit.to, &buffer, transmit.segment_size);
             }
-            self.server.set_strained(load.is_strained(now(), cpu_time));
+            let connections = self.context.stats.connections.get();
+            self.server.set_strained(load.is_strained(now(), connections, cpu_time));
 
             let earliest = if self.server.is_behind(began) { began } else { began + WAKE_INTERVAL };
             // On a quiet shard, nothing would gather, and the pause would only add a wake.
