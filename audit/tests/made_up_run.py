@@ -103,16 +103,16 @@ def two_events() -> list[Json]:
     common: Json = {"until_s": None, "edges": [], "consoles": [], "confirmations": []}
     confirmation = {"at_s": 3.1, "locked_out_from": 2, "consoles": ["homes-1"]}
     return [
-        common | {"event": 0, "do": "kill", "at_s": 5, "from_s": 5, "until_s": 9, "edges": [2]},
         common
         | {
-            "event": 1,
+            "event": 0,
             "do": "revoke",
             "at_s": 3,
             "from_s": 3,
             "consoles": ["homes-1"],
             "confirmations": [confirmation],
         },
+        common | {"event": 1, "do": "kill", "at_s": 5, "from_s": 5, "until_s": 9, "edges": [2]},
     ]
 
 

@@ -106,20 +106,20 @@ def test_a_bad_secret(run: Run, tmp_path: Path, sequence: int, channel: bytes, s
     ids=["quick", "slow", "another-edge-died", "idle-already"],
 )
 def test_a_takeover(run: Run, tmp_path: Path, killed: int, stop: float, gap: float, found: set[str]) -> None:
-    run.events[0]["edges"] = [killed]
+    run.events[1]["edges"] = [killed]
     run.packets = [p if p.at < stop else replace(p, at=p.at + gap, edge=1) for p in run.packets if p.at < 8]
     assert run.breaches(tmp_path) == found
 
 
 def test_a_channel_whose_last_member_left_as_its_sender_died(run: Run, tmp_path: Path) -> None:
-    run.events[0]["edges"] = [0]
+    run.events[1]["edges"] = [0]
     run.packets = [p if p.at < 5 else replace(p, at=p.at + 1.5, edge=1) for p in run.packets if p.at < 8]
     run.report["channels"]["longest_gap_s"] = 0.5
     assert run.breaches(tmp_path) == set()
 
 
 def test_a_dead_edge_that_sends(run: Run, tmp_path: Path) -> None:
-    run.events[0]["edges"] = [0]
+    run.events[1]["edges"] = [0]
     assert run.breaches(tmp_path) == {"sent-while-down"}
 
 
@@ -128,7 +128,8 @@ def cut_off(edge: int, start: int) -> Run:
     run = Run()
     kill = 'at = "5s", do = "kill", edge = "sender", for = "4s"'
     run.scenario = run.scenario.replace(kill, f'at = "{start}s", do = "isolate", edge = {edge}')
-    run.events[0] |= {"do": "isolate", "at_s": start, "from_s": start, "until_s": None, "edges": [edge]}
+    run.events[1] |= {"do": "isolate", "at_s": start, "from_s": start, "until_s": None, "edges": [edge]}
+    run.events.sort(key=lambda event: event["at_s"])
     return run
 
 
@@ -155,7 +156,7 @@ def without_majority(start: int, stop: float) -> Run:
     """A run in which edge 0 is the only one left from `start` on, and sends until `stop`."""
     run = cut_off(1, start)
     run.scenario = run.scenario.replace('do = "isolate", edge = 1', 'do = "kill", edge = [1, 2]')
-    run.events[0] |= {"do": "kill", "edges": [1, 2]}
+    next(event for event in run.events if event["do"] == "isolate").update(do="kill", edges=[1, 2])
     run.packets = [packet for packet in run.packets if packet.at < stop]
     return run
 
@@ -174,7 +175,7 @@ def test_channels_that_stop_early_do_not_move_a_lockout(tmp_path: Path, opened: 
 
 @pytest.mark.parametrize(("field", "value"), [("from_s", None), ("until_s", 6), ("edges", []), ("do", "skew")])
 def test_an_event_played_wrongly(run: Run, tmp_path: Path, field: str, value: object) -> None:
-    run.events[0][field] = value
+    run.events[1][field] = value
     assert run.breaches(tmp_path) == {"event-not-played"}
 
 
@@ -187,14 +188,14 @@ def test_an_event_played_wrongly(run: Run, tmp_path: Path, field: str, value: ob
     ],
 )
 def test_a_false_confirmation(run: Run, tmp_path: Path, field: str, value: object, check: str) -> None:
-    run.events[1]["confirmations"][0][field] = value
+    run.events[0]["confirmations"][0][field] = value
     assert run.breaches(tmp_path) == {check}
 
 
 def test_a_lockout_an_epoch_late_with_a_quorum(run: Run, tmp_path: Path) -> None:
     run.keys.append(make_key(3))
     run.packets.append(replace(run.packets[0], at=25, key=run.keys[-1], number=run.keys[-1].first_number))
-    run.events[1]["confirmations"][0] |= {"at_s": 20, "locked_out_from": 4}
+    run.events[0]["confirmations"][0] |= {"at_s": 20, "locked_out_from": 4}
     assert run.breaches(tmp_path) == {"late-lockout"}
 
 
