@@ -187,6 +187,7 @@ impl Connections {
                 Command::HangUp(retry_after) => {
                     self.close_current(now);
                     self.dialer.rebuffed(now, Some(retry_after));
+                    self.retries.rebuffed(now + retry_after);
                 }
             }
         }
@@ -301,6 +302,7 @@ impl Connections {
         let rest = self.dialer.answered(now, edge, availability);
         if availability == Availability::Full {
             self.turned_away = Some(rest.unwrap_or_default());
+            self.retries.rebuffed(now + rest.unwrap_or_default());
         }
         let Some(need) = self.dialer.need() else { return };
         if availability == Availability::Open {

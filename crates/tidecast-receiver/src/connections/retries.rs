@@ -25,6 +25,8 @@ const REFILL_A_SECOND: f32 = 0.25;
 const REFILL_AN_ANSWER: f32 = 10.0;
 /// Answers that take this long have waited in a queue, which more packets would only lengthen.
 const QUEUEING: Duration = Duration::from_millis(600);
+/// How long an edge that turned the console away is taken to be within reach: promise 3's limit.
+const REACHED: Duration = Duration::from_secs(10);
 /// How long word of an overload is believed.
 const BLAME: Duration = Duration::from_millis(4500);
 /// A line is clean while its channels lose less than this share, once this many packets have come.
@@ -39,6 +41,8 @@ pub(crate) struct Retries {
     /// Whether the last answer was slow to come. The next message then has no prompt repeat.
     was_slow: bool,
     reserve: (f32, Time),
+    /// Until when silence is put down to the line, as an edge has just been reached.
+    reached_until: Time,
     /// Until when silence is put down to the fleet, and not to the line.
     blamed_until: Time,
     /// Until when the edge has said that it is overloaded.
@@ -66,6 +70,7 @@ impl Retries {
             unanswered: None,
             was_slow: false,
             reserve: (RESERVE, now),
+            reached_until: now,
             blamed_until: now,
             held_until: Time::default(),
             paced_until: now,
@@ -131,6 +136,11 @@ impl Retries {
         self.blamed_until = now + BLAME;
     }
 
+    /// An edge has turned the console away, and so is within reach.
+    pub fn rebuffed(&mut self, until: Time) {
+        self.reached_until = until + REACHED;
+    }
+
     pub fn hold(&mut self, now: Time, time: Duration) {
         self.pace(now, time);
         // That explains any loss too.
@@ -191,7 +201,7 @@ impl Retries {
 
     pub fn has_reserve(&self, now: Time) -> bool {
         let ((_, peak), (packets, _)) = self.loss;
-        (peak >= CLEAN_LOSS || packets < FEWEST_PACKETS)
+        (peak >= CLEAN_LOSS || packets < FEWEST_PACKETS || now < self.reached_until)
             && now >= self.blamed_until.max(self.held_until)
             && self.reserve_at(now) >= 1.0
     }
