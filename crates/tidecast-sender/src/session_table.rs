@@ -141,7 +141,7 @@ impl SessionTable {
     pub fn book_packets(&self, now: Time, session_id: SessionId, bits: u64) -> Time {
         match self.entries.get(session_id) {
             Some(Some(Entry::Admitted(session))) => {
-                session.links.attachment.book_packets(now, bits, session.contact.is_held(now))
+                session.links.attachment.book_packets(now, bits)
             }
             _ => now,
         }

@@ -220,7 +220,7 @@ impl Attachment {
             let capacity_bps = state.capacity_bps();
             state.unicast.charge_probe(now, bits, first, capacity_bps);
             if state.is_tight() && !first {
-                state.book_packets(now, bits, false);
+                state.book_packets(now, bits);
             }
         }
         has_room
@@ -260,9 +260,8 @@ impl Attachment {
     }
 
     /// Books packets of any kind on each of its links, and returns when they may go.
-    pub fn book_packets(&self, now: Time, bits: u64, is_held: bool) -> Time {
-        let turn =
-            |(link, _): &(LinkIndex, _)| self.table.state(*link).book_packets(now, bits, is_held);
+    pub fn book_packets(&self, now: Time, bits: u64) -> Time {
+        let turn = |(link, _): &(LinkIndex, _)| self.table.state(*link).book_packets(now, bits);
         self.hops.iter().map(turn).fold(now, Time::max)
     }
 

@@ -34,8 +34,6 @@ const TIGHT_FETCHES: f64 = 0.5;
 const SHAPED: (f64, Duration) = (0.94, Duration::from_millis(20));
 /// However full of channels it is, they get this share, and this much for each console.
 const LEAST_SHAPED: (f64, u64) = (0.03, 1000);
-/// Those to consoles that are holding off get only this share of that, as channels are coming back.
-const HELD_SHARE: f64 = 0.8;
 /// It takes no newcomer while its consoles lose this share.
 const SWAMPED: f32 = 0.6;
 /// The link is overloaded while their queue is this long.
@@ -159,10 +157,9 @@ impl LinkState {
     }
 
     /// Books packets of any kind, and returns when they may go.
-    pub fn book_packets(&mut self, now: Time, bits: u64, is_held: bool) -> Time {
+    pub fn book_packets(&mut self, now: Time, bits: u64) -> Time {
         let share = f64::from(self.own.consoles.max(1)) / f64::from(self.total.consoles.max(1));
-        let share = share.min(1.0) * if is_held { HELD_SHARE } else { 1.0 };
-        let cost = time_to_send(bits, (self.shaped_bps() as f64 * share) as u64);
+        let cost = time_to_send(bits, (self.shaped_bps() as f64 * share.min(1.0)) as u64);
         let turn = self.shaped.free_at();
         self.shaped.spend(now, cost, SHAPED.1);
         turn
