@@ -52,4 +52,4 @@ against 1.029 / 1.04): a short search flatters plans with few segments. Ten time
 ## Tiers
 
 Closing a segment's fastest channels keeps the plan whole, and a console makes up the rate with more groups. So tiers need no
-channels of their own. How well a partly open title packs was not measured.
+channels of their own. [Tiers](tiers.md) has how well a partly open title packs.

@@ -4,6 +4,9 @@ Lab figures are single runs on a shared 32-core machine. Model figures are from 
 
 ## Rare titles crawled
 
+This section is from when the fleet had one budget. [Sharing each link](link-allocation.md) replaced that, and the cheaper price for
+unicast went with it.
+
 `extra/dozen-titles` had a p99 stretch of 2.8 to 3.0, nearly all of it unused line at the end, on titles held to tier 0.
 The first guess was that they got too little of the budget. `plan_model --open`, which closes tiers, showed that the
 covering was at fault: for 64 MiB at 8-24 Mbit/s, tier 0 cost 2.7 fastest lines and still gave 1.57 / 2.30. Its largest
