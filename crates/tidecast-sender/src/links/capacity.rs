@@ -25,7 +25,7 @@ const MARGIN: f64 = 0.95;
 /// After a cut that cured nothing it is cut to this share, which a full link can't fail to show.
 const DEEP_MARGIN: f64 = 0.75;
 /// Until consoles have heard of a cut, left channels and reported once, samples predate it.
-const SETTLE: Duration = Duration::from_secs(4);
+const SETTLE: Duration = Duration::from_secs(5);
 /// They then cut the estimate further only if less than this share of it got through.
 const FAR_SHORT: f64 = 0.85;
 /// A cut has cured the trouble if the loss falls to this share of what it was.
@@ -70,6 +70,8 @@ pub(super) struct Load {
     /// Everything else.
     pub overhead_bps: u64,
     pub consoles: u32,
+    /// The child links below which this edge has some of them.
+    pub children: usize,
 }
 
 #[derive(Default)]
@@ -139,8 +141,12 @@ impl CapacityEstimator {
         let enough = self.round.count() >= ENOUGH_SAMPLES;
         if now >= self.round_from + *if enough { ROUND.start() } else { ROUND.end() } {
             let round = std::mem::take(&mut self.round);
-            (self.round_from, self.loss) = (now, round.loss());
-            let accused = enough && answerable && round.accuse_link(self.cut.is_some());
+            let lasted = now - std::mem::replace(&mut self.round_from, now);
+            self.loss = round.loss();
+            let accused = enough
+                && answerable
+                && round.accuse_link(self.cut.is_some())
+                && round.speak_for(load.children, lasted);
             match &mut self.cut {
                 Some(cut) if cut.phase == Phase::Flush => {}
                 _ if accused => self.blame(now, load, mapped_bps as f64, round.most_see_a_queue()),
@@ -192,12 +198,12 @@ impl CapacityEstimator {
                 in_vain = cut.in_vain;
             } else if cut.is_cure && is_near {
                 // The estimate has grown too far, and goes back to a rate that was carried well.
-                bps = bps.clamp(cut.bps, cut.carried_bps);
+                bps = bps.clamp(cut.bps * MARGIN, cut.carried_bps);
             } else if !cut.is_cure && is_obeyed && self.loss >= cut.loss * CURED {
-                (bps, in_vain) = (bps * DEEP_MARGIN / MARGIN, cut.in_vain + 1);
+                (bps, in_vain) = (cut.bps * DEEP_MARGIN, cut.in_vain + 1);
             } else {
                 // The load is an edge's belief, which is stale if consoles can't be heard.
-                bps = bps.min(cut.bps * f64::from(1.0 - self.loss));
+                bps = bps.max(cut.bps * DEEP_MARGIN).min(cut.bps * f64::from(1.0 - self.loss));
             }
         }
         if in_vain >= if is_suspect { FUTILE_CUTS } else { 1 } {
@@ -280,7 +286,7 @@ mod tests {
                 estimator.hear(Samples::of(sample(second, console, estimate), 1.0));
             }
             estimate = estimator
-                .review(now, Load { bps: estimate, overhead_bps: 0, consoles: 10 }, MAPPED, true)
+                .review(now, Load { bps: estimate, consoles: 10, ..Load::default() }, MAPPED, true)
                 .unwrap_or(MAPPED);
             100 * estimate / MAPPED
         });

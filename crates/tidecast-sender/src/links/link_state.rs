@@ -204,7 +204,9 @@ impl LinkState {
         self.estimator.hear(self.own.samples);
         let load_bps = self.multicast_bps.saturating_add(self.total.unicast_bps);
         let LinkUsage { overhead_bps, consoles, .. } = self.total;
-        let load = Load { bps: load_bps.saturating_sub(overhead_bps), overhead_bps, consoles };
+        let children = self.by_child.len() - usize::from(self.by_child.contains_key(&None));
+        let load =
+            Load { bps: load_bps.saturating_sub(overhead_bps), overhead_bps, consoles, children };
         let answerable = self.total.only_child.is_none();
         self.own.estimate_bps = self.estimator.review(now, load, self.rate_bps, answerable);
         self.allocate();

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
+use tidecast_wire::message::PROMPT_REPORTS;
 
 /// A console is congested if it loses this share, and sees a queue or has backed off,
 pub(super) const LOSS: f32 = 0.02;
@@ -147,6 +148,13 @@ impl Samples {
         self.growing_weight > self.weight * NEARLY_ALL
     }
 
+    /// Whether a round that `lasted` this long heard of congestion below half of a link's children,
+    /// and more than one. Calm consoles report less often, so a round may have none of theirs.
+    pub(super) fn speak_for(&self, children: usize, lasted: Duration) -> bool {
+        let reports = lasted.div_duration_f32(PROMPT_REPORTS);
+        children == 0 || self.congested_weight >= reports * (children as f32 / 2.0).max(1.5)
+    }
+
     /// A link that is already cut is expected to overflow, so half of the evidence will do.
     pub(super) fn accuse_link(&self, is_cut: bool) -> bool {
         let doubt = if is_cut { 0.5 } else { 1.0 };
@@ -167,6 +175,20 @@ mod tests {
         }
         Samples::of(history.add(0.05, Duration::from_millis(50), false, false), 1.0)
             .accuse_link(false)
+    }
+
+    #[test]
+    fn one_childs_reports_do_not_speak_for_its_parent_while_the_others_are_quiet() {
+        let round_of = |children: u32| {
+            let (mut round, lost) =
+                (Samples::default(), Sample { loss: 0.5, earlier_loss: 0.5, ..Sample::default() });
+            (0..40 * children).for_each(|_| round.add(Samples::of(lost, 1.0 / 40.0)));
+            round
+        };
+        assert!(
+            !round_of(1).speak_for(2, PROMPT_REPORTS) && round_of(2).speak_for(2, PROMPT_REPORTS)
+        );
+        assert!(!round_of(3).speak_for(10, PROMPT_REPORTS));
     }
 
     #[test]
