@@ -32,6 +32,10 @@ const PAYBACK: f64 = 8.0;
 const CHANGE_PACKETS: f64 = 700.0;
 /// More protection must save this share of the line, or chance would soon add up to a step.
 const LEAST_GAIN: f64 = 0.03;
+/// A console with no companion gets about this share repaired on its channels. That slows their other
+/// members, so it counts on that only in a download of under about this many packets.
+const CHANNEL_REPAIR: f64 = 0.0125;
+const SHORT_PACKETS: f64 = 1e6;
 /// A period that loses more is an outage or an overfull line, which no parity mends.
 const HOPELESS: f64 = 0.4;
 /// A window's parity can't be carried over to the next, so a bucket holds only this much of it.
@@ -162,8 +166,10 @@ impl ProtectionChoice {
 
     fn end_period(&mut self, seconds: f64, packets_left: f64) {
         let Period { packets, lost, damaged_blocks, .. } = std::mem::take(&mut self.period);
-        let unmended = self.trials.each_mut().map(|trial| std::mem::take(&mut trial.unmended));
+        let mut unmended = self.trials.each_mut().map(|trial| std::mem::take(&mut trial.unmended));
         let packets = packets as f64;
+        let on_channel = CHANNEL_REPAIR * (SHORT_PACKETS / packets_left).min(1.0) * packets;
+        unmended[0] = (unmended[0] - if self.is_free { 0.0 } else { on_channel }).max(0.0);
         (self.pace, self.periods) = (packets / seconds, self.periods.saturating_add(1));
         // Until the pace is known, no bucket has its depth.
         if self.periods == 1 || (lost as f64 >= HOPELESS * packets && !self.is_free) {
