@@ -36,6 +36,8 @@ const LEAST_GAIN: f64 = 0.03;
 /// members, so it counts on that only in a download of under about this many packets.
 const CHANNEL_REPAIR: f64 = 0.0125;
 const SHORT_PACKETS: f64 = 1e6;
+/// That repair can't mend a spell: a loss of everything for this long, and this many packets.
+const SPELL: (Duration, f64) = (Duration::from_millis(15), 8.0);
 /// A period that loses more is an outage or an overfull line, which no parity mends.
 const HOPELESS: f64 = 0.4;
 /// A window's parity can't be carried over to the next, so a bucket holds only this much of it.
@@ -74,6 +76,9 @@ pub(crate) struct ProtectionChoice {
     damage: f64,
     /// Packets that have come since the last loss.
     run: u64,
+    last_arrival: Time,
+    /// Whether the line has lost everything for a while.
+    has_spells: bool,
 }
 
 #[derive(Default)]
@@ -113,6 +118,8 @@ impl ProtectionChoice {
             periods: 0,
             damage: 0.0,
             run: 0,
+            last_arrival: Time::default(),
+            has_spells: false,
         }
     }
 
@@ -128,6 +135,9 @@ impl ProtectionChoice {
             let left = f64::from(blocks_left) * self.layout.source_symbols(0) as f64;
             self.end_period(elapsed.as_secs_f64(), left);
         }
+        let silence = arrived - std::mem::replace(&mut self.last_arrival, arrived);
+        self.has_spells |=
+            lost > 0 && silence > SPELL.0 && silence.as_secs_f64() * self.pace > SPELL.1;
         self.period.packets += 1 + lost;
         self.period.lost += lost;
         self.run += 1;
@@ -169,7 +179,8 @@ impl ProtectionChoice {
         let mut unmended = self.trials.each_mut().map(|trial| std::mem::take(&mut trial.unmended));
         let packets = packets as f64;
         let on_channel = CHANNEL_REPAIR * (SHORT_PACKETS / packets_left).min(1.0) * packets;
-        unmended[0] = (unmended[0] - if self.is_free { 0.0 } else { on_channel }).max(0.0);
+        unmended[0] =
+            (unmended[0] - if self.is_free || self.has_spells { 0.0 } else { on_channel }).max(0.0);
         (self.pace, self.periods) = (packets / seconds, self.periods.saturating_add(1));
         // Until the pace is known, no bucket has its depth.
         if self.periods == 1 || (lost as f64 >= HOPELESS * packets && !self.is_free) {
