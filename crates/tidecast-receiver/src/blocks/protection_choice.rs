@@ -230,7 +230,10 @@ impl ProtectionChoice {
             };
             let best = saving.min_by(|a, b| cost(a).total_cmp(&cost(b)));
             self.former = (self.periods, self.chosen);
-            self.chosen = best.and_then(|(_, choice)| choice);
+            // The first few spells say little of how much the line loses.
+            let is_guess = self.has_spells && self.chosen.is_none() && !self.is_free;
+            let most = Some(if is_guess { Protection::Medium } else { Protection::Heaviest });
+            self.chosen = best.and_then(|(_, choice)| choice).min(most);
         }
         if is_due || self.trials.iter().all(|trial| trial.savings == 0.0) {
             self.trials

@@ -184,7 +184,9 @@ impl Controller {
             true => 2.0 * P.margin,
             false if self.policed => P.margin,
             // Bursts come together by chance more often than single losses do.
-            false => P.tolerated_loss.max(sample.loss_error() * sample.burst.sqrt() * 1.5),
+            false => {
+                P.tolerated_loss.max(sample.loss_error() * (2.0 * sample.burst - 1.0).sqrt() * 1.5)
+            }
         };
         let drops = lost > tolerated && sample.is_loss_steady;
         if drops && overflows && sample.last_queue < sample.loss_delay / 2.0 && !grows {
@@ -202,7 +204,8 @@ impl Controller {
 
     /// Takes in a sample with no congestion.
     pub fn on_calm(&mut self, now: f64, sample: &Sample) {
-        if sample.last_queue > self.standing_queue() {
+        // The unicast that fills a capped line keeps a queue of its own.
+        if sample.last_queue > self.standing_queue() && !self.is_multicast_capped() {
             self.calm_since = now;
             return;
         }

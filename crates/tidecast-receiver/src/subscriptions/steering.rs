@@ -89,6 +89,8 @@ impl Subscriptions {
         }
         // A fair share is one of useful bytes.
         let line_cost = if rate.is_shared() { 1.0 } else { self.line_cost() };
+        // Beside another download, an idle moment is not wasted.
+        let is_dear = late || rate.is_shared();
         let decision = self.planner.decide(&Situation {
             now,
             needed: &blocks.needed,
@@ -97,7 +99,7 @@ impl Subscriptions {
             budget_bps: (rate.channels_bps() / line_cost) as u64,
             max_groups: self.max_channels(),
             parity: self.channel_status.parity,
-            unicast: if late { UnicastPrice::Dear } else { self.channel_status.unicast_price },
+            unicast: if is_dear { UnicastPrice::Dear } else { self.channel_status.unicast_price },
             link_tight,
             fetching: blocks.whole_orders().next().is_some(),
             grant_delay: self.channels.grant_delay
