@@ -38,6 +38,17 @@ fn unicast_keeps_the_line_full_while_multicast_is_capped() {
 }
 
 #[test]
+fn a_cap_on_multicast_is_not_measured_with_the_unicast_beside_it() {
+    for seed in 0..3 {
+        let mut scenario = Scenario { seed, length: 24 << 20, ..Scenario::steady(3, 1) };
+        let console = &mut scenario.customers[0];
+        (console.rate_bps, console.line.multicast_rate_bps) = (4_000_000, Some(1_200_000));
+        let stretch = worst_stretch(&scenario);
+        assert!(stretch < 1.35, "{stretch} on seed {seed}");
+    }
+}
+
+#[test]
 fn two_liars_do_not_set_the_parity() {
     let honest = Scenario::steady(3, 4);
     let lied_to = Scenario { hostile: vec![Vice::Lies; 2], ..honest.clone() };

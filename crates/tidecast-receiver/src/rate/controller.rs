@@ -113,6 +113,11 @@ impl Controller {
         is_capped || self.available < self.lines.slowest_bps / 4.0
     }
 
+    /// The most that the line is likely to carry now.
+    pub fn likely_bps(&self) -> f64 {
+        self.capacity.min(self.ceiling).min(self.available / (1.0 - P.same_rate))
+    }
+
     /// The least delay that shows a standing queue.
     pub fn standing_queue(&self) -> f64 {
         P.standing_queue(self.capacity, self.lines.packet_bits)
@@ -205,7 +210,9 @@ impl Controller {
     /// Takes in a sample with no congestion.
     pub fn on_calm(&mut self, now: f64, sample: &Sample) {
         // The unicast that fills a capped line keeps a queue of its own.
-        if sample.last_queue > self.standing_queue() && !self.is_multicast_capped() {
+        let is_explained =
+            self.is_multicast_capped() && !matches!(self.state, State::Increase { .. });
+        if sample.last_queue > self.standing_queue() && !is_explained {
             self.calm_since = now;
             return;
         }
@@ -216,14 +223,14 @@ impl Controller {
         match self.state {
             State::Drain { .. } => self.state = State::Steady,
             // The planner may need a while to find channels for a new rate.
-            State::Increase { step, .. }
+            State::Increase { step, from_shared }
                 if sample.gradient < P.margin
                     && sample.loss < 1.5 * self.own_loss + P.tolerated_loss
-                    && sample.offered_bps > self.rate_bps() * (1.0 - P.same_rate) =>
+                    && self.offered_bps(sample) > self.rate_bps() * (1.0 - P.same_rate) =>
             {
                 (self.available, self.state, self.failures) = (self.rate_bps(), State::Steady, 0);
                 self.capacity = self.capacity.max(self.available);
-                self.increase(now, (step * step).min(2.0), false);
+                self.increase(now, (step * step).min(2.0), from_shared);
             }
             State::Steady if self.is_increase_due(now) => self.increase(now, P.step, false),
             _ => {}
@@ -240,10 +247,11 @@ impl Controller {
     /// Takes in whether a probe found the rest of a shared line free.
     pub fn on_room(&mut self, now: f64, is_free: bool) {
         self.calm_since = now;
-        if is_free {
-            self.increase(now, P.step, true);
-        } else {
-            self.available = (self.available * P.step).min(self.capacity * P.fair_share);
+        let fair = self.capacity * P.fair_share;
+        match (is_free, self.available < fair) {
+            (true, false) => self.increase(now, P.step, true),
+            (true, true) => self.available = fair,
+            (false, _) => self.available = fair.min(self.available * P.step),
         }
     }
 
@@ -277,17 +285,19 @@ impl Controller {
         self.calm_since = now;
         let is_yielding = self.available < self.capacity * (1.0 - P.same_rate);
         let overflows = self.overflow_delay(sample) > self.standing_queue() / 2.0;
+        let is_filled =
+            sample.offered_bps * (1.0 - sample.loss) > self.capacity * (1.0 - 2.5 * P.same_rate);
         let has_company = match cause {
             Congestion::FullQueue => true,
             Congestion::Queue => is_yielding || self.cuts >= 2,
-            Congestion::Loss => is_yielding && (overflows || self.policed),
+            Congestion::Loss => is_yielding && !is_filled && (overflows || self.policed),
         };
         match self.state {
             State::Shared if !self.is_swamped(sample) => return false,
             // Several other downloads are on the line, or it has slowed.
             State::Shared => self.available *= self.kept(sample).max(P.fair_share),
             State::Increase { from_shared: true, .. } => {
-                self.state = State::Shared;
+                self.share();
                 self.failures += 1;
             }
             // Taking less cured nothing, so the loss is the line's own.
@@ -316,6 +326,11 @@ impl Controller {
         self.ceiling = self.ceiling.max(self.capacity);
     }
 
+    /// What was offered to the bottleneck. Unicast goes round a cap on multicast.
+    fn offered_bps(&self, sample: &Sample) -> f64 {
+        if self.is_multicast_capped() { sample.channels_bps } else { sample.offered_bps }
+    }
+
     /// The delay that losses met, beyond what the console's own unicast may have caused.
     fn overflow_delay(&self, sample: &Sample) -> f64 {
         sample.loss_delay - sample.unicast_bits / self.capacity
@@ -328,7 +343,8 @@ impl Controller {
 
     fn drain(&mut self, sample: &Sample, cause: Congestion) {
         let before = self.available;
-        let delivered = sample.offered_bps * self.kept(sample) / (1.0 + sample.gradient.max(0.0));
+        let delivered =
+            self.offered_bps(sample) * self.kept(sample) / (1.0 + sample.gradient.max(0.0));
         // However bad the line, some channel must go on showing when it mends.
         let delivered = delivered.min(self.rate_bps()).max(self.lines.slowest_bps / 20.0);
         if matches!(self.state, State::Increase { .. }) {

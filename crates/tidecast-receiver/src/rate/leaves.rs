@@ -59,7 +59,7 @@ impl RateController {
         self.leaves = Leaves::Untested(last_leave);
         self.prober.test_room(
             seconds(now),
-            self.controller.capacity.min(self.controller.available / (1.0 - P.same_rate)),
+            self.controller.likely_bps(),
             (joined_bps / (1.0 - self.forgery.share()), leaving_bps),
             (last_leave + SLOW_LEAVE * 3 / 4 - now).as_secs_f64(),
         );

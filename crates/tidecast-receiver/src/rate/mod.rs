@@ -234,7 +234,8 @@ impl RateController {
     pub fn on_unicast(&mut self, arrived: Time, bits: f64) {
         self.monitor.on_unicast(bits);
         self.prober.on_unicast(seconds(arrived), bits);
-        self.repair.on_arrival(seconds(arrived), bits, self.spare_bps(), self.packet_bits);
+        let most_bits = P.queue_packets * self.packet_bits;
+        self.repair.on_arrival(seconds(arrived), bits, self.spare_bps(), most_bits);
         let (elapsed, sum) = (seconds(arrived) - self.unicast.1, self.unicast.0 + bits);
         self.unicast.0 = sum;
         // A second outlasts any bucket, so the line has about this rate at least.
@@ -247,7 +248,12 @@ impl RateController {
 
     /// Takes in a probe's packet, and returns whether it was expected.
     pub fn on_probe_packet(&mut self, arrived: Time, packet: &ProbePacket) -> bool {
-        self.prober.on_packet(seconds(arrived), packet)
+        let is_expected = self.prober.on_packet(seconds(arrived), packet);
+        if is_expected && self.suspect.is_none() {
+            let most_bits = 4.0 * self.controller.standing_queue() * self.line_bps();
+            self.repair.on_arrival(seconds(arrived), self.packet_bits, self.spare_bps(), most_bits);
+        }
+        is_expected
     }
 
     /// Notes the repair that was ordered in the last `elapsed`.

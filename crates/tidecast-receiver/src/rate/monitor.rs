@@ -56,6 +56,8 @@ pub(super) struct Sample {
     pub since: f64,
     /// The mean rate of all that the console had coming.
     pub offered_bps: f64,
+    /// The part of that which was on channels.
+    pub channels_bps: f64,
     /// The delay that the queue never fell below.
     pub queue: f64,
     /// The standing queue in the last interval.
@@ -213,11 +215,12 @@ impl PathMonitor {
         let worst = intervals().max_by(|a, b| lost(a).total_cmp(&lost(b))).unwrap_or(&last);
         let sent = sum(|interval| interval.sent as f64) - worst.sent as f64;
         let loss = ((sum(lost) - lost(worst)) / sent).max(0.0);
+        let channels_bps =
+            sum(|interval| interval.offered) / sum(|interval| interval.received as f64);
         Sample {
             since: first.began,
-            offered_bps: sum(|interval| interval.offered)
-                / sum(|interval| interval.received as f64)
-                + sum(|interval| interval.unicast_bits) / (now - first.began),
+            offered_bps: channels_bps + sum(|interval| interval.unicast_bits) / (now - first.began),
+            channels_bps,
             queue: intervals().map(|interval| interval.delay).fold(f64::MAX, f64::min),
             last_queue: last.delay,
             packets: sent,

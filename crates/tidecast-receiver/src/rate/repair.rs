@@ -1,4 +1,4 @@
-//! What a console's own repair takes of its line.
+//! What a console's own repair and trains take of its line.
 
 use std::time::Duration;
 
@@ -33,13 +33,14 @@ impl RepairLoad {
         (1.2 * self.bps / total_bps).clamp(P.margin / 2.0, MOST_REPAIR)
     }
 
-    /// Notes unicast that came while channels left `spare_bps` free.
-    pub fn on_arrival(&mut self, now: f64, bits: f64, spare_bps: f64, packet_bits: f64) {
-        let backlog = self.backlog_bits(now, spare_bps) + bits;
-        self.backlog = (backlog.min(P.queue_packets * packet_bits), now);
+    /// Notes unicast that came while channels left `spare_bps` free. It takes the backlog no
+    /// further than `most_bits`.
+    pub fn on_arrival(&mut self, now: f64, bits: f64, spare_bps: f64, most_bits: f64) {
+        let before = self.backlog_bits(now, spare_bps);
+        self.backlog = ((before + bits).min(most_bits).max(before), now);
     }
 
-    /// Repair comes in bursts, which on a slow line stand in the queue until the spare rate drains them.
+    /// Repair and trains come in bursts, which stand in the queue until the spare rate drains them.
     pub fn backlog_bits(&self, now: f64, spare_bps: f64) -> f64 {
         (self.backlog.0 - spare_bps * (now - self.backlog.1).max(0.0)).max(0.0)
     }

@@ -125,7 +125,7 @@ impl Search {
         };
         let is_unshaped = self.best.is_none() && last.packets > fastest * DEEPEST_BUCKET;
         let is_crowded = self.spacings.len() >= 8 && self.through_full_queue().is_some();
-        (self.arrivals.len() as f64 + next.packets <= self.allowance && !is_unshaped && !is_crowded)
+        (self.arrivals.len() as f64 + 2.0 * came <= self.allowance && !is_unshaped && !is_crowded)
             .then_some(next)
     }
 

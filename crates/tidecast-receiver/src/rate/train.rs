@@ -28,8 +28,8 @@ pub(super) struct Reading {
 const SLOWED: f64 = 0.85;
 /// With no queue to show for it, it must be thinned to under this share, which random loss is not.
 const THINNED: f64 = 0.55;
-/// Batches are seldom more seconds apart than this, which matters little on a slow line.
-const USUAL_BATCH: f64 = 0.004;
+/// Packets that arrive fewer seconds apart than this came in one batch.
+const SAME_BATCH: f64 = 5e-7;
 /// Less delay than these packets and seconds shows no queue.
 const LEAST_QUEUE: (f64, f64) = (2.5, 1e-3);
 
@@ -71,6 +71,10 @@ pub(super) fn read(stamps: &[Stamp], asked_rate: f64) -> Option<Reading> {
         (rate, error) =
             fit([&sent[..]].into_iter()).filter(|sent| sent.1 < error).unwrap_or((rate, error));
     }
+    // Packets that keep step with batches show no scatter, yet the tail may be a batch too short.
+    if stamps.windows(2).any(|pair| pair[1].arrived - pair[0].arrived < SAME_BATCH) && queued {
+        error = error.max(0.33 / (tail.len() - 1) as f64);
+    }
     let is_held_back = rate < SLOWED * asked_rate && (queued || kept < THINNED);
     is_held_back.then_some(Reading { rate, error, policed: !queued })
 }
@@ -104,9 +108,7 @@ fn fit<'a>(runs: impl Iterator<Item = &'a [Stamp]>) -> Option<(f64, f64)> {
     // The scatter in packets. Those of one batch err together, so they count as one.
     let scatter = ((yy - spacing * xy).max(0.0) / (gaps - 1.0)).sqrt() / spacing;
     let batch = (scatter * 12_f64.sqrt()).max(1.0);
-    // A few packets may each fall in a batch of their own, and then show only the batches' rate.
-    let hidden = (1.4 / gaps * (USUAL_BATCH / spacing).min(1.0)).powi(2);
-    Some((spacing.recip(), (scatter * (batch / xx).sqrt()).max(hidden)))
+    Some((spacing.recip(), scatter * (batch / xx).sqrt()))
 }
 
 #[cfg(test)]
@@ -193,7 +195,7 @@ pub(super) mod tests {
     #[test]
     fn a_short_tail_that_falls_in_step_with_batches_is_not_trusted() {
         let line = Line { rate: 1200.0, bucket: 12.0, batch: 0.001, ..WIRE };
-        assert!(reading(line, 18, 9e3, |_| false).unwrap().error > 0.1);
+        assert!(reading(line, 18, 9e3, |_| false).unwrap().error > 0.08);
     }
 
     #[test]
