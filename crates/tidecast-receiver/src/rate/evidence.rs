@@ -59,14 +59,15 @@ impl RateController {
             self.guess_leaves();
         }
         match (outcome, self.suspect.take()) {
-            (Outcome::Room(free), _) if self.controller.state == State::Shared => {
-                self.controller.on_room(now, free);
+            // A queue that is always full shows no growth, but it drops.
+            (Outcome::Room { is_free, loss }, _) if self.is_shared() => {
+                self.controller.on_room(now, is_free && loss < P.tolerated_loss / 2.0);
             }
             (Outcome::Unanswered, None) if self.controller.state == State::Shared => {
                 self.controller.on_room(now, false);
             }
-            (Outcome::Room(free), _) => {
-                self.leaves = if free { Leaves::Fast } else { Leaves::Slow }
+            (Outcome::Room { is_free, .. }, _) => {
+                self.leaves = if is_free { Leaves::Fast } else { Leaves::Slow }
             }
             (Outcome::Queue { is_full: true, .. }, Some((sample, _))) => {
                 // A queue that has come into view meanwhile is for the next samples to measure.

@@ -40,7 +40,11 @@ pub(super) struct Prober {
 pub(super) enum Outcome {
     Capacity(Capacity),
     /// Whether the line had the room that a leave should have made.
-    Room(bool),
+    Room {
+        is_free: bool,
+        /// The share of the train that was lost.
+        loss: f64,
+    },
     Queue {
         /// At most this many seconds of a round trip were spent in queues.
         delay: f64,
@@ -188,9 +192,13 @@ impl Prober {
                 Some(search.conclude().map_or(Outcome::Unanswered, Outcome::Capacity))
             }
             (Purpose::Capacity(search), _) => self.search(now, search, probe, &stamps),
-            (Purpose::Room(excess), Some(_)) if !declined => Some(
-                self.had_room(probe, excess, &stamps).map_or(Outcome::Unanswered, Outcome::Room),
-            ),
+            (Purpose::Room(excess), Some(_)) if !declined => {
+                let loss = 1.0 - stamps.len() as f64 / f64::from(probe.packets);
+                let room = self
+                    .had_room(probe, excess, &stamps)
+                    .map(|is_free| Outcome::Room { is_free, loss });
+                Some(room.unwrap_or(Outcome::Unanswered))
+            }
             (Purpose::Queue(is_second), times) if heard.is_some() || times.is_some() => {
                 let is_full =
                     !declined && probe.packets > 1 && 5 * stamps.len() < 2 * probe.packets as usize;
@@ -245,8 +253,8 @@ impl Prober {
         self.first.map_or(0.0, |first| first.bucket)
     }
 
-    /// Whether a train ended as promptly as it began. Loss alone may be the line's own, and leaves
-    /// that open, except behind a policer.
+    /// Whether a train ended as promptly as it began. It can't tell if the train's end was lost,
+    /// except behind a policer, where loss is the only sign.
     fn had_room(&self, probe: Probe, excess: f64, stamps: &[Stamp]) -> Option<bool> {
         let lost = f64::from(probe.packets) - stamps.len() as f64;
         if self.first.is_some_and(|first| first.policed) {
@@ -262,8 +270,7 @@ impl Prober {
             .is_some_and(|last| f64::from(probe.packets - last.index) < excess / 3.0 + 1.0);
         let standing = P.standing_queue(line_bps, self.lines.packet_bits);
         let is_prompt = delay(&stamps[end..]) - delay(&stamps[..end.max(1)]) < standing * 0.75;
-        let is_intact = whole && lost < f64::from(probe.packets) * P.tolerated_loss;
-        (is_intact || !is_prompt).then_some(is_prompt)
+        (whole || !is_prompt).then_some(is_prompt)
     }
 
     fn start(&mut self, now: f64, packets: f64, rate: f64, purpose: Purpose) {
