@@ -62,11 +62,18 @@ by as much. Without that, a held packet would reach its line behind later multic
 | 80 hosts, no hold | 22,200 to 31,900 | 0.38 to 0.43 |
 | **80 hosts, 20 ms** | 4,700 | 0.27 to 0.29 |
 
-That is loopback, where a frame is cheap. What it saves in a tunnel has not been measured.
+That is loopback, where a frame is cheap. Across tunnels, with 45 hosts of consoles, an edge's host with 100,000 members spent 0.4 cores on
+its node and 0.25 on its tunnel.
 
 We expected a host of consoles to be limited by wake-ups. In a profile of 3,190 consoles of `fleet-2m.toml` on three cores, which were
 94% busy, the fabric took 9% and the lab under 1%. The consoles' planner took about 45%. So the hold of 360 ms on slow lines was left
 alone: a longer one would blunt the rate control that the lab is there to judge.
+
+## Workers for a large crowd
+
+With 16,000 lines on two workers, each was half busy, and nodes fell 0.2 to 0.6 s behind on machines with a core to spare. We guessed at
+bursts, such as a key for every console, and gave a worker 2,500 lines at most. With 11,111 lines and four workers, 0.05% of packets were late,
+against 0.35% before. That does not prove the guess, as the crowd was smaller too.
 
 ## A thousand hosts on one machine
 

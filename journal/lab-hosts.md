@@ -19,6 +19,9 @@ fabric's counters are by seconds of the day, so they need no shifting.
 The bundle has no addresses, since host names may resolve only on the hosts. It holds the authority's key instead, and
 each host issues its edges' certificates. That suits a rehearsal, and would not suit a real fleet.
 
+A host list can weight its hosts, but hosts don't measure themselves and agree on weights. A machine's speed [changed during runs](scale.md),
+with the load on its own host, so a measurement at the start would not have helped.
+
 Measured with hosts on loopback addresses of one machine, single runs:
 
 | Run | Result |

@@ -1,64 +1,67 @@
-# Going up to 210,000 consoles
+# Going up to 500,000 consoles, and why not further
 
-| Step | What limited it | What changed |
+`fleet-2m.toml` has not been run. Its quarter did not come out clean, and the whole would have taken about 400 core-hours to show the
+same faults. [Capacity](../docs/capacity.md) has the figures of the largest run.
+
+## Earlier runs
+
+| Run | What happened | What changed |
 |---|---|---|
-| 5,000 on 8 cores | Consoles' wake-ups, then a storm of handshakes | Timers wait for packets; [knocks](dialing.md) |
-| 10,000 on 32 cores | Consoles starved the fabric | The lab lowers their priority with their number |
-| 2,000 on one machine, at 650 kbit/s | 1.9 cores, at 7 wake-ups a second each | The fabric holds a slow line's packets for up to 360 ms, not 160; consoles measure that delay. About 1 core |
-| 8,000 on 5 machines | The first run never settled and was stopped. The next held every promise | [Knocks](dialing.md) |
-| 210,000 on 117 machines | The console machines' CPU while consoles arrive | A [head start](lab-consoles.md) for starting consoles; more machines |
-| 100,000 on one edge | The same, and then while they run | The same |
+| 5,000 to 10,000 on one machine | Consoles' wake-ups, then a storm of handshakes; consoles starved the fabric | [Probes](dialing.md), and [lower priority](lab-consoles.md) for consoles |
+| 210,000 on about 100 machines of 2 cores, three times | Silences of 10.7 to 13.8 s, all on machines with almost no idle time | A [head start](lab-consoles.md) for starting consoles, which was not enough |
+| The same on 150 machines | Exit 0, with no silence over 6.5 s | |
+| 400,000 on 94 machines, with the first release | Every promise held | |
+| 1,010,000 on 193 machines, with the first release | The edges' hosts ran out of CPU, and none finished | [A budget for retries](retry-budget.md), [gathered unicast](fabric-across-hosts.md) and [admission](out-of-cpu.md) |
 
-## The broken promises
+## The steps of `fleet-2m.toml`
 
-Every `[expect]` held in all three large runs, and each still exited 1.
+Every machine had 8 cores. The crowds were scaled, and each row is one run. Builds differ from row to row.
 
-| Run | Longest silence | Consoles silent over 10 s | Console machines with a silence over 7 s | Other |
-|---|---|---|---|---|
-| `fleet-200k`, 5486cca | 13.8 s | 108 | 14 of 105 | |
-| `fleet-200k`, 106fb7d | 13.6 s | 1 | 5 of 105 | |
-| `edge-100k`, 95f55c2 | 14.6 s | 70 | 6 of 50 | 6 members had no key at a switch |
+| Consoles | On a machine | Edges | Busiest machine of consoles, cores | p99 | Packets a second | Unfinished | Promises |
+|---|---|---|---|---|---|---|---|
+| 6,000 | 6,000 | 24 on one machine | 3.0 | 1.287 | 0.88 | 0 | Held |
+| 48,000 | 12,000 | The same | 6.1 | 1.293 | 0.87 | 3 | Held |
+| 64,000, no edge killed | 16,000 | 1 | 6.9 | 1.285 | 0.84 | 6 | Held |
+| 56,000 | 14,000 | 24 on one machine | All 8 | 1.268 | 0.92 | 24 | 28 keyless |
+| 200,000 | 13,560 | 3 | All 8 | 1.413 | 0.92 | 5 | Void: one fabric node fell 7.5 s behind |
+| 500,000 | 11,111 | 6 | All 8; the median 5.9 | 1.251 | 0.54 | 2 | 148 silent, 2,399 keyless |
+| 11,000 | 11,000 | 24 on one machine | 6.3 | 1.208 | 0.51 | 0 | Held |
 
-In `fleet-200k`, the consoles that were slow had nearly all started in the second half of the arrivals, and waited seconds for their first
-offer. The second run logged each machine's idle time, to test the guess that this was the machines and not the fleet. The five
-machines with such silences were all among the twelve busiest, with 0 to 4% idle at their worst, against 15% for the median.
-No edge used over 0.41 cores, and the fabric dropped nothing. `edge-100k` has the same pattern by machine, but its idle time was not logged.
+We expected the lab to be the obstacle, since 3,190 consoles had filled three cores. It no longer was: a console takes 0.3 ms a
+second, and 16,000 fitted on a machine. The obstacle is that machines are not alike, nor steady. The same consoles took 0.07 s of CPU each
+on one and 0.14 s on another, and a machine's host took up to 1.5 of its cores for a while. One machine in 15 ran out at 13,560 consoles,
+and one or two in 45 at 11,111. A clean run of 2 million probably needs 9,000 or fewer on each, which is 2,000 cores with the edges.
 
-So 2,000 consoles fit on two cores once they run, with 15 to 50% idle, but not always while 35 a second are starting. That is an
-explanation and not a pass.
+## Slow, lossy lines
 
-## The second set of runs
+The p99 came entirely from the Wi-Fi crowd, which loses 1% in bursts of 3 packets. At 35 packets a second, rules that were made for
+thousands misfire. The `homes` example showed the same in seconds (`bursts --lines 0.3,0.5 --mib 10`, 200 seeds).
 
-All on d5a402d, with the [head start](lab-consoles.md), which had taken 2,000 consoles on one core from 22 s of silence to 5.
-We expected that to be enough. It was not:
+| Cause, once removed | Median | p90 |
+|---|---|---|
+| At first | 1.230 | 1.328 |
+| A test of leaves that allowed less delay than one packet takes, and a reserve for repair that flapped with each burst | 1.216 | 1.318 |
+| A burst of the console's own repair, taken for congestion | 1.195 | 1.293 |
+| Companions credited with parity that was on another channel | 1.175 | 1.228 |
 
-| Run | Consoles on a machine | Silent over 10 s | Without a key | Where | Least idle time of the median machine |
-|---|---|---|---|---|---|
-| `edge-100k` | 2,000 | 10 | 35 | One machine had 76 of the 77 silences over 6 s | 11% |
-| `fleet-200k` | 2,143 | 1 | 14 | Two machines had all 14, that one among them | 16% |
-| `edge-100k` | 1,053 | 0 | 0 | | 42% |
-| `fleet-200k` | 1,479 | 0 | 0 | | 34% |
+The unfinished consoles had mostly measured their line 40% low, and never tried more. The connection's own packets had come between those
+of a train. Counting them took the worst of 1,500 seeds from 1.96 to 1.53. What remains is a console that misses the start of a slow channel and
+idles until it comes round. Buying those blocks by unicast at a lower price gave 1.41, for 0.4% more unicast on these lines and 2.6% more
+beside a rival download. That was not kept.
 
-That machine had 0 to 10% idle for 200 s, with 8% stolen by its host, and half its time in the kernel. So it was short of CPU while
-its consoles ran, not only while they started. `fleet-200k` had 98 machines because no more would start just then.
+## Keys after an edge is killed
 
-The last two runs test that explanation: the same build, scenarios and seeds, with the slow machines kept in, and fewer consoles on
-each. Both exited 0, and no silence passed 6.5 s. They don't show that 2,000 consoles fit on any two cores, which is still missed.
-Consoles take 0.8 to 1 core there, and the fabric's node and the tunnels most of the rest. Fewer wakes are what would cut it.
+Between 8 and 25% of a killed edge's consoles left their channels for want of the next key. They noticed 5.4 s before the switch, waited 2 s
+for an answer, and then needed over 3 s to reach another edge through an uplink of 30 kbit/s. On a machine with no CPU to spare, some
+also left late, which breaks promise 4's check.
 
-The lone edge peaked at 3.5 and 3.95 cores, against 2.8 on another machine with 95f55c2. We did not find out whether the build or
-the machine made the difference.
+The wait is now 0.7 s once a key is overdue. With 400 consoles and five kills, on two seeds, that took 22 and 12 such consoles to 3 and 7.
+With 24 edges it went from 1.8% of all consoles to 0.4%, though other changes came between.
+Leaving earlier would have satisfied the check too, and was set aside: it takes more consoles off their channels, not fewer.
 
 ## Real machines losing power
 
-Five edges on five machines, with kernel sockets and no multicast, under 34 clients, one publisher and six revokers that never paused.
-In 190 s: power lost on two, then on all five; a partition of two from three; another, one way; a machine replaced with an empty one.
-
-194 publishes and 141 revocations were confirmed. Afterwards every edge, the new one too, served every one of those titles with the right
-hash, and refused every one of those consoles. All 2,349 downloads by consoles in good standing completed with the right hash, the slowest
-command in 13.3 s, and no revoked console was served. One publish failed, with an error, while no edge answered. The build was 106fb7d or just after.
-
-The drill was repeated on d5a402d for 115 s, with 24 clients, and with one edge's disk emptied in place of a new machine. 167 publishes and 946
-revocations were confirmed, and none failed. All 5,386 downloads had the published bytes, the slowest in 14.2 s, and all 903 by revoked consoles
-were refused. Afterwards each edge served all 167 titles and refused all 946 identities. That last check went by name and by `get`'s own
-proof, as the script's first try had a wrong flag and had lost the published bytes.
+The drill in [Capacity](../docs/capacity.md#faults-on-real-machines) was the third, and the first with hundreds of downloads under way at
+each fault. None of the three found a wrong byte, a lost title or a served revoked console. The last check named one edge at a time, but a
+console learns of the others from its first, so the edges' own lists of titles were checked as well. Multicast was not part of any drill,
+since the machines' network has none.
