@@ -83,3 +83,4 @@ against 0.35% before. That does not prove the guess, as the crowd was smaller to
 | The same | Time 0 came for 962 hosts. Then the nodes, at the highest priority, filled every core and host 0 went silent | Nodes at normal priority, and 976 consoles on slower lines |
 | 976 consoles | With the cores half idle, 9 hosts lost host 0 before the start, and one of them ran an edge | A 16 MB buffer on host 0's socket. The default holds about a hundred packets, and all hosts dial at once |
 | The same | All 1,000 started together and wrote records, which merged in 0.4 s. The revocation hit exactly its 10 consoles. The run was void: nodes fell up to 18 s behind, and the starved edges refused everyone | |
+| 100 consoles, on eight cores | Exit 0, with every event played and no host missing. It took 147 s, of which the scenario was 105 s | This is `thousand-hosts.toml` |

@@ -20,7 +20,10 @@ Each row is one run, with all the changes above it, and names the commit in whic
 | Admission ramps up, and refusals are bare (c8f76e1) | 258 s | 3,350 | 593 | 20 s | Waiting consoles still tried a handshake every 20 s, and hurried when answers were late |
 | They ask less often the longer they wait (fd5a93f) | 582 s | 3,470, then 2,450 | 2,733 | 109 s | The edge looked calm between handouts of keys, and filled until members alone were too much |
 | The hold grows with the strain, and stale datagrams are dropped (22eb4e9) | 551 s | 3,050, then 760 | 8,967 | 13.6 s; 34 over 10 s | The first 8,000 finished, and few replaced them. Datagrams waited 50 ms with a seventh of the core idle |
-| Those who leave are replaced (007d6bc) | | | | | See below |
+
+Then a strained edge was let replace those who leave (007d6bc). That ran with 22,000 consoles, as 44,000 would have taken half an hour, and
+[exited 0](../docs/capacity.md#an-edge-that-is-out-of-cpu). It is a smaller test than those above, so it does not show that the silences of the last
+row are gone, nor how much of the gain is this change's.
 
 ## Why waiting time
 
@@ -28,7 +31,7 @@ Each row is one run, with all the changes above it, and names the commit in whic
 |---|---|
 | The thread's CPU time | Kept, but it sees only a thread that has a core to itself |
 | CPU time and time in the run queue | Set aside on paper. On a busy machine a thread waits at every wake, though it keeps up by taking larger batches |
-| **How long datagrams wait to be read** | It is what consoles feel, whatever the cause. It also rises on a host that only stutters, hence the last row above |
+| **How long datagrams wait to be read** | It is what consoles feel, whatever the cause. It also rises on a host that only stutters, hence the last change above |
 
 ## Wrong guesses
 
