@@ -35,10 +35,9 @@ const MAX_TRANSMITTERS: usize = 8;
 const SHARD_NICENESS: i32 = 5;
 /// Datagrams that may wait to be passed from one shard to another.
 const STRAYS: usize = 1024;
-/// Blocks kept for unicast, for each shard. Consoles that lose the same packets ask for the same blocks.
-const UNICAST_CACHE_BYTES: usize = 16 << 20;
-/// A channel holds the blocks that it needs, so this only keeps buffers in use.
-const CHANNEL_CACHE_BYTES: usize = 4 << 20;
+/// Proven blocks that are kept, for each shard and for channels. A channel holds those that it needs
+/// and unicast reads the page cache, so this mostly keeps buffers in use.
+const CACHE_BYTES: usize = 4 << 20;
 /// Reads under way at once, for each shard and for channels. Channels have threads of their own,
 /// so that their reads never queue behind unicast's.
 const DISK_THREADS: usize = 4;
@@ -173,7 +172,7 @@ fn start_shards(
             index,
             siblings: siblings.clone(),
             server: Server::new(context.shared.clone(), settings),
-            disk: start_disk("unicast-disk", context, UNICAST_CACHE_BYTES)?,
+            disk: start_disk("unicast-disk", context)?,
             tokens: Tokens { verifier: config.token_verifier(), fleet: context.fleet.clone() },
         };
         spawn(format!("shard-{index}"), move || {
@@ -192,7 +191,7 @@ fn start_senders(
     heartbeats: tokio::sync::mpsc::Receiver<(tidecast_wire::ids::EdgeId, bytes::Bytes)>,
 ) -> Result<Vec<Thread>, Error> {
     let source = config.console_address.ip();
-    let disk = start_disk("channel-disk", context, CHANNEL_CACHE_BYTES)?;
+    let disk = start_disk("channel-disk", context)?;
     let (mut channel_sender, first) = ChannelSender::new(config.id, source, context.shared.clone());
     let count = shards(config).div_ceil(2).min(MAX_TRANSMITTERS);
     let transmitters =
@@ -221,8 +220,8 @@ fn start_senders(
     Ok(threads)
 }
 
-fn start_disk(name: &str, context: &Context, cache_bytes: usize) -> Result<Disk, Error> {
-    let cache = BlockCache::new(context.store.clone(), context.fingerprints.clone(), cache_bytes);
+fn start_disk(name: &str, context: &Context) -> Result<Disk, Error> {
+    let cache = BlockCache::new(context.store.clone(), context.fingerprints.clone(), CACHE_BYTES);
     Disk::start(name, cache, DISK_THREADS).map_err(cannot("start a thread"))
 }
 

@@ -165,7 +165,7 @@ impl StandIn {
                     self.interval = interval;
                     self.send(Request::ReportInterval(interval));
                 }
-                Message::Draft(Frame::Join(join)) => {
+                Message::Draft(Frame::Join(join)) if !self.is_over => {
                     tally.joins.fetch_add(1, Relaxed);
                     self.joined.push_back(join.channel);
                     self.tell_state(join.channel, ChannelState::Joined);
