@@ -7,7 +7,6 @@
 
 mod checkpoint;
 mod destination;
-mod direct;
 mod reader;
 mod record;
 mod reservations;
@@ -21,7 +20,6 @@ use std::sync::Arc;
 
 use checkpoint::Checkpoints;
 use destination::Destination;
-use direct::Direct;
 pub use reader::ProvenReader;
 use record::Record;
 use reservations::Reservations;
@@ -40,7 +38,6 @@ pub struct FileSink {
     record: Arc<Record>,
     checkpoints: Checkpoints,
     reservations: Reservations,
-    direct: Direct,
     held: ProvenReader,
     unproven: Unproven,
     repairs: u32,
@@ -78,7 +75,6 @@ impl FileSink {
         let mut sink = Self {
             checkpoints: Checkpoints::new(partial.clone(), record.clone()),
             reservations: Reservations::default(),
-            direct: Direct::of(partial.file()),
             held: ProvenReader::default(),
             unproven: Unproven::default(),
             repairs: 0,
@@ -178,7 +174,7 @@ impl FileSink {
         self.resize(layout.length())?;
         self.partial.file().sync_all().map_err(naming("can't sync", self.partial.path()))?;
         let before = self.changed_at()?;
-        if self.held.drop_changed_blocks(&mut self.direct) == 0 && self.changed_at()? == before {
+        if self.held.drop_changed_blocks() == 0 && self.changed_at()? == before {
             self.state = State::Confirmed(layout, before);
             return Ok(());
         }
@@ -233,10 +229,7 @@ impl Sink for FileSink {
             return Err(io::Error::other("the sink is not open for this object").into());
         }
         self.reservations.reserve(self.partial.file(), offset, block.layout().length());
-        let written = match self.direct.write(block.data(), offset) {
-            Some(()) => Ok(()),
-            None => self.partial.file().write_all_at(block.data(), offset),
-        };
+        let written = self.partial.file().write_all_at(block.data(), offset);
         written
             .map_err(naming("can't write", self.partial.path()))
             .map_err(|error| self.fail(error))?;

@@ -8,7 +8,6 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tidecast_wire::ids::BlockIndex;
 
-use super::direct::Direct;
 use crate::{BlockSet, Layout, ProvenBlock};
 
 /// Stands for a block's bytes once they are proven, to tell if they change on disk. It guards
@@ -144,18 +143,11 @@ impl ProvenReader {
     }
 
     /// Reads every block, lets go of those that have changed or can't be read, and counts them.
-    pub(super) fn drop_changed_blocks(&self, direct: &mut Direct) -> usize {
+    pub(super) fn drop_changed_blocks(&self) -> usize {
         let (mut buffer, mut dropped) = (Vec::new(), 0);
         for block in self.blocks().iter() {
             let stored = self.lock().as_ref().and_then(|held| held.stored(block));
-            let has_changed = |stored: Stored| {
-                let length = (stored.range.end - stored.range.start) as usize;
-                match direct.read(length, stored.range.start) {
-                    Some(bytes) => checksum(bytes) != stored.checksum,
-                    None => stored.read(&mut buffer).is_err(),
-                }
-            };
-            if stored.is_some_and(has_changed)
+            if stored.is_some_and(|stored| stored.read(&mut buffer).is_err())
                 && let Some(held) = &mut *self.lock()
             {
                 held.blocks.remove(block);
