@@ -12,6 +12,12 @@ const BURST: Duration = Duration::from_millis(10);
 const RESTART: (Duration, f64) = (Duration::from_secs(2), 3.0);
 /// However small an edge's demand beside the others', it gets this much of an even share.
 const LEAST_SHARE: f64 = 0.25;
+/// Demand of this many times its mean over so many reviews is a surge, and gets only this share of
+/// its room. The connections that it starts have overhead that is yet to be measured.
+const SURGE: (f64, f64) = (1.25, 0.85);
+/// Fewer consoles than this make no surge, as a few packets from each fit in any queue.
+const SURGE_CONSOLES: u32 = 16;
+const USUAL_TELLINGS: f64 = 8.0;
 /// Probes may take this share of a link even while it has less room, since a console that can't
 /// measure its line wastes more. They may run this far ahead of that rate, or behind it.
 const PROBES: (f64, Duration) = (0.1, Duration::from_secs(1));
@@ -31,6 +37,8 @@ pub(super) struct UnicastShare {
     others_demand_bps: f64,
     /// This edge's demand as it last told the others, and the time before.
     told_bps: Option<[u64; 2]>,
+    /// The mean of what it has told them lately.
+    usual_bps: Option<f64>,
     /// Edges with consoles below the link, this one included.
     edges: f64,
     /// This edge's consoles with fetches waiting.
@@ -59,15 +67,20 @@ impl UnicastShare {
     /// Notes the demand that the other edges are being told of.
     pub fn tell(&mut self, own_demand_bps: u64) {
         self.told_bps = Some([own_demand_bps, self.told_bps.map_or(0, |[last, _]| last)]);
+        let usual_bps = self.usual_bps.get_or_insert(0.0);
+        *usual_bps += (own_demand_bps as f64 - *usual_bps) / USUAL_TELLINGS;
     }
 
     /// This edge's rate. Room is divided by demand, and any that is over is divided evenly.
     /// A rise counts only once the others have had time to hear of it, as theirs may have risen too.
     pub fn rate_bps(&self, own_demand_bps: u64) -> u64 {
+        let is_surge = self.waiting >= SURGE_CONSOLES
+            && self.usual_bps.is_some_and(|usual| own_demand_bps as f64 > usual * SURGE.0);
         let own_demand_bps = self.told_bps.into_iter().flatten().fold(own_demand_bps, u64::min);
         let own = own_demand_bps as f64;
         let over = (self.room_bps - own - self.others_demand_bps).max(0.0);
         let by_demand = own * self.met(own_demand_bps) + over / self.edges;
+        let by_demand = by_demand * if is_surge { SURGE.1 } else { 1.0 };
         by_demand.max(self.room_bps * LEAST_SHARE / self.edges) as u64
     }
 
@@ -164,6 +177,8 @@ mod tests {
         share.divide(1000, 300, 3);
         (0..2).for_each(|_| share.tell(100));
         assert_eq!(share.rate_bps(5000), 250);
+        share.waiting = 100;
+        assert_eq!(share.rate_bps(5000), 212);
     }
 
     #[test]
