@@ -50,7 +50,7 @@ const FLUSH_SHARE: f64 = 0.04;
 const FLUSH: RangeInclusive<Duration> = Duration::from_millis(2500)..=Duration::from_secs(8);
 /// The estimate grows by this share a second at first, so that an overshoot is small. The pace has
 /// doubled after this long, as a crowd may never put the estimate to the test.
-const GROWTH: (f64, Duration) = (0.03, Duration::from_secs(12));
+const GROWTH: (f64, Duration) = (0.015, Duration::from_secs(9));
 /// A link that has carried more than got through at the cut has changed. The estimate then also
 /// grows by this many times that gain a second.
 const HASTE: f64 = 1.5;
