@@ -17,7 +17,8 @@ use super::samples::{LASTING_LOSS, LOSS, Samples};
 /// A round of samples lasts this long, and ends early once it has this many.
 const ROUND: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(5);
 const ENOUGH_SAMPLES: u32 = 8;
-/// A link that carries less than this share of its map's rate is blamed only for [`LASTING_LOSS`].
+/// A link that carries less than this share of its map's rate is blamed only for [`LASTING_LOSS`],
+/// or for [`MOST_HOME_LOSS`] if its consoles have always had trouble.
 /// Lighter trouble there is more likely in the homes, and consoles can relieve it themselves.
 const LIGHT_LOAD: f64 = 0.25;
 /// The estimate is cut to this share of what got through, so that the queue drains.
@@ -149,7 +150,7 @@ impl CapacityEstimator {
                 && round.speak_for(load.children, lasted);
             match &mut self.cut {
                 Some(cut) if cut.phase == Phase::Flush => {}
-                _ if accused => self.blame(now, load, mapped_bps as f64, round.most_see_a_queue()),
+                _ if accused => self.blame(now, load, mapped_bps as f64, &round),
                 Some(cut) if !cut.is_settling(now) => {
                     if cut.phase == Phase::Settle {
                         cut.enter(now, Phase::Grow);
@@ -173,18 +174,20 @@ impl CapacityEstimator {
         self.cut.map(|cut| cut.allowed_bps() as u64)
     }
 
-    fn blame(&mut self, now: Time, load: Load, mapped_bps: f64, has_queue: bool) {
+    fn blame(&mut self, now: Time, load: Load, mapped_bps: f64, round: &Samples) {
         let is_known =
             |(since, loss): (Time, f32)| now - since < ACQUITTAL && self.loss < loss * WORSE + LOSS;
         // Consoles that back off lower the load, but their routers may take seconds to obey.
         let settling = self.cut.filter(|cut| cut.is_settling(now));
         let load_bps = settling.map_or(self.load_bps, |cut| cut.load_bps.max(self.load_bps));
         let is_light = self.cut.is_none() && load_bps < mapped_bps * LIGHT_LOAD;
-        if self.acquitted.is_some_and(is_known) || (is_light && self.loss < LASTING_LOSS) {
+        let least_loss = if round.most_were_calm() { LASTING_LOSS } else { MOST_HOME_LOSS };
+        if self.acquitted.is_some_and(is_known) || (is_light && self.loss < least_loss) {
             return;
         }
-        let is_suspect =
-            has_queue || self.loss > MOST_HOME_LOSS || self.cut.is_some_and(|cut| cut.is_suspect);
+        let is_suspect = round.most_see_a_queue()
+            || self.loss > MOST_HOME_LOSS
+            || self.cut.is_some_and(|cut| cut.is_suspect);
         let (mut bps, mut in_vain) = (load_bps * f64::from(1.0 - self.loss) * MARGIN, 0);
         if let Some(cut) = self.cut {
             let is_near = bps > cut.bps * FAR_SHORT;

@@ -65,6 +65,9 @@ pub struct Samples {
     /// Of those that see it grow.
     #[n(6)]
     growing_weight: f32,
+    /// Of those whose paths have lately been calm.
+    #[n(7)]
+    witness_weight: f32,
 }
 
 impl History {
@@ -118,6 +121,7 @@ impl Samples {
             clear_weight,
             queued_weight: if sample.queue >= QUEUE { weight } else { 0.0 },
             growing_weight: if sample.is_queue_growing { weight } else { 0.0 },
+            witness_weight: if sample.is_witness { weight } else { 0.0 },
             weighted_loss: sample.loss * weight,
         }
     }
@@ -129,6 +133,7 @@ impl Samples {
         self.clear_weight += other.clear_weight;
         self.queued_weight += other.queued_weight;
         self.growing_weight += other.growing_weight;
+        self.witness_weight += other.witness_weight;
         self.weighted_loss += other.weighted_loss;
     }
 
@@ -138,6 +143,10 @@ impl Samples {
 
     pub(super) fn loss(&self) -> f32 {
         (self.weighted_loss / self.weight.max(f32::MIN_POSITIVE)).clamp(0.0, 1.0)
+    }
+
+    pub(super) fn most_were_calm(&self) -> bool {
+        self.witness_weight > self.weight / 2.0
     }
 
     pub(super) fn most_see_a_queue(&self) -> bool {
