@@ -1,0 +1,43 @@
+# Sharing each link on its own
+
+## The problem
+
+The fleet had one budget, sized for the narrowest link, and one vote on congestion. Four consoles on a small link took 360 others
+to a p99 stretch of 1.72. One slow link of 13 took healthy consoles to 3.2. Consoles without multicast got 3.0 on links that were 41% full,
+and with sixty titles none of 240 had finished after 180 s.
+
+## The design
+
+Edges add up what their consoles ask of each link, and each works out the same shares from the sum. So there is no leader to wait for or to
+lose. [The manual](../docs/network.md#how-a-link-is-shared) has the rules. [Tiers](tiers.md) and [a link's real rate](congested-links.md) have
+their own entries. These choices were measured:
+
+| Choice | Result |
+|---|---|
+| Cost a tier at the load that its crowd is expected to cause, and not at more (4482205) | More helped the worst of twelve consoles, and hurt four by about as much |
+| Open tiers for no more than the link | For 1.3 times the link, the worst console took 1.75 and not 1.50, as channels then had to be shed |
+| Assure titles of half their even share | Without it, 600 consoles that had lost multicast closed channels for 400 elsewhere, whose p99 was 2.09. With that and a limit on handshakes it was 1.47 |
+| Home edges | At 10,000 links, an edge sends a sixteenth as much to the others, on a fifth of the CPU |
+
+The sixty titles now finish in 147 s. With `--unicast-only` they take 199 s.
+
+## The best that a link allows
+
+A console can't take less than its line needs for the packets. Headers and proofs make that 1.06 times the bare bytes.
+
+A link adds to this only if it can't carry what its consoles need. With an ideal code, any packet of a title is of use to any console that
+lacks some of it. Layers of such packets then give every console its whole line, on a link that carries the fastest line once for each title.
+
+| Scenario | What the ideal needs | The link, at its slowest |
+|---|---|---|
+| `narrow-links` | 20 Mbit/s | 60 |
+| `halved-link` | 8 | 20 |
+| `shallow-link` | 8 | 24 |
+| `one-metro` | 8 | 24 |
+| `dozen-titles` | 12 times 24, or 288 | 900 |
+
+So the bound is 1.06 in all five, and within 15% of it means a p99 of 1.22. On links without limit, the same crowds get a p99 of 1.12 to 1.16.
+
+**None of the five comes within 15%.** Channels repeat the object's own blocks, so a console must wait for the ones that it lacks to come round. On a
+link of three lines the largest segment takes about as long to do that as the fastest line takes for the whole object. A fall also damages blocks and
+makes consoles leave channels part way, and each gap then costs up to another lap.
