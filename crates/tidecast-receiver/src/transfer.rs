@@ -161,7 +161,8 @@ impl Transfer {
             let (at, spacing) = (arrived.0.as_secs_f64(), receiver.packet_interval().as_secs_f64());
             self.rate.on_channel_packet(Arrival { channel, at, spacing, sent });
         }
-        self.blocks.loss_cause = self.rate.loss_cause(arrived);
+        (self.blocks.loss, self.blocks.loss_cause) =
+            (self.rate.loss, self.rate.loss_cause(arrived));
         if step.expected > 0 {
             self.blocks.note_packet(
                 arrived,

@@ -33,7 +33,9 @@ const MAX_SHORT: usize = MAX_FETCHES / 2;
 /// How long parity has to come on the channel, once a shortfall is reported.
 const CHANNEL_REPAIR_WAIT: Duration = Duration::from_millis(350);
 /// A block that lacks more than one symbol in this many waits to come round again.
-const REPAIRABLE: usize = 2;
+const REPAIRABLE: usize = 3;
+/// On a line that loses over this share, the next lap would be no better, so it may lack half.
+const HEAVY_LOSS: f64 = 0.1;
 /// So does one that lacks one in this many, if an overload has made the console leave its channel.
 const TORN: usize = 50;
 /// A block that the console left part way is worth finishing if it lacks one in this many.
@@ -56,6 +58,8 @@ pub(crate) struct BlockTracker {
     /// The most short blocks that may wait for their windows.
     most_waiting: usize,
     choice: ProtectionChoice,
+    /// The share that channels have lately lost, and why.
+    pub loss: f64,
     pub loss_cause: LossCause,
     pub lag: Lag,
     /// Symbols ordered as repair, ever.
@@ -90,6 +94,7 @@ impl BlockTracker {
             failed: BlockSet::empty(layout.blocks()),
             fetching: BTreeMap::new(),
             orders: Vec::new(),
+            loss: 0.0,
             loss_cause: LossCause::default(),
             lag: Lag::default(),
             repair_symbols: 0,
@@ -115,7 +120,7 @@ impl BlockTracker {
 
     /// Those of them that lack too much to count as repairs.
     pub fn whole_orders(&self) -> impl Iterator<Item = BlockIndex> {
-        self.orders().filter(|block| !self.lacks_at_most(*block, REPAIRABLE))
+        self.orders().filter(|block| !self.lacks_at_most(*block, self.repairable()))
     }
 
     /// The symbols held of blocks that repair is about to finish.
@@ -243,7 +248,7 @@ impl BlockTracker {
         let is_due = |block: &_, short: &mut _| overdue(short) && !self.windows.cover(*block);
         let due: Vec<_> = self.short.extract_if(.., is_due).collect();
         for (block, _) in due {
-            if self.lacks_at_most(block, REPAIRABLE) && self.fetching.len() < MAX_FETCHES {
+            if self.lacks_at_most(block, self.repairable()) && self.fetching.len() < MAX_FETCHES {
                 let count = self.assembler.shortfall(block).unwrap_or_default().max(1);
                 let symbols: Vec<u8> = self.assembler.missing(block).take(count).collect();
                 self.repair_symbols += symbols.len() as u64;
@@ -324,6 +329,10 @@ impl BlockTracker {
         for block in self.assembler.blocks().filter(idle).collect::<Vec<_>>() {
             self.assembler.discard(block);
         }
+    }
+
+    fn repairable(&self) -> usize {
+        if self.loss > HEAVY_LOSS { 2 } else { REPAIRABLE }
     }
 
     fn lacks_at_most(&self, block: BlockIndex, one_in: usize) -> bool {
