@@ -10,7 +10,7 @@ use tidecast_wire::layout::Layout;
 
 /// Trials before a switch, for an object of [`USUAL_BYTES`] with [`USUAL_SPANS`] to go.
 const USUAL_TRIALS: f64 = 16.0;
-const USUAL_BYTES: f64 = (24 << 20) as f64;
+const USUAL_BYTES: f64 = (64 << 20) as f64;
 const USUAL_SPANS: f64 = 16.0;
 /// A search holds up the socket and the joins that it decides, so none takes more than this many
 /// times the usual trials, or about 5 ms.
@@ -47,7 +47,7 @@ pub(super) struct Search {
 impl Search {
     /// The seed is fixed, so that a download can be replayed.
     pub fn new(layout: &Layout) -> Self {
-        let effort = (layout.length() as f64 / USUAL_BYTES).clamp(0.25, 10.0);
+        let effort = (layout.length() as f64 / USUAL_BYTES).clamp(0.4, 10.0);
         Self {
             rng: SmallRng::seed_from_u64(0),
             effort,

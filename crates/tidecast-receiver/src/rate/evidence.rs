@@ -13,11 +13,21 @@ use super::{RateController, seconds};
 
 /// On a shared line, a queue that has been confirmed is believed for this many seconds.
 const CHECKS_APART: f64 = 8.0;
+/// About the longest queue that a shared link has, in seconds.
+const LINK_QUEUE: f64 = 0.06;
 
 impl RateController {
     /// Passes a sample on, once a probe has ruled out what it could only seem to show.
     pub(super) fn on_sample(&mut self, now: f64, sample: Sample) {
         let cause = self.controller.judge(&sample);
+        // Edges fill a tight link with unicast, so its short queue is no sign of a full line.
+        if self.shared_link.tight
+            && cause == Some(Congestion::Queue)
+            && sample.queue < LINK_QUEUE
+            && !sample.is_loss_steady
+        {
+            return;
+        }
         // Channels that may have stopped already prove nothing about an increase.
         let is_unsure = self.leave_delay() == SLOW_LEAVE
             && sample.since < seconds(self.load.last_leave + SLOW_LEAVE);

@@ -85,9 +85,10 @@ impl Prober {
         self.flight.is_some()
     }
 
-    /// About what measuring the capacity again would cost, in bits.
+    /// About what measuring the capacity again would cost, in bits. Beside channels it takes
+    /// longer trains than on an empty line.
     pub fn cost_bits(&self) -> f64 {
-        (2.0 * self.bucket() + self.first_packets()) * self.lines.packet_bits
+        (2.0 * self.bucket() + 2.0 * FIRST_PACKETS.end()) * self.lines.packet_bits
     }
 
     /// Starts measuring the capacity of the line.
