@@ -8,24 +8,24 @@ use tidecast_wire::time::Time;
 
 /// How long after a block has passed its members may still ask for parity.
 const REPAIR_WINDOW: Duration = Duration::from_secs(4);
-/// Repair slows the channel for all its members, so it is held to one packet for this many of those
-/// within that window.
-const PACKETS_PER_REPAIR: f64 = 40.0;
+/// Repair slows the channel for all its members, so in the long run it is held to this share.
+const REPAIR_SHARE: f64 = 0.025;
+/// It saves up for an outage this long, which a whole crowd would otherwise fetch or wait a lap for.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(1);
 
 pub(super) struct RepairQueue {
     passed: VecDeque<Passed>,
     /// Slots with parity owed, oldest first.
     owed: VecDeque<u64>,
-    /// How many more symbols may be granted before some of `passed` are forgotten.
-    room: usize,
+    interval: Duration,
+    /// How many more symbols may be granted.
+    room: f64,
 }
 
 /// A block that went by lately.
 struct Passed {
     slot: u64,
     at: Time,
-    /// The first symbol that repair may use.
-    first: u8,
     /// The first symbol not sent.
     sent: u8,
     /// The first symbol that too few members need.
@@ -37,17 +37,18 @@ struct Passed {
 impl RepairQueue {
     /// For a channel whose packets are `interval` apart.
     pub fn new(interval: Duration) -> Self {
-        let room = (REPAIR_WINDOW.div_duration_f64(interval) / PACKETS_PER_REPAIR).ceil() as usize;
-        Self { passed: VecDeque::new(), owed: VecDeque::new(), room }
+        let room = LONGEST_OUTAGE.div_duration_f64(interval);
+        Self { passed: VecDeque::new(), owed: VecDeque::new(), interval, room }
     }
 
     /// Notes that a block has gone by. `sent` is its first symbol that repair may use.
     pub fn note_passed(&mut self, now: Time, slot: u64, sent: u8) {
-        while let Some(old) = self.passed.pop_front_if(|passed| now - passed.at > REPAIR_WINDOW) {
-            self.room += usize::from(old.wanted - old.first);
-        }
+        let elapsed = self.passed.back().map_or(Duration::ZERO, |last| now - last.at);
+        let most = LONGEST_OUTAGE.div_duration_f64(self.interval);
+        self.room = most.min(self.room + elapsed.div_duration_f64(self.interval) * REPAIR_SHARE);
+        while self.passed.pop_front_if(|passed| now - passed.at > REPAIR_WINDOW).is_some() {}
         let needs = Vec::new();
-        self.passed.push_back(Passed { slot, at: now, first: sent, sent, wanted: sent, needs });
+        self.passed.push_back(Passed { slot, at: now, sent, wanted: sent, needs });
     }
 
     /// Notes that `count` more members need parity up to `number`, and owes them as much of it
@@ -70,12 +71,12 @@ impl RepairQueue {
             members >= threshold
         });
         let more = enough.map_or(0, |(last, _)| (last + 1).saturating_sub(passed.wanted));
-        let more = self.room.min(more.into());
+        let more = more.min(self.room as u8);
         if more > 0 && passed.wanted == passed.sent {
             self.owed.push_back(slot);
         }
-        passed.wanted += more as u8;
-        self.room -= more;
+        passed.wanted += more;
+        self.room -= f64::from(more);
     }
 
     /// The slot that has been owed parity longest.
@@ -116,6 +117,8 @@ mod tests {
     fn a_shared_burst_is_mended_in_full_and_lasting_loss_only_up_to_the_limit() {
         assert_eq!(repairs(|slot| if (500..520).contains(&slot) { 30 } else { 0 }), 600);
         assert_eq!(repairs(|_| 4), 4000);
-        assert_eq!(repairs(|_| 40), 5000);
+        assert_eq!(repairs(|slot| if (500..550).contains(&slot) { 39 } else { 0 }), 1950);
+        // One second's packets, and 2.5% of the rest.
+        assert_eq!(repairs(|_| 40), 10_000 + 4995);
     }
 }
