@@ -80,7 +80,8 @@ impl RateController {
 
     /// Waits congestion out if a leave that was slow or lost can explain it, and returns whether one can.
     pub(super) fn blame_leave(&mut self, sample: &Sample) -> bool {
-        let Load { leaving_bps, last_leave, .. } = self.load;
+        // On a slow line a sample may end after the leave has taken effect.
+        let (leaving_bps, last_leave) = (sample.leaving_bps, self.load.last_leave);
         let excess_bps = sample.offered_bps * (sample.loss + sample.gradient);
         let mut over = last_leave + SLOW_LEAVE;
         let is_to_blame = if self.leave_delay() == SLOW_LEAVE {

@@ -215,6 +215,7 @@ impl RateController {
         let leaving_bps =
             if self.leave_delay() == FAST_LEAVE { 0.0 } else { self.load.leaving_bps };
         let offered_bps = (self.load.flowing_bps + leaving_bps) / (1.0 - self.forgery.share());
+        self.monitor.on_leaving(self.load.leaving_bps);
         let Some(sample) = self.monitor.on_packet(arrival, offered_bps) else { return };
         self.loss = sample.loss;
         // A train disturbs what it measures.

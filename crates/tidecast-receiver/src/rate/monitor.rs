@@ -58,6 +58,8 @@ pub(super) struct Sample {
     pub offered_bps: f64,
     /// The part of that which was on channels.
     pub channels_bps: f64,
+    /// The most that channels which were left may have added meanwhile.
+    pub leaving_bps: f64,
     /// The delay that the queue never fell below.
     pub queue: f64,
     /// The standing queue in the last interval.
@@ -108,6 +110,7 @@ struct Interval {
     delay_at: f64,
     /// The sum of the offered rate over its packets.
     offered: f64,
+    leaving_bps: f64,
     unicast_bits: f64,
     /// Packets that followed a loss, and the sum of their delays.
     gaps: f64,
@@ -129,6 +132,7 @@ impl PathMonitor {
             delay,
             delay_at: at,
             offered: 0.0,
+            leaving_bps: 0.0,
             unicast_bits: 0.0,
             gaps: 0.0,
             gap_delays: 0.0,
@@ -152,6 +156,11 @@ impl PathMonitor {
             self.closed.pop_front();
         }
         (self.closed.len() == INTERVALS).then(|| self.sample(at))
+    }
+
+    /// Notes that channels which were left may still be taking `bps`.
+    pub fn on_leaving(&mut self, bps: f64) {
+        self.open.iter_mut().for_each(|open| open.leaving_bps = open.leaving_bps.max(bps));
     }
 
     /// Takes in a unicast packet, which shares the line.
@@ -221,6 +230,7 @@ impl PathMonitor {
             since: first.began,
             offered_bps: channels_bps + sum(|interval| interval.unicast_bits) / (now - first.began),
             channels_bps,
+            leaving_bps: intervals().map(|interval| interval.leaving_bps).fold(0.0, f64::max),
             queue: intervals().map(|interval| interval.delay).fold(f64::MAX, f64::min),
             last_queue: last.delay,
             packets: sent,
