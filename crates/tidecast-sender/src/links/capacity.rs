@@ -190,7 +190,7 @@ impl CapacityEstimator {
             || self.cut.is_some_and(|cut| cut.is_suspect);
         let (mut bps, mut in_vain) = (load_bps * f64::from(1.0 - self.loss) * MARGIN, 0);
         if let Some(cut) = self.cut {
-            let is_near = bps > cut.bps * FAR_SHORT;
+            let is_near = bps.max(mapped_bps * LEAST) > cut.bps * FAR_SHORT;
             let is_obeyed =
                 load_bps * FAR_SHORT <= cut.estimate_bps || cut.bps <= mapped_bps * LEAST;
             if settling.is_some() {
@@ -353,6 +353,24 @@ mod tests {
         };
         let estimates = estimates(|second, console, _| lossy(second, console));
         assert!(estimates[20..].iter().all(|estimate| *estimate == 100), "{estimates:?}");
+    }
+
+    #[test]
+    fn a_cut_that_reaches_the_floor_and_cures_nothing_is_undone() {
+        let (mut estimator, mut estimate) = (CapacityEstimator::default(), None);
+        let lossy = Sample { loss: 0.45, earlier_loss: 0.45, ..Sample::default() };
+        let estimates: Vec<_> = (1..30)
+            .map(|second| {
+                (0..10).for_each(|_| estimator.hear(Samples::of(lossy, 1.0)));
+                let load = Load { bps: estimate.unwrap_or(MAPPED / 100) / 2, ..Load::default() };
+                estimate = estimator.review(Time(Duration::from_secs(second)), load, MAPPED, true);
+                estimate
+            })
+            .collect();
+        assert!(
+            estimates[0] == Some(MAPPED / 100) && estimates[15..] == [None; 14],
+            "{estimates:?}"
+        );
     }
 
     #[test]
