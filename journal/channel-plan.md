@@ -53,3 +53,22 @@ against 1.029 / 1.04): a short search flatters plans with few segments. Ten time
 
 Closing a segment's fastest channels keeps the plan whole, and a console makes up the rate with more groups. So tiers need no
 channels of their own. [Tiers](tiers.md) has how well a partly open title packs.
+
+## Closer laps, for slow leaves
+
+With 2 s leaves the first plan, a step of 3 and 30 segments, needed five or six rounds, and each cost 2 s. The title's rate can be
+spent on many segments or on close laps, and the first search had scored only fast leaves. From the model, on 192 MiB and lines of 25 to 200
+Mbit/s with 2 s leaves, at the same total rate:
+
+| Step | Segments | Median | Worst |
+|---|---|---|---|
+| 3 | 30 | 1.245 | 1.36 |
+| 2 | 18 | 1.157 | 1.27 |
+| 1.41 | 12 | 1.099 | 1.15 |
+| 1.26 | 8 | 1.081 | 1.12 |
+
+Few segments are large, so the gap that a pause leaves takes long to come round. On 48 GB a late pause cost 1.50 with 12 segments, and 1.11 with 24.
+The count therefore grows with the square root of the download's time, from 12 to 26, and the step is whatever the rate then allows.
+
+Blocks of 256 KiB on slow lines would have halved the parity, but they took old gateways from 1.121 to 1.136 in the simulation. A channel is joined in
+mid-block, and that block has to come round again.

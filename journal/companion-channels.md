@@ -105,3 +105,11 @@ median from 1.163 to 1.140.
   and fail over with it.
 - **They are asked for by title, not by channel.** That sends some that nobody has joined, but only as far as the edge's own port.
 - **The lab's longest gap leaves companions out.** A light one on a slow channel has under one packet a second.
+
+## A fourth strength, and when to take none
+
+Beside BBR on a queue of 20 ms, a slow line loses 10 to 20%, and 10.8% of the object went by unicast. A fourth companion of 28%, taken at
+once, brought that to 2.4%. It needed codewords of 200 symbols, to leave room for the parity, and eight groups for each channel.
+
+At the other end, consoles that lose 1% took the light companion, and the change of channels cost more than it saved in a short download. A fifth of
+release-morning had p99 1.166, where 400fe04 had 1.098. Counting on the channel's own repair for such loss gave 1.111, with 0.12% by unicast.

@@ -55,3 +55,13 @@ spares a wait. So the allowance is kept for small gaps that would hold up the fi
 the model's median of 1.03 predicts 1.09. Before the second mistake was fixed the lab measured 1.094 / 1.162, and
 the slowest four had 2 to 4% of duplicates. Afterwards, with other changes to the console too, it measured
 1.086 / 1.115, and 0.04% by unicast. Each is a single run.
+
+## How long to search
+
+Ten times the search took the 90th percentile of Wi-Fi consoles from 1.220 to 1.192 in the simulation, where CPU is free. In the lab one search then
+took 50 ms. A host that fell behind made its consoles slip, each slip began a search, and the median stretch was 5.3. So no search takes more than
+about 5 ms, and a console earns one every 5 s and saves up four. Searching at once on a large slip, in place of every 2 s, was worse: the slip was
+usually still growing.
+
+The price of unicast for the last blocks was 16% of the time for 1% of the object. At 5%, Wi-Fi went from 1.220 to 1.201 at the 90th
+percentile, for 0.18% more by unicast. It is now 10%.

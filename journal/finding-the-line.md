@@ -1,5 +1,7 @@
 # A console finds its line's rate from pairs of packets
 
+Pairs have since been [replaced by trains](rate-control.md). This is the record of the first design.
+
 ## The problem
 
 A console is never told its rate, and needs it to 1%. Probing by loss means overflowing the line, and on a carousel an

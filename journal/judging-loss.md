@@ -1,13 +1,15 @@
 # Telling a queue, a lossy line and a cap apart
 
+These rules have since been [replaced by one model](rate-control.md). This is the record of the first design.
+
 ## The problem
 
 Loss over 4% twice running, or over 25% once, was congestion. A line that loses 6% in bursts passes that by chance, and the next
 window is then better by chance too, so backing off seemed to help. Wi-Fi that caps multicast at over half the line was never
 filled by unicast. And the vote on crowded links judged the same loss again, with its own window.
 
-`console/path.rs` now judges it once. Loss beyond a tolerated share adds up across windows, and the round trip and the
-rate that once got through say why it is there. [Protocol](../docs/protocol.md#finding-the-lines-rate) has the rules.
+The fix was to judge it once. Loss beyond a tolerated share adds up across windows, and the round trip and the
+rate that once got through say why it is there.
 
 ## Figures
 
