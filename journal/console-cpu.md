@@ -1,6 +1,7 @@
 # A console's CPU time
 
-The target is 1.0 s for each GB at 0.7 to 1 Gbit/s, kernel included. It was not reached in any run here.
+The target is 1.0 s for each GB at 0.7 to 1 Gbit/s, kernel included. Whether a build meets it depends more on the hour than on the build:
+400fe04 wrote a file for 0.84 s a GB, and 80 minutes later on the same machine for 1.6 to 1.9.
 
 All figures are from a 32-core AMD EPYC virtual machine that other work kept at a load of 30 to 300. It has no hardware
 counters. One build's CPU time varied by a third from run to run, so builds were run side by side, and small changes
@@ -42,6 +43,30 @@ own check of every byte 7%, and many small parts.
 The first gain did not repeat everywhere. On a second virtual machine that ran nothing else, with six consoles and builds
 in turn, it was 1.45, 1.48 and 1.64 before (779f9a0), and 1.49, 1.49 and 1.59 after (a1a32ae). On the first, at a load
 over 1,000, three pairs went from 2.18, 2.57 and 1.64 to 2.48, 2.01 and 1.37. The host matters more than these changes.
+
+## Writing a real file
+
+`scripts/get-cpu` runs `get` at 1 Gbit/s into ext4. In a fast hour 400fe04 took 0.84 s a GB, and the build with a second thread and a
+read-back 1.09. A third of that was the writing thread, and a third of its writes was ext4 reserving room page by page.
+
+| Tried | Result | Kept |
+|---|---|---|
+| Reserve the file in runs of 8 MiB. Reserving all of it would make a download that has just begun take 48 GB | In a test of writes alone, with the whole file reserved, 0.23 and 0.27 s a GB fell to 0.15 and 0.20 | Yes |
+| Let up to 1.2 MB gather in the socket, not 512 kB | With the above: 1.00 to 1.26, against 1.02 to 1.44 before | Yes |
+| Direct I/O for the writes and the read-back (8e4a21e) | 2.19, 2.20 and 2.12, against 1.75, 1.86 and 1.69 in turn. The download took 21 to 25 s, not 19 | No |
+
+Direct I/O needs a copy into aligned memory, and on a virtual disk each request costs the caller about what the page cache does. It
+might still win for a file that is too large for the cache, whose read-back alone took 0.25 to 0.4 s a GB through the cache and 0.1 to
+0.2 past it. That was not measured on a whole download.
+
+The result is level with 400fe04, which did not read the file back. The target is missed on a busy host.
+
+## The planner
+
+On the plan of 160 channels, the model plans a whole 48 GB download in 22 to 49 ms, which is nothing beside 48 s for its bytes. On slow
+lines it matters: in `implosion.toml` cut to 200 consoles it was a fifth of a console's time, and consoles took 6.0 s a GB against
+400fe04's 4.9. They spent about 21 ms planning in 55 s, and the model 6 ms on a whole download. Skipping channels that can't win, with
+the same decisions, gained under a tenth and was dropped. The rest is in how often and how long it searches.
 
 ## Unicast
 

@@ -1,8 +1,8 @@
 # An edge's CPU time
 
-The targets for one core are 10 Gbit/s of channels, 4 Gbit/s of unicast, and 30 us for each member-second. The machine
-and method are those of [console-cpu.md](console-cpu.md): it was never quiet, and one build varied by a third. The
-benchmarks are `send_speed` and `edge_load`, in `crates/tidecast-edge/examples`.
+The targets are 100,000 members on 2 cores, and for one core 6 Gbit/s of unicast and 10 of channels. The machines are those of
+[console-cpu.md](console-cpu.md): never quiet, and one build's time varied by up to a factor of two. So builds ran in turn, and small
+changes were judged by their share of a profile. [Performance](../docs/performance.md#cpu) has the present figures.
 
 ## Channels
 
@@ -37,39 +37,96 @@ more. In two further pairs the old build won once, with 9.5 to 10.3. On a second
 Each byte still crosses to memory three times, since 76 channels hold 19 MB of blocks. Proving 16 KiB at a time, just before
 sealing, would make that once. It needs a finer tree on disk, and was not built.
 
-## Repair
+### Why channels became dearer
 
-At full size, repair asks for lone symbols from several GB of blocks, and a miss read and proved a whole block.
+`send_speed` fell by over a third from 400fe04. Timing could not separate the causes, so the samples of whole runs were sorted by
+kind. Both builds send the same bytes, and BLAKE3 took the same time in each, which shows that the machine was as fast for both.
+
+| Seconds of CPU | 400fe04 | b89bf84 | That, with bursts of 2 ms and no read-ahead |
+|---|---|---|---|
+| BLAKE3 | 2.51 | 2.52 | 2.59 |
+| `sendmsg`, and the number of calls | 3.07; 396,000 | 5.41; 851,000 | 4.48; 683,000 |
+| Parity | 0.70 | 1.39 | 0.53 |
+| Copying and framing symbols | 0.93 | 1.48 | 1.06 |
+| AES-GCM | 3.38 | 3.82 | 3.77 |
+
+Half of the loss is twice as many sends: 97 channels every millisecond, against 76 every two. An earlier trial of 2 ms bursts gained
+only 5%, and was misread: it left most of the sends, probably because the fastest channels then exceed one batch and keep the thread
+at its pace for catching up. A quarter is read-ahead, after which a block is out of cache when its parity is made and its symbols are
+copied. Both stay. Consoles measure delay by short bursts, a slow disk must not stall a channel, and an edge sends only a twentieth
+of a title's channels.
+
+### Many edges on one machine
+
+A third of `real-morning.toml` no longer fitted 8 cores, and its 24 edges took 2.7 of them.
+
+| Tried | Cores, for 24 edges | Kept |
+|---|---|---|
+| A transmitter of slow channels waits for two packets, or 4 ms | Transmitters: 0.74 to 0.48 and 0.60 | Yes |
+| Between heartbeats, members are not expired and sources not listed, and a busy channel's new member is no news | Channel senders: 0.59 and 0.56 to 0.39 | Yes |
+
+Heartbeats still take 0.85: each edge sends 230 a second over QUIC, and each is acknowledged.
+
+## Members
+
+The first load generator's stand-ins reported every 2 s and never fetched, and cost 22 to 30 µs a second. With the reports, joins
+and repair of real lines a member cost 90 µs, and 20,000 collapsed a shard. The profile was flat. A member's 25 kB are out of cache
+whenever it is touched, so each touch costs 10 to 20 µs whatever it does. The cure is fewer touches.
+
+| Tried | Result | Kept |
+|---|---|---|
+| The shard reads repair from the page cache itself, with `RWF_NOWAIT` | The disk threads' 18 µs went, and the answer shares the report's wake | Yes |
+| A report's repair leaves in one turn of up to 3 ms of the line, not two symbols at a time | With the above and fewer updates of links: 3.4 packets up to 1.8, and 90 µs to 49 | Yes |
+| Prefetch a connection and its session. The sweep reads a dense summary and not the connection. One write to quinn for each turn | 45 µs, against 49 to 60 in other runs; within the noise, but `malloc` left the top of the profile | Yes |
+| Reports every 5 s, and fewer acknowledgements | 0.58 packets up. With the row above, on a slower machine, about 70 µs fell to 54 | Yes |
+| Huge pages for the heap | 90 to 83 µs in one pair, and within the noise in others | No |
+| mimalloc, preloaded | 68 µs, against 73 for glibc with huge pages, in the one pair that kept all its members. It would be every console's allocator too | No |
+
+What is left is 16 µs for the member and 30 to 39 for its five symbols of repair a second. Repair at unicast's best speed would
+still take over a core for 100,000 members, so the target needs less repair, or repair that does not go through a QUIC stream.
+
+### A shard that fell behind stayed behind
+
+Some runs of 6,000 members, a third of what fitted, ended with the shard at 100% and 10 packets up and 17 down for each member. An
+acknowledgement that waits 25 ms in the edge's socket looks like silence, which drew up to 32 pings at 2 ms, each of which drew another
+acknowledgement. Now timers run only up to the last datagram read while more are waiting, and pings are 25 ms apart. The first
+change alone was not enough: one run of 10,000 still stuck, perhaps because the stand-ins were late too.
+
+A shard that is offered more than it can carry still drops some members as well as refusing newcomers. With 20,000 offered to one
+shard, about 2,300 connections were closed and 21 members were taken off their channels. The cause was not traced, and the stand-ins,
+which retry at once, were short of CPU too.
+
+## Reading for unicast
+
+At full size, repair asks for lone symbols from all over the object, and a miss read and proved a whole block.
 
 | Option | |
 |---|---|
 | A cache of the last few seconds of channels | 6 GB on each edge, which the page cache already holds. Not built |
 | Send the symbol unchecked, as the console proves its block | Rot would spoil blocks at consoles before the edge noticed. Not built |
-| **Keep an XXH3 hash of each symbol of a block once it is proven, and read a symbol alone** | 1.5 kB a block, 50 MB at most, shared by the threads |
+| Keep a hash of each symbol for the last 32,000 blocks that were proven | Channels pass 5,700 blocks a second, and a proof takes 110 µs: by arithmetic, 0.6 of a core for ever |
+| **Keep a 32-bit hash of every symbol** | 150 MB for 48 GB, and each block is proven once |
 
-`send_speed repair`, three runs with the object in the page cache: proving the block took 79 to 93 us. A block's first
-repair now takes 106 to 114 us, and each later one 3.0 to 3.3. So an edge with few members pays a quarter more, and
-one with many far less. XXH3 guards against rot, not against whoever can write the edge's disk; channels never rely on it.
+A symbol's read and check take about 3 µs. XXH3 guards against rot, not against whoever can write the edge's disk, and channels
+never rely on it.
 
 ## Unicast
 
-Encryption was 3% of the profile. The cost was waking, and finding each connection cold when it had a few packets to
-send or one acknowledgement to read.
+Encryption is an eighth of the profile. The cost is quinn's work for each packet, the kernel, and memory that is out of cache.
 
 | Tried | Result | Kept |
 |---|---|---|
 | A shard wakes at most every 2 ms, and consoles acknowledge less often | Lab, 100 consoles, 32 shards: 20.6 s of CPU to 16.0 | Yes |
-| Turns of 10 ms in place of 4, whole blocks given to QUIC by reference, and no polling of unstirred links | `edge_load unicast 100`, side by side: 3.1 to 3.8 Gbit/s. The lab run: 13.3 s | Yes |
-| Turns of 16 ms | One pair: 3.3 Gbit/s before, 3.2 after | No |
-| Fat LTO and one codegen unit | 3.4, 3.5, 4.0, against 3.4, 4.0, 4.2 | No |
-| Prefetch a turn's symbols | The copy lost 2 points and the prefetch cost as much | No |
+| Turns of 10 ms in place of 4, and no polling of idle connections | 3.1 to 3.8 Gbit/s a core | Yes |
+| Turns of 16 ms; fat LTO; prefetching a turn's symbols; mimalloc | No gain | No |
+| A disk thread proves each block, and quinn gets it by reference (until 84b55c6) | 5.0 and 5.2 in a fast hour, and 3.5 twice in a slow one | No |
+| **The shard reads each turn's symbols from the page cache, and checks their hashes** | 6.0 and 6.7 in that fast hour, and 3.8 and 4.2 in the slow one | Yes |
 
-Repair is still copied. By reference, a console that asked for one symbol of each block could pin a block for each.
+We expected more from the last. It saves the proof and a thread's wake, but copies each byte once more, into memory that quinn holds
+until it is acknowledged. Reading straight into that memory might gain 7%, and was not built.
 
-`edge_load unicast 100` gave 3.0 to 4.1 Gbit/s over its runs, with loopback's delivery charged to the edge. What is left
-is spread over quinn's work for each packet, copies, and the kernel. The lab's figure is lower, because an edge starts a
-shard for each core and a shard with three consoles spends its time waking: `extra/unicast-load.toml` gave 1.7 Gbit/s a
-core with 32 shards, and 2.2 to 2.6 with 8.
+These figures are from a benchmark whose consoles followed each other through 64 MiB, so that most blocks came from the edge's own
+cache. It now puts each console at a place of its own in 1 GiB.
 
 ### Fewer acknowledgements slowed lossy lines
 
@@ -89,15 +146,3 @@ The price is that loss with no queue, as from a policer, takes 55 lost packets t
 
 Side by side with the old build, three runs had medians of 1.07 on gigabit lines and 1.06 to 1.07 on lossy ones, as it
 did. With the machine's load over 100, gigabit lines stretched to between 1.1 and 2.3, and to 3.3 at a load of 2,400.
-
-## Idle members
-
-`edge_load members` holds stand-ins that report every 2 s and confirm each key. With 10,000 to 20,000 on one thread, a
-member cost 22 to 30 us a second and 20 KiB, and an arrival cost 340 to 550 us, with its token and four joins. In some
-runs at 500 to 1,000 arrivals a second, up to a tenth of the stand-ins did not end as members; the cause was not traced.
-
-The profile is flat. Its largest part that was ours was the timer heap, at 4%: each acknowledgement's timer displaced
-the idle timer, which was then queued again. It is now kept. The gain is within the noise.
-
-A report still touches its connection twice, as quinn acknowledges it 25 ms later. QUIC's ACK_FREQUENCY frame could make
-that once. It changes what is on the wire, and was not tried.

@@ -83,4 +83,4 @@ CPU seconds a GB, for 400 MB at 1 Gbit/s over a veth pair into ext4, release bui
 
 The first and last rows were timed alternately, and the last also has a new rate controller, which took 5% by unicast.
 The aim of 1.0 is missed. In a profile of the middle row, `pwrite` took 19%, sleeping and waking 18%, the read-back
-and its checksums 9%, BLAKE3 7% and AES 8%. Direct I/O is the next thing to try.
+and its checksums 9%, BLAKE3 7% and AES 8%. [console-cpu.md](console-cpu.md#writing-a-real-file) has what was tried next.

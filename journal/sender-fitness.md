@@ -55,8 +55,8 @@ one member in ten lags. Lockout does not depend on eviction, as a revoked consol
 | That, with bursts of 1 ms on two threads | 7.0 to 7.4 | 12.0 to 13.9 |
 | That, on four threads | 7.0 to 8.2 | 12.7 to 27.9, with a median of 24.7 |
 
-A core sends about a third less than it did. Shorter bursts explain only 5%, and they stay, because consoles measure delay by them. The
-other causes were not told apart. One edge can now send a whole title's 12 Gbit/s, which one thread barely could.
+A core sends about a third less than it did. Bursts stay short, because consoles measure delay by them.
+[edge-cpu.md](edge-cpu.md#why-channels-became-dearer) has the causes. One edge can now send a whole title's 12 Gbit/s, which one thread barely could.
 
 ## Packets that are lost after they leave
 
