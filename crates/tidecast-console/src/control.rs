@@ -18,11 +18,12 @@ struct Shared {
     waker: Option<Waker>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Wishes {
     pub paused: bool,
     pub cancelled: bool,
     pub cap_bps: Option<u64>,
+    pub token: Option<Arc<str>>,
 }
 
 impl Control {
@@ -44,6 +45,12 @@ impl Control {
     /// Limits multicast and unicast together, in bits a second of whole IP packets.
     pub fn set_cap(&self, cap_bps: Option<u64>) {
         self.change(|wishes| wishes.cap_bps = cap_bps);
+    }
+
+    /// Replaces the token, without interrupting the download. Call it at any time before the old one
+    /// expires, such as on [`crate::Event::TokenExpiring`], or within 30 s of its refusal.
+    pub fn renew_token(&self, token: impl Into<String>) {
+        self.change(|wishes| wishes.token = Some(token.into().into()));
     }
 
     /// How far the download has come.
@@ -71,7 +78,7 @@ impl Control {
             shared.progress = progress;
         }
         shared.waiting_for_sink = waiting_for_sink;
-        shared.wishes
+        shared.wishes.clone()
     }
 
     fn change(&self, change: impl FnOnce(&mut Wishes)) {

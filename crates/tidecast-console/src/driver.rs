@@ -77,6 +77,9 @@ impl<'a> Driver<'a> {
             }
             let cap_bps = wishes.cap_bps.into_iter().chain(self.backlog.cap_bps()).min();
             self.client.restrain(cap_bps, wishes.paused || waiting);
+            if let Some(token) = &wishes.token {
+                self.client.renew_token(now(), token);
+            }
             self.client.handle_timeout(now());
             self.take_outputs();
             self.change_memberships(socket);

@@ -173,7 +173,7 @@ fn start_shards(
             siblings: siblings.clone(),
             server: Server::new(context.shared.clone(), settings),
             disk: start_disk("unicast-disk", context)?,
-            tokens: Tokens { verifier: config.token_verifier(), fleet: context.fleet.clone() },
+            tokens: Tokens { configured: config.token_keys(), wall_clock: 0 },
         };
         spawn(format!("shard-{index}"), move || {
             // On Linux this applies to the calling thread alone.

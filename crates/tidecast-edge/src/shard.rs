@@ -6,12 +6,12 @@ use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{Duration, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
-use tidecast_fleet::Fleet;
 use tidecast_net::{Datagram, Socket, Waker, now};
 use tidecast_sender::{Host, Server, shard_of};
-use tidecast_trust::TokenVerifier;
-use tidecast_wire::ids::ConsoleId;
+use tidecast_trust::verify_token;
+use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::time::Time;
+use tidecast_wire::token::{Claims, TokenKeys};
 
 use crate::context::{Context, View};
 use crate::disk::Disk;
@@ -33,10 +33,12 @@ pub(crate) struct Shard {
     pub tokens: Tokens,
 }
 
-/// Checks consoles' tokens against the fleet's wall clock.
+/// Checks consoles' tokens, and tells the fleet's time of day.
 pub(crate) struct Tokens {
-    pub verifier: TokenVerifier,
-    pub fleet: Fleet,
+    /// What the edge trusts until the log has keys.
+    pub configured: TokenKeys,
+    /// Seconds since 1970, as of the shard's present turn.
+    pub wall_clock: u64,
 }
 
 impl Shard {
@@ -49,6 +51,8 @@ impl Shard {
             }
             let moment = view.moment();
             let began = moment.now;
+            let wall_clock = self.context.fleet.wall_clock().duration_since(SystemTime::UNIX_EPOCH);
+            self.tokens.wall_clock = wall_clock.unwrap_or_default().as_secs();
             self.server.handle_timeout(moment, &mut self.disk, &mut self.tokens);
             while let Some(transmit) = self.server.poll_transmit(now(), &mut buffer) {
                 socket.send(transmit.to, &buffer, transmit.segment_size);
@@ -94,12 +98,13 @@ fn cpu_time() -> Duration {
 }
 
 impl Host for Tokens {
-    fn identify(&self, token: &str) -> Option<ConsoleId> {
-        let verdict = self.verifier.verify(token, self.fleet.wall_clock());
+    fn verify(&self, token: &str, catalogue: &Catalogue) -> Option<Claims> {
+        let verdict =
+            verify_token(token, catalogue.token_keys.as_deref().unwrap_or(&self.configured));
         verdict.inspect_err(|error| tracing::debug!(%error, "refusing a token")).ok()
     }
 
     fn wall_clock(&self) -> u64 {
-        self.fleet.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
+        self.wall_clock
     }
 }

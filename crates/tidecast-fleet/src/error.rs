@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::MAX_CHANNELS;
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
+use tidecast_wire::token::{Fingerprint, MAX_TOKEN_KEYS};
 
 use crate::codec::Malformed;
 use crate::limits::{MAX_REVOKED, MAX_TITLES};
@@ -93,6 +94,15 @@ pub enum Rejection {
     /// The list of revoked consoles is full.
     #[error("the fleet can hold {MAX_REVOKED} revoked consoles, and these would pass that")]
     TooManyRevoked,
+    /// The list of token keys is full.
+    #[error("a fleet can trust {MAX_TOKEN_KEYS} token keys, and these would pass that")]
+    TooManyTokenKeys,
+    /// The key is trusted already, for something else.
+    #[error("the fleet trusts the token key {0} with other settings: remove it first")]
+    TokenKeyDiffers(Fingerprint),
+    /// No console could be served without the key.
+    #[error("that is the fleet's only token key: add another first")]
+    LastTokenKey,
     /// The ID was an edge's that has been removed, and whose certificate still names it.
     #[error("edge {0} was removed from the fleet, and a new edge needs a new ID")]
     EdgeRemoved(EdgeId),

@@ -10,6 +10,7 @@ use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::time::{FleetTime, Time};
+use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -102,6 +103,21 @@ impl Fleet {
     /// Sets the map, unless the fleet has one.
     pub async fn seed_network(&self, map: Arc<NetworkMap>) -> Result<(), Error> {
         self.command(Command::SeedNetwork(map)).await
+    }
+
+    /// Sets the token keys, unless the fleet has had any.
+    pub async fn seed_token_keys(&self, keys: TokenKeys) -> Result<(), Error> {
+        self.command(Command::SeedTokenKeys(keys)).await
+    }
+
+    /// Trusts these token keys too: all of them, or none if one is refused.
+    pub async fn add_token_keys(&self, keys: Vec<TokenKey>) -> Result<(), Error> {
+        self.command(Command::AddTokenKeys(keys)).await
+    }
+
+    /// Stops trusting a token key. Consoles whose tokens it signed get no further channel key.
+    pub async fn remove_token_key(&self, key: Fingerprint) -> Result<(), Error> {
+        self.command(Command::RemoveTokenKey(key)).await
     }
 
     /// Revokes consoles for good, and returns the first epoch that locks them out.

@@ -128,6 +128,11 @@ impl Client {
         self.download.restrain(cap_bps, paused);
     }
 
+    /// Replaces the token, on the present connection and for later ones. The same token changes nothing.
+    pub fn renew_token(&mut self, now: Time, token: &str) {
+        self.download.renew_token(now, token);
+    }
+
     /// Gives an unfinished download up. Send what [`Self::poll_transmit`] then has before
     /// [`Self::close`], so that the edge can stop channels that nobody else wants.
     pub fn abandon(&mut self, now: Time) {

@@ -7,9 +7,11 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use super::edge_fault::{EdgeFault, check_channel_status, check_offer};
 use super::outbox::{Command, Failure, Outbox, Output};
 use super::reporter::{KEY_OVERDUE, Reporter};
 use super::stall::{STALL, StallTimer};
+use super::token::Token;
 use super::transfer::{Allowed, Transfer};
 use super::{Event, Progress, TimeSpent, Wait};
 use tidecast_wire::block_set::BlockSet;
@@ -18,9 +20,7 @@ use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::Name;
 use tidecast_wire::keys::CHANNEL_SUITE;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::message::{
-    ChannelStatus, MAX_GRANTS, Message, Notice, Offer, Request, ToConsole,
-};
+use tidecast_wire::message::{MAX_GRANTS, Message, Notice, Offer, Request, ToConsole};
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -57,14 +57,10 @@ pub struct Settings {
     pub seed: u64,
 }
 
-/// An edge sent something that no correct edge would. Hang up and try another.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the edge {0}")]
-pub struct EdgeFault(&'static str);
-
 /// The console's state machine.
 pub struct DownloadState {
     settings: Settings,
+    pub(crate) token: Token,
     cap_bps: Option<u64>,
     paused: bool,
     finished: bool,
@@ -103,6 +99,7 @@ impl DownloadState {
         outbox.reveal_channel_keys = settings.reveal_channel_keys;
         Self {
             reporter: Reporter::new(now, settings.seed),
+            token: Token::new(settings.token.clone()),
             settings,
             cap_bps: None,
             paused: false,
@@ -197,6 +194,13 @@ impl DownloadState {
         (self.cap_bps, self.paused) = (cap_bps, paused);
     }
 
+    /// Replaces the token.
+    pub fn renew_token(&mut self, now: Time, token: &str) {
+        if self.token.renew(token, &mut self.outbox) {
+            self.stall.refused(now, Duration::ZERO);
+        }
+    }
+
     /// Takes back a block's buffer.
     pub fn recycle(&mut self, block: ProvenBlock) {
         if let Some(transfer) = &mut self.transfer {
@@ -223,8 +227,8 @@ impl DownloadState {
     pub fn connected(&mut self, now: Time) {
         self.disconnected();
         self.connection = Some((now, false));
-        let Settings { token, name, .. } = &self.settings;
-        let hello = Request::Hello { token: token.clone(), name: name.clone() };
+        let hello =
+            Request::Hello { token: self.token.for_hello(), name: self.settings.name.clone() };
         self.outbox.commands.push_back(Command::Send(Message::Own(hello)));
     }
 
@@ -260,6 +264,9 @@ impl DownloadState {
         let outbox = &mut self.outbox;
         match (message, self.transfer.as_mut().filter(|_| offered)) {
             (Message::Own(Notice::HomeEdge(edge)), _) => self.home_edge = Some(edge),
+            (Message::Own(Notice::TokenExpiring(left)), _) => {
+                outbox.event(Event::TokenExpiring { left })
+            }
             (Message::Own(Notice::ReportInterval(interval)), _) => {
                 self.reporter.set_interval(interval)
             }
@@ -325,6 +332,9 @@ impl DownloadState {
 
     /// Does what is due, and returns when it next has something to do.
     pub fn run(&mut self, now: Time) -> Time {
+        if let Some(reason) = self.token.given_up(now) {
+            self.fail(Failure::Refused(reason));
+        }
         let last_run = std::mem::replace(&mut self.last_run, now);
         if now - last_run > ASLEEP || self.paused {
             (self.awake_since, self.counted_from) = (now, now - self.waited(last_run));
@@ -483,16 +493,7 @@ impl DownloadState {
     }
 
     fn offered(&mut self, now: Time, offer: Box<Offer>) -> Result<(), EdgeFault> {
-        let fits = |stripe: &tidecast_wire::catalogue::Stripe| {
-            let end = stripe.first_block.checked_add(stripe.blocks);
-            stripe.blocks > 0
-                && end.is_some_and(|end| end <= offer.layout.blocks())
-                && (1..1 << 40).contains(&stripe.rate_bps)
-        };
-        if offer.stripes.len() > MAX_CHANNELS || !offer.stripes.iter().all(fits) {
-            return Err(EdgeFault("offered channels that don't fit the object"));
-        }
-        check_channel_status(&offer.channel_status, offer.stripes.len())?;
+        check_offer(&offer)?;
         match &mut self.transfer {
             None if self.offer.is_none() => {
                 self.outbox.push(Output::Opened(offer.layout.stored()));
@@ -553,12 +554,13 @@ impl DownloadState {
     }
 
     fn refused(&mut self, now: Time, reason: Refusal, retry_after: Duration) {
-        let named = (!reason.is_final()).then_some(retry_after);
+        let renewal = self.token.refused(now, reason, self.transfer.is_some());
+        let named = renewal.or((!reason.is_final()).then_some(retry_after));
         // An edge sends some refusals unasked, and they are no news to a console that is getting blocks.
         let unasked = matches!(reason, Refusal::Unheard | Refusal::Congested);
         if !unasked || now - self.last_news() >= WORTH_TELLING {
             self.outbox.event(Event::Refused { reason: Some(reason), retry_after: named });
-            self.stall.refused(now, retry_after);
+            self.stall.refused(now, named.unwrap_or(retry_after));
         }
         match reason {
             Refusal::Congested => {
@@ -567,6 +569,7 @@ impl DownloadState {
             }
             Refusal::Unheard => self.outbox.commands.push_back(Command::Answer),
             _ if reason.keeps_connection() => {}
+            _ if renewal.is_some() => self.hang_up(Duration::ZERO),
             _ if reason.is_final() => self.fail(Failure::Refused(reason)),
             Refusal::Overloaded => {
                 self.hang_up(retry_after);
@@ -580,9 +583,4 @@ impl DownloadState {
         self.disconnected();
         self.outbox.commands.push_back(Command::HangUp(retry_after));
     }
-}
-
-fn check_channel_status(channel_status: &ChannelStatus, channels: usize) -> Result<(), EdgeFault> {
-    let fits = channel_status.positions.len() == channels;
-    if fits { Ok(()) } else { Err(EdgeFault("sent a channel status for other channels")) }
 }

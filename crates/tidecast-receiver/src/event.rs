@@ -26,6 +26,12 @@ pub enum Event {
     /// No block has come for a few seconds, for this reason. It holds until the next event of this
     /// kind, the next refusal or the next progress.
     Waiting(Wait),
+    /// The token is about to expire, so the application should renew it. Each edge says so once for
+    /// each token, a minute ahead or as soon as it sees the token.
+    TokenExpiring {
+        /// The time that is left, by the fleet's clock.
+        left: Duration,
+    },
     /// Channels bring nothing, so everything comes by unicast. It comes once in each such spell.
     NoMulticast(NoMulticast),
     /// An edge sent what no correct edge would, so the console is moving to another.

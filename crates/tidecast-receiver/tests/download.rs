@@ -179,3 +179,50 @@ fn other_bytes_under_the_same_name_end_the_download() {
     let mut outputs = std::iter::from_fn(|| download.poll());
     assert!(outputs.any(|output| matches!(output, Output::Finished(end) if end == replaced)));
 }
+
+fn ended(download: &mut DownloadState) -> Option<Result<Layout, Failure>> {
+    std::iter::from_fn(|| download.poll()).find_map(|output| match output {
+        Output::Finished(end) => Some(end),
+        _ => None,
+    })
+}
+
+fn says_hello_with_b(command: &Command) -> bool {
+    matches!(command, Command::Send(Message::Own(Request::Hello { token, .. })) if token == "b")
+}
+
+#[test]
+fn a_token_that_is_wrong_from_the_start_ends_the_download_at_once() {
+    let mut download = offered(0);
+    refuse(&mut download, 0, Refusal::BadToken);
+    assert_eq!(ended(&mut download), Some(Err(Failure::Refused(Refusal::BadToken))));
+}
+
+#[test]
+fn a_refused_token_ends_a_download_under_way_unless_another_comes_in_time() {
+    for (reason, is_renewed) in
+        [Refusal::TokenExpired, Refusal::BadToken].into_iter().flat_map(|r| [(r, false), (r, true)])
+    {
+        let mut download = offered(0);
+        download.resume(BlockSet::empty(256));
+        refuse(&mut download, 0, reason);
+        download.run(at(29_000));
+        assert_eq!(ended(&mut download), None);
+        download.renew_token(at(29_000), if is_renewed { "b" } else { "a" });
+        download.run(at(30_000));
+        assert_eq!(ended(&mut download), (!is_renewed).then_some(Err(Failure::Refused(reason))));
+    }
+}
+
+#[test]
+fn a_refusal_that_crosses_a_renewal_is_not_taken_for_the_new_tokens() {
+    let mut download = offered(0);
+    download.renew_token(at(0), "b");
+    let renews = |command: &Command| matches!(command, Command::Send(Message::Own(Request::RenewToken(token))) if token == "b");
+    assert_eq!(first(&mut download, 0, renews), Some(0));
+    refuse(&mut download, 0, Refusal::TokenExpired);
+    download.run(at(60_000));
+    assert_eq!(ended(&mut download), None);
+    download.connected(at(60_000));
+    assert_eq!(first(&mut download, 60_000, says_hello_with_b), Some(60_000));
+}

@@ -16,7 +16,7 @@ use tidecast_sender::{
     SessionTable, SharedState, Transmitter, Unsent, plan,
 };
 use tidecast_wire::catalogue::{Catalogue, Epoch, Provider, Title};
-use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, ObjectId};
+use tidecast_wire::ids::{BlockIndex, EdgeId, ObjectId};
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{Measurements, Message, Notice, Request, ToConsole};
@@ -24,6 +24,7 @@ use tidecast_wire::network_map::{Description, Link, NetworkMap, Prefix};
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::{FleetTime, Time};
+use tidecast_wire::token::Claims;
 
 const EDGES: usize = 24;
 const CONSOLES_PER_LINK: usize = 20;
@@ -248,8 +249,8 @@ impl Connections for Consoles {
 
     fn close(&mut self, _: SessionId) {}
 
-    fn identify(&self, token: &str) -> Option<ConsoleId> {
-        token.parse().ok()
+    fn verify(&self, token: &str, _: &Catalogue) -> Option<Claims> {
+        token.parse().ok().map(Claims::unlimited)
     }
 
     fn wall_clock(&self) -> u64 {

@@ -40,8 +40,8 @@ pub(super) fn standing<'a>(
 }
 
 /// Whether a title's release time has come, by the fleet's wall clock in seconds since 1970.
-pub(super) fn released(title: &Title, wall_clock: impl FnOnce() -> u64) -> Result<(), Refusal> {
-    if title.release_at.is_some_and(|at| wall_clock() < at) {
+pub(super) fn released(title: &Title, wall_clock: u64) -> Result<(), Refusal> {
+    if title.release_at.is_some_and(|at| wall_clock < at) {
         Err(Refusal::NotReleased)
     } else {
         Ok(())

@@ -25,6 +25,7 @@ mod session_table;
 mod shared;
 mod silence;
 pub mod stats;
+mod token;
 
 use std::net::SocketAddr;
 
@@ -38,9 +39,9 @@ pub use shared::{Limits, SharedState};
 pub use tidecast_quic::{Transmit, shard_of};
 
 use tidecast_wire::catalogue::Catalogue;
-use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::message::ToConsole;
 use tidecast_wire::time::{FleetTime, Time};
+use tidecast_wire::token::Claims;
 
 /// What an edge knows at one moment.
 #[derive(Clone, Copy)]
@@ -83,8 +84,8 @@ pub trait Connections {
     fn address(&self, session_id: SessionId) -> Option<SocketAddr>;
     /// Closes the connection. The session table has already forgotten it.
     fn close(&mut self, session_id: SessionId);
-    /// The identity in a token that the fleet signed and that has not expired.
-    fn identify(&self, token: &str) -> Option<ConsoleId>;
-    /// Seconds since 1970, which only release times depend on.
+    /// See [`Host::verify`].
+    fn verify(&self, token: &str, catalogue: &Catalogue) -> Option<Claims>;
+    /// See [`Host::wall_clock`].
     fn wall_clock(&self) -> u64;
 }

@@ -12,7 +12,8 @@ use super::links::ConsoleLinks;
 use super::places::Place;
 use super::shared::{FleetView, SharedState};
 use super::silence::Contact;
-use super::{Blocks, Moment};
+use super::token::Token;
+use super::{Blocks, Connections, Moment};
 use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::{ChannelIndex, ConsoleId, Name};
 use tidecast_wire::message::{
@@ -42,6 +43,7 @@ const LEAST_ALLOWANCE_BPS: u64 = 16_000;
 pub(super) struct Session {
     console: ConsoleId,
     name: Name,
+    pub token: Token,
     /// The release time that is known to have come.
     release_at: Option<u64>,
     place: Arc<Place>,
@@ -75,7 +77,7 @@ pub(super) fn answer_complaint(waited: Duration, shared: &SharedState, tell: Tel
 impl Session {
     pub fn new(
         now: Time,
-        (console, name, release_at): (ConsoleId, Name, Option<u64>),
+        (console, token, name, release_at): (ConsoleId, Token, Name, Option<u64>),
         place: Arc<Place>,
         channel_map: Arc<ChannelMap>,
         links: ConsoleLinks,
@@ -88,6 +90,7 @@ impl Session {
         Self {
             console,
             name,
+            token,
             release_at,
             place,
             channel_map,
@@ -125,14 +128,24 @@ impl Session {
         &mut self,
         moment: Moment<'_>,
         fleet_view: &FleetView,
-        wall_clock: impl FnOnce() -> u64,
+        wall_clock: u64,
     ) -> Result<(), Refusal> {
         let title = standing(moment, fleet_view, &self.console, &self.name)?;
+        self.token.check(moment.catalogue, wall_clock)?;
         if title.release_at != self.release_at {
             released(title, wall_clock)?;
             self.release_at = title.release_at;
         }
         if self.place.is_lost() { Err(Refusal::Superseded) } else { Ok(()) }
+    }
+
+    pub fn renew_token(
+        &mut self,
+        text: &str,
+        moment: Moment<'_>,
+        connections: &dyn Connections,
+    ) -> Result<(), Refusal> {
+        self.token.renew((text, &self.name), &self.console, moment, connections)
     }
 
     /// Whether the title lacks a block that no edge has. A console that is stalled may need it.

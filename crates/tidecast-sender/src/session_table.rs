@@ -19,6 +19,7 @@ use super::links::ConsoleLinks;
 use super::session::{Session, Violation, answer_complaint};
 use super::shared::{FleetView, SharedState};
 use super::silence::{HOLD, Silence, Verdict, hold_off};
+use super::token::Token;
 use super::{Blocks, Connections, Moment};
 use tidecast_quic::Availability;
 use tidecast_wire::ids::Name;
@@ -200,13 +201,16 @@ impl SessionTable {
             (Some(Entry::Admitted(session)), Message::Own(Request::ReportInterval(interval))) => {
                 return session.contact.expect_reports(interval);
             }
+            (Some(Entry::Admitted(session)), Message::Own(Request::RenewToken(token))) => {
+                session.renew_token(&token, moment, connections)
+            }
             (Some(Entry::Admitted(session)), message) => {
                 // A console can't see what unicast loses, and may be on no channel.
                 if let Message::Own(Request::Measured(_)) = message {
                     session.links.unicast_loss =
                         f32::from(connections.take_loss(session_id)) / 100.0;
                 }
-                session.standing(moment, &self.fleet_view, || connections.wall_clock()).and_then(
+                session.standing(moment, &self.fleet_view, connections.wall_clock()).and_then(
                     |()| {
                         let context = (moment, &*self.shared, &*self.fleet_view);
                         let heard = session.hear(message, context, &mut |reply| {
@@ -250,7 +254,7 @@ impl SessionTable {
         let millis = match reason {
             // Another edge can probably serve at once.
             Refusal::Draining | Refusal::Filling | Refusal::NoQuorum => 20..300,
-            Refusal::UnknownTitle | Refusal::NotReleased => 500..2500,
+            Refusal::UnknownTitle | Refusal::NotReleased | Refusal::TokenNotYetValid => 500..2500,
             _ => 2000..6000,
         };
         let retry_after = Duration::from_millis(self.rng.random_range(millis));
@@ -288,9 +292,9 @@ impl SessionTable {
         self.fleet_view = self.shared.fleet_view();
         // An edge that is alone has only its own wall clock, so it passes no final judgement.
         in_service(moment, &self.fleet_view)?;
-        let console = connections.identify(token).ok_or(Refusal::BadToken)?;
+        let (console, token) = Token::accept((token, &name), moment.catalogue, connections)?;
         let title = standing(moment, &self.fleet_view, &console, &name)?;
-        released(title, || connections.wall_clock())?;
+        released(title, connections.wall_clock())?;
         let lacking = || match self.shared.stats.faults.is_lost(&name) {
             true => Refusal::Lost,
             false => Refusal::Filling,
@@ -322,7 +326,7 @@ impl SessionTable {
         let link_congested = links.attachment.link_congested;
         let mut session = Session::new(
             moment.now,
-            (console, name, title.release_at),
+            (console, token, name, title.release_at),
             place,
             channel_map.clone(),
             links,
@@ -401,6 +405,7 @@ impl SessionTable {
     fn sweep(&mut self, moment: Moment<'_>, connections: &mut dyn Connections) {
         let elapsed = moment.now - std::mem::replace(&mut self.last_sweep, moment.now);
         let share = elapsed.div_duration_f64(SWEEP).min(1.0);
+        let wall_clock = connections.wall_clock();
         for _ in 0..(self.entries.len() as f64 * share).ceil() as usize {
             let session_id = self.sweep_from % self.entries.len();
             self.sweep_from = session_id + 1;
@@ -416,8 +421,11 @@ impl SessionTable {
                     connections.close(session_id);
                 }
                 Some(Entry::Admitted(session)) => {
-                    match session.standing(moment, &self.fleet_view, || connections.wall_clock()) {
+                    match session.standing(moment, &self.fleet_view, wall_clock) {
                         Ok(()) => {
+                            if let Some(warning) = session.token.take_warning(wall_clock) {
+                                connections.tell(session_id, &ToConsole::Own(warning));
+                            }
                             // Multiples of the golden ratio spread evenly, however many there are.
                             let turn = (session_id as f64 * 0.618_033_988_749_895).fract() as f32;
                             let links = &self.fleet_view.links;

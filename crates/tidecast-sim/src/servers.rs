@@ -9,9 +9,10 @@ use tidecast_sender::stats::Stats;
 use tidecast_sender::{
     Activity, Blocks, Host, Moment, Server, ServerConfig, SessionId, SharedState, shard_of,
 };
+use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
-use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::message::Message;
+use tidecast_wire::token::Claims;
 
 use crate::Sabotage;
 use crate::check::Party;
@@ -88,8 +89,8 @@ struct Watcher<'a, 'b> {
 }
 
 impl Host for Watcher<'_, '_> {
-    fn identify(&self, token: &str) -> Option<ConsoleId> {
-        token.parse().ok()
+    fn verify(&self, token: &str, _: &Catalogue) -> Option<Claims> {
+        token.parse().ok().map(Claims::unlimited)
     }
 
     fn wall_clock(&self) -> u64 {
@@ -132,7 +133,6 @@ mod tests {
     use tidecast_quic::Endpoint;
     use tidecast_sender::Limits;
     use tidecast_trust::FLEET_SERVER_NAME;
-    use tidecast_wire::catalogue::Catalogue;
     use tidecast_wire::time::Time;
 
     use super::*;
@@ -144,7 +144,7 @@ mod tests {
     struct Nobody;
 
     impl Host for Nobody {
-        fn identify(&self, _: &str) -> Option<ConsoleId> {
+        fn verify(&self, _: &str, _: &Catalogue) -> Option<Claims> {
             None
         }
 

@@ -5,14 +5,13 @@
 
 use std::path::Path;
 
-use aws_lc_rs::signature::Ed25519KeyPair;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PKCS_ED25519, date_time_ymd,
+    KeyUsagePurpose, date_time_ymd,
 };
-use zeroize::Zeroizing;
 
-use crate::files::{read_text, write_private};
+use crate::files::write_private;
+use crate::key_file::{create_key, load_key};
 use crate::{Authority, Error, FLEET_SERVER_NAME, Role};
 
 /// The authority's private key.
@@ -43,21 +42,6 @@ impl Signer {
         }
         write_private(certificate, &params.signed_by(&create_key(key)?, &self.0)?.pem())
     }
-}
-
-/// The key is in PKCS #8 version 1, since OpenSSL and the libraries built on it can't read version 2.
-pub(crate) fn create_key(path: &Path) -> Result<KeyPair, Error> {
-    let der = Ed25519KeyPair::generate().and_then(|key| key.to_pkcs8v1());
-    let der = der.map_err(|_| rcgen::Error::RingUnspecified)?;
-    let key = KeyPair::from_pkcs8_der_and_sign_algo(&der.as_ref().into(), &PKCS_ED25519)?;
-    write_private(path, &Zeroizing::new(key.serialize_pem()))?;
-    Ok(key)
-}
-
-pub(crate) fn load_key(path: &Path) -> Result<KeyPair, Error> {
-    // The parser's own message could quote part of the key.
-    KeyPair::from_pkcs8_pem_and_sign_algo(&Zeroizing::new(read_text(path)?), &PKCS_ED25519)
-        .map_err(|_| Error::invalid(path, "not an Ed25519 private key in PKCS #8 PEM"))
 }
 
 fn authority_params() -> CertificateParams {

@@ -9,11 +9,12 @@ use serde::{Deserialize, Serialize};
 use tidecast_profile::Network;
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::ids::EdgeId;
+use tidecast_wire::token::{PublicKey, TokenKeys};
 
 use crate::files::{folder_of, read_toml, write_toml};
 use crate::tls::{self, Identity};
 use crate::units::Span;
-use crate::{Authority, ChannelSettings, Error, Role, TokenVerifier, Version, provider};
+use crate::{Authority, ChannelSettings, Error, Role, Version, provider, token};
 
 /// One edge's `edge.toml`. Paths in the file are relative to it, and here they are absolute.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,7 +49,8 @@ pub struct EdgeConfig {
     pub shared_objects: Option<PathBuf>,
     pub(crate) certificate: PathBuf,
     pub(crate) key: PathBuf,
-    pub(crate) token_public_key: TokenVerifier,
+    #[serde(with = "hex")]
+    pub(crate) token_public_key: [u8; 32],
     pub(crate) authority: Authority,
     /// How it reaches consoles.
     pub network: Network,
@@ -110,9 +112,9 @@ impl EdgeConfig {
         Ok(tls::server(self.identity()?, None))
     }
 
-    /// What checks consoles' tokens.
-    pub fn token_verifier(&self) -> TokenVerifier {
-        self.token_public_key.clone()
+    /// The token key that a new fleet starts with. Later changes are in the log.
+    pub fn token_keys(&self) -> TokenKeys {
+        token::sole_key(PublicKey::EdDSA(self.token_public_key.to_vec()))
     }
 
     /// This machine's time of day, shifted by the offset file while that holds a number.

@@ -8,7 +8,7 @@
 //! | `console.toml` | Every console |
 //! | `edge-N/` | Edge N |
 
-use std::fs::DirBuilder;
+use std::fs::{self, DirBuilder};
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -17,20 +17,24 @@ use serde::{Deserialize, Serialize};
 use tidecast_profile::Network;
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::ids::EdgeId;
+use tidecast_wire::token::PublicKey;
+use zeroize::Zeroizing;
 
-use crate::authority::{Signer, create_key};
+use crate::authority::Signer;
 use crate::edge_config::check_peers;
-use crate::files::{folder_of, read_toml, write_toml};
+use crate::files::{folder_of, read_text, read_toml, write_private, write_toml};
+use crate::key_file::{create_key, load_key};
 use crate::tls::{self, Identity};
 use crate::{
     Authority, ChannelSettings, ConsoleProfile, EdgeConfig, Error, Peer, Role, TokenIssuer,
-    TokenVerifier, Version, peer_lists, provider,
+    Version, config_edits, provider,
 };
 
 const MANIFEST: &str = "fleet.toml";
 const PROFILE: &str = "console.toml";
 const AUTHORITY_KEY: &str = "authority.key";
 const TOKEN_KEY: &str = "token.key";
+const NEXT_TOKEN_KEY: &str = "token.next.key";
 const ADMIN_CERTIFICATE: &str = "admin.pem";
 const ADMIN_KEY: &str = "admin.key";
 
@@ -76,7 +80,8 @@ struct Manifest {
     version: Version,
     /// The ID of a removed edge is not used again, as its certificate still names it.
     next_edge_id: EdgeId,
-    token_public_key: TokenVerifier,
+    #[serde(with = "hex")]
+    token_public_key: [u8; 32],
     authority: Authority,
     network: Network,
     #[serde(with = "provider")]
@@ -118,11 +123,11 @@ impl FleetDir {
         let authority = Signer::create(&path.join(AUTHORITY_KEY))?;
         let signer = Signer::load(&path.join(AUTHORITY_KEY))?;
         signer.issue(Role::Admin, &path.join(ADMIN_CERTIFICATE), &path.join(ADMIN_KEY))?;
-        create_key(&path.join(TOKEN_KEY))?;
+        let token_key = create_key(&path.join(TOKEN_KEY))?;
         let manifest = Manifest {
             version: Version,
             next_edge_id: EdgeId(count),
-            token_public_key: TokenIssuer::load(&path.join(TOKEN_KEY))?.verifier(),
+            token_public_key: public_half(&token_key),
             authority,
             network: spec.network.clone(),
             provider: spec.provider,
@@ -208,6 +213,33 @@ impl FleetDir {
         TokenIssuer::load(&self.path.join(TOKEN_KEY))
     }
 
+    /// The public half of `token.key`, which need not be here.
+    pub fn token_public_key(&self) -> PublicKey {
+        PublicKey::EdDSA(self.manifest.token_public_key.to_vec())
+    }
+
+    /// The public half of the key that is to replace `token.key`, which is made if there is none yet.
+    pub fn next_token_key(&self) -> Result<PublicKey, Error> {
+        let path = self.path.join(NEXT_TOKEN_KEY);
+        if !path.exists() {
+            create_key(&path)?;
+        }
+        Ok(TokenIssuer::load(&path)?.public_key().clone())
+    }
+
+    /// Makes that key `token.key`, and the one that a fleet founded from these configs starts with.
+    /// The running fleet must trust it first.
+    pub fn adopt_next_token_key(&mut self) -> Result<(), Error> {
+        let next = self.path.join(NEXT_TOKEN_KEY);
+        self.manifest.token_public_key = public_half(&load_key(&next)?);
+        let spelt = hex::encode(self.manifest.token_public_key);
+        self.edge_configs()
+            .try_for_each(|path| config_edits::set(&path, "token_public_key", &spelt))?;
+        self.save()?;
+        write_private(&self.path.join(TOKEN_KEY), &Zeroizing::new(read_text(&next)?))?;
+        fs::remove_file(&next).map_err(|cause| Error::io(&next, cause))
+    }
+
     /// The ID that a new edge should take.
     pub fn next_edge_id(&self) -> EdgeId {
         self.manifest.next_edge_id
@@ -254,11 +286,12 @@ impl FleetDir {
 
     /// Edges with empty disks found a fleet of the edges that their configs list, so those must be current.
     fn update_peer_lists(&self) -> Result<(), Error> {
-        let configs = self.edges().iter().map(|edge| self.edge_config_path(edge.id));
-        // An edge's folder may have been moved to its host.
-        configs
-            .filter(|path| path.exists())
-            .try_for_each(|path| peer_lists::update(&path, self.edges()))
+        self.edge_configs().try_for_each(|path| config_edits::set_peers(&path, self.edges()))
+    }
+
+    /// The configs that are here. An edge's folder may have been moved to its host.
+    fn edge_configs(&self) -> impl Iterator<Item = PathBuf> {
+        self.edges().iter().map(|edge| self.edge_config_path(edge.id)).filter(|path| path.exists())
     }
 
     fn edge_folder(&self, id: EdgeId) -> PathBuf {
@@ -284,7 +317,7 @@ impl FleetDir {
             scrub_every: None,
             certificate: folder.join("edge.pem"),
             key: folder.join("edge.key"),
-            token_public_key: self.manifest.token_public_key.clone(),
+            token_public_key: self.manifest.token_public_key,
             authority: self.manifest.authority.clone(),
             network: self.manifest.network.clone(),
             provider: self.manifest.provider,
@@ -309,6 +342,10 @@ fn check(edges: &[Peer], provider: &Provider, channels: &ChannelSettings) -> Res
     check_peers(edges)?;
     channels.check(edges[0].console_address.ip())?;
     provider::check(provider)
+}
+
+fn public_half(key: &rcgen::KeyPair) -> [u8; 32] {
+    key.public_key_raw().try_into().expect("Ed25519 keys have 32 bytes")
 }
 
 fn too_many_edges(path: &Path) -> Error {

@@ -6,14 +6,16 @@
 
 mod authority;
 mod channel_settings;
+mod config_edits;
 mod edge_config;
 mod error;
 mod files;
 mod fleet_dir;
 mod identity;
+mod key_file;
 mod map_file;
-mod peer_lists;
 mod provider;
+mod public_keys;
 mod role;
 mod tls;
 mod token;
@@ -26,6 +28,7 @@ pub use files::{parse_toml, read_text, read_toml, write_private};
 pub use fleet_dir::{EdgeSpec, FleetDir, FleetSpec};
 pub use identity::console_id;
 pub use map_file::{parse_map, spell_map};
+pub use public_keys::{PublicKeys, parse_public_keys};
 pub use role::{Role, edge_server_name, role_of};
 pub use tidecast_profile::{Authority, ConsoleProfile, FLEET_SERVER_NAME, Network, Version};
-pub use token::{MAX_TOKEN_LEN, TokenError, TokenIssuer, TokenVerifier};
+pub use token::{DEFAULT_AUDIENCE, TokenError, TokenIssuer, algorithm, verify_token};

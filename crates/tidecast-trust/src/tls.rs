@@ -11,8 +11,8 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, ServerConfig};
 use tidecast_profile::tls::provider;
 
-use crate::authority::load_key;
 use crate::files::read_text;
+use crate::key_file::load_key;
 use crate::{Authority, Error, Role, role_of};
 
 /// A certificate and its key, checked against each other and against the authority.

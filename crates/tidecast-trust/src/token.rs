@@ -1,102 +1,202 @@
-//! Console tokens: an identity and an expiry, signed by the operator.
+//! Console tokens, which are signed JWTs (RFC 7519). `docs/tokens.md` describes their claims.
 //!
-//! A token is unpadded base64url of: version (1 byte), expiry in seconds since 1970 (8 bytes,
-//! big-endian), the identity in UTF-8, and an Ed25519 signature (64 bytes) over all that.
-//! The key signs nothing else. Edges hold only its public half, so none can make a token.
+//! A trusted key fixes its algorithm. A token's header only narrows down which keys are tried, and
+//! a key or an address that it carries is never used (RFC 8725 sections 3.1 and 3.10).
 
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
-use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use serde::{Deserialize, Serialize};
-use tidecast_wire::ids::{ConsoleId, Name};
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use serde::{Deserialize, Deserializer, Serialize};
+use tidecast_wire::ids::{ConsoleId, Name, NameError};
+use tidecast_wire::message::MAX_TOKEN_LEN;
+use tidecast_wire::token::{Claims, Fingerprint, PublicKey, TokenKey, TokenKeys};
 
 use crate::Error;
-use crate::authority::load_key;
 use crate::identity::console_id;
+use crate::key_file::load_key;
 
-const VERSION: u8 = 1;
-const SIGNATURE_LEN: usize = 64;
-
-/// The length of the longest token.
-pub const MAX_TOKEN_LEN: usize = ((1 + 8 + Name::MAX_BYTES + SIGNATURE_LEN) * 4).div_ceil(3);
+/// The `aud` that names a fleet, unless a key is trusted with another.
+pub const DEFAULT_AUDIENCE: &str = "tidecast";
 
 /// Why a token was not accepted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TokenError {
-    /// It doesn't have a token's form.
-    #[error("the token is malformed")]
-    Malformed,
-    /// It is from another release.
-    #[error("the token has version {0}, and this build reads version {VERSION}")]
-    Version(u8),
+    /// It is over the limit.
+    #[error("the token has {0} bytes, and the limit is {MAX_TOKEN_LEN}")]
+    TooLong(usize),
+    /// It is no JWT, or lacks a claim.
+    #[error("the token is malformed: {0}")]
+    Malformed(String),
     /// It was altered, or is another fleet's.
-    #[error("the token was not signed by this fleet")]
+    #[error("no key that the fleet trusts has signed the token")]
     Signature,
-    /// Its time is up.
-    #[error("the token has expired")]
-    Expired,
+    /// It is meant for another service.
+    #[error("the token's `aud` must include {0:?}")]
+    Audience(String),
+    /// Another user of the same key made it.
+    #[error("the token's `iss` must be {0:?}")]
+    Issuer(String),
+    /// Its subject is no identity.
+    #[error("the token's `sub` can't be an identity: {0}")]
+    Subject(String),
 }
 
-/// Signs tokens.
-pub struct TokenIssuer(Ed25519KeyPair);
+/// The claims that Tidecast reads. Times may have fractions (RFC 7519 section 2).
+#[derive(Deserialize)]
+struct Payload {
+    sub: String,
+    exp: f64,
+    nbf: Option<f64>,
+    #[serde(default, deserialize_with = "null_as_empty")]
+    titles: Option<Vec<String>>,
+}
+
+/// Some libraries write an empty list as `null`, which must not grant every title.
+fn null_as_empty<'de, D: Deserializer<'de>>(claim: D) -> Result<Option<Vec<String>>, D::Error> {
+    Ok(Some(Option::deserialize(claim)?.unwrap_or_default()))
+}
+
+/// The claims of a token that one of `keys` signed. The caller judges its times and titles.
+pub fn verify_token(token: &str, keys: &TokenKeys) -> Result<Claims, TokenError> {
+    if token.len() > MAX_TOKEN_LEN {
+        return Err(TokenError::TooLong(token.len()));
+    }
+    let Header { alg, kid, .. } = jsonwebtoken::decode_header(token).map_err(|cause| {
+        TokenError::Malformed(format!(
+            "it is not a JWT signed with EdDSA, ES256 or RS256 ({cause})"
+        ))
+    })?;
+    let fingerprint = kid.as_ref().and_then(|kid| kid.parse().ok());
+    let is_named = |(id, key): &(&Fingerprint, &TokenKey)| {
+        kid.is_some() && (key.kid == kid || fingerprint == Some(**id))
+    };
+    let of_algorithm = || keys.iter().filter(|(_, key)| algorithm(&key.public) == alg);
+    let unnamed =
+        of_algorithm().filter(|entry| !is_named(entry) && (kid.is_none() || entry.1.kid.is_none()));
+    let mut verdicts = of_algorithm().filter(is_named).chain(unnamed).map(|key| check(token, key));
+    let signed = verdicts.find(|verdict| *verdict != Err(TokenError::Signature));
+    signed.unwrap_or(Err(TokenError::Signature))
+}
+
+fn check(token: &str, (id, key): (&Fingerprint, &TokenKey)) -> Result<Claims, TokenError> {
+    let audience = key.audience.as_deref().unwrap_or(DEFAULT_AUDIENCE);
+    let mut rules = Validation::new(algorithm(&key.public));
+    // The library would go by this machine's clock.
+    rules.validate_exp = false;
+    rules.set_audience(&[audience]);
+    rules.required_spec_claims.extend(key.audience.as_ref().map(|_| "aud".to_owned()));
+    if let Some(issuer) = &key.issuer {
+        rules.set_issuer(&[issuer]);
+        rules.required_spec_claims.insert("iss".to_owned());
+    }
+    let explain = |error: jsonwebtoken::errors::Error| match error.kind() {
+        ErrorKind::InvalidSignature => TokenError::Signature,
+        ErrorKind::InvalidAudience => TokenError::Audience(audience.to_owned()),
+        ErrorKind::MissingRequiredClaim(claim) if claim == "aud" => {
+            TokenError::Audience(audience.to_owned())
+        }
+        ErrorKind::InvalidIssuer => TokenError::Issuer(key.issuer.clone().unwrap_or_default()),
+        _ => TokenError::Malformed(error.to_string()),
+    };
+    let decoded = jsonwebtoken::decode(token, &decoding_key(&key.public), &rules);
+    let Payload { sub, exp, nbf, titles } = decoded.map_err(explain)?.claims;
+    Ok(Claims {
+        console: identity(&sub, key).map_err(|cause| TokenError::Subject(cause.to_string()))?,
+        key: *id,
+        not_before: nbf.map_or(0, |nbf| nbf.ceil() as u64),
+        expires: exp as u64,
+        titles,
+        title_prefix: key.title_prefix.clone(),
+    })
+}
+
+/// A platform's name has no slash, so no platform can speak for another's consoles.
+fn identity(subject: &str, key: &TokenKey) -> Result<ConsoleId, NameError> {
+    let subject = console_id(subject)?;
+    match &key.platform {
+        Some(platform) => format!("{platform}/{subject}").try_into(),
+        None => Ok(subject),
+    }
+}
+
+/// The only algorithm that a key is used with.
+pub fn algorithm(key: &PublicKey) -> Algorithm {
+    match key {
+        PublicKey::EdDSA(_) => Algorithm::EdDSA,
+        PublicKey::ES256(_) => Algorithm::ES256,
+        PublicKey::RS256 { .. } => Algorithm::RS256,
+    }
+}
+
+fn decoding_key(key: &PublicKey) -> DecodingKey {
+    match key {
+        PublicKey::EdDSA(bytes) => DecodingKey::from_ed_der(bytes),
+        PublicKey::ES256(point) => DecodingKey::from_ec_der(point),
+        PublicKey::RS256 { n, e } => DecodingKey::from_rsa_raw_components(n, e),
+    }
+}
+
+/// Signs tokens with the fleet's own key.
+pub struct TokenIssuer {
+    key: EncodingKey,
+    public: PublicKey,
+}
+
+#[derive(Serialize)]
+struct Issued<'a> {
+    sub: &'a ConsoleId,
+    exp: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    titles: Option<&'a [Name]>,
+}
 
 impl TokenIssuer {
     pub(crate) fn load(path: &Path) -> Result<Self, Error> {
-        Ed25519KeyPair::from_pkcs8(load_key(path)?.serialized_der())
-            .map(Self)
-            .map_err(|cause| Error::invalid(path, cause))
+        let key = load_key(path)?;
+        let public = PublicKey::EdDSA(key.public_key_raw().to_vec());
+        Ok(Self { key: EncodingKey::from_ed_der(key.serialized_der()), public })
     }
 
-    /// A token for `console` that is good from now until `valid_for` has passed.
+    /// A token for `console` and every title, good from now until `valid_for` has passed.
     pub fn issue(&self, console: &ConsoleId, valid_for: Duration) -> String {
-        let expiry = since_1970(SystemTime::now()).saturating_add(valid_for).as_secs();
-        let mut token =
-            [&[VERSION][..], &expiry.to_be_bytes(), console.as_str().as_bytes()].concat();
-        token.extend_from_slice(self.0.sign(&token).as_ref());
-        URL_SAFE_NO_PAD.encode(token)
+        self.issue_for(console, None, valid_for)
     }
 
-    /// What checks this issuer's tokens.
-    pub fn verifier(&self) -> TokenVerifier {
-        TokenVerifier(self.0.public_key().as_ref().try_into().expect("Ed25519 keys have 32 bytes"))
+    /// The same, for these titles only if there is a list.
+    pub fn issue_for(
+        &self,
+        console: &ConsoleId,
+        titles: Option<&[Name]>,
+        valid_for: Duration,
+    ) -> String {
+        let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let exp = now.saturating_add(valid_for).as_secs_f64().ceil() as u64;
+        let kid = Some(self.public.fingerprint().to_string());
+        let header = Header { typ: None, kid, ..Header::new(Algorithm::EdDSA) };
+        jsonwebtoken::encode(
+            &header,
+            &Issued { sub: console, exp: exp.min(LATEST), titles },
+            &self.key,
+        )
+        .expect("the key was checked when it was loaded")
     }
-}
 
-/// Checks tokens. It is a public key, which config files hold as hex.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct TokenVerifier(#[serde(with = "hex")] [u8; 32]);
+    /// The public half of its key.
+    pub fn public_key(&self) -> &PublicKey {
+        &self.public
+    }
 
-impl TokenVerifier {
-    /// The identity that a token vouches for at `now`, as [`console_id`] spells it.
-    pub fn verify(&self, token: &str, now: SystemTime) -> Result<ConsoleId, TokenError> {
-        if token.len() > MAX_TOKEN_LEN {
-            return Err(TokenError::Malformed);
-        }
-        let bytes = URL_SAFE_NO_PAD.decode(token).map_err(|_| TokenError::Malformed)?;
-        let (signed, signature) =
-            bytes.split_last_chunk::<SIGNATURE_LEN>().ok_or(TokenError::Malformed)?;
-        let (&version, claims) = signed.split_first().ok_or(TokenError::Malformed)?;
-        if version != VERSION {
-            return Err(TokenError::Version(version));
-        }
-        let (expiry, identity) = claims.split_first_chunk().ok_or(TokenError::Malformed)?;
-        UnparsedPublicKey::new(&ED25519, &self.0)
-            .verify(signed, signature)
-            .map_err(|_| TokenError::Signature)?;
-        if since_1970(now).as_secs() > u64::from_be_bytes(*expiry) {
-            return Err(TokenError::Expired);
-        }
-        str::from_utf8(identity)
-            .ok()
-            .and_then(|text| console_id(text).ok())
-            .ok_or(TokenError::Malformed)
+    /// The keys of a fleet that trusts this issuer alone.
+    pub fn sole_key(&self) -> TokenKeys {
+        sole_key(self.public.clone())
     }
 }
 
-fn since_1970(time: SystemTime) -> Duration {
-    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
+/// The largest whole number that every JSON library keeps exactly.
+const LATEST: u64 = 1 << 53;
+
+pub(crate) fn sole_key(public: PublicKey) -> TokenKeys {
+    TokenKeys::from([(public.fingerprint(), public.into())])
 }

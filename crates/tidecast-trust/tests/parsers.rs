@@ -14,9 +14,10 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tidecast_trust::units::{Rate, Shift, Size, Span, UnitError};
 use tidecast_trust::{
-    EdgeConfig, MAX_TOKEN_LEN, TokenError, TokenIssuer, console_id, parse_toml, role_of,
+    EdgeConfig, TokenError, TokenIssuer, console_id, parse_toml, role_of, verify_token,
 };
 use tidecast_wire::ids::{ConsoleId, EdgeId};
+use tidecast_wire::refusal::Refusal;
 
 const HOUR: Duration = Duration::from_secs(3600);
 static ISSUER: LazyLock<TokenIssuer> = LazyLock::new(|| fleet().1.token_issuer().unwrap());
@@ -25,23 +26,23 @@ static CONFIG: LazyLock<String> =
 static CERTIFICATE: LazyLock<CertificateDer> =
     LazyLock::new(|| CertificateDer::from_pem_file(fleet().1.path().join("admin.pem")).unwrap());
 
-fn verify(token: &str) -> Result<ConsoleId, TokenError> {
-    ISSUER.verifier().verify(token, SystemTime::now())
+fn verify(token: &str) -> Option<ConsoleId> {
+    verify_token(token, &ISSUER.sole_key()).ok().map(|claims| claims.console)
 }
 
 #[test]
 fn a_token_is_good_only_for_its_fleet_and_its_time() {
     let console: ConsoleId = "c".repeat(ConsoleId::MAX_BYTES).parse().unwrap();
     let token = ISSUER.issue(&console, HOUR);
-    assert_eq!(token.len(), MAX_TOKEN_LEN);
-    assert_eq!(verify(&token), Ok(console.clone()));
-    assert_eq!(verify(&ISSUER.issue(&console, Duration::MAX)), Ok(console.clone()));
+    assert_eq!(verify(&token), Some(console.clone()));
+    assert_eq!(verify(&ISSUER.issue(&console, Duration::MAX)), Some(console.clone()));
 
-    let late = SystemTime::now() + 2 * HOUR;
-    assert_eq!(ISSUER.verifier().verify(&token, late), Err(TokenError::Expired));
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let claims = verify_token(&token, &ISSUER.sole_key()).unwrap();
+    assert_eq!(claims.check_time(now), Ok(()));
+    assert_eq!(claims.check_time(now + 3601), Err(Refusal::TokenExpired));
     let foreign = fleet().1.token_issuer().unwrap().issue(&console, HOUR);
-    assert_eq!(verify(&foreign), Err(TokenError::Signature));
-    assert_eq!(verify(&format!("B{}", &token[1..])), Err(TokenError::Version(5)));
+    assert_eq!(verify_token(&foreign, &ISSUER.sole_key()), Err(TokenError::Signature));
 }
 
 #[test]
@@ -52,7 +53,7 @@ fn identities_that_look_the_same_are_the_same() {
     let others = [" caf\u{e9} 1 ", "caf\u{e9}\u{a0}1", "cafe\u{301} 1"].map(String::from);
     for text in marked.iter().chain(&others) {
         assert_eq!(console_id(text).as_ref(), Ok(&plain), "{text:?}");
-        assert_eq!(verify(&ISSUER.issue(&text.parse().unwrap(), HOUR)).as_ref(), Ok(&plain));
+        assert_eq!(verify(&ISSUER.issue(&text.parse().unwrap(), HOUR)).as_ref(), Some(&plain));
     }
     assert_eq!(console_id("caf\u{e9} 1\r\n").as_ref(), Ok(&plain));
     assert_ne!(console_id("Caf\u{e9} 1").unwrap(), plain);
@@ -80,17 +81,17 @@ proptest! {
     #[test]
     fn a_token_carries_any_identity(name in "\\PC{1,32}") {
         let console: ConsoleId = name.parse().unwrap();
-        let spelt = console_id(&name).map_err(|_| TokenError::Malformed);
+        let spelt = console_id(&name).ok();
         prop_assert_eq!(&verify(&ISSUER.issue(&console, HOUR)), &spelt);
-        if let Ok(spelt) = spelt {
-            prop_assert_eq!(verify(&ISSUER.issue(&spelt, HOUR)), Ok(spelt));
+        if let Some(spelt) = spelt {
+            prop_assert_eq!(verify(&ISSUER.issue(&spelt, HOUR)), Some(spelt));
         }
     }
 
     #[test]
     fn a_token_leaves_a_plainly_spelt_identity_as_it_is(name in "[!-~à-ÿа-я一-龥]{1,16}( [!-~]{1,8})?") {
         let console: ConsoleId = name.parse().unwrap();
-        prop_assert_eq!(verify(&ISSUER.issue(&console, HOUR)), Ok(console));
+        prop_assert_eq!(verify(&ISSUER.issue(&console, HOUR)), Some(console));
     }
 
     #[test]
@@ -98,12 +99,12 @@ proptest! {
         let token = ISSUER.issue(&"console".parse().unwrap(), HOUR);
         let (mut altered, at) = (token.clone(), at.index(token.len()));
         altered.replace_range(at..=at, &with);
-        prop_assert_eq!(verify(&altered).is_ok(), altered == token);
+        prop_assert_eq!(verify(&altered).is_some(), altered == token);
     }
 
     #[test]
-    fn other_text_is_no_token(text in ".*|A[Q-Za-f][A-Za-z0-9_-]{0,300}") {
-        prop_assert!(verify(&text).is_err());
+    fn other_text_is_no_token(text in ".*|eyJhbGciOiJFZERTQSJ9(\\.[A-Za-z0-9_-]{0,90}){0,3}") {
+        prop_assert!(verify(&text).is_none());
     }
 
     #[test]

@@ -25,4 +25,5 @@ pub mod refusal;
 pub mod secret;
 pub mod tagged;
 pub mod time;
+pub mod token;
 pub mod varint;

@@ -25,6 +25,8 @@ use crate::varint::{self, Reader, WireError};
 pub const ALPN: &[u8] = b"tidecast/2";
 /// The longest message from a console.
 pub const MAX_REQUEST_LEN: usize = 16 << 10;
+/// The longest token. HTTP servers commonly allow a header as much.
+pub const MAX_TOKEN_LEN: usize = 8 << 10;
 /// The longest message from an edge.
 pub const MAX_NOTICE_LEN: usize = 80 << 10;
 /// The most fetches that a console may have waiting at its edge.
@@ -125,6 +127,9 @@ pub enum Request {
     /// Says about how far apart its reports will be from now on.
     #[n(11)]
     ReportInterval(#[n(0)] Duration),
+    /// Replaces the hello's token with another for the same identity.
+    #[n(20)]
+    RenewToken(#[n(0)] String),
 }
 
 /// What a console has seen since its last report.
@@ -270,6 +275,9 @@ pub enum Notice {
     /// Names how far apart the console's reports should be while all is well.
     #[n(9)]
     ReportInterval(#[n(0)] Duration),
+    /// Says that the console's token expires this long from now, by the fleet's time of day.
+    #[n(20)]
+    TokenExpiring(#[n(0)] Duration),
 }
 
 /// A title and its channels.

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 )]
 #[cbor(index_only)]
 pub enum Refusal {
-    /// The token is malformed, expired or not the fleet's.
+    /// The token is malformed, or no key that the fleet trusts has signed it for this use.
     #[error("the fleet does not accept this console's token")]
     #[n(0)]
     BadToken,
@@ -90,6 +90,18 @@ pub enum Refusal {
     #[error("the edge is congested, and has asked its consoles to hold off")]
     #[n(16)]
     Congested,
+    /// The token's time is up. The console waits for its application to renew it.
+    #[error("this console's token has expired")]
+    #[n(20)]
+    TokenExpired,
+    /// The token's time has not come.
+    #[error("this console's token is not valid yet")]
+    #[n(21)]
+    TokenNotYetValid,
+    /// The token, or the key that signed it, is limited to other titles.
+    #[error("this console's token is not for this title")]
+    #[n(22)]
+    NotEntitled,
 }
 
 impl Refusal {
@@ -98,11 +110,14 @@ impl Refusal {
         matches!(self, Self::Busy | Self::Unheard | Self::Congested)
     }
 
-    /// Whether asking again, here or at another edge, is pointless.
+    /// Whether only another token could change the answer.
+    pub fn needs_another_token(self) -> bool {
+        matches!(self, Self::BadToken | Self::TokenExpired | Self::NotEntitled)
+    }
+
+    /// Whether asking again with the same token, here or at another edge, is pointless.
     pub fn is_final(self) -> bool {
-        matches!(
-            self,
-            Self::BadToken | Self::Revoked | Self::Withdrawn | Self::Lost | Self::Replaced
-        )
+        self.needs_another_token()
+            || matches!(self, Self::Revoked | Self::Withdrawn | Self::Lost | Self::Replaced)
     }
 }

@@ -15,7 +15,7 @@ use tidecast_console::{
 use tidecast_fabric::FabricSockets;
 use tidecast_net::Network;
 use tidecast_trust::units::{Rate, Span};
-use tidecast_trust::{ConsoleProfile, FleetDir, read_text};
+use tidecast_trust::{ConsoleProfile, FleetDir};
 use tidecast_wire::ids::ConsoleId;
 
 use crate::interrupt::Interrupt;
@@ -23,6 +23,7 @@ use crate::logging::LogOptions;
 use crate::meter::Meter;
 use crate::output::counted;
 use crate::say;
+use crate::token_file::TokenFile;
 
 const TICK: Duration = Duration::from_millis(100);
 /// An edge may learn of a title a moment after `publish` has returned.
@@ -45,7 +46,7 @@ pub struct Get {
     /// A console.toml, for a machine that doesn't have the fleet's folder
     #[arg(long, value_name = "FILE", conflicts_with = "fleet", requires = "token_file")]
     profile: Option<PathBuf>,
-    /// A file that holds a token from `tidecast token`
+    /// A file that holds a token. Write a new token to it at any time to renew the old one
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// The identity to download as, when the token comes from --fleet. The default is a new one
@@ -78,14 +79,15 @@ impl Get {
             "blocks arrive in any order, so the output must be a file, and can't be standard output"
         );
         self.log.start()?;
-        let download = Download::new(self.options()?).with_sockets(&FabricSockets);
+        let mut tokens = self.tokens()?;
+        let download = Download::new(self.options(tokens.token()?)?).with_sockets(&FabricSockets);
         let control = download.control();
         control.set_cap(self.max_rate.map(|rate| rate.0));
         let interrupt = Interrupt::catch()?;
         let (tell, news) = mpsc::channel();
         let output = self.output.clone();
         thread::spawn(move || drop(tell.send(News::Ended(download_to(&output, download, &tell)))));
-        let outcome = self.watch(&control, &news, &interrupt).inspect_err(|_| {
+        let outcome = self.watch(&control, &news, &interrupt, &mut tokens).inspect_err(|_| {
             control.cancel();
             // Blocks in memory are worth a moment. Leaving is safe, whatever the disk is doing.
             let deadline = Instant::now() + LAST_WRITES;
@@ -105,23 +107,25 @@ impl Get {
         Ok(say!("{}  {}", summary.layout.object(), self.output.display())?)
     }
 
-    fn options(&self) -> Result<Options> {
-        let fleet = || FleetDir::open(self.fleet.as_ref().expect("clap demands one or the other"));
+    fn fleet(&self) -> Result<FleetDir> {
+        Ok(FleetDir::open(self.fleet.as_ref().expect("clap demands one or the other"))?)
+    }
+
+    fn tokens(&self) -> Result<Tokens> {
+        Ok(match &self.token_file {
+            Some(path) => Tokens::File(TokenFile::open(path)?),
+            None => Tokens::Issued(self.fleet()?.into(), self.identity()?),
+        })
+    }
+
+    fn options(&self, token: String) -> Result<Options> {
         let mut profile = match &self.profile {
             Some(path) => ConsoleProfile::load(path)?,
-            None => fleet()?.console_profile(),
+            None => self.fleet()?.console_profile(),
         };
         if let Network::Kernel { interface, .. } = &mut profile.network {
             *interface = self.interface.clone().or(interface.take());
         }
-        let token = match &self.token_file {
-            Some(path) => {
-                let token = read_text(path)?.trim().to_owned();
-                ensure!(!token.is_empty(), "{} is empty, and should hold a token", path.display());
-                token
-            }
-            None => fleet()?.token_issuer()?.issue(&self.identity()?, OWN_TOKEN_LIFE),
-        };
         Ok(Options { profile, token, name: self.name.clone(), multicast: !self.unicast_only })
     }
 
@@ -137,11 +141,16 @@ impl Get {
         control: &Control,
         news: &Receiver<News>,
         interrupt: &Interrupt,
+        tokens: &mut Tokens,
     ) -> Result<(Summary, Duration)> {
         let (mut meter, mut wait) = (Meter::new(), None);
         let (mut started, mut proven, mut advanced, mut refusal) = (None, 0, Instant::now(), None);
         loop {
-            match news.recv_timeout(TICK) {
+            let news = news.recv_timeout(TICK);
+            if let Some(token) = tokens.renewal(news.as_ref().ok()) {
+                control.renew_token(token);
+            }
+            match news {
                 Ok(News::Started { resumed }) => {
                     started = Some(Instant::now());
                     if resumed > 0 {
@@ -154,6 +163,9 @@ impl Get {
                 Ok(News::Event(Event::Refused { reason, .. })) => {
                     refusal = Some(reason.unwrap_or(Refusal::Overloaded))
                 }
+                Ok(News::Event(Event::TokenExpiring { left })) => meter.say(&format!(
+                    "The token expires in {left:?}. Write a new one to its file to go on"
+                )),
                 Ok(News::Event(Event::Waiting(why))) => (wait, refusal) = (Some(why), None),
                 Ok(News::Event(Event::NoMulticast(cause))) => {
                     meter.say(&format!("No multicast, so this comes by unicast: {cause}"))
@@ -185,6 +197,32 @@ impl Get {
                 bail!("{state}. Gave up after {:.0?}; --wait keeps trying", advanced.elapsed());
             }
             meter.show(proven, progress.total_bytes, state);
+        }
+    }
+}
+
+/// Where the download's tokens come from.
+enum Tokens {
+    File(TokenFile),
+    Issued(Box<FleetDir>, ConsoleId),
+}
+
+impl Tokens {
+    fn token(&self) -> Result<String> {
+        Ok(match self {
+            Self::File(file) => file.token().to_owned(),
+            Self::Issued(fleet, console) => fleet.token_issuer()?.issue(console, OWN_TOKEN_LIFE),
+        })
+    }
+
+    /// The file's token when it changes, or a new one when the fleet no longer takes the last.
+    fn renewal(&mut self, news: Option<&News>) -> Option<String> {
+        match (&mut *self, news) {
+            (Self::File(file), _) => file.changed(),
+            (_, Some(News::Event(Event::Refused { reason, retry_after: Some(_) }))) => {
+                reason.filter(|reason| reason.needs_another_token()).and_then(|_| self.token().ok())
+            }
+            _ => None,
         }
     }
 }

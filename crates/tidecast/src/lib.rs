@@ -19,8 +19,11 @@ mod revoke;
 mod status;
 mod titles;
 mod token;
+mod token_file;
+mod token_keys;
 mod up;
 
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -62,6 +65,9 @@ enum Command {
     Edge(edge::Edge),
     /// Issue console tokens
     Token(token::Token),
+    /// Change or show the keys that may sign console tokens
+    #[command(subcommand)]
+    TokenKey(token_keys::TokenKeys),
     /// Lock consoles out of the fleet
     Revoke(revoke::Revoke),
     /// Move an edge's consoles and channels to other edges, and stop it
@@ -109,6 +115,7 @@ impl Command {
             Self::Check(command) => command.run()?,
             Self::Edge(command) => command.run()?,
             Self::Token(command) => command.run()?,
+            Self::TokenKey(command) => command.run()?,
             Self::Revoke(command) => command.run()?,
             Self::Drain(edge) => edge.drain()?,
             Self::AddEdge(command) => command.run()?,
@@ -138,6 +145,15 @@ struct FleetOption {
 impl FleetOption {
     fn open(&self) -> Result<FleetDir> {
         FleetDir::open(&self.fleet).context("can't open the fleet's folder")
+    }
+
+    /// Opens the folder once no other command is changing it, and keeps others out while the file
+    /// is open.
+    fn open_to_change(&self) -> Result<(FleetDir, File)> {
+        let path = self.open()?.path().join("changes.lock");
+        let lock = File::create(&path).and_then(|file| file.lock().map(|()| file));
+        let lock = lock.with_context(|| format!("can't lock {}", path.display()))?;
+        Ok((self.open()?, lock))
     }
 
     fn client(&self) -> Result<Client> {

@@ -1,7 +1,5 @@
 //! Changing a running fleet's edges: `add-edge`, `replace-edge`, `remove-edge`, `drain` and `continue-without`.
 
-use std::fs::File;
-
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use tidecast_edge::admin::{self, Client, Step};
@@ -67,7 +65,7 @@ impl ContinueWithout {
 
 impl AddEdge {
     pub fn run(self) -> Result<()> {
-        let (mut fleet, _lock) = open_to_change(&self.fleet)?;
+        let (mut fleet, _lock) = self.fleet.open_to_change()?;
         let spec = self.new.spec(&fleet)?;
         add(&mut fleet, &spec)
     }
@@ -75,7 +73,7 @@ impl AddEdge {
 
 impl ReplaceEdge {
     pub fn run(self) -> Result<()> {
-        let (mut fleet, _lock) = open_to_change(&self.old.fleet)?;
+        let (mut fleet, _lock) = self.old.fleet.open_to_change()?;
         let spec = self.new.spec(&fleet)?;
         if fleet.edges().contains(&spec.peer(EdgeId(self.old.edge))) {
             // To the fleet this is the same edge with an empty disk.
@@ -94,7 +92,7 @@ impl ReplaceEdge {
 
 impl OneEdge {
     pub fn remove(self) -> Result<()> {
-        let (mut fleet, _lock) = open_to_change(&self.fleet)?;
+        let (mut fleet, _lock) = self.fleet.open_to_change()?;
         self.take_out(&mut fleet, Step::Remove, remove)
     }
 
@@ -130,15 +128,6 @@ impl NewHost {
         let sibling = configs.filter_map(|path| EdgeConfig::load(path).ok()).next();
         self.ports.on(&self.host, sibling.as_ref())
     }
-}
-
-/// Opens the fleet's folder once no other command is changing it, and keeps others out while the
-/// file is open.
-fn open_to_change(option: &FleetOption) -> Result<(FleetDir, File)> {
-    let path = option.open()?.path().join("changes.lock");
-    let lock = File::create(&path).and_then(|file| file.lock().map(|()| file));
-    let lock = lock.with_context(|| format!("can't lock {}", path.display()))?;
-    Ok((option.open()?, lock))
 }
 
 fn write_folder(fleet: &mut FleetDir, id: EdgeId, spec: &EdgeSpec) -> Result<()> {

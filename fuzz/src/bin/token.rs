@@ -3,19 +3,20 @@
 #![no_main]
 
 use std::sync::LazyLock;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use tidecast_fuzz::{Edit, edited, fleet_in};
-use tidecast_trust::TokenVerifier;
+use tidecast_trust::verify_token;
+use tidecast_wire::token::TokenKeys;
 
-static ISSUED: LazyLock<(TokenVerifier, String)> = LazyLock::new(|| {
+static ISSUED: LazyLock<(TokenKeys, String)> = LazyLock::new(|| {
     let issuer = fleet_in(tempfile::tempdir().unwrap().path()).token_issuer().unwrap();
-    (issuer.verifier(), issuer.issue(&"console".parse().unwrap(), Duration::from_secs(60)))
+    (issuer.sole_key(), issuer.issue(&"console".parse().unwrap(), Duration::from_secs(60)))
 });
 
 libfuzzer_sys::fuzz_target!(|edits: Vec<Edit<'_>>| {
-    let (verifier, issued) = &*ISSUED;
+    let (keys, issued) = &*ISSUED;
     if let Ok(token) = String::from_utf8(edited(issued.as_bytes(), &edits)) {
-        assert_eq!(verifier.verify(&token, SystemTime::UNIX_EPOCH).is_ok(), token == *issued);
+        assert_eq!(verify_token(&token, keys).is_ok(), token == *issued);
     }
 });

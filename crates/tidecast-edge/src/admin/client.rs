@@ -9,12 +9,13 @@ use tidecast_trust::{FleetDir, Peer};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{sleep, timeout};
 
 use super::link::{FLEET_WAIT, RETRY, ask_all, ask_edge, ask_fleet};
 use super::maintenance::Locks;
-use super::protocol::{Done, Failure, Network, Report, Request, Revoked};
+use super::protocol::{Done, Failure, Network, Report, Request, Revoked, TrustedKeys};
 use super::{
     Error, Health, Progress, PublishOptions, Published, Status, Step, TitleStatus, publish, status,
 };
@@ -79,6 +80,21 @@ impl Client {
     /// Replaces the map. Downloads in progress follow it within a second.
     pub fn set_network(&self, map: NetworkMap) -> Result<(), Error> {
         self.change(Request::SetNetwork { map: Arc::new(map) })
+    }
+
+    /// The keys that may sign consoles' tokens.
+    pub fn token_keys(&self) -> Result<TokenKeys, Error> {
+        self.ask(Request::TokenKeys {}).map(|TrustedKeys { keys }| keys)
+    }
+
+    /// Has every edge trust these keys too.
+    pub fn add_token_keys(&self, keys: Vec<TokenKey>) -> Result<(), Error> {
+        self.change(Request::AddTokenKeys { keys })
+    }
+
+    /// Has every edge refuse the tokens that a key signed, on open connections too.
+    pub fn remove_token_key(&self, key: Fingerprint) -> Result<(), Error> {
+        self.change(Request::RemoveTokenKey { key })
     }
 
     /// Every title, withdrawn ones too, by name.

@@ -12,6 +12,7 @@ use tidecast_trust::Peer;
 use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 
 use super::{EdgeReport, LinkStatus, TitleStatus};
 
@@ -55,6 +56,12 @@ pub(super) enum Request {
     Network {},
     /// [`Done`].
     SetNetwork { map: Arc<NetworkMap> },
+    /// [`TrustedKeys`].
+    TokenKeys {},
+    /// [`Done`].
+    AddTokenKeys { keys: Vec<TokenKey> },
+    /// [`Done`].
+    RemoveTokenKey { key: Fingerprint },
 }
 
 pub(super) type Answer<T> = Result<T, Failure>;
@@ -89,6 +96,11 @@ pub(super) struct Report {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Network {
     pub map: Arc<NetworkMap>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct TrustedKeys {
+    pub keys: TokenKeys,
 }
 
 /// What a publish needs to know before it reads the file.

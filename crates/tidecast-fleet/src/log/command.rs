@@ -13,6 +13,7 @@ use tidecast_wire::catalogue::{Epoch, Title};
 use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::time::FleetTime;
+use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 
 use crate::clock::Era;
 use crate::codec::{self, Malformed};
@@ -30,6 +31,10 @@ pub enum Command {
     SetNetwork(Arc<NetworkMap>),
     /// Sets the map only if there is none, so that it can't undo an operator's.
     SeedNetwork(Arc<NetworkMap>),
+    /// Sets the token keys only if the log has never had any.
+    SeedTokenKeys(TokenKeys),
+    AddTokenKeys(Vec<TokenKey>),
+    RemoveTokenKey(Fingerprint),
 }
 
 impl Command {

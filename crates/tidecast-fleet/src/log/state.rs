@@ -8,6 +8,7 @@ use openraft::type_config::alias::StoredMembershipOf;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::{Catalogue, Epoch, MAX_CHANNELS, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
+use tidecast_wire::token::{Fingerprint, MAX_TOKEN_KEYS, TokenKey};
 
 use super::command::{Command, Outcome, Position};
 use super::types::{Entry, LogId, Membership, Types};
@@ -57,6 +58,9 @@ impl State {
             Command::SetNetwork(map) => self.edit().network = Some(map),
             Command::SeedNetwork(map) => _ = self.edit().network.get_or_insert(map),
             Command::Revoke(consoles) => self.revoke(consoles)?,
+            Command::SeedTokenKeys(keys) => _ = self.edit().token_keys.get_or_insert(keys.into()),
+            Command::AddTokenKeys(keys) => self.add_token_keys(keys)?,
+            Command::RemoveTokenKey(key) => self.remove_token_key(key)?,
         }
         Ok(())
     }
@@ -118,6 +122,31 @@ impl State {
     fn edit_title(&mut self, name: Name) -> Result<&mut Title, Rejection> {
         let title = self.edit().titles.get_mut(&name).ok_or(Rejection::UnknownTitle(name))?;
         Ok(Arc::make_mut(title))
+    }
+
+    /// A key's settings never change while it is trusted, as sessions rest on those that they met.
+    fn add_token_keys(&mut self, added: Vec<TokenKey>) -> Result<(), Rejection> {
+        let mut keys = self.catalogue.token_keys.as_deref().cloned().unwrap_or_default();
+        for key in added {
+            let fingerprint = key.public.fingerprint();
+            if *keys.entry(fingerprint).or_insert_with(|| key.clone()) != key {
+                return Err(Rejection::TokenKeyDiffers(fingerprint));
+            }
+        }
+        if keys.len() > MAX_TOKEN_KEYS {
+            return Err(Rejection::TooManyTokenKeys);
+        }
+        self.edit().token_keys = Some(keys.into());
+        Ok(())
+    }
+
+    fn remove_token_key(&mut self, key: Fingerprint) -> Result<(), Rejection> {
+        let Some(keys) = &mut self.edit().token_keys else { return Ok(()) };
+        if keys.keys().eq([&key]) {
+            return Err(Rejection::LastTokenKey);
+        }
+        Arc::make_mut(keys).remove(&key);
+        Ok(())
     }
 
     fn revoke(&mut self, mut consoles: Vec<ConsoleId>) -> Result<(), Rejection> {

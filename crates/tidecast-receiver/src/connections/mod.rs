@@ -216,7 +216,7 @@ impl Connections {
         let silent = patience_ends.is_some_and(|end| now >= end);
         self.patience_ends = patience_ends.filter(|_| !silent);
         let need = match &self.current {
-            None => Some(Need::Connection),
+            None => (!download.token.is_awaited()).then_some(Need::Connection),
             Some(_) if held => {
                 let is_unheard = unanswered_since.is_some_and(|since| now - since > HELD_PATIENCE);
                 (is_unheard && download.is_stalled(now)).then_some(Need::IdlerEdge)

@@ -3,9 +3,10 @@
 
 use std::net::SocketAddr;
 
-use tidecast_wire::ids::ConsoleId;
+use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::message::{Notice, ToConsole, ToEdge};
 use tidecast_wire::time::Time;
+use tidecast_wire::token::Claims;
 
 use super::connection_table::ConnectionTable;
 use super::trains::TrainAllowance;
@@ -13,9 +14,9 @@ use crate::{Connections, SessionId};
 
 /// The program that runs a [`super::Server`].
 pub trait Host {
-    /// The identity in a token that the fleet signed and that has not expired.
-    fn identify(&self, token: &str) -> Option<ConsoleId>;
-    /// Seconds since 1970, which only release times depend on.
+    /// The claims of a token that one of the catalogue's keys signed. The server judges their times.
+    fn verify(&self, token: &str, catalogue: &Catalogue) -> Option<Claims>;
+    /// Seconds since 1970, for tokens and release times. It is asked often, so it must be cheap.
     fn wall_clock(&self) -> u64;
     /// Is shown each step of every session, in order, and can change none of them.
     fn observe(&mut self, _session_id: SessionId, _activity: Activity<'_>) {}
@@ -99,8 +100,8 @@ impl Connections for Hosted<'_> {
         }
     }
 
-    fn identify(&self, token: &str) -> Option<ConsoleId> {
-        self.host.identify(token)
+    fn verify(&self, token: &str, catalogue: &Catalogue) -> Option<Claims> {
+        self.host.verify(token, catalogue)
     }
 
     fn wall_clock(&self) -> u64 {

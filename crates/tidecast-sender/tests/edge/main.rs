@@ -7,6 +7,7 @@ mod links;
 mod pacing;
 mod session_table;
 mod test_shard;
+mod tokens;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

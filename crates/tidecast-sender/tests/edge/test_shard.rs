@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_sender::{Connections, Limits, SessionId, SessionTable};
-use tidecast_wire::catalogue::Title;
+use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::frame::Frame;
-use tidecast_wire::ids::{ChannelIndex, ConsoleId};
+use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::message::{Message, Notice, Request, ToConsole};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
+use tidecast_wire::token::Claims;
 
 use crate::{Edge, moment};
 
@@ -28,6 +29,7 @@ pub enum Told {
     Key(u64),
     Leave,
     Symbols,
+    TokenExpiring,
 }
 
 #[derive(Default)]
@@ -35,6 +37,9 @@ pub struct Transcript {
     pub told: Vec<(SessionId, Told)>,
     /// Each channel's sources, as last told to any console.
     pub sources: BTreeMap<ChannelIndex, Vec<IpAddr>>,
+    /// What tokens say. Any other text is a token for that identity, with no limits.
+    pub tokens: BTreeMap<&'static str, Claims>,
+    pub wall_clock: u64,
     announced: Option<IpAddr>,
 }
 
@@ -50,6 +55,7 @@ impl Connections for Transcript {
             Message::Own(Notice::Offer(_)) => Told::Offer,
             Message::Own(Notice::Refused { reason, .. }) => Told::Refused(*reason),
             Message::Own(Notice::JoinRefused { .. }) => Told::JoinRefused,
+            Message::Own(Notice::TokenExpiring(_)) => Told::TokenExpiring,
             Message::Draft(Frame::Key(key)) => Told::Key(key.sequence),
             Message::Draft(Frame::Leave(_)) => Told::Leave,
             Message::Draft(Frame::Announce(announce)) => {
@@ -96,12 +102,12 @@ impl Connections for Transcript {
 
     fn close(&mut self, _: SessionId) {}
 
-    fn identify(&self, token: &str) -> Option<ConsoleId> {
-        token.parse().ok()
+    fn verify(&self, token: &str, _: &Catalogue) -> Option<Claims> {
+        self.tokens.get(token).cloned().or(token.parse().ok().map(Claims::unlimited))
     }
 
     fn wall_clock(&self) -> u64 {
-        0
+        self.wall_clock
     }
 }
 

@@ -17,6 +17,7 @@ use crate::network_map::NetworkMap;
 use crate::packet::reference_digest;
 use crate::secret::Secret;
 use crate::time::FleetTime;
+use crate::token::TokenKeys;
 
 /// How long one key is in use.
 pub const EPOCH_LENGTH: Duration = Duration::from_secs(10);
@@ -39,6 +40,9 @@ pub struct Catalogue {
     /// The provider's network. A fleet has none until its first leader has given it one.
     #[serde(default)]
     pub network: Option<Arc<NetworkMap>>,
+    /// The keys that may sign tokens. Until a leader has put its config's here, each edge trusts its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_keys: Option<Arc<TokenKeys>>,
 }
 
 impl Catalogue {

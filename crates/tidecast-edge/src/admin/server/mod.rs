@@ -12,16 +12,20 @@ use tidecast_trust::{EdgeConfig, Role};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::catalogue::groups::GroupRange;
 use tidecast_wire::mtu::Mtu;
+use tidecast_wire::token::TokenKeys;
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::protocol::{Answer, Done, Failure, Locked, Network, Report, Request, Revoked};
+use super::protocol::{
+    Answer, Done, Failure, Locked, Network, Report, Request, Revoked, TrustedKeys,
+};
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
 
 mod network;
 mod titles;
+mod token_keys;
 
 /// Streams served at once. More are closed unanswered, and their askers try another edge.
 const MAX_STREAMS: usize = 1024;
@@ -29,6 +33,8 @@ const MAX_STREAMS: usize = 1024;
 const REQUEST_WAIT: Duration = Duration::from_secs(10);
 /// A command that hangs keeps other operators out for no longer than this.
 const LONGEST_LOCK: Duration = Duration::from_secs(120);
+/// How often an edge looks whether it should give the log what a new fleet starts with.
+const SEED_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Serves the streams that other edges and admin commands open, until the fleet shuts down.
 pub async fn serve(
@@ -39,13 +45,22 @@ pub async fn serve(
     config: EdgeConfig,
     drain: watch::Sender<bool>,
 ) {
-    let maintenance = Mutex::default();
+    let (maintenance, first_token_keys) = (Mutex::default(), config.token_keys());
     let EdgeConfig { provider, channels, console_address, .. } = config;
     let (mtu, groups) = (channels.mtu, channels.group_range(console_address.ip()));
-    let server =
-        Arc::new(Server { fleet, store, stats, provider, mtu, groups, drain, maintenance });
+    let server = Arc::new(Server {
+        fleet,
+        store,
+        stats,
+        provider,
+        mtu,
+        groups,
+        first_token_keys,
+        drain,
+        maintenance,
+    });
     let mut tasks = JoinSet::new();
-    tasks.spawn(server.clone().seed_network());
+    tasks.spawn(server.clone().seed_log());
     while let Some((role, service, send, receive)) = streams.recv().await {
         while tasks.try_join_next().is_some() {}
         if tasks.len() < MAX_STREAMS {
@@ -62,6 +77,8 @@ struct Server {
     /// What new titles get.
     mtu: Mtu,
     groups: GroupRange,
+    /// What a log that has never had token keys gets.
+    first_token_keys: TokenKeys,
     drain: watch::Sender<bool>,
     maintenance: Mutex<()>,
 }
@@ -110,6 +127,13 @@ impl Server {
             }
             Request::Network {} => reply(send, self.network().map(|map| Network { map })).await,
             Request::SetNetwork { map } => confirm(send, fleet.set_network(map).boxed()).await,
+            Request::TokenKeys {} => reply(send, Ok(TrustedKeys { keys: self.token_keys() })).await,
+            Request::AddTokenKeys { keys } => {
+                confirm(send, self.change_token_keys(fleet.add_token_keys(keys).boxed())).await
+            }
+            Request::RemoveTokenKey { key } => {
+                confirm(send, self.change_token_keys(fleet.remove_token_key(key).boxed())).await
+            }
             Request::Prepare { name, length, channels } => {
                 reply(send, self.prepare(name, length, channels).await).await;
             }
@@ -146,6 +170,22 @@ impl Server {
                 let _ = timeout(REQUEST_WAIT, send.stopped()).await;
                 self.drain.send_replace(true);
             }
+        }
+    }
+
+    /// The first leader puts its own config's rates and token key in the log, so that every edge
+    /// uses the same.
+    async fn seed_log(self: Arc<Self>) {
+        let catalogue = self.fleet.catalogue();
+        while catalogue.borrow().network.is_none() || catalogue.borrow().token_keys.is_none() {
+            let status = self.fleet.status();
+            if status.caught_up
+                && status.leader == Some(status.edge)
+                && let Err(error) = tokio::try_join!(self.seed_network(), self.seed_token_keys())
+            {
+                tracing::debug!(%error, "the first map and token key are not in the log yet");
+            }
+            tokio::time::sleep(SEED_INTERVAL).await;
         }
     }
 

@@ -1,4 +1,4 @@
-//! Keeping the `peers` of an `edge.toml` in step with the fleet, without disturbing the operator's edits.
+//! Keeping an `edge.toml` in step with the fleet, without disturbing the operator's edits.
 
 use std::path::Path;
 
@@ -10,8 +10,8 @@ use crate::error::Error;
 use crate::files::{read_text, write_private};
 
 /// Makes the config at `path` list these edges. An edge that it lists already keeps its addresses there.
-pub(crate) fn update(path: &Path, edges: &[Peer]) -> Result<(), Error> {
-    let mut config: DocumentMut = read_text(path)?.parse().map_err(|e| Error::invalid(path, e))?;
+pub(crate) fn set_peers(path: &Path, edges: &[Peer]) -> Result<(), Error> {
+    let mut config = read(path)?;
     let listed = config.remove("peers").and_then(|peers| peers.into_array_of_tables().ok());
     let listed = listed.unwrap_or_default();
     let mut peers = ArrayOfTables::new();
@@ -25,6 +25,17 @@ pub(crate) fn update(path: &Path, edges: &[Peer]) -> Result<(), Error> {
     }
     config.insert("peers", peers.into());
     write_private(path, &config.to_string())
+}
+
+/// Gives one key of the config at `path` another text.
+pub(crate) fn set(path: &Path, key: &str, text: &str) -> Result<(), Error> {
+    let mut config = read(path)?;
+    config[key] = toml_edit::value(text);
+    write_private(path, &config.to_string())
+}
+
+fn read(path: &Path) -> Result<DocumentMut, Error> {
+    read_text(path)?.parse().map_err(|cause| Error::invalid(path, cause))
 }
 
 fn id_of(peer: &Table) -> Option<EdgeId> {

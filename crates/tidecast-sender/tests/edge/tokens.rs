@@ -1,0 +1,114 @@
+//! What a token allows, and for how long.
+
+use tidecast_wire::message::{Fetch, Request};
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::token::{Claims, PublicKey, TokenKeys};
+
+use crate::room_for;
+use crate::test_shard::{TestShard, Told};
+
+fn claims() -> Claims {
+    Claims::unlimited("0".parse().unwrap())
+}
+
+/// Console 0 is a member, with a token that expires at second 100.
+fn member() -> TestShard {
+    let mut shard = TestShard::new(room_for(1));
+    shard.transcript.tokens.insert("0", Claims { expires: 100, ..claims() });
+    shard.enrol(0);
+    shard.confirms_keys = true;
+    shard
+}
+
+fn renew(shard: &mut TestShard, claims: Claims) -> Vec<Told> {
+    shard.transcript.tokens.insert("new", claims);
+    shard.say(0, Request::RenewToken("new".into()))
+}
+
+#[track_caller]
+fn assert_gets_nothing_more(shard: &mut TestShard) {
+    assert_eq!(shard.say(0, Request::Join(0)), []);
+    assert_eq!(shard.say(0, Request::Fetch(vec![Fetch { block: 0, symbols: Vec::new() }])), []);
+    assert_eq!(shard.run_until(35_000), []);
+}
+
+#[test]
+fn a_member_is_warned_once_and_gets_no_key_from_the_second_of_expiry() {
+    let mut shard = member();
+    shard.transcript.wall_clock = 39;
+    assert_eq!(shard.run_until(5000), [(0, Told::Key(2))]);
+    shard.transcript.wall_clock = 40;
+    assert_eq!(shard.run_until(6000), [(0, Told::TokenExpiring)]);
+    shard.transcript.wall_clock = 99;
+    assert_eq!(shard.run_until(9000), []);
+    shard.transcript.wall_clock = 100;
+    assert_eq!(shard.say(0, Request::Join(0)), [Told::Refused(Refusal::TokenExpired)]);
+    assert_gets_nothing_more(&mut shard);
+}
+
+#[test]
+fn a_member_that_says_nothing_is_refused_at_expiry_too() {
+    let mut shard = member();
+    (shard.consoles, shard.confirms_keys, shard.transcript.wall_clock) = (0, false, 100);
+    assert_eq!(shard.run_until(1000), [(0, Told::Refused(Refusal::TokenExpired))]);
+}
+
+#[test]
+fn a_renewed_token_keeps_the_keys_coming_until_its_own_end() {
+    let mut shard = member();
+    assert_eq!(renew(&mut shard, Claims { expires: 300, ..claims() }), []);
+    shard.transcript.wall_clock = 200;
+    assert_eq!(shard.run_until(15_000), [(0, Told::Key(2)), (0, Told::Key(3))]);
+    shard.transcript.wall_clock = 300;
+    assert_eq!(shard.run_until(16_000), [(0, Told::Refused(Refusal::TokenExpired))]);
+}
+
+#[test]
+fn a_hello_and_a_renewal_are_held_to_the_same_rules() {
+    let other = || Some("other".parse().unwrap());
+    for (claims, reason) in [
+        (Claims { expires: 0, ..claims() }, Refusal::TokenExpired),
+        (Claims { not_before: 1, ..claims() }, Refusal::TokenNotYetValid),
+        (Claims { titles: Some(vec!["patch-2".into()]), ..claims() }, Refusal::NotEntitled),
+        (Claims { titles: Some(Vec::new()), ..claims() }, Refusal::NotEntitled),
+        (
+            Claims { titles: Some(vec!["patch".into()]), title_prefix: other(), ..claims() },
+            Refusal::NotEntitled,
+        ),
+    ] {
+        let mut shard = member();
+        assert_eq!(renew(&mut shard, claims), [Told::Refused(reason)]);
+        assert_gets_nothing_more(&mut shard);
+        assert_eq!(shard.hello(0, "new"), Told::Refused(reason));
+        assert_gets_nothing_more(&mut shard);
+    }
+}
+
+#[test]
+fn another_consoles_token_renews_nothing() {
+    let mut shard = member();
+    let borrowed = Claims::unlimited("1".parse().unwrap());
+    assert_eq!(renew(&mut shard, borrowed), [Told::Refused(Refusal::BadToken)]);
+    assert_gets_nothing_more(&mut shard);
+}
+
+#[test]
+fn renewals_are_rationed() {
+    let mut shard = member();
+    shard.run_until(5000);
+    let taken = (0..100).take_while(|_| renew(&mut shard, claims()).is_empty()).count();
+    assert_eq!(taken, 5);
+}
+
+#[test]
+fn a_member_is_refused_once_its_tokens_key_is_removed() {
+    let key = PublicKey::EdDSA(vec![1; 32]);
+    let mut shard = member();
+    renew(&mut shard, Claims { key: key.fingerprint(), ..claims() });
+    shard.edge.catalogue.token_keys =
+        Some(TokenKeys::from([(key.fingerprint(), key.into())]).into());
+    assert_eq!(shard.run_until(5000), [(0, Told::Key(2))]);
+    shard.edge.catalogue.token_keys = Some(Default::default());
+    assert_eq!(shard.run_until(6000), [(0, Told::Refused(Refusal::BadToken))]);
+    assert_gets_nothing_more(&mut shard);
+}

@@ -1,0 +1,128 @@
+//! The keys that a fleet trusts to sign tokens, and what a verified token allows.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{ConsoleId, Name};
+use crate::refusal::Refusal;
+
+/// The most token keys in a fleet. A token that names none is tried against each of its algorithm.
+pub const MAX_TOKEN_KEYS: usize = 16;
+
+/// The keys that a fleet trusts.
+pub type TokenKeys = BTreeMap<Fingerprint, TokenKey>;
+
+/// A public key, and what the tokens that it signs must say and may do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenKey {
+    /// The key, which fixes the algorithm.
+    pub public: PublicKey,
+    /// The `kid` that its tokens carry, if it is known.
+    pub kid: Option<String>,
+    /// Its tokens' identities are `PLATFORM/SUBJECT`. Without one, they are the bare subject.
+    pub platform: Option<Name>,
+    /// The `aud` that its tokens must have. A key that signs only for Tidecast needs none.
+    pub audience: Option<String>,
+    /// The `iss` that its tokens must have.
+    pub issuer: Option<String>,
+    /// Its tokens are good only for titles whose names start with this.
+    pub title_prefix: Option<Name>,
+}
+
+impl From<PublicKey> for TokenKey {
+    fn from(public: PublicKey) -> Self {
+        Self { public, kid: None, platform: None, audience: None, issuer: None, title_prefix: None }
+    }
+}
+
+/// A public key, named after its JWS algorithm.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PublicKey {
+    /// An Ed25519 key.
+    EdDSA(#[serde(with = "hex")] Vec<u8>),
+    /// An uncompressed point on P-256.
+    ES256(#[serde(with = "hex")] Vec<u8>),
+    /// An RSA key. Both numbers are big-endian, with no leading zero.
+    RS256 {
+        /// The modulus.
+        #[serde(with = "hex")]
+        n: Vec<u8>,
+        /// The exponent.
+        #[serde(with = "hex")]
+        e: Vec<u8>,
+    },
+}
+
+impl PublicKey {
+    /// The same for a key however it was spelt.
+    pub fn fingerprint(&self) -> Fingerprint {
+        let (Self::EdDSA(bytes) | Self::ES256(bytes) | Self::RS256 { n: bytes, .. }) = self;
+        Fingerprint(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+/// The name of a token key: the start of its BLAKE3 hash.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Fingerprint(#[serde(with = "hex")] [u8; 8]);
+
+impl fmt::Display for Fingerprint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&hex::encode(self.0))
+    }
+}
+
+impl FromStr for Fingerprint {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self).map_err(|_| "a fingerprint is 16 hex digits")
+    }
+}
+
+/// What a token says, once its signature has been checked. Times are seconds since 1970.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Claims {
+    /// The identity that limits and revocations go by.
+    pub console: ConsoleId,
+    /// The key that signed it.
+    pub key: Fingerprint,
+    /// The first second in which it is good.
+    pub not_before: u64,
+    /// The first second in which it no longer is.
+    pub expires: u64,
+    /// The titles that it is limited to.
+    pub titles: Option<Vec<String>>,
+    /// Its key's limit.
+    pub title_prefix: Option<Name>,
+}
+
+impl Claims {
+    /// Claims that allow every title at any time.
+    pub fn unlimited(console: ConsoleId) -> Self {
+        let (key, not_before, titles, title_prefix) = Default::default();
+        Self { console, key, not_before, expires: u64::MAX, titles, title_prefix }
+    }
+
+    /// Whether they are good at `now`. There is no leeway (RFC 7519 sections 4.1.4 and 4.1.5).
+    pub fn check_time(&self, now: u64) -> Result<(), Refusal> {
+        if now >= self.expires {
+            Err(Refusal::TokenExpired)
+        } else if now < self.not_before {
+            Err(Refusal::TokenNotYetValid)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether they allow a title.
+    pub fn check_title(&self, name: &Name) -> Result<(), Refusal> {
+        let name = name.as_str();
+        let is_named = self.titles.as_ref().is_none_or(|titles| titles.iter().any(|t| t == name));
+        let is_within = self.title_prefix.as_ref().is_none_or(|p| name.starts_with(p.as_str()));
+        if is_named && is_within { Ok(()) } else { Err(Refusal::NotEntitled) }
+    }
+}

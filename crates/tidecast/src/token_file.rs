@@ -1,0 +1,43 @@
+//! A file that holds a console's token, and that another program may rewrite at any time.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use tidecast_trust::read_text;
+
+const READ_INTERVAL: Duration = Duration::from_millis(250);
+
+pub struct TokenFile {
+    path: PathBuf,
+    token: String,
+    read_at: Instant,
+}
+
+impl TokenFile {
+    pub fn open(path: &Path) -> Result<Self> {
+        Ok(Self { path: path.to_owned(), token: read(path)?, read_at: Instant::now() })
+    }
+
+    /// The last token that it held.
+    pub fn token(&self) -> &str {
+        &self.token
+    }
+
+    /// Its token, if that is a new one. It may be called often. A file that is missing or empty is
+    /// being rewritten, and a pipe can be read only once.
+    pub fn changed(&mut self) -> Option<String> {
+        if self.read_at.elapsed() < READ_INTERVAL {
+            return None;
+        }
+        self.read_at = Instant::now();
+        let token = self.path.is_file().then(|| read(&self.path))?.ok()?;
+        (std::mem::replace(&mut self.token, token) != self.token).then(|| self.token.clone())
+    }
+}
+
+fn read(path: &Path) -> Result<String> {
+    let token = read_text(path)?.trim().to_owned();
+    ensure!(!token.is_empty(), "{} is empty, and should hold a token", path.display());
+    Ok(token)
+}
