@@ -33,76 +33,88 @@ nowhere, and a majority of clocks 1,000 hours ahead, which expires tokens.
 The standard `failover` and `rotation` were audited clean. `implosion` and `overload` were played together, which swamped
 the machine, so both were stopped and void. Their packets and keys were clean; their timing was not audited.
 
-## The repeat on 365c1ff
+## Later runs of wire version 1
 
-A second checker, who had not read the Rust either, ran `audit/run` once, with nothing changed. **It failed: `lossy` and
-`starved` broke promise 3.** The other 13 mixes, both drills and the audit's own tests were clean, and no run was void. No
-other check found a breach, and no console was left unfinished. The longest lockout was 18.3 s.
+Each ran all the fixed mixes and both drills once. None showed a wrong byte, a reused nonce or a late lockout.
 
-| Mix | Result | Longest silence (limit 10 s) | Longest channel gap |
-|---|---|---|---|
-| `starved` | **11 of 80 consoles silent too long** | **17.0 s** | 1.7 s |
-| `lossy` | **1 of 40 silent too long** | **10.5 s** | 0.44 s |
-| `narrow` | Clean | 6.6 s | 1.8 s |
-| `last-edge` | Clean | 4.7 s | 7.7 s, with no majority for part of the run |
-| `many-down` | Clean | 3.2 s | 0.53 s |
+| Build | Result | Longest silence (limit 10 s) |
+|---|---|---|
+| 365c1ff | **Failed**: 11 of 80 consoles in `starved` and 1 of 40 in `lossy` were silent too long | 17.0 s |
+| 16d3b74, at a load average of 1,040 | **Failed**: in `many-down` a member waited 1.58 s for a channel. The guess that all its members were on frozen edges could not be reproduced. Since fee721d a standby carries a channel even with no known members | |
+| 145248a | Clean | 6.88 s |
+| d5a402d | Clean | 7.32 s |
 
-Both failures lose a third of some lines' packets while a sender dies, and `starved` also shrinks the backbone. It had
-[passed at 9.75 s](congested-links.md) on an earlier build; one run of each can't tell a regression from chance. The gaps
-are the report's, and of these mixes only `many-down` bounds that figure.
+## Wire version 2
 
-Captures of the standard `smoke`, `failover`, `rotation`, `overload` and `implosion` were all clean, timing included: 2.5
-million packets, silences of at most 5.1 s, failovers within 0.49 s and lockouts within 13.6 s. They kept no files. In
-`implosion`, 4.3% of the proof and parity symbols were not recomputed.
+The fixed mixes predate token buckets, rival downloads and the map of links. So `auditor/mix.py` now draws homes and faults at
+random, with those among them. It found the worst fault below, which no fixed mix showed.
 
-## The run on 16d3b74
+| Found by | What happened | Now |
+|---|---|---|
+| 11 of the first 72 random mixes, on c80ed58 | Where many homes had a BBR download, the fleet blamed their loss on the backbone, which dropped nothing, and cut it to 1%. Up to 52 of 54 consoles had not completed after 480 s, on lines that need 100 s at most. A unit test had covered this until its input was lowered from 5% loss to 1% | Fixed in eb20571, and the test is back at 5% |
+| `no-quorum`, `last-edge`, `split` | When edges lost their majority, every channel stopped after 0.45 s, though the manual has them run until the lease ends | Fixed in de59ff9. The check `channels-dropped` was added |
+| `overload.toml` | Those first in reached a stretch of 2.20, against a bound of 1.45 | Fixed |
+| `implosion.toml`, on two machines of 8 cores | 04b9fb1 ran them out of CPU and broke promise 3. That looked like too small a test bed, until 400fe04 passed on the same two: p99 1.20, and 4.5 s of consoles' CPU a gigabyte, against 8.9 | Fixed by 0c72f04 |
+| `many-down` | Seven edges return, and 6 s later seven others freeze. A member's sender, standby, three reserves and own edge can all be among them. The channel resumes in 0.6 s, from an edge that the member has not joined for, so the member waits 1.2 to 2.0 s. With eight sources it was 0.5 s | **Open**, and the mix fails. No promise breaks |
+| Simulation, seed 18474 | A console that was frozen for 2.5 s began its count of silence again, and passed 10 s in two parts | Fixed |
+| Simulation, seeds 14984 and 18347 | The last edge says `NoQuorum`, and under light loss the console gets no handshake through for 10 s | These seeds pass, but see seed 17939 below |
+| Simulation, seeds 12561, 15879 and 16217 | On a line that caps multicast, the console takes the cap for the line's rate, and crawls | These seeds pass |
 
-A third checker added the checks that `events.jsonl` allows, three mixes (`far-and-lossy`, `crash-loop`, `one-street`) and
-the drill's 12 downloads by one identity, and ran everything once, at a load average of up to 1,040 on 32 cores. **`many-down`
-failed.** The other 17 mixes, `lossy` and `starved` among them, and both drills were clean. With a quorum, the longest
-lockout on the wire was 18.99 s, against a documented 19.
+Three alarms were the checkers' own faults:
 
-In `many-down`, seven edges froze and one channel was silent for 3.29 s, of which a member waited 1.58 s. The 11 others resumed
-within 0.58 s, so load is a poor explanation. The first guess was that all its members were on frozen edges. Four consoles
-on five edges, with two edges frozen six times, did not bear that out: no takeover took over 0.52 s.
+- **Overlapping isolations.** The audit let the latest undo the others. In the lab each makes a side of its own, so an edge that
+  was still cut off seemed to double a channel's rate.
+- **Packets opened after lockout.** The lab's rows count any block that a member gets as an opened packet. When channels stopped early
+  and unicast went on, that looked like a key too many. The limit is then the time at which the keys were due to end.
+- **Limits in the simulation**, seeds 12778 and 16221. It learnt of a closed session one step after the edge had given its place away.
 
-Two runs of `short` on 52c0912, on cores that were deliberately swamped, failed in earnest. In one, an evicted console was
-joined without a key at a switch. In the other, every channel stalled for about 2 s, and a revocation took 17.7 s to confirm.
+## The latest full run
 
-## The run on 145248a
+This was on 39df090, on machines of 8 cores, with each scenario run once. About 9 million packets showed no reused nonce, wrong byte,
+leaked secret or late lockout.
 
-Everything was run once more, with no mix changed, at a load average of 25 to 40 on 32 cores. **All 18 mixes, both drills and
-the audit's own tests were clean**, and so were captures of the standard `failover` and `rotation`: 2.4 million packets in
-all, and no void run.
+| What | Result |
+|---|---|
+| 18 fixed mixes, both drills, 7 random mixes | Clean, but for `many-down`'s gap of 2.14 s. An eighth random mix was stopped before it ended |
+| Worst figures in those | Silence 9.30 s in `lossy` (limit 10), gap at a failover 0.57 s (1), lockout on the wire 18.52 s (19) |
+| `failover`, `rotation`, `overload`, and `halved-link`, `one-metro` and `shallow-link` from `extra/` | Clean, with every expectation met |
+| `implosion`, on two machines | **Promise 3 broke**, with a silence of 10.34 s, while the fabric was late with 0.3% of packets. Four expectations were missed: p99 stretch was 1.69 (bound 1.45), with 2,158 refusals (bound 0) |
+| Simulation: `faults --seed 10000 --count 9000` | **One failed.** In seed 17939 a lone edge is dead for 12 s, and a console on a line with bursts of loss has not found it 10 s after it returns |
+| Simulation: 20 seeds of `large`, 100 of `hostile` | All passed |
 
-| Worst case | In the mixes | `failover` | `rotation` | Limit |
-|---|---|---|---|---|
-| Silence | 6.88 s in `lossy`; 6.63 in `one-street`, 6.58 in `starved` | 2.36 s | 4.36 s | 10 s |
-| Gap at a failover | 0.52 s; 0.51 in `many-down` | 0.42 s | 0.43 s | 1 s |
-| Lockout on the wire, with a quorum | 18.95 s in `starved` | | 13.73 s | 19 s |
+`extra/fleet-restart`, `extra/homes` and `extra/sustained-forging` were last run on 04b9fb1. They kept every promise, but the first
+two missed their bounds on stretch: a p99 of 1.90 in one, and up to 3.73 on plain Wi-Fi in the other.
 
-A standby now carries a dead sender's channel even with no known members (fee721d). One clean `many-down` does not prove that
-this was the cause of its failure: the mix had passed before, and this machine was far less loaded.
+Five changes to the product followed, up to 0c72f04. On that build, **`implosion` passed** on the same two machines: p99 stretch 1.21,
+no refusal, 0.21% by unicast, a silence of 4.2 s, and 4.6 s of consoles' CPU a gigabyte. `short`, `lossy`, `narrow`, `starved`, `bounce`
+and `one-street` were clean. Nothing else was run again.
 
-Several mixes took more by unicast than on 16d3b74: 13.6% for 5.3% in `long-night`, and 10.5% for 3.3% in `one-street`. No mix
-failed for it. d5a402d, which came after the build, keeps cheap unicast for titles with few takers, and was not in this run.
+## Are the changed tests as strict?
 
-## The run on d5a402d
+Every test function of 400fe04 was matched by name with today's, and each difference was read. Most are renames. These are the rest.
 
-`audit/run` was run once on that fix, with no mix changed, at a load average of up to 21 on 32 cores that a 5,000-console
-scenario shared. **All 18 mixes, both drills and the audit's own tests were clean**: 1.4 million packets, and no void run.
-The standard scenarios were not captured again. From there to e008b84, only docs and `tidecast-sim` change, and no other crate
-depends on that one.
-
-| Worst case | On d5a402d | On 145248a | Limit |
-|---|---|---|---|
-| Silence | 7.32 s in `one-street`; 7.18 in `lossy`, 6.81 in `starved` | 6.88 s | 10 s |
-| Gap at a failover | 0.53 s in `bounce`; 0.50 in `many-down` | 0.52 s | 1 s |
-| Lockout on the wire, with a quorum | 18.78 s in `one-street` | 18.95 s | 19 s |
-
-Unicast's share fell in 15 mixes: from 13.6% to 6.0% in `long-night`, and from 10.5% to 3.1% in `one-street`. The other three
-stayed at 0.2%. The highest is still `far-and-lossy`, at 30%. This is the second clean `many-down` since fee721d, both
-at far less load than its failure.
+| Test | Change | Verdict |
+|---|---|---|
+| `a_whole_restart_does_not_need_every_edge`, and the survey's unit tests | Two of five cases now need `continue-without` | Sound. In those cases one old disk could hide a confirmed change, and the test asserts the wait too. Every old case is still judged |
+| `tests/clocks.rs` | A wrong clock had to be outvoted to within 60 s, where it was 5 s | **Weaker. Restored** |
+| `a_token_carries_any_identity` | It compared the result with the product's own spelling of the identity | **Weaker. Restored** as a second test, for plainly spelt names |
+| `each_service_answers_only_its_own_role` | It no longer sent garbage | **Weaker. Restored** as a test of its own |
+| `tests/bursts.rs`, for promise 3 | It looked only for a silence, so any other breach passed | **Too weak. Tightened** |
+| `other_downloads_in_every_home_are_not_congestion` | 1% loss, where it was 5% | **Weaker, and it hid a real fault. Restored** |
+| `a_pressed_console_looks_for_another_edge_sooner` | Deleted | **Partly lost.** The pace of a late search is tested again, but not the 0.7 s after which it begins |
+| The sender's test consoles | They send a sign of life each second | Sound, since real ones report. It left `Unheard` and `Congested` untested, and tests were added |
+| The dialer | 5 s to find one edge of 24, where it was 3 s. Up to 9 handshakes a minute with a dead fleet, where it was 1 | Weaker by design: probes have a budget, and may be filtered. It now takes the worst of 200 seeds, and a new test holds the search to promise 3 |
+| `consoles_stay_on_channels_with_one_packet_in_ten_forged` | The bound on unicast is on the mean of 24 seeds | Sound. 400fe04 itself broke the old bound on 16 of 48 seeds. The bound on stretch now applies to all 24 |
+| Following a link that falls to a fifth | At least 16% of the map's rate from 19 s on, where it was 17% at once | Weaker by design: a swamped link is first emptied. The old bounds apply to a fall to two fifths |
+| Room for parity in a block | 18 symbols, where it was a quarter of the block | Weaker by design: packets may be as small as 1,280 bytes, and companions carry heavy parity |
+| `a_short_tail_that_falls_in_step_with_batches_is_not_trusted` | The error must exceed 8%, where it was 10% | A little weaker. The search still probes on at either figure |
+| `a_shared_burst_is_mended_in_full_and_lasting_loss_only_up_to_the_limit` | Lasting loss draws one second's packets more repair | As exact, for a limit that was raised by design. It also gained a case |
+| The simulation's check of limits | `Unheard` and `Congested` don't end a session | Stricter, since the session still counts |
+| The simulation's check of silence | Those two refusals count as answers | Sound. The promise allows any explicit refusal, each comes from an edge, and completion is still checked |
+| `wants_another_edge` | It replaces a check for hanging up | As strict: the same window of 6 to 8 s |
+| The edge swap, the drain's health check, the full disk, taking an edge out, restarting at once | More is asserted, or sooner | Stricter |
+| The fourth companion | Counts, ranges and the recorded hash | As strict. The audit recomputes the new parity from the manual |
+| 33 tests whose names are gone | Besides those above, they are renamed, or tested the old rate control, rationing and `MC_INTEGRITY` | Sound, as their code is gone. Nothing asserts any more that a slight change in the crowds leaves the open tiers as they are |
 
 ## Is the median of three as strict?
 
@@ -154,5 +166,5 @@ planted slowdown in `tests/planted.rs` now goes through the trial's own `compare
 
 ## What would make it stronger
 
-The consoles' diaries are not in a run's folder, and the capture doesn't show members. So silences, and the time of a revoked
+The consoles' event logs are not in a run's folder, and the capture doesn't show members. So silences, and the time of a revoked
 console's last opened packet, are taken from the lab's rows. Only the wire is checked from raw evidence.
