@@ -1,5 +1,6 @@
 //! Steers a download from any thread.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tidecast_net::Waker;
@@ -15,6 +16,7 @@ struct Shared {
     wishes: Wishes,
     progress: Progress,
     waiting_for_sink: bool,
+    waiting_for_turn: bool,
     waker: Option<Waker>,
 }
 
@@ -23,6 +25,8 @@ pub(crate) struct Wishes {
     pub paused: bool,
     pub cancelled: bool,
     pub cap_bps: Option<u64>,
+    pub priority: i32,
+    pub wanted: Arc<Vec<Range<u64>>>,
     pub token: Option<Arc<str>>,
 }
 
@@ -53,6 +57,26 @@ impl Control {
         self.change(|wishes| wishes.token = Some(token.into().into()));
     }
 
+    /// Replaces the ranges of bytes to fetch before the rest, the most urgent first.
+    ///
+    /// They come by unicast while channels go on, even if another title has the line. Up to a tenth
+    /// of a title comes at up to half the line's rate, and any more comes slowly.
+    pub fn want(&self, ranges: impl IntoIterator<Item = Range<u64>>) {
+        let ranges = Arc::new(ranges.into_iter().collect());
+        self.change(|wishes| wishes.wanted = ranges);
+    }
+
+    /// Of the downloads on one [`crate::Line`], those of the highest priority go first, and among
+    /// them the one with least left to fetch. The default is 0.
+    pub fn set_priority(&self, priority: i32) {
+        self.change(|wishes| wishes.priority = priority);
+    }
+
+    /// Whether it would be downloading, if another title did not have the line.
+    pub fn is_waiting_for_turn(&self) -> bool {
+        self.shared().waiting_for_turn
+    }
+
     /// How far the download has come.
     pub fn progress(&self) -> Progress {
         self.shared().progress
@@ -65,6 +89,11 @@ impl Control {
 
     pub(crate) fn wake(&self) {
         self.change(|_| {});
+    }
+
+    /// Returns whether that is a change.
+    pub(crate) fn set_waiting_for_turn(&self, waiting: bool) -> bool {
+        std::mem::replace(&mut self.shared().waiting_for_turn, waiting) != waiting
     }
 
     pub(crate) fn attach(&self, waker: Waker) {

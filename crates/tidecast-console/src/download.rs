@@ -10,7 +10,8 @@ use tidecast_wire::message::ALPN;
 use crate::application::{Application, Jobs};
 use crate::driver::Driver;
 use crate::{
-    ConsoleProfile, Control, Event, Layout, Name, Progress, Refusal, Sink, SinkError, TimeSpent,
+    BlockSet, ConsoleProfile, Control, Event, Layout, Line, Name, ObjectId, Progress, ProvenBlock,
+    Refusal, Sink, SinkError, TimeSpent,
 };
 
 /// What to download, and as whom.
@@ -29,6 +30,8 @@ pub struct Options {
 pub struct Download {
     options: Options,
     control: Control,
+    line: Line,
+    expected: Option<ObjectId>,
     reveal_channel_keys: bool,
     sockets: &'static dyn Sockets,
     on_one_thread: bool,
@@ -57,6 +60,14 @@ pub enum Error {
     /// [`Control::cancel`] was called.
     #[error("the download was cancelled")]
     Cancelled,
+    /// The fleet's title is not the one given to [`Download::expect_hash`].
+    #[error("the title's hash is {offered}, and {expected} was expected")]
+    UnexpectedHash {
+        /// The application's hash.
+        expected: ObjectId,
+        /// The edge's.
+        offered: ObjectId,
+    },
     /// The sink could not take a block.
     #[error(transparent)]
     Sink(#[from] SinkError),
@@ -77,10 +88,23 @@ impl Download {
         Self {
             options,
             control: Control::default(),
+            line: Line::of_process(),
+            expected: None,
             reveal_channel_keys: false,
             sockets: &KernelSockets,
             on_one_thread: false,
         }
+    }
+
+    /// Fails with [`Error::UnexpectedHash`], before the sink is opened, unless the title has this
+    /// BLAKE3 hash. Without it, the console takes its edge's word for what the name stands for.
+    pub fn expect_hash(self, hash: ObjectId) -> Self {
+        Self { expected: Some(hash), ..self }
+    }
+
+    /// Takes turns with the downloads on `line`, instead of with all others of this process.
+    pub fn on_line(self, line: &Line) -> Self {
+        Self { line: line.clone(), ..self }
     }
 
     /// Asks for [`Event::Key`], which has the secrets that a channel's members share. It is for audits.
@@ -125,6 +149,14 @@ impl Download {
         Ok(summary)
     }
 
+    /// Finds out the title's length and hash, and downloads nothing. Like [`Self::run`], it keeps
+    /// trying until it has an answer or is cancelled.
+    pub fn look_up(self, events: &mut dyn FnMut(Event)) -> Result<Layout, Error> {
+        let mut sink = LayoutOnly(None);
+        let outcome = self.run(&mut sink, events);
+        sink.0.map_or_else(|| outcome.map(|summary| summary.layout), Ok)
+    }
+
     /// Opens the sink, and hands it the blocks that it says it lacks.
     fn fetch(&self, application: &mut Application<'_>) -> Result<Summary, Error> {
         let network = |jobs: &mut dyn Jobs| {
@@ -134,7 +166,9 @@ impl Download {
             let socket = self
                 .sockets
                 .console(&profile.network, *profile.edges.first().ok_or_else(no_edges)?)?;
-            Driver::new(Client::new(now(), self.config()), jobs).run(socket, &self.control)
+            let place = self.line.join(now(), socket.waker());
+            let client = Client::new(now(), self.config());
+            Driver::new(client, jobs, place, self.expected).run(socket, &self.control)
         };
         let outcome = if self.on_one_thread {
             network(application)
@@ -156,6 +190,24 @@ impl Download {
             reveal_channel_keys: self.reveal_channel_keys,
             seed: rand::random(),
         }
+    }
+}
+
+/// Ends a download as soon as its object is known.
+struct LayoutOnly(Option<Layout>);
+
+impl Sink for LayoutOnly {
+    fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
+        self.0 = Some(*layout);
+        Err(io::Error::from(io::ErrorKind::Interrupted).into())
+    }
+
+    fn write(&mut self, _: u64, _: &ProvenBlock) -> Result<(), SinkError> {
+        unreachable!("it never opens")
+    }
+
+    fn finish(&mut self) -> Result<(), SinkError> {
+        unreachable!("it never opens")
     }
 }
 

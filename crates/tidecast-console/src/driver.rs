@@ -1,16 +1,21 @@
 //! Connects a [`Client`] to its socket, and to the application's jobs.
 
 use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_net::{Socket, now};
-use tidecast_receiver::{Client, Output};
+use tidecast_receiver::{Client, LineUse, Output, Turn};
+use tidecast_wire::time::Time;
 
 use crate::application::{Done, Job, Jobs};
 use crate::backlog::Backlog;
+use crate::control::Wishes;
 use crate::diagnosis::Diagnosis;
 use crate::intake::Intake;
-use crate::{Control, Error, Event, Layout, Progress, ProvenBlock, Summary};
+use crate::line::{Claim, Place, TINY_BYTES};
+use crate::{Control, Error, Event, Layout, ObjectId, Progress, ProvenBlock, Summary, Wait};
 
 /// How often a download that waits for its sink looks whether it has caught up.
 const SINK_POLL: Duration = Duration::from_millis(20);
@@ -18,10 +23,21 @@ const SINK_POLL: Duration = Duration::from_millis(20);
 const SPARE_BUFFERS: usize = 16;
 /// Events that may wait for an application that hangs. Later ones are dropped.
 const MAX_EVENTS: usize = 1 << 16;
+/// A download that has had nothing to fetch for this long hangs up until it has, as an edge allows a
+/// console only a few connections. Its line and its application wake it.
+const IDLE: Duration = Duration::from_secs(2);
+const LONG_SLEEP: Duration = Duration::from_secs(60);
 
 pub(crate) struct Driver<'a> {
     client: Client,
     jobs: &'a mut dyn Jobs,
+    place: Place,
+    expected: Option<ObjectId>,
+    /// The application's ranges that the client has, and whether it was told to want the rest too.
+    wanted: (Arc<Vec<Range<u64>>>, bool),
+    /// Since when it has had neither the line nor a wanted block to fetch.
+    idle_since: Option<Time>,
+    is_asleep: bool,
     backlog: Backlog,
     diagnosis: Diagnosis,
     opening: bool,
@@ -34,12 +50,22 @@ pub(crate) struct Driver<'a> {
 }
 
 impl<'a> Driver<'a> {
-    pub fn new(client: Client, jobs: &'a mut dyn Jobs) -> Self {
+    pub fn new(
+        client: Client,
+        jobs: &'a mut dyn Jobs,
+        place: Place,
+        expected: Option<ObjectId>,
+    ) -> Self {
         let (backlog, diagnosis, opening, events_waiting, spare, memberships, buffer, outcome) =
             Default::default();
         Self {
             client,
             jobs,
+            place,
+            expected,
+            wanted: Default::default(),
+            idle_since: None,
+            is_asleep: false,
             backlog,
             diagnosis,
             opening,
@@ -63,6 +89,7 @@ impl<'a> Driver<'a> {
         let client = self.client;
         let (progress, time) = (client.progress(), client.time_spent());
         control.exchange(progress, true);
+        control.set_waiting_for_turn(false);
         Ok(Summary { layout: outcome?, progress, time, dropped_packets: client.dropped_packets() })
     }
 
@@ -75,8 +102,12 @@ impl<'a> Driver<'a> {
             if wishes.cancelled {
                 return Err(Error::Cancelled);
             }
-            let cap_bps = wishes.cap_bps.into_iter().chain(self.backlog.cap_bps()).min();
-            self.client.restrain(cap_bps, wishes.paused || waiting);
+            let turn_begins = self.share_line(control, &wishes, waiting);
+            if self.outcome.is_none() && self.idle_since.is_some_and(|since| now() - since > IDLE) {
+                self.sleep(socket)?;
+                continue;
+            }
+            self.is_asleep = false;
             if let Some(token) = &wishes.token {
                 self.client.renew_token(now(), token);
             }
@@ -92,6 +123,7 @@ impl<'a> Driver<'a> {
                 return outcome;
             }
             let mut deadline = self.client.poll_timeout();
+            deadline = turn_begins.map_or(deadline, |begins| begins.min(deadline));
             if waiting {
                 deadline = deadline.min(now() + SINK_POLL);
             }
@@ -116,6 +148,53 @@ impl<'a> Driver<'a> {
         }
     }
 
+    /// Passes on what the application and the line allow. Returns when its turn begins, if it is next.
+    fn share_line(
+        &mut self,
+        control: &Control,
+        wishes: &Wishes,
+        waiting_for_sink: bool,
+    ) -> Option<Time> {
+        let Progress { proven_bytes, total_bytes, .. } = self.client.progress();
+        let claim = Claim {
+            is_ready: total_bytes > 0 && !wishes.paused,
+            is_waiting_for_sink: waiting_for_sink,
+            priority: wishes.priority,
+            bytes_left: total_bytes - proven_bytes,
+            line_use: if self.is_asleep { LineUse::default() } else { self.client.line_use() },
+        };
+        let grant = self.place.exchange(now(), claim);
+        self.client.set_turn(grant.turn);
+        let caps = [wishes.cap_bps, grant.cap_bps, self.backlog.cap_bps()];
+        self.client.restrain(caps.into_iter().flatten().min(), wishes.paused || waiting_for_sink);
+
+        let lacks_line = matches!(grant.turn, Turn::Waiting { .. });
+        let is_queued = lacks_line && grant.begins.is_none();
+        let wants_all = is_queued && claim.is_ready && claim.bytes_left <= TINY_BYTES;
+        if !Arc::ptr_eq(&self.wanted.0, &wishes.wanted) || self.wanted.1 != wants_all {
+            self.wanted = (wishes.wanted.clone(), wants_all);
+            let all = wants_all.then_some(0..total_bytes);
+            self.client.want(wishes.wanted.iter().cloned().chain(all).collect());
+        }
+        let waits = lacks_line && claim.is_ready;
+        if control.set_waiting_for_turn(waits) && waits {
+            self.tell(Event::Waiting(Wait::Turn));
+        }
+        let is_fetching = self.client.line_use().lacks_wanted && !wishes.paused;
+        let is_idle = is_queued && total_bytes > 0 && !is_fetching;
+        self.idle_since = is_idle.then(|| self.idle_since.unwrap_or_else(now));
+        grant.begins
+    }
+
+    fn sleep(&mut self, socket: &mut Socket) -> std::io::Result<()> {
+        if !std::mem::replace(&mut self.is_asleep, true) {
+            self.client.hang_up();
+            self.transmit(socket);
+        }
+        self.exchange_jobs();
+        socket.receive(now() + LONG_SLEEP, &mut |_| {})
+    }
+
     fn take_outputs(&mut self) {
         while self.outcome.is_none()
             && let Some(output) = self.client.poll_output()
@@ -123,6 +202,12 @@ impl<'a> Driver<'a> {
             match output {
                 Output::Join(group, sources) => self.memberships.push((group, Some(sources))),
                 Output::Leave(group) => self.memberships.push((group, None)),
+                Output::Opened(layout)
+                    if let Some(expected) = self.expected.filter(|it| *it != layout.object()) =>
+                {
+                    let offered = layout.object();
+                    self.outcome = Some(Err(Error::UnexpectedHash { expected, offered }));
+                }
                 Output::Opened(layout) => {
                     (self.opening, self.diagnosis.packet_len) = (true, layout.packet_len());
                     self.submit(Job::Open(layout));

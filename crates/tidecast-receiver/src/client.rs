@@ -1,6 +1,8 @@
 //! The whole console, QUIC included, as a state machine.
 
 use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -11,7 +13,7 @@ use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
 
 use crate::connections::Connections;
-use crate::{DownloadState, Event, Output, Progress, Settings, TimeSpent};
+use crate::{DownloadState, Event, LineUse, Output, Progress, Settings, TimeSpent, Turn};
 
 /// What a [`Client`] downloads, from where, and as whom.
 pub struct Config {
@@ -131,6 +133,27 @@ impl Client {
     /// Replaces the token, on the present connection and for later ones. The same token changes nothing.
     pub fn renew_token(&mut self, now: Time, token: &str) {
         self.download.renew_token(now, token);
+    }
+
+    /// Replaces the ranges of bytes to fetch before the rest, the most urgent first.
+    pub fn want(&mut self, ranges: Vec<Range<u64>>) {
+        self.download.wanted.replace(ranges);
+    }
+
+    /// Says whether it has the line. A client that is never told has it to itself.
+    pub fn set_turn(&mut self, turn: Turn) {
+        self.download.wanted.turn = turn;
+    }
+
+    /// What other titles on its line have to know.
+    pub fn line_use(&self) -> LineUse {
+        self.download.wanted.line_use()
+    }
+
+    /// Ends its connection, as one that waits for its turn needs none. It makes another at the next
+    /// [`Self::handle_timeout`], which may be any time later.
+    pub fn hang_up(&mut self) {
+        self.download.hang_up(Duration::ZERO);
     }
 
     /// Gives an unfinished download up. Send what [`Self::poll_transmit`] then has before

@@ -13,6 +13,7 @@ use super::reporter::{KEY_OVERDUE, Reporter};
 use super::stall::{STALL, StallTimer};
 use super::token::Token;
 use super::transfer::{Allowed, Transfer};
+use super::wanted::Wanted;
 use super::{Event, Progress, TimeSpent, Wait};
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::catalogue::MAX_CHANNELS;
@@ -63,6 +64,7 @@ pub struct DownloadState {
     pub(crate) token: Token,
     cap_bps: Option<u64>,
     paused: bool,
+    pub(crate) wanted: Wanted,
     finished: bool,
     outbox: Outbox,
     /// The first offer, until the application has said what it holds.
@@ -103,6 +105,7 @@ impl DownloadState {
             settings,
             cap_bps: None,
             paused: false,
+            wanted: Wanted::default(),
             finished: false,
             outbox,
             offer: None,
@@ -336,7 +339,7 @@ impl DownloadState {
             self.fail(Failure::Refused(reason));
         }
         let last_run = std::mem::replace(&mut self.last_run, now);
-        if now - last_run > ASLEEP || self.paused {
+        if now - last_run > ASLEEP || self.paused || self.wanted.is_idle() {
             (self.awake_since, self.counted_from) = (now, now - self.waited(last_run));
         }
         let deadline =
@@ -455,21 +458,25 @@ impl DownloadState {
         if watch {
             transfer.subscriptions.watch(now, self.awake_since, outbox);
         }
-        transfer.measure(now, allowed, outbox);
+        self.wanted.review(now, transfer, self.cap_bps, (outbox.connected, self.paused));
+        let has_line = self.wanted.has_line();
+        if has_line {
+            transfer.measure(now, allowed, outbox);
+        }
         let mut due = now + LONGEST_SLEEP;
-        if self.paused {
+        if self.paused || !has_line {
             transfer.subscriptions.release_all(now, outbox);
         } else {
             transfer.steer(now, allowed, outbox);
             due = due.min(transfer.subscriptions.plan_at);
         }
-        due = [transfer.subscriptions.deadline(), transfer.rate.deadline()]
+        due = [transfer.subscriptions.deadline(), transfer.rate.deadline().filter(|_| has_line)]
             .into_iter()
             .flatten()
             .fold(due, Time::min);
         if outbox.connected {
             self.reporter.run(now, transfer, outbox);
-            if self.stall.is_due(now, waited) {
+            if has_line && self.stall.is_due(now, waited) {
                 transfer.order_anything(now);
             }
             if self.suspended_until.is_none() {
@@ -579,7 +586,7 @@ impl DownloadState {
         }
     }
 
-    fn hang_up(&mut self, retry_after: Duration) {
+    pub(crate) fn hang_up(&mut self, retry_after: Duration) {
         self.disconnected();
         self.outbox.commands.push_back(Command::HangUp(retry_after));
     }

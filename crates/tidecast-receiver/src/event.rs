@@ -84,6 +84,9 @@ pub enum Wait {
     /// The console is looking for another edge.
     #[error("the edge answers, but sends no blocks")]
     NoBlocks,
+    /// Another title has the line. Wanted ranges still come meanwhile.
+    #[error("another title is being downloaded first")]
+    Turn,
 }
 
 /// The likeliest reason that multicast does not arrive while unicast does.

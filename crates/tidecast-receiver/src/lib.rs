@@ -24,6 +24,7 @@ mod stall;
 mod subscriptions;
 mod token;
 mod transfer;
+mod wanted;
 
 pub use client::{Client, Config};
 pub use download::{DownloadState, Settings};
@@ -32,3 +33,4 @@ pub use event::{Event, NoMulticast, PathEstimate, Progress, TimeSpent, Wait};
 pub use outbox::{Command, Failure, Output};
 pub use tidecast_quic::Transmit;
 pub use token::RENEWAL_WAIT;
+pub use wanted::{LineUse, Turn};

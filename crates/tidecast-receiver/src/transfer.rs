@@ -48,7 +48,7 @@ pub(super) struct Transfer {
     pub account: Account,
     pub rate: RateController,
     fastest_line_bps: u64,
-    falling_back: bool,
+    pub falling_back: bool,
     fell_back_at: Time,
     /// What the present edge has been told it may send.
     pub allowed_bps: Option<f64>,
@@ -345,14 +345,19 @@ impl Transfer {
         }
     }
 
+    /// What channels take of the line, with those that are still leaving.
+    pub fn taken_bps(&self) -> f64 {
+        self.subscriptions.planned_bps.max(self.subscriptions.flowing_bps()) as f64
+    }
+
     /// Sends the orders that have built up, and the pace at which to answer them.
     pub fn send_orders(&mut self, now: Time, stalled: bool, outbox: &mut Outbox) {
-        let taken_bps = self.subscriptions.planned_bps.max(self.subscriptions.flowing_bps()) as f64;
-        let usable = self.rate.total_bps();
+        let (taken_bps, usable) = (self.taken_bps(), self.rate.total_bps());
         let allowance = match self.rate.unicast_bps(taken_bps) {
             // The connection's own congestion control finds what the line takes.
             _ if self.falling_back && taken_bps == 0.0 => {
-                self.rate.cap_bps.unwrap_or(u64::MAX).min(self.fastest_line_bps) as f64
+                let most = self.rate.cap_bps.unwrap_or(u64::MAX).min(self.fastest_line_bps);
+                most as f64 - self.rate.lent_bps
             }
             spare if stalled => spare.max(usable / 2.0),
             spare => spare,

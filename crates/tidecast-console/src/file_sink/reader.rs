@@ -76,6 +76,17 @@ impl ProvenReader {
         held.iter().flat_map(|held| held.blocks.ranges().map(|run| held.bytes_of(run))).collect()
     }
 
+    /// The first offset from `offset` on that can't be read now.
+    pub fn proven_until(&self, offset: u64) -> u64 {
+        let held = self.lock();
+        let Some(held) = held.as_ref().filter(|held| offset < held.layout.length()) else {
+            return offset;
+        };
+        let rest = (offset >> held.layout.block_log2()) as BlockIndex..held.layout.blocks();
+        let gap = held.blocks.next_absent_in(rest).map(|block| held.layout.block_range(block));
+        gap.map_or(held.layout.length(), |gap| gap.start.max(offset))
+    }
+
     /// How many bytes can be read now.
     pub fn proven_bytes(&self) -> u64 {
         self.proven_ranges().iter().map(|range| range.end - range.start).sum()

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use tidecast_console::{BlockSet, Download, Layout, Options, ProvenBlock, Sink, SinkError};
+use tidecast_console::{BlockSet, Download, Layout, Line, Options, ProvenBlock, Sink, SinkError};
 use tidecast_wire::catalogue::Provider;
 
 use crate::Outcome;
@@ -52,7 +52,8 @@ fn serve(edge: &Edge, consoles: usize) -> Outcome<()> {
         let options = Options { profile, token, name: edge.title.clone(), multicast: false };
         let mut sink = Discard { place: console as f64 / consoles as f64 };
         thread::sleep(Duration::from_secs(1) / consoles as u32);
-        Ok(thread::spawn(move || Download::new(options).run(&mut sink, &mut drop)))
+        let download = Download::new(options).on_line(&Line::new());
+        Ok(thread::spawn(move || download.run(&mut sink, &mut drop)))
     };
     for download in (0..consoles).map(start).collect::<Outcome<Vec<_>>>()? {
         download.join().expect("a console panicked")?;

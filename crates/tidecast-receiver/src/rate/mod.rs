@@ -87,6 +87,9 @@ pub(crate) struct RateController {
     load: Load,
     /// The application's limit on channels and unicast together.
     pub cap_bps: Option<u64>,
+    /// What channels leave free for wanted ranges, and how much of that other titles take.
+    pub room_bps: f64,
+    pub lent_bps: f64,
     /// What the planner was last given.
     channels_bps: f64,
     planned_leave_delay: Duration,
@@ -119,6 +122,8 @@ impl RateController {
             leaves: Leaves::Untested(Time::default()),
             load: Load::default(),
             cap_bps: None,
+            room_bps: 0.0,
+            lent_bps: 0.0,
             channels_bps: 0.0,
             planned_leave_delay: SLOW_LEAVE,
             repair: RepairLoad::default(),
@@ -163,7 +168,15 @@ impl RateController {
         };
         // A fair share is no hard limit, so there repair need not wait for room.
         let least = if self.is_shared() { MOST_REPAIR } else { self.reserve() };
-        (total - taken_bps / (1.0 - self.forgery.share())).max(self.total_bps() * least)
+        let spare = total - self.lent_bps - taken_bps / (1.0 - self.forgery.share());
+        spare.max(self.total_bps() * least)
+    }
+
+    /// How long its channels and trains would go on loading the line if it stopped now.
+    pub fn clears_in(&self) -> Duration {
+        let has_channels = self.load.joined_bps + self.load.leaving_bps > 0.0;
+        let train = Duration::from_secs_f64(2.0 * P.interval);
+        if has_channels { self.leave_delay() } else { train * u32::from(self.prober.is_busy()) }
     }
 
     /// Whether its rate is a fair share beside another download, and so no hard limit.
@@ -312,7 +325,7 @@ impl RateController {
         let reserve = if self.is_shared() { P.margin } else { self.reserve() };
         // A new rate costs a change of channels, so small ones are passed over.
         let bps = if self.is_ready() {
-            self.total_bps() * (1.0 - reserve) * (1.0 - self.forgery.share())
+            (self.total_bps() - self.room_bps) * (1.0 - reserve) * (1.0 - self.forgery.share())
         } else {
             0.0
         };

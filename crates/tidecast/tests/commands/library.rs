@@ -6,8 +6,8 @@ use std::thread::{self, JoinHandle, sleep};
 use std::time::Duration;
 
 use tidecast_console::{
-    BlockSet, ConsoleProfile, Control, Download, Error, FileSink, Layout, Options, ProvenBlock,
-    ProvenReader, Sink, SinkError, Summary,
+    BlockSet, ConsoleProfile, Control, Download, Error, FileSink, Layout, Line, Options,
+    ProvenBlock, ProvenReader, Sink, SinkError, Summary,
 };
 use tidecast_fabric::FabricSockets;
 
@@ -16,19 +16,21 @@ use crate::harness::{Workdir, wait_for};
 const LENGTH: usize = 30_000_000;
 const SLOW_BPS: u64 = 8_000_000;
 
-fn download(work: &Workdir) -> Download {
+/// A download on a line of its own, as tests run side by side in one process.
+pub fn download_of(work: &Workdir, name: &str) -> Download {
     Download::new(Options {
         profile: ConsoleProfile::load(work.path("fleet/console.toml")).unwrap(),
         token: work.run("token --fleet fleet den").trim().to_owned(),
-        name: "patch".parse().unwrap(),
+        name: name.parse().unwrap(),
         multicast: true,
     })
     .with_sockets(&FabricSockets)
+    .on_line(&Line::new())
 }
 
 /// Starts a slow download to `copy`, and returns once it has proven a block.
 fn start(work: &Workdir) -> (Control, ProvenReader, JoinHandle<Result<Summary, Error>>) {
-    let download = download(work);
+    let download = download_of(work, "patch");
     let mut sink = FileSink::new(work.path("copy")).unwrap();
     let (control, reader) = (download.control(), sink.reader());
     let before = reader.proven_bytes();
@@ -117,7 +119,7 @@ impl Sink for HangingDisk {
 fn a_disk_that_hangs_pauses_the_download_and_loses_nothing() {
     let (work, _up) = Workdir::with_fleet();
     let object = work.publish("patch", 120_000_000);
-    let (download, (go_on, gate)) = (download(&work), mpsc::channel());
+    let (download, (go_on, gate)) = (download_of(&work, "patch"), mpsc::channel());
     let mut disk = HangingDisk { sink: FileSink::new(work.path("copy")).unwrap(), gate };
     let control = download.control();
     let running = thread::spawn(move || download.run(&mut disk, &mut |_| {}));

@@ -12,4 +12,5 @@ mod real_multicast;
 mod regions;
 mod releases;
 mod setup;
+mod several_titles;
 mod upgrade;

@@ -1,0 +1,225 @@
+//! Fetches the ranges that the application wants first, and makes room on the line for them.
+//!
+//! Channels bring blocks in their own order, so wanted ones come by unicast. Within a budget they are
+//! *hurried*: channels give up part of the line for them. Past it they take only what channels leave.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::message::UnicastPrice;
+use tidecast_wire::time::Time;
+
+use crate::transfer::Transfer;
+
+/// Channels give up enough to bring what is wanted in this long, and at most this share of the line.
+const HURRY: Duration = Duration::from_secs(1);
+const MOST_ROOM: f64 = 0.5;
+/// Each change of room is a change of channels, so room is kept this long after it was last needed.
+const LINGER: Duration = Duration::from_millis(1500);
+/// An edge that had no unicast to fill the room is given none for this long.
+const REST: Duration = Duration::from_secs(10);
+/// Repair waits behind what is on order, so that is kept to this long and this many blocks.
+const ORDER_AHEAD: Duration = Duration::from_millis(300);
+const MOST_ON_ORDER: usize = 64;
+/// A waiting title may always take this share of its rate, which is the margin that channels leave.
+const TRICKLE: f64 = 0.004;
+
+/// Whether a download has the line, which it may share with other titles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Turn {
+    /// It measures the line and joins channels, and leaves room for what waiting titles want.
+    Own {
+        /// The sum of their [`LineUse::wanted_bps`].
+        others_want_bps: u64,
+    },
+    /// It fetches only its wanted ranges.
+    Waiting {
+        /// Its part of the other title's [`LineUse::lent_bps`].
+        borrowed_bps: u64,
+    },
+}
+
+impl Default for Turn {
+    fn default() -> Self {
+        Self::Own { others_want_bps: 0 }
+    }
+}
+
+/// What the titles on one line have to know of each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LineUse {
+    /// Whether it lacks any of its wanted ranges.
+    pub lacks_wanted: bool,
+    /// The room that it asks for them.
+    pub wanted_bps: u64,
+    /// The room that it has made for waiting titles.
+    pub lent_bps: u64,
+    /// How long its packets would go on loading the line if it stopped now.
+    pub clears_in: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Wanted {
+    pub turn: Turn,
+    /// Whether its turn has begun, which takes a connection, as the line is measured through that.
+    has_line: bool,
+    /// Most urgent first. Each loses its start as that is proven.
+    ranges: Vec<Range<u64>>,
+    on_order: Vec<BlockIndex>,
+    hurried_blocks: usize,
+    /// The room that it asks for, and until when.
+    room: (f64, Time),
+    resting_until: Time,
+    lent_bps: f64,
+    clears_in: Duration,
+}
+
+impl Wanted {
+    pub fn replace(&mut self, ranges: Vec<Range<u64>>) {
+        self.ranges = ranges;
+    }
+
+    pub fn has_line(&self) -> bool {
+        self.has_line
+    }
+
+    /// Whether the download waits for its turn, and so is owed no block.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.turn, Turn::Waiting { .. }) && self.on_order.is_empty()
+    }
+
+    pub fn line_use(&self) -> LineUse {
+        LineUse {
+            lacks_wanted: !self.ranges.is_empty(),
+            wanted_bps: self.room.0 as u64,
+            lent_bps: self.lent_bps as u64,
+            clears_in: self.clears_in,
+        }
+    }
+
+    /// Orders the next wanted blocks if it may, and tells rate control how the line is divided.
+    pub fn review(
+        &mut self,
+        now: Time,
+        transfer: &mut Transfer,
+        cap_bps: Option<u64>,
+        (connected, paused): (bool, bool),
+    ) {
+        self.has_line = matches!(self.turn, Turn::Own { .. }) && (self.has_line || connected);
+        self.forget_proven(transfer);
+        // Blocks would crowd the train that measures the line.
+        let is_measuring = self.has_line() && !transfer.rate.is_ready();
+        if self.ranges.is_empty() || !connected || paused {
+            self.ask_for_room(now, 0.0);
+        } else {
+            self.order(now, transfer, !is_measuring);
+        }
+        self.divide(transfer, cap_bps);
+        self.clears_in = transfer.rate.clears_in();
+    }
+
+    fn order(&mut self, now: Time, transfer: &mut Transfer, may_order: bool) {
+        let block_bits = 8.0 * transfer.layout.block_size() as f64;
+        if transfer.blocks.lag.is_late() {
+            self.resting_until = now + REST;
+        }
+        let price = transfer.subscriptions.channel_status.unicast_price;
+        let is_free = transfer.falling_back && self.has_line();
+        let budget = match () {
+            () if is_free => transfer.layout.blocks() as usize,
+            () if now < self.resting_until => 0,
+            () => budget_blocks(&transfer.layout, price).saturating_sub(self.hurried_blocks),
+        };
+        let most_room_bps = transfer.rate.line_bps() * MOST_ROOM;
+        let most_blocks = (most_room_bps * HURRY.as_secs_f64() / block_bits) as usize;
+        let next = self.next_blocks(transfer, most_blocks.max(MOST_ON_ORDER));
+        let hurried = if budget > 0 { next.len().min(budget) + self.on_order.len() } else { 0 };
+        self.ask_for_room(now, hurried as f64 * block_bits / HURRY.as_secs_f64());
+
+        let ahead = transfer.allowed_bps.unwrap_or(0.0) * ORDER_AHEAD.as_secs_f64() / block_bits;
+        let window = (ahead as usize + 2).min(MOST_ON_ORDER).min(budget + self.on_order.len());
+        let count = if may_order { window.max(1).saturating_sub(self.on_order.len()) } else { 0 };
+        for block in next.into_iter().take(count) {
+            transfer.blocks.order(block);
+            if !transfer.blocks.needed.contains(block) {
+                self.on_order.push(block);
+                self.hurried_blocks += usize::from(budget > 0 && !is_free);
+            }
+        }
+    }
+
+    fn divide(&mut self, transfer: &mut Transfer, cap_bps: Option<u64>) {
+        let taken_bps = transfer.taken_bps();
+        let rate = &mut transfer.rate;
+        (rate.room_bps, self.lent_bps) = match self.turn {
+            Turn::Own { others_want_bps } => {
+                let asked_bps = self.room.0 + others_want_bps as f64;
+                let room_bps = asked_bps.min(rate.total_bps() * MOST_ROOM);
+                // A channel that was left may still be in the way, and a train needs an empty line.
+                let made_bps = if rate.is_ready() { rate.total_bps() - taken_bps } else { 0.0 };
+                let share = others_want_bps as f64 / asked_bps.max(1.0);
+                (room_bps, made_bps.clamp(0.0, room_bps) * share)
+            }
+            Turn::Waiting { borrowed_bps } => {
+                let least_bps = (rate.line_bps() * TRICKLE) as u64;
+                rate.cap_bps = Some(borrowed_bps.max(least_bps).min(cap_bps.unwrap_or(u64::MAX)));
+                (0.0, 0.0)
+            }
+        };
+        rate.lent_bps = self.lent_bps;
+    }
+
+    fn forget_proven(&mut self, transfer: &Transfer) {
+        let layout = &transfer.layout;
+        self.ranges.retain_mut(|range| {
+            let missing = transfer.blocks.have.next_absent_in(blocks_of(layout, range));
+            missing.inspect(|block| range.start = layout.block_range(*block).start).is_some()
+        });
+        if !self.on_order.is_empty() {
+            let orders: BTreeSet<_> = transfer.blocks.orders().collect();
+            self.on_order.retain(|block| orders.contains(block));
+        }
+    }
+
+    /// The first wanted blocks that neither repair nor an order is about to bring.
+    fn next_blocks(&self, transfer: &Transfer, most: usize) -> Vec<BlockIndex> {
+        let needed = &transfer.blocks.needed;
+        let of_range = |range| {
+            let Range { start, end } = blocks_of(&transfer.layout, range);
+            std::iter::successors(needed.next_in(start..end), move |at| needed.next_in(at + 1..end))
+        };
+        let mut seen = BTreeSet::new();
+        self.ranges.iter().flat_map(of_range).filter(|at| seen.insert(*at)).take(most).collect()
+    }
+
+    fn ask_for_room(&mut self, now: Time, needed_bps: f64) {
+        let (asked_bps, until) = self.room;
+        if needed_bps > asked_bps || now >= until {
+            self.room = (needed_bps, now + LINGER);
+        } else if needed_bps > asked_bps / 4.0 {
+            self.room.1 = now + LINGER;
+        }
+    }
+}
+
+/// How many of a title's blocks one download may hurry.
+fn budget_blocks(layout: &Layout, price: UnicastPrice) -> usize {
+    let bytes = match price {
+        UnicastPrice::Usual => (layout.length() / 10).max(16 << 20),
+        UnicastPrice::Dear => (layout.length() / 1000).max(4 << 20),
+    };
+    (bytes >> layout.block_log2()) as usize
+}
+
+/// The blocks that hold any of these bytes.
+fn blocks_of(layout: &Layout, bytes: &Range<u64>) -> Range<BlockIndex> {
+    let end = bytes.end.min(layout.length());
+    if bytes.start >= end {
+        return 0..0;
+    }
+    let block = |offset: u64| (offset >> layout.block_log2()) as BlockIndex;
+    block(bytes.start)..block(end - 1) + 1
+}
