@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use tidecast_sender::Strain;
 use tidecast_wire::time::Time;
 
 const WINDOW: Duration = Duration::from_millis(250);
@@ -36,14 +37,25 @@ pub(crate) struct Load {
     /// A bit for each recent window, set if it was strained.
     history: u128,
     /// The same for those in which even replacements were too much.
-    swamped: u8,
+    overrun: u8,
+    /// Whether datagrams waited that long in the last window.
+    is_swamped: bool,
     most_connections: u64,
 }
 
 impl Load {
     pub fn new(now: Time, cpu_time: Duration) -> Self {
-        let (datagrams, waited, history, swamped, most_connections) = Default::default();
-        Self { since: (now, cpu_time), datagrams, waited, history, swamped, most_connections }
+        let (datagrams, waited, history, overrun, is_swamped, most_connections) =
+            Default::default();
+        Self {
+            since: (now, cpu_time),
+            datagrams,
+            waited,
+            history,
+            overrun,
+            is_swamped,
+            most_connections,
+        }
     }
 
     /// Notes a datagram that was read this long after it arrived, and returns whether to handle it.
@@ -53,13 +65,13 @@ impl Load {
         wait < STALE || !self.is_holding()
     }
 
-    /// Whether the shard is strained, while its edge has `connections`. `cpu_time` reads the thread's CPU clock.
-    pub fn is_strained(
+    /// How strained the shard is, while its edge has `connections`. `cpu_time` reads the thread's CPU clock.
+    pub fn strain(
         &mut self,
         now: Time,
         connections: u64,
         cpu_time: impl FnOnce() -> Duration,
-    ) -> bool {
+    ) -> Strain {
         let elapsed = now - self.since.0;
         if elapsed >= WINDOW {
             let cpu_time = cpu_time();
@@ -67,13 +79,18 @@ impl Load {
             let waits =
                 |limit| self.datagrams >= FEWEST_DATAGRAMS && self.waited / self.datagrams > limit;
             let (is_late, is_swamped) = (waits(LONGEST_WAIT), waits(REPLACED.1));
-            self.swamped = self.swamped << 1 | u8::from(is_busy || is_swamped);
+            self.overrun = self.overrun << 1 | u8::from(is_busy || is_swamped);
+            self.is_swamped = is_swamped;
             self.history = self.history << 1 | u128::from(is_busy || is_late);
             (self.since, self.datagrams, self.waited) = ((now, cpu_time), 0, Duration::ZERO);
         }
         self.most_connections = self.most_connections.max(connections);
         let has_room = (connections as f64) < REPLACED.0 * self.most_connections as f64;
-        self.is_holding() && (!has_room || self.swamped != 0)
+        match self.is_holding() {
+            true if self.is_swamped => Strain::Swamped,
+            true if !has_room || self.overrun != 0 => Strain::Full,
+            _ => Strain::None,
+        }
     }
 
     fn is_holding(&self) -> bool {
@@ -93,7 +110,7 @@ mod tests {
         let verdict = |&(cpu, datagrams, wait): &(f64, u32, u64)| {
             (0..datagrams).for_each(|_| _ = load.note_wait(Duration::from_millis(wait)));
             (now, cpu_time) = (now + WINDOW, cpu_time + WINDOW.mul_f64(cpu));
-            load.is_strained(now, 1000, || cpu_time)
+            load.strain(now, 1000, || cpu_time) != Strain::None
         };
         windows.iter().map(verdict).collect()
     }
@@ -121,7 +138,7 @@ mod tests {
             let mut load = Load::new(Time::default(), Duration::ZERO);
             let mut is_strained = |window, connections| {
                 (0..500).for_each(|_| _ = load.note_wait(Duration::from_millis(wait)));
-                load.is_strained(Time(WINDOW * window), connections, Duration::default)
+                load.strain(Time(WINDOW * window), connections, Duration::default) != Strain::None
             };
             assert_eq!((1..20).filter(|&window| is_strained(window, 1000)).count(), 15);
             assert!(is_strained(20, 810));
@@ -130,11 +147,21 @@ mod tests {
     }
 
     #[test]
+    fn a_shard_is_swamped_only_while_datagrams_wait_long_and_not_by_a_burst() {
+        let mut load = Load::new(Time::default(), Duration::ZERO);
+        let strains = (1..).zip([400, 400, 400, 400, 400, 80]).map(|(window, wait)| {
+            (0..500).for_each(|_| _ = load.note_wait(Duration::from_millis(wait)));
+            load.strain(Time(WINDOW * window), 1000, Duration::default)
+        });
+        assert_eq!(Vec::from_iter(strains)[3..], [Strain::None, Strain::Swamped, Strain::Full]);
+    }
+
+    #[test]
     fn only_a_strained_shard_drops_stale_datagrams() {
         let mut load = Load::new(Time::default(), Duration::ZERO);
         assert!(load.note_wait(2 * STALE));
         let is_strained =
-            |window| load.is_strained(Time(WINDOW * window), 1000, || WINDOW * window);
+            |window| load.strain(Time(WINDOW * window), 1000, || WINDOW * window) != Strain::None;
         assert_eq!((1..10).position(is_strained), Some(4));
         assert!(!load.note_wait(2 * STALE) && load.note_wait(STALE / 2));
     }

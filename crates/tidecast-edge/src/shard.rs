@@ -58,7 +58,7 @@ impl Shard {
                 socket.send(transmit.to, &buffer, transmit.segment_size);
             }
             let connections = self.context.stats.connections.get();
-            self.server.set_strained(load.is_strained(now(), connections, cpu_time));
+            self.server.set_strain(load.strain(now(), connections, cpu_time));
 
             let earliest = if self.server.is_behind(began) { began } else { began + WAKE_INTERVAL };
             // On a quiet shard, nothing would gather, and the pause would only add a wake.
@@ -67,18 +67,14 @@ impl Shard {
             }
             let deadline = self.server.poll_timeout().max(earliest);
             socket.receive(deadline, &mut |datagram| {
-                if load.note_wait(now() - datagram.arrived) {
-                    self.route(&datagram);
-                } else {
-                    self.context.stats.dropped_datagrams.add(1);
-                }
+                self.route(&datagram, load.note_wait(now() - datagram.arrived));
             })?;
             self.server.set_backlog(socket.is_behind());
         }
         Ok(())
     }
 
-    fn route(&mut self, Datagram { from, arrived, bytes, .. }: &Datagram<'_>) {
+    fn route(&mut self, Datagram { from, arrived, bytes, .. }: &Datagram<'_>, is_fresh: bool) {
         match shard_of(bytes, self.siblings.len()) {
             Some(owner) if owner != self.index => {
                 let (queue, waker) = &self.siblings[owner];
@@ -87,7 +83,8 @@ impl Shard {
                     Err(_) => self.context.stats.dropped_datagrams.add(1),
                 }
             }
-            _ => self.server.handle_datagram(*arrived, *from, bytes, &mut self.tokens),
+            _ if is_fresh => self.server.handle_datagram(*arrived, *from, bytes, &mut self.tokens),
+            _ => self.server.shed_datagram(*arrived, *from, bytes),
         }
     }
 }

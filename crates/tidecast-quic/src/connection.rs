@@ -265,7 +265,7 @@ impl Connection {
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
         self.write();
-        if let Some(repeat) = self.last_flight.poll_transmit(now, buffer) {
+        if let Some(repeat) = self.last_flight.poll_transmit(now, self.quic.rtt(), buffer) {
             return Some(repeat);
         }
         if self.ping_at.take_if(|at| *at <= now).is_some() {

@@ -147,11 +147,13 @@ impl Endpoint {
         match self.quic.handle(instant(arrived), from, None, None, datagram, &mut self.buffer) {
             Some(DatagramEvent::ConnectionEvent(to, event)) => Arrival::ForConnection(to, event),
             Some(DatagramEvent::NewConnection(incoming)) => Arrival::Incoming(Box::new(incoming)),
-            Some(DatagramEvent::Response(answer)) => {
+            // A console sends no stateless resets. Each is nearly as large as the packet that drew
+            // it, on a line that is narrow that way, and the edge would answer it with another.
+            Some(DatagramEvent::Response(answer)) if at_edge => {
                 self.answer(&answer);
                 Arrival::Dropped
             }
-            None => Arrival::Dropped,
+            Some(DatagramEvent::Response(_)) | None => Arrival::Dropped,
         }
     }
 

@@ -10,7 +10,7 @@ use tidecast_wire::time::Time;
 
 use crate::Transmit;
 
-/// It is 1,200 bytes long, which a slow uplink takes a sixth of a second to send.
+/// The least time between two copies.
 const SPACING: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -44,9 +44,16 @@ impl LastFlight {
         }
     }
 
-    pub fn poll_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
+    /// The handshake's first datagram was as long, so `round_trip` includes the time that a slow
+    /// uplink takes to send one.
+    pub fn poll_transmit(
+        &mut self,
+        now: Time,
+        round_trip: Duration,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
         let Self::Sent(sent) = self else { return None };
-        (sent.wanted && now >= sent.at + SPACING).then(|| {
+        (sent.wanted && now >= sent.at + SPACING.max(round_trip)).then(|| {
             (sent.at, sent.wanted) = (now, false);
             Transmit::single(sent.to, &sent.datagram, buffer)
         })

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::edge_fault::{EdgeFault, check_channel_status, check_offer};
 use super::outbox::{Command, Failure, Outbox, Output};
-use super::reporter::{KEY_OVERDUE, Reporter};
+use super::reporter::Reporter;
 use super::stall::{STALL, StallTimer};
 use super::token::Token;
 use super::transfer::{Allowed, Transfer};
@@ -295,8 +295,9 @@ impl DownloadState {
             // A channel status may follow the offer before the application has answered that.
             (Message::Own(Notice::ChannelStatus(_)), None) if self.offer.is_some() => {}
             (Message::Own(Notice::Epoch { sequence, start, end }), Some(transfer)) => {
-                transfer.subscriptions.channels.keyring.note_epoch(sequence, start, end);
-                self.reporter.unconfirmed = Some(sequence);
+                let starts =
+                    transfer.subscriptions.channels.keyring.note_epoch(sequence, start, end);
+                self.reporter.note_epoch(sequence, starts - now);
             }
             (Message::Own(Notice::JoinRefused { channel, retry_after }), Some(transfer)) => {
                 transfer.subscriptions.refused(now, channel, retry_after.min(LONGEST_RETRY));
@@ -349,6 +350,9 @@ impl DownloadState {
             self.next_watch = now + WATCH_INTERVAL;
         }
         let due = self.run_transfer(now, watch).unwrap_or(now + LONGEST_SLEEP);
+        if let Some(left) = self.stall.take_hold(now, now - self.last_news()) {
+            self.refused(now, Refusal::Congested, left);
+        }
         self.complain(now).map_or(due, |again| again.min(due))
     }
 
@@ -376,7 +380,11 @@ impl DownloadState {
     /// Whether the next keys should have come by now.
     pub(crate) fn is_key_overdue(&self, now: Time) -> bool {
         let keys_end = self.transfer.as_ref().and_then(|t| t.subscriptions.channels.keys_end());
-        keys_end.is_some_and(|end| now + KEY_OVERDUE > end)
+        keys_end.is_some_and(|end| now + self.reporter.key_overdue > end)
+    }
+
+    pub(crate) fn rate(&self) -> Option<&crate::rate::RateController> {
+        self.transfer.as_ref().map(|transfer| &transfer.rate)
     }
 
     pub(crate) fn is_fetching_blocks(&self) -> bool {
@@ -489,14 +497,16 @@ impl DownloadState {
         Some(due)
     }
 
-    /// Chases the edge for a late block or offer, and returns when it may have to again.
+    /// Chases the edge for a late block, or a new edge for its offer and keys, and returns when it may have to again.
     fn complain(&mut self, now: Time) -> Option<Time> {
         let ((since, offered), waited) = (self.connection?, self.waited(now));
-        let stall = &mut self.stall;
-        if stall.complain(now, waited) || (!offered && stall.insist(now, since, waited)) {
+        let is_moving =
+            self.transfer.as_ref().is_some_and(|t| t.subscriptions.channels.is_moving());
+        let (stall, is_new) = (&mut self.stall, !offered || is_moving);
+        if stall.complain(now, waited) || (is_new && stall.insist(now, since, waited)) {
             self.outbox.commands.push_back(Command::Send(Message::Own(Request::Stalled(waited))));
         }
-        (!offered || self.is_pressed(now)).then(|| now + self.stall.pace(now, waited))
+        (is_new || self.is_pressed(now)).then(|| now + self.stall.pace(now, waited))
     }
 
     fn offered(&mut self, now: Time, offer: Box<Offer>) -> Result<(), EdgeFault> {
@@ -568,6 +578,8 @@ impl DownloadState {
         if !unasked || now - self.last_news() >= WORTH_TELLING {
             self.outbox.event(Event::Refused { reason: Some(reason), retry_after: named });
             self.stall.refused(now, named.unwrap_or(retry_after));
+        } else if reason == Refusal::Congested {
+            self.stall.untold_hold = Some(now + retry_after);
         }
         match reason {
             Refusal::Congested => {

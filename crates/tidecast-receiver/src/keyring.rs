@@ -31,7 +31,8 @@ impl Keyring {
         self.anchor.1 + (now - self.anchor.0)
     }
 
-    pub fn note_epoch(&mut self, sequence: u64, start: FleetTime, end: FleetTime) {
+    /// Returns when the epoch starts.
+    pub fn note_epoch(&mut self, sequence: u64, start: FleetTime, end: FleetTime) -> Time {
         let (local, fleet) = self.anchor;
         let to_local = |time: FleetTime| local + (time - fleet) - (fleet - time);
         // A fleet restored from backups counts again from an earlier number.
@@ -41,6 +42,7 @@ impl Keyring {
         if self.epochs.len() > Opener::MAX_KEYS {
             self.epochs.pop_first();
         }
+        start_here
     }
 
     /// An epoch's start and end.

@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 
 use super::outbox::Outbox;
 use super::transfer::Transfer;
+use tidecast_wire::catalogue::EPOCH_LEAD;
 use tidecast_wire::companion::Protection;
 use tidecast_wire::message::{
     CALM_REPORTS, LEAST_STATUS_INTERVAL, PROMPT_REPORTS, Request, status_interval,
@@ -29,11 +30,16 @@ const UNMENDED_LOSS: f64 = 0.015;
 /// Reports stay prompt for this long after it.
 const WARY: Duration = Duration::from_secs(8);
 /// With no next key this long before it is needed, the console checks that its edge is alive.
-pub(super) const KEY_OVERDUE: Duration = Duration::from_millis(5400);
+const KEY_OVERDUE: Duration = Duration::from_millis(5400);
+/// It checks sooner if the key is this much later in its epoch than the last was. An edge hands
+/// keys to its members in a fixed order, so a dead edge's consoles then don't all move at once.
+const KEY_LATE: Duration = Duration::from_millis(800);
 
 pub(super) struct Reporter {
     /// An epoch whose keys the edge is waiting to hear about.
-    pub unconfirmed: Option<u64>,
+    unconfirmed: Option<u64>,
+    /// How long before it is needed the next key is overdue.
+    pub key_overdue: Duration,
     /// The interval that the edge has named, and the one that it has been told to expect.
     named: Duration,
     declared: Duration,
@@ -64,6 +70,7 @@ impl Reporter {
     pub fn new(now: Time, seed: u64) -> Self {
         Self {
             unconfirmed: None,
+            key_overdue: KEY_OVERDUE,
             named: PROMPT_REPORTS,
             declared: PROMPT_REPORTS,
             last_report: now,
@@ -81,6 +88,13 @@ impl Reporter {
     /// Forgets what the last edge said, and was told.
     pub fn disconnected(&mut self) {
         (self.unconfirmed, self.named, self.declared) = (None, PROMPT_REPORTS, PROMPT_REPORTS);
+        self.key_overdue = KEY_OVERDUE;
+    }
+
+    /// Notes that an epoch's keys are coming, `lead` before it starts.
+    pub fn note_epoch(&mut self, sequence: u64, lead: Duration) {
+        self.unconfirmed = Some(sequence);
+        self.key_overdue = lead.min(EPOCH_LEAD).saturating_sub(KEY_LATE).max(KEY_OVERDUE);
     }
 
     /// Starts reporting to a new edge.
@@ -108,7 +122,7 @@ impl Reporter {
             }
         }
         if let Some(end) =
-            transfer.subscriptions.channels.keys_end().filter(|end| now + KEY_OVERDUE > *end)
+            transfer.subscriptions.channels.keys_end().filter(|end| now + self.key_overdue > *end)
             && std::mem::replace(&mut self.nudged_for, end) != end
         {
             let jitter = Duration::from_millis(self.rng.random_range(0..300));

@@ -30,11 +30,13 @@ pub(super) struct StallTimer {
     unanswered: Option<Time>,
     /// When the last refusal's retry time ended, or else the start.
     pub waiting_since: Time,
+    /// When a hold ends that the application has not been told of, as blocks were coming.
+    pub untold_hold: Option<Time>,
 }
 
 impl StallTimer {
     pub fn new(now: Time) -> Self {
-        Self { next: now, last: now, unanswered: None, waiting_since: now }
+        Self { next: now, last: now, unanswered: None, waiting_since: now, untold_hold: None }
     }
 
     /// A new edge may be complained to at once.
@@ -48,7 +50,14 @@ impl StallTimer {
 
     pub fn refused(&mut self, now: Time, retry_after: Duration) {
         (self.unanswered, self.waiting_since) = (None, now + retry_after);
-        self.next = now + retry_after.min(BUSY_WAIT);
+        (self.next, self.untold_hold) = (now + retry_after.min(BUSY_WAIT), None);
+    }
+
+    /// What is left of an untold hold, once blocks have stopped. A console that holds off can't
+    /// ask often enough to be sure of another answer in time.
+    pub fn take_hold(&mut self, now: Time, waited: Duration) -> Option<Duration> {
+        let until = self.untold_hold.take_if(|until| waited >= STALL || now >= *until)?;
+        (now < until).then(|| until - now)
     }
 
     /// Whether a fresh complaint is due, when the last block came `waited` ago.

@@ -147,7 +147,8 @@ impl Grants {
             self.keyed.0 == next.sequence || (first && handout_time(next, 1.0) <= fleet_now)
         });
         if first {
-            self.keyed = (0, moment.now);
+            // Its joins vouch for the present key, so it has until the next switch to confirm.
+            (self.keyed, self.confirmed) = ((0, moment.now), current.sequence);
         }
         for epoch in [Some(current), next].into_iter().flatten() {
             self.open_epoch(moment.now, epoch, tell);

@@ -25,6 +25,7 @@ mod session_table;
 mod shared;
 mod silence;
 pub mod stats;
+mod strain;
 mod token;
 
 use std::net::SocketAddr;
@@ -36,6 +37,7 @@ pub use places::CONNECTIONS_PER_IDENTITY;
 pub use server::{Activity, Host, Server, ServerConfig};
 pub use session_table::{SessionId, SessionTable};
 pub use shared::{Limits, SharedState};
+pub use strain::Strain;
 pub use tidecast_quic::{Transmit, shard_of};
 
 use tidecast_wire::catalogue::Catalogue;

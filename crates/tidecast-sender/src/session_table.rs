@@ -20,7 +20,7 @@ use super::session::{Session, Violation, answer_complaint};
 use super::shared::{FleetView, SharedState};
 use super::silence::{HOLD, Silence, Verdict, hold_off};
 use super::token::Token;
-use super::{Blocks, Connections, Moment};
+use super::{Blocks, Connections, Moment, Strain};
 use tidecast_quic::Availability;
 use tidecast_wire::ids::Name;
 use tidecast_wire::message::{Message, Notice, Offer, Request, ToConsole, ToEdge};
@@ -38,6 +38,8 @@ const PATIENCE: Duration = Duration::from_secs(8);
 
 /// Turns of unicast in one call, so that a busy session table still hears its consoles.
 const TURNS_AT_ONCE: usize = 128;
+/// A swamped table gives one turn this often. Each packet of blocks draws one back.
+const SWAMPED_TURN: Duration = Duration::from_millis(50);
 /// How soon a console whose stream was full gets another turn.
 const FULL_STREAM_WAIT: Duration = Duration::from_millis(2);
 
@@ -59,7 +61,9 @@ pub struct SessionTable {
     handover: (u64, usize),
     laggards: Laggards,
     silence: Silence,
-    strained: bool,
+    strain: Strain,
+    /// When the next turn of unicast may be, while it is swamped.
+    swamped_turn: Time,
     rng: SmallRng,
 }
 
@@ -87,14 +91,22 @@ impl SessionTable {
             handover: (0, 0),
             laggards: Laggards::default(),
             silence: Silence::default(),
-            strained: false,
+            strain: Strain::None,
+            swamped_turn: Time::default(),
             rng: SmallRng::seed_from_u64(seed),
         }
     }
 
-    /// Says whether this session table's thread is out of CPU. While it is, new consoles are refused.
-    pub fn set_strained(&mut self, strained: bool) {
-        self.strained = strained;
+    /// Says how short of CPU this session table's thread is.
+    pub fn set_strain(&mut self, strain: Strain) {
+        self.strain = strain;
+    }
+
+    /// Notes that a console sent something that the thread had no time for. It is told to hold off.
+    pub fn note_flood(&mut self, session_id: SessionId) {
+        if let Some(Some(Entry::Admitted(session))) = self.entries.get_mut(session_id) {
+            session.contact.sent_in_flood = true;
+        }
     }
 
     /// How it would receive a console at this address.
@@ -110,12 +122,12 @@ impl SessionTable {
 
     /// Whether its thread is out of CPU.
     pub fn is_strained(&self) -> bool {
-        self.strained
+        self.strain != Strain::None
     }
 
     /// Whether a new console would be refused for want of room.
     pub fn is_full(&self) -> bool {
-        self.strained || self.shared.stats.connections.get() >= self.shared.limits.connections
+        self.is_strained() || self.shared.stats.connections.get() >= self.shared.limits.connections
     }
 
     /// Counts keys, channel statuses and other control messages, which never wait for a link.
@@ -181,6 +193,9 @@ impl SessionTable {
         blocks: &mut dyn Blocks,
         connections: &mut dyn Connections,
     ) {
+        if self.strain == Strain::Swamped {
+            self.note_flood(session_id);
+        }
         let outcome = match (self.entries.get_mut(session_id).and_then(Option::as_mut), message) {
             (None | Some(Entry::Unadmitted { refused: true, .. }), _) => return,
             (Some(Entry::Unadmitted { .. }), Message::Own(Request::Hello { token, name })) => {
@@ -497,8 +512,8 @@ impl SessionTable {
     ) -> Option<Time> {
         for _ in 0..TURNS_AT_ONCE {
             let &Reverse((turn, session_id)) = self.waiting.peek()?;
-            if turn > now {
-                return Some(turn);
+            if turn.max(self.swamped_turn) > now {
+                return Some(turn.max(self.swamped_turn));
             }
             self.waiting.pop();
             if self.turns.get(&session_id) != Some(&turn) {
@@ -518,6 +533,9 @@ impl SessionTable {
             stats.unicast_repair_bytes.add(served.repair_symbols * symbol);
             stats.delivered_bytes.add(served.symbols * symbol);
             self.queue(now, session_id);
+            if self.strain == Strain::Swamped {
+                self.swamped_turn = now + SWAMPED_TURN;
+            }
         }
         Some(now)
     }

@@ -42,6 +42,8 @@ pub(super) struct Contact {
     pub heard: Time,
     /// Whether one of its links is overloaded, which is an outage for those below it.
     pub link_overloaded: bool,
+    /// Whether it has sent something since the last look, at a time when the edge was swamped.
+    pub sent_in_flood: bool,
     /// The interval between reports that it has been told, and the one that it says it keeps.
     named: Duration,
     expected: Duration,
@@ -58,6 +60,7 @@ impl Contact {
         Self {
             heard: now,
             link_overloaded: false,
+            sent_in_flood: false,
             named,
             expected,
             told,
@@ -124,7 +127,8 @@ impl Silence {
     pub fn review(&mut self, now: Time, session_id: SessionId, contact: &mut Contact) -> Verdict {
         let silent = contact.is_silent(now);
         let held = now < contact.held_until;
-        let outage = (silent && now < self.outage_until)
+        let outage = std::mem::take(&mut contact.sent_in_flood)
+            || (silent && now < self.outage_until)
             || self.is_total_outage(now)
             || contact.link_overloaded;
         self.counted = (self.counted.0 + 1, self.counted.1 + usize::from(silent));

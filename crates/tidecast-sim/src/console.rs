@@ -21,6 +21,8 @@ pub(crate) struct Console {
     index: usize,
     pub fate: Option<Fate>,
     pub restraints: Restraints,
+    /// Whether it has ever left a channel for want of a key.
+    pub missed_a_key: bool,
     process: Option<Box<Client>>,
     /// Processes started so far.
     starts: u16,
@@ -54,6 +56,7 @@ impl Console {
             index,
             fate: None,
             restraints: Restraints::default(),
+            missed_a_key: false,
             process: None,
             starts: 0,
             stored: None,
@@ -155,6 +158,7 @@ impl Console {
             Output::Event(Event::Key { .. }) => {
                 checks.record(Err(Breach::UnaskedSecret { console: index }))
             }
+            Output::Event(Event::Left { for_want_of_key: true, .. }) => self.missed_a_key = true,
             Output::Event(_) => {}
             Output::Finished(Ok(_)) => {
                 checks.trace(now, format_args!("console {index}: {:.2?}", client.time_spent()));

@@ -42,6 +42,8 @@ pub(crate) struct Ailments {
     pub frozen: bool,
     pub draining: bool,
     pub strained: bool,
+    /// The share of datagrams that it sheds, if it is swamped.
+    pub shed: Option<f64>,
     pub lag: Duration,
     pub read_latency: Duration,
     /// One block in this many is unreadable.
@@ -121,7 +123,7 @@ impl Edge {
         let mut socket = ChannelSocket { edge: index, log, forger, around };
         // A step of the clock is longer than a burst.
         while transmitter.run(moment, &mut store, &mut socket) <= now {}
-        servers.step(moment, self.ailments.strained, &mut store, around);
+        servers.step(moment, &self.ailments, &mut store, around);
     }
 
     fn start(&mut self, log: &mut Log, around: &Surroundings<'_>) -> Process {

@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_sender::stats::Stats;
 use tidecast_sender::{
-    Activity, Blocks, Host, Moment, Server, ServerConfig, SessionId, SharedState, shard_of,
+    Activity, Blocks, Host, Moment, Server, ServerConfig, SessionId, SharedState, Strain, shard_of,
 };
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
@@ -16,6 +16,7 @@ use tidecast_wire::token::Claims;
 
 use crate::Sabotage;
 use crate::check::Party;
+use crate::edge::Ailments;
 use crate::network::console_at;
 use crate::tls;
 use crate::world::Surroundings;
@@ -28,6 +29,8 @@ pub(crate) struct Servers {
     /// The console of each shard's sessions.
     consoles: BTreeMap<(usize, SessionId), usize>,
     stats: Arc<Stats>,
+    /// Picks the datagrams to shed.
+    rng: SmallRng,
 }
 
 impl Servers {
@@ -42,30 +45,37 @@ impl Servers {
                 ServerConfig { tls: tls::edge(), shard, shards: SHARDS, seed: rng.random() };
             Server::new(shared.clone(), config)
         };
-        Self { edge, servers: (0..SHARDS).map(server).collect(), consoles: BTreeMap::new(), stats }
+        let servers = (0..SHARDS).map(server).collect();
+        Self { edge, servers, consoles: BTreeMap::new(), stats, rng: rng.clone() }
     }
 
     pub fn step(
         &mut self,
         moment: Moment<'_>,
-        strained: bool,
+        ailments: &Ailments,
         blocks: &mut dyn Blocks,
         around: &mut Surroundings<'_>,
     ) {
-        let Self { edge, servers, consoles, stats } = self;
+        let Self { edge, servers, consoles, stats, rng } = self;
         let mut host = Watcher { edge: *edge, shard: 0, consoles, stats, around };
         while let Some((arrived, (from, datagram))) =
             host.around.network.at_edges[*edge].take(moment.now)
         {
             host.shard = shard_of(&datagram, SHARDS).unwrap_or(console_at(from) % SHARDS);
-            if host.around.scenario.sabotage != Some(Sabotage::IgnoreConsoles) {
+            if ailments.shed.is_some_and(|share| rng.random_bool(share)) {
+                servers[host.shard].shed_datagram(arrived, from, &datagram);
+            } else if host.around.scenario.sabotage != Some(Sabotage::IgnoreConsoles) {
                 servers[host.shard].handle_datagram(arrived, from, &datagram, &mut host);
             }
         }
         let mut buffer = Vec::new();
         for (shard, server) in servers.iter_mut().enumerate() {
             host.shard = shard;
-            server.set_strained(strained);
+            server.set_strain(match ailments.shed {
+                Some(_) => Strain::Swamped,
+                None if ailments.strained => Strain::Full,
+                None => Strain::None,
+            });
             if server.poll_timeout() > moment.now {
                 continue;
             }

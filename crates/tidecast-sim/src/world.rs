@@ -42,6 +42,8 @@ pub struct Outcome {
     pub backbone: LineCounters,
     /// The longest that any console went with no block and no refusal.
     pub longest_silence: Duration,
+    /// The consoles that ever left a channel for want of its next key.
+    pub missed_a_key: Vec<usize>,
     /// What was offered to the shared link, in each second.
     pub traffic: Vec<Second>,
     /// A hash of every channel packet, QUIC datagram's length and delivered block, and their times.
@@ -109,6 +111,9 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
         lines,
         backbone: world.around.network.backbone.counters(),
         longest_silence: world.around.checks.silence.longest,
+        missed_a_key: (0..world.consoles.len())
+            .filter(|&c| world.consoles[c].missed_a_key)
+            .collect(),
         traffic: world.around.network.traffic.0,
         digest: world.around.checks.digest(),
     })
@@ -232,6 +237,9 @@ impl<'a> World<'a> {
                 }
                 Trouble::DrainEdge(edge) => edges[*edge].ailments.draining = true,
                 Trouble::StrainEdge(edge) => edges[*edge].ailments.strained = true,
+                Trouble::SwampEdges(share) => {
+                    edges.iter_mut().for_each(|edge| edge.ailments.shed = Some(*share))
+                }
                 Trouble::StrandEdge(edge) => network.stranded.push(*edge),
                 Trouble::ThrottleEdges(rate) => network.throttle = Some(*rate),
                 Trouble::LagEdge(edge, lag) => edges[*edge].ailments.lag = *lag,

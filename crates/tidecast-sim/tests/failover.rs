@@ -26,3 +26,22 @@ fn the_death_of_any_two_edges_costs_no_console_much_more_than_a_second() {
     }
     assert_eq!(takeovers, 4);
 }
+
+/// The lines of `fleet-2m.toml`, whose uplinks take a third of a second for a handshake's packet.
+#[test]
+fn a_dead_edges_members_get_their_next_key_in_time_whenever_it_dies() {
+    let mut crowd = Scenario { length: 1 << 20, symmetric: true, ..Scenario::steady(5, 60) };
+    (crowd.provider.slowest_line_bps, crowd.provider.fastest_line_bps) = (300_000, 500_000);
+    for (nth, customer) in (0..).zip(&mut crowd.customers) {
+        customer.rate_bps = 300_000 + 1000 * nth;
+        customer.line.loss = 0.001;
+        customer.line.bucket = Some(Duration::from_millis(100));
+    }
+    // The deaths span one key epoch.
+    for seed in 0..10 {
+        let (at, lasts) = (Duration::from_secs(8 + seed), Duration::from_secs(20));
+        let faults = vec![Fault { at, lasts, trouble: Trouble::KillEdges(vec![1, 3], Disk::Kept) }];
+        let outcome = run(&Scenario { seed, faults, ..crowd.clone() }, false).unwrap();
+        assert_eq!(outcome.missed_a_key, [0; 0], "when edges died at {at:?}");
+    }
+}

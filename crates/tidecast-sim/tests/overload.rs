@@ -68,6 +68,24 @@ fn members_keep_their_speed_while_the_edges_hear_only_a_part_of_them() {
     }
 }
 
+/// A run fails if any console is silent for 10 s. Those without multicast have only the edges' word.
+#[test]
+fn swamped_edges_keep_every_console_told_and_draw_fewer_packets() {
+    let (mut calm, swamped) = (crowd(2, 60, 80), 20..60);
+    calm.customers.iter_mut().step_by(10).for_each(|customer| customer.multicast = false);
+    let usual = run(&calm, false).unwrap();
+    for share in [0.3, 0.6, 0.9] {
+        let faults = during(&swamped, Trouble::SwampEdges(share));
+        let outcome = run(&Scenario { faults, ..calm.clone() }, false).unwrap();
+        let load = upstream(&outcome, &swamped) / upstream(&usual, &swamped);
+        let speed = goodput(&outcome, &swamped) / goodput(&usual, &swamped);
+        let silence = outcome.longest_silence;
+        let figures = format!("{share} shed: goodput {speed:.3}, load {load:.2}, {silence:?}");
+        println!("{figures}");
+        assert!(speed > 0.7 && load < 1.0 && silence < Duration::from_secs(8), "{figures}");
+    }
+}
+
 #[test]
 fn a_full_fleet_stays_busy_and_those_who_wait_cost_it_little() {
     let (places, seconds) = (16, 40);

@@ -14,6 +14,7 @@ use tidecast_wire::time::Time;
 
 use self::dialer::{Call, Dialer, Need, OVERLOADED_GRACE, Pace};
 use self::retries::Retries;
+use crate::rate::RateController;
 use crate::{Command, DownloadState, Event, Failure, Wait};
 
 /// How long one handshake may take before it is abandoned.
@@ -51,6 +52,10 @@ pub(crate) struct Connections {
     dialer: Dialer,
     retries: Retries,
     attempts: Vec<Attempt>,
+    /// How long the line keeps a handshake's packet from being answered, and when that is over for
+    /// the last. A repeat or another handshake that went sooner would only queue behind it.
+    line_delay: Duration,
+    uplink_free: Time,
     current: Option<Current>,
     /// The home edge that it last dialled, and when. It keeps its connection until that answers.
     moving: Option<(SocketAddr, Time)>,
@@ -94,6 +99,8 @@ impl Connections {
             dialer,
             retries,
             attempts,
+            line_delay: Duration::ZERO,
+            uplink_free: now,
             current,
             moving,
             patience_ends,
@@ -202,6 +209,7 @@ impl Connections {
     /// Decides whether another edge is needed, and starts the handshakes and probes that are due.
     pub fn dial(&mut self, now: Time, download: &mut DownloadState) {
         self.retries.note_channels(download.channel_packets());
+        self.line_delay = download.rate().map_or(Duration::ZERO, handshake_delay);
         let pressed = download.is_pressed(now);
         self.is_served = download.is_served_by_channels(now);
         let patience = match pressed || download.is_key_overdue(now) {
@@ -235,7 +243,7 @@ impl Connections {
         if silent && !held && !self.retries.has_reserve(now) {
             download.suspend_fetches(now);
         }
-        loop {
+        while now >= self.uplink_free {
             let pace = match self.retries.has_reserve(now) {
                 true => Pace::Hurried,
                 false if pressed => Pace::Pressed,
@@ -269,11 +277,13 @@ impl Connections {
         for attempt in &mut self.attempts {
             let is_free = attempt.credit > 0 || now >= attempt.next_repeat;
             if (is_free || self.retries.has_reserve(now))
+                && (attempt.credit > 0 || now >= self.uplink_free)
                 && let Some(transmit) = self.endpoint.transmit(now, &mut attempt.connection, buffer)
             {
                 if !is_free {
                     self.retries.spend_reserve(now);
                 }
+                self.uplink_free = now + self.line_delay;
                 attempt.credit = attempt.credit.saturating_sub(1);
                 attempt.next_repeat = now + HANDSHAKE_REPEAT.max(now - attempt.began);
                 return Some(transmit);
@@ -286,11 +296,17 @@ impl Connections {
         let current = self.current.as_ref().and_then(|current| current.connection.deadline());
         let current = self.retries.blocked_until(self.last_turn).or(current);
         let attempts = self.attempts.iter().map(|attempt| {
-            let may_send = attempt.credit > 0 || self.retries.has_reserve(self.last_turn);
             let deadline = attempt.connection.deadline();
-            if may_send { deadline } else { deadline.max(Some(attempt.next_repeat)) }
+            match attempt.credit {
+                0 if self.retries.has_reserve(self.last_turn) => {
+                    deadline.max(Some(self.uplink_free))
+                }
+                0 => deadline.max(Some(attempt.next_repeat.max(self.uplink_free))),
+                _ => deadline,
+            }
         });
-        attempts.chain([current, self.patience_ends, self.dialer.deadline()]).flatten().min()
+        let dial = self.dialer.deadline().map(|due| due.max(self.uplink_free));
+        attempts.chain([current, self.patience_ends, dial]).flatten().min()
     }
 
     pub fn close(&mut self, now: Time) {
@@ -380,6 +396,13 @@ impl Connections {
             self.endpoint.close(now, attempt);
         }
     }
+}
+
+/// The time for a handshake's packet to go up a line, and for its answer to get through the queue
+/// on the way down. An uplink is often a tenth as fast as its line, and this allows for a fifteenth.
+fn handshake_delay(rate: &RateController) -> Duration {
+    let sending = Duration::from_secs_f64(15.0 * 8.0 * 1200.0 / rate.line_bps().max(1.0));
+    (sending + rate.queue()).min(HANDSHAKE_REPEAT)
 }
 
 /// Hands the download its edge's messages, and returns why the connection is over, if it is.

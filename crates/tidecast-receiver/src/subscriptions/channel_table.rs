@@ -87,6 +87,11 @@ impl ChannelTable {
         grants.all(|grant| !grant.invited || grant.latest >= sequence)
     }
 
+    /// Whether a new edge has yet to answer for a channel that the console is on.
+    pub fn is_moving(&self) -> bool {
+        self.joined().any(|(index, _)| self.is_asked(index))
+    }
+
     pub fn announced(
         &mut self,
         index: ChannelIndex,
@@ -235,6 +240,8 @@ impl ChannelTable {
     ) -> bool {
         let Some(place) = self.granted.iter().position(|(_, i)| *i == index) else { return false };
         let (id, _) = self.granted.remove(place);
+        // The edge hears this after any request that is under way, which voids its answer.
+        self.asked.remove(&index);
         let Some(grant) = self.channel(index).release(now, reason, outbox) else { return false };
         self.trails.push(Trail { id, index, grant, left: now });
         true

@@ -24,7 +24,7 @@ pub use self::host::{Activity, Host};
 use self::ramp::Ramp;
 use self::shaper::Shaper;
 use self::trains::Trains;
-use crate::{Blocks, Moment, SessionId, SessionTable, SharedState};
+use crate::{Blocks, Moment, SessionId, SessionTable, SharedState, Strain};
 
 /// A full shard spends a handshake on 200 reasoned refusals a second, unless it is out of CPU.
 /// The rest are bare.
@@ -94,9 +94,9 @@ impl Server {
         }
     }
 
-    /// Says whether its thread is out of CPU. While it is, new consoles are refused.
-    pub fn set_strained(&mut self, strained: bool) {
-        self.sessions.set_strained(strained);
+    /// Says how short of CPU its thread is.
+    pub fn set_strain(&mut self, strain: Strain) {
+        self.sessions.set_strain(strain);
     }
 
     /// Says whether datagrams are waiting to be read. While they are, connections' timers run only
@@ -140,6 +140,19 @@ impl Server {
         };
         if !used {
             self.shared.stats.dropped_datagrams.add(1);
+        }
+    }
+
+    /// Takes in a datagram that has waited too long to be worth reading. Its console would try
+    /// again if it heard nothing, so it is told to hold off, or that there is no room.
+    pub fn shed_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
+        self.last_arrival = self.last_arrival.max(arrived);
+        self.shared.stats.dropped_datagrams.add(1);
+        match self.endpoint.handle(arrived, from, datagram) {
+            Arrival::ForConnection(handle, _) => self.sessions.note_flood(handle.0),
+            Arrival::Incoming(incoming) => self.endpoint.refuse(*incoming),
+            Arrival::Probe => self.endpoint.answer_probe(from, Availability::Full),
+            Arrival::ProbeAnswer(_) | Arrival::Dropped => {}
         }
     }
 
@@ -264,6 +277,11 @@ impl Server {
                         Message::Own(request) => messages.push(Message::Own(request)),
                         Message::Symbols { .. } => proper = false,
                     });
+                    // It may be waiting for a packet that was lost, which only the acknowledgement
+                    // of a later one can show before QUIC's timer does.
+                    if messages.iter().any(|m| matches!(m, Message::Own(Request::Stalled(_)))) {
+                        entry.connection.ping();
+                    }
                     for message in messages {
                         hosted.host.observe(session_id, Activity::Received(&message));
                         if let Message::Own(Request::Probe(probe)) = message {

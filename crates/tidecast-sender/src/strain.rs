@@ -1,0 +1,13 @@
+//! What a server gives up as its thread runs out of CPU.
+
+/// How short of CPU a [`crate::Server`]'s thread is. Each level also does what those before it do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Strain {
+    /// It keeps up.
+    None,
+    /// It has no time for more consoles, and refuses them.
+    Full,
+    /// It has too little for those that it has. They are told to hold off, and unicast all but
+    /// stops, which leaves the time for keys.
+    Swamped,
+}
