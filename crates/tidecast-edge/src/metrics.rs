@@ -145,6 +145,12 @@ fn render(
     for name in Fault::ALL.iter().map(|fault| fault.name()) {
         faults.with_label_values(&[name]).set(report.faults.contains_key(name).into());
     }
+    let help = "When a certificate expires: this edge's, and the longest lasting of each admin that it has seen.";
+    let expiries = labelled("certificate_expiry_timestamp_seconds", help, "holder")?;
+    for certificate in report.certificate.iter().chain(&report.admins) {
+        let expiry = expiries.with_label_values(&[&certificate.holder]);
+        expiry.set(expiry.get().max(certificate.expires as i64));
+    }
     let build = labelled("build_info", "Always 1. The label is this edge's version.", "version")?;
     build.with_label_values(&[&report.version]).set(1);
     crate::link_metrics::register(&registry, links)?;

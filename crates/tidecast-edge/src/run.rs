@@ -158,7 +158,7 @@ fn start_shards(
     context: &Context,
 ) -> Result<Vec<Thread>, Error> {
     let (address, count) = (config.console_address, shards(config));
-    let tls = config.console_tls()?;
+    let tls = context.fleet.credentials().console_tls();
     let sockets = sockets
         .edge(&config.network, address, count as u8)
         .map_err(cannot(format!("listen for consoles on {address}")))?;

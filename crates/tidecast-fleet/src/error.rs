@@ -30,6 +30,9 @@ pub enum Error {
     /// The handshake found no version of the protocol that both ends speak.
     #[error("edge {0} runs another major version of Tidecast, so one of the two needs an upgrade")]
     Version(EdgeId),
+    /// A certificate is revoked or has expired.
+    #[error("{0}")]
+    ShutOut(String),
     /// A connection failed, or its handshake did.
     #[error("the connection failed: {0}")]
     Connection(#[from] quinn::ConnectionError),

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use quinn::{RecvStream, SendStream};
-use tidecast_trust::{EdgeConfig, Peer, console_id};
+use tidecast_trust::{Certificate, Credentials, EdgeConfig, Peer, console_id};
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::network_map::NetworkMap;
@@ -21,7 +21,7 @@ use crate::protocol::Change;
 use crate::start;
 use crate::status::FleetStatus;
 use crate::tasks::changes::{CHANGE_TIMEOUT, confirmed, submit};
-use crate::tasks::{rejoin, revocations};
+use crate::tasks::{certificates, rejoin, revocations};
 use crate::transport::listener::Inbox;
 use crate::transport::service::Service;
 
@@ -124,9 +124,19 @@ impl Fleet {
     ///
     /// It returns once the epoch before that one is in use, which takes up to `EPOCH_LEAD`.
     pub async fn revoke(&self, consoles: Vec<ConsoleId>) -> Result<u64, Error> {
+        self.revoke_as(consoles, None).await
+    }
+
+    /// The same, for an admin. The call is queued at once, and dropped if a majority then says that
+    /// the admin's certificate is revoked.
+    pub async fn revoke_as(
+        &self,
+        consoles: Vec<ConsoleId>,
+        caller: Option<&Certificate>,
+    ) -> Result<u64, Error> {
         let consoles =
             consoles.into_iter().map(|id| console_id(id.as_str()).unwrap_or(id)).collect();
-        revocations::revoke(&self.node, consoles).await
+        revocations::revoke(&self.node, consoles, caller).await
     }
 
     /// Lets an edge join. It enters the catalogue once it is up and has the log.
@@ -153,6 +163,30 @@ impl Fleet {
     /// A change that only those edges hold is given up. If they return, they pass on their revocations.
     pub async fn continue_without(&self, edges: Vec<EdgeId>) -> Result<(), Error> {
         rejoin::continue_without(&self.node, edges).await
+    }
+
+    /// This edge's certificate, and the revocations that it knows of.
+    pub fn credentials(&self) -> Arc<Credentials> {
+        self.node.mesh.gatekeeper.credentials.clone()
+    }
+
+    /// Takes in revocation lists in PEM, ends the connections that they concern, and passes them on.
+    /// A list that the authority has not signed is ignored.
+    pub fn learn_revocations(&self, lists: &str) {
+        self.node.mesh.gatekeeper.learn(lists);
+    }
+
+    /// Asks a majority whether a caller's certificate is revoked, which this edge may have missed.
+    pub async fn confirm_caller(&self, caller: &Certificate) -> Result<(), Error> {
+        timeout(CHANGE_TIMEOUT, certificates::catch_up(&self.node))
+            .await
+            .map_err(|_| Error::NoQuorum)?;
+        self.node.mesh.gatekeeper.check(caller)
+    }
+
+    /// The admins' certificates that this edge has admitted since it started, but for those since revoked.
+    pub fn admins_seen(&self) -> Vec<Certificate> {
+        self.node.mesh.gatekeeper.admins_seen()
     }
 
     /// This edge's view of the fleet.

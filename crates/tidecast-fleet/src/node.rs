@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use openraft::rt::WatchReceiver;
 use openraft::{Raft, RaftMetrics, ServerState};
+use tidecast_trust::Certificate;
 use tidecast_wire::ids::{ConsoleId, EdgeId};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -48,6 +49,8 @@ pub struct Node {
 
 pub struct PendingRevocation {
     pub consoles: Vec<ConsoleId>,
+    /// The admin who asked, unless the fleet had taken the revocation before.
+    pub caller: Option<Certificate>,
     pub committed: oneshot::Sender<Outcome>,
 }
 

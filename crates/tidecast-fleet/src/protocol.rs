@@ -37,6 +37,8 @@ pub enum Request {
     Understands(EncodedCommand),
     /// The operator's order to stop waiting for these edges. Whether the edge goes on because of it: `bool`.
     ContinueWithout(Vec<EdgeId>),
+    /// The caller's revocation lists in PEM. The edge's own, with those merged in: `String`.
+    RevokedCertificates(String),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -24,7 +24,9 @@ use crate::node::Node;
 use crate::raft_config::raft_config;
 use crate::raft_network::Network;
 use crate::recovery::gate::Gate;
-use crate::tasks::{changes, epochs, founding, membership, reads, rejoin, revocations, server};
+use crate::tasks::{
+    certificates, changes, epochs, founding, membership, reads, rejoin, revocations, server,
+};
 use crate::transport::listener::{Inbox, listen};
 use crate::transport::mesh::Mesh;
 
@@ -123,6 +125,8 @@ async fn start(
         runtime: Handle::current(),
     });
     tokio::spawn(server::serve(node.clone(), calls));
+    tokio::spawn(certificates::spread(node.clone()));
+    tokio::spawn(certificates::store(node.clone()));
     tokio::spawn(founding::found(node.clone()));
     tokio::spawn(rejoin::rejoin(node.clone()));
     tokio::spawn(reads::synchronise(node.clone()));

@@ -1,53 +1,99 @@
 //! The fleet's certificate authority.
 //!
-//! Everything is Ed25519 with short names, to keep a handshake small. Certificates never expire
-//! (RFC 5280 section 4.1.2.5), since no console's or edge's wall clock is trusted.
+//! Everything is Ed25519 with short names, to keep a handshake small. Certificates are good from 1970,
+//! since a console may boot with no clock. The authority's own never expires (RFC 5280 section 4.1.2.5).
 
+use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Duration;
 
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, date_time_ymd,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType,
+    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
+    RevokedCertParams, SanType, date_time_ymd,
 };
+use time::OffsetDateTime;
+use zeroize::Zeroizing;
 
-use crate::files::write_private;
-use crate::key_file::{create_key, load_key};
-use crate::{Authority, Error, FLEET_SERVER_NAME, Role};
+use crate::key_file::{create_key, generate_key, load_key};
+use crate::{Authority, Error, FLEET_SERVER_NAME, KeyAndCertificate, Role, Serial};
 
 /// The authority's private key.
 pub(crate) struct Signer(Issuer<'static, KeyPair>);
 
 impl Signer {
     /// Makes a new authority and writes its key.
-    pub(crate) fn create(key_path: &Path) -> Result<Authority, Error> {
-        let key = create_key(key_path)?;
-        let pem = authority_params().self_signed(&key)?.pem();
-        pem.try_into().map_err(|cause| Error::invalid(key_path, cause))
+    pub(crate) fn create(key_path: &Path) -> Result<Self, Error> {
+        Ok(Self(Issuer::new(authority_params(), create_key(key_path)?)))
     }
 
-    pub(crate) fn load(key_path: &Path) -> Result<Self, Error> {
-        Ok(Self(Issuer::new(authority_params(), load_key(key_path)?)))
+    pub(crate) fn load(key_path: &Path, authority: &Authority) -> Result<Self, Error> {
+        let key = load_key(key_path)?;
+        let is_its_key = |root: &rustls::pki_types::TrustAnchor<'_>| {
+            root.subject_public_key_info.ends_with(key.public_key_raw())
+        };
+        if !authority.roots().roots.iter().any(is_its_key) {
+            return Err(Error::invalid(key_path, "not the key of this fleet's authority"));
+        }
+        Ok(Self(Issuer::new(authority_params(), key)))
     }
 
-    /// Writes a new key, and a certificate that gives it a role.
-    pub(crate) fn issue(&self, role: Role, certificate: &Path, key: &Path) -> Result<(), Error> {
-        let mut params = params_named(&role.name());
-        params.subject_alt_names.push(rcgen::SanType::DnsName(role.name().try_into()?));
+    /// A certificate for the authority itself. Each has the same name and key, so any will do.
+    pub(crate) fn own_certificate(&self) -> Result<String, Error> {
+        Ok(authority_params().self_signed(self.0.key())?.pem())
+    }
+
+    /// A new key, and a certificate that gives it a role.
+    pub(crate) fn issue(
+        &self,
+        holder: &str,
+        role: Role,
+        life: Duration,
+    ) -> Result<KeyAndCertificate, Error> {
+        let mut params = params_named(holder);
+        params.use_authority_key_identifier_extension = true;
+        let end = life.try_into().ok().and_then(|life| OffsetDateTime::now_utc().checked_add(life));
+        params.not_after = end.map_or(never(), |end| end.min(never()));
+        params.subject_alt_names.push(SanType::DnsName(role.name().try_into()?));
         match role {
             // With no extended key usage, it serves as both client and server.
-            Role::Edge(_) => params
-                .subject_alt_names
-                .push(rcgen::SanType::DnsName(FLEET_SERVER_NAME.try_into()?)),
+            Role::Edge(_) => {
+                params.subject_alt_names.push(SanType::DnsName(FLEET_SERVER_NAME.try_into()?))
+            }
             Role::Admin => params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth),
         }
-        write_private(certificate, &params.signed_by(&create_key(key)?, &self.0)?.pem())
+        let key = generate_key()?;
+        let certificate = params.signed_by(&key, &self.0)?.pem();
+        Ok(KeyAndCertificate { key: Zeroizing::new(key.serialize_pem()), certificate })
+    }
+
+    /// A revocation list in PEM. Lists only grow, so its length serves as its number.
+    pub(crate) fn revoke(
+        &self,
+        revoked: BTreeMap<Serial, OffsetDateTime>,
+    ) -> Result<String, Error> {
+        let entry = |(serial, revocation_time): (Serial, _)| RevokedCertParams {
+            serial_number: serial.0.into(),
+            revocation_time,
+            reason_code: None,
+            invalidity_date: None,
+        };
+        let params = CertificateRevocationListParams {
+            this_update: OffsetDateTime::now_utc(),
+            next_update: never(),
+            crl_number: (revoked.len() as u64).into(),
+            issuing_distribution_point: None,
+            revoked_certs: revoked.into_iter().map(entry).collect(),
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        Ok(params.signed_by(&self.0)?.pem()?)
     }
 }
 
 fn authority_params() -> CertificateParams {
     let mut params = params_named("authority");
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     params
 }
 
@@ -60,6 +106,10 @@ fn params_named(name: &str) -> CertificateParams {
     serial[0] = 1;
     params.serial_number = Some(serial.to_vec().into());
     params.not_before = date_time_ymd(1970, 1, 1);
-    params.not_after = date_time_ymd(9999, 12, 31);
+    params.not_after = never();
     params
+}
+
+fn never() -> OffsetDateTime {
+    date_time_ymd(9999, 12, 31)
 }

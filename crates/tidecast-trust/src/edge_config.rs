@@ -12,9 +12,9 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::token::{PublicKey, TokenKeys};
 
 use crate::files::{folder_of, read_toml, write_toml};
-use crate::tls::{self, Identity};
+use crate::tls::Identity;
 use crate::units::Span;
-use crate::{Authority, ChannelSettings, Error, Role, Version, provider, token};
+use crate::{Authority, ChannelSettings, Credentials, Error, Role, Version, provider, token};
 
 /// One edge's `edge.toml`. Paths in the file are relative to it, and here they are absolute.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,16 +100,14 @@ impl EdgeConfig {
         write_toml(path.as_ref(), &config)
     }
 
-    /// Mutual TLS among edges, and from admin commands.
+    /// See [`Credentials::peer_tls`].
     pub fn peer_tls(&self) -> Result<(ServerConfig, ClientConfig), Error> {
-        let identity = self.identity()?;
-        let server = tls::server(identity.clone(), Some(&self.authority));
-        Ok((server, tls::client(&self.authority, identity)))
+        Ok(Credentials::open(self)?.peer_tls())
     }
 
-    /// TLS towards consoles, which show a token and no certificate.
+    /// See [`Credentials::console_tls`].
     pub fn console_tls(&self) -> Result<ServerConfig, Error> {
-        Ok(tls::server(self.identity()?, None))
+        Ok(Credentials::open(self)?.console_tls())
     }
 
     /// The token key that a new fleet starts with. Later changes are in the log.
@@ -129,7 +127,7 @@ impl EdgeConfig {
         shifted().unwrap_or(now)
     }
 
-    fn identity(&self) -> Result<Identity, Error> {
+    pub(crate) fn identity(&self) -> Result<Identity, Error> {
         Identity::load(&self.authority, Role::Edge(self.id), &self.certificate, &self.key)
     }
 

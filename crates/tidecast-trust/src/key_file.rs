@@ -18,7 +18,7 @@ pub(crate) fn create_key(path: &Path) -> Result<KeyPair, Error> {
     write_key(path, &key).map(|()| key)
 }
 
-pub(crate) fn write_key(path: &Path, key: &KeyPair) -> Result<(), Error> {
+fn write_key(path: &Path, key: &KeyPair) -> Result<(), Error> {
     write_private(path, &Zeroizing::new(key.serialize_pem()))
 }
 
@@ -26,6 +26,18 @@ pub(crate) fn load_key(path: &Path) -> Result<KeyPair, Error> {
     // The parser's own message could quote part of the key.
     KeyPair::from_pkcs8_pem_and_sign_algo(&Zeroizing::new(read_text(path)?), &PKCS_ED25519)
         .map_err(|_| Error::invalid(path, "not an Ed25519 private key in PKCS #8 PEM"))
+}
+
+/// Rewrites a key that is in version 2 of PKCS #8 in version 1.
+pub(crate) fn convert_key(path: &Path) -> Result<(), Error> {
+    let key = load_key(path)?;
+    let converted =
+        in_version_1(Ed25519KeyPair::from_pkcs8_maybe_unchecked(key.serialized_der()).ok())?;
+    if converted.serialized_der() == key.serialized_der() {
+        Ok(())
+    } else {
+        write_key(path, &converted)
+    }
 }
 
 /// OpenSSL, and the libraries built on it, can't read version 2 of PKCS #8.

@@ -5,8 +5,10 @@
 //! secret, and a token.
 
 mod authority;
+mod certificate;
 mod channel_settings;
 mod config_edits;
+mod credentials;
 mod edge_config;
 mod error;
 mod files;
@@ -16,12 +18,15 @@ mod key_file;
 mod map_file;
 mod provider;
 mod public_keys;
+mod revocations;
 mod role;
 mod tls;
 mod token;
 pub mod units;
 
+pub use certificate::{CERTIFICATE_LIFE, Certificate, EXPIRY_WARNING, Serial};
 pub use channel_settings::ChannelSettings;
+pub use credentials::Credentials;
 pub use edge_config::{EdgeConfig, Peer};
 pub use error::Error;
 pub use files::{parse_toml, read_text, read_toml, write_private};
@@ -29,6 +34,8 @@ pub use fleet_dir::{EdgeSpec, FleetDir, FleetSpec};
 pub use identity::console_id;
 pub use map_file::{parse_map, spell_map};
 pub use public_keys::{PublicKeys, parse_public_keys};
+pub use revocations::{ForeignList, Revocations};
 pub use role::{Role, edge_server_name, role_of};
 pub use tidecast_profile::{Authority, ConsoleProfile, FLEET_SERVER_NAME, Network, Version};
+pub use tls::KeyAndCertificate;
 pub use token::{DEFAULT_AUDIENCE, TokenError, TokenIssuer, algorithm, verify_token};

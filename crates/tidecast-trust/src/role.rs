@@ -16,7 +16,16 @@ pub enum Role {
 }
 
 impl Role {
-    pub(crate) fn name(self) -> String {
+    /// The role of `edge-N`, `admin` or `admin-NAME`.
+    pub fn of_holder(holder: &str) -> Option<Self> {
+        match holder.split_once('-').map_or(holder, |(first, _)| first) {
+            ADMIN_NAME => Some(Self::Admin),
+            _ => Some(Self::Edge(EdgeId(holder.strip_prefix(EDGE_PREFIX)?.parse().ok()?))),
+        }
+    }
+
+    /// Its DNS name, which is also the holder of an edge's certificate and of the first admin's.
+    pub fn name(self) -> String {
         match self {
             Self::Edge(id) => format!("{EDGE_PREFIX}{id}"),
             Self::Admin => ADMIN_NAME.to_owned(),
@@ -26,11 +35,7 @@ impl Role {
 
 /// The role that a certificate states. It means something only once TLS has verified the chain.
 pub fn role_of(certificate: &CertificateDer<'_>) -> Option<Role> {
-    webpki::EndEntityCert::try_from(certificate).ok()?.valid_dns_names().find_map(|name| match name
-    {
-        ADMIN_NAME => Some(Role::Admin),
-        _ => Some(Role::Edge(EdgeId(name.strip_prefix(EDGE_PREFIX)?.parse().ok()?))),
-    })
+    webpki::EndEntityCert::try_from(certificate).ok()?.valid_dns_names().find_map(Role::of_holder)
 }
 
 /// The name to verify when connecting to one particular edge.

@@ -9,7 +9,9 @@ use fixture::fleet;
 use rustls::pki_types::{ServerName, UnixTime};
 use rustls::quic::{ClientConnection, Connection, ServerConnection, Space, Version};
 use rustls::{ClientConfig, ServerConfig};
-use tidecast_trust::{EdgeConfig, FLEET_SERVER_NAME, FleetDir, Role, edge_server_name, role_of};
+use tidecast_trust::{
+    Credentials, EdgeConfig, FLEET_SERVER_NAME, FleetDir, Role, edge_server_name, role_of,
+};
 use tidecast_wire::ids::EdgeId;
 
 #[derive(Debug)]
@@ -102,7 +104,7 @@ fn fleets_do_not_trust_each_other() {
 }
 
 #[test]
-fn a_console_with_any_clock_accepts_the_fleet() {
+fn a_console_accepts_the_fleet_with_any_clock_up_to_the_certificates_end() {
     #[derive(Debug)]
     struct Stuck(u64);
     impl rustls::time_provider::TimeProvider for Stuck {
@@ -112,9 +114,13 @@ fn a_console_with_any_clock_accepts_the_fleet() {
     }
 
     let (_scratch, fleet) = fleet();
-    for seconds in [0, u32::MAX.into()] {
+    let accepts_at = |seconds| {
         let mut client = fleet.console_profile().tls();
         client.time_provider = Arc::new(Stuck(seconds));
-        as_console(client, &edge(&fleet, 0)).unwrap();
-    }
+        as_console(client, &edge(&fleet, 0)).is_ok()
+    };
+    let end = Credentials::open(&edge(&fleet, 0)).unwrap().certificate().expires;
+    assert!(accepts_at(0) && accepts_at(end) && !accepts_at(end + 1));
+    fleet.renew(Role::Edge(EdgeId(0)), Duration::MAX).unwrap();
+    assert!(accepts_at(0) && accepts_at(u32::MAX.into()));
 }

@@ -2,6 +2,7 @@
 //!
 //! Thousands of lab consoles run this program at once, so nothing is set up before a command asks.
 
+mod certificates;
 mod check;
 mod children;
 mod demo;
@@ -70,6 +71,9 @@ enum Command {
     TokenKey(token_keys::TokenKeys),
     /// Lock consoles out of the fleet
     Revoke(revoke::Revoke),
+    /// List, renew or revoke the certificates of edges and admins
+    #[command(subcommand)]
+    Certificate(certificates::Certificates),
     /// Move an edge's consoles and channels to other edges, and stop it
     Drain(membership::OneEdge),
     /// Add an edge to a running fleet
@@ -117,6 +121,7 @@ impl Command {
             Self::Token(command) => command.run()?,
             Self::TokenKey(command) => command.run()?,
             Self::Revoke(command) => command.run()?,
+            Self::Certificate(command) => command.run()?,
             Self::Drain(edge) => edge.drain()?,
             Self::AddEdge(command) => command.run()?,
             Self::ReplaceEdge(command) => command.run()?,
@@ -131,6 +136,15 @@ impl Command {
             }
         }
         Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Reads the name of a platform or an admin, which becomes part of longer names.
+fn plain_name(text: &str) -> Result<String, &'static str> {
+    let is_plain = text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'));
+    match is_plain && (1..=24).contains(&text.len()) {
+        true => Ok(text.to_owned()),
+        false => Err("a name here is 1 to 24 lower-case letters, digits and hyphens"),
     }
 }
 

@@ -4,11 +4,11 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use tidecast_edge::admin::{self, Client, Step};
 use tidecast_net::Network;
-use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir};
+use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, Role};
 use tidecast_wire::ids::EdgeId;
 
 use crate::init::Ports;
-use crate::{FleetOption, say};
+use crate::{FleetOption, certificates, say};
 
 #[derive(Args)]
 pub struct NewHost {
@@ -78,8 +78,15 @@ impl ReplaceEdge {
         if fleet.edges().contains(&spec.peer(EdgeId(self.old.edge))) {
             // To the fleet this is the same edge with an empty disk.
             return self.old.take_out(&mut fleet, Step::Stop, |fleet, old| {
+                let held = fleet
+                    .certificates(&[])?
+                    .into_iter()
+                    .filter(|c| c.role() == Some(Role::Edge(old)));
+                let serials = Vec::from_iter(held.map(|certificate| certificate.serial));
                 write_folder(fleet, old, &spec)?;
-                explain_install(old, &spec)
+                explain_install(old, &spec)?;
+                // The old machine's disk may end up anywhere.
+                certificates::revoke(fleet, &Client::new(fleet)?, &serials, &[old])
             });
         }
         // The others' configs tie the old ID to the old address.

@@ -10,10 +10,7 @@ use tidecast_wire::ids::Name;
 use tidecast_wire::token::{Fingerprint, TokenKey};
 
 use crate::token_file::TokenFile;
-use crate::{FleetOption, print_json, print_table, say};
-
-/// A platform's name counts toward the length of each of its identities.
-const MAX_PLATFORM_LEN: usize = 24;
+use crate::{FleetOption, plain_name, print_json, print_table, say};
 
 #[derive(Subcommand)]
 pub enum TokenKeys {
@@ -52,8 +49,8 @@ pub struct Add {
     /// Public keys for EdDSA, ES256 or RS256: PEM, a JWK or a JWK set
     file: PathBuf,
     /// The platform that they sign for. Its consoles' identities are PLATFORM/SUBJECT
-    #[arg(long, value_parser = platform, required_unless_present = "no_platform")]
-    platform: Option<Name>,
+    #[arg(long, value_parser = plain_name, required_unless_present = "no_platform")]
+    platform: Option<String>,
     /// Take subjects as they are, so that these keys can speak for any console, as token.key can
     #[arg(long, conflicts_with = "platform")]
     no_platform: bool,
@@ -84,8 +81,9 @@ impl Add {
     fn run(self) -> Result<()> {
         let found = parse_public_keys(&self.file, &read_text(&self.file)?)?;
         found.skipped.iter().for_each(|cause| eprintln!("Skipped: {cause}"));
+        let platform = self.platform.map(Name::try_from).transpose()?;
         let keys = Vec::from_iter(found.usable.into_iter().map(|key| TokenKey {
-            platform: self.platform.clone(),
+            platform: platform.clone(),
             audience: Some(self.audience.clone()),
             issuer: self.issuer.clone(),
             title_prefix: self.title_prefix.clone(),
@@ -159,13 +157,4 @@ fn verify(fleet: &FleetOption, file: &Path) -> Result<()> {
         say!("Title prefix: {prefix}")?;
     }
     Ok(claims.check_time(Timestamp::now().as_second().max(0) as u64)?)
-}
-
-fn platform(text: &str) -> Result<Name, String> {
-    let is_plain = text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'));
-    text.parse().ok().filter(|_| is_plain && text.len() <= MAX_PLATFORM_LEN).ok_or_else(|| {
-        format!(
-            "a platform's name is 1 to {MAX_PLATFORM_LEN} lower-case letters, digits and hyphens"
-        )
-    })
 }

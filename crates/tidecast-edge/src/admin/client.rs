@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures_util::future::try_join_all;
 use serde::de::DeserializeOwned;
-use tidecast_trust::{FleetDir, Peer};
+use tidecast_trust::{FleetDir, KeyAndCertificate, Peer, Serial};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
@@ -17,7 +17,8 @@ use super::link::{FLEET_WAIT, RETRY, ask_all, ask_edge, ask_fleet};
 use super::maintenance::Locks;
 use super::protocol::{Done, Failure, Network, Report, Request, Revoked, TrustedKeys};
 use super::{
-    Error, Health, Progress, PublishOptions, Published, Status, Step, TitleStatus, publish, status,
+    Error, Health, Progress, PublishOptions, Published, Status, Step, TitleStatus, certificates,
+    publish, status,
 };
 
 /// So many of the longest names fit one message.
@@ -97,6 +98,26 @@ impl Client {
         self.change(Request::RemoveTokenKey { key })
     }
 
+    /// Has an edge take up a new key and certificate. That needs no majority, and ends no connection.
+    pub fn install_certificate(&self, edge: EdgeId, new: KeyAndCertificate) -> Result<(), Error> {
+        let request = Request::InstallCertificate { new };
+        let installed = self.runtime.block_on(ask_edge(&self.fleet, edge, &request));
+        installed.map(|Done {}| ()).map_err(|failure| match failure {
+            Failure::Refused(cause) => Error::Refused(format!("edge {edge} refused: {cause}")),
+            failure => Error::EdgeUnreachable(edge, failure.to_string()),
+        })
+    }
+
+    /// Hands the folder's revocations to the edges, until a majority of those that are not `shut_out`
+    /// have these serial numbers on disk. It returns the rest of them, which learn from the others.
+    pub fn spread_revocations(
+        &self,
+        serials: &[Serial],
+        shut_out: &[EdgeId],
+    ) -> Result<Vec<EdgeId>, Error> {
+        self.runtime.block_on(certificates::spread(&self.fleet, serials, shut_out))
+    }
+
     /// Every title, withdrawn ones too, by name.
     pub fn list(&self) -> Result<Vec<TitleStatus>, Error> {
         // An edge that has not caught up would list nothing.
@@ -158,9 +179,13 @@ impl Client {
         let drain = async {
             let Done {} = ask_edge(&self.fleet, edge, &Request::Drain {}).await?;
             let serves = |report: Report| report.edge.health != Health::Draining;
-            while ask_edge(&self.fleet, edge, &Request::Report { links: false })
-                .await
-                .is_ok_and(serves)
+            while ask_edge(
+                &self.fleet,
+                edge,
+                &Request::Report { links: false, revoked: String::new() },
+            )
+            .await
+            .is_ok_and(serves)
             {
                 sleep(RETRY / 10).await;
             }

@@ -44,7 +44,10 @@ impl Link {
     }
 
     pub async fn ask<T: DeserializeOwned>(&self, request: &Request, wait: Duration) -> Answer<T> {
-        within(wait, async { answer(&mut self.start(request).await?.1).await }).await
+        let answer = within(wait, async { answer(&mut self.start(request).await?.1).await }).await;
+        answer.map_err(|failure| {
+            self.0.why_shut_out().map_or(failure, |why| Failure::Refused(why.to_string()))
+        })
     }
 }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidecast_trust::Peer;
+use tidecast_trust::{KeyAndCertificate, Peer};
 use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
@@ -26,6 +26,9 @@ pub(super) enum Request {
         /// Whether to list the links too.
         #[serde(default)]
         links: bool,
+        /// The revoked certificates that the operator's folder knows of, in PEM, for the edge to learn.
+        #[serde(default)]
+        revoked: String,
     },
     /// [`Prepared`].
     Prepare { name: Name, length: u64, channels: Option<u32> },
@@ -62,6 +65,30 @@ pub(super) enum Request {
     AddTokenKeys { keys: Vec<TokenKey> },
     /// [`Done`].
     RemoveTokenKey { key: Fingerprint },
+    /// [`Done`], once the edge has synced these and shows them.
+    InstallCertificate { new: KeyAndCertificate },
+}
+
+impl Request {
+    /// Whether a majority must first say that the caller's certificate is not revoked. The others
+    /// change nothing in the log and must work in an outage, or are checked when they leave a queue.
+    pub fn needs_confirmed_caller(&self) -> bool {
+        !matches!(
+            self,
+            Self::Ready {}
+                | Self::Report { .. }
+                | Self::Network {}
+                | Self::TokenKeys {}
+                | Self::Prepare { .. }
+                | Self::Hold { .. }
+                | Self::Upload { .. }
+                | Self::Lock {}
+                | Self::Drain {}
+                | Self::ContinueWithout { .. }
+                | Self::InstallCertificate { .. }
+                | Self::Revoke { .. }
+        )
+    }
 }
 
 pub(super) type Answer<T> = Result<T, Failure>;
@@ -91,6 +118,9 @@ pub(super) struct Report {
     pub titles: Vec<TitleStatus>,
     #[serde(default)]
     pub links: Vec<LinkStatus>,
+    /// The revoked certificates that the edge has on disk, in PEM.
+    #[serde(default)]
+    pub revoked: String,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::{Fleet, FleetStatus};
 use tidecast_store::{Store, StoreStatus};
+use tidecast_trust::Certificate;
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::ids::{EdgeId, Name};
 
@@ -23,6 +24,12 @@ pub struct EdgeReport {
     pub titles_lacking: u64,
     /// The version of Tidecast that it runs.
     pub version: String,
+    /// The certificate that it shows.
+    #[serde(default)]
+    pub certificate: Option<Certificate>,
+    /// The admins' certificates that it has admitted since it started, but for those since revoked.
+    #[serde(default)]
+    pub admins: Vec<Certificate>,
     /// Its view of the replicated log.
     pub fleet: FleetStatus,
     /// Its copies of objects.
@@ -100,6 +107,8 @@ impl EdgeReport {
             faults,
             titles_lacking: titles_lacking as u64,
             version: VERSION.into(),
+            certificate: Some(fleet.credentials().certificate()),
+            admins: fleet.admins_seen(),
             fleet: status,
             store: store.status(),
             stats: stats.snapshot(),

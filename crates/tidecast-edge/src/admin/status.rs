@@ -13,8 +13,8 @@ use tidecast_wire::ids::{EdgeId, Name};
 use tokio::time::{Instant, timeout_at};
 
 use super::link::{EDGE_WAIT, ask_edge};
-use super::protocol::{Answer, Report, Request};
-use super::{EdgeReport, Health, LinkStatus, TitleStatus, majority};
+use super::protocol::{Answer, Report};
+use super::{EdgeReport, Health, LinkStatus, TitleStatus, certificates, majority};
 use crate::StatsSnapshot;
 
 /// How much longer than the first edge to answer the others may take.
@@ -129,7 +129,8 @@ impl Status {
 }
 
 pub(super) async fn gather(fleet: &FleetDir, links: bool) -> Status {
-    let ask = |edge| async move { (edge, ask_edge(fleet, edge, &Request::Report { links }).await) };
+    let request = &certificates::report_request(fleet, links);
+    let ask = |edge| async move { (edge, ask_edge(fleet, edge, request).await) };
     let mut asked: FuturesUnordered<_> = fleet.edges().iter().map(|edge| ask(edge.id)).collect();
     let mut replies = BTreeMap::<EdgeId, Answer<Report>>::new();
     let mut deadline = Instant::now() + EDGE_WAIT;
@@ -140,6 +141,7 @@ pub(super) async fn gather(fleet: &FleetDir, links: bool) -> Status {
         replies.insert(edge, reply);
     }
 
+    let warnings = certificates::review(fleet, &Vec::from_iter(replies.values().flatten()));
     let titles = merge_titles(replies.values().flatten().collect());
     let lists = replies.values_mut().flatten().map(|report| std::mem::take(&mut report.links));
     let links = links.then(|| LinkStatus::merge(lists));
@@ -151,7 +153,9 @@ pub(super) async fn gather(fleet: &FleetDir, links: bool) -> Status {
         };
         EdgeStatus { id, address, report, error }
     });
-    Status { links, ..summarise(edges.collect(), titles) }
+    let mut status = Status { links, ..summarise(edges.collect(), titles) };
+    status.warnings.extend(warnings);
+    status
 }
 
 /// The titles as the edge with the most of the log has them, with every edge's copies.

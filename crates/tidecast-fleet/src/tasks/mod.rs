@@ -1,5 +1,6 @@
 //! The tasks that run on the log's thread. Each works on the shared [`Node`](crate::node::Node).
 
+pub mod certificates;
 pub mod changes;
 pub mod contradicted;
 pub mod epochs;

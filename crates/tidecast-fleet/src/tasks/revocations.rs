@@ -8,11 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tidecast_trust::Certificate;
 use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
 use tidecast_wire::ids::ConsoleId;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
+use super::certificates;
 use super::changes::{confirmed, submit};
 use crate::error::{Error, Rejection};
 use crate::leader::RETRY;
@@ -28,11 +30,16 @@ const BATCH: usize = 16_384;
 const CLOCK_MARGIN: Duration = Duration::from_millis(250);
 
 /// Returns the first epoch that locks the consoles out, once the epoch before it is in use.
-pub async fn revoke(node: &Node, mut consoles: Vec<ConsoleId>) -> Result<u64, Error> {
+pub async fn revoke(
+    node: &Node,
+    mut consoles: Vec<ConsoleId>,
+    caller: Option<&Certificate>,
+) -> Result<u64, Error> {
     let mut position =
-        commit(node, consoles.split_off(consoles.len().saturating_sub(BATCH))).await?;
+        commit(node, consoles.split_off(consoles.len().saturating_sub(BATCH)), caller).await?;
     while !consoles.is_empty() {
-        position = commit(node, consoles.split_off(consoles.len().saturating_sub(BATCH))).await?;
+        position =
+            commit(node, consoles.split_off(consoles.len().saturating_sub(BATCH)), caller).await?;
     }
     timeout(EPOCH_LEAD + EPOCH_LENGTH, last_epoch_in_use(node, position))
         .await
@@ -40,10 +47,17 @@ pub async fn revoke(node: &Node, mut consoles: Vec<ConsoleId>) -> Result<u64, Er
     Ok(position.next_epoch)
 }
 
-async fn commit(node: &Node, consoles: Vec<ConsoleId>) -> Result<Position, Error> {
+async fn commit(
+    node: &Node,
+    consoles: Vec<ConsoleId>,
+    caller: Option<&Certificate>,
+) -> Result<Position, Error> {
     let (committed, outcome) = oneshot::channel();
     confirmed(node, async {
-        node.revocations.send(PendingRevocation { consoles, committed }).await.ok()?;
+        node.revocations
+            .send(PendingRevocation { consoles, caller: caller.cloned(), committed })
+            .await
+            .ok()?;
         outcome.await.ok()
     })
     .await
@@ -52,7 +66,7 @@ async fn commit(node: &Node, consoles: Vec<ConsoleId>) -> Result<Position, Error
 /// Revokes consoles in the background.
 pub fn queue(node: &Node, consoles: Vec<ConsoleId>) {
     let queue = node.revocations.clone();
-    let pending = PendingRevocation { consoles, committed: oneshot::channel().0 };
+    let pending = PendingRevocation { consoles, caller: None, committed: oneshot::channel().0 };
     tokio::spawn(async move { queue.send(pending).await.ok() });
 }
 
@@ -77,20 +91,27 @@ async fn last_epoch_in_use(node: &Node, position: Position) {
 }
 
 pub async fn submit_queued(node: Arc<Node>, mut queue: mpsc::Receiver<PendingRevocation>) {
-    while let Some(PendingRevocation { mut consoles, committed }) = queue.recv().await {
-        let mut callers = vec![committed];
-        while consoles.len() < BATCH
-            && callers.len() < QUEUE
+    while let Some(first) = queue.recv().await {
+        node.submitting_revocations.store(true, Relaxed);
+        let (mut count, mut calls) = (first.consoles.len(), vec![first]);
+        while count < BATCH
+            && calls.len() < QUEUE
             && let Ok(more) = queue.try_recv()
         {
-            consoles.extend(more.consoles);
-            callers.push(more.committed);
+            count += more.consoles.len();
+            calls.push(more);
         }
-        node.submitting_revocations.store(true, Relaxed);
+        // An edge that was cut off has taken calls from admins that the fleet may have shut out.
+        certificates::catch_up(&node).await;
+        let credentials = &node.mesh.gatekeeper.credentials;
+        calls.retain(|call| {
+            call.caller.as_ref().is_none_or(|by| !credentials.is_revoked(&by.serial))
+        });
+        let consoles = calls.iter_mut().flat_map(|call| call.consoles.drain(..)).collect();
         let outcome = submit(&node, Change::Command(Command::Revoke(consoles).encode())).await;
         node.submitting_revocations.store(false, Relaxed);
-        for caller in callers {
-            caller.send(outcome.clone()).ok();
+        for call in calls {
+            call.committed.send(outcome.clone()).ok();
         }
     }
 }

@@ -49,6 +49,10 @@ async fn answer(node: &Arc<Node>, Call { from, mut send, mut receive }: Call) ->
         Request::Revoking => reply(send, Ok(revocations::any_queued(node))).await,
         Request::Understands(command) => reply(send, Ok(command.decode().is_ok())).await,
         Request::ContinueWithout(edges) => reply(send, Ok(rejoin::give_up(node, &edges))).await,
+        Request::RevokedCertificates(theirs) => {
+            node.mesh.gatekeeper.learn(&theirs);
+            reply(send, Ok(node.mesh.gatekeeper.credentials.revocations())).await
+        }
         Request::Read(fleet) | Request::Change(fleet, _) if !is_member(node, fleet, from) => {
             reply::<()>(send, Err(Unavailable::Stranger)).await
         }

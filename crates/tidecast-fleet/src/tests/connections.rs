@@ -39,8 +39,8 @@ async fn bulk_streams_follow_a_peer_through_a_restart() {
     let object: Vec<u8> = (0..2_000_000u32).map(|at| (at % 251) as u8).collect();
     for _ in 0..2 {
         let (_send, mut receive) = cluster.edge(0).open(EdgeId(1), Service::Objects).await.unwrap();
-        let (role, service, mut send, _) = cluster.inbox(1).streams.recv().await.unwrap();
-        assert_eq!((role, service), (Role::Edge(EdgeId(0)), Service::Objects));
+        let (caller, service, mut send, _) = cluster.inbox(1).streams.recv().await.unwrap();
+        assert_eq!((caller.role(), service), (Some(Role::Edge(EdgeId(0))), Service::Objects));
         let (sent, received) =
             tokio::join!(rpc::send(&mut send, &object), rpc::receive::<Vec<u8>>(&mut receive));
         assert!(sent.is_ok() && received.unwrap() == object);
@@ -73,8 +73,8 @@ async fn only_the_operator_opens_admin_streams() {
 
     let _stream =
         admin_connect(&cluster.dir, EdgeId(1)).await.unwrap().open(Service::Admin).await.unwrap();
-    let (role, service, ..) = cluster.inbox(1).streams.recv().await.unwrap();
-    assert_eq!((role, service), (Role::Admin, Service::Admin));
+    let (caller, service, ..) = cluster.inbox(1).streams.recv().await.unwrap();
+    assert_eq!((caller.role(), service), (Some(Role::Admin), Service::Admin));
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! Real fleets in one process, over loopback.
 
+mod certificates;
 mod chaos;
 mod clocks;
 mod cluster;

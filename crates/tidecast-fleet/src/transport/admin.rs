@@ -6,6 +6,7 @@ use quinn::{Connection, RecvStream, SendStream};
 use tidecast_trust::FleetDir;
 use tidecast_wire::ids::EdgeId;
 
+use super::gatekeeper::{peer_certificate, why_shut_out};
 use super::quic::{Dialer, Kind, bind};
 use super::service::{Service, open_stream};
 use crate::error::Error;
@@ -19,9 +20,17 @@ impl AdminConnection {
     pub async fn open(&self, service: Service) -> Result<(SendStream, RecvStream), Error> {
         open_stream(&self.0, service).await
     }
+
+    /// The edge's reason, if it has closed the connection because of the operator's certificate.
+    pub fn why_shut_out(&self) -> Option<Error> {
+        why_shut_out(&self.0)
+    }
 }
 
 /// Connects to an edge as the operator, or gives up after two seconds.
+///
+/// It refuses an edge whose certificate the folder knows to be revoked. One that has expired will
+/// do, so that it can be renewed.
 pub async fn admin_connect(fleet: &FleetDir, edge: EdgeId) -> Result<AdminConnection, Error> {
     let (_, address) = fleet
         .admin_addresses()
@@ -32,5 +41,9 @@ pub async fn admin_connect(fleet: &FleetDir, edge: EdgeId) -> Result<AdminConnec
         if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     let endpoint = bind(SocketAddr::new(any, 0), None)?;
     let dialer = Dialer { endpoint, config: Kind::Bulk.client(fleet.admin_tls()?), edge, address };
-    dialer.dial_briefly().await.map(AdminConnection)
+    let connection = dialer.dial_briefly().await?;
+    match fleet.revocations()?.contains(&peer_certificate(&connection)?.serial) {
+        true => Err(Error::ShutOut("its certificate is revoked".into())),
+        false => Ok(AdminConnection(connection)),
+    }
 }

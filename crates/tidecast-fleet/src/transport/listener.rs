@@ -1,11 +1,11 @@
 //! Accepting connections, and checking who may do what on them.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use quinn::{Connecting, Connection, Incoming, RecvStream, SendStream};
-use rustls::pki_types::CertificateDer;
-use tidecast_trust::{Role, role_of};
+use tidecast_trust::{Certificate, Role};
 use tidecast_wire::ids::EdgeId;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -31,8 +31,8 @@ const MAX_SERVICE_NAME: usize = 64;
 pub struct Inbox {
     /// What other edges broadcast. Datagrams that were held up on the way are dropped.
     pub datagrams: mpsc::Receiver<(EdgeId, Bytes)>,
-    /// Streams that were opened to this edge. Only [`Role::Admin`] can open [`Service::Admin`].
-    pub streams: mpsc::Receiver<(Role, Service, SendStream, RecvStream)>,
+    /// Streams that were opened to this edge, and by whom. Only [`Role::Admin`] can open [`Service::Admin`].
+    pub streams: mpsc::Receiver<(Certificate, Service, SendStream, RecvStream)>,
 }
 
 /// A request on a control connection, from the edge that the certificate names.
@@ -46,7 +46,7 @@ struct Listener {
     mesh: Arc<Mesh>,
     calls: mpsc::Sender<Call>,
     datagrams: mpsc::Sender<(EdgeId, Bytes)>,
-    streams: mpsc::Sender<(Role, Service, SendStream, RecvStream)>,
+    streams: mpsc::Sender<(Certificate, Service, SendStream, RecvStream)>,
 }
 
 /// Accepts connections until the mesh is closed.
@@ -75,12 +75,13 @@ impl Listener {
     }
 
     async fn serve_control(self: Arc<Self>, incoming: Incoming) -> Option<()> {
-        let (connection, Role::Edge(from)) = handshake(incoming.accept().ok()?).await? else {
-            return None;
-        };
+        let (connection, caller) = self.handshake(incoming.accept().ok()?).await?;
+        let Role::Edge(from) = caller.role()? else { return None };
+        let mut shut_out = pin!(self.mesh.gatekeeper.guard(&connection, &caller));
         let mut staleness = StalenessFilter::default();
         loop {
             tokio::select! {
+                () = &mut shut_out => return None,
                 datagram = connection.read_datagram() => self.deliver(from, datagram.ok()?, &mut staleness),
                 stream = connection.accept_bi() => {
                     let (send, receive) = stream.ok()?;
@@ -105,37 +106,42 @@ impl Listener {
     }
 
     async fn serve_bulk(self: Arc<Self>, incoming: Incoming) -> Option<()> {
-        let (connection, role) =
-            handshake(incoming.accept_with(self.mesh.bulk_server.clone()).ok()?).await?;
+        let (connection, caller) =
+            self.handshake(incoming.accept_with(self.mesh.bulk_server.clone()).ok()?).await?;
+        let mut shut_out = pin!(self.mesh.gatekeeper.guard(&connection, &caller));
         loop {
-            let (send, receive) = connection.accept_bi().await.ok()?;
-            tokio::spawn(self.clone().hand_over(role, send, receive));
+            let (send, receive) = tokio::select! {
+                () = &mut shut_out => return None,
+                stream = connection.accept_bi() => stream.ok()?,
+            };
+            tokio::spawn(self.clone().hand_over(caller.clone(), send, receive));
         }
     }
 
     async fn hand_over(
         self: Arc<Self>,
-        role: Role,
+        caller: Certificate,
         send: SendStream,
         mut receive: RecvStream,
     ) -> Option<()> {
         let service = rpc::receive_within(&mut receive, MAX_SERVICE_NAME).await.ok()?;
-        if let Role::Edge(edge) = role
+        if let Role::Edge(edge) = caller.role()?
             && !(service == Service::Objects && self.mesh.includes(edge))
         {
             tracing::warn!(%edge, ?service, "turned away a stream that this edge may not open");
             return None;
         }
-        self.streams.send((role, service, send, receive)).await.ok()
+        self.streams.send((caller, service, send, receive)).await.ok()
     }
-}
 
-async fn handshake(connecting: Connecting) -> Option<(Connection, Role)> {
-    let from = connecting.remote_address();
-    let connection = (timeout(HANDSHAKE_TIMEOUT, connecting).await.ok()?)
-        .inspect_err(|error| tracing::debug!(%from, %error, "a handshake failed"))
-        .ok()?;
-    let chain = connection.peer_identity()?.downcast::<Vec<CertificateDer<'static>>>().ok()?;
-    let role = role_of(chain.first()?)?;
-    Some((connection, role))
+    async fn handshake(&self, connecting: Connecting) -> Option<(Connection, Certificate)> {
+        let from = connecting.remote_address();
+        let connection = (timeout(HANDSHAKE_TIMEOUT, connecting).await.ok()?)
+            .inspect_err(|error| tracing::debug!(%from, %error, "a handshake failed"))
+            .ok()?;
+        let caller = (self.mesh.gatekeeper.admit(&connection))
+            .inspect_err(|error| tracing::debug!(%from, %error, "turned a caller away"))
+            .ok()?;
+        Some((connection, caller))
+    }
 }

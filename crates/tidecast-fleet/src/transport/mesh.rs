@@ -9,12 +9,13 @@ use bytes::Bytes;
 use quinn::{ClientConfig, Endpoint, RecvStream, SendStream, ServerConfig};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidecast_trust::EdgeConfig;
+use tidecast_trust::{Credentials, EdgeConfig};
 use tidecast_wire::ids::EdgeId;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use super::datagram::{Clocks, MAX_DATAGRAM};
+use super::gatekeeper::Gatekeeper;
 use super::peer::PeerConnections;
 use super::quic::{Dialer, Kind, bind};
 use super::service::{Service, open_stream};
@@ -40,6 +41,7 @@ pub struct Mesh {
     configured: BTreeMap<EdgeId, SocketAddr>,
     peers: RwLock<BTreeMap<EdgeId, Arc<PeerConnections>>>,
     pub clocks: Arc<Clocks>,
+    pub gatekeeper: Arc<Gatekeeper>,
 }
 
 impl Mesh {
@@ -49,7 +51,9 @@ impl Mesh {
         application: Handle,
         fleet_clock: Arc<Clock>,
     ) -> Result<Self, Error> {
-        let (server, client) = config.peer_tls()?;
+        let credentials = Credentials::open(config)?;
+        let (server, client) = credentials.peer_tls();
+        let clocks = Arc::new(Clocks { wall: WallClock::new(config.clone()), fleet: fleet_clock });
         let listening = bind(config.peer_listen, Some(Kind::Control.server(server.clone())))?;
         let fetching = {
             let _driven_by = application.enter();
@@ -65,7 +69,9 @@ impl Mesh {
             bulk_client: Kind::Bulk.client(client),
             configured: config.peers.iter().map(|peer| (peer.id, peer.peer_address)).collect(),
             peers: RwLock::default(),
-            clocks: Arc::new(Clocks { wall: WallClock::new(config.clone()), fleet: fleet_clock }),
+            gatekeeper: Gatekeeper::new(credentials, clocks.clone(), config.peers.len() == 1)
+                .into(),
+            clocks,
         };
         mesh.include(mesh.configured.clone());
         Ok(mesh)
@@ -87,8 +93,8 @@ impl Mesh {
             };
             let control = dialer(&self.listening, &self.control_client);
             let bulk = dialer(&self.fetching, &self.bulk_client);
-            peers
-                .insert(edge, Arc::new(PeerConnections::start(control, bulk, self.clocks.clone())));
+            let (clocks, gatekeeper) = (self.clocks.clone(), self.gatekeeper.clone());
+            peers.insert(edge, Arc::new(PeerConnections::start(control, bulk, clocks, gatekeeper)));
         }
     }
 
@@ -111,6 +117,12 @@ impl Mesh {
             .filter(|(_, peer)| peer.control().is_some())
             .map(|(edge, _)| *edge)
             .collect()
+    }
+
+    /// The same, each with a number that changes when the edge restarts.
+    pub fn sessions(&self) -> Vec<(EdgeId, u64)> {
+        let peers = self.peers.read().unwrap();
+        peers.iter().filter_map(|(edge, peer)| Some((*edge, peer.session()?))).collect()
     }
 
     /// How many edges must be ahead of this one to show that its clock stood still: two, so that one

@@ -5,6 +5,7 @@
 
 pub mod admin;
 pub mod datagram;
+pub mod gatekeeper;
 pub mod listener;
 pub mod mesh;
 mod peer;

@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quinn::{Connection, ConnectionError};
+use tidecast_trust::Certificate;
 use tidecast_wire::ids::EdgeId;
 use tokio::sync::{Mutex, watch};
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::datagram::Clocks;
+use super::gatekeeper::{Gatekeeper, why_shut_out};
 use super::quic::Dialer;
 use crate::error::Error;
 
@@ -23,6 +25,8 @@ const PING_ANYWAY: u128 = 4;
 const MISSED_PINGS: u32 = 3;
 /// The pause after a peer has closed or refused a connection.
 const RETRY: Duration = Duration::from_millis(100);
+/// The pause after a certificate was refused on a new connection. On an old one, it may have been renewed since.
+const SHUT_OUT_RETRY: Duration = Duration::from_secs(2);
 /// How long a bulk stream waits for a peer that is down. It covers one round of dialling.
 const BULK_WAIT: Duration = Duration::from_millis(250);
 
@@ -31,25 +35,41 @@ pub struct PeerConnections {
     upkeep: AbortHandle,
     bulk_dialer: Dialer,
     bulk: Mutex<Option<Bulk>>,
+    gatekeeper: Arc<Gatekeeper>,
 }
 
 #[derive(Default)]
 struct Control {
     latest: Option<Connection>,
     answering: bool,
+    /// Counts the times that the peer has begun to answer.
+    session: u64,
 }
 
 struct Bulk {
     connection: Connection,
     /// The control connection of the time. Once that is replaced, this one is probably dead too.
     beside: Connection,
+    guard: AbortHandle,
+}
+
+impl Drop for Bulk {
+    fn drop(&mut self) {
+        self.guard.abort();
+    }
 }
 
 impl PeerConnections {
-    pub fn start(control_dialer: Dialer, bulk_dialer: Dialer, clocks: Arc<Clocks>) -> Self {
+    pub fn start(
+        control_dialer: Dialer,
+        bulk_dialer: Dialer,
+        clocks: Arc<Clocks>,
+        gatekeeper: Arc<Gatekeeper>,
+    ) -> Self {
         let (report, control) = watch::channel(Control::default());
-        let upkeep = tokio::spawn(maintain(control_dialer, report, clocks)).abort_handle();
-        Self { control, upkeep, bulk_dialer, bulk: Mutex::default() }
+        let upkeep = tokio::spawn(maintain(control_dialer, report, clocks, gatekeeper.clone()))
+            .abort_handle();
+        Self { control, upkeep, bulk_dialer, bulk: Mutex::default(), gatekeeper }
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -60,6 +80,11 @@ impl PeerConnections {
     pub fn control(&self) -> Option<Connection> {
         let control = self.control.borrow();
         control.latest.as_ref().filter(|_| control.answering).cloned()
+    }
+
+    pub fn session(&self) -> Option<u64> {
+        let control = self.control.borrow();
+        control.answering.then_some(control.session)
     }
 
     /// Sends to a silent peer too, so that one that was only stalled hears again the moment it runs.
@@ -85,7 +110,10 @@ impl PeerConnections {
             return Ok(bulk.connection.clone());
         }
         let connection = self.bulk_dialer.dial_briefly().await?;
-        *bulk = Some(Bulk { connection: connection.clone(), beside });
+        let certificate = self.gatekeeper.admit(&connection)?;
+        let (gatekeeper, guarded) = (self.gatekeeper.clone(), connection.clone());
+        let guard = tokio::spawn(async move { gatekeeper.guard(&guarded, &certificate).await });
+        *bulk = Some(Bulk { connection: connection.clone(), beside, guard: guard.abort_handle() });
         Ok(connection)
     }
 }
@@ -98,36 +126,58 @@ impl Drop for PeerConnections {
 
 /// Keeps a control connection up. One that falls silent races a new one, because a peer that was
 /// only slow answers on the old, and one that has restarted never will.
-async fn maintain(dialer: Dialer, report: watch::Sender<Control>, clocks: Arc<Clocks>) {
+async fn maintain(
+    dialer: Dialer,
+    report: watch::Sender<Control>,
+    clocks: Arc<Clocks>,
+    gatekeeper: Arc<Gatekeeper>,
+) {
     let peer = dialer.edge;
-    let mut connection = connect(&dialer).await;
-    loop {
+    let (mut connection, mut certificate) = connect(&dialer, &gatekeeper).await;
+    for session in 0.. {
         tracing::debug!(%peer, "a peer is up");
+        // The certificate may have been revoked while the peer was silent.
+        let (since, answering) = (Instant::now(), gatekeeper.check(&certificate).is_ok());
         connection.send_datagram(clocks.stamp(Bytes::new())).ok();
-        report.send_replace(Control { latest: Some(connection.clone()), answering: true });
+        report.send_replace(Control { latest: Some(connection.clone()), answering, session });
         tokio::select! {
             () = silence(&connection, &clocks) => {}
             _ = connection.closed() => {}
+            () = gatekeeper.guard(&connection, &certificate) => {}
         }
         report.send_modify(|control| control.answering = false);
-        tracing::info!(%peer, "a peer has stopped answering");
-        if connection.close_reason().is_some_and(|reason| reason != ConnectionError::TimedOut) {
+        let shut_out = why_shut_out(&connection);
+        match &shut_out {
+            Some(why) => tracing::warn!(%peer, %why, "a peer has shut this edge out"),
+            None => tracing::info!(%peer, "a peer has stopped answering"),
+        }
+        if shut_out.is_some() && since.elapsed() < CHECK * MISSED_PINGS {
+            sleep(SHUT_OUT_RETRY).await;
+        } else if connection
+            .close_reason()
+            .is_some_and(|reason| reason != ConnectionError::TimedOut)
+        {
             sleep(RETRY).await;
         }
         tokio::select! {
-            fresh = connect(&dialer) => std::mem::replace(&mut connection, fresh).close(0u8.into(), b"replaced"),
+            fresh = connect(&dialer, &gatekeeper) => {
+                connection.close(0u8.into(), b"replaced");
+                (connection, certificate) = fresh;
+            }
             () = revival(&connection, &clocks) => {}
         }
     }
 }
 
-async fn connect(dialer: &Dialer) -> Connection {
+async fn connect(dialer: &Dialer, gatekeeper: &Gatekeeper) -> (Connection, Certificate) {
     let mut last_complaint = None;
     loop {
-        match dialer.dial().await {
-            Ok(connection) => return connection,
-            Err(error) => complain(dialer.edge, error.to_string(), &mut last_complaint),
-        }
+        let admit = |connection| gatekeeper.admit(&connection).map(|peer| (connection, peer));
+        let error = match dialer.dial().await.and_then(admit) {
+            Ok(admitted) => return admitted,
+            Err(error) => error,
+        };
+        complain(dialer.edge, error.to_string(), &mut last_complaint);
         sleep(RETRY).await;
     }
 }

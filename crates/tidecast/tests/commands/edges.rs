@@ -6,6 +6,7 @@ use rustix::process::{Signal, kill_process};
 use serde_json::json;
 use tidecast_fabric::FreePorts;
 
+use crate::certificates::states;
 use crate::harness::{PATIENCE, Running, Workdir, choosing_ports, wait_for};
 
 fn start_edge(work: &Workdir, edge: u16) -> Running {
@@ -80,6 +81,7 @@ fn a_fleet_from_init_can_have_every_edge_swapped_for_another() {
     work.run(&format!("replace-edge --fleet fleet 0 127.0.0.2 {ports}"));
     edges[0] = start_edge(&work, 0);
     work.wait_until_serving(0);
+    assert_eq!(states(&work)[1..3], ["edge-0 revoked", "edge-0 current"]);
     voters_are(json!([0, 1, 2]));
 
     work.run(&format!("replace-edge --fleet fleet 1 127.0.0.5 {ports}"));

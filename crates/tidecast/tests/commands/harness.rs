@@ -85,6 +85,28 @@ impl Workdir {
         }
     }
 
+    /// Runs another program in the folder, which must succeed, and returns its standard output.
+    #[track_caller]
+    pub fn tool(&self, program: &str, arguments: &[&str]) -> String {
+        let output = Command::new(program).args(arguments).current_dir(&self.0).output();
+        let output =
+            output.unwrap_or_else(|error| panic!("{program}, which .ci/run installs: {error}"));
+        let [printed, complaint] =
+            [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
+        assert!(output.status.success(), "{program} {arguments:?}: {printed}{complaint}");
+        printed
+    }
+
+    /// Writes a profile that names one edge, and returns its path.
+    pub fn profile_for(&self, edge: usize) -> String {
+        let mut profile: toml::Table =
+            fs::read_to_string(self.path("fleet/console.toml")).unwrap().parse().unwrap();
+        profile["edges"] = vec![profile["edges"][edge].clone()].into();
+        let name = format!("edge-{edge}-only.toml");
+        fs::write(self.path(&name), profile.to_string()).unwrap();
+        name
+    }
+
     pub fn status(&self) -> Value {
         serde_json::from_slice(
             &self.command("status --fleet fleet --json").output().unwrap().stdout,

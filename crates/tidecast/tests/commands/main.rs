@@ -1,6 +1,7 @@
 //! The commands as an operator runs them, on real processes.
 
 mod bridge;
+mod certificates;
 mod disks;
 mod downloads;
 mod edges;
@@ -13,4 +14,5 @@ mod regions;
 mod releases;
 mod setup;
 mod several_titles;
+mod tokens;
 mod upgrade;

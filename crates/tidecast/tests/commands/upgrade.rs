@@ -5,6 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 use tidecast_testing::{in_private_network, system};
 
+use crate::certificates::{assert_openssl_accepts, openssl_finds_revoked, states};
 use crate::harness::{Running, Workdir, wait_for};
 
 const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1.tar.xz");
@@ -13,9 +14,7 @@ const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/versi
 #[test]
 fn a_fleet_and_a_partial_download_of_version_1_open_whole() {
     in_private_network(|| {
-        let work = Workdir::new();
-        fs::copy(ARCHIVE, work.path("archive")).unwrap();
-        system(&format!("tar -C {0} -xf {0}/archive", work.path("").display()));
+        let work = unpack();
         work.run("check fleet");
         let edges = start_edges(&work);
         check_catalogue(&work);
@@ -43,6 +42,40 @@ fn a_fleet_and_a_partial_download_of_version_1_open_whole() {
         work.run("get --fleet fleet new -o new-copy");
         assert_eq!(work.hash("new-copy"), new);
     });
+}
+
+#[test]
+fn a_fleet_of_version_1_gets_new_certificates_and_its_consoles_keep_their_profile() {
+    in_private_network(|| {
+        let work = unpack();
+        work.tool("cp", &["-r", "fleet", "before"]);
+        let edges = start_edges(&work);
+        work.run("certificate renew --fleet fleet");
+        work.run("certificate revoke --fleet fleet --superseded");
+        let holders = ["admin", "edge-0", "edge-1", "edge-2"];
+        assert_eq!(
+            states(&work),
+            holders.map(|h| [format!("{h} revoked"), format!("{h} current")]).concat()
+        );
+        assert_openssl_accepts(&work, 3);
+        assert!(!openssl_finds_revoked(&work, "fleet/admin.pem"));
+        work.refuse("list --fleet before", "is revoked");
+
+        drop(edges);
+        let _edges = start_edges(&work);
+        check_catalogue(&work);
+        // The token key is the same, though its file was rewritten.
+        fs::write(work.path("token"), work.run("token --fleet before player")).unwrap();
+        work.run("get --profile before/console.toml --token-file token patch -o copy");
+        assert_eq!(work.hash("copy"), old_title(&work, "patch")["object"]);
+    });
+}
+
+fn unpack() -> Workdir {
+    let work = Workdir::new();
+    fs::copy(ARCHIVE, work.path("archive")).unwrap();
+    system(&format!("tar -C {0} -xf {0}/archive", work.path("").display()));
+    work
 }
 
 fn start_edges(work: &Workdir) -> [Running; 3] {

@@ -8,13 +8,13 @@ use quinn::{RecvStream, SendStream};
 use serde::Serialize;
 use tidecast_fleet::{Fleet, Service, rpc};
 use tidecast_store::Store;
-use tidecast_trust::{EdgeConfig, Role};
+use tidecast_trust::{Certificate, EdgeConfig, KeyAndCertificate, Role};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::catalogue::groups::GroupRange;
 use tidecast_wire::mtu::Mtu;
 use tidecast_wire::token::TokenKeys;
 use tokio::sync::{Mutex, mpsc, watch};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
 use super::protocol::{
@@ -38,7 +38,7 @@ const SEED_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Serves the streams that other edges and admin commands open, until the fleet shuts down.
 pub async fn serve(
-    mut streams: mpsc::Receiver<(Role, Service, SendStream, RecvStream)>,
+    mut streams: mpsc::Receiver<(Certificate, Service, SendStream, RecvStream)>,
     fleet: Fleet,
     store: Store,
     stats: Arc<Stats>,
@@ -61,10 +61,10 @@ pub async fn serve(
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().seed_log());
-    while let Some((role, service, send, receive)) = streams.recv().await {
+    while let Some((caller, service, send, receive)) = streams.recv().await {
         while tasks.try_join_next().is_some() {}
         if tasks.len() < MAX_STREAMS {
-            tasks.spawn(server.clone().dispatch(role, service, send, receive));
+            tasks.spawn(server.clone().dispatch(caller, service, send, receive));
         }
     }
 }
@@ -86,15 +86,15 @@ struct Server {
 impl Server {
     async fn dispatch(
         self: Arc<Self>,
-        role: Role,
+        caller: Certificate,
         service: Service,
         mut send: SendStream,
         mut receive: RecvStream,
     ) {
-        match (role, service) {
-            (Role::Admin, Service::Admin) => {
+        match (caller.role(), service) {
+            (Some(Role::Admin), Service::Admin) => {
                 match timeout(REQUEST_WAIT, rpc::receive(&mut receive)).await {
-                    Ok(Ok(request)) => self.answer(request, &mut send, &mut receive).await,
+                    Ok(Ok(request)) => self.answer(request, &caller, &mut send, &mut receive).await,
                     Ok(Err(tidecast_fleet::Error::Malformed(cause))) => {
                         let cause = format!(
                             "it runs Tidecast {VERSION}, which does not know this call: {cause}"
@@ -105,25 +105,42 @@ impl Server {
                 }
             }
             // A removed edge's certificate stays valid, so membership is checked as well.
-            (Role::Edge(edge), Service::Objects) => {
+            (Some(Role::Edge(edge)), Service::Objects) => {
                 if self.fleet.catalogue().borrow().edges.contains_key(&edge) {
                     self.store.serve(send, receive).await;
                 }
             }
-            _ => tracing::warn!(?role, ?service, "refused a service that is not for this role"),
+            _ => tracing::warn!(
+                caller.holder,
+                ?service,
+                "refused a service that is not for this role"
+            ),
         }
     }
 
-    async fn answer(&self, request: Request, send: &mut SendStream, receive: &mut RecvStream) {
+    async fn answer(
+        &self,
+        request: Request,
+        caller: &Certificate,
+        send: &mut SendStream,
+        receive: &mut RecvStream,
+    ) {
         let fleet = &self.fleet;
+        if request.needs_confirmed_caller()
+            && let Err(failure) = agreed(fleet.confirm_caller(caller).boxed()).await
+        {
+            return reply::<Done>(send, Err(failure)).await;
+        }
         match request {
             Request::Ready {} => reply(send, self.ready()).await,
-            Request::Report { links } => {
+            Request::Report { links, revoked } => {
+                fleet.learn_revocations(&revoked);
+                let revoked = fleet.credentials().stored_revocations();
                 let draining = *self.drain.borrow();
                 let edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
                 let titles = TitleStatus::gather(fleet, &self.store);
                 let links = if links { self.stats.links.statuses() } else { Vec::new() };
-                reply(send, Ok(Report { edge, titles, links })).await;
+                reply(send, Ok(Report { edge, titles, links, revoked })).await;
             }
             Request::Network {} => reply(send, self.network().map(|map| Network { map })).await,
             Request::SetNetwork { map } => confirm(send, fleet.set_network(map).boxed()).await,
@@ -154,7 +171,7 @@ impl Server {
             }
             Request::Withdraw { name } => confirm(send, fleet.withdraw(name).boxed()).await,
             Request::Revoke { consoles } => {
-                let epoch = agreed(fleet.revoke(consoles).boxed()).await;
+                let epoch = agreed(fleet.revoke_as(consoles, Some(caller)).boxed()).await;
                 reply(send, epoch.map(|epoch| Revoked { epoch })).await
             }
             Request::AddEdge { peer } => confirm(send, fleet.add_edge(peer).boxed()).await,
@@ -162,6 +179,7 @@ impl Server {
             Request::ContinueWithout { edges } => {
                 confirm(send, fleet.continue_without(edges).boxed()).await
             }
+            Request::InstallCertificate { new } => reply(send, self.install(new).await).await,
             Request::Lock {} => self.lock(send, receive).await,
             Request::Drain {} => {
                 // The answer has to be out before the edge goes.
@@ -198,6 +216,16 @@ impl Server {
         Err(Failure::NotNow(format!("it is waiting for {waiting_for}")))
     }
 
+    async fn install(&self, new: KeyAndCertificate) -> Answer<Done> {
+        let credentials = self.fleet.credentials();
+        spawn_blocking(move || credentials.install(&new))
+            .await
+            .map_err(refused)?
+            .map_err(refused)?;
+        tracing::info!(serial = %self.fleet.credentials().certificate().serial, "showing a new certificate");
+        Ok(Done {})
+    }
+
     async fn lock(&self, send: &mut SendStream, receive: &mut RecvStream) {
         let Ok(_held) = self.maintenance.try_lock() else {
             let cause = "another operator is taking an edge out".into();
@@ -222,9 +250,9 @@ type Change<'a, T> = BoxFuture<'a, Result<T, tidecast_fleet::Error>>;
 
 async fn agreed<T>(change: Change<'_, T>) -> Answer<T> {
     change.await.map_err(|error| match error {
-        tidecast_fleet::Error::Rejected(_) | tidecast_fleet::Error::NotWaitingFor(_) => {
-            refused(error)
-        }
+        tidecast_fleet::Error::Rejected(_)
+        | tidecast_fleet::Error::NotWaitingFor(_)
+        | tidecast_fleet::Error::ShutOut(_) => refused(error),
         _ => Failure::NotNow(error.to_string()),
     })
 }

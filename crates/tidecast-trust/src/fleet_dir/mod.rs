@@ -3,10 +3,14 @@
 //! | File | Who needs it |
 //! |---|---|
 //! | `fleet.toml`, `admin.pem`, `admin.key` | Admin commands |
-//! | `authority.key` | Whoever adds or replaces an edge |
+//! | `revoked.crl`, once a certificate is revoked | The same |
+//! | `authority.key`, `certificates.toml` | Whoever adds an edge, or renews or revokes a certificate |
+//! | `authority.pem` | Other tools, such as OpenSSL |
 //! | `token.key` | Whoever issues console tokens |
 //! | `console.toml` | Every console |
 //! | `edge-N/` | Edge N |
+
+mod certificates;
 
 use std::fs::{self, DirBuilder};
 use std::net::SocketAddr;
@@ -24,10 +28,9 @@ use crate::authority::Signer;
 use crate::edge_config::check_peers;
 use crate::files::{folder_of, read_text, read_toml, write_private, write_toml};
 use crate::key_file::{create_key, load_key};
-use crate::tls::{self, Identity};
 use crate::{
-    Authority, ChannelSettings, ConsoleProfile, EdgeConfig, Error, Peer, Role, TokenIssuer,
-    Version, config_edits, provider,
+    Authority, CERTIFICATE_LIFE, ChannelSettings, ConsoleProfile, EdgeConfig, Error,
+    KeyAndCertificate, Peer, Role, TokenIssuer, Version, config_edits, provider,
 };
 
 const MANIFEST: &str = "fleet.toml";
@@ -109,9 +112,10 @@ impl FleetDir {
             return Err(Error::invalid(&path, "there is a fleet here already"));
         }
         let names = [PROFILE, AUTHORITY_KEY, TOKEN_KEY, ADMIN_CERTIFICATE, ADMIN_KEY];
-        if let Some(taken) = names.map(|name| path.join(name)).iter().find(|file| file.exists()) {
+        let names = names.into_iter().chain(certificates::FILES);
+        if let Some(taken) = names.map(|name| path.join(name)).find(|file| file.exists()) {
             return Err(Error::invalid(
-                taken,
+                &taken,
                 "a new fleet would overwrite this: use another folder",
             ));
         }
@@ -120,9 +124,9 @@ impl FleetDir {
         check(&edges, &spec.provider, &channels).map_err(|cause| Error::invalid(&path, cause))?;
 
         create_private_folder(&path)?;
-        let authority = Signer::create(&path.join(AUTHORITY_KEY))?;
-        let signer = Signer::load(&path.join(AUTHORITY_KEY))?;
-        signer.issue(Role::Admin, &path.join(ADMIN_CERTIFICATE), &path.join(ADMIN_KEY))?;
+        let signer = Signer::create(&path.join(AUTHORITY_KEY))?;
+        let authority =
+            signer.own_certificate()?.try_into().map_err(|e| Error::invalid(&path, e))?;
         let token_key = create_key(&path.join(TOKEN_KEY))?;
         let manifest = Manifest {
             version: Version,
@@ -135,9 +139,12 @@ impl FleetDir {
             edges,
         };
         let fleet = Self { path, manifest };
+        fleet.write_authority(fleet.manifest.authority.clone().into())?;
+        let mut issued = vec![fleet.issue(&signer, Role::Admin, CERTIFICATE_LIFE)?];
         for (id, edge) in (0..count).zip(&spec.edges) {
-            fleet.write_edge(&signer, EdgeId(id), edge)?;
+            issued.push(fleet.write_edge(&signer, EdgeId(id), edge)?);
         }
+        fleet.note_issued(&issued)?;
         fleet.save()?;
         Ok(fleet)
     }
@@ -195,14 +202,6 @@ impl FleetDir {
         self.path.join(PROFILE)
     }
 
-    /// Mutual TLS for admin commands.
-    pub fn admin_tls(&self) -> Result<rustls::ClientConfig, Error> {
-        let authority = &self.manifest.authority;
-        let (certificate, key) = (self.path.join(ADMIN_CERTIFICATE), self.path.join(ADMIN_KEY));
-        let identity = Identity::load(authority, Role::Admin, &certificate, &key)?;
-        Ok(tls::client(authority, identity))
-    }
-
     /// Where admin commands reach each edge.
     pub fn admin_addresses(&self) -> Vec<(EdgeId, SocketAddr)> {
         self.edges().iter().map(|edge| (edge.id, edge.peer_address)).collect()
@@ -248,13 +247,14 @@ impl FleetDir {
     /// Writes a folder with fresh credentials for an edge, new or in place of one with that ID.
     /// The running fleet is not told.
     pub fn put_edge(&mut self, id: EdgeId, edge: &EdgeSpec) -> Result<(), Error> {
-        let signer = Signer::load(&self.path.join(AUTHORITY_KEY))?;
+        let signer = self.signer()?;
+        self.note_found(&[])?;
         let next = EdgeId(id.0.checked_add(1).ok_or_else(|| too_many_edges(&self.path))?);
         let mut edges: Vec<_> = self.edges_but(id).chain([edge.peer(id)]).collect();
         edges.sort_by_key(|edge| edge.id);
         self.set_edges(edges)?;
         self.manifest.next_edge_id = self.manifest.next_edge_id.max(next);
-        self.write_edge(&signer, id, edge)?;
+        self.note_issued(&[self.write_edge(&signer, id, edge)?])?;
         self.update_peer_lists()?;
         self.save()
     }
@@ -298,9 +298,15 @@ impl FleetDir {
         self.path.join(Role::Edge(id).name())
     }
 
-    fn write_edge(&self, signer: &Signer, id: EdgeId, edge: &EdgeSpec) -> Result<(), Error> {
+    fn write_edge(
+        &self,
+        signer: &Signer,
+        id: EdgeId,
+        edge: &EdgeSpec,
+    ) -> Result<KeyAndCertificate, Error> {
         let folder = self.edge_folder(id);
         create_private_folder(&folder)?;
+        let (certificate, key) = self.files_of(Role::Edge(id));
         let config = EdgeConfig {
             version: Version,
             id,
@@ -315,8 +321,8 @@ impl FleetDir {
             wall_clock_offset_file: None,
             shared_objects: None,
             scrub_every: None,
-            certificate: folder.join("edge.pem"),
-            key: folder.join("edge.key"),
+            certificate,
+            key,
             token_public_key: self.manifest.token_public_key,
             authority: self.manifest.authority.clone(),
             network: self.manifest.network.clone(),
@@ -324,8 +330,9 @@ impl FleetDir {
             channels: self.manifest.channels,
             peers: self.edges().to_vec(),
         };
-        signer.issue(Role::Edge(id), &config.certificate, &config.key)?;
-        config.save(self.edge_config_path(id))
+        let issued = self.issue(signer, Role::Edge(id), CERTIFICATE_LIFE)?;
+        certificates::write_revocations(&folder, &self.revocations()?)?;
+        config.save(self.edge_config_path(id)).map(|()| issued)
     }
 
     /// The manifest goes last, so a folder that has one is complete.

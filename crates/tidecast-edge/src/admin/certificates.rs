@@ -1,0 +1,84 @@
+//! The operator's side of revoked certificates, and warnings of those that are about to expire.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime};
+
+use futures_util::future::join_all;
+use tidecast_trust::{Certificate, EXPIRY_WARNING, FleetDir, Revocations, Role, Serial};
+use tidecast_wire::ids::EdgeId;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::link::{FLEET_WAIT, RETRY, ask_edge};
+use super::protocol::{Report, Request};
+use super::{Error, majority};
+
+/// How long an edge has to answer, and how long the rest have once a majority has the revocations.
+const ANSWER_WAIT: Duration = Duration::from_secs(1);
+
+/// A request for a report, which also hands the edge the folder's revocations.
+pub(super) fn report_request(fleet: &FleetDir, links: bool) -> Request {
+    Request::Report { links, revoked: fleet.revocations().unwrap_or_default().to_pem() }
+}
+
+pub(super) async fn spread(
+    fleet: &FleetDir,
+    serials: &[Serial],
+    shut_out: &[EdgeId],
+) -> Result<Vec<EdgeId>, Error> {
+    let edges = fleet.edges().iter().map(|edge| edge.id).filter(|id| !shut_out.contains(id));
+    let mut lacking = Vec::from_iter(edges);
+    let spare = lacking.len().saturating_sub(majority(lacking.len()));
+    let (request, started) = (&report_request(fleet, false), Instant::now());
+    let lacks = async |edge| {
+        let report = timeout(ANSWER_WAIT, ask_edge::<Report>(fleet, edge, request)).await;
+        let stored = report.ok().and_then(|report| fleet.parse_revocations(&report.ok()?.revoked));
+        stored.is_none_or(|stored| !serials.iter().all(|s| stored.contains(s))).then_some(edge)
+    };
+    loop {
+        lacking = join_all(lacking.into_iter().map(lacks)).await.into_iter().flatten().collect();
+        if lacking.is_empty() || lacking.len() <= spare && started.elapsed() >= 2 * ANSWER_WAIT {
+            return Ok(lacking);
+        }
+        if started.elapsed() >= FLEET_WAIT {
+            let cause = "too few edges have stored the revocation".into();
+            return Err(Error::NoQuorum { waited: FLEET_WAIT, cause });
+        }
+        sleep(RETRY / 4).await;
+    }
+}
+
+/// Keeps the revocations that edges know of, and returns what the operator should hear.
+pub(super) fn review(fleet: &FleetDir, reports: &[&Report]) -> Vec<String> {
+    let mut revoked = Revocations::default();
+    let lists = BTreeSet::from_iter(reports.iter().map(|report| &report.revoked));
+    for heard in lists.into_iter().filter_map(|list| fleet.parse_revocations(list)) {
+        revoked.merge(&heard);
+    }
+    let unkept = fleet.learn_revocations(&revoked).err();
+    let mut warnings =
+        Vec::from_iter(unkept.map(|e| format!("can't keep the revoked certificates: {e}")));
+
+    // Each holder's newest certificate, unless an edge or this folder is seen to use another.
+    let admins = Vec::from_iter(reports.iter().flat_map(|report| report.edge.admins.clone()));
+    let is_current = |role| match role {
+        Role::Edge(id) => fleet.edges().iter().any(|edge| edge.id == id),
+        Role::Admin => true,
+    };
+    let known = fleet.certificates(&admins).unwrap_or_default().into_iter();
+    let known = known.filter(|c| c.role().is_some_and(is_current) && !revoked.contains(&c.serial));
+    let shown = reports.iter().filter_map(|report| report.edge.certificate.clone());
+    let in_use = known.chain(shown).chain(fleet.admin_certificate().ok());
+    let by_holder = BTreeMap::from_iter(in_use.map(|c| (c.holder.clone(), c)));
+    warnings.extend(by_holder.values().filter_map(expiry_warning));
+    warnings
+}
+
+fn expiry_warning(certificate: &Certificate) -> Option<String> {
+    let (holder, day) = (&certificate.holder, certificate.last_day());
+    let fate = match certificate.time_left(SystemTime::now()) {
+        Some(left) if left > EXPIRY_WARNING => return None,
+        Some(_) => "expires",
+        None => "expired",
+    };
+    Some(format!("the certificate of {holder} {fate} on {day}: see `tidecast certificate`"))
+}

@@ -1,0 +1,105 @@
+//! Certificates that are revoked while their connections are open, or while an edge is cut off.
+
+use std::fs;
+use std::time::Duration;
+
+use tidecast_trust::{CERTIFICATE_LIFE, Certificate, Role};
+use tidecast_wire::ids::EdgeId;
+
+use super::cluster::{Cluster, name, until};
+use crate::{Error, Service, admin_connect};
+
+/// Revokes a certificate, and tells only these edges.
+fn revoke(cluster: &Cluster, certificate: &Certificate, told: &[u16]) {
+    cluster.dir.revoke(std::slice::from_ref(&certificate.serial)).unwrap();
+    let lists = cluster.dir.revocations().unwrap().to_pem();
+    told.iter().for_each(|edge| cluster.edge(*edge).learn_revocations(&lists));
+}
+
+#[tokio::test]
+async fn an_admins_open_stream_ends_at_an_edge_that_hears_only_from_its_peers() {
+    let mut cluster = Cluster::start(3).await;
+    let connection = admin_connect(&cluster.dir, EdgeId(2)).await.unwrap();
+    let (_send, mut receive) = connection.open(Service::Admin).await.unwrap();
+    let (caller, _, _their_send, _their_receive) = cluster.inbox(2).streams.recv().await.unwrap();
+    revoke(&cluster, &caller, &[0]);
+    assert!(receive.read_to_end(0).await.is_err());
+    assert_eq!(
+        connection.why_shut_out().unwrap().to_string(),
+        "the certificate of admin is revoked"
+    );
+}
+
+#[tokio::test]
+async fn a_revoked_edges_open_streams_end_both_ways_and_it_learns_no_later_change() {
+    let mut cluster = Cluster::start(3).await;
+    let (_a, mut from_it) = cluster.edge(0).open(EdgeId(1), Service::Objects).await.unwrap();
+    let _its_end = cluster.inbox(1).streams.recv().await.unwrap();
+    let (_b, mut to_it) = cluster.edge(1).open(EdgeId(0), Service::Objects).await.unwrap();
+    let (caller, _, _send, _receive) = cluster.inbox(0).streams.recv().await.unwrap();
+    revoke(&cluster, &caller, &[0, 2]);
+    assert!(from_it.read_to_end(0).await.is_err() && to_it.read_to_end(0).await.is_err());
+    cluster.settle_among(&[0, 2]).await;
+    let title = cluster.publish(0).await.unwrap();
+    until("its lease ends", || cluster.edge(1).status().epoch.is_none()).await;
+    assert!(!cluster.catalogue(1).titles.contains_key(&title));
+}
+
+#[tokio::test]
+async fn an_edge_that_was_cut_off_does_nothing_for_an_admin_who_was_revoked_meanwhile() {
+    let cluster = Cluster::start(3).await;
+    let admin = cluster.dir.admin_certificate().unwrap();
+    cluster.edge(2).confirm_caller(&admin).await.unwrap();
+    cluster.isolate(&[2]);
+    revoke(&cluster, &admin, &[0, 1]);
+    let edge = cluster.edge(2);
+    let (confirmed, queued) = tokio::join!(
+        edge.confirm_caller(&admin),
+        edge.revoke_as(vec![name("victim")], Some(&admin))
+    );
+    assert!(matches!((confirmed, queued), (Err(Error::NoQuorum), Err(Error::NoQuorum))));
+
+    cluster.heal();
+    assert!(matches!(edge.confirm_caller(&admin).await, Err(Error::ShutOut(_))));
+    cluster.settle().await;
+    // This one is behind the admin's in the queue.
+    edge.revoke(vec![name("thief")]).await.unwrap();
+    assert!(cluster.catalogue(2).revoked.iter().eq([&name("thief")]));
+}
+
+#[tokio::test]
+async fn a_revocation_outlasts_a_restart_of_the_only_edge_that_knows_it() {
+    let mut cluster = Cluster::start(1).await;
+    let admin = cluster.dir.admin_certificate().unwrap();
+    revoke(&cluster, &admin, &[0]);
+    until("it is stored", || !cluster.edge(0).credentials().stored_revocations().is_empty()).await;
+    cluster.stop([0]).await;
+    fs::remove_file(cluster.dir.path().join("edge-0/revoked.crl")).unwrap();
+    cluster.run([0]).await;
+    assert!(matches!(cluster.edge(0).confirm_caller(&admin).await, Err(Error::ShutOut(_))));
+}
+
+#[tokio::test]
+async fn an_edge_whose_clock_is_past_every_expiry_still_joins() {
+    let mut cluster = Cluster::prepare(3);
+    let offset = cluster.dir.path().join("offset");
+    fs::write(&offset, (2 * CERTIFICATE_LIFE).as_secs().to_string()).unwrap();
+    cluster.configs.get_mut(&1).unwrap().wall_clock_offset_file = Some(offset);
+    cluster.run(0..3).await;
+    cluster.settle().await;
+    assert!(cluster.edge(1).status().clock_fault.is_some());
+    cluster.edge(1).confirm_caller(&cluster.dir.admin_certificate().unwrap()).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_open_connection_ends_when_its_certificate_expires() {
+    let cluster = Cluster::start(1).await;
+    cluster.dir.renew(Role::Admin, Duration::from_secs(3)).unwrap();
+    let connection = admin_connect(&cluster.dir, EdgeId(0)).await.unwrap();
+    let (_send, mut receive) = connection.open(Service::Admin).await.unwrap();
+    assert!(receive.read_to_end(0).await.is_err());
+    assert_eq!(
+        connection.why_shut_out().unwrap().to_string(),
+        "the certificate of admin has expired"
+    );
+}

@@ -1,0 +1,106 @@
+//! Revoked certificates, as lists that the authority has signed (RFC 5280 section 5).
+//!
+//! A list proves itself, so anyone may pass it on, and nobody can add to it or take from it. Merging
+//! never forgets a serial number. Two lists that were signed at once are both kept until a third covers them.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+
+use pem::{EncodeConfig, LineEnding, Pem};
+use time::OffsetDateTime;
+
+use crate::files::read_text;
+use crate::{Authority, Error, Serial};
+
+/// The file's name, in a fleet's folder, an edge's folder and a `data_dir`.
+pub(crate) const FILE_NAME: &str = "revoked.crl";
+
+/// The certificates that are known to be revoked.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Revocations(Vec<SignedList>);
+
+#[derive(Clone, Debug, PartialEq)]
+struct SignedList {
+    pem: Pem,
+    revoked: BTreeMap<Serial, OffsetDateTime>,
+}
+
+/// Why a text is not a list of the fleet's revocations.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("not a revocation list that this fleet's authority has signed")]
+pub struct ForeignList;
+
+impl Revocations {
+    /// Reads any number of lists in PEM, and checks their signatures.
+    pub fn parse(text: &str, authority: &Authority) -> Result<Self, ForeignList> {
+        let blocks = pem::parse_many(text).map_err(|_| ForeignList)?;
+        if blocks.is_empty() && !text.trim().is_empty() {
+            return Err(ForeignList);
+        }
+        let mut all = Self::default();
+        for block in blocks {
+            all.merge(&Self(vec![SignedList::verify(block, authority).ok_or(ForeignList)?]));
+        }
+        Ok(all)
+    }
+
+    /// Reads a folder's file. With none, nothing is revoked.
+    pub(crate) fn load(folder: &Path, authority: &Authority) -> Result<Self, Error> {
+        let path = folder.join(FILE_NAME);
+        match read_text(&path) {
+            Err(Error::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
+                Ok(Self::default())
+            }
+            text => Self::parse(&text?, authority).map_err(|cause| Error::invalid(&path, cause)),
+        }
+    }
+
+    /// Adds what `other` has, and returns whether any of it is news.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let mut is_news = false;
+        for list in &other.0 {
+            if !self.0.iter().any(|own| own.covers(list)) {
+                self.0.retain(|own| !list.covers(own));
+                self.0.push(list.clone());
+                is_news = true;
+            }
+        }
+        is_news
+    }
+
+    /// Whether a certificate is revoked.
+    pub fn contains(&self, serial: &Serial) -> bool {
+        self.0.iter().any(|list| list.revoked.contains_key(serial))
+    }
+
+    /// The lists, in the form that [`parse`](Self::parse) reads.
+    pub fn to_pem(&self) -> String {
+        let config = EncodeConfig::new().set_line_ending(LineEnding::LF);
+        self.0.iter().map(|list| pem::encode_config(&list.pem, config)).collect()
+    }
+
+    /// Each revoked certificate, with when it was revoked.
+    pub(crate) fn entries(&self) -> BTreeMap<Serial, OffsetDateTime> {
+        self.0.iter().flat_map(|list| list.revoked.clone()).collect()
+    }
+}
+
+impl SignedList {
+    fn verify(pem: Pem, authority: &Authority) -> Option<Self> {
+        let issuer = pem::parse(String::from(authority.clone())).ok()?;
+        let (_, issuer) = x509_parser::parse_x509_certificate(issuer.contents()).ok()?;
+        let (rest, list) = x509_parser::parse_x509_crl(pem.contents()).ok()?;
+        list.verify_signature(issuer.public_key()).ok().filter(|()| rest.is_empty())?;
+        let revoked = (list.iter_revoked_certificates())
+            .map(|entry| {
+                (Serial(entry.serial().to_bytes_be()), entry.revocation_date.to_datetime())
+            })
+            .collect();
+        Some(Self { pem: Pem::new("X509 CRL", pem.contents()), revoked })
+    }
+
+    fn covers(&self, other: &Self) -> bool {
+        other.revoked.keys().all(|serial| self.revoked.contains_key(serial))
+    }
+}

@@ -1,0 +1,253 @@
+//! Renewing and revoking certificates while the fleet serves, and what OpenSSL makes of them.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+
+use rustix::process::{Signal, kill_process};
+use serde_json::{Value, json};
+use tidecast_trust::EdgeConfig;
+
+use crate::harness::{Running, Workdir, wait_for};
+
+/// OpenSSL reads every key of `fleet`, and strictly verifies every certificate.
+pub fn assert_openssl_accepts(work: &Workdir, edges: u16) {
+    let holders =
+        (0..edges).map(|edge| format!("fleet/edge-{edge}/edge")).chain(["fleet/admin".into()]);
+    for holder in holders.chain(["fleet/authority".into()]) {
+        let certificate = format!("{holder}.pem");
+        work.tool(
+            "openssl",
+            &[
+                "verify",
+                "-x509_strict",
+                "-check_ss_sig",
+                "-CAfile",
+                "fleet/authority.pem",
+                &certificate,
+            ],
+        );
+        let of_key = work.tool("openssl", &["pkey", "-pubout", "-in", &format!("{holder}.key")]);
+        assert_eq!(
+            of_key,
+            work.tool("openssl", &["x509", "-noout", "-pubkey", "-in", &certificate])
+        );
+    }
+    work.tool("openssl", &["pkey", "-noout", "-in", "fleet/token.key"]);
+}
+
+/// Whether OpenSSL finds a certificate in the fleet's revocation list, which it must accept.
+pub fn openssl_finds_revoked(work: &Workdir, certificate: &str) -> bool {
+    let arguments =
+        "verify -x509_strict -crl_check -CAfile fleet/authority.pem -CRLfile fleet/revoked.crl";
+    let mut verify = Command::new("openssl");
+    let output = verify
+        .args(arguments.split(' '))
+        .arg(certificate)
+        .current_dir(work.path(""))
+        .output()
+        .unwrap();
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() || complaint.contains("certificate revoked"), "{complaint}");
+    !output.status.success()
+}
+
+/// Each certificate's holder and state, by holder and then oldest first.
+pub fn states(work: &Workdir) -> Vec<String> {
+    let listed: Vec<Value> =
+        serde_json::from_str(&work.run("certificate list --fleet fleet --json")).unwrap();
+    let text = |value: &Value| value.as_str().unwrap().to_owned();
+    listed
+        .iter()
+        .map(|entry| format!("{} {}", text(&entry["holder"]), text(&entry["state"])))
+        .collect()
+}
+
+/// Moves an edge to a folder of its own, as on a real host, where `renew` can't write.
+fn move_to_host(work: &Workdir, up: &Running, edge: usize) {
+    kill_process(up.children()[1 + edge], Signal::KILL).unwrap();
+    wait_for("the edge to end", || up.printed().contains(&format!("edge-{edge}/edge.log) ended")));
+    work.tool("cp", &["-r", &format!("fleet/edge-{edge}"), &format!("host-{edge}")]);
+}
+
+fn start_on_host(work: &Workdir, edge: u16) -> Running {
+    work.start(&format!("edge --config host-{edge}/edge.toml"))
+}
+
+fn report(work: &Workdir, edge: usize) -> Value {
+    work.status()["edges"][edge]["report"].clone()
+}
+
+fn wait_until_ready(work: &Workdir) {
+    (0..3).for_each(|edge| work.wait_until_serving(edge));
+    work.run("status --fleet fleet --wait 60s");
+}
+
+#[test]
+fn openssl_reads_every_key_and_strictly_verifies_every_certificate() {
+    let work = Workdir::new();
+    work.run("init --dir fleet --backbone 1Gbit 127.0.0.2 127.0.0.3");
+    assert_openssl_accepts(&work, 2);
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.tool("openssl", &["pkey", "-noout", "-in", "ana/admin.key"]);
+    let for_clients =
+        "verify -x509_strict -purpose sslclient -CAfile fleet/authority.pem ana/admin.pem";
+    work.tool("openssl", &Vec::from_iter(for_clients.split(' ')));
+    work.refuse("certificate issue-admin --fleet fleet bo --dir ana", "neither empty nor");
+    work.refuse("certificate issue-admin --fleet fleet bo --dir fleet", "neither empty nor");
+    work.refuse("certificate renew --fleet ana admin", "authority.key");
+    work.refuse("certificate renew --fleet fleet edge-2", "has no edge-2");
+}
+
+#[test]
+fn every_certificate_is_replaced_under_a_download_and_an_edge_that_was_down_follows() {
+    let (work, up) = Workdir::with_fleet();
+    let object = work.publish("patch", 30_000_000);
+    work.tool("cp", &["-r", "fleet", "before"]);
+    move_to_host(&work, &up, 2);
+    fs::write(work.path("token"), work.run("token --fleet fleet den")).unwrap();
+    let get = |profile: &str, copy| {
+        format!("get --profile {profile} --token-file token patch -o {copy} --timeout 10s")
+    };
+    let mut slow = work.start(&(get("before/console.toml", "copy") + " --max-rate 12Mbit"));
+    work.wait_for_partial("copy", 1);
+
+    work.refuse("certificate renew --fleet fleet", "no new certificate is installed on edge-2");
+    work.run("certificate revoke --fleet fleet --superseded");
+    let replaced = ["admin", "edge-0", "edge-1"]
+        .map(|holder| [format!("{holder} revoked"), format!("{holder} current")]);
+    assert_eq!(states(&work), [replaced.concat(), vec!["edge-2 current".into(); 2]].concat());
+    work.refuse("list --fleet before", "is revoked");
+
+    let mut edge = start_on_host(&work, 2);
+    wait_until_ready(&work);
+    assert_eq!(states(&work)[6..], ["edge-2 current", "edge-2 not_installed"]);
+    work.run("certificate renew --fleet fleet edge-2");
+    work.run("certificate revoke --fleet fleet --superseded");
+    assert!(slow.is_running(), "the download must outlast the changes");
+    slow.succeed();
+    assert_eq!(work.hash("copy"), object);
+
+    // Its host's config still names the first certificate, which is revoked by now.
+    edge.stop(Signal::KILL);
+    let _edge = start_on_host(&work, 2);
+    wait_until_ready(&work);
+    assert_eq!(states(&work)[6..], ["edge-2 revoked", "edge-2 revoked", "edge-2 current"]);
+    assert_eq!(
+        fs::read(work.path("before/console.toml")).unwrap(),
+        fs::read(work.path("fleet/console.toml")).unwrap()
+    );
+    work.run(&get(&work.profile_for(2), "other"));
+    assert_openssl_accepts(&work, 3);
+    assert!(
+        openssl_finds_revoked(&work, "host-2/edge.pem")
+            && !openssl_finds_revoked(&work, "fleet/edge-2/edge.pem")
+    );
+}
+
+#[test]
+fn a_revoked_admin_is_refused_by_every_edge_even_one_that_was_down_and_lost_its_disk() {
+    let (work, up) = Workdir::with_fleet();
+    work.publish("patch", 1000);
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.run("list --fleet ana");
+    work.refuse("certificate revoke --fleet ana admin", "authority.key");
+    work.refuse("certificate revoke --fleet fleet admin", "this folder's own certificate");
+    move_to_host(&work, &up, 2);
+    fs::remove_dir_all(work.path("host-2/data")).unwrap();
+    work.run("certificate revoke --fleet fleet admin-ana");
+
+    // No command of the operator's runs meanwhile, so only the other edges can tell it.
+    let _edge = start_on_host(&work, 2);
+    wait_for("edge 2 to store the revocation", || work.path("host-2/data/revoked.crl").exists());
+    work.refuse("drain --fleet ana 2 --force", "the certificate of admin-ana is revoked");
+    work.refuse("withdraw --fleet ana patch", "the certificate of admin-ana is revoked");
+    work.refuse("revoke --fleet ana den", "the certificate of admin-ana is revoked");
+    wait_until_ready(&work);
+    work.run("get --fleet fleet patch -o copy --console den");
+}
+
+#[test]
+fn a_revoked_edge_is_cut_off_until_it_is_given_a_new_certificate_by_hand() {
+    let (work, up) = Workdir::with_fleet();
+    let object = work.publish("patch", 25_000_000);
+    move_to_host(&work, &up, 1);
+    let mut edge = start_on_host(&work, 1);
+    wait_until_ready(&work);
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    fs::write(work.path("token"), work.run("token --fleet fleet den")).unwrap();
+    let profile = work.profile_for(1);
+    let mut get = work.start(&format!(
+        "get --profile {profile} --token-file token patch -o copy --max-rate 12Mbit --timeout 10s"
+    ));
+    work.wait_for_partial("copy", 1);
+
+    work.refuse("certificate revoke --fleet fleet edge-0 edge-1", "several edges");
+    work.run("certificate revoke --fleet fleet edge-1");
+    edge.wait_to_print("the certificate of edge-1 is revoked");
+    assert_eq!(report(&work, 0)["fleet"]["reachable"], json!([2]));
+    assert_eq!(report(&work, 2)["fleet"]["reachable"], json!([0]));
+    assert_eq!(work.status()["edges"][1]["error"], "its certificate is revoked");
+    work.refuse("certificate revoke --fleet fleet edge-0", "can't spare edge 0");
+    work.publish("secret", 100_000);
+    assert_eq!(work.status()["titles"][1]["held_by"], json!([0, 2]));
+    // Another admin's folder learns of it from the edges.
+    work.run("status --fleet ana");
+    assert!(work.run("status --fleet ana").contains("its certificate is revoked"));
+    get.succeed();
+    assert_eq!(work.hash("copy"), object);
+
+    work.refuse("certificate renew --fleet fleet edge-1", "copy edge.pem and edge.key");
+    edge.stop(Signal::KILL);
+    work.tool("cp", &["fleet/edge-1/edge.pem", "fleet/edge-1/edge.key", "host-1"]);
+    let _edge = start_on_host(&work, 1);
+    wait_until_ready(&work);
+}
+
+fn metrics(work: &Workdir) -> String {
+    let address = EdgeConfig::load(work.path("fleet/edge-0/edge.toml")).unwrap().metrics_listen;
+    let (mut stream, mut page) = (TcpStream::connect(address.unwrap()).unwrap(), String::new());
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    stream.read_to_string(&mut page).unwrap();
+    page
+}
+
+#[test]
+fn expiry_is_warned_of_and_enforced_and_a_renewal_still_mends_it() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 1000);
+    assert_eq!(work.status()["warnings"], json!([]));
+    work.run("certificate issue-admin --fleet fleet ana --dir ana --valid-for 29d");
+    work.run("certificate renew --fleet fleet edge-0 --valid-for 29d");
+    work.run("list --fleet ana");
+    work.run("status --fleet ana");
+    let (status, page) = (work.run("status --fleet fleet"), metrics(&work));
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    for (holder, days) in [("edge-0", 29.0), ("admin-ana", 29.0), ("admin", 730.0)] {
+        assert_eq!(
+            status.contains(&format!("Warning: the certificate of {holder} expires on")),
+            days < 30.0,
+            "{status}"
+        );
+        let name = format!("tidecast_certificate_expiry_timestamp_seconds{{holder=\"{holder}\"}} ");
+        let expiry: f64 =
+            page.lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap();
+        assert_eq!(((expiry - now) / 86_400.0).round(), days);
+    }
+
+    work.run("certificate issue-admin --fleet fleet ana --dir ana --valid-for 1s");
+    work.run("certificate renew --fleet fleet edge-0 edge-1 edge-2 --valid-for 8s");
+    work.run("certificate revoke --fleet fleet --superseded");
+    wait_for("the edges to refuse each other", || {
+        report(&work, 0)["fleet"]["reachable"] == json!([])
+            && states(&work).contains(&"edge-2 expired".into())
+    });
+    work.refuse("list --fleet ana", "the certificate of admin-ana has expired");
+    work.refuse("get --fleet fleet patch -o copy", "expired");
+    assert!(work.status()["warnings"].to_string().contains("edge-1 expired on"));
+
+    work.run("certificate renew --fleet fleet");
+    wait_until_ready(&work);
+    work.run("get --fleet fleet patch -o copy");
+}
