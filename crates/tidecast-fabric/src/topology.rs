@@ -94,6 +94,7 @@ pub struct LineKind {
 
 /// The congestion control of an endless TCP download, as Linux has it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum Rival {
     /// Cubic.
     Cubic,

@@ -1,7 +1,7 @@
 //! A scenario's network in the fabric's terms, where each copy of a link is a link.
 
-use tidecast_fabric::{Fabric, Line, LineKind, Link, Rival, Topology};
-use tidecast_report::scenario::{self, Copies, Crowd, LinkCopy};
+use tidecast_fabric::{Fabric, Line, Link, Topology};
+use tidecast_report::scenario::{Copies, LinkCopy};
 use tidecast_report::{Population, Scenario};
 
 use crate::hosts::Hosts;
@@ -27,7 +27,7 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
         seed: scenario.seed,
         edges: scenario.fleet.edges.into(),
         links: all_copies(scenario).map(link).collect(),
-        line_kinds: scenario.crowds.iter().map(line_kind).collect(),
+        line_kinds: scenario.crowds.iter().map(|crowd| crowd.line_kind.clone()).collect(),
         lines: lines.collect(),
     };
     let mut fabric = Fabric::across(topology, hosts.fabric_addresses(), hosts.edge_hosts);
@@ -52,31 +52,4 @@ pub(super) fn indices_of(scenario: &Scenario, copies: &Copies) -> Vec<usize> {
 fn index_of(scenario: &Scenario, copy: LinkCopy) -> usize {
     scenario.links[..copy.link].iter().map(|link| link.count as usize).sum::<usize>()
         + copy.copy as usize
-}
-
-fn line_kind(crowd: &Crowd) -> LineKind {
-    LineKind {
-        delay: crowd.delay,
-        loss: crowd.loss,
-        burst: crowd.burst,
-        reorder: crowd.reorder,
-        multicast: crowd.multicast,
-        multicast_rate_bps: crowd.multicast_rate_bps,
-        max_groups: crowd.max_groups as usize,
-        join_delay: crowd.join_delay,
-        leave_delay: crowd.leave_delay,
-        bucket: crowd.bucket,
-        buffer: crowd.buffer,
-        batch: crowd.batch,
-        jitter: crowd.jitter,
-        burst_time: crowd.burst_time,
-        mtu: crowd.mtu,
-        max_entries: crowd.max_entries.map(|max| max as usize),
-        igmp_loss: crowd.igmp_loss,
-        rival: crowd.rival.map(|rival| match rival {
-            scenario::Rival::Cubic => Rival::Cubic,
-            scenario::Rival::Bbr => Rival::Bbr,
-            scenario::Rival::Reno => Rival::Reno,
-        }),
-    }
 }

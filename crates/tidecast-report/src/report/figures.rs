@@ -95,7 +95,7 @@ impl Figures {
         for crowd in &scenario.crowds {
             let rows: Vec<_> = rows.iter().filter(|row| row.crowd == crowd.name).collect();
             crowds.insert(crowd.name.clone(), Crowd::new(&rows));
-            if crowd.multicast && crowd.multicast_rate_bps.is_none() {
+            if crowd.line_kind.multicast && crowd.line_kind.multicast_rate_bps.is_none() {
                 with_multicast.extend(rows);
             }
         }

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use serde::Deserialize;
+use tidecast_fabric::Rival;
 use tidecast_trust::units::{Rate, Shift, Size, Span};
 use tidecast_wire::ids::Name;
 
-use super::crowd::{Rival, Shape};
+use super::crowd::Shape;
 use super::event::Disk;
 use super::model::{Bounds, Fleet};
 
@@ -64,7 +65,7 @@ pub(super) struct CrowdTable {
     pub reorder: Option<f64>,
     pub multicast: Option<bool>,
     pub multicast_rate: Option<Rate>,
-    pub max_groups: Option<u32>,
+    pub max_groups: Option<usize>,
     pub join_delay: Option<Span>,
     pub leave_delay: Option<Span>,
     pub bucket: Option<Span>,
@@ -73,7 +74,7 @@ pub(super) struct CrowdTable {
     pub jitter: Option<Span>,
     pub burst_time: Option<Span>,
     pub mtu: Option<u16>,
-    pub max_entries: Option<u32>,
+    pub max_entries: Option<usize>,
     pub igmp_loss: Option<f64>,
     pub rival: Option<Rival>,
 }

@@ -10,7 +10,7 @@ mod model;
 pub(crate) mod resolve;
 mod resolve_event;
 
-pub use crowd::{Crowd, Rival, Shape};
+pub use crowd::{Crowd, Shape};
 pub use error::ScenarioError;
 pub use event::{Action, Disk, EdgeChoice, Event, Target};
 pub use link::{Copies, Link, LinkCopy};

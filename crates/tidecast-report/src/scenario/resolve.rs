@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use tidecast_fabric::LineKind;
 use tidecast_trust::units::Span;
 use tidecast_wire::ids::Name;
 use tidecast_wire::layout::MAX_OBJECT_BYTES;
@@ -202,23 +203,31 @@ fn crowd(table: &CrowdTable, names: &Names<'_>, objects: &[Object]) -> Result<Cr
         arrive_shape: table.arrive.shape,
         line_min_bps: table.line.min.0,
         line_max_bps: table.line.max.0,
-        delay: millis_unless(table.delay, 5),
-        loss: share("loss", table.loss.unwrap_or(0.0))?,
-        burst: burst(table.burst.unwrap_or(1.0))?,
-        reorder: share("reorder", table.reorder.unwrap_or(0.0))?,
-        multicast: table.multicast.unwrap_or(true),
+        line_kind: line_kind(table)?,
+    })
+}
+
+fn line_kind(table: &CrowdTable) -> Result<LineKind, String> {
+    let usual = LineKind::default();
+    let time = |span: Option<Span>| span.map(|span| span.0);
+    Ok(LineKind {
+        delay: time(table.delay).unwrap_or(usual.delay),
+        loss: share("loss", table.loss.unwrap_or(usual.loss))?,
+        burst: burst(table.burst.unwrap_or(usual.burst))?,
+        reorder: share("reorder", table.reorder.unwrap_or(usual.reorder))?,
+        multicast: table.multicast.unwrap_or(usual.multicast),
         multicast_rate_bps: table.multicast_rate.map(|rate| rate.0),
-        max_groups: table.max_groups.unwrap_or(16),
-        join_delay: millis_unless(table.join_delay, 20),
-        leave_delay: millis_unless(table.leave_delay, 20),
-        bucket: table.bucket.map(|span| span.0),
-        buffer: table.buffer.map_or(Scenario::DEFAULT_BUFFER, |span| span.0),
-        batch: millis_unless(table.batch, 0),
-        jitter: millis_unless(table.jitter, 0),
-        burst_time: table.burst_time.map(|span| span.0),
-        mtu: table.mtu.unwrap_or(1500),
+        max_groups: table.max_groups.unwrap_or(usual.max_groups),
+        join_delay: time(table.join_delay).unwrap_or(usual.join_delay),
+        leave_delay: time(table.leave_delay).unwrap_or(usual.leave_delay),
+        bucket: time(table.bucket),
+        buffer: time(table.buffer).unwrap_or(usual.buffer),
+        batch: time(table.batch).unwrap_or(usual.batch),
+        jitter: time(table.jitter).unwrap_or(usual.jitter),
+        burst_time: time(table.burst_time),
+        mtu: table.mtu.unwrap_or(usual.mtu),
         max_entries: table.max_entries,
-        igmp_loss: share("igmp_loss", table.igmp_loss.unwrap_or(0.0))?,
+        igmp_loss: share("igmp_loss", table.igmp_loss.unwrap_or(usual.igmp_loss))?,
         rival: table.rival,
     })
 }

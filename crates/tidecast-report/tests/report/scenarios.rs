@@ -42,9 +42,10 @@ fn defaults_are_the_contracts() {
     let scenario = scenario("");
     let (link, crowd) = (&scenario.links[0], &scenario.crowds[0]);
     assert_eq!((link.count, link.delay, link.loss, link.buffer), (1, s(0.0), 0.0, s(0.05)));
-    assert_eq!((crowd.delay, crowd.loss, crowd.burst, crowd.reorder), (s(0.005), 0.0, 1.0, 0.0));
-    assert_eq!((crowd.multicast, crowd.multicast_rate_bps, crowd.max_groups), (true, None, 16));
-    assert_eq!((crowd.join_delay, crowd.leave_delay), (s(0.02), s(0.02)));
+    let line = &crowd.line_kind;
+    assert_eq!((line.delay, line.loss, line.burst, line.reorder), (s(0.005), 0.0, 1.0, 0.0));
+    assert_eq!((line.multicast, line.multicast_rate_bps, line.max_groups), (true, None, 16));
+    assert_eq!((line.join_delay, line.leave_delay), (s(0.02), s(0.02)));
 }
 
 #[test]

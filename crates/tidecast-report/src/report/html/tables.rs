@@ -65,7 +65,7 @@ pub(super) fn crowds(report: &Report) -> String {
             percent(figures.unicast_share),
             format!("{:.1} s", figures.longest_wait_s),
             format!("{:.0} ms", 1e3 * figures.queue_delay_s),
-            crowd.rival.map(|_| percent(figures.rival_share)).unwrap_or_default(),
+            crowd.line_kind.rival.map(|_| percent(figures.rival_share)).unwrap_or_default(),
             grouped(figures.refusals),
         ]
     });
