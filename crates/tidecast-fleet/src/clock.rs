@@ -105,7 +105,7 @@ impl Clock {
 
     /// Takes note of a time that another edge had reached, and voids the anchor once `witnesses` edges are ahead.
     ///
-    /// When a hypervisor pauses a machine, it can stop all of its clocks, so only other edges can show
+    /// When a hypervisor pauses a machine, it can stop all of its clocks, and then only other edges can show
     /// it. They may not show all of the pause, which is why the anchor is voided and not moved.
     pub fn compare(
         &self,
@@ -125,9 +125,16 @@ impl Clock {
         setting.ahead.insert(edge);
         if setting.ahead.len() >= witnesses {
             tracing::warn!("this machine's clock has stood still; asking the fleet for the time");
-            (setting.anchor, setting.ahead) = (None, BTreeSet::new());
-            self.voided.notify_waiters();
+            drop(setting);
+            self.void();
         }
+    }
+
+    /// Drops the anchor, and with it the lease, until another edge has told the time.
+    pub fn void(&self) {
+        let mut setting = self.setting.write().unwrap();
+        (setting.anchor, setting.ahead) = (None, BTreeSet::new());
+        self.voided.notify_waiters();
     }
 
     /// Resolves once there is no anchor.

@@ -11,6 +11,7 @@ mod leader;
 mod limits;
 mod log;
 mod node;
+mod pause_watch;
 mod protocol;
 mod raft_config;
 mod raft_network;

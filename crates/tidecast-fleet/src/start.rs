@@ -21,6 +21,7 @@ use crate::log::disk::{self, Opened};
 use crate::log::machine::StateMachine;
 use crate::log::store::LogStore;
 use crate::node::Node;
+use crate::pause_watch;
 use crate::raft_config::raft_config;
 use crate::raft_network::Network;
 use crate::recovery::gate::Gate;
@@ -88,6 +89,7 @@ async fn start(
 ) -> Result<(Arc<Node>, Inbox), Error> {
     let (id, fresh_disk) = (opened.id, opened.fresh);
     let clock = Arc::<Clock>::default();
+    pause_watch::start(&clock, pause_watch::system_clocks()).map_err(cant_start)?;
     let mesh = Arc::new(Mesh::bind(config, application, clock.clone())?);
     let network = Network {
         mesh,

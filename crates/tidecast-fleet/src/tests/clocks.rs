@@ -71,6 +71,27 @@ async fn an_edge_whose_clock_missed_a_pause_drops_its_lease_when_it_hears_anothe
 }
 
 #[tokio::test]
+async fn an_edge_that_wakes_cut_off_drops_its_lease_when_its_hardware_clock_has_jumped() {
+    let cluster = Cluster::start(3).await;
+    let paused = cluster.all_but(&[cluster.settle().await])[0];
+    let (edge, others) = (cluster.edge(paused), cluster.all_but(&[paused]));
+    let (pauses, next_pause) = std::sync::mpsc::sync_channel(0);
+    let hardware = move || {
+        next_pause.recv().ok().map(|gained: f64| gained + tidecast_net::now().0.as_secs_f64())
+    };
+    crate::pause_watch::start(&edge.node.clock, vec![Box::new(hardware)]).unwrap();
+    cluster.cut(&[paused], &others);
+    cluster.cut(&others, &[paused]);
+    until("it hears no one", || edge.status().reachable.is_empty()).await;
+    (0..3).for_each(|_| pauses.send(0.0).unwrap());
+    assert!(edge.fleet_time(tidecast_net::now()).is_some());
+    (0..2).for_each(|_| pauses.send(12.0).unwrap());
+    assert_eq!((edge.fleet_time(tidecast_net::now()), edge.status().epoch), (None, None));
+    cluster.heal();
+    cluster.settle().await;
+}
+
+#[tokio::test]
 async fn a_leader_whose_clock_missed_a_pause_takes_the_time_from_the_others() {
     let cluster = Cluster::start(3).await;
     let leader = cluster.settle().await;

@@ -1,0 +1,109 @@
+//! Notices a pause of this machine that its boot clock did not count.
+//!
+//! A hypervisor that pauses a guest can stop the boot clock. An edge that wakes cut off from the
+//! fleet then has no peer to tell it that its key is out of date. But the emulated hardware clock
+//! usually follows the host's, and some guest agents set the wall clock as the guest wakes. Neither
+//! is trusted for the time: a jump only makes the edge ask the fleet again.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use tidecast_wire::time::Time;
+
+use crate::clock::Clock;
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A clock has jumped once it gains this many seconds. The hardware clock shows only whole ones.
+const JUMP: f64 = 1.5;
+/// A clock may gain this share of the time that passes, as it does while NTP slews it.
+const DRIFT: f64 = 0.001;
+const HARDWARE_CLOCK: &str = "/sys/class/rtc/rtc0/since_epoch";
+
+/// Reads a clock in seconds since 1970, if the machine has it.
+pub type ReadClock = Box<dyn Fn() -> Option<f64> + Send>;
+
+/// How far one clock is ahead of the boot clock.
+#[derive(Default)]
+struct Lead {
+    /// The least that it has been, allowing for drift, and when. So short pauses add up.
+    least: Option<(f64, Time)>,
+}
+
+/// The hardware clock and the wall clock.
+pub fn system_clocks() -> Vec<ReadClock> {
+    let hardware = || std::fs::read_to_string(HARDWARE_CLOCK).ok()?.trim().parse().ok();
+    let wall = || Some(SystemTime::now().duration_since(UNIX_EPOCH).ok()?.as_secs_f64());
+    vec![Box::new(hardware), Box::new(wall)]
+}
+
+/// Voids the anchor whenever one of `others` jumps ahead, for as long as `clock` is in use. It has
+/// a thread of its own, as a hardware clock can take milliseconds to read.
+pub fn start(clock: &Arc<Clock>, others: Vec<ReadClock>) -> std::io::Result<()> {
+    let clock = Arc::downgrade(clock);
+    let mut others: Vec<_> = others.into_iter().map(|read| (read, Lead::default())).collect();
+    let watch = move || {
+        while let Some(clock) = clock.upgrade() {
+            for (read, lead) in &mut others {
+                let (before, reading, after) = (tidecast_net::now(), read(), tidecast_net::now());
+                if reading.is_some_and(|reading| lead.has_jumped(before, reading, after)) {
+                    tracing::warn!(
+                        "this machine may have been paused; asking the fleet for the time"
+                    );
+                    clock.void();
+                }
+            }
+            std::thread::sleep(LOOK_EVERY);
+        }
+    };
+    std::thread::Builder::new().name("pause-watch".into()).spawn(watch).map(drop)
+}
+
+impl Lead {
+    /// Takes a reading that was made between two times of the boot clock.
+    fn has_jumped(&mut self, before: Time, reading: f64, after: Time) -> bool {
+        let [most, fewest] = [before, after].map(|time| reading - time.0.as_secs_f64());
+        let least =
+            self.least.map_or(most, |(least, at)| least + DRIFT * (after - at).as_secs_f64());
+        let has_jumped = fewest > least + JUMP;
+        self.least = Some((if has_jumped { most } else { least.min(most) }, after));
+        has_jumped
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The tenths of a second, in an hour, at which a clock of whole seconds is seen to jump.
+    fn jumps(gained: impl Fn(f64) -> f64) -> Vec<u32> {
+        let mut lead = Lead::default();
+        let has_jumped = |tenths: &u32| {
+            let now = f64::from(*tenths) / 10.0;
+            let time = Time(Duration::from_secs_f64(now));
+            lead.has_jumped(time, (1e9 + 0.37 + now + gained(now)).floor(), time)
+        };
+        (0..36_000).filter(has_jumped).collect()
+    }
+
+    #[test]
+    fn a_pause_is_seen_once_and_drift_or_a_step_back_never() {
+        assert_eq!(jumps(|now| if now < 60.0 { 0.0 } else { 2.5 }), [600]);
+        assert_eq!(jumps(|now| now * 0.0005), [0; 0]);
+        assert_eq!(jumps(|now| if now < 60.0 { 0.0 } else { -3600.0 }), [0; 0]);
+    }
+
+    #[test]
+    fn short_pauses_add_up() {
+        let seen = jumps(|now| 0.2 * now.min(10.0).floor());
+        assert!(matches!(seen[..], [tenths] if tenths <= 90), "{seen:?}");
+    }
+
+    #[test]
+    fn a_process_that_is_stopped_while_it_reads_sees_no_jump() {
+        let (mut lead, at) = (Lead::default(), |seconds| Time(Duration::from_secs(seconds)));
+        let readings = [(0, 100.0, 0), (1, 101.0, 31), (32, 162.0, 62), (63, 163.0, 63)];
+        for (before, reading, after) in readings {
+            assert!(!lead.has_jumped(at(before), reading, at(after)), "at {after}");
+        }
+    }
+}
