@@ -40,6 +40,8 @@ pub struct Connection {
     last_flight: LastFlight,
     /// When the edge next asks for an acknowledgement of its data, unless a packet comes first.
     pub(crate) ping_at: Option<Time>,
+    /// The last address at which the peer was shown to receive. The handshake shows the first.
+    validated_address: SocketAddr,
     pacing: Pacing,
     control: Stream,
     data: Stream,
@@ -65,6 +67,7 @@ impl Connection {
         let (last_flight, control, data, control_out, data_out) = Default::default();
         Self {
             handle,
+            validated_address: quic.remote_address(),
             quic,
             dirty: true,
             deadline: None,
@@ -121,6 +124,11 @@ impl Connection {
     /// Where the peer is now.
     pub fn remote_address(&self) -> SocketAddr {
         self.quic.remote_address()
+    }
+
+    /// Where the peer is now, once it has shown that it receives there (RFC 9000, section 8.2).
+    pub fn validated_address(&self) -> Option<SocketAddr> {
+        Some(self.validated_address).filter(|address| *address == self.remote_address())
     }
 
     /// The percentage of the packets sent since the last call that were lost.
@@ -276,6 +284,7 @@ impl Connection {
         // A console's budget for retries admits one packet at a time, and QUIC repeats in pairs.
         let most = if self.quic.side() == Side::Client { 1 } else { MAX_BATCH };
         let batch = rate_bps.map_or(Ok(most), |rate_bps| self.pacing.batch(now, rate_bps, mtu));
+        let unvalidated = self.validated_address().is_none().then(|| self.quic.stats().frame_tx);
         let poll = |batch| self.quic.poll_transmit(clock::instant(now), batch, buffer);
         let Some(sent) = batch.ok().and_then(poll) else {
             let timer = self.quic.poll_timeout().map(clock::time);
@@ -301,6 +310,14 @@ impl Connection {
             self.pacing.on_sent(now, rate_bps, sent.size);
         }
         let (to, segment_size) = (sent.destination, sent.segment_size.unwrap_or(sent.size));
+        if let Some(before) = unvalidated {
+            // quinn does not say when a path is validated. Until then it adds a challenge to every
+            // packet that has an acknowledgement.
+            let after = self.quic.stats().frame_tx;
+            if after.acks > before.acks && after.path_challenge == before.path_challenge {
+                self.validated_address = to;
+            }
+        }
         let transmit = Transmit { to, segment_size };
         self.sent_bytes += transmit.wire_bytes(sent.size);
         self.last_sent = now;

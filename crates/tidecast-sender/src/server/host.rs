@@ -47,9 +47,8 @@ impl Connections for Hosted<'_> {
             self.host.observe(session_id, Activity::Sent(message));
             *self.control_bytes += entry.connection.send(message);
             if let ToConsole::Own(Notice::Offer(offer)) = message {
-                let address = entry.connection.remote_address();
                 entry.trains =
-                    Some(TrainAllowance::new(address, offer.layout, offer.fastest_line_bps).into());
+                    Some(TrainAllowance::new(offer.layout, offer.fastest_line_bps).into());
             }
         }
     }

@@ -286,9 +286,10 @@ impl Server {
                         hosted.host.observe(session_id, Activity::Received(&message));
                         if let Message::Own(Request::Probe(probe)) = message {
                             let train = hosted.table.get_mut(session_id).and_then(|entry| {
-                                let from = entry.connection.remote_address();
+                                // A console could claim any address, and aim trains at it.
+                                let to = entry.connection.validated_address()?;
                                 let is_held = entry.connection.is_held(moment.now);
-                                entry.trains.as_mut()?.admit(probe, from, |bits, first| {
+                                entry.trains.as_mut()?.admit(probe, to, |bits, first| {
                                     !is_held
                                         && sessions
                                             .afford_probe(moment.now, session_id, bits, first)

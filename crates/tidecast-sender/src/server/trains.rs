@@ -22,10 +22,8 @@ const LONGEST: Duration = Duration::from_secs(2);
 const BATCH: Duration = Duration::from_micros(500);
 const BATCH_BYTES: usize = 60_000;
 
-/// What one connection may still be sent, and where.
+/// What one connection may still be sent.
 pub(super) struct TrainAllowance {
-    /// The address that the handshake proved. A console could claim any other, and aim trains at it.
-    address: SocketAddr,
     layout: Layout,
     fastest_line_bps: u64,
     packets: u64,
@@ -51,21 +49,21 @@ pub(super) struct Train {
 }
 
 impl TrainAllowance {
-    pub fn new(address: SocketAddr, layout: Layout, fastest_line_bps: u64) -> Self {
+    pub fn new(layout: Layout, fastest_line_bps: u64) -> Self {
         let packets = layout.length() / layout.symbol_size() as u64 / OBJECT_PARTS + SPARE_PACKETS;
-        Self { address, layout, fastest_line_bps, packets, has_had_train: false }
+        Self { layout, fastest_line_bps, packets, has_had_train: false }
     }
 
-    /// The train for a probe that came `from` an address. It has one short packet if the probe is past a
+    /// The train for a probe from a validated address. It has one short packet if the probe is past a
     /// limit, or if the links can't `afford` its bits, knowing whether it is the connection's first.
     pub fn admit(
         &mut self,
         probe: Probe,
-        from: SocketAddr,
+        to: SocketAddr,
         afford: impl FnOnce(u64, bool) -> bool,
     ) -> Option<Train> {
-        let Self { address: to, layout, fastest_line_bps, .. } = *self;
-        if from != to || self.packets == 0 {
+        let Self { layout, fastest_line_bps, .. } = *self;
+        if self.packets == 0 {
             return None;
         }
         let rate_bps = probe.rate_bps.clamp(1, fastest_line_bps.saturating_mul(MOST_LINES).max(1));
@@ -166,8 +164,7 @@ mod tests {
     #[test]
     fn a_train_is_paced_at_no_more_than_the_limit() {
         let (mut trains, mut buffer, mut packets) = (Trains::default(), Vec::new(), Vec::new());
-        let train =
-            TrainAllowance::new(HOME, layout(), FASTEST).admit(probe(100), HOME, |_, _| true);
+        let train = TrainAllowance::new(layout(), FASTEST).admit(probe(100), HOME, |_, _| true);
         trains.start(3, train.unwrap());
         while let Some(now) = trains.due() {
             let transmit = trains.poll_transmit(now, &mut buffer).unwrap();
@@ -184,15 +181,14 @@ mod tests {
     }
 
     #[test]
-    fn trains_are_limited_to_a_proven_address_a_share_of_the_object_and_spare_links() {
-        let mut allowance = TrainAllowance::new(HOME, layout(), FASTEST);
-        let mut sent = |packets, from, spare| {
-            allowance.admit(probe(packets), from, |_, _| spare).map(|train| train.packets)
+    fn trains_are_limited_to_a_share_of_the_object_and_spare_links() {
+        let mut allowance = TrainAllowance::new(layout(), FASTEST);
+        let mut sent = |packets, spare| {
+            allowance.admit(probe(packets), HOME, |_, _| spare).map(|train| train.packets)
         };
-        assert_eq!(sent(10, ([127, 0, 0, 2], 9).into(), true), None);
-        assert_eq!(sent(10, HOME, false), Some(1));
-        assert_eq!(sent(500, HOME, true), Some(500));
-        assert_eq!(sent(500, HOME, true), Some(1));
-        assert!((0..100).filter_map(|_| sent(1, HOME, true)).count() < 100);
+        assert_eq!(sent(10, false), Some(1));
+        assert_eq!(sent(500, true), Some(500));
+        assert_eq!(sent(500, true), Some(1));
+        assert!((0..100).filter_map(|_| sent(1, true)).count() < 100);
     }
 }
