@@ -45,3 +45,18 @@ fn the_last_edge_of_24_is_found_in_time() {
         assert_eq!(run(&scenario, false).err().map(|breach| breach.to_string()), None, "{seed}");
     }
 }
+
+/// The outage outlasts a console's reserve of packets, and a burst outlasts a few slow probes.
+#[test]
+fn a_lone_edge_that_returns_is_found_in_time_through_bursts() {
+    for seed in 0..8 {
+        let (at, lasts) = (Duration::from_secs(6), Duration::from_secs(20 + seed));
+        let faults = vec![Fault { at, lasts, trouble: Trouble::KillEdges(vec![0], Disk::Kept) }];
+        let mut scenario = Scenario { seed, faults, length: 1_500_001, ..Scenario::steady(1, 40) };
+        for (nth, customer) in scenario.customers.iter_mut().enumerate() {
+            (customer.line.loss, customer.line.burst) = (0.1, 4.0);
+            customer.multicast = nth % 2 == 0;
+        }
+        assert_eq!(run(&scenario, false).err().map(|breach| breach.to_string()), None, "{seed}");
+    }
+}

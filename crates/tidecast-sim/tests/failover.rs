@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidecast_sim::{Disk, Fault, Scenario, Trouble, run};
+use tidecast_sim::{Cause, Disk, Fault, Scenario, Trouble, run};
 
 /// One of the pairs is the only channel's sender and standby, and some consoles are connected to
 /// those two. No edge can tell such a console of the third edge in time.
@@ -44,4 +44,28 @@ fn a_dead_edges_members_get_their_next_key_in_time_whenever_it_dies() {
         let outcome = run(&Scenario { seed, faults, ..crowd.clone() }, false).unwrap();
         assert_eq!(outcome.missed_a_key, [0; 0], "when edges died at {at:?}");
     }
+}
+
+/// How many consoles' probes go out in each second from the one in which their only edge dies.
+fn probes_after_a_death(at: Duration, earlier: Option<Fault>) -> Vec<u64> {
+    let trouble = Trouble::KillEdges(vec![0], Disk::Kept);
+    let faults = earlier.into_iter().chain([Fault { at, lasts: Duration::from_secs(4), trouble }]);
+    let mut scenario = Scenario { faults: faults.collect(), ..Scenario::steady(1, 6) };
+    scenario.customers.iter_mut().for_each(|customer| customer.multicast = false);
+    let seconds = run(&scenario, false).unwrap().traffic.into_iter().skip(at.as_secs() as usize);
+    seconds.map(|second| second.up.get(&Cause::EdgeProbe).map_or(0, |up| up.packets)).collect()
+}
+
+#[test]
+fn a_console_that_has_waited_for_a_block_looks_for_another_edge_sooner() {
+    let at = Duration::from_secs(15);
+    let served = probes_after_a_death(at, None);
+    assert!(served[..2] == [0, 0] && served[2] > 0, "{served:?}");
+    let hung_disk = Fault {
+        at: at - Duration::from_millis(4700),
+        lasts: Duration::from_secs(5),
+        trouble: Trouble::SlowDisk(0, Duration::from_secs(60)),
+    };
+    let pressed = probes_after_a_death(at, Some(hung_disk));
+    assert!(pressed[0] + pressed[1] >= 6, "{pressed:?}");
 }

@@ -243,6 +243,7 @@ impl Connections {
         if silent && !held && !self.retries.has_reserve(now) {
             download.suspend_fetches(now);
         }
+        self.dialer.persists = !self.is_served && self.retries.doubts_line(now);
         while now >= self.uplink_free {
             let pace = match self.retries.has_reserve(now) {
                 true => Pace::Hurried,

@@ -31,6 +31,8 @@ const REACHED: Duration = Duration::from_secs(10);
 const BLAME: Duration = Duration::from_millis(4500);
 /// A line is clean while its channels lose less than this share, once this many packets have come.
 const CLEAN_LOSS: f32 = 0.03;
+/// A line that has lately lost three packets close together passes this share, and may lose more.
+const DOUBTFUL_LOSS: f32 = 0.01;
 const FEWEST_PACKETS: u64 = 32;
 /// The packets over which the share lost rises, and over which it falls: a line that loses packets
 /// in long bursts looks clean between them.
@@ -200,10 +202,19 @@ impl Retries {
     }
 
     pub fn has_reserve(&self, now: Time) -> bool {
+        self.suspects_line(now, CLEAN_LOSS) && self.reserve_at(now) >= 1.0
+    }
+
+    /// Whether a run of unanswered probes may be the line's doing. Unlike the reserve, this lasts
+    /// through an outage of any length, since an edge can return at any moment.
+    pub fn doubts_line(&self, now: Time) -> bool {
+        self.suspects_line(now, DOUBTFUL_LOSS)
+    }
+
+    fn suspects_line(&self, now: Time, least_loss: f32) -> bool {
         let ((_, peak), (packets, _)) = self.loss;
-        (peak >= CLEAN_LOSS || packets < FEWEST_PACKETS || now < self.reached_until)
+        (peak >= least_loss || packets < FEWEST_PACKETS || now < self.reached_until)
             && now >= self.blamed_until.max(self.held_until)
-            && self.reserve_at(now) >= 1.0
     }
 
     pub fn spend_reserve(&mut self, now: Time) {

@@ -24,6 +24,9 @@ const FIRST_GAP: Duration = Duration::from_millis(300);
 const LONGEST_HANDSHAKE_GAP: Duration = Duration::from_millis(2400);
 /// The gap between probes on a lossy line, and for a console whose own edge is only overloaded.
 const HURRIED_GAP: Duration = Duration::from_millis(80);
+/// The longest gap while the line may lose a run of probes. It is the gap in a fleet of 24, so no
+/// edge of a smaller one gets more probes from each of its consoles than one of those does.
+const PERSISTENT_GAP: Duration = Duration::from_millis(167);
 const IDLE_GAP: Duration = Duration::from_secs(3);
 /// A console that full edges turn away asks again after a quarter of the time that it has waited,
 /// up to this long. A large crowd's probes would otherwise take the CPU that it is waiting for.
@@ -80,6 +83,8 @@ pub(crate) struct Dialer {
     /// Since when it has been turned away for want of room. It then asks with probes alone.
     queueing_since: Option<Time>,
     probes_pass: bool,
+    /// Whether the line may be what loses the probes, so that a few would not be enough.
+    pub persists: bool,
     rng: SmallRng,
 }
 
@@ -116,6 +121,7 @@ impl Dialer {
             rebuffs,
             queueing_since: None,
             probes_pass,
+            persists: false,
             rng,
         };
         dialer.learn(edges);
@@ -180,14 +186,15 @@ impl Dialer {
         search.is_pressed = pace == Pace::Pressed;
         search.began_pressed |= search.probes == 0 && search.is_pressed;
         let is_late = search.began_pressed && (search.probes as usize) < count;
+        let longest = if self.persists { PERSISTENT_GAP } else { ROUND };
         let gap = match search.need {
             Need::IdlerEdge => IDLE_GAP,
             // An edge that is out of CPU answers late, and must not be asked more for that.
             _ if self.queueing_since.is_some() && search.probes < 3 => IDLE_GAP / 2,
             _ if self.edges[index].dialled == Some(now) => 2 * FIRST_GAP,
             _ if pace == Pace::Hurried => HURRIED_GAP,
-            _ if is_late => ROUND / 2 / count.max(3) as u32,
-            _ => doubled(search.probes).min(ROUND / count.max(3) as u32),
+            _ if is_late => longest.min(ROUND / 2 / count.max(3) as u32),
+            _ => longest.min(doubled(search.probes)).min(ROUND / count.max(3) as u32),
         };
         search.next_probe = now + gap.mul_f32(self.rng.random_range(0.8..1.2));
         (search.probes, self.next_probed) = (search.probes + 1, index + 1);

@@ -143,3 +143,17 @@ fn a_search_that_begins_late_makes_only_its_first_round_faster() {
     };
     assert_eq!((rounds(Pace::Steady), rounds(Pace::Pressed)), ([4.0, 4.0], [2.0, 4.0]));
 }
+
+#[test]
+fn a_console_that_doubts_its_line_probes_any_fleet_as_often_as_one_of_24() {
+    let probes_a_second = |edges, persists| {
+        let mut dialer = Dialer::new(&(0..edges).map(address).collect::<Vec<_>>(), 1);
+        dialer.persists = persists;
+        dialer.set_need(Time::default(), Some(Need::Replacement));
+        let steps = (0..60_000).map(|millis| Time(Duration::from_millis(millis)));
+        let is_probe = |now: &Time| matches!(dialer.dial(*now, Pace::Steady), Some(Call::Probe(_)));
+        (steps.filter(is_probe).count() as f32 / 60.0).round()
+    };
+    assert_eq!([1, 3, 24].map(|edges| probes_a_second(edges, false)), [1.0, 1.0, 6.0]);
+    assert_eq!([1, 3, 24].map(|edges| probes_a_second(edges, true)), [6.0; 3]);
+}
