@@ -21,22 +21,31 @@ pub(super) struct Candidate {
 pub(super) struct Candidates {
     title: u32,
     pub all: Vec<Candidate>,
+    /// The fleet's other edges, which may soon be candidates again.
+    pub absent: Vec<Candidate>,
     /// Filled on demand, as most titles are idle when an edge fails.
     rankings: Vec<OnceLock<Vec<Candidate>>>,
 }
 
 impl Candidates {
-    pub fn new(title: &Title, all: Vec<Candidate>) -> Self {
-        Self { title: title.number, all, rankings: vec![OnceLock::new(); title.stripes.len()] }
+    pub fn new(title: &Title, all: Vec<Candidate>, absent: Vec<Candidate>) -> Self {
+        let rankings = vec![OnceLock::new(); title.stripes.len()];
+        Self { title: title.number, all, absent, rankings }
     }
 
     /// A channel's candidates, first choice first.
     pub fn ranked(&self, channel: ChannelIndex) -> &[Candidate] {
-        self.rankings[usize::from(channel)].get_or_init(|| {
-            let mut ranked = self.all.clone();
-            ranked.sort_by_key(|c| (c.impaired, Reverse(weight(self.title, channel, c.edge))));
-            ranked
-        })
+        self.rankings[usize::from(channel)].get_or_init(|| self.rank(channel, self.all.clone()))
+    }
+
+    /// The ranking that a channel would have if every edge were back.
+    pub fn ranked_with_absent(&self, channel: ChannelIndex) -> Vec<Candidate> {
+        self.rank(channel, [&self.all[..], &self.absent].concat())
+    }
+
+    fn rank(&self, channel: ChannelIndex, mut edges: Vec<Candidate>) -> Vec<Candidate> {
+        edges.sort_by_key(|c| (c.impaired, Reverse(weight(self.title, channel, c.edge))));
+        edges
     }
 }
 

@@ -267,14 +267,14 @@ impl ChannelSender {
                 false => peers.standing(edge, title),
             };
             if peers.is_certain() {
-                let candidates = moment.catalogue.edges.iter().filter_map(|(&edge, address)| {
-                    Some(Candidate {
-                        edge,
-                        source: address.ip(),
-                        impaired: candidacy(edge)?.impaired,
-                    })
-                });
-                title_state.set_candidates(candidates.collect());
+                let (mut candidates, mut absent) = (Vec::new(), Vec::new());
+                for (&edge, address) in &moment.catalogue.edges {
+                    let standing = candidacy(edge);
+                    let impaired = standing.is_some_and(|standing| standing.impaired);
+                    let list = if standing.is_some() { &mut candidates } else { &mut absent };
+                    list.push(Candidate { edge, source: address.ip(), impaired });
+                }
+                title_state.set_candidates(candidates, absent);
             }
             let review = Review {
                 now,

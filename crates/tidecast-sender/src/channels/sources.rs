@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
-use super::candidates::Candidates;
+use super::candidates::{Candidate, Candidates};
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::message::{JOINED_SOURCES, MAX_SOURCES};
 
@@ -49,10 +49,18 @@ impl SourceTable {
             };
             // Edges on one machine share an address.
             list.dedup();
-            for candidate in self.candidates.ranked(channel) {
-                if list.len() < MAX_SOURCES && !list.contains(&candidate.source) {
-                    list.push(candidate.source);
+            let mut fill = |most: usize, edges: &[Candidate]| {
+                for edge in edges {
+                    if list.len() < most && !list.contains(&edge.source) {
+                        list.push(edge.source);
+                    }
                 }
+            };
+            let ranked = self.candidates.ranked(channel);
+            fill(JOINED_SOURCES, ranked);
+            // A member may hold this list for an epoch, and an absent edge can return sooner.
+            if ranked.len() >= JOINED_SOURCES {
+                fill(MAX_SOURCES, &self.candidates.ranked_with_absent(channel));
             }
             list.into()
         })

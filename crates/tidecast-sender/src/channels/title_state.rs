@@ -48,7 +48,7 @@ pub(super) struct TitleState {
 
 impl TitleState {
     pub fn new(now: Time, title: &Arc<Title>) -> Self {
-        let candidates = Arc::new(Candidates::new(title, Vec::new()));
+        let candidates = Arc::new(Candidates::new(title, Vec::new(), Vec::new()));
         Self {
             sources: SourceTable::new(candidates.clone(), vec![None; title.stripes.len()]).into(),
             candidates,
@@ -174,9 +174,9 @@ impl TitleState {
         }));
     }
 
-    pub fn set_candidates(&mut self, all: Vec<Candidate>) {
-        if all != self.candidates.all {
-            self.candidates = Candidates::new(&self.channel_map.title, all).into();
+    pub fn set_candidates(&mut self, all: Vec<Candidate>, absent: Vec<Candidate>) {
+        if all != self.candidates.all || absent != self.candidates.absent {
+            self.candidates = Candidates::new(&self.channel_map.title, all, absent).into();
         }
     }
 

@@ -291,3 +291,25 @@ fn an_edge_that_has_just_started_takes_no_console_before_it_can_name_senders() {
     let session = (0..100).find(is_admitted).unwrap();
     assert_eq!(shards[0].say(session, Request::Join(0)), [Told::Key(1)]);
 }
+
+#[test]
+fn a_member_knows_every_successor_when_one_minority_returns_and_another_dies() {
+    for first in (0..15).step_by(3) {
+        let edges = |range: std::ops::Range<usize>| range.map(move |nth| (first + nth) % 15);
+        let (mut fleet, own) = (Fleet::new(15, 15), (first + 7) % 15);
+        fleet.stopped.extend(edges(0..7));
+        fleet.run(2000);
+        enrol(&mut fleet, own);
+        let known = fleet.shards[own].transcript.sources.clone();
+        assert_eq!(known.len(), usize::from(CHANNELS));
+        fleet.stopped.clear();
+        fleet.run(3000);
+        fleet.stopped.extend(edges(8..15));
+        fleet.run(750);
+        assert_one_sender_each(&fleet);
+        for (senders, sources) in fleet.senders().iter().zip(known.values()) {
+            let sources: Vec<_> = sources.iter().copied().map(edge_at).collect();
+            assert!(sources.contains(&senders[0]), "{senders:?} is not in {sources:?}");
+        }
+    }
+}
