@@ -84,7 +84,7 @@ impl EdgeConfig {
         let folder = folder_of(path)?;
         config.paths().for_each(|path| *path = folder.join(&path));
         config.check().map_err(|cause| Error::invalid(path, cause))?;
-        config.identity()?;
+        Credentials::open(&config)?;
         Ok(config)
     }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::io::{IoSlice, IoSliceMut};
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
+use std::path::PathBuf;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
@@ -57,6 +58,9 @@ pub struct Settings {
     /// The cores to run the edge on, as `taskset` lists them
     #[arg(long)]
     edge_cores: Option<String>,
+    /// A folder with a login service's public `key`, and its `tokens`, one a line for each member
+    #[arg(long)]
+    login_service: Option<PathBuf>,
 }
 
 /// What all stand-ins have done so far.
@@ -82,8 +86,12 @@ pub fn measure(settings: &Settings) -> Outcome<()> {
         backbone_bps: LINK_BPS,
         narrowest_link_bps: LINK_BPS,
     };
-    let edge =
-        &Edge::start(provider, settings.object, settings.shards, settings.edge_cores.as_deref())?;
+    let mut edge =
+        Edge::start(provider, settings.object, settings.shards, settings.edge_cores.as_deref())?;
+    if let Some(folder) = &settings.login_service {
+        edge.take_tokens_from(folder)?;
+    }
+    let edge = &edge;
     Client::new(&edge.fleet)?.set_network(map()?)?;
     let tally = &Tally::default();
     thread::scope(|scope| {

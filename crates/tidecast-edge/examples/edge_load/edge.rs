@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 use std::{env, fs, thread};
@@ -10,7 +11,7 @@ use std::{env, fs, thread};
 use tempfile::TempDir;
 use tidecast_edge::admin::{Client, PublishOptions};
 use tidecast_net::Network;
-use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
+use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec, parse_public_keys, verify_token};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::ids::{EdgeId, Name};
 
@@ -21,6 +22,8 @@ pub struct Edge {
     pub fleet: FleetDir,
     pub address: SocketAddr,
     pub title: Name,
+    /// A login service's, if the consoles don't use the fleet's own key.
+    tokens: Vec<String>,
     _scratch: TempDir,
 }
 
@@ -52,7 +55,14 @@ impl Edge {
         }
         let process = command.arg("edge").arg(path).stdout(Stdio::piped()).spawn()?;
         let object = scratch.path().join("object");
-        let mut edge = Self { process, fleet, address, title: "load".parse()?, _scratch: scratch };
+        let mut edge = Self {
+            process,
+            fleet,
+            address,
+            title: "load".parse()?,
+            tokens: Vec::new(),
+            _scratch: scratch,
+        };
         // It prints a line once it serves.
         edge.process.stdout.as_mut().expect("it is piped").read_exact(&mut [0])?;
 
@@ -70,7 +80,23 @@ impl Edge {
         Ok(edge)
     }
 
+    /// Has the fleet trust a login service, and prints what checking one of its tokens takes.
+    pub fn take_tokens_from(&mut self, folder: &Path) -> Outcome<()> {
+        let (path, client) = (folder.join("key"), Client::new(&self.fleet)?);
+        client.add_token_keys(parse_public_keys(&path, &fs::read_to_string(&path)?)?.usable)?;
+        self.tokens = fs::read_to_string(folder.join("tokens"))?.lines().map(From::from).collect();
+        let (keys, began) = (client.token_keys()?, tidecast_net::now());
+        self.tokens.iter().try_for_each(|token| verify_token(token, &keys).map(drop))?;
+        let each = (tidecast_net::now() - began) / self.tokens.len().max(1) as u32;
+        let bytes = self.tokens.last().map_or(0, String::len);
+        println!("tokens of {bytes} bytes, checked in {each:.0?} each");
+        Ok(())
+    }
+
     pub fn token(&self, console: usize) -> Outcome<String> {
+        if let Some(token) = self.tokens.get(console) {
+            return Ok(token.clone());
+        }
         let console = format!("console-{console}").parse()?;
         Ok(self.fleet.token_issuer()?.issue(&console, Duration::from_secs(3600)))
     }
