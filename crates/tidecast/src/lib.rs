@@ -7,6 +7,7 @@ mod check;
 mod children;
 mod demo;
 mod edge;
+mod gateway;
 mod get;
 mod init;
 mod interrupt;
@@ -48,6 +49,8 @@ enum Command {
     Publish(titles::Publish),
     /// Download a title, or resume a download
     Get(get::Get),
+    /// Serve titles to any HTTP client, from downloads that come by multicast
+    Gateway(gateway::Gateway),
     /// Show edges, titles and traffic. Exits 0 if the fleet can serve
     Status(status::Status),
     /// List the titles
@@ -110,6 +113,7 @@ impl Command {
             Self::Up(command) => command.run()?,
             Self::Publish(command) => command.run()?,
             Self::Get(command) => command.run()?,
+            Self::Gateway(command) => command.run()?,
             Self::Status(command) => return command.run(),
             Self::List(command) => command.run()?,
             Self::Reschedule(command) => command.run()?,

@@ -5,6 +5,7 @@ mod certificates;
 mod disks;
 mod downloads;
 mod edges;
+mod gateway;
 mod harness;
 mod library;
 mod missing_multicast;

@@ -1,0 +1,25 @@
+//! An HTTP server that gets its files from a Tidecast fleet, so that any HTTP client gets multicast.
+//!
+//! A request names a title. `names` asks the fleet which object that is, and `selection` which
+//! of its bytes to send. `store` keeps objects by their hashes, so a response never mixes two.
+//! Each `object` has one download, from which every `body` reads.
+
+mod body;
+mod fleet;
+mod names;
+mod object;
+mod problem;
+mod response;
+mod selection;
+mod server;
+mod store;
+
+pub use fleet::Fleet;
+pub use server::{Gateway, MAX_CONNECTIONS};
+pub use store::Store;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

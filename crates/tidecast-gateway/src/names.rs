@@ -1,0 +1,121 @@
+//! Finds out which object a name stands for, and whether the fleet would serve it.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use tidecast_console::{Control, Error, Layout, Name, Refusal, Wait};
+use tokio::sync::{Mutex as AsyncMutex, Semaphore};
+use tokio::time::{sleep, timeout};
+
+use crate::problem::Problem;
+use crate::{Fleet, lock};
+
+/// Each question costs an edge a handshake, so its answer is kept this long. A refusal is kept briefly.
+const FRESH: Duration = Duration::from_secs(10);
+const REFUSAL_FRESH: Duration = Duration::from_secs(1);
+/// How long the fleet has to answer, which is enough to find one live edge among 24.
+const PATIENCE: Duration = Duration::from_secs(8);
+/// The same, when an earlier answer can stand in.
+const SHORT_PATIENCE: Duration = Duration::from_secs(3);
+/// An edge may learn of a title this long after `publish` has returned.
+const NEWS_DELAY: Duration = Duration::from_millis(300);
+/// An edge allows one console eight connections, and downloads need some of them.
+const AT_ONCE: usize = 4;
+const MAX_NAMES: usize = 4096;
+
+pub(crate) struct Names {
+    fleet: Arc<Fleet>,
+    /// Requests for one name wait at its lock, and share one answer.
+    known: Mutex<HashMap<Name, Arc<AsyncMutex<Option<Answer>>>>>,
+    questions: Semaphore,
+}
+
+#[derive(Clone)]
+pub(crate) struct Found {
+    pub layout: Layout,
+    /// Why this is an earlier answer, if it is.
+    pub outage: Option<Problem>,
+}
+
+struct Answer {
+    outcome: Result<Found, Problem>,
+    fresh_until: Instant,
+}
+
+/// Ends a question that nobody waits for any more.
+struct CancelOnDrop(Control);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
+}
+
+impl Names {
+    pub fn new(fleet: Arc<Fleet>) -> Self {
+        Self { fleet, known: Mutex::default(), questions: Semaphore::new(AT_ONCE) }
+    }
+
+    pub async fn resolve(&self, name: &Name) -> Result<Found, Problem> {
+        let slot = self.slot(name);
+        let mut slot = slot.lock().await;
+        if let Some(answer) = slot.as_ref().filter(|answer| Instant::now() < answer.fresh_until) {
+            return answer.outcome.clone();
+        }
+        let earlier = slot.as_ref().and_then(|answer| Some(answer.outcome.as_ref().ok()?.layout));
+        let patience = if earlier.is_some() { SHORT_PATIENCE } else { PATIENCE };
+        let mut said = self.ask(name, patience).await;
+        if said == Err(Problem::Refused(Refusal::UnknownTitle)) {
+            sleep(NEWS_DELAY).await;
+            said = self.ask(name, patience).await;
+        }
+        let outcome = match (said, earlier) {
+            (Ok(layout), _) => Ok(Found { layout, outage: None }),
+            (Err(why), Some(layout)) if why.is_outage() => Ok(Found { layout, outage: Some(why) }),
+            (Err(why), _) => Err(why),
+        };
+        let fresh_until = Instant::now() + if outcome.is_ok() { FRESH } else { REFUSAL_FRESH };
+        *slot = Some(Answer { outcome: outcome.clone(), fresh_until });
+        outcome
+    }
+
+    /// Has the next request ask the fleet again.
+    pub fn forget(&self, name: &Name) {
+        lock(&self.known).remove(name);
+    }
+
+    fn slot(&self, name: &Name) -> Arc<AsyncMutex<Option<Answer>>> {
+        let mut known = lock(&self.known);
+        if known.len() >= MAX_NAMES {
+            known.retain(|_, slot| Arc::strong_count(slot) > 1);
+        }
+        known.entry(name.clone()).or_default().clone()
+    }
+
+    async fn ask(&self, name: &Name, patience: Duration) -> Result<Layout, Problem> {
+        let hindrance = Arc::new(Mutex::new(Problem::Unreachable(Wait::NoAnswer { foreign: 0 })));
+        let question = async {
+            let _permit = self.questions.acquire().await;
+            let download = self.fleet.download(name).on_one_thread();
+            let (control, hindrance) = (download.control(), hindrance.clone());
+            let _guard = CancelOnDrop(control.clone());
+            let look_up = move || {
+                download.look_up(&mut |event| {
+                    if let Some(problem) = Problem::of_event(&event) {
+                        if !problem.is_outage() {
+                            control.cancel();
+                        }
+                        *lock(&hindrance) = problem;
+                    }
+                })
+            };
+            tokio::task::spawn_blocking(look_up).await
+        };
+        match timeout(patience, question).await {
+            Err(_) | Ok(Ok(Err(Error::Cancelled))) => Err(lock(&hindrance).clone()),
+            Ok(Ok(outcome)) => Ok(outcome?),
+            Ok(Err(failed)) => Err(Problem::Local(failed.to_string())),
+        }
+    }
+}

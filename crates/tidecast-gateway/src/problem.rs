@@ -1,0 +1,102 @@
+//! Why a request gets no bytes, and the status that says so.
+
+use std::time::Duration;
+
+use hyper::StatusCode;
+use tidecast_console::{Error, Event, Refusal, SinkError, Wait};
+
+/// When to come back, if nobody has named a time.
+const RETRY: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub(crate) enum Problem {
+    #[error("{0}")]
+    BadName(String),
+    #[error("only GET and HEAD are served")]
+    Method,
+    #[error("the title is not the one that If-Match names")]
+    Precondition,
+    #[error("the title has {length} bytes, and these ranges of it can't be served")]
+    Range { length: u64 },
+    #[error(transparent)]
+    Refused(Refusal),
+    #[error(transparent)]
+    Unreachable(Wait),
+    /// The fleet is not the profile's, or not of this version.
+    #[error("{0}")]
+    Fleet(String),
+    #[error("the title needs {needed} bytes, and the whole store has {limit}: raise --store-size")]
+    TooLarge { needed: u64, limit: u64 },
+    #[error("the store's disk is full: {needed} more bytes are needed")]
+    DiskFull { needed: u64 },
+    #[error("the store has no room until other titles are no longer being read")]
+    StoreInUse,
+    #[error("too many titles are being read at once")]
+    TooManyTitles,
+    #[error("the download was stopped")]
+    Stopped,
+    #[error("{0}")]
+    Local(String),
+}
+
+impl Problem {
+    /// What holds a download up, if the event tells of that.
+    pub fn of_event(event: &Event) -> Option<Self> {
+        match event {
+            Event::Refused { reason, .. } => {
+                Some(Self::Refused(reason.unwrap_or(Refusal::Overloaded)))
+            }
+            Event::Waiting(wait) if *wait != Wait::Turn => Some(Self::Unreachable(*wait)),
+            _ => None,
+        }
+    }
+
+    pub fn status(&self) -> StatusCode {
+        match self {
+            Self::BadName(_) => StatusCode::BAD_REQUEST,
+            Self::Method => StatusCode::METHOD_NOT_ALLOWED,
+            Self::Precondition => StatusCode::PRECONDITION_FAILED,
+            Self::Range { .. } => StatusCode::RANGE_NOT_SATISFIABLE,
+            Self::Refused(Refusal::UnknownTitle) => StatusCode::NOT_FOUND,
+            Self::Refused(Refusal::Withdrawn) => StatusCode::GONE,
+            Self::Refused(Refusal::Lost) | Self::Fleet(_) => StatusCode::BAD_GATEWAY,
+            Self::Refused(reason) if is_about_the_console(*reason) => StatusCode::FORBIDDEN,
+            Self::Refused(_) | Self::StoreInUse | Self::TooManyTitles | Self::Stopped => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
+            Self::Unreachable(_) => StatusCode::GATEWAY_TIMEOUT,
+            Self::TooLarge { .. } | Self::DiskFull { .. } => StatusCode::INSUFFICIENT_STORAGE,
+            Self::Local(_) => StatusCode::INTERNAL_SERVER_ERROR,
+        }
+    }
+
+    pub fn retry_after(&self) -> Option<Duration> {
+        (self.status() == StatusCode::SERVICE_UNAVAILABLE).then_some(RETRY)
+    }
+
+    /// Whether it says only that the fleet can't answer now, and nothing of the title or the token.
+    pub fn is_outage(&self) -> bool {
+        match self {
+            Self::Refused(Refusal::NotReleased | Refusal::Replaced) => false,
+            Self::Refused(_) => self.status() == StatusCode::SERVICE_UNAVAILABLE,
+            other => matches!(other, Self::Unreachable(_)),
+        }
+    }
+}
+
+fn is_about_the_console(reason: Refusal) -> bool {
+    reason.needs_another_token() || matches!(reason, Refusal::Revoked | Refusal::TokenNotYetValid)
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Refused(reason) => Self::Refused(reason),
+            Error::UnexpectedHash { .. } => Self::Refused(Refusal::Replaced),
+            Error::Cancelled => Self::Stopped,
+            Error::Sink(SinkError::DiskFull { needed }) => Self::DiskFull { needed },
+            Error::Untrusted(_) | Error::Incompatible => Self::Fleet(error.to_string()),
+            _ => Self::Local(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Accepts connections, and answers their requests.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::http::request::Parts;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::net::sockopt::set_tcp_user_timeout;
+use tidecast_console::{Name, Refusal};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{interval, sleep, timeout};
+
+use crate::body::{Body, Cut, Piece, Writer};
+use crate::names::{Found, Names};
+use crate::object::{Lease, State};
+use crate::problem::Problem;
+use crate::selection::{self, Selection};
+use crate::{Fleet, Store, response};
+
+/// Connections served at once. More wait in the kernel's backlog.
+pub const MAX_CONNECTIONS: usize = 1024;
+/// How long a connection may take to send its next request.
+const IDLE: Duration = Duration::from_secs(30);
+/// A client that takes nothing for this long is cut off, so that its title can be evicted.
+const STUCK_MILLIS: u32 = 300_000;
+/// The most that a request's head may take, and that is queued for a client.
+const BUFFER_BYTES: usize = 64 << 10;
+/// How long a response's head waits for the object to open, as a failure could still be its status.
+const OPENING: Duration = Duration::from_secs(2);
+/// The pause after `accept` fails, as it does when the process is out of descriptors.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Serves a fleet's titles over HTTP/1.1.
+pub struct Gateway {
+    fleet: Arc<Fleet>,
+    names: Names,
+    store: Arc<Store>,
+}
+
+impl Gateway {
+    /// A gateway that keeps what it downloads in `store`.
+    pub fn new(fleet: Fleet, store: Store) -> Arc<Self> {
+        let fleet = Arc::new(fleet);
+        Arc::new(Self { names: Names::new(fleet.clone()), fleet, store: store.into() })
+    }
+
+    /// Answers requests until the future is dropped.
+    pub async fn serve(self: Arc<Self>, listener: TcpListener) {
+        let (mut connections, mut reviews) = (JoinSet::new(), interval(REVIEW_INTERVAL));
+        loop {
+            tokio::select! {
+                accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
+                    Ok((stream, _)) => drop(connections.spawn(self.clone().converse(stream))),
+                    Err(_) => sleep(ACCEPT_RETRY).await,
+                },
+                Some(_) = connections.join_next() => {}
+                _ = reviews.tick() => {
+                    let store = self.store.clone();
+                    spawn_blocking(move || store.review());
+                }
+            }
+        }
+    }
+
+    /// Replaces the token, for the downloads that are running too.
+    pub fn renew_token(&self, token: String) {
+        self.fleet.set_token(token.clone());
+        self.store.open_objects().iter().for_each(|object| object.control.renew_token(&*token));
+    }
+
+    /// Ends every download, and gives them up to `patience` to save what they have.
+    pub async fn stop(&self, patience: Duration) {
+        let objects = self.store.open_objects();
+        objects.iter().for_each(|object| object.fail(Problem::Stopped));
+        let ended = async {
+            while objects.iter().any(|object| object.is_running()) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let _leaving_is_safe = timeout(patience, ended).await;
+    }
+
+    async fn converse(self: Arc<Self>, stream: TcpStream) -> hyper::Result<()> {
+        let _only_tuning = (stream.set_nodelay(true), set_tcp_user_timeout(&stream, STUCK_MILLIS));
+        let service = service_fn(|request: Request<_>| async {
+            let (head, _) = request.into_parts();
+            let (method, path) = (head.method.as_str(), head.uri.path());
+            let response = self.answer(&head).await.unwrap_or_else(|problem| {
+                tracing::info!(method, path, status = problem.status().as_u16(), %problem);
+                response::refusal(&problem)
+            });
+            let range = head.headers.get(hyper::header::RANGE);
+            tracing::debug!(method, path, ?range, status = response.status().as_u16());
+            Ok::<_, Infallible>(response)
+        });
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE)
+            .max_buf_size(BUFFER_BYTES)
+            .serve_connection(TokioIo::new(stream), service)
+            .await
+    }
+
+    async fn answer(self: &Arc<Self>, head: &Parts) -> Result<Response<Body>, Problem> {
+        if head.method != Method::GET && head.method != Method::HEAD {
+            return Err(Problem::Method);
+        }
+        let name = selection::name(head.uri.path())?;
+        let Found { layout, outage } = self.names.resolve(&name).await?;
+        let etag = response::etag(&layout);
+        let selection = selection::select(&head.method, &head.headers, &etag, layout.length())?;
+        let (mut response, pieces) = response::selected(&layout, &selection);
+        let of_object = |piece: &Piece| match piece {
+            Piece::Object(range) if !range.is_empty() => Some(range.clone()),
+            _ => None,
+        };
+        let ranges: Vec<_> = pieces.iter().filter_map(of_object).collect();
+        if head.method == Method::HEAD || ranges.is_empty() {
+            return Ok(response);
+        }
+
+        let (gateway, title) = (self.clone(), name.clone());
+        let lease = spawn_blocking(move || gateway.store.lease(&gateway.fleet, &title, layout));
+        let mut lease = lease.await.map_err(|failed| Problem::Local(failed.to_string()))??;
+        let State { reader, hindrance, failure } = opened(&mut lease).await;
+        let proven_until = |offset| reader.as_ref().map_or(offset, |it| it.proven_until(offset));
+        let lacking =
+            ranges.iter().map(|range| range.end.saturating_sub(proven_until(range.start)));
+        let lacking: u64 = lacking.sum();
+        let cannot_begin = reader.is_some() && proven_until(ranges[0].start) == ranges[0].start;
+        let hindrance = hindrance.or(outage).filter(|_| cannot_begin);
+        if let Some(problem) = failure.filter(|_| lacking > 0).or(hindrance) {
+            self.note(&name, &problem);
+            return Err(problem);
+        }
+
+        let is_part = matches!(selection, Selection::Ranges(_))
+            && ranges.iter().all(|range| *range != (0..layout.length()));
+        let is_hurried = is_part
+            && (selection::is_urgent(&head.headers) || lease.spend_on_short_ranges(lacking));
+        if is_hurried && lacking > 0 {
+            lease.want(ranges);
+        }
+        let (writer, body) = Writer::new(lease, is_hurried);
+        *response.body_mut() = body;
+        let gateway = self.clone();
+        tokio::spawn(async move {
+            if let Err(Cut::Problem(problem)) = writer.write(pieces).await {
+                tracing::warn!(title = name.as_str(), %problem, "a response was cut short");
+                gateway.note(&name, &problem);
+            }
+        });
+        Ok(response)
+    }
+
+    /// A download may learn something of a name before the last answer about it has gone stale.
+    fn note(&self, name: &Name, problem: &Problem) {
+        if matches!(problem, Problem::Refused(reason) if Refusal::is_final(*reason)) {
+            self.names.forget(name);
+        }
+    }
+}
+
+async fn opened(lease: &mut Lease) -> State {
+    let is_open = |state: &State| state.reader.is_some() || state.failure.is_some();
+    let _slow_disk = timeout(OPENING, lease.state.wait_for(is_open)).await.is_err();
+    lease.state.borrow().clone()
+}

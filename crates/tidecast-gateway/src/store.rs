@@ -1,0 +1,210 @@
+//! The objects on disk, within a limit.
+//!
+//! Each has a folder that is named after its hash, so no name from a request reaches the file
+//! system. An object is charged its whole size from the start, so a download that begins has room.
+
+use std::collections::HashMap;
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
+
+use tidecast_console::{Layout, Name};
+
+use crate::object::{Lease, Object};
+use crate::problem::Problem;
+use crate::{Fleet, lock};
+
+/// Marks a folder as a store, from which the gateway may delete.
+const LOCK_FILE: &str = "tidecast-gateway.lock";
+/// What an object's folder and the ends of its files may take.
+const OVERHEAD_BYTES: u64 = 16 << 10;
+/// Objects that are open. Each takes a file descriptor, and is proven again if it is opened again.
+const MAX_OPEN: usize = 256;
+/// Those of them that are downloading. Each takes three threads.
+const MAX_DOWNLOADS: usize = 32;
+/// A download that nobody reads lets others go first after this long, and later stops. It does not
+/// stop at once, as many clients read a title with one request after another.
+const IDLE_GIVES_WAY: Duration = Duration::from_secs(3);
+const IDLE_STOPS: Duration = Duration::from_secs(30);
+
+/// A folder of objects.
+pub struct Store {
+    folder: PathBuf,
+    limit: u64,
+    entries: Mutex<Entries>,
+    _lock: File,
+}
+
+/// By the name of the object's folder.
+type Entries = HashMap<String, Entry>;
+
+struct Entry {
+    bytes: u64,
+    used: SystemTime,
+    open: Option<Arc<Object>>,
+}
+
+impl Store {
+    /// Opens or makes a store, and removes objects until it takes at most `limit` bytes.
+    pub fn open(folder: &Path, limit: u64) -> io::Result<Self> {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let lock_path = folder.join(LOCK_FILE);
+        if !lock_path.exists() && fs::read_dir(folder)?.next().is_some() {
+            let why = "it is not empty, and is no gateway's store";
+            return Err(io::Error::new(ErrorKind::DirectoryNotEmpty, why));
+        }
+        let lock_file = File::create(lock_path)?;
+        lock_file.try_lock().map_err(|error| match error {
+            TryLockError::Error(error) => error,
+            TryLockError::WouldBlock => io::Error::other("another gateway is using it"),
+        })?;
+        let (entries, folder) = (read_entries(folder)?.into(), folder.to_owned());
+        let store = Self { folder, limit, entries, _lock: lock_file };
+        store.make_room(&mut lock(&store.entries), 0).map_err(io::Error::other)?;
+        Ok(store)
+    }
+
+    /// Starts a use of an object, and its download if need be. It may wait for the disk.
+    pub(crate) fn lease(
+        self: &Arc<Self>,
+        fleet: &Fleet,
+        name: &Name,
+        layout: Layout,
+    ) -> Result<Lease, Problem> {
+        let (hash, mut entries) = (layout.object().to_string(), lock(&self.entries));
+        let open = entries.get(&hash).and_then(|entry| entry.open.as_ref());
+        if let Some(object) = open.filter(|object| !object.has_failed()) {
+            return Ok(object.lease());
+        }
+        let (bytes, limit) = (bytes_on_disk(&layout), self.limit);
+        if bytes > limit {
+            return Err(Problem::TooLarge { needed: bytes, limit });
+        }
+        let earlier = entries.remove(&hash);
+        let room = close_some(&mut entries, MAX_DOWNLOADS, Object::is_running)
+            .and_then(|()| close_some(&mut entries, MAX_OPEN, |_| true))
+            .and_then(|()| self.make_room(&mut entries, bytes));
+        if let Err(problem) = room {
+            entries.extend(earlier.map(|entry| (hash, entry)));
+            return Err(problem);
+        }
+        let (folder, store) = (self.folder.join(&hash), Arc::downgrade(self));
+        let entry = Entry { bytes, used: SystemTime::now(), open: None };
+        let entry = entries.entry(hash).or_insert(entry);
+        let make_room = move || {
+            store.upgrade().is_some_and(|store| store.evict(&mut lock(&store.entries)).is_ok())
+        };
+        let object = fs::create_dir_all(&folder)
+            .and_then(|()| Object::start((name, layout), folder, fleet.download(name), make_room))
+            .map_err(|error| Problem::Local(format!("the store can't be used: {error}")))?;
+        Ok(entry.open.insert(object).lease())
+    }
+
+    /// Notes what is in use, and winds down the downloads that nobody reads.
+    pub(crate) fn review(&self) {
+        for (hash, entry) in &mut *lock(&self.entries) {
+            let Some(object) = &entry.open else { continue };
+            let idle = object.idle_since().map_or(Duration::ZERO, |since| since.elapsed());
+            if idle < IDLE_GIVES_WAY {
+                entry.used = SystemTime::now();
+                let folder = File::open(self.folder.join(hash));
+                let _orders_evictions_only = folder.and_then(|it| it.set_modified(entry.used));
+            } else if object.has_failed() || (object.is_running() && idle > IDLE_STOPS) {
+                entry.close();
+            } else {
+                object.control.set_priority(-1);
+            }
+        }
+    }
+
+    pub(crate) fn open_objects(&self) -> Vec<Arc<Object>> {
+        lock(&self.entries).values().filter_map(|entry| entry.open.clone()).collect()
+    }
+
+    /// Removes nothing unless that makes enough room.
+    fn make_room(&self, entries: &mut Entries, bytes: u64) -> Result<(), Problem> {
+        let in_use = entries.values().filter(|entry| entry.last_used().is_none());
+        if in_use.map(|entry| entry.bytes).sum::<u64>() + bytes > self.limit {
+            return Err(Problem::StoreInUse);
+        }
+        while entries.values().map(|entry| entry.bytes).sum::<u64>() + bytes > self.limit {
+            self.evict(entries)?;
+        }
+        Ok(())
+    }
+
+    /// Removes the object that has gone unread for longest.
+    fn evict(&self, entries: &mut Entries) -> Result<(), Problem> {
+        let (hash, entry) = least_used(entries, |_| true).ok_or(Problem::StoreInUse)?;
+        entry.close();
+        let folder = self.folder.join(&hash);
+        // A download that is ending may add or rename a file meanwhile.
+        match fs::remove_dir_all(&folder).or_else(|_| fs::remove_dir_all(&folder)) {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                Err(Problem::Local(format!("can't remove {}: {error}", folder.display())))
+            }
+            _ => {
+                tracing::info!(hash, bytes = entry.bytes, "evicted");
+                entries.remove(&hash);
+                Ok(())
+            }
+        }
+    }
+}
+
+impl Entry {
+    /// `None` while it is being read.
+    fn last_used(&self) -> Option<SystemTime> {
+        let Some(object) = &self.open else { return Some(self.used) };
+        Some(SystemTime::now() - object.idle_since()?.elapsed())
+    }
+
+    fn close(&mut self) {
+        self.used = self.last_used().unwrap_or(self.used);
+        self.open.take().inspect(|object| object.fail(Problem::Stopped));
+    }
+}
+
+fn least_used(
+    entries: &mut Entries,
+    pick: impl Fn(&Entry) -> bool,
+) -> Option<(String, &mut Entry)> {
+    let idle = entries.iter_mut().filter(|(_, entry)| pick(entry) && entry.last_used().is_some());
+    idle.min_by_key(|(_, entry)| entry.last_used()).map(|(hash, entry)| (hash.clone(), entry))
+}
+
+/// Closes an unread object of one kind, if `most` of them are open.
+fn close_some(
+    entries: &mut Entries,
+    most: usize,
+    kind: fn(&Object) -> bool,
+) -> Result<(), Problem> {
+    let is_of_kind = |entry: &Entry| entry.open.as_deref().is_some_and(kind);
+    if entries.values().filter(|entry| is_of_kind(entry)).count() >= most {
+        least_used(entries, is_of_kind).ok_or(Problem::TooManyTitles)?.1.close();
+    }
+    Ok(())
+}
+
+/// The object, and the proofs that are kept until it is whole.
+fn bytes_on_disk(layout: &Layout) -> u64 {
+    layout.length() + u64::from(layout.blocks()) * layout.proof_len() as u64 + OVERHEAD_BYTES
+}
+
+fn read_entries(folder: &Path) -> io::Result<Entries> {
+    let mut entries = Entries::new();
+    for found in fs::read_dir(folder)? {
+        let found = found?;
+        let (hash, metadata) =
+            (found.file_name().to_string_lossy().into_owned(), found.metadata()?);
+        if metadata.is_dir() && hash.len() == 64 && hash.bytes().all(|it| it.is_ascii_hexdigit()) {
+            let lengths = fs::read_dir(found.path())?.map(|file| Ok(file?.metadata()?.len()));
+            let bytes = lengths.sum::<io::Result<u64>>()? + OVERHEAD_BYTES;
+            entries.insert(hash, Entry { bytes, used: metadata.modified()?, open: None });
+        }
+    }
+    Ok(entries)
+}

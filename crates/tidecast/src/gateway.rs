@@ -1,0 +1,111 @@
+//! `tidecast gateway`: titles over HTTP, for clients that know nothing of Tidecast.
+
+use std::env;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidecast_console::Line;
+use tidecast_fabric::FabricSockets;
+use tidecast_gateway::{Fleet, Store};
+use tidecast_net::Network;
+use tidecast_trust::ConsoleProfile;
+use tidecast_trust::units::{Rate, Size};
+use tokio::net::TcpListener;
+
+use crate::interrupt::Interrupt;
+use crate::logging::LogOptions;
+use crate::say;
+use crate::token_file::TokenFile;
+
+const TICK: Duration = Duration::from_millis(200);
+/// How long downloads may take to save what they have.
+const LAST_WRITES: Duration = Duration::from_secs(3);
+
+#[derive(Args)]
+pub struct Gateway {
+    /// The fleet's console.toml
+    #[arg(long, value_name = "FILE")]
+    profile: PathBuf,
+    /// A file that holds a token. It is read again whenever it changes
+    #[arg(long, value_name = "FILE")]
+    token_file: PathBuf,
+    /// Where to serve HTTP. Whoever can reach it gets every title that the token allows
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:4480")]
+    listen: SocketAddr,
+    /// The folder in which to keep titles [default: tidecast-gateway in $XDG_CACHE_HOME or ~/.cache]
+    #[arg(long, value_name = "DIR")]
+    store: Option<PathBuf>,
+    /// The most that the store may take. Titles that have gone unread longest make room for new ones
+    #[arg(long, value_name = "SIZE", default_value = "100GB")]
+    store_size: Size,
+    /// The most to take from the line for all titles together, such as 50Mbit
+    #[arg(long, value_name = "RATE")]
+    max_rate: Option<Rate>,
+    /// The interface on which to join channels [default: the one that leads to the edges]
+    #[arg(long)]
+    interface: Option<String>,
+    #[command(flatten)]
+    log: LogOptions,
+}
+
+impl Gateway {
+    pub fn run(self) -> Result<()> {
+        ensure!(self.max_rate != Some(Rate(0)), "--max-rate must be above 0");
+        self.log.start()?;
+        let runtime = tokio::runtime::Runtime::new()?;
+        let outcome = runtime.block_on(self.serve());
+        // A read of a disk that hangs must not keep the process alive.
+        runtime.shutdown_background();
+        outcome
+    }
+
+    async fn serve(self) -> Result<()> {
+        let mut profile = ConsoleProfile::load(&self.profile)?;
+        if let Network::Kernel { interface, .. } = &mut profile.network {
+            *interface = self.interface.clone().or(interface.take());
+        }
+        let mut token_file = TokenFile::open(&self.token_file)?;
+        let listener = TcpListener::bind(self.listen)
+            .await
+            .with_context(|| format!("can't listen on {}", self.listen))?;
+        let folder = self.store_folder()?;
+        let store = Store::open(&folder, self.store_size.0)
+            .with_context(|| format!("can't use {} as the store", folder.display()))?;
+        // The usual soft limit on descriptors is below the gateway's own limits.
+        let most = getrlimit(Resource::Nofile).maximum;
+        let _then_accept_waits =
+            setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
+        Line::of_process().set_cap(self.max_rate.map(|rate| rate.0));
+
+        let fleet = Fleet::new(profile, token_file.token().to_owned(), &FabricSockets);
+        let (gateway, interrupt) =
+            (tidecast_gateway::Gateway::new(fleet, store), Interrupt::catch()?);
+        let address = listener.local_addr()?;
+        if !address.ip().is_loopback() {
+            tracing::warn!(%address, "whoever can reach this address can download with the token");
+        }
+        let serving = tokio::spawn(gateway.clone().serve(listener));
+        say!("Serving http://{address}/ from {}", folder.display())?;
+        while !interrupt.happened() {
+            tokio::time::sleep(TICK).await;
+            if let Some(token) = token_file.changed() {
+                tracing::info!("the token has been renewed");
+                gateway.renew_token(token);
+            }
+        }
+        serving.abort();
+        gateway.stop(LAST_WRITES).await;
+        Ok(())
+    }
+
+    fn store_folder(&self) -> Result<PathBuf> {
+        let named = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+        let caches = named.or_else(|| Some(env::home_dir()?.join(".cache")));
+        let folder = self.store.clone().or(caches.map(|caches| caches.join("tidecast-gateway")));
+        folder.context("there is no home folder, so --store must be given")
+    }
+}

@@ -1,0 +1,309 @@
+//! `tidecast gateway` in front of a running fleet, with curl and aria2 as its clients.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+
+use rustix::process::Signal;
+use tidecast_testing::in_private_network;
+
+use crate::harness::{Running, Workdir, wait_for};
+
+/// How curl exits when a body ends early.
+const PARTIAL_FILE: i32 = 18;
+
+struct Gateway<'a> {
+    work: &'a Workdir,
+    process: Running,
+    url: String,
+}
+
+struct Response {
+    status: u16,
+    head: String,
+    body: Vec<u8>,
+    is_whole: bool,
+}
+
+impl<'a> Gateway<'a> {
+    fn start(work: &'a Workdir, options: &str) -> Self {
+        if !work.path("token").exists() {
+            issue_token(work, "den");
+        }
+        let mut process = work.start(&format!("{} {options}", Self::COMMAND));
+        process.wait_to_print("/ from store");
+        let printed = process.printed();
+        let url = printed.split_whitespace().find(|word| word.starts_with("http://")).unwrap();
+        Self { work, url: url.to_owned(), process }
+    }
+
+    const COMMAND: &'static str = "gateway --profile fleet/console.toml --token-file token --listen 127.0.0.1:0 --store store";
+
+    fn curl(&self, path: &str, options: &[&str]) -> Command {
+        let mut curl = Command::new("curl");
+        curl.args(["-q", "-sS", "--noproxy", "*", "--path-as-is", "--max-time", "90"])
+            .args(options);
+        curl.arg(format!("{}{path}", self.url)).current_dir(self.work.path(""));
+        curl
+    }
+
+    fn request(&self, path: &str, options: &[&str]) -> Response {
+        let output = self.curl(path, options).arg("--include").output().expect("curl is installed");
+        let end = output.stdout.windows(4).position(|bytes| bytes == b"\r\n\r\n");
+        let end = end.unwrap_or_else(|| panic!("{}", String::from_utf8_lossy(&output.stderr)));
+        let (head, body) = output.stdout.split_at(end + 4);
+        let head = String::from_utf8(head.to_vec()).unwrap();
+        let (status, is_whole) = (head[9..12].parse().unwrap(), output.status.success());
+        Response { status, head, body: body.to_vec(), is_whole }
+    }
+
+    fn status(&self, path: &str) -> u16 {
+        self.request(path, &["--head"]).status
+    }
+
+    /// Fetches a title, which must be the file of that name.
+    #[track_caller]
+    fn fetch(&self, name: &str) {
+        let response = self.request(name, &[]);
+        assert_eq!(response.status, 200, "{}", response.text());
+        assert!(response.is_whole && response.body == fs::read(self.work.path(name)).unwrap());
+    }
+
+    /// Starts a request that has begun to get bytes.
+    fn begin(&self, name: &str, options: &[&str]) -> Running {
+        let copy = format!("{name}.copy");
+        let curl = self.work.spawn(self.curl(name, options).args(["--no-buffer", "-o", &copy]));
+        wait_for("a byte", || fs::metadata(self.work.path(&copy)).is_ok_and(|file| file.len() > 0));
+        curl
+    }
+
+    /// The values of one field in its log.
+    fn logged(&self, field: &str) -> Vec<u64> {
+        let printed = self.process.printed();
+        let value = |word: &str| word.strip_prefix(field)?.strip_prefix('=')?.parse().ok();
+        printed.split_whitespace().filter_map(value).collect()
+    }
+}
+
+impl Response {
+    fn header(&self, name: &str) -> &str {
+        let value = |line| str::strip_prefix(line, name)?.strip_prefix(": ");
+        self.head.lines().find_map(value).unwrap_or_else(|| panic!("no {name} in {}", self.head))
+    }
+
+    fn text(&self) -> String {
+        String::from_utf8_lossy(&self.body).into_owned()
+    }
+}
+
+fn issue_token(work: &Workdir, arguments: &str) {
+    fs::write(work.path("token"), work.run(&format!("token --fleet fleet {arguments}"))).unwrap();
+}
+
+fn stored(work: &Workdir, hash: &str) -> bool {
+    work.path("store").join(hash).exists()
+}
+
+#[test]
+fn curl_and_aria2_share_one_download_that_comes_by_multicast() {
+    let (work, _up) = Workdir::with_fleet();
+    let hash = work.publish("patch", 60_000_000);
+    let mut gateway = Gateway::start(&work, "--max-rate 60Mbit");
+    let mut aria2 = Command::new("aria2c");
+    aria2.args("--no-conf -x 8 -s 8 -k 1M --max-tries 1 --no-proxy 127.0.0.1 -o aria2".split(' '));
+    aria2.arg(format!("{}patch", gateway.url)).current_dir(work.path(""));
+    let curl = |copy| work.spawn(&mut gateway.curl("patch", &["--fail", "-o", copy]));
+    let clients = [("aria2", work.spawn(&mut aria2)), ("one", curl("one")), ("two", curl("two"))];
+    for (copy, mut client) in clients {
+        client.succeed();
+        assert_eq!(work.hash(copy), hash);
+    }
+    gateway.process.wait_to_print("downloaded");
+    assert_eq!(gateway.logged("missing_bytes"), [60_000_000]);
+    assert!(gateway.logged("unicast_bytes")[0] < 12_000_000, "{}", gateway.process.printed());
+}
+
+#[test]
+fn a_slow_download_is_never_silent_and_a_short_range_does_not_wait_for_it() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 100_000_000);
+    let (gateway, bytes) =
+        (Gateway::start(&work, "--max-rate 8Mbit"), fs::read(work.path("patch")).unwrap());
+    // Channels would take over 100 s, and they don't bring these places in order.
+    let from = |start: usize| {
+        let (range, copy) = (format!("{start}-"), format!("from-{start}"));
+        let options = ["--no-buffer", "-r", &range, "-o", &copy];
+        (start, work.path(&copy), work.spawn(&mut gateway.curl("patch", &options)))
+    };
+    let clients = [0, 30_000_000, 60_000_000, 90_000_000].map(from);
+    for (start, copy, _) in &clients {
+        wait_for("a drip", || fs::metadata(copy).is_ok_and(|file| file.len() > 4000));
+        assert!(bytes[*start..].starts_with(&fs::read(copy).unwrap()));
+    }
+    assert!(gateway.request("patch", &["-r", "-500000"]).body == bytes[99_500_000..]);
+    let urgent = gateway.request("patch", &["-r", "70000000-72999999", "-H", "Priority: u=1"]);
+    assert!(urgent.body == bytes[70_000_000..73_000_000]);
+    assert_eq!(gateway.logged("unicast_bytes"), [0; 0], "the download has ended");
+}
+
+#[test]
+fn ranges_and_conditions_follow_the_standard() {
+    let (work, _up) = Workdir::with_fleet();
+    let hash = work.publish("patch", 3_000_000);
+    let (gateway, bytes) = (Gateway::start(&work, ""), fs::read(work.path("patch")).unwrap());
+    let (head, etag) = (gateway.request("patch?signature=1", &["--head"]), format!("\"{hash}\""));
+    assert_eq!((head.status, head.header("content-length")), (200, "3000000"));
+    assert_eq!((head.header("etag"), head.header("accept-ranges")), (&*etag, "bytes"));
+    assert!(!stored(&work, &hash), "HEAD downloads nothing");
+
+    for (range, first, last) in
+        [("5-9", 5, 9), ("-100", 2_999_900, 2_999_999), ("1000000-", 1_000_000, 2_999_999)]
+    {
+        let part = gateway.request("patch", &["-r", range, "-H", &format!("If-Range: {etag}")]);
+        assert_eq!(part.status, 206);
+        assert_eq!(part.header("content-range"), format!("bytes {first}-{last}/3000000"));
+        assert!(part.is_whole && part.body == bytes[first..=last]);
+    }
+    let past = gateway.request("patch", &["-r", "3000000-"]);
+    assert_eq!((past.status, past.header("content-range")), (416, "bytes */3000000"));
+    let changed = gateway.request("patch", &["-r", "5-9", "-H", "If-Range: \"other\""]);
+    assert!(changed.status == 200 && changed.body == bytes);
+    let cached = gateway.request("patch", &["-H", &format!("If-None-Match: {etag}")]);
+    assert_eq!((cached.status, cached.header("etag"), cached.body.len()), (304, &*etag, 0));
+    assert_eq!(gateway.request("patch", &["-H", "If-Match: \"other\""]).status, 412);
+    assert_eq!(gateway.request("patch", &["-X", "DELETE"]).header("allow"), "GET, HEAD");
+
+    let parts = gateway.request("patch", &["-r", "20-29,0-1"]);
+    assert_eq!(parts.header("content-type"), format!("multipart/byteranges; boundary={hash}"));
+    let head = |place| {
+        let kind = "Content-Type: application/octet-stream";
+        format!("\r\n--{hash}\r\n{kind}\r\nContent-Range: bytes {place}/3000000\r\n\r\n")
+            .into_bytes()
+    };
+    let end = format!("\r\n--{hash}--\r\n").into_bytes();
+    let expected = [&head("20-29"), &bytes[20..30], &head("0-1"), &bytes[..2], &end].concat();
+    assert!(parts.is_whole && parts.body == expected);
+}
+
+#[test]
+fn each_refusal_has_its_status_and_a_name_is_never_a_path() {
+    let (work, mut up) = Workdir::with_fleet();
+    let hash = work.publish("patch", 1_000_000);
+    work.publish("recalled", 50_000_000);
+    work.run("publish --fleet fleet patch --name held --release-in 1h");
+    work.run("publish --fleet fleet patch --name ../é?/100%");
+    let gateway = Gateway::start(&work, "--max-rate 8Mbit");
+    let odd = gateway.request("../%C3%A9%3F/100%25", &[]);
+    assert!(odd.status == 200 && odd.body == fs::read(work.path("patch")).unwrap());
+    let names = fs::read_dir(work.path("store")).unwrap().map(|entry| entry.unwrap().file_name());
+    assert!(names.into_iter().all(|name| name == *hash || name == "tidecast-gateway.lock"));
+    assert_eq!(["../token", "", "a%00b"].map(|path| gateway.status(path)), [404, 400, 400]);
+    let held = gateway.request("held", &[]);
+    assert_eq!((held.status, held.header("retry-after")), (503, "5"));
+    assert_eq!(held.text(), "the title is not released yet\n");
+
+    let mut cut = gateway.begin("recalled", &[]);
+    work.run("withdraw --fleet fleet recalled");
+    assert_eq!(cut.end().code(), Some(PARTIAL_FILE));
+    assert_eq!(gateway.status("recalled"), 410);
+
+    work.run("revoke --fleet fleet den");
+    wait_for("even a stored title to be refused", || gateway.status("patch") == 403);
+    issue_token(&work, "attic");
+    wait_for("the new token", || gateway.status("patch") == 200);
+
+    assert!(up.stop(Signal::INT).success());
+    assert_eq!(gateway.status("unasked"), 504);
+    gateway.fetch("patch");
+}
+
+#[test]
+fn a_download_outlives_its_first_token() {
+    let (work, _up) = Workdir::with_fleet();
+    let hash = work.publish("patch", 20_000_000);
+    issue_token(&work, "den --valid-for 8s");
+    let gateway = Gateway::start(&work, "--max-rate 8Mbit");
+    let mut curl = gateway.begin("patch", &[]);
+    issue_token(&work, "den");
+    curl.succeed();
+    assert_eq!(work.hash("patch.copy"), hash);
+}
+
+#[test]
+fn the_store_keeps_to_its_size() {
+    let (work, _up) = Workdir::with_fleet();
+    let [old, used, new] = ["old", "used", "new"].map(|name| work.publish(name, 4_000_000));
+    work.publish("huge", 11_000_000);
+    let mut gateway = Gateway::start(&work, "--store-size 10MB");
+    work.refuse(Gateway::COMMAND, "another gateway is using it");
+    work.refuse(
+        &Gateway::COMMAND.replace("--store store", "--store fleet"),
+        "is no gateway's store",
+    );
+    ["used", "old", "used", "new"].into_iter().for_each(|name| gateway.fetch(name));
+    assert_eq!([&old, &used, &new].map(|hash| stored(&work, hash)), [false, true, true]);
+    let huge = gateway.request("huge", &[]);
+    assert!(huge.status == 507 && huge.text().contains("--store-size"), "{}", huge.text());
+    assert!(stored(&work, &used) && stored(&work, &new));
+
+    assert!(gateway.process.stop(Signal::TERM).success());
+    let gateway = Gateway::start(&work, "--store-size 5MB --max-rate 1Mbit");
+    assert_eq!([&used, &new].map(|hash| stored(&work, hash)).iter().filter(|it| **it).count(), 1);
+    let _reading = gateway.begin("old", &[]);
+    let full = gateway.request("new", &[]);
+    assert!(full.status == 503 && full.text().contains("no room"), "{}", full.text());
+}
+
+#[test]
+fn a_restart_resumes_and_damage_on_disk_is_never_sent() {
+    let (work, _up) = Workdir::with_fleet();
+    let hash = work.publish("patch", 30_000_000);
+    let mut gateway = Gateway::start(&work, "--max-rate 16Mbit");
+    let mut curl = gateway.begin("patch", &[]);
+    work.wait_for_partial(&format!("store/{hash}/object"), 10_000_000);
+    gateway.process.stop(Signal::KILL);
+    assert!(!curl.end().success());
+
+    let gateway = Gateway::start(&work, "");
+    work.spawn(&mut gateway.curl("patch", &["--fail", "-C", "-", "-o", "patch.copy"])).succeed();
+    assert_eq!(work.hash("patch.copy"), hash);
+    assert!(gateway.logged("missing_bytes")[0] < 25_000_000, "{}", gateway.process.printed());
+
+    let object = work.path(&format!("store/{hash}/object"));
+    wait_for("the whole object", || object.exists());
+    File::options().write(true).open(object).unwrap().write_all_at(b"rot", 20_000_000).unwrap();
+    let cut = gateway.request("patch", &[]);
+    assert!(!cut.is_whole && cut.body.len() <= 20_000_000);
+    assert!(fs::read(work.path("patch")).unwrap().starts_with(&cut.body));
+    gateway.fetch("patch");
+}
+
+#[test]
+fn a_name_that_comes_back_with_other_bytes_never_mixes_the_two() {
+    in_private_network(|| {
+        let work = Workdir::new();
+        work.run("init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2");
+        let start_edge = || {
+            let edge = work.start("edge --config fleet/edge-0/edge.toml");
+            work.wait_until_serving(0);
+            edge
+        };
+        let mut edge = start_edge();
+        let old = work.publish("patch", 100_000_000);
+        let gateway = Gateway::start(&work, "--max-rate 8Mbit");
+        let mut cut = gateway.begin("patch", &[]);
+        edge.stop(Signal::KILL);
+        fs::remove_dir_all(work.path("fleet/edge-0/data")).unwrap();
+        let _edge = start_edge();
+        let new = work.write("other", 3_000_000);
+        work.run("publish --fleet fleet other --name patch");
+        assert_eq!(cut.end().code(), Some(PARTIAL_FILE));
+        let sent = fs::read(work.path("patch.copy")).unwrap();
+        assert!(fs::read(work.path("patch")).unwrap().starts_with(&sent));
+
+        let condition = format!("If-Range: \"{old}\"");
+        let resumed = gateway.request("patch", &["-r", "1000-", "-H", &condition]);
+        assert_eq!((resumed.status, resumed.header("etag")), (200, &*format!("\"{new}\"")));
+        assert!(resumed.body == fs::read(work.path("other")).unwrap());
+    });
+}
