@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use quinn_proto::{
@@ -24,11 +25,8 @@ const ARENA_BYTES: usize = 16 << 10;
 /// section 15), and the answer is no longer, so it can't amplify an attack. It is the same in
 /// every version, so that a console gets far enough to learn that its edge speaks another.
 const PROBE: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1?";
-const ANSWERS: [(Availability, &[u8]); 3] = [
-    (Availability::Open, b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1!"),
-    (Availability::Congested, b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1~"),
-    (Availability::Full, b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1-"),
-];
+/// An answer differs from it only in its last byte.
+const PROBE_STEM: &[u8] = PROBE.split_at(PROBE.len() - 1).0;
 /// Answers to strangers that may wait to be sent.
 const MAX_ANSWERS: usize = 1024;
 
@@ -46,10 +44,6 @@ pub struct Endpoint {
 }
 
 /// What a datagram turned out to be.
-#[expect(
-    clippy::large_enum_variant,
-    reason = "boxing the usual case would allocate for each packet"
-)]
 pub enum Arrival {
     /// A connection's. Pass it to [`Endpoint::deliver`].
     ForConnection(ConnectionHandle, quinn_proto::ConnectionEvent),
@@ -70,8 +64,34 @@ pub enum Availability {
     Open,
     /// It takes them, but has stopped hearing most of those that it has.
     Congested,
-    /// It would refuse this console, for want of room on itself or on the console's links.
-    Full,
+    /// It would refuse this console, for want of room on itself or on the console's links. The
+    /// console should wait this long to ask again, which is sent in whole seconds up to 127.
+    Full(Duration),
+}
+
+impl Availability {
+    /// The longest wait that an edge names, and that a console believes.
+    pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
+    const FULL: u8 = 0x80;
+
+    fn to_byte(self) -> u8 {
+        match self {
+            Self::Open => b'!',
+            Self::Congested => b'~',
+            Self::Full(wait) => Self::FULL | wait.as_secs().min(127) as u8,
+        }
+    }
+
+    fn from_answer(datagram: &[u8]) -> Option<Self> {
+        match *datagram.strip_prefix(PROBE_STEM)? {
+            [b'!'] => Some(Self::Open),
+            [b'~'] => Some(Self::Congested),
+            [byte] if byte >= Self::FULL => {
+                Some(Self::Full(Duration::from_secs((byte - Self::FULL).into())))
+            }
+            _ => None,
+        }
+    }
 }
 
 impl Endpoint {
@@ -122,9 +142,8 @@ impl Endpoint {
 
     /// Tells a console that the edge is there, and how it fares.
     pub fn answer_probe(&mut self, console: SocketAddr, availability: Availability) {
-        let answer = ANSWERS.iter().find(|(said, _)| *said == availability);
-        if let Some((_, answer)) = answer.filter(|_| self.queued.len() < MAX_ANSWERS) {
-            self.queued.push_back((console, answer.to_vec()));
+        if self.queued.len() < MAX_ANSWERS {
+            self.queued.push_back((console, [PROBE_STEM, &[availability.to_byte()]].concat()));
         }
     }
 
@@ -135,8 +154,8 @@ impl Endpoint {
         if at_edge && datagram == PROBE {
             return Arrival::Probe;
         }
-        if !at_edge && let Some((said, _)) = ANSWERS.iter().find(|(_, bytes)| *bytes == datagram) {
-            return Arrival::ProbeAnswer(*said);
+        if !at_edge && let Some(said) = Availability::from_answer(datagram) {
+            return Arrival::ProbeAnswer(said);
         }
         if self.arena.capacity() < datagram.len() {
             self.arena.reserve(ARENA_BYTES);

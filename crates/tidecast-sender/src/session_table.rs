@@ -112,7 +112,7 @@ impl SessionTable {
     /// How it would receive a console at this address.
     pub fn availability(&self, now: Time, address: IpAddr) -> Availability {
         if self.is_full() || self.fleet_view.links.is_closed(address.to_canonical()) {
-            Availability::Full
+            Availability::Full(Duration::ZERO)
         } else if self.silence.is_total_outage(now) {
             Availability::Congested
         } else {

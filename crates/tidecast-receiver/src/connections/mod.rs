@@ -317,7 +317,7 @@ impl Connections {
 
     fn on_probe_answer(&mut self, now: Time, edge: SocketAddr, availability: Availability) {
         let rest = self.dialer.answered(now, edge, availability);
-        if availability == Availability::Full {
+        if let Availability::Full(_) = availability {
             self.turned_away = Some(rest.unwrap_or_default());
             self.retries.rebuffed(now + rest.unwrap_or_default());
         }

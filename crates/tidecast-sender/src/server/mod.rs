@@ -5,6 +5,7 @@ mod host;
 mod ramp;
 mod shaper;
 mod trains;
+mod waiting_list;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ pub use self::host::{Activity, Host};
 use self::ramp::Ramp;
 use self::shaper::Shaper;
 use self::trains::Trains;
+use self::waiting_list::WaitingList;
 use crate::{Blocks, Moment, SessionId, SessionTable, SharedState, Strain};
 
 /// A full shard spends a handshake on 200 reasoned refusals a second, unless it is out of CPU.
@@ -67,6 +69,7 @@ pub struct Server {
     handshakes: usize,
     refusals: Pacer,
     ramp: Ramp,
+    waiting_list: WaitingList,
     /// When the last datagram arrived, and whether later ones are waiting to be read.
     last_arrival: Time,
     has_backlog: bool,
@@ -89,6 +92,7 @@ impl Server {
             handshakes: 0,
             refusals: Pacer::default(),
             ramp: Ramp::default(),
+            waiting_list: WaitingList::default(),
             last_arrival: Time::default(),
             has_backlog: false,
         }
@@ -129,9 +133,12 @@ impl Server {
             Arrival::Incoming(incoming) => self.answer(arrived, *incoming, host),
             Arrival::Probe => {
                 let availability = match self.sessions.availability(arrived, from.ip()) {
-                    Availability::Full => Availability::Full,
-                    _ if !self.ramp.invite(arrived) => Availability::Full,
-                    availability => availability,
+                    open @ (Availability::Open | Availability::Congested)
+                        if self.ramp.invite(arrived) =>
+                    {
+                        open
+                    }
+                    _ => self.waiting_list.turn_away(arrived),
                 };
                 self.endpoint.answer_probe(from, availability);
                 true
@@ -151,7 +158,9 @@ impl Server {
         match self.endpoint.handle(arrived, from, datagram) {
             Arrival::ForConnection(handle, _) => self.sessions.note_flood(handle.0),
             Arrival::Incoming(incoming) => self.endpoint.refuse(*incoming),
-            Arrival::Probe => self.endpoint.answer_probe(from, Availability::Full),
+            Arrival::Probe => {
+                self.endpoint.answer_probe(from, self.waiting_list.turn_away(arrived))
+            }
             Arrival::ProbeAnswer(_) | Arrival::Dropped => {}
         }
     }

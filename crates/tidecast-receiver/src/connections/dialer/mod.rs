@@ -29,8 +29,13 @@ const HURRIED_GAP: Duration = Duration::from_millis(80);
 const PERSISTENT_GAP: Duration = Duration::from_millis(167);
 const IDLE_GAP: Duration = Duration::from_secs(3);
 /// A console that full edges turn away asks again after a quarter of the time that it has waited,
-/// up to this long. A large crowd's probes would otherwise take the CPU that it is waiting for.
+/// up to this long, or when the edge tells it to if that is later.
 const LONGEST_QUEUE_GAP: Duration = Duration::from_secs(12);
+/// The gaps after its unanswered probes, in milliseconds. An edge that is out of CPU answers late,
+/// and must not be asked more for that.
+const QUEUE_GAPS: [u64; 6] = [1500, 1500, 1500, 1500, 750, 500];
+/// Then, as its 10 s run out, it hurries this many, which get through a burst of loss.
+const QUEUE_HURRIED: usize = 30;
 /// Once probes are known to pass, a handshake with an edge that has not answered is this rare.
 const BLIND_GAP: Duration = Duration::from_secs(20);
 /// If another edge is overloaded, the console's own probably is too, and has this long to say so.
@@ -189,8 +194,11 @@ impl Dialer {
         let longest = if self.persists { PERSISTENT_GAP } else { ROUND };
         let gap = match search.need {
             Need::IdlerEdge => IDLE_GAP,
-            // An edge that is out of CPU answers late, and must not be asked more for that.
-            _ if self.queueing_since.is_some() && search.probes < 3 => IDLE_GAP / 2,
+            _ if self.queueing_since.is_some() => match QUEUE_GAPS.get(search.probes as usize) {
+                Some(millis) => Duration::from_millis(*millis),
+                None if (search.probes as usize) < QUEUE_GAPS.len() + QUEUE_HURRIED => HURRIED_GAP,
+                None => ROUND / count as u32,
+            },
             _ if self.edges[index].dialled == Some(now) => 2 * FIRST_GAP,
             _ if pace == Pace::Hurried => HURRIED_GAP,
             _ if is_late => longest.min(ROUND / 2 / count.max(3) as u32),
@@ -218,12 +226,14 @@ impl Dialer {
         self.probes_pass = true;
         let search = self.search.as_mut()?;
         search.any_answered = true;
-        if availability == Availability::Full {
+        if let Availability::Full(named) = availability {
             // Other edges are asked at once the first time, as one full edge says little of them.
             let since = self.queueing_since;
             self.queueing_since.get_or_insert(now);
             let gap = ((now - since?) / 4).clamp(IDLE_GAP, LONGEST_QUEUE_GAP);
-            let gap = gap.mul_f32(self.rng.random_range(0.7..1.3));
+            let named =
+                named.min(Availability::LONGEST_WAIT).mul_f32(self.rng.random_range(0.9..1.0));
+            let gap = gap.mul_f32(self.rng.random_range(0.7..1.3)).max(named);
             (search.probes, search.next_probe, search.began_pressed) = (0, now + gap, false);
             // Probes are getting through, so there is no call for a handshake without an answer.
             search.last_handshake = now;

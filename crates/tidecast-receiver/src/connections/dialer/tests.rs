@@ -50,7 +50,7 @@ fn search(edges: &[Kind], need: Need, seed: u64) -> Outcome {
                 if !matches!(edges[usize::from(edge.port())], Kind::Dead | Kind::FiltersProbes) {
                     let is_congested = need == Need::IdlerEdge;
                     let availability = match edges[usize::from(edge.port())] {
-                        Kind::Full => Availability::Full,
+                        Kind::Full => Availability::Full(Duration::ZERO),
                         _ if is_congested => Availability::Congested,
                         _ => Availability::Open,
                     };
