@@ -66,7 +66,7 @@ because it can't happen when disks are honest.
 |---|---|
 | A longer wait | Any timer gives up the change in the end |
 | Always wait for every voter | 20 of 24 would never come back by themselves |
-| Tell an old disk by its inode, ctime or the machine's boot ID | Set aside on paper. A snapshot that is rolled back below the file system keeps all three, and a reboot changes one with no restore |
+| Tell an old disk by its inode, ctime or the machine's boot ID | Not enough here, though `restoring.md` uses it. A snapshot that is rolled back below the file system keeps all three, and a reboot changes one with no restore |
 | No timer where one old disk is enough, and a command for the operator | Kept |
 
 The price is real: in a fleet of 3 with one edge down, restarting a second now stops the fleet until someone acts. No rule avoids that, as
@@ -82,11 +82,11 @@ Edges that recover together take the fence from each other's reports. Otherwise 
 ### What the contradicted edge does
 
 It could set its log aside and rejoin by itself. That would hide from the operator that titles were lost, and so it stays stopped. Its revocations
-go to the leader without anyone asking, because they can only be added to, and a lost one is a leak. Its titles do not: the name may have been given
+go to the leader without anyone asking, because a lost one is a leak. Its titles do not: the name may have been given
 other bytes since.
 
 A snapshot has no entries to compare. Recording each fence in the state would make that check exact, and was left out to keep the state small. The
-check is instead that the snapshot has every title and revocation, so a lost withdrawal is missed there.
+check is instead that the snapshot has every title, every revocation and the last of the marks in `restoring.md`.
 
 An edge may also hold a confirmed revocation without having heard that it was committed. So whenever a new leader is about to overwrite its
 uncommitted entries, it submits the revocations among them again.

@@ -97,6 +97,11 @@ pub enum Rejection {
     /// The list of revoked consoles is full.
     #[error("the fleet can hold {MAX_REVOKED} revoked consoles, and these would pass that")]
     TooManyRevoked,
+    /// The list of consoles whose revocation was undone is full.
+    #[error(
+        "the fleet can undo the revocations of {MAX_REVOKED} consoles, and these would pass that"
+    )]
+    TooManyUndone,
     /// The list of token keys is full.
     #[error("a fleet can trust {MAX_TOKEN_KEYS} token keys, and these would pass that")]
     TooManyTokenKeys,

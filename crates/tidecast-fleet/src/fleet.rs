@@ -1,5 +1,6 @@
 //! The handle through which an edge uses the fleet.
 
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -15,13 +16,14 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::error::{Error, Rejection};
-use crate::log::command::Command;
+use crate::log::command::{Command, Revocation};
+use crate::log::state::State;
 use crate::node::Node;
 use crate::protocol::Change;
 use crate::start;
 use crate::status::FleetStatus;
 use crate::tasks::changes::{CHANGE_TIMEOUT, confirmed, submit};
-use crate::tasks::{certificates, rejoin, revocations};
+use crate::tasks::{certificates, reads, rejoin, revocations};
 use crate::transport::listener::Inbox;
 use crate::transport::service::Service;
 
@@ -120,7 +122,7 @@ impl Fleet {
         self.command(Command::RemoveTokenKey(key)).await
     }
 
-    /// Revokes consoles for good, and returns the first epoch that locks them out.
+    /// Revokes consoles, and returns the first epoch that locks them out.
     ///
     /// It returns once the epoch before that one is in use, which takes up to `EPOCH_LEAD`.
     pub async fn revoke(&self, consoles: Vec<ConsoleId>) -> Result<u64, Error> {
@@ -134,9 +136,46 @@ impl Fleet {
         consoles: Vec<ConsoleId>,
         caller: Option<&Certificate>,
     ) -> Result<u64, Error> {
-        let consoles =
-            consoles.into_iter().map(|id| console_id(id.as_str()).unwrap_or(id)).collect();
-        revocations::revoke(&self.node, consoles, caller).await
+        let position = revocations::revoke(&self.node, spelled_plainly(consoles), caller).await?;
+        revocations::await_lockout(&self.node, position).await
+    }
+
+    /// Revokes part of a long list. It returns once the log has them, and [`Self::revoke`] ends the list.
+    pub async fn revoke_part(&self, consoles: Vec<ConsoleId>, caller: Option<&Certificate>) -> Result<(), Error> {
+        revocations::revoke(&self.node, spelled_plainly(consoles), caller).await.map(drop)
+    }
+
+    /// Up to `most` of the revocations that are in force, in order of identity.
+    pub async fn revocations(
+        &self,
+        after: Option<ConsoleId>,
+        most: usize,
+    ) -> Result<Vec<Revocation>, Error> {
+        let state = self.current().await?;
+        let from = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let consoles = state.catalogue.revoked.range((from, Bound::Unbounded)).take(most);
+        Ok(consoles.map(|console| state.revocation(console.clone())).collect())
+    }
+
+    /// Undoes revocations that [`Self::revocations`] listed. A console that has been revoked again
+    /// since then stays revoked.
+    pub async fn unrevoke(&self, revocations: Vec<Revocation>) -> Result<(), Error> {
+        revocations::undo(&self.node, &revocations).await
+    }
+
+    /// Puts numbers in the log, by which an operator can later tell whether it has lost its end.
+    pub async fn mark(&self, marks: Vec<u64>) -> Result<(), Error> {
+        self.command(Command::Mark(marks)).await
+    }
+
+    /// Those of `marks` that the log lacks.
+    pub async fn unmarked(&self, marks: Vec<u64>) -> Result<Vec<u64>, Error> {
+        Ok(self.current().await?.unmarked(marks).into_iter().collect())
+    }
+
+    /// Lets a fleet that was restored from a backup serve consoles.
+    pub async fn resume(&self) -> Result<(), Error> {
+        self.command(Command::Resume).await
     }
 
     /// Lets an edge join. It enters the catalogue once it is up and has the log.
@@ -202,6 +241,12 @@ impl Fleet {
         self.stop.closed().await;
     }
 
+    /// The state, with every change that was confirmed before the call.
+    async fn current(&self) -> Result<State, Error> {
+        timeout(CHANGE_TIMEOUT, reads::barrier(&self.node)).await.map_err(|_| Error::NoQuorum)?;
+        Ok(self.node.applied.state.borrow().clone())
+    }
+
     async fn command(&self, command: Command) -> Result<(), Error> {
         self.change(Change::Command(command.encode())).await
     }
@@ -209,4 +254,8 @@ impl Fleet {
     async fn change(&self, change: Change) -> Result<(), Error> {
         confirmed(&self.node, async { Some(submit(&self.node, change).await) }).await.map(drop)
     }
+}
+
+fn spelled_plainly(consoles: Vec<ConsoleId>) -> Vec<ConsoleId> {
+    consoles.into_iter().map(|id| console_id(id.as_str()).unwrap_or(id)).collect()
 }

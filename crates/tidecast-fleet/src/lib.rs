@@ -28,6 +28,8 @@ mod wall_clock;
 pub use codec::Malformed;
 pub use error::{Error, Rejection};
 pub use fleet::Fleet;
+pub use limits::MAX_REVOKED;
+pub use log::command::Revocation;
 pub use status::FleetStatus;
 pub use transport::admin::{AdminConnection, admin_connect};
 pub use transport::datagram::MAX_DATAGRAM;

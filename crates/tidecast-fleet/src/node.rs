@@ -2,19 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 
 use openraft::rt::WatchReceiver;
 use openraft::{Raft, RaftMetrics, ServerState};
 use tidecast_trust::Certificate;
-use tidecast_wire::ids::{ConsoleId, EdgeId};
+use tidecast_wire::ids::EdgeId;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::clock::Clock;
 use crate::log::applied::Applied;
-use crate::log::command::Outcome;
+use crate::log::command::{Command, Outcome};
 use crate::log::machine::StateMachine;
+use crate::log::origin::Origin;
 use crate::log::store::LogStore;
 use crate::log::types::{Addresses, DiskId, Membership, NodeId, Types};
 use crate::recovery::gate::Gate;
@@ -36,7 +36,9 @@ pub struct Node {
     pub disks: Arc<Mutex<BTreeMap<EdgeId, DiskId>>>,
     pub applied: Applied,
     pub revocations: mpsc::Sender<PendingRevocation>,
-    pub submitting_revocations: AtomicBool,
+    /// Each task that is getting revocations into the log holds a clone.
+    pub revocations_under_way: Arc<()>,
+    pub origin: Mutex<Origin>,
     /// Held by the leader while it changes the membership.
     pub changing_members: tokio::sync::Mutex<()>,
     pub waiting_for: Mutex<Option<Wait>>,
@@ -48,8 +50,8 @@ pub struct Node {
 }
 
 pub struct PendingRevocation {
-    pub consoles: Vec<ConsoleId>,
-    /// The admin who asked, unless the fleet had taken the revocation before.
+    pub command: Command,
+    /// The admin who asked, if it came by an admin call.
     pub caller: Option<Certificate>,
     pub committed: oneshot::Sender<Outcome>,
 }

@@ -2,7 +2,6 @@
 //!
 //! The log has a thread of its own, so that heartbeats never queue behind the application's work.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
@@ -26,7 +25,7 @@ use crate::raft_config::raft_config;
 use crate::raft_network::Network;
 use crate::recovery::gate::Gate;
 use crate::tasks::{
-    certificates, changes, epochs, founding, membership, reads, rejoin, revocations, server,
+    certificates, changes, epochs, founding, membership, reads, rejoin, restore, revocations, server,
 };
 use crate::transport::listener::{Inbox, listen};
 use crate::transport::mesh::Mesh;
@@ -119,7 +118,8 @@ async fn start(
         disks,
         applied,
         revocations,
-        submitting_revocations: AtomicBool::default(),
+        revocations_under_way: Arc::default(),
+        origin: Mutex::new(opened.origin),
         changing_members: tokio::sync::Mutex::default(),
         given_up: Mutex::default(),
         waiting_for: Mutex::default(),
@@ -131,6 +131,7 @@ async fn start(
     tokio::spawn(certificates::store(node.clone()));
     tokio::spawn(founding::found(node.clone()));
     tokio::spawn(rejoin::rejoin(node.clone()));
+    tokio::spawn(restore::adopt_log(node.clone()));
     tokio::spawn(reads::synchronise(node.clone()));
     tokio::spawn(epochs::commit_epochs(node.clone()));
     tokio::spawn(membership::follow_membership(node.clone()));

@@ -19,6 +19,8 @@ fn keeps_members(moment: Moment<'_>, fleet_view: &FleetView) -> Result<(), Refus
         Err(Refusal::Draining)
     } else if !fleet_view.keeps_members || moment.lease().is_none() {
         Err(Refusal::NoQuorum)
+    } else if moment.catalogue.held {
+        Err(Refusal::Restored)
     } else {
         Ok(())
     }

@@ -17,6 +17,8 @@ mod membership;
 mod meter;
 mod network;
 mod output;
+mod record;
+mod restore;
 mod revoke;
 mod status;
 mod titles;
@@ -36,6 +38,7 @@ use tidecast_edge::admin::Client;
 use tidecast_trust::FleetDir;
 
 use crate::output::{print_json, print_table, say};
+use crate::record::Record;
 
 /// Delivers large files to many consoles at once, over encrypted multicast with QUIC for repair.
 #[derive(Parser)]
@@ -73,7 +76,13 @@ enum Command {
     #[command(subcommand)]
     TokenKey(token_keys::TokenKeys),
     /// Lock consoles out of the fleet
-    Revoke(revoke::Revoke),
+    Revoke(revoke::Consoles),
+    /// Let revoked consoles back in
+    Unrevoke(revoke::Consoles),
+    /// List the revoked consoles
+    Revocations(revoke::Revocations),
+    /// Make good the changes that a fleet has lost, as when its disks were restored from a backup
+    Restore(restore::Restore),
     /// List, renew or revoke the certificates of edges and admins
     #[command(subcommand)]
     Certificate(certificates::Certificates),
@@ -124,8 +133,11 @@ impl Command {
             Self::Edge(command) => command.run()?,
             Self::Token(command) => command.run()?,
             Self::TokenKey(command) => command.run()?,
-            Self::Revoke(command) => command.run()?,
             Self::Certificate(command) => command.run()?,
+            Self::Revoke(consoles) => consoles.revoke()?,
+            Self::Unrevoke(consoles) => consoles.unrevoke()?,
+            Self::Revocations(command) => command.run()?,
+            Self::Restore(command) => command.run()?,
             Self::Drain(edge) => edge.drain()?,
             Self::AddEdge(command) => command.run()?,
             Self::ReplaceEdge(command) => command.run()?,
@@ -172,6 +184,10 @@ impl FleetOption {
         let lock = File::create(&path).and_then(|file| file.lock().map(|()| file));
         let lock = lock.with_context(|| format!("can't lock {}", path.display()))?;
         Ok((self.open()?, lock))
+    }
+
+    fn record(&self) -> Record {
+        Record::of(&self.fleet)
     }
 
     fn client(&self) -> Result<Client> {

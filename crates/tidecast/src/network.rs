@@ -7,6 +7,7 @@ use clap::{Args, Subcommand};
 use tidecast_edge::admin::LinkStatus;
 use tidecast_trust::{parse_map, read_text, spell_map};
 
+use crate::record::Change;
 use crate::{FleetOption, print_table, say};
 
 #[derive(Args)]
@@ -50,6 +51,7 @@ impl Network {
                 let prefixes: usize = links.iter().map(|link| link.prefixes.len()).sum();
                 let links = links.len();
                 client.set_network(map)?;
+                fleet.record().add(&client, Change::NetworkSet);
                 say!("The map is in effect. Links: {links}. Prefixes: {prefixes}.")?;
             }
         }

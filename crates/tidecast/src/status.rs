@@ -48,9 +48,33 @@ impl Status {
             sleep(Duration::from_millis(100));
             status = ask();
         }
+        if status.can_serve && status.leader.is_some() {
+            self.look_for_lost_changes(&client, &mut status);
+        }
         if self.json { print_json(&status) } else { print_status(&status) }?;
         let is_well = if self.wait.is_some() { status.ready } else { status.can_serve };
         Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    /// Disks that were rolled back below the file system leave the edges no sign of it.
+    fn look_for_lost_changes(&self, client: &admin::Client, status: &mut admin::Status) {
+        let lost = match self.fleet.record().lost(client) {
+            Ok(lost) if lost.is_empty() => return,
+            Ok(lost) => counted(lost.len() as u64, "change"),
+            Err(error) => {
+                return status.warnings.push(format!("can't look for lost changes: {error:#}"));
+            }
+        };
+        let loss = format!("has lost {lost} that this folder records");
+        // With no title, it has nothing to let out, and `publish` makes the changes good first.
+        if status.titles.iter().all(|title| title.withdrawn) {
+            status.warnings.push(format!("the fleet {loss}: run `tidecast restore`"));
+        } else {
+            status.ready = false;
+            status
+                .waiting_for
+                .push(format!("the operator to run `tidecast restore`, as it {loss}"));
+        }
     }
 }
 
@@ -58,6 +82,7 @@ fn print_status(status: &admin::Status) -> Result<()> {
     let admin::Status { connections, members, channels, .. } = status;
     match status.key_epoch.filter(|_| status.can_serve) {
         Some(epoch) => say!("The fleet can serve, in key epoch {epoch}")?,
+        None if status.is_held() => say!("The fleet can't serve: it was restored from a backup")?,
         None => say!("The fleet can't serve: that takes a majority of its edges")?,
     }
     let channels = counted(*channels, "channel");

@@ -12,7 +12,8 @@ use tidecast_wire::ids::Name;
 
 use crate::meter::Meter;
 use crate::output::counted;
-use crate::{FleetOption, print_json, print_table, say};
+use crate::record::Change;
+use crate::{FleetOption, print_json, print_table, restore, say};
 
 /// A release time further back than this is taken for a slip, such as last year's date.
 const LONG_AGO: SignedDuration = SignedDuration::from_mins(10);
@@ -77,6 +78,7 @@ pub struct Withdraw {
 impl Publish {
     pub fn run(self) -> Result<()> {
         let client = self.fleet.client()?;
+        restore::before_change(&self.fleet, &client)?;
         let release_at = self.release.time(&client, &self.name)?;
         let options = PublishOptions { channels: self.channels, release_at };
         let mut meter = Meter::new();
@@ -90,6 +92,7 @@ impl Publish {
         drop(meter);
         let published =
             published.with_context(|| format!("can't publish {}", self.file.display()))?;
+        self.fleet.record().add(&client, listed(&published.title));
         if self.json {
             return print_json(&published);
         }
@@ -112,8 +115,10 @@ impl Publish {
 impl Reschedule {
     pub fn run(self) -> Result<()> {
         let client = self.fleet.client()?;
+        restore::before_change(&self.fleet, &client)?;
         let time = self.release.time(&client, &self.name)?.expect("one of the two is required");
         let title = client.reschedule(self.name, time)?;
+        self.fleet.record().add(&client, listed(&title));
         Ok(say!("{} is {}", title.name, state(&title))?)
     }
 }
@@ -146,7 +151,9 @@ impl List {
 
 impl Withdraw {
     pub fn run(self) -> Result<()> {
-        self.fleet.client()?.withdraw(self.name.clone())?;
+        let client = self.fleet.client()?;
+        client.withdraw(self.name.clone())?;
+        self.fleet.record().add(&client, Change::Withdrawn(self.name.clone()));
         Ok(say!("Withdrew {}", self.name)?)
     }
 }
@@ -166,6 +173,10 @@ pub fn print_titles(titles: &[TitleStatus]) -> Result<()> {
         ]
     });
     print_table(["TITLE", "STATE", "SIZE", "CHANNELS", "COPIES", "OBJECT"], rows)
+}
+
+fn listed(TitleStatus { name, object, release_at, .. }: &TitleStatus) -> Change {
+    Change::Listed { name: name.clone(), object: object.clone(), release_at: *release_at }
 }
 
 fn state(title: &TitleStatus) -> String {

@@ -9,6 +9,7 @@ use tidecast_trust::{DEFAULT_AUDIENCE, algorithm, parse_public_keys, read_text, 
 use tidecast_wire::ids::Name;
 use tidecast_wire::token::{Fingerprint, TokenKey};
 
+use crate::record::Change;
 use crate::token_file::TokenFile;
 use crate::{FleetOption, plain_name, print_json, print_table, say};
 
@@ -89,7 +90,10 @@ impl Add {
             title_prefix: self.title_prefix.clone(),
             ..key
         }));
-        self.fleet.client()?.add_token_keys(keys.clone())?;
+        let client = self.fleet.client()?;
+        client.add_token_keys(keys.clone())?;
+        let added = keys.iter().map(|key| key.public.fingerprint()).collect();
+        self.fleet.record().add(&client, Change::TokenKeysAdded(added));
         for TokenKey { public, .. } in &keys {
             say!("The fleet trusts the {:?} key {}", algorithm(public), public.fingerprint())?;
         }
@@ -104,6 +108,7 @@ fn rotate(option: &FleetOption) -> Result<()> {
     let (client, old) = (option.client()?, fleet.token_public_key().fingerprint());
     let new = fleet.next_token_key()?;
     client.add_token_keys(vec![new.clone().into()])?;
+    option.record().add(&client, Change::TokenKeysAdded(vec![new.fingerprint()]));
     fleet.adopt_next_token_key()?;
     say!("token.key is now the key {}. Give it to whatever issues tokens.", new.fingerprint())?;
     if old != new.fingerprint() {
@@ -118,6 +123,7 @@ fn remove(fleet: &FleetOption, key: Fingerprint) -> Result<()> {
     let client = fleet.client()?;
     ensure!(client.token_keys()?.contains_key(&key), "the fleet has no token key {key}");
     client.remove_token_key(key)?;
+    fleet.record().add(&client, Change::TokenKeyRemoved(key));
     Ok(say!("The fleet refuses every token that the key {key} signed")?)
 }
 

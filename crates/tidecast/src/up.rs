@@ -82,6 +82,11 @@ impl Up {
         say!("The fleet is up until Ctrl-C. In another terminal:")?;
         say!("  tidecast publish --fleet {dir} FILE --name NAME")?;
         say!("  tidecast get --fleet {dir} NAME -o COPY")?;
+        if client.status().is_held() {
+            say!(
+                "Its disks are copies, so it serves nothing until `tidecast restore --fleet {dir}`."
+            )?;
+        }
         // An edge that ends stays down, so that failures can be tried out by hand.
         while !interrupt.happened() {
             match children.take_ended() {
@@ -179,5 +184,8 @@ fn move_to(mut fleet: FleetDir, network: Network) -> Result<FleetDir> {
 
 fn all_serve(client: &Client) -> bool {
     let edges = client.status().edges;
-    edges.into_iter().all(|edge| edge.report.is_some_and(|report| report.health == Health::Serving))
+    edges.into_iter().all(|edge| {
+        edge.report
+            .is_some_and(|report| matches!(report.health, Health::Serving | Health::Restored))
+    })
 }

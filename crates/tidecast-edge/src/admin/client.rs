@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use futures_util::future::try_join_all;
 use serde::de::DeserializeOwned;
+use tidecast_fleet::Revocation;
 use tidecast_trust::{FleetDir, KeyAndCertificate, Peer, Serial};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::layout::Layout;
@@ -15,14 +15,18 @@ use tokio::time::{sleep, timeout};
 
 use super::link::{FLEET_WAIT, RETRY, ask_all, ask_edge, ask_fleet};
 use super::maintenance::Locks;
-use super::protocol::{Done, Failure, Network, Report, Request, Revoked, TrustedKeys};
+use super::protocol::{
+    Done, Failure, Network, Report, Request, Revocations, Revoked, TrustedKeys, Unmarked,
+};
 use super::{
     Error, Health, Progress, PublishOptions, Published, Status, Step, TitleStatus, certificates,
     publish, status,
 };
 
 /// So many of the longest names fit one message.
-const REVOKE_BATCH: usize = 30_000;
+const REVOKE_BATCH: usize = 16_384;
+/// And so many marks.
+const MARK_BATCH: usize = 100_000;
 
 /// Runs admin commands against a fleet. Calls block, and several threads may make them at once.
 ///
@@ -146,13 +150,61 @@ impl Client {
     /// It is tried for 90 s, even with every edge down. An edge takes it before it has a quorum, so
     /// that a fleet that comes back commits it ahead of any new key.
     pub fn revoke(&self, consoles: Vec<ConsoleId>) -> Result<u64, Error> {
-        let revoke = |some: &[ConsoleId]| {
-            let request = Request::Revoke { consoles: some.to_vec() };
-            async move { ask_all(&self.fleet, &[], &request).await.map(|Revoked { epoch }| epoch) }
-        };
-        let epochs =
-            self.runtime.block_on(try_join_all(consoles.chunks(REVOKE_BATCH).map(revoke)))?;
-        epochs.into_iter().max().ok_or_else(|| Error::Refused("no console was named".into()))
+        let mut batches = consoles.chunks(REVOKE_BATCH).map(<[_]>::to_vec);
+        let last =
+            batches.next_back().ok_or_else(|| Error::Refused("no console was named".into()))?;
+        self.runtime.block_on(async {
+            // One at a time, or a long list would wait in the edges' queues for longer than a change may.
+            for (index, consoles) in batches.enumerate() {
+                let request = Request::RevokePart { consoles };
+                let Done {} = match index {
+                    0 => ask_all(&self.fleet, &[], &request).await?,
+                    _ => ask_fleet(&self.fleet, &request).await?,
+                };
+            }
+            let request = Request::Revoke { consoles: last };
+            ask_all(&self.fleet, &[], &request).await.map(|Revoked { epoch }| epoch)
+        })
+    }
+
+    /// The revocations that are in force, in order of identity.
+    pub fn revocations(&self) -> Result<Vec<Revocation>, Error> {
+        let mut all = Vec::<Revocation>::new();
+        loop {
+            let after = all.last().map(|last| last.console.clone());
+            let Revocations { revocations } = self.ask(Request::Revocations { after })?;
+            if revocations.is_empty() {
+                return Ok(all);
+            }
+            all.extend(revocations);
+        }
+    }
+
+    /// Undoes revocations that [`Self::revocations`] listed, and no later ones of the same consoles.
+    pub fn unrevoke(&self, revocations: &[Revocation]) -> Result<(), Error> {
+        let mut batches = revocations.chunks(REVOKE_BATCH);
+        batches.try_for_each(|batch| self.change(Request::Unrevoke { revocations: batch.to_vec() }))
+    }
+
+    /// Puts numbers in the log. A log that has one has every change that was confirmed before it.
+    pub fn mark(&self, marks: &[u64]) -> Result<(), Error> {
+        let mut batches = marks.chunks(MARK_BATCH);
+        batches.try_for_each(|batch| self.change(Request::Mark { marks: batch.to_vec() }))
+    }
+
+    /// Those of `marks` that the log lacks.
+    pub fn unmarked(&self, marks: &[u64]) -> Result<Vec<u64>, Error> {
+        let mut lacking = Vec::new();
+        for batch in marks.chunks(MARK_BATCH) {
+            let Unmarked { marks } = self.ask(Request::Unmarked { marks: batch.to_vec() })?;
+            lacking.extend(marks);
+        }
+        Ok(lacking)
+    }
+
+    /// Lets a fleet that was restored from a backup serve consoles.
+    pub fn resume(&self) -> Result<(), Error> {
+        self.change(Request::Resume {})
     }
 
     /// Runs `work`, which takes an edge out, unless that would leave the fleet with no majority or a

@@ -22,6 +22,7 @@ pub use publish::{Progress, Published, Stage};
 pub use report::{EdgeReport, Health, TitleStatus};
 pub use server::serve;
 pub use status::{EdgeStatus, Status};
+pub use tidecast_fleet::{MAX_REVOKED, Revocation};
 pub use tidecast_sender::links::LinkStatus;
 use tidecast_wire::ids::{EdgeId, Name};
 

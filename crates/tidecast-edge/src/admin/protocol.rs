@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidecast_fleet::Revocation;
 use tidecast_trust::{KeyAndCertificate, Peer};
 use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name};
 use tidecast_wire::layout::Layout;
@@ -45,6 +46,18 @@ pub(super) enum Request {
     Withdraw { name: Name },
     /// [`Revoked`].
     Revoke { consoles: Vec<ConsoleId> },
+    /// [`Done`], once the log has them. A long list ends with [`Self::Revoke`].
+    RevokePart { consoles: Vec<ConsoleId> },
+    /// [`Revocations`]: the next of them in order of identity, or none at the end.
+    Revocations { after: Option<ConsoleId> },
+    /// [`Done`].
+    Unrevoke { revocations: Vec<Revocation> },
+    /// [`Done`].
+    Mark { marks: Vec<u64> },
+    /// [`Unmarked`].
+    Unmarked { marks: Vec<u64> },
+    /// [`Done`].
+    Resume {},
     /// [`Locked`]. The edge gives its maintenance lock to nobody else until the stream ends.
     Lock {},
     /// [`Done`].
@@ -154,6 +167,16 @@ pub(super) struct Listed {
 pub(super) struct Revoked {
     /// The first key epoch that locks the consoles out.
     pub epoch: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Revocations {
+    pub revocations: Vec<Revocation>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Unmarked {
+    pub marks: Vec<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -54,6 +54,8 @@ pub enum Health {
     Contradicted,
     /// It has been out of touch with a majority for longer than its keys last.
     NoQuorum,
+    /// The fleet was restored from a backup, and serves no console until the operator says.
+    Restored,
     /// It is sending its consoles to other edges.
     Draining,
     /// It runs a later version, and is in a state that this one doesn't know.
@@ -98,6 +100,7 @@ impl EdgeReport {
             () if !status.caught_up => Health::CatchingUp,
             () if status.epoch.is_none() => Health::NoQuorum,
             () if !status.votes => Health::CatchingUp,
+            () if catalogue.held => Health::Restored,
             () if titles_lacking > 0 => Health::Filling,
             () if !faults.is_empty() => Health::Degraded,
             () => Health::Serving,
@@ -200,6 +203,7 @@ impl fmt::Display for Health {
             Self::CatchingUp => "catching up",
             Self::Contradicted => "contradicted",
             Self::NoQuorum => "no quorum",
+            Self::Restored => "restored",
             Self::Draining => "draining",
             Self::Unknown => "unknown",
         })

@@ -73,6 +73,12 @@ pub struct EdgeStatus {
 }
 
 impl Status {
+    /// Whether the fleet was restored from a backup, and serves no console until the operator says.
+    pub fn is_held(&self) -> bool {
+        let mut reports = self.edges.iter().filter_map(|edge| edge.report.as_ref());
+        reports.any(|report| report.health == Health::Restored)
+    }
+
     /// Whether an edge takes consoles, and its vote counts.
     pub(super) fn is_dependable(&self, edge: EdgeId) -> bool {
         self.report(edge).is_some_and(|report| {
@@ -110,6 +116,8 @@ impl Status {
                 false => Some(format!("{needed} good copies of {name:?}, which has {copies}")),
             }
         });
+        let held = "the operator to run `tidecast restore`, as the log is from a backup";
+        let edges = self.is_held().then(|| held.to_owned()).into_iter().chain(edges);
         let spare = self.lack_of_spare().filter(|_| edges.clone().next().is_none());
         edges.chain(spare).chain(titles).collect()
     }

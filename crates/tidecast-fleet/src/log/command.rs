@@ -26,6 +26,15 @@ pub enum Command {
     Publish(Name, Title),
     Withdraw(Name),
     Revoke(Vec<ConsoleId>),
+    /// Revokes consoles, except those whose revocation has been undone since it was made.
+    RevokeUnlessUndone(Vec<Revocation>),
+    /// Undoes exactly these revocations, so that a late repeat can't undo a newer one.
+    Unrevoke(Vec<Revocation>),
+    /// Keeps every console out, because the log was restored and may lack changes.
+    Hold,
+    Resume,
+    /// Notes that the log has the changes that an operator's record lists under these numbers.
+    Mark(Vec<u64>),
     /// Sets a title's release time, in seconds since 1970.
     Reschedule(Name, u64),
     SetNetwork(Arc<NetworkMap>),
@@ -41,6 +50,20 @@ impl Command {
     pub fn encode(&self) -> EncodedCommand {
         EncodedCommand(codec::encode(self).into())
     }
+}
+
+/// One revocation of a console. Its count tells it from the same console's earlier and later ones.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The console.
+    pub console: ConsoleId,
+    /// How many of the console's revocations had been undone before this one.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub undone: u32,
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 pub type Outcome = Result<Position, Rejection>;

@@ -14,6 +14,7 @@ use tidecast_wire::ids::EdgeId;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::contents::{Contents, Write};
+use super::origin::{Origin, Stamp, Stamper};
 use super::types::{DiskId, Entry, NodeId};
 use super::version_1;
 use crate::codec::{self, Malformed, encode};
@@ -35,6 +36,7 @@ pub struct Opened {
     pub id: NodeId,
     /// Whether the file was created just now, in which case it can't have forgotten anything.
     pub fresh: bool,
+    pub origin: Origin,
     pub contents: Contents,
     pub writes: mpsc::Sender<(Write, Synced)>,
     /// Why writes fail, while they do.
@@ -119,15 +121,18 @@ fn load(data_dir: &Path, edge: EdgeId) -> Result<Opened, Fault> {
     }
     transaction.open_table(METADATA)?.insert("version", &*encode(&VERSION))?;
     transaction.open_table(METADATA)?.insert("id", &*encode(&id))?;
-    transaction.commit()?;
+    let mut stamper = Stamper::open(&path, field(&metadata, "stamp")?, version.is_none())?;
+    let origin = stamper.stamp.origin;
+    stamp_and_commit(transaction, stamper.stamp)?;
+    stamper.synced();
     let (writes, queue) = mpsc::channel(QUEUE);
     let (failing, failure) = watch::channel(None);
     let (closing, closed) = oneshot::channel();
     thread::Builder::new().name("fleet-disk".into()).spawn(move || {
-        write_all(database, path, queue, failing);
+        write_all(database, path, stamper, queue, failing);
         closing.send(())
     })?;
-    Ok(Opened { id, fresh: version.is_none(), contents, writes, failure, closed })
+    Ok(Opened { id, fresh: version.is_none(), origin, contents, writes, failure, closed })
 }
 
 fn settings() -> redb::Builder {
@@ -176,15 +181,20 @@ fn field<T: DeserializeOwned>(metadata: &Metadata, name: &str) -> Result<Option<
 fn write_all(
     database: Database,
     path: PathBuf,
+    mut stamper: Stamper,
     mut queue: mpsc::Receiver<(Write, Synced)>,
     failing: watch::Sender<Option<String>>,
 ) {
     let mut database = Some(database);
     let mut batch = Vec::new();
     while queue.blocking_recv_many(&mut batch, QUEUE) > 0 {
+        if batch.iter().any(|(write, _)| matches!(write, Write::Adopt)) {
+            stamper.stamp.origin = Origin::Own;
+        }
+        let stamp = stamper.next();
         // After an error, redb has to be opened again.
         while let Err(fault) = (database.take().map_or_else(|| Ok(settings().open(&path)?), Ok))
-            .and_then(|open| commit(&open, &batch).map(|()| database = Some(open)))
+            .and_then(|open| commit(&open, &batch, stamp).map(|()| database = Some(open)))
         {
             let cause = format!("can't write the fleet log {}: {fault}", path.display());
             if failing.send_replace(Some(cause.clone())).as_ref() != Some(&cause) {
@@ -196,13 +206,19 @@ fn write_all(
             thread::sleep(RETRY);
         }
         failing.send_replace(None);
+        stamper.synced();
         batch.drain(..).for_each(|(_, synced)| synced());
     }
 }
 
-fn commit(database: &Database, batch: &[(Write, Synced)]) -> Result<(), Fault> {
+fn commit(database: &Database, batch: &[(Write, Synced)], stamp: Stamp) -> Result<(), Fault> {
     let transaction = database.begin_write()?;
     record(&transaction, batch.iter().map(|(write, _)| write))?;
+    stamp_and_commit(transaction, stamp)
+}
+
+fn stamp_and_commit(transaction: WriteTransaction, stamp: Stamp) -> Result<(), Fault> {
+    transaction.open_table(METADATA)?.insert("stamp", &*encode(&stamp))?;
     Ok(transaction.commit()?)
 }
 
@@ -219,6 +235,7 @@ fn record<'a>(
             Write::Vote(vote) => set("vote", &encode(vote))?,
             Write::Committed(id) => set("committed", &encode(id))?,
             Write::Snapshot(bytes) => set("snapshot", bytes)?,
+            Write::Adopt => {}
             Write::Append(appended) => {
                 for entry in appended {
                     entries.insert(entry.log_id.index, &*encode(entry))?;

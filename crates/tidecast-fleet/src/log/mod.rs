@@ -5,6 +5,7 @@ pub mod command;
 pub mod contents;
 pub mod disk;
 pub mod machine;
+pub mod origin;
 pub mod snapshot;
 pub mod state;
 pub mod store;

@@ -1,6 +1,6 @@
 //! What the log's entries do to the catalogue.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use openraft::EntryPayload;
@@ -10,12 +10,12 @@ use tidecast_wire::catalogue::{Catalogue, Epoch, MAX_CHANNELS, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::token::{Fingerprint, MAX_TOKEN_KEYS, TokenKey};
 
-use super::command::{Command, Outcome, Position};
+use super::command::{Command, Outcome, Position, Revocation};
 use super::types::{Entry, LogId, Membership, Types};
 use crate::clock::Era;
 use crate::codec::Malformed;
 use crate::error::Rejection;
-use crate::limits::{MAX_REVOKED, MAX_TITLES};
+use crate::limits::{MAX_MARKS, MAX_REVOKED, MAX_TITLES};
 
 /// The next epoch, the one in use, and the one before it for late repair.
 const EPOCHS_KEPT: usize = 3;
@@ -32,6 +32,12 @@ pub struct State {
     pub removed: BTreeSet<EdgeId>,
     pub era: Era,
     pub catalogue: Arc<Catalogue>,
+    /// How many of a console's revocations have been undone, if any has. A count never falls.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub undone: Arc<BTreeMap<ConsoleId, u32>>,
+    /// The operators' recorded changes that this log has, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub marks: Arc<Vec<u64>>,
 }
 
 impl State {
@@ -58,6 +64,11 @@ impl State {
             Command::SetNetwork(map) => self.edit().network = Some(map),
             Command::SeedNetwork(map) => _ = self.edit().network.get_or_insert(map),
             Command::Revoke(consoles) => self.revoke(consoles)?,
+            Command::RevokeUnlessUndone(revocations) => self.revoke_unless_undone(revocations)?,
+            Command::Unrevoke(revocations) => self.unrevoke(revocations)?,
+            Command::Hold => self.edit().held = true,
+            Command::Resume => self.edit().held = false,
+            Command::Mark(marks) => self.mark(marks),
             Command::SeedTokenKeys(keys) => _ = self.edit().token_keys.get_or_insert(keys.into()),
             Command::AddTokenKeys(keys) => self.add_token_keys(keys)?,
             Command::RemoveTokenKey(key) => self.remove_token_key(key)?,
@@ -73,6 +84,29 @@ impl State {
             next_epoch: last.map_or(1, |epoch| epoch.sequence + 1),
             last_epoch_start: last.map(|epoch| epoch.start).unwrap_or_default(),
         }
+    }
+
+    /// The revocation that a console is under, or that its next one will be.
+    pub fn revocation(&self, console: ConsoleId) -> Revocation {
+        Revocation { undone: self.undone.get(&console).copied().unwrap_or(0), console }
+    }
+
+    /// Whether this revocation is in force, or was and has been undone.
+    pub fn knows(&self, Revocation { console, undone }: &Revocation) -> bool {
+        let own = self.undone.get(console).copied().unwrap_or(0);
+        own > *undone || own == *undone && self.catalogue.revoked.contains(console)
+    }
+
+    /// The revocations that are in force.
+    pub fn revocations(&self) -> impl Iterator<Item = Revocation> {
+        self.catalogue.revoked.iter().map(|console| self.revocation(console.clone()))
+    }
+
+    /// Those of `marks` that this log lacks.
+    pub fn unmarked(&self, marks: Vec<u64>) -> BTreeSet<u64> {
+        let mut lacking = BTreeSet::from_iter(marks);
+        self.marks.iter().for_each(|mark| _ = lacking.remove(mark));
+        lacking
     }
 
     fn edit(&mut self) -> &mut Catalogue {
@@ -146,6 +180,40 @@ impl State {
             return Err(Rejection::LastTokenKey);
         }
         Arc::make_mut(keys).remove(&key);
+        Ok(())
+    }
+
+    fn mark(&mut self, marks: Vec<u64>) {
+        let new = self.unmarked(marks);
+        let marks = Arc::make_mut(&mut self.marks);
+        marks.extend(new);
+        marks.drain(..marks.len().saturating_sub(MAX_MARKS));
+    }
+
+    fn revoke_unless_undone(&mut self, mut revocations: Vec<Revocation>) -> Result<(), Rejection> {
+        revocations.retain(|revocation| !self.knows(revocation));
+        self.revoke(revocations.iter().map(|revocation| revocation.console.clone()).collect())?;
+        // A log that lost an undo catches up with the count, or the next undo would not cover this.
+        for Revocation { console, undone } in revocations.into_iter().filter(|r| r.undone > 0) {
+            let own = Arc::make_mut(&mut self.undone).entry(console).or_default();
+            *own = undone.max(*own);
+        }
+        Ok(())
+    }
+
+    fn unrevoke(&mut self, mut revocations: Vec<Revocation>) -> Result<(), Rejection> {
+        revocations.retain(|revocation| {
+            self.catalogue.revoked.contains(&revocation.console)
+                && self.revocation(revocation.console.clone()) == *revocation
+        });
+        let first_times = revocations.iter().filter(|revocation| revocation.undone == 0).count();
+        if self.undone.len() + first_times > MAX_REVOKED {
+            return Err(Rejection::TooManyUndone);
+        }
+        for Revocation { console, undone } in revocations {
+            Arc::make_mut(&mut self.edit().revoked).remove(&console);
+            Arc::make_mut(&mut self.undone).insert(console, undone.saturating_add(1));
+        }
         Ok(())
     }
 

@@ -3,8 +3,9 @@
 //! Raft rules that out, and so never checks. It can happen here, once the fleet has gone on without
 //! this edge from disks that were old. Following such a leader would mix two histories.
 
+use std::collections::BTreeSet;
+
 use openraft::EntryPayload;
-use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::ConsoleId;
 
 use crate::codec::Malformed;
@@ -35,16 +36,18 @@ pub fn by_snapshot(own: &Contents, theirs: &[u8]) -> Result<bool, Malformed> {
     let theirs = snapshot::decode(theirs)?;
     Ok(match theirs.applied {
         Some(last) if last.index > committed.index => {
-            !includes(&theirs.catalogue, &replay(own, committed.index)?.catalogue)
+            !includes(&theirs, &replay(own, committed.index)?)
         }
         last => last.is_some_and(|last| by_entry(own, last)),
     })
 }
 
-fn includes(later: &Catalogue, earlier: &Catalogue) -> bool {
-    earlier.revoked.is_subset(&later.revoked)
-        && earlier.titles.iter().all(|(name, title)| {
-            later.titles.get(name).is_some_and(|kept| kept.layout.object() == title.layout.object())
+fn includes(later: &State, earlier: &State) -> bool {
+    let (titles, newest_mark) = (&later.catalogue.titles, earlier.marks.last());
+    earlier.revocations().all(|revocation| later.knows(&revocation))
+        && newest_mark.is_none_or(|mark| later.marks.contains(mark))
+        && earlier.catalogue.titles.iter().all(|(name, title)| {
+            titles.get(name).is_some_and(|kept| kept.layout.object() == title.layout.object())
         })
 }
 
@@ -58,15 +61,16 @@ pub fn replay(own: &Contents, last: u64) -> Result<State, Malformed> {
     Ok(state)
 }
 
-/// The revocations that this edge holds without knowing whether they were committed.
-pub fn uncommitted_revocations(own: &Contents) -> Vec<Vec<ConsoleId>> {
+/// The consoles that this edge holds revocations of, without knowing whether they were committed.
+pub fn uncommitted_revocations(own: &Contents) -> BTreeSet<ConsoleId> {
     let first = own.last_committed().map_or(0, |id| id.index + 1);
-    let revocation = |entry: &Entry| match &entry.payload {
+    let revoked = |entry: &Entry| match &entry.payload {
         EntryPayload::Normal(command) => match command.decode() {
-            Ok(Command::Revoke(consoles)) => Some(consoles),
-            _ => None,
+            Ok(Command::Revoke(consoles)) => consoles,
+            Ok(Command::RevokeUnlessUndone(list)) => list.into_iter().map(|r| r.console).collect(),
+            _ => Vec::new(),
         },
-        _ => None,
+        _ => Vec::new(),
     };
-    own.entries.range(first..).filter_map(|(_, entry)| revocation(entry)).collect()
+    own.entries.range(first..).flat_map(|(_, entry)| revoked(entry)).collect()
 }

@@ -89,14 +89,28 @@ pub async fn lead_change(node: &Node, change: Change) -> Result<Outcome, Unavail
     }
 }
 
-/// Drops the consoles that are revoked already, so that a repeated call costs the log nothing.
+/// Drops the revocations that the log knows already, so that a repeated call costs it nothing.
 fn still_needed(node: &Node, command: EncodedCommand) -> Option<EncodedCommand> {
-    let Ok(Command::Revoke(mut consoles)) = command.decode() else { return Some(command) };
-    let revoked = node.applied.state.borrow().catalogue.revoked.clone();
-    consoles.sort_unstable();
-    consoles.dedup();
-    consoles.retain(|console| !revoked.contains(console));
-    (!consoles.is_empty()).then(|| Command::Revoke(consoles).encode())
+    let state = node.applied.state.borrow().clone();
+    let needed = match command.decode() {
+        Ok(Command::Revoke(consoles)) => {
+            sifted(consoles, |console| state.catalogue.revoked.contains(console))
+                .map(Command::Revoke)
+        }
+        Ok(Command::RevokeUnlessUndone(revocations)) => {
+            sifted(revocations, |revocation| state.knows(revocation))
+                .map(Command::RevokeUnlessUndone)
+        }
+        _ => return Some(command),
+    };
+    needed.as_ref().map(Command::encode)
+}
+
+fn sifted<T: Ord>(mut list: Vec<T>, is_known: impl Fn(&T) -> bool) -> Option<Vec<T>> {
+    list.sort_unstable();
+    list.dedup();
+    list.retain(|item| !is_known(item));
+    (!list.is_empty()).then_some(list)
 }
 
 /// The edges that are up and would have to stop at this command.

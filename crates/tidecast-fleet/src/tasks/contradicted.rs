@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use openraft::raft::AppendEntriesRequest;
+use tidecast_wire::ids::ConsoleId;
 use tokio::task::spawn_blocking;
 
 use super::revocations;
+use crate::log::contents::Contents;
 use crate::log::types::{Types, Vote};
 use crate::node::Node;
 use crate::protocol::{Unavailable, stopped};
@@ -58,7 +60,10 @@ fn conclude(node: &Arc<Node>, leader: &Vote, contradicts: bool) -> Result<(), Un
     // A new leader may overwrite entries whose commit this edge never heard of.
     if node.store.last_log_id().is_some_and(|last| last.leader_id != leader.leader_id) {
         let uncommitted = uncommitted_revocations(&node.store.contents());
-        uncommitted.into_iter().for_each(|consoles| revocations::queue(node, consoles));
+        if !uncommitted.is_empty() {
+            let own = node.store.contents().clone();
+            tokio::spawn(pass_on(node.clone(), own, move |console| uncommitted.contains(console)));
+        }
     }
     Ok(())
 }
@@ -72,11 +77,28 @@ async fn pass_on_revocations(node: Arc<Node>) -> Option<()> {
     };
     report(false);
     let own = node.store.contents().clone();
-    let state = spawn_blocking(move || replay(&own, u64::MAX)).await.ok()?.ok()?;
-    if let Err(error) = revocations::submit_all(&node, &state.catalogue.revoked).await {
-        tracing::error!(%error, "the fleet did not take this edge's revocations");
-        return None;
-    }
+    pass_on(node.clone(), own, |_| true).await?;
     report(true);
     Some(())
+}
+
+/// Gives the fleet the chosen revocations of those that are in force at the end of the log `own`.
+/// Undos are never passed on: a lost one only keeps a console out.
+fn pass_on(
+    node: Arc<Node>,
+    own: Contents,
+    is_chosen: impl Fn(&ConsoleId) -> bool + Send + 'static,
+) -> impl Future<Output = Option<()>> {
+    let under_way = node.revocations_under_way.clone();
+    async move {
+        let _under_way = under_way;
+        let list = spawn_blocking(move || {
+            let state = replay(&own, u64::MAX).ok()?;
+            Some(Vec::from_iter(state.revocations().filter(|r| is_chosen(&r.console))))
+        });
+        let outcome = revocations::submit_all(&node, &list.await.ok()??).await;
+        let refused =
+            |error: &_| tracing::error!(%error, "the fleet did not take this edge's revocations");
+        outcome.inspect_err(refused).ok()
+    }
 }

@@ -13,7 +13,7 @@ use tidecast_wire::secret::Secret;
 use tidecast_wire::time::FleetTime;
 use tokio::time::{sleep, timeout};
 
-use super::revocations;
+use super::{restore, revocations};
 use crate::clock::{Era, TimedReading};
 use crate::leader::{RETRY, commit, prepare_to_append};
 use crate::log::command::Command;
@@ -61,6 +61,7 @@ async fn commit_next(node: &Node) -> Result<(), Unavailable> {
             fetch_time(node).await;
         }
         if fleet_time(node).is_none_or(|now| now > end - EPOCH_LEAD + OUTAGE) {
+            restore::hold_if_restored(node).await?;
             sleep(REVOCATIONS_FIRST).await;
             timeout(REVOCATIONS_AT_MOST, revocations::none_queued(node)).await.ok();
         }

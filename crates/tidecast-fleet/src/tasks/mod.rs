@@ -8,5 +8,6 @@ pub mod founding;
 pub mod membership;
 pub mod reads;
 pub mod rejoin;
+pub mod restore;
 pub mod revocations;
 pub mod server;

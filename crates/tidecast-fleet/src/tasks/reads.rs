@@ -57,6 +57,13 @@ pub async fn synchronise(node: Arc<Node>) {
     }
 }
 
+/// Resolves once this edge has applied every change that was confirmed before the call.
+pub async fn barrier(node: &Node) {
+    while read(node).await.is_err() {
+        sleep(RETRY).await;
+    }
+}
+
 /// Makes a quorum read, and waits until this edge has applied as much.
 async fn read(node: &Node) -> Result<TimedReading, Unavailable> {
     let asked = tidecast_net::now();

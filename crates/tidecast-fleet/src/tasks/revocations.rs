@@ -1,11 +1,10 @@
 //! Revoking consoles. Calls that overlap share one entry.
 //!
 //! A revocation stays queued after its caller has given up, so that it reaches the next leader
-//! before that leader's first epoch.
+//! before that leader's first epoch. It says how many of the console's revocations this edge knew to be
+//! undone, so that one which comes late can't cancel an undo that the operator has made meanwhile.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidecast_trust::Certificate;
@@ -18,7 +17,7 @@ use super::certificates;
 use super::changes::{confirmed, submit};
 use crate::error::{Error, Rejection};
 use crate::leader::RETRY;
-use crate::log::command::{Command, Position};
+use crate::log::command::{Command, Position, Revocation};
 use crate::node::{Node, PendingRevocation};
 use crate::protocol::{Change, Request, poll};
 
@@ -29,51 +28,61 @@ const BATCH: usize = 16_384;
 /// An epoch counts as in use this long after its start, when every edge's clock has passed it.
 const CLOCK_MARGIN: Duration = Duration::from_millis(250);
 
-/// Returns the first epoch that locks the consoles out, once the epoch before it is in use.
-pub async fn revoke(
-    node: &Node,
-    mut consoles: Vec<ConsoleId>,
-    caller: Option<&Certificate>,
-) -> Result<u64, Error> {
-    let mut position =
-        commit(node, consoles.split_off(consoles.len().saturating_sub(BATCH)), caller).await?;
-    while !consoles.is_empty() {
-        position =
-            commit(node, consoles.split_off(consoles.len().saturating_sub(BATCH)), caller).await?;
+/// Revokes consoles, and returns where the last of them fell in the log.
+pub async fn revoke(node: &Node, consoles: Vec<ConsoleId>, caller: Option<&Certificate>) -> Result<Position, Error> {
+    let mut batches = consoles.chunks(BATCH);
+    let mut position = commit(node, batches.next().unwrap_or_default(), caller).await?;
+    for batch in batches {
+        position = commit(node, batch, caller).await?;
     }
+    Ok(position)
+}
+
+/// Returns the first epoch after `position`, once the epoch before that one is in use.
+pub async fn await_lockout(node: &Node, position: Position) -> Result<u64, Error> {
     timeout(EPOCH_LEAD + EPOCH_LENGTH, last_epoch_in_use(node, position))
         .await
         .map_err(|_| Error::NoQuorum)?;
     Ok(position.next_epoch)
 }
 
-async fn commit(
-    node: &Node,
-    consoles: Vec<ConsoleId>,
-    caller: Option<&Certificate>,
-) -> Result<Position, Error> {
-    let (committed, outcome) = oneshot::channel();
-    confirmed(node, async {
-        node.revocations
-            .send(PendingRevocation { consoles, caller: caller.cloned(), committed })
-            .await
-            .ok()?;
-        outcome.await.ok()
-    })
-    .await
+async fn commit(node: &Node, consoles: &[ConsoleId], caller: Option<&Certificate>) -> Result<Position, Error> {
+    loop {
+        let state = node.applied.state.borrow().clone();
+        let command = match *node.applied.caught_up.borrow() {
+            true => Command::RevokeUnlessUndone(
+                consoles.iter().map(|console| state.revocation(console.clone())).collect(),
+            ),
+            // It knows of no undo, and would have its revocation taken for an old one.
+            false => Command::Revoke(consoles.to_vec()),
+        };
+        let (committed, outcome) = oneshot::channel();
+        let position = confirmed(node, async {
+            node.revocations.send(PendingRevocation { command, caller: caller.cloned(), committed }).await.ok()?;
+            outcome.await.ok()
+        })
+        .await?;
+        // This edge may have lagged behind an undo. A caller that still waits comes after that.
+        let revoked = node.applied.state.borrow().catalogue.revoked.clone();
+        if consoles.iter().all(|console| revoked.contains(console)) {
+            return Ok(position);
+        }
+    }
 }
 
-/// Revokes consoles in the background.
-pub fn queue(node: &Node, consoles: Vec<ConsoleId>) {
-    let queue = node.revocations.clone();
-    let pending = PendingRevocation { consoles, caller: None, committed: oneshot::channel().0 };
-    tokio::spawn(async move { queue.send(pending).await.ok() });
+/// Undoes revocations. One that is no longer in force is left out.
+pub async fn undo(node: &Node, revocations: &[Revocation]) -> Result<(), Error> {
+    for batch in revocations.chunks(BATCH) {
+        let change = Change::Command(Command::Unrevoke(batch.to_vec()).encode());
+        confirmed(node, async { Some(submit(node, change).await) }).await?;
+    }
+    Ok(())
 }
 
-/// Revokes consoles however long it takes, without waiting for this edge's own catalogue.
-pub async fn submit_all(node: &Node, consoles: &BTreeSet<ConsoleId>) -> Result<(), Rejection> {
-    for batch in Vec::from_iter(consoles.iter().cloned()).chunks(BATCH) {
-        submit(node, Change::Command(Command::Revoke(batch.to_vec()).encode())).await?;
+/// Makes revocations again however long it takes, without waiting for this edge's own catalogue.
+pub async fn submit_all(node: &Node, revocations: &[Revocation]) -> Result<(), Rejection> {
+    for batch in revocations.chunks(BATCH) {
+        submit(node, Change::Command(Command::RevokeUnlessUndone(batch.to_vec()).encode())).await?;
     }
     Ok(())
 }
@@ -92,33 +101,45 @@ async fn last_epoch_in_use(node: &Node, position: Position) {
 
 pub async fn submit_queued(node: Arc<Node>, mut queue: mpsc::Receiver<PendingRevocation>) {
     while let Some(first) = queue.recv().await {
-        node.submitting_revocations.store(true, Relaxed);
-        let (mut count, mut calls) = (first.consoles.len(), vec![first]);
-        while count < BATCH
-            && calls.len() < QUEUE
-            && let Ok(more) = queue.try_recv()
-        {
-            count += more.consoles.len();
-            calls.push(more);
-        }
+        let _under_way = node.revocations_under_way.clone();
         // An edge that was cut off has taken calls from admins that the fleet may have shut out.
         certificates::catch_up(&node).await;
         let credentials = &node.mesh.gatekeeper.credentials;
-        calls.retain(|call| {
-            call.caller.as_ref().is_none_or(|by| !credentials.is_revoked(&by.serial))
-        });
-        let consoles = calls.iter_mut().flat_map(|call| call.consoles.drain(..)).collect();
-        let outcome = submit(&node, Change::Command(Command::Revoke(consoles).encode())).await;
-        node.submitting_revocations.store(false, Relaxed);
-        for call in calls {
-            call.committed.send(outcome.clone()).ok();
+        let (mut plain, mut counted, mut callers) = (Vec::new(), Vec::new(), Vec::new());
+        let mut next = Some(first);
+        while let Some(PendingRevocation { command, caller, committed }) = next {
+            match command {
+                _ if caller.is_some_and(|by| credentials.is_revoked(&by.serial)) => {
+                    next = queue.try_recv().ok();
+                    continue;
+                }
+                Command::Revoke(consoles) => plain.extend(consoles),
+                Command::RevokeUnlessUndone(revocations) => counted.extend(revocations),
+                _ => unreachable!("only revocations are queued"),
+            }
+            callers.push(committed);
+            let has_room = plain.len() + counted.len() < BATCH && callers.len() < QUEUE;
+            next = has_room.then(|| queue.try_recv().ok()).flatten();
+        }
+        let submit = |command: Command| submit(&node, Change::Command(command.encode()));
+        let outcome = async {
+            if counted.is_empty() {
+                return submit(Command::Revoke(plain)).await;
+            } else if !plain.is_empty() {
+                submit(Command::Revoke(plain)).await?;
+            }
+            submit(Command::RevokeUnlessUndone(counted)).await
+        };
+        let outcome = outcome.await;
+        for caller in callers {
+            caller.send(outcome.clone()).ok();
         }
     }
 }
 
 /// Whether this edge has revocations that are not committed yet.
 pub fn any_queued(node: &Node) -> bool {
-    node.submitting_revocations.load(Relaxed) || node.revocations.capacity() < QUEUE
+    Arc::strong_count(&node.revocations_under_way) > 1 || node.revocations.capacity() < QUEUE
 }
 
 /// Resolves once every voter has said that it has none queued, so never while one is down.

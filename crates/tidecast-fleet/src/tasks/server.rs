@@ -8,7 +8,7 @@ use serde::Serialize;
 use tidecast_wire::ids::EdgeId;
 use tokio::sync::mpsc;
 
-use super::{changes, contradicted, reads, rejoin, revocations};
+use super::{changes, contradicted, reads, rejoin, restore, revocations};
 use crate::error::Error;
 use crate::log::contents::Write;
 use crate::log::snapshot;
@@ -47,6 +47,7 @@ async fn answer(node: &Arc<Node>, Call { from, mut send, mut receive }: Call) ->
             reply(send, node.clock.reading(now, now).ok_or(Unavailable::NoTime)).await
         }
         Request::Revoking => reply(send, Ok(revocations::any_queued(node))).await,
+        Request::Origin => reply(send, Ok(restore::origin(node))).await,
         Request::Understands(command) => reply(send, Ok(command.decode().is_ok())).await,
         Request::ContinueWithout(edges) => reply(send, Ok(rejoin::give_up(node, &edges))).await,
         Request::RevokedCertificates(theirs) => {

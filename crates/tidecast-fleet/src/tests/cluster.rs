@@ -20,6 +20,7 @@ use tokio::time::sleep;
 
 use super::relay::{Cuts, relay};
 use crate::log::disk::FILE_NAME;
+use crate::log::origin::COUNTER_FOLDER;
 use crate::{Error, Fleet, Inbox};
 
 /// How long anything that must happen may take. Recovery itself may wait 20 s for absent edges.
@@ -149,7 +150,15 @@ impl Cluster {
         self.running.keys().map(|edge| (*edge, steady_copy(self.log_file(*edge)))).collect()
     }
 
+    /// Rolls disks back below the file system, which leaves the edges no sign of it.
     pub fn restore(&self, edges: &[u16], backup: &BTreeMap<u16, Vec<u8>>) {
+        self.copy_back(edges, backup);
+        let counter = |edge: &u16| self.log_file(*edge).with_file_name(COUNTER_FOLDER);
+        edges.iter().for_each(|edge| _ = fs::remove_dir_all(counter(edge)));
+    }
+
+    /// Overwrites log files, as a backup program does.
+    pub fn copy_back(&self, edges: &[u16], backup: &BTreeMap<u16, Vec<u8>>) {
         edges.iter().for_each(|edge| fs::write(self.log_file(*edge), &backup[edge]).unwrap());
     }
 

@@ -10,5 +10,6 @@ mod disks;
 mod members;
 mod outages;
 mod relay;
+mod undoing;
 mod upgrades;
 mod working;

@@ -37,6 +37,9 @@ pub struct Catalogue {
     pub epochs: Vec<Epoch>,
     /// Consoles that get no further key.
     pub revoked: Arc<BTreeSet<ConsoleId>>,
+    /// Whether the log was restored from a backup, and no console is served until the operator says.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub held: bool,
     /// The provider's network. A fleet has none until its first leader has given it one.
     #[serde(default)]
     pub network: Option<Arc<NetworkMap>>,

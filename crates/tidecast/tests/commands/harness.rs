@@ -41,6 +41,11 @@ impl Workdir {
         self.up(ports)
     }
 
+    /// Starts a fleet that has been stopped.
+    pub fn start_fleet(&self) -> Running {
+        self.up(choosing_ports())
+    }
+
     fn up(&self, _ports: MutexGuard<'_, ()>) -> Running {
         let mut up = self.start("up --edges 3 --dir fleet");
         up.wait_to_print("The fleet is up");

@@ -1,5 +1,6 @@
 //! The commands as an operator runs them, on real processes.
 
+mod backups;
 mod bridge;
 mod certificates;
 mod disks;
@@ -13,6 +14,7 @@ mod real_homes;
 mod real_multicast;
 mod regions;
 mod releases;
+mod revocations;
 mod setup;
 mod several_titles;
 mod tokens;

@@ -18,7 +18,8 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
 use super::protocol::{
-    Answer, Done, Failure, Locked, Network, Report, Request, Revoked, TrustedKeys,
+    Answer, Done, Failure, Locked, Network, Report, Request, Revocations, Revoked, TrustedKeys,
+    Unmarked,
 };
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
@@ -31,6 +32,8 @@ mod token_keys;
 const MAX_STREAMS: usize = 1024;
 /// How long an open stream may take to state its call.
 const REQUEST_WAIT: Duration = Duration::from_secs(10);
+/// So many of the longest identities fit one answer.
+const REVOCATIONS_PAGE: usize = 100_000;
 /// A command that hangs keeps other operators out for no longer than this.
 const LONGEST_LOCK: Duration = Duration::from_secs(120);
 /// How often an edge looks whether it should give the log what a new fleet starts with.
@@ -174,6 +177,22 @@ impl Server {
                 let epoch = agreed(fleet.revoke_as(consoles, Some(caller)).boxed()).await;
                 reply(send, epoch.map(|epoch| Revoked { epoch })).await
             }
+            Request::RevokePart { consoles } => {
+                confirm(send, fleet.revoke_part(consoles, Some(caller)).boxed()).await
+            }
+            Request::Revocations { after } => {
+                let page = agreed(fleet.revocations(after, REVOCATIONS_PAGE).boxed()).await;
+                reply(send, page.map(|revocations| Revocations { revocations })).await
+            }
+            Request::Unrevoke { revocations } => {
+                confirm(send, fleet.unrevoke(revocations).boxed()).await
+            }
+            Request::Mark { marks } => confirm(send, fleet.mark(marks).boxed()).await,
+            Request::Unmarked { marks } => {
+                let marks = agreed(fleet.unmarked(marks).boxed()).await;
+                reply(send, marks.map(|marks| Unmarked { marks })).await
+            }
+            Request::Resume {} => confirm(send, fleet.resume().boxed()).await,
             Request::AddEdge { peer } => confirm(send, fleet.add_edge(peer).boxed()).await,
             Request::RemoveEdge { edge } => confirm(send, fleet.remove_edge(edge).boxed()).await,
             Request::ContinueWithout { edges } => {

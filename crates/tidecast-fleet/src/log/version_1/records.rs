@@ -103,6 +103,7 @@ fn state(mut old: old::State) -> Result<State, Failure> {
         removed: old.removed.iter().copied().map(EdgeId).collect(),
         era: Era(old.era),
         catalogue: Arc::new(catalogue::catalogue(old)?),
+        ..State::default()
     })
 }
 

@@ -1,0 +1,96 @@
+//! An undone revocation stays undone, and a newer one stays in force, whatever is repeated or passed on.
+
+use tidecast_wire::ids::EdgeId;
+
+use super::cluster::{Cluster, name, until};
+use super::contradictions::until_waiting_for;
+use crate::raft_config::SNAPSHOT_EVERY;
+
+async fn revoke(cluster: &Cluster, through: u16, console: &str) {
+    cluster.edge(through).revoke_part(vec![name(console)], None).await.unwrap();
+}
+
+async fn undo_all(cluster: &Cluster, through: u16) {
+    let listed = cluster.edge(through).revocations(None, 100).await.unwrap();
+    assert!(!listed.is_empty());
+    cluster.edge(through).unrevoke(listed).await.unwrap();
+}
+
+async fn revoked(cluster: &Cluster, through: u16) -> Vec<String> {
+    let listed = cluster.edge(through).revocations(None, 100).await.unwrap();
+    listed.iter().map(|revocation| revocation.console.to_string()).collect()
+}
+
+#[tokio::test]
+async fn a_late_repeat_of_an_undo_leaves_a_newer_revocation_in_force() {
+    let cluster = Cluster::start(3).await;
+    revoke(&cluster, 0, "thief").await;
+    let first = cluster.edge(1).revocations(None, 100).await.unwrap();
+    cluster.edge(1).unrevoke(first.clone()).await.unwrap();
+    assert!(revoked(&cluster, 2).await.is_empty());
+    revoke(&cluster, 2, "thief").await;
+    cluster.edge(1).unrevoke(first).await.unwrap();
+    assert_eq!(revoked(&cluster, 0).await, ["thief"]);
+}
+
+#[tokio::test]
+async fn a_revocation_that_waited_on_an_edge_that_was_cut_off_does_not_cancel_an_undo() {
+    let cluster = Cluster::start(3).await;
+    let deposed = cluster.settle().await;
+    cluster.isolate(&[deposed]);
+    cluster.edge(deposed).revoke(vec![name("typo"), name("thief")]).await.unwrap_err();
+    let leader = cluster.settle_among(&cluster.all_but(&[deposed])).await;
+    revoke(&cluster, leader, "typo").await;
+    undo_all(&cluster, leader).await;
+    cluster.heal();
+    until("the queue is sent", || cluster.catalogue(leader).revoked.contains(&name("thief"))).await;
+    assert_eq!(revoked(&cluster, leader).await, ["thief"]);
+}
+
+#[tokio::test]
+async fn an_edge_that_missed_an_undo_rejoins_from_a_snapshot() {
+    let mut cluster = Cluster::start(3).await;
+    revoke(&cluster, 0, "typo").await;
+    cluster.publish(0).await.unwrap();
+    cluster.settle().await;
+    cluster.kill([0]).await;
+    cluster.settle().await;
+    undo_all(&cluster, 1).await;
+    for _ in 0..SNAPSHOT_EVERY + 8 {
+        cluster.publish(1).await.unwrap();
+    }
+    let compacted = |edge| cluster.edge(edge).node.store.contents().purged.is_some();
+    until("the logs are compacted", || compacted(1) && compacted(2)).await;
+    cluster.run([0]).await;
+    cluster.settle().await;
+    assert!(revoked(&cluster, 0).await.is_empty());
+}
+
+#[tokio::test]
+async fn a_contradicted_edge_passes_on_only_the_revocations_that_the_fleet_has_not_undone() {
+    let mut cluster = Cluster::start(3).await;
+    revoke(&cluster, 0, "twice").await;
+    cluster.settle().await;
+    let backup = cluster.back_up();
+    cluster.kill([2]).await;
+    cluster.settle().await;
+    undo_all(&cluster, 0).await;
+    revoke(&cluster, 0, "twice").await;
+    revoke(&cluster, 0, "typo").await;
+    cluster.isolate(&[0]);
+    cluster.kill([1]).await;
+    cluster.restore(&[1], &backup);
+    cluster.run([1, 2]).await;
+    for edge in [1, 2] {
+        until_waiting_for(&cluster, edge, "run `tidecast continue-without 0`").await;
+    }
+    cluster.edge(1).continue_without(vec![EdgeId(0)]).await.unwrap();
+    cluster.settle_among(&[1, 2]).await;
+    // This undoes the first revocation of each. The fleet has never heard of the second of "twice".
+    revoke(&cluster, 1, "typo").await;
+    undo_all(&cluster, 1).await;
+
+    cluster.heal();
+    until_waiting_for(&cluster, 0, "The fleet now has its revocations").await;
+    assert_eq!(revoked(&cluster, 1).await, ["twice"]);
+}

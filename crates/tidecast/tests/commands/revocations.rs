@@ -1,0 +1,28 @@
+use std::fs;
+
+use crate::harness::Workdir;
+
+#[test]
+fn a_list_is_revoked_from_a_file_and_listed_and_undone() {
+    let (work, up) = Workdir::with_fleet();
+    let object = work.publish("patch", 1000);
+    // More than one call can carry, and more than one page of the listing.
+    let consoles: Vec<_> = (0..110_000).map(|number| format!("console-{number:06}")).collect();
+    fs::write(work.path("list"), format!("\u{feff}{}\r\n", consoles.join("\r\n"))).unwrap();
+    assert!(work.run("revoke --fleet fleet --file list").starts_with("Revoked 110000 consoles"));
+    assert!(work.run("revocations --fleet fleet").lines().eq(&consoles));
+    let get = |console: &str| format!("get --fleet fleet patch -o copy --console {console}");
+    work.refuse(&get("console-000000"), "revoked");
+
+    work.refuse("unrevoke --fleet fleet consle-000000", "\"consle-000000\" is not revoked");
+    work.run("unrevoke --fleet fleet console-000000");
+    let _up = work.restart(up);
+    work.run(&get("console-000000"));
+    assert_eq!(work.hash("copy"), object);
+    work.refuse(&get("console-109999"), "revoked");
+
+    work.run("revoke --fleet fleet console-000000");
+    work.refuse(&get("console-000000"), "revoked");
+    assert_eq!(work.run("unrevoke --fleet fleet --file list"), "Let 110000 consoles back in\n");
+    assert_eq!(work.run("revocations --fleet fleet --json"), "[]\n");
+}
