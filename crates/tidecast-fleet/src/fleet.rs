@@ -141,7 +141,11 @@ impl Fleet {
     }
 
     /// Revokes part of a long list. It returns once the log has them, and [`Self::revoke`] ends the list.
-    pub async fn revoke_part(&self, consoles: Vec<ConsoleId>, caller: Option<&Certificate>) -> Result<(), Error> {
+    pub async fn revoke_part(
+        &self,
+        consoles: Vec<ConsoleId>,
+        caller: Option<&Certificate>,
+    ) -> Result<(), Error> {
         revocations::revoke(&self.node, spelled_plainly(consoles), caller).await.map(drop)
     }
 

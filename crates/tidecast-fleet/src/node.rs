@@ -7,12 +7,12 @@ use std::sync::{Arc, Mutex};
 use openraft::rt::WatchReceiver;
 use openraft::{Raft, RaftMetrics, ServerState};
 use tidecast_trust::Certificate;
-use tidecast_wire::ids::EdgeId;
+use tidecast_wire::ids::{ConsoleId, EdgeId};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::clock::Clock;
 use crate::log::applied::Applied;
-use crate::log::command::{Command, Outcome};
+use crate::log::command::Outcome;
 use crate::log::machine::StateMachine;
 use crate::log::origin::Origin;
 use crate::log::store::LogStore;
@@ -50,7 +50,9 @@ pub struct Node {
 }
 
 pub struct PendingRevocation {
-    pub command: Command,
+    pub consoles: Vec<ConsoleId>,
+    /// The counts of undos that this edge knew when it was asked, if it had caught up.
+    pub undone: Option<Arc<BTreeMap<ConsoleId, u32>>>,
     /// The admin who asked, if it came by an admin call.
     pub caller: Option<Certificate>,
     pub committed: oneshot::Sender<Outcome>,

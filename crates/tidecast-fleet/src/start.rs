@@ -25,7 +25,8 @@ use crate::raft_config::raft_config;
 use crate::raft_network::Network;
 use crate::recovery::gate::Gate;
 use crate::tasks::{
-    certificates, changes, epochs, founding, membership, reads, rejoin, restore, revocations, server,
+    certificates, changes, epochs, founding, membership, reads, rejoin, restore, revocations,
+    server,
 };
 use crate::transport::listener::{Inbox, listen};
 use crate::transport::mesh::Mesh;

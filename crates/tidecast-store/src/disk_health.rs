@@ -67,7 +67,10 @@ async fn probe(store: &Store, idle: &Notify) {
         let object = {
             let entries = store.entries();
             let objects = entries.values().map(|entry| &entry.object);
-            objects.filter(|object| object.is_whole()).choose(&mut rand::rng()).cloned()
+            objects
+                .filter(|object| object.is_whole() && object.layout().blocks() > 0)
+                .choose(&mut rand::rng())
+                .cloned()
         };
         blocking(move || object.map(|object| object.probe())).await;
         sleep(PROBE_GAP).await;

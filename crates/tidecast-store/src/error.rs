@@ -28,7 +28,7 @@ pub enum Error {
     /// The file being published no longer has the bytes that were hashed.
     #[error("{} changed while it was being read", .0.display())]
     Changed(PathBuf),
-    /// The object is empty or too large.
+    /// The object is too large.
     #[error(transparent)]
     Layout(#[from] LayoutError),
     /// A block on this side's disk is unusable.

@@ -26,12 +26,12 @@ pub(crate) type ReadAt<'a> = &'a (dyn Fn(u64, &mut [u8]) -> io::Result<()> + Syn
 
 /// The layout of an object whose hash is not known yet.
 pub(crate) fn shape(length: u64, block_log2: u8) -> Result<Layout, crate::Error> {
-    Ok(Layout::new(ObjectId([0; 32]), length, block_log2)?)
+    Ok(Layout::new(ObjectId::of_nothing(), length, block_log2)?)
 }
 
 /// Reads every block once, writes `proofs`, and returns the object's hash.
 pub(crate) fn build(shape: &Layout, read: ReadAt<'_>, proofs: &File) -> io::Result<ObjectId> {
-    if shape.blocks() == 1 {
+    if shape.blocks() <= 1 {
         let mut bytes = vec![0; shape.block_len(0)];
         read(0, &mut bytes)?;
         return Ok(lone_block_hash(&bytes));

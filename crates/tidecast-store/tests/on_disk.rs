@@ -146,7 +146,6 @@ fn importing_twice_keeps_one_copy_and_a_failed_import_keeps_none() {
 fn sizes_past_the_limits_are_refused() {
     let disk = Disk::new();
     let error = |length| import(disk.objects(), length, 18, &|_, _| Ok(())).unwrap_err();
-    assert!(matches!(error(0), Error::Layout(LayoutError::Empty)));
     assert!(matches!(error(MAX_OBJECT_BYTES + 1), Error::Layout(LayoutError::TooLarge(_))));
 }
 

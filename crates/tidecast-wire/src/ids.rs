@@ -13,9 +13,24 @@ use serde::{Deserialize, Serialize};
 #[cbor(transparent)]
 pub struct ObjectId(#[cbor(with = "minicbor::bytes")] pub [u8; 32]);
 
+impl ObjectId {
+    /// The hash of no bytes.
+    pub fn of_nothing() -> Self {
+        Self(blake3::hash(&[]).into())
+    }
+}
+
 impl fmt::Display for ObjectId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl FromStr for ObjectId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self).map_err(|_| "a BLAKE3 hash is 64 hex digits")
     }
 }
 

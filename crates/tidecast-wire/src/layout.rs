@@ -42,8 +42,8 @@ pub struct Layout {
 /// Why an object can't be laid out.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LayoutError {
-    /// It has no bytes.
-    #[error("the object is empty")]
+    /// It has no bytes, and another hash than that of none.
+    #[error("the object is empty, but its hash is not that of no bytes")]
     Empty,
     /// It has too many.
     #[error("the object has {0} bytes, and the limit is {MAX_OBJECT_BYTES}")]
@@ -59,7 +59,8 @@ pub enum LayoutError {
 impl Layout {
     /// Checks the limits and works out the symbol size for the default MTU.
     pub fn new(object: ObjectId, length: u64, block_log2: u8) -> Result<Self, LayoutError> {
-        if length == 0 {
+        // An empty object has no block to prove, so its hash is checked here.
+        if length == 0 && object != ObjectId::of_nothing() {
             return Err(LayoutError::Empty);
         }
         if length > MAX_OBJECT_BYTES {

@@ -20,6 +20,7 @@ mod output;
 mod record;
 mod restore;
 mod revoke;
+mod source;
 mod status;
 mod titles;
 mod token;
@@ -48,7 +49,7 @@ enum Command {
     Demo(demo::Demo),
     /// Run a fleet and a simulated network on this machine, until Ctrl-C
     Up(up::Up),
-    /// Put a file on the fleet under a name
+    /// Put a file, a URL or standard input on the fleet under a name
     Publish(titles::Publish),
     /// Download a title, or resume a download
     Get(get::Get),

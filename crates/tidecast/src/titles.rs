@@ -1,18 +1,17 @@
 //! A release's life: `publish`, `reschedule`, `list` and `withdraw`.
 
-use std::path::PathBuf;
-
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
 use indicatif::DecimalBytes;
 use jiff::{SignedDuration, Timestamp};
-use tidecast_edge::admin::{Client, PublishOptions, Stage, TitleStatus};
+use tidecast_edge::admin::{self, Client, PublishOptions, Published, Stage, TitleStatus};
 use tidecast_trust::units::Span;
 use tidecast_wire::ids::Name;
 
 use crate::meter::Meter;
 use crate::output::counted;
 use crate::record::Change;
+use crate::source::Source;
 use crate::{FleetOption, print_json, print_table, restore, say};
 
 /// A release time further back than this is taken for a slip, such as last year's date.
@@ -22,8 +21,8 @@ const LONG_AGO: SignedDuration = SignedDuration::from_mins(10);
 pub struct Publish {
     #[command(flatten)]
     fleet: FleetOption,
-    /// The file
-    file: PathBuf,
+    #[command(flatten)]
+    source: Source,
     /// What consoles ask for. A name never changes its bytes
     #[arg(long)]
     name: Name,
@@ -81,17 +80,8 @@ impl Publish {
         restore::before_change(&self.fleet, &client)?;
         let release_at = self.release.time(&client, &self.name)?;
         let options = PublishOptions { channels: self.channels, release_at };
-        let mut meter = Meter::new();
-        let published = client.publish(&self.file, self.name, options, &mut |step| {
-            let stage = match step.stage {
-                Stage::Hashing => "hashing",
-                Stage::Storing => "storing on the edges",
-            };
-            meter.show(step.done_bytes, step.total_bytes, stage.into());
-        });
-        drop(meter);
-        let published =
-            published.with_context(|| format!("can't publish {}", self.file.display()))?;
+        let published = self.publish(&client, options);
+        let published = published.with_context(|| format!("can't publish {}", self.source))?;
         self.fleet.record().add(&client, listed(&published.title));
         if self.json {
             return print_json(&published);
@@ -109,6 +99,31 @@ impl Publish {
             state(title)
         );
         Ok(say!("{}  {}", title.object, title.name)?)
+    }
+
+    fn publish(&self, client: &Client, options: PublishOptions) -> Result<Published> {
+        let (name, expected) = (self.name.clone(), self.source.expect_hash);
+        // A fleet that is down, or a name that is taken, should not cost a download to find out.
+        if self.source.is_spooled()
+            && let Some(title) = client.list()?.into_iter().find(|title| title.name == name)
+            && expected.is_some_and(|hash| hash.to_string() != title.object)
+        {
+            return Err(admin::Error::NameTaken { name, object: title.object }.into());
+        }
+        let local = self.source.open(&mut Meter::new())?;
+        let mut meter = Meter::new();
+        let outcome =
+            client.publish_expecting(&local.path(), expected, name, options, &mut |step| {
+                let stage = match step.stage {
+                    Stage::Hashing => "hashing",
+                    Stage::Storing => "storing on the edges",
+                };
+                meter.show(step.done_bytes, step.total_bytes, stage.into());
+            });
+        if matches!(outcome, Ok(_) | Err(admin::Error::UnexpectedHash { .. })) {
+            local.discard();
+        }
+        Ok(outcome?)
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use tidecast_fleet::Revocation;
 use tidecast_trust::{FleetDir, KeyAndCertificate, Peer, Serial};
-use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
+use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
@@ -54,7 +54,19 @@ impl Client {
         options: PublishOptions,
         progress: &mut dyn FnMut(Progress),
     ) -> Result<Published, Error> {
-        self.runtime.block_on(publish::file(&self.fleet, file, name, options, progress))
+        self.publish_expecting(file, None, name, options, progress)
+    }
+
+    /// The same, but it sends nothing unless the file has the `expected` hash.
+    pub fn publish_expecting(
+        &self,
+        file: &Path,
+        expected: Option<ObjectId>,
+        name: Name,
+        options: PublishOptions,
+        progress: &mut dyn FnMut(Progress),
+    ) -> Result<Published, Error> {
+        self.runtime.block_on(publish::file(&self.fleet, file, expected, name, options, progress))
     }
 
     /// Publishes an object that one edge at least has, as after [`tidecast_store::import`].

@@ -24,7 +24,7 @@ pub use server::serve;
 pub use status::{EdgeStatus, Status};
 pub use tidecast_fleet::{MAX_REVOKED, Revocation};
 pub use tidecast_sender::links::LinkStatus;
-use tidecast_wire::ids::{EdgeId, Name};
+use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
@@ -73,7 +73,17 @@ pub enum Error {
         /// What it stands for.
         object: String,
     },
-    /// The file is unreadable, empty or too large, or changed while it was read.
+    /// The bytes are not those that the operator meant.
+    #[error("its {length} bytes have the hash {found}, and {expected} was expected")]
+    UnexpectedHash {
+        /// The operator's hash.
+        expected: ObjectId,
+        /// The bytes'.
+        found: ObjectId,
+        /// How many there were.
+        length: u64,
+    },
+    /// The file is unreadable or too large, or changed while it was read.
     #[error(transparent)]
     Source(#[from] tidecast_store::Error),
     /// Too few edges took the object, so it was not published.

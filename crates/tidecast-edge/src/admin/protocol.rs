@@ -100,6 +100,7 @@ impl Request {
                 | Self::ContinueWithout { .. }
                 | Self::InstallCertificate { .. }
                 | Self::Revoke { .. }
+                | Self::RevokePart { .. }
         )
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tidecast_store::SourceFile;
 use tidecast_trust::FleetDir;
-use tidecast_wire::ids::Name;
+use tidecast_wire::ids::{Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tokio::time::timeout;
 
@@ -57,6 +57,7 @@ pub struct Published {
 pub(super) async fn file(
     fleet: &FleetDir,
     path: &Path,
+    expected: Option<ObjectId>,
     name: Name,
     options: PublishOptions,
     progress: &mut dyn FnMut(Progress),
@@ -64,6 +65,10 @@ pub(super) async fn file(
     let length = SourceFile::length(path)?;
     let publish = Publish::prepare(fleet, name, length, options).await?;
     let source = hash(path, length, publish.prepared.block_log2, progress).await?;
+    let found = source.layout().object();
+    if let Some(expected) = expected.filter(|expected| *expected != found) {
+        return Err(Error::UnexpectedHash { expected, found, length });
+    }
     publish.finish(source.layout(), Some(&source), progress).await
 }
 

@@ -39,7 +39,6 @@ fn what_is_not_an_object_is_refused_with_its_cause() {
         let options = PublishOptions { channels, release_at: None };
         fleet.client.publish(path, name("x"), options, &mut |_| {}).unwrap_err().to_string()
     };
-    assert!(error(&fleet.file(b""), None).contains("empty"));
     assert!(error(&fleet.file(b"x"), Some(0)).contains("one channel"));
     assert!(error(fleet.scratch.path(), None).contains("not a regular file"));
     assert!(error(&fleet.scratch.path().join("absent"), None).contains("absent"));

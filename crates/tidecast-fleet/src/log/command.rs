@@ -4,6 +4,7 @@
 //! the same log. An edge that can't read all of a committed command stops instead of skipping it.
 //! To keep that rare, the leader refuses a command that an edge which is up says it can't read.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -60,6 +61,13 @@ pub struct Revocation {
     /// How many of the console's revocations had been undone before this one.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub undone: u32,
+}
+
+impl Revocation {
+    /// The revocation that a console is under, or that its next one will be, by these counts of undos.
+    pub(crate) fn under(undone: &BTreeMap<ConsoleId, u32>, console: ConsoleId) -> Self {
+        Self { undone: undone.get(&console).copied().unwrap_or(0), console }
+    }
 }
 
 fn is_zero(count: &u32) -> bool {

@@ -86,9 +86,8 @@ impl State {
         }
     }
 
-    /// The revocation that a console is under, or that its next one will be.
     pub fn revocation(&self, console: ConsoleId) -> Revocation {
-        Revocation { undone: self.undone.get(&console).copied().unwrap_or(0), console }
+        Revocation::under(&self.undone, console)
     }
 
     /// Whether this revocation is in force, or was and has been undone.

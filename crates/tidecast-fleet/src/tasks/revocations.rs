@@ -17,7 +17,7 @@ use super::certificates;
 use super::changes::{confirmed, submit};
 use crate::error::{Error, Rejection};
 use crate::leader::RETRY;
-use crate::log::command::{Command, Position, Revocation};
+use crate::log::command::{Command, Outcome, Position, Revocation};
 use crate::node::{Node, PendingRevocation};
 use crate::protocol::{Change, Request, poll};
 
@@ -29,7 +29,11 @@ const BATCH: usize = 16_384;
 const CLOCK_MARGIN: Duration = Duration::from_millis(250);
 
 /// Revokes consoles, and returns where the last of them fell in the log.
-pub async fn revoke(node: &Node, consoles: Vec<ConsoleId>, caller: Option<&Certificate>) -> Result<Position, Error> {
+pub async fn revoke(
+    node: &Node,
+    consoles: Vec<ConsoleId>,
+    caller: Option<&Certificate>,
+) -> Result<Position, Error> {
     let mut batches = consoles.chunks(BATCH);
     let mut position = commit(node, batches.next().unwrap_or_default(), caller).await?;
     for batch in batches {
@@ -46,19 +50,19 @@ pub async fn await_lockout(node: &Node, position: Position) -> Result<u64, Error
     Ok(position.next_epoch)
 }
 
-async fn commit(node: &Node, consoles: &[ConsoleId], caller: Option<&Certificate>) -> Result<Position, Error> {
+async fn commit(
+    node: &Node,
+    consoles: &[ConsoleId],
+    caller: Option<&Certificate>,
+) -> Result<Position, Error> {
     loop {
-        let state = node.applied.state.borrow().clone();
-        let command = match *node.applied.caught_up.borrow() {
-            true => Command::RevokeUnlessUndone(
-                consoles.iter().map(|console| state.revocation(console.clone())).collect(),
-            ),
-            // It knows of no undo, and would have its revocation taken for an old one.
-            false => Command::Revoke(consoles.to_vec()),
-        };
-        let (committed, outcome) = oneshot::channel();
+        // An edge that has not caught up knows of no undo, so its counts would pass for old ones.
+        let is_caught_up = *node.applied.caught_up.borrow();
+        let undone = is_caught_up.then(|| node.applied.state.borrow().undone.clone());
+        let ((committed, outcome), caller) = (oneshot::channel(), caller.cloned());
+        let pending = PendingRevocation { consoles: consoles.to_vec(), undone, caller, committed };
         let position = confirmed(node, async {
-            node.revocations.send(PendingRevocation { command, caller: caller.cloned(), committed }).await.ok()?;
+            node.revocations.send(pending).await.ok()?;
             outcome.await.ok()
         })
         .await?;
@@ -102,39 +106,42 @@ async fn last_epoch_in_use(node: &Node, position: Position) {
 pub async fn submit_queued(node: Arc<Node>, mut queue: mpsc::Receiver<PendingRevocation>) {
     while let Some(first) = queue.recv().await {
         let _under_way = node.revocations_under_way.clone();
+        let (mut count, mut calls) = (first.consoles.len(), vec![first]);
+        while count < BATCH
+            && calls.len() < QUEUE
+            && let Ok(more) = queue.try_recv()
+        {
+            count += more.consoles.len();
+            calls.push(more);
+        }
         // An edge that was cut off has taken calls from admins that the fleet may have shut out.
         certificates::catch_up(&node).await;
         let credentials = &node.mesh.gatekeeper.credentials;
-        let (mut plain, mut counted, mut callers) = (Vec::new(), Vec::new(), Vec::new());
-        let mut next = Some(first);
-        while let Some(PendingRevocation { command, caller, committed }) = next {
-            match command {
-                _ if caller.is_some_and(|by| credentials.is_revoked(&by.serial)) => {
-                    next = queue.try_recv().ok();
-                    continue;
-                }
-                Command::Revoke(consoles) => plain.extend(consoles),
-                Command::RevokeUnlessUndone(revocations) => counted.extend(revocations),
-                _ => unreachable!("only revocations are queued"),
-            }
-            callers.push(committed);
-            let has_room = plain.len() + counted.len() < BATCH && callers.len() < QUEUE;
-            next = has_room.then(|| queue.try_recv().ok()).flatten();
-        }
-        let submit = |command: Command| submit(&node, Change::Command(command.encode()));
-        let outcome = async {
-            if counted.is_empty() {
-                return submit(Command::Revoke(plain)).await;
-            } else if !plain.is_empty() {
-                submit(Command::Revoke(plain)).await?;
-            }
-            submit(Command::RevokeUnlessUndone(counted)).await
-        };
-        let outcome = outcome.await;
-        for caller in callers {
-            caller.send(outcome.clone()).ok();
+        calls.retain(|call| {
+            call.caller.as_ref().is_none_or(|by| !credentials.is_revoked(&by.serial))
+        });
+        let outcome = submit_calls(&node, &mut calls).await;
+        for call in calls {
+            call.committed.send(outcome.clone()).ok();
         }
     }
+}
+
+async fn submit_calls(node: &Node, calls: &mut [PendingRevocation]) -> Outcome {
+    let (mut plain, mut counted) = (Vec::new(), Vec::new());
+    for PendingRevocation { consoles, undone, .. } in calls {
+        match undone {
+            Some(undone) => {
+                counted.extend(consoles.drain(..).map(|id| Revocation::under(undone, id)))
+            }
+            None => plain.append(consoles),
+        }
+    }
+    let submit = |command: Command| submit(node, Change::Command(command.encode()));
+    if !plain.is_empty() {
+        submit(Command::Revoke(plain)).await?;
+    }
+    submit(Command::RevokeUnlessUndone(counted)).await
 }
 
 /// Whether this edge has revocations that are not committed yet.

@@ -87,6 +87,9 @@ impl Sealer {
 /// A digest of the packets that this build makes of made-up first and last blocks, under a public
 /// key. Builds that differ in proofs, numbering, framing, code or cipher differ in this too.
 pub fn reference_digest(layout: &Layout) -> [u8; 32] {
+    if layout.blocks() == 0 {
+        return [0; 32];
+    }
     let stripe = Stripe { first_block: 0, blocks: layout.blocks(), rate_bps: 1 << 24, tier: 0 };
     let public = Secret::new(layout.object().0);
     let protector = Protector::new(&ChannelKey {

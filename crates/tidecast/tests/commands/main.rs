@@ -17,5 +17,6 @@ mod releases;
 mod revocations;
 mod setup;
 mod several_titles;
+mod sources;
 mod tokens;
 mod upgrade;

@@ -1,6 +1,9 @@
 use std::time::{Duration, Instant};
 
+use tidecast_console::FileSink;
+
 use crate::harness::Workdir;
+use crate::library::download_of;
 
 #[test]
 fn a_name_keeps_its_bytes_through_a_restart_of_the_fleet() {
@@ -52,8 +55,13 @@ fn a_title_is_held_back_until_its_release_time() {
 #[test]
 fn a_file_that_cannot_be_published_leaves_no_title() {
     let (work, _up) = Workdir::with_fleet();
-    work.write("nothing", 0);
-    work.refuse("publish --fleet fleet nothing --name patch", "empty");
+    let other = work.write("other", 1);
+    work.write("patch", 1);
+    work.refuse(
+        &format!("publish --fleet fleet patch --name patch --expect-hash {other}"),
+        "expected",
+    );
+    work.refuse("publish --fleet fleet fleet --name patch", "a title is one file");
     work.refuse("publish --fleet fleet absent --name patch", "No such file");
     assert_eq!(work.run("list --fleet fleet --json"), "[]\n");
 }
@@ -86,4 +94,25 @@ fn a_release_that_is_put_off_stops_its_downloads() {
     }
     work.run("get --fleet fleet patch -o copy0");
     assert_eq!(work.hash("copy0"), object);
+}
+
+#[test]
+fn an_empty_file_is_a_title_like_any_other() {
+    let (work, up) = Workdir::with_fleet();
+    let object = work.publish("nothing", 0);
+    let _up = work.restart(up);
+    work.run("status --fleet fleet --wait 60s");
+    work.write("copy", 10);
+    assert_eq!(work.run("get --fleet fleet nothing -o copy"), format!("{object}  copy\n"));
+    assert_eq!(work.hash("copy"), object);
+    let mut sink = FileSink::new(work.path("embedded")).unwrap();
+    let download = download_of(&work, "nothing").expect_hash(object.parse().unwrap());
+    assert_eq!(download.run(&mut sink, &mut |_| {}).unwrap().layout.length(), 0);
+    assert_eq!(work.hash("embedded"), object);
+
+    assert_eq!(work.publish("nothing", 0), object);
+    work.run("reschedule --fleet fleet nothing --release-in 7d");
+    work.refuse("get --fleet fleet nothing -o other", "not released");
+    work.run("withdraw --fleet fleet nothing");
+    work.refuse("get --fleet fleet nothing -o other", "withdrawn");
 }

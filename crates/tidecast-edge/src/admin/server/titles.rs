@@ -120,9 +120,12 @@ impl Server {
 
     async fn plan(&self, length: u64, channels: Option<u32>) -> Answer<Plan> {
         // Only the length is in question here, and the largest blocks suit every length.
-        Layout::new(ObjectId([0; 32]), length, *BLOCK_LOG2.end()).map_err(refused)?;
+        Layout::new(ObjectId::of_nothing(), length, *BLOCK_LOG2.end()).map_err(refused)?;
         if channels == Some(0) {
             return Err(refused("a title needs one channel at least"));
+        }
+        if length == 0 {
+            return Ok(Plan { block_log2: *BLOCK_LOG2.start(), stripes: Vec::new() });
         }
         let provider = self.planned_for()?;
         let plan = tokio::task::spawn_blocking(move || plan::derive(length, &provider, channels));

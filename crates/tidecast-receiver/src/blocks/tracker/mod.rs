@@ -103,7 +103,7 @@ impl BlockTracker {
     }
 
     pub fn proven_bytes(&self) -> u64 {
-        let last = self.layout.blocks() - 1;
+        let Some(last) = self.layout.blocks().checked_sub(1) else { return 0 };
         let unfilled = self.layout.block_size() - self.layout.block_len(last);
         let whole = u64::from(self.have.len()) * self.layout.block_size() as u64;
         whole - if self.have.contains(last) { unfilled as u64 } else { 0 }

@@ -1,0 +1,227 @@
+//! Publishing from a pipe, and from a web server that misbehaves.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::process::Stdio;
+use std::sync::{Arc, mpsc};
+use std::thread;
+
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustix::process::Signal;
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::{ServerConfig, ServerConnection, StreamOwned};
+
+use crate::harness::{PATIENCE, Workdir, wait_for};
+
+const LENGTH: usize = 12_000_000;
+
+/// An HTTPS server with a private authority, which gives each request the next of the answers sent to it.
+struct Server {
+    url: String,
+    answers: mpsc::Sender<Answer>,
+    requests: mpsc::Receiver<String>,
+}
+
+struct Answer {
+    head: String,
+    body: Vec<u8>,
+    /// Whether the connection then stays open, with nothing more on it.
+    hangs: bool,
+}
+
+impl Server {
+    fn start(work: &Workdir) -> Self {
+        let mut authority = CertificateParams::default();
+        authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        authority.distinguished_name.push(DnType::CommonName, "a studio");
+        let authority =
+            CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+        fs::write(work.path("ca.pem"), authority.pem()).unwrap();
+        let (key, own) =
+            (KeyPair::generate().unwrap(), CertificateParams::new(["127.0.0.1".into()]));
+        let chain = vec![own.unwrap().signed_by(&key, &authority).unwrap().der().clone()];
+        let key = key.serialize_der().try_into().unwrap();
+        let tls = Arc::new(
+            ServerConfig::builder_with_provider(default_provider().into())
+                .with_safe_default_protocol_versions()
+                .unwrap()
+                .with_no_client_auth()
+                .with_single_cert(chain, key)
+                .unwrap(),
+        );
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("https://{}/patch?signature=secret", listener.local_addr().unwrap());
+        let ((answers, to_give), (asked, requests)) = (mpsc::channel(), mpsc::channel());
+        thread::spawn(move || {
+            let mut hanging = Vec::new();
+            for socket in listener.incoming().flatten() {
+                let mut stream =
+                    StreamOwned::new(ServerConnection::new(tls.clone()).unwrap(), socket);
+                let lines = BufReader::new(&mut stream).lines().map_while(Result::ok);
+                let request: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+                if request.is_empty() {
+                    continue;
+                }
+                asked.send(request.join("\n")).unwrap();
+                let Answer { head, body, hangs } = to_give.recv().unwrap();
+                _ = write!(stream, "HTTP/1.1 {head}\r\nConnection: close\r\n\r\n");
+                _ = stream.write_all(&body);
+                if !hangs {
+                    stream.conn.send_close_notify();
+                }
+                _ = stream.flush();
+                hanging.extend(hangs.then_some(stream));
+            }
+        });
+        Self { url, answers, requests }
+    }
+
+    fn answer(&self, head: &str, body: &[u8]) {
+        self.answers.send(Answer { head: head.into(), body: body.into(), hangs: false }).unwrap();
+    }
+
+    fn last_request(&self) -> String {
+        let first = self.requests.recv_timeout(PATIENCE).unwrap();
+        self.requests.try_iter().last().unwrap_or(first)
+    }
+
+    fn publish(&self, name: &str) -> String {
+        format!("publish --fleet fleet {} --ca-file ca.pem --name {name}", self.url)
+    }
+}
+
+fn whole(tag: &str) -> String {
+    format!("200 OK\r\nContent-Length: {LENGTH}\r\n{tag}")
+}
+
+fn rest(from: usize, tag: &str) -> String {
+    let range = format!("Content-Range: bytes {from}-{}/{LENGTH}", LENGTH - 1);
+    format!("206 Partial Content\r\n{range}\r\nContent-Length: {}\r\n{tag}", LENGTH - from)
+}
+
+fn version(work: &Workdir, name: &str) -> (String, Vec<u8>) {
+    (work.write(name, LENGTH), fs::read(work.path(name)).unwrap())
+}
+
+fn spooled(work: &Workdir) -> Vec<std::path::PathBuf> {
+    let files = fs::read_dir(work.path("cache/tidecast")).into_iter().flatten().flatten();
+    files.map(|file| file.path()).filter(|path| path.extension().unwrap() == "partial").collect()
+}
+
+#[test]
+fn a_url_is_followed_and_resumed_and_two_versions_are_never_joined() {
+    let (work, _up) = Workdir::with_fleet();
+    let (server, (old, one), (new, two)) =
+        (Server::start(&work), version(&work, "1"), version(&work, "2"));
+    let (first, second) = ("ETag: \"1\"", "ETag: \"2\"");
+
+    server.answer("503 Busy\r\nContent-Length: 0", b"");
+    server.answer("302 Found\r\nLocation: /mirror\r\nContent-Length: 0", b"");
+    server.answer(&whole(first), &one[..5000]);
+    server.answer(&rest(4999, first), &one[4999..]);
+    assert_eq!(work.run(&server.publish("resumed")), format!("{old}  resumed\n"));
+    let request = server.last_request();
+    assert!(
+        request.contains("range: bytes=4999-") && request.contains("if-range: \"1\""),
+        "{request}"
+    );
+    work.run("get --fleet fleet resumed -o copy");
+    assert_eq!(work.hash("copy"), old);
+
+    // The server honours If-Range, ignores it, or has no strong validator to go by.
+    let weak = "ETag: W/\"1\"";
+    for (name, tag, partial) in [("a", first, None), ("b", first, Some(second)), ("c", weak, None)]
+    {
+        server.answer(&whole(tag), &one[..5000]);
+        partial.iter().for_each(|tag| server.answer(&rest(4999, tag), &two[4999..]));
+        server.answer(&whole(second), &two);
+        assert_eq!(work.run(&server.publish(name)), format!("{new}  {name}\n"));
+        assert_eq!(server.last_request().contains("range"), name == "a");
+    }
+    assert!(spooled(&work).is_empty());
+}
+
+#[test]
+fn a_command_that_is_killed_resumes_unless_what_it_kept_is_damaged() {
+    let (work, _up) = Workdir::with_fleet();
+    let (server, (object, bytes)) = (Server::start(&work), version(&work, "1"));
+    let tag = "Last-Modified: Mon, 01 Jan 2024 00:00:00 GMT\r\nDate: Tue, 02 Jan 2024 00:00:00 GMT";
+    for name in ["kept", "damaged"] {
+        let body = bytes[..LENGTH / 2].into();
+        server.answers.send(Answer { head: whole(tag), body, hangs: true }).unwrap();
+        let mut killed = work.start(&server.publish(name));
+        let held = || spooled(&work).first().map(|path| path.metadata().unwrap().len());
+        wait_for("half of it", || held() == Some(LENGTH as u64 / 2));
+        killed.stop(Signal::KILL);
+        server.last_request();
+        if name == "damaged" {
+            fs::write(&spooled(&work)[0], vec![0; LENGTH / 2]).unwrap();
+        }
+        let mut again = work.start(&server.publish(name));
+        let request = server.last_request();
+        let from = request.split("range: bytes=").nth(1).and_then(|rest| rest.split('-').next());
+        assert_eq!(from.is_some(), name == "kept", "{request}");
+        match from.map(|from| from.parse().unwrap()) {
+            Some(from) => server.answer(&rest(from, tag), &bytes[from..]),
+            None => server.answer(&whole(tag), &bytes),
+        }
+        again.succeed();
+        assert!(again.printed().contains(&object));
+    }
+}
+
+#[test]
+fn a_url_that_cannot_be_relied_on_leaves_no_title() {
+    let (work, _up) = Workdir::with_fleet();
+    let (server, (object, bytes)) = (Server::start(&work), version(&work, "1"));
+    let (publish, pinned) = (server.publish("patch"), format!(" --expect-hash {object}"));
+    let stranger = Workdir::new();
+    work.refuse(&publish.replace(&server.url, &Server::start(&stranger).url), "not trusted");
+    work.refuse(&publish.replace("https:", "http:"), "give --expect-hash");
+
+    let downgrade = format!("302 Found\r\nLocation: {}", server.url.replace("https:", "http:"));
+    let lasting = [
+        ("404 Not Found", "/patch: the server answered 404"),
+        (&downgrade, "not https://"),
+        ("200 OK", "does not say how long"),
+        ("200 OK\r\nContent-Length: 5\r\nContent-Encoding: gzip", "encoding"),
+        ("200 OK\r\nContent-Length: 999999999999999", "the limit"),
+    ];
+    for (head, cause) in lasting {
+        server.answer(head, b"start");
+        work.refuse(&publish, cause);
+    }
+    (0..6).for_each(|_| server.answer("200 OK\r\nTransfer-Encoding: chunked", b"5\r\nstart\r\n"));
+    work.refuse(&publish, "broke off");
+    server.answer("200 OK", &bytes[..5000]);
+    work.refuse(&(publish.clone() + &pinned), "its 5000 bytes have the hash");
+    assert_eq!(work.run("list --fleet fleet --json"), "[]\n");
+    assert!(spooled(&work).is_empty());
+
+    server.answer("200 OK", &bytes);
+    work.run(&(publish + &pinned));
+}
+
+#[test]
+fn a_pipe_is_published_unless_it_falls_short() {
+    let (work, _up) = Workdir::with_fleet();
+    let (object, bytes) = version(&work, "1");
+    let pipe = |bytes: &[u8], options: &str| {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        let arguments = format!("publish --fleet fleet - --name patch {options}");
+        let mut publish = work.spawn(work.command(&arguments).stdin(Stdio::from(reader)));
+        writer.write_all(bytes).unwrap();
+        drop(writer);
+        (publish.end().success(), publish.printed())
+    };
+    let pinned = format!("--expect-hash {object}");
+    for (bytes, options, cause) in [(&bytes[1..], &*pinned, "expected"), (&[], "", "nothing came")]
+    {
+        let (published, printed) = pipe(bytes, options);
+        assert!(!published && printed.contains(cause), "{printed}");
+    }
+    assert!(pipe(&bytes, "").0 && pipe(&bytes, &pinned).0);
+    work.run("get --fleet fleet patch -o copy");
+    assert_eq!(work.hash("copy"), object);
+}
