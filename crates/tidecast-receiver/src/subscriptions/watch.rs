@@ -23,7 +23,8 @@ const FORGOTTEN: Duration = Duration::from_millis(650);
 const RENEWAL: Duration = Duration::from_millis(300);
 /// While no multicast comes, one channel stays joined, and is changed this often.
 const PROBE_SILENCE: Duration = Duration::from_secs(5);
-/// A channel whose key has no successor is left this long before the key ends.
+/// A channel whose key has no successor is left this long before the key ends, and earlier by as
+/// much as the console has lately been woken late.
 const KEY_MARGIN: Duration = Duration::from_millis(400);
 /// An old key is kept this long for late packets.
 const KEY_GRACE: Duration = Duration::from_secs(1);
@@ -110,19 +111,23 @@ impl Subscriptions {
             Some(receiver.last_heard? + receiver.packet_interval() * 2 + TAKEOVER + wait)
         });
         let reserves = reserves.filter(|due| *due > self.watched);
-        trails.chain(reserves).chain(self.channels.keys_end().map(|end| end - KEY_MARGIN)).min()
+        trails.chain(reserves).chain(self.channels.keys_end().map(|end| end - self.key_margin())).min()
     }
 
     fn watch_keys(&mut self, now: Time, outbox: &mut Outbox) {
         let oldest = self.channels.keyring.oldest_in_use(now - KEY_GRACE).unwrap_or_default();
         for index in self.channels.granted() {
-            if now + KEY_MARGIN >= self.channels.key_end(index) {
+            if now + self.key_margin() >= self.channels.key_end(index) {
                 self.release(now, index, Reason::UnsynchronizedProperties, outbox);
-                self.avoided.insert(index, now + KEY_MARGIN);
+                self.avoided.insert(index, now + self.key_margin());
             } else if let Some(grant) = self.channels.grant_mut(index) {
                 grant.drop_keys_before(oldest);
             }
         }
+    }
+
+    fn key_margin(&self) -> Duration {
+        KEY_MARGIN + self.read_delay.delay
     }
 
     /// How long a channel may be silent.
