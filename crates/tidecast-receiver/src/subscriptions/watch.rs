@@ -111,7 +111,10 @@ impl Subscriptions {
             Some(receiver.last_heard? + receiver.packet_interval() * 2 + TAKEOVER + wait)
         });
         let reserves = reserves.filter(|due| *due > self.watched);
-        trails.chain(reserves).chain(self.channels.keys_end().map(|end| end - self.key_margin())).min()
+        trails
+            .chain(reserves)
+            .chain(self.channels.keys_end().map(|end| end - self.key_margin()))
+            .min()
     }
 
     fn watch_keys(&mut self, now: Time, outbox: &mut Outbox) {
