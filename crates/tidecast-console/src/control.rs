@@ -59,8 +59,9 @@ impl Control {
 
     /// Replaces the ranges of bytes to fetch before the rest, the most urgent first.
     ///
-    /// They come by unicast while channels go on, even if another title has the line. Up to a tenth
-    /// of a title comes at up to half the line's rate, and any more comes slowly.
+    /// They come by unicast while channels go on, even if another title has the line. Up to an eighth
+    /// of a title comes at up to half the line's rate, if the fleet has unicast to spare. Any more
+    /// comes slowly.
     pub fn want(&self, ranges: impl IntoIterator<Item = Range<u64>>) {
         let ranges = Arc::new(ranges.into_iter().collect());
         self.change(|wishes| wishes.wanted = ranges);

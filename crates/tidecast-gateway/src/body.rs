@@ -28,7 +28,7 @@ const DRIP_INTERVAL: Duration = Duration::from_millis(500);
 const RESERVE: u64 = 1 << 20;
 /// With less than this, which lasts for 13 s, the missing block is wanted.
 const LOW: u64 = 16 << 10;
-/// Channels first have this long to bring it, so that short downloads need no unicast.
+/// Channels first have this long to bring it, so that short downloads and ranges need no unicast.
 const CHANNELS_FIRST: Duration = Duration::from_secs(4);
 /// A response ends when it has had nothing to send for this long, and the download knows why.
 const GIVE_UP: Duration = Duration::from_secs(60);
@@ -102,9 +102,11 @@ impl Writer {
     }
 
     async fn write_range(&mut self, mut rest: Range<u64>) -> Result<(), Cut> {
-        let began = Instant::now();
+        let is_cheap = self.lease.object().is_large_and_starting();
+        let wanted_from = Instant::now() + if is_cheap { Duration::ZERO } else { CHANNELS_FIRST };
         while !rest.is_empty() {
-            let State { reader, hindrance, failure } = self.lease.state.borrow_and_update().clone();
+            let State { reader, hindrance, failure, .. } =
+                self.lease.state.borrow_and_update().clone();
             let proven_to = reader.as_ref().map_or(rest.start, |it| it.proven_until(rest.start));
             let ahead = proven_to.min(rest.end) - rest.start;
             let (now, next_drip) = (Instant::now(), self.last_sent + DRIP_INTERVAL);
@@ -116,7 +118,7 @@ impl Writer {
                 () => 0,
             };
             if !self.is_hurried {
-                let is_dry = proven_to < rest.end && ahead < LOW && now - began >= CHANNELS_FIRST;
+                let is_dry = proven_to < rest.end && ahead < LOW && now >= wanted_from;
                 self.lease.want(Vec::from_iter(is_dry.then(|| proven_to..proven_to + 1)));
             }
             if let Some(reader) = reader.filter(|_| length > 0) {

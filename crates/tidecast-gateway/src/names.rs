@@ -80,6 +80,16 @@ impl Names {
         outcome
     }
 
+    /// Spares the fleet a question about a name that it is serving blocks of.
+    pub fn confirm(&self, name: &Name, layout: Layout) {
+        if let Ok(mut slot) = self.slot(name).try_lock()
+            && let Some(Answer { outcome: Ok(found), fresh_until }) = &mut *slot
+            && found.layout.object() == layout.object()
+        {
+            (found.outage, *fresh_until) = (None, Instant::now() + FRESH);
+        }
+    }
+
     /// Has the next request ask the fleet again.
     pub fn forget(&self, name: &Name) {
         lock(&self.known).remove(name);
@@ -95,8 +105,9 @@ impl Names {
 
     async fn ask(&self, name: &Name, patience: Duration) -> Result<Layout, Problem> {
         let hindrance = Arc::new(Mutex::new(Problem::Unreachable(Wait::NoAnswer { foreign: 0 })));
+        let permit = timeout(patience, self.questions.acquire()).await;
+        let _permit = permit.map_err(|_| Problem::TooManyTitles)?;
         let question = async {
-            let _permit = self.questions.acquire().await;
             let download = self.fleet.download(name).on_one_thread();
             let (control, hindrance) = (download.control(), hindrance.clone());
             let _guard = CancelOnDrop(control.clone());

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use tidecast_console::{
-    Control, Download, Error, Event, FileSink, Layout, Name, ProvenReader, Sink, SinkError,
+    Control, Download, Error, Event, FileSink, Layout, Name, ProvenReader, Sink, SinkError, Wait,
 };
 use tokio::sync::watch;
 
@@ -24,7 +24,13 @@ const LET_GO: Duration = Duration::from_millis(200);
 const SHORT_RANGES_SHARE: u64 = 100;
 const SHORT_RANGES_BYTES: u64 = 1 << 20;
 
+/// An object this large has 256 blocks or more, and takes most lines several seconds.
+const LARGE_BYTES: u64 = 64 << 20;
+/// About how long a download takes to connect and to measure the line.
+const STARTING: Duration = Duration::from_millis(500);
+
 pub(crate) struct Object {
+    pub name: Name,
     pub layout: Layout,
     pub control: Control,
     state: watch::Sender<State>,
@@ -38,6 +44,9 @@ pub(crate) struct Object {
 pub(crate) struct State {
     /// Once what was on disk has been proven.
     pub reader: Option<ProvenReader>,
+    /// When that was, and when the last block came.
+    opened: Option<Instant>,
+    advanced: Option<Instant>,
     /// Why no block is coming, while the download keeps trying.
     pub hindrance: Option<Problem>,
     /// Why no block will come.
@@ -61,16 +70,17 @@ pub(crate) struct Lease {
 
 impl Object {
     /// Opens what `folder` has of the object, and downloads the rest. When the disk is full,
-    /// `make_room` says whether it has removed something.
+    /// `make_room` says whether it has removed something toward the bytes that are needed.
     pub fn start(
         (name, layout): (&Name, Layout),
         folder: PathBuf,
         download: Download,
-        make_room: impl Fn() -> bool + Send + 'static,
+        make_room: impl Fn(u64) -> bool + Send + 'static,
     ) -> io::Result<Arc<Self>> {
         let short_ranges_left = (layout.length() / SHORT_RANGES_SHARE).max(SHORT_RANGES_BYTES);
         let (wants, last_left) = (BTreeMap::new(), Instant::now());
         let object = Arc::new(Self {
+            name: name.clone(),
             layout,
             control: download.control(),
             state: watch::Sender::default(),
@@ -78,12 +88,11 @@ impl Object {
             is_running: true.into(),
             is_stopped: false.into(),
         });
-        let (this, name) = (object.clone(), name.clone());
+        let this = object.clone();
         thread::Builder::new().name("download".into()).spawn(move || {
-            let filled =
-                this.open(&folder, make_room).and_then(|sink| this.fill(&name, sink, download));
+            let filled = this.open(&folder, make_room).and_then(|sink| this.fill(sink, download));
             if let Err(problem) = filled.map_err(Problem::from) {
-                tracing::info!(title = name.as_str(), %problem, "a download ended early");
+                tracing::info!(title = this.name.as_str(), %problem, "a download ended early");
                 this.fail(problem);
             }
             this.is_running.store(false, Ordering::Release);
@@ -110,6 +119,17 @@ impl Object {
         self.is_running.load(Ordering::Acquire)
     }
 
+    /// Whether a block that is wanted now costs little, and comes before any channel is joined.
+    pub fn is_large_and_starting(&self) -> bool {
+        let is_starting = self.state.borrow().opened.is_none_or(|at| at.elapsed() < STARTING);
+        is_starting && self.layout.length() >= LARGE_BYTES
+    }
+
+    /// Whether the fleet has served it within `time`.
+    pub fn has_advanced_within(&self, time: Duration) -> bool {
+        !self.has_failed() && self.state.borrow().advanced.is_some_and(|at| at.elapsed() < time)
+    }
+
     pub fn has_failed(&self) -> bool {
         self.state.borrow().failure.is_some()
     }
@@ -121,7 +141,7 @@ impl Object {
         self.state.send_modify(|state| _ = state.failure.get_or_insert(problem));
     }
 
-    fn open(&self, folder: &Path, make_room: impl Fn() -> bool) -> Result<FileSink, Error> {
+    fn open(&self, folder: &Path, make_room: impl Fn(u64) -> bool) -> Result<FileSink, Error> {
         let path = folder.join("object");
         let mut has_waited = false;
         while !self.is_stopped.load(Ordering::Relaxed) {
@@ -133,7 +153,9 @@ impl Object {
             match opened {
                 // An earlier download of this object is still ending.
                 Err(SinkError::Io(error)) if error.kind() == ErrorKind::ResourceBusy => {}
-                Err(SinkError::DiskFull { .. }) if !has_waited || make_room() => has_waited = true,
+                Err(SinkError::DiskFull { needed }) if !has_waited || make_room(needed) => {
+                    has_waited = true
+                }
                 opened => return Ok(opened?),
             }
             thread::sleep(LET_GO);
@@ -141,17 +163,22 @@ impl Object {
         Err(Error::Cancelled)
     }
 
-    fn fill(&self, name: &Name, mut sink: FileSink, download: Download) -> Result<(), Error> {
-        let (reader, title) = (sink.reader(), name.as_str());
+    fn fill(&self, mut sink: FileSink, download: Download) -> Result<(), Error> {
+        let (reader, title) = (sink.reader(), self.name.as_str());
         let missing_bytes = self.layout.length() - reader.proven_bytes();
-        self.state.send_modify(|state| state.reader = Some(reader));
+        self.state.send_modify(|state| {
+            (state.reader, state.opened) = (Some(reader), Some(Instant::now()))
+        });
         if missing_bytes == 0 && sink.confirm()? {
             return Ok(sink.finish()?);
         }
         tracing::info!(title, hash = %self.layout.object(), missing_bytes, "downloading");
         let download = download.expect_hash(self.layout.object());
         let summary = download.run(&mut sink, &mut |event| match event {
-            Event::Progress(_) => self.state.send_modify(|state| state.hindrance = None),
+            Event::Progress(_) => self.state.send_modify(|state| {
+                (state.hindrance, state.advanced) = (None, Some(Instant::now()));
+            }),
+            Event::Waiting(Wait::Turn) => self.state.send_modify(|state| state.hindrance = None),
             Event::NoMulticast(cause) => tracing::warn!(title, %cause, "no multicast arrives"),
             Event::TokenExpiring { left } => tracing::warn!(?left, "the token is about to expire"),
             event => {

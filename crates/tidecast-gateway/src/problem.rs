@@ -31,7 +31,7 @@ pub(crate) enum Problem {
     DiskFull { needed: u64 },
     #[error("the store has no room until other titles are no longer being read")]
     StoreInUse,
-    #[error("too many titles are being read at once")]
+    #[error("too many titles are being asked for at once")]
     TooManyTitles,
     #[error("the download was stopped")]
     Stopped,
@@ -46,7 +46,7 @@ impl Problem {
             Event::Refused { reason, .. } => {
                 Some(Self::Refused(reason.unwrap_or(Refusal::Overloaded)))
             }
-            Event::Waiting(wait) if *wait != Wait::Turn => Some(Self::Unreachable(*wait)),
+            Event::Waiting(wait) => Some(Self::Unreachable(*wait)),
             _ => None,
         }
     }
@@ -79,7 +79,7 @@ impl Problem {
         match self {
             Self::Refused(Refusal::NotReleased | Refusal::Replaced) => false,
             Self::Refused(_) => self.status() == StatusCode::SERVICE_UNAVAILABLE,
-            other => matches!(other, Self::Unreachable(_)),
+            other => matches!(other, Self::Unreachable(_) | Self::TooManyTitles),
         }
     }
 }

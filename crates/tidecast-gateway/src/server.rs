@@ -13,7 +13,7 @@ use rustix::net::sockopt::set_tcp_user_timeout;
 use tidecast_console::{Name, Refusal};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{interval, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::body::{Body, Cut, Piece, Writer};
 use crate::names::{Found, Names};
@@ -52,7 +52,8 @@ impl Gateway {
 
     /// Answers requests until the future is dropped.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
-        let (mut connections, mut reviews) = (JoinSet::new(), interval(REVIEW_INTERVAL));
+        let (mut connections, mut upkeep) = (JoinSet::new(), JoinSet::new());
+        upkeep.spawn(self.clone().review());
         loop {
             tokio::select! {
                 accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
@@ -60,10 +61,6 @@ impl Gateway {
                     Err(_) => sleep(ACCEPT_RETRY).await,
                 },
                 Some(_) = connections.join_next() => {}
-                _ = reviews.tick() => {
-                    let store = self.store.clone();
-                    spawn_blocking(move || store.review());
-                }
             }
         }
     }
@@ -84,6 +81,20 @@ impl Gateway {
             }
         };
         let _leaving_is_safe = timeout(patience, ended).await;
+    }
+
+    async fn review(self: Arc<Self>) {
+        loop {
+            sleep(REVIEW_INTERVAL).await;
+            let gateway = self.clone();
+            let review = spawn_blocking(move || {
+                gateway.store.review();
+                let mut served = gateway.store.open_objects();
+                served.retain(|object| object.has_advanced_within(REVIEW_INTERVAL));
+                served.iter().for_each(|object| gateway.names.confirm(&object.name, object.layout));
+            });
+            let _ends_with_the_runtime = review.await;
+        }
     }
 
     async fn converse(self: Arc<Self>, stream: TcpStream) -> hyper::Result<()> {
@@ -128,13 +139,16 @@ impl Gateway {
         let (gateway, title) = (self.clone(), name.clone());
         let lease = spawn_blocking(move || gateway.store.lease(&gateway.fleet, &title, layout));
         let mut lease = lease.await.map_err(|failed| Problem::Local(failed.to_string()))??;
-        let State { reader, hindrance, failure } = opened(&mut lease).await;
+        let State { reader, hindrance, failure, .. } = opened(&mut lease).await;
         let proven_until = |offset| reader.as_ref().map_or(offset, |it| it.proven_until(offset));
         let lacking =
             ranges.iter().map(|range| range.end.saturating_sub(proven_until(range.start)));
         let lacking: u64 = lacking.sum();
         let cannot_begin = reader.is_some() && proven_until(ranges[0].start) == ranges[0].start;
-        let hindrance = hindrance.or(outage).filter(|_| cannot_begin);
+        // A fleet that is only busy is worth waiting for.
+        let is_down =
+            |problem: &Problem| cannot_begin && matches!(problem, Problem::Unreachable(_));
+        let hindrance = hindrance.or(outage).filter(is_down);
         if let Some(problem) = failure.filter(|_| lacking > 0).or(hindrance) {
             self.note(&name, &problem);
             return Err(problem);

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
+use rustix::fs::statvfs;
 use tidecast_console::{Layout, Name};
 
 use crate::object::{Lease, Object};
@@ -94,9 +95,7 @@ impl Store {
         let (folder, store) = (self.folder.join(&hash), Arc::downgrade(self));
         let entry = Entry { bytes, used: SystemTime::now(), open: None };
         let entry = entries.entry(hash).or_insert(entry);
-        let make_room = move || {
-            store.upgrade().is_some_and(|store| store.evict(&mut lock(&store.entries)).is_ok())
-        };
+        let make_room = move |needed| store.upgrade().is_some_and(|store| store.free_disk(needed));
         let object = fs::create_dir_all(&folder)
             .and_then(|()| Object::start((name, layout), folder, fleet.download(name), make_room))
             .map_err(|error| Problem::Local(format!("the store can't be used: {error}")))?;
@@ -134,6 +133,15 @@ impl Store {
             self.evict(entries)?;
         }
         Ok(())
+    }
+
+    /// Removes an object from a full disk, unless removing all that are unread would be too little.
+    fn free_disk(&self, needed: u64) -> bool {
+        let mut entries = lock(&self.entries);
+        let unread = entries.values().filter(|entry| entry.last_used().is_some());
+        let unread_bytes: u64 = unread.map(|entry| entry.bytes).sum();
+        let free_bytes = statvfs(&self.folder).map_or(0, |disk| disk.f_bfree * disk.f_frsize);
+        free_bytes + unread_bytes >= needed && self.evict(&mut entries).is_ok()
     }
 
     /// Removes the object that has gone unread for longest.

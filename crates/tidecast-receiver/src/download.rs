@@ -4,10 +4,12 @@
 //! and act on every [`Output`] and [`Command`]. It outlives its connections: with none, it stays on its channels
 //! for as long as its keys last.
 
+mod offers;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::edge_fault::{EdgeFault, check_channel_status, check_offer};
+use super::edge_fault::{EdgeFault, check_channel_status};
 use super::outbox::{Command, Failure, Outbox, Output};
 use super::reporter::Reporter;
 use super::stall::{STALL, StallTimer};
@@ -16,12 +18,11 @@ use super::transfer::{Allowed, Transfer};
 use super::wanted::Wanted;
 use super::{Event, Progress, TimeSpent, Wait};
 use tidecast_wire::block_set::BlockSet;
-use tidecast_wire::catalogue::MAX_CHANNELS;
 use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::Name;
 use tidecast_wire::keys::CHANNEL_SUITE;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::message::{MAX_GRANTS, Message, Notice, Offer, Request, ToConsole};
+use tidecast_wire::message::{Message, Notice, Offer, Request, ToConsole};
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -472,7 +473,7 @@ impl DownloadState {
             transfer.measure(now, allowed, outbox);
         }
         let mut due = now + LONGEST_SLEEP;
-        if self.paused || !has_line {
+        if self.paused || !has_line || self.wanted.goes_first() {
             transfer.subscriptions.release_all(now, outbox);
         } else {
             transfer.steer(now, allowed, outbox);
@@ -507,67 +508,6 @@ impl DownloadState {
             self.outbox.commands.push_back(Command::Send(Message::Own(Request::Stalled(waited))));
         }
         (is_new || self.is_pressed(now)).then(|| now + self.stall.pace(now, waited))
-    }
-
-    fn offered(&mut self, now: Time, offer: Box<Offer>) -> Result<(), EdgeFault> {
-        check_offer(&offer)?;
-        match &mut self.transfer {
-            None if self.offer.is_none() => {
-                self.outbox.push(Output::Opened(offer.layout.stored()));
-                self.offer = Some((now, offer));
-            }
-            None if self
-                .offer
-                .as_ref()
-                .is_some_and(|(_, first)| first.layout.stored() == offer.layout.stored()) =>
-            {
-                self.offer = Some((now, offer))
-            }
-            None => self.refused(now, Refusal::Replaced, Duration::ZERO),
-            Some(transfer) if transfer.layout.stored() != offer.layout.stored() => {
-                self.refused(now, Refusal::Replaced, Duration::ZERO);
-            }
-            Some(transfer) => {
-                // A fleet that was restored may have published the same object on other channels.
-                if transfer.layout != offer.layout
-                    || transfer.subscriptions.stripes() != offer.stripes
-                {
-                    transfer.subscriptions.release_all(now, &mut self.outbox);
-                    let fresh = Transfer::new(
-                        now,
-                        &offer,
-                        transfer.blocks.have.clone(),
-                        self.settings.seed,
-                    );
-                    let old = std::mem::replace(transfer, fresh);
-                    (transfer.account, transfer.last_proven) = (old.account, old.last_proven);
-                }
-                self.take_up(now, *offer);
-            }
-        }
-        Ok(())
-    }
-
-    fn take_up(&mut self, now: Time, offer: Offer) {
-        let (Some(transfer), Some((_, offered))) = (&mut self.transfer, &mut self.connection)
-        else {
-            return;
-        };
-        (*offered, self.outbox.connected) = (true, true);
-        self.outbox.commands.push_back(Command::LearnEdges(offer.edges));
-        self.outbox.send_with_next(Frame::Limits(frame::Limits {
-            sequence: 1,
-            ipv4_allowed: self.settings.multicast,
-            ipv6_allowed: self.settings.multicast,
-            max_aggregate_rate_kibps: (offer.fastest_line_bps / 1024).saturating_mul(4),
-            max_channel_ids: MAX_CHANNELS as u64,
-            max_joined_count: MAX_GRANTS as u64,
-        }));
-        transfer.subscriptions.channels.keyring.anchor(now, offer.now);
-        transfer.take_channel_status(now, offer.channel_status);
-        transfer.subscriptions.reconnected(now, &mut self.outbox);
-        self.reporter.start(now);
-        self.stall.start(now);
     }
 
     fn refused(&mut self, now: Time, reason: Refusal, retry_after: Duration) {

@@ -1,7 +1,8 @@
 //! Fetches the ranges that the application wants first, and makes room on the line for them.
 //!
 //! Channels bring blocks in their own order, so wanted ones come by unicast. Within a budget they are
-//! *hurried*: channels give up part of the line for them. Past it they take only what channels leave.
+//! *hurried*: channels give up part of the line for them, or start later if none is joined yet. Past
+//! the budget they take only what channels leave.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -70,6 +71,7 @@ pub(crate) struct Wanted {
     ranges: Vec<Range<u64>>,
     on_order: Vec<BlockIndex>,
     hurried_blocks: usize,
+    goes_first: bool,
     /// The room that it asks for, and until when.
     room: (f64, Time),
     resting_until: Time,
@@ -84,6 +86,12 @@ impl Wanted {
 
     pub fn has_line(&self) -> bool {
         self.has_line
+    }
+
+    /// Whether no channel is to be joined yet. A plan that is made for part of the line, and then
+    /// changed, costs more time than the wanted blocks take.
+    pub fn goes_first(&self) -> bool {
+        self.goes_first
     }
 
     /// Whether the download waits for its turn, and so is owed no block.
@@ -113,6 +121,7 @@ impl Wanted {
         // Blocks would crowd the train that measures the line.
         let is_measuring = self.has_line() && !transfer.rate.is_ready();
         if self.ranges.is_empty() || !connected || paused {
+            self.goes_first = false;
             self.ask_for_room(now, 0.0);
         } else {
             self.order(now, transfer, !is_measuring);
@@ -137,7 +146,9 @@ impl Wanted {
         let most_blocks = (most_room_bps * HURRY.as_secs_f64() / block_bits) as usize;
         let next = self.next_blocks(transfer, most_blocks.max(MOST_ON_ORDER));
         let hurried = if budget > 0 { next.len().min(budget) + self.on_order.len() } else { 0 };
-        self.ask_for_room(now, hurried as f64 * block_bits / HURRY.as_secs_f64());
+        self.goes_first = hurried > 0 && self.has_line && !is_free && transfer.taken_bps() == 0.0;
+        let room_bits = if self.goes_first { 0.0 } else { hurried as f64 * block_bits };
+        self.ask_for_room(now, room_bits / HURRY.as_secs_f64());
 
         let ahead = transfer.allowed_bps.unwrap_or(0.0) * ORDER_AHEAD.as_secs_f64() / block_bits;
         let window = (ahead as usize + 2).min(MOST_ON_ORDER).min(budget + self.on_order.len());
@@ -208,7 +219,7 @@ impl Wanted {
 /// How many of a title's blocks one download may hurry.
 fn budget_blocks(layout: &Layout, price: UnicastPrice) -> usize {
     let bytes = match price {
-        UnicastPrice::Usual => (layout.length() / 10).max(16 << 20),
+        UnicastPrice::Usual => (layout.length() / 8).max(16 << 20),
         UnicastPrice::Dear => (layout.length() / 1000).max(4 << 20),
     };
     (bytes >> layout.block_log2()) as usize
@@ -222,4 +233,71 @@ fn blocks_of(layout: &Layout, bytes: &Range<u64>) -> Range<BlockIndex> {
     }
     let block = |offset: u64| (offset >> layout.block_log2()) as BlockIndex;
     block(bytes.start)..block(end - 1) + 1
+}
+
+#[cfg(test)]
+mod tests {
+    use tidecast_wire::block_set::BlockSet;
+    use tidecast_wire::catalogue::Stripe;
+    use tidecast_wire::ids::ObjectId;
+    use tidecast_wire::message::{ChannelStatus, Offer};
+
+    use super::*;
+
+    const BLOCK: u64 = 1 << 18;
+    const BLOCKS: u32 = 1024;
+
+    fn transfer(unicast_price: UnicastPrice) -> Transfer {
+        let offer = Offer {
+            layout: Layout::new(ObjectId([0; 32]), u64::from(BLOCKS) * BLOCK, 18).unwrap(),
+            stripes: vec![Stripe { first_block: 0, blocks: BLOCKS, rate_bps: 900_000, tier: 0 }],
+            slowest_line_bps: 25_000_000,
+            fastest_line_bps: 25_000_000,
+            edges: Vec::new(),
+            now: Default::default(),
+            channel_status: ChannelStatus {
+                positions: vec![0],
+                unicast_price,
+                ..Default::default()
+            },
+        };
+        Transfer::new(Time::default(), &offer, BlockSet::empty(BLOCKS), 1)
+    }
+
+    /// A waiting title's orders, each with the room that it then asked for. Each is answered in 1 s.
+    fn orders(price: UnicastPrice, ranges: Vec<Range<u64>>) -> Vec<(BlockIndex, u64)> {
+        let (mut transfer, mut orders) = (transfer(price), Vec::new());
+        let turn = Turn::Waiting { borrowed_bps: 0 };
+        let mut wanted = Wanted { turn, ranges, ..Wanted::default() };
+        for second in 0..2 * u64::from(BLOCKS) {
+            wanted.review(Time(Duration::from_secs(second)), &mut transfer, None, (true, false));
+            for fetch in transfer.blocks.take_orders() {
+                orders.push((fetch.block, wanted.line_use().wanted_bps));
+                transfer.blocks.have.insert(fetch.block);
+                transfer.blocks.cancel(fetch.block);
+            }
+        }
+        assert_eq!(wanted.line_use(), LineUse::default());
+        orders
+    }
+
+    #[test]
+    fn ranges_are_ordered_once_and_most_urgent_first() {
+        let last = u64::from(BLOCKS) * BLOCK - 1;
+        let ranges =
+            vec![last..u64::MAX, 5..5, BLOCK - 1..BLOCK + 1, 0..3 * BLOCK, last + 1..last + 9];
+        let blocks: Vec<_> = orders(UnicastPrice::Usual, ranges).iter().map(|it| it.0).collect();
+        assert_eq!(blocks, [BLOCKS - 1, 0, 1, 2]);
+    }
+
+    #[test]
+    fn only_the_budget_is_given_room_and_the_rest_still_comes() {
+        for (price, budget) in [(UnicastPrice::Usual, 128), (UnicastPrice::Dear, 16)] {
+            let orders = orders(price, Vec::from_iter(Some(0..u64::MAX)));
+            let given_room = orders.iter().filter(|(_, room_bps)| *room_bps > 0).count();
+            // The room lingers for one more order.
+            assert!((budget..=budget + 1).contains(&given_room), "{given_room}");
+            assert_eq!(orders.len(), BLOCKS as usize);
+        }
+    }
 }

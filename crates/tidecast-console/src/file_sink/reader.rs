@@ -39,8 +39,16 @@ struct Stored {
 }
 
 impl Stored {
+    fn len(&self) -> usize {
+        (self.range.end - self.range.start) as usize
+    }
+
     fn read(&self, buffer: &mut Vec<u8>) -> io::Result<()> {
-        buffer.resize((self.range.end - self.range.start) as usize, 0);
+        buffer.resize(self.len(), 0);
+        self.read_into(buffer)
+    }
+
+    fn read_into(&self, buffer: &mut [u8]) -> io::Result<()> {
         self.file.read_exact_at(buffer, self.range.start)?;
         if checksum(buffer) == self.checksum {
             return Ok(());
@@ -98,14 +106,29 @@ impl ProvenReader {
     /// A block that has changed on disk since it was proven is an error.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let mut filled = 0;
-        while filled < buffer.len()
-            && let Some((block, skip)) = self.block_at(offset + filled as u64)?
-        {
-            let length = (block.len() - skip).min(buffer.len() - filled);
-            buffer[filled..][..length].copy_from_slice(&block[skip..][..length]);
-            filled += length;
+        while filled < buffer.len() {
+            let (at, rest) = (offset + filled as u64, &mut buffer[filled..]);
+            filled += if let Some(stored) = self.whole_block_at(at, rest.len()) {
+                let bytes = &mut rest[..stored.len()];
+                stored.read_into(bytes).inspect_err(|_| bytes.fill(0))?;
+                stored.len()
+            } else if let Some((block, skip)) = self.block_at(at)? {
+                let length = (block.len() - skip).min(rest.len());
+                rest[..length].copy_from_slice(&block[skip..][..length]);
+                length
+            } else {
+                break;
+            };
         }
         Ok(filled)
+    }
+
+    /// The proven block that starts at `offset`, if it fits in `room`, as it then needs no copy.
+    fn whole_block_at(&self, offset: u64, room: usize) -> Option<Stored> {
+        let held = self.lock();
+        let held = held.as_ref().filter(|held| offset < held.layout.length())?;
+        let stored = held.stored((offset >> held.layout.block_log2()) as BlockIndex)?;
+        (stored.range.start == offset && stored.len() <= room).then_some(stored)
     }
 
     /// The proven block that has `offset`, and how far into it that is.

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use rustix::process::Signal;
-use tidecast_testing::in_private_network;
+use tidecast_testing::{in_private_network, system, with_private_mounts};
 
 use crate::harness::{Running, Workdir, wait_for};
 
@@ -252,6 +252,26 @@ fn the_store_keeps_to_its_size() {
     let _reading = gateway.begin("old", &[]);
     let full = gateway.request("new", &[]);
     assert!(full.status == 503 && full.text().contains("no room"), "{}", full.text());
+}
+
+#[test]
+fn a_full_disk_is_cleared_only_for_a_title_that_then_fits() {
+    with_private_mounts(|| {
+        let (work, _up) = Workdir::with_fleet();
+        let [old, new] = ["old", "new"].map(|name| work.publish(name, 4_000_000));
+        work.publish("huge", 8_000_000);
+        let store = work.path("store").display().to_string();
+        fs::create_dir(&store).unwrap();
+        system(&format!("mount -t tmpfs -o size=6m tmpfs {store}"));
+        let gateway = Gateway::start(&work, "");
+        gateway.fetch("old");
+        let huge = gateway.request("huge", &[]);
+        assert!(huge.status == 507 && huge.text().contains("disk is full"), "{}", huge.text());
+        assert!(stored(&work, &old));
+        gateway.fetch("new");
+        assert!(stored(&work, &new) && !stored(&work, &old));
+        system(&format!("umount --lazy {store}"));
+    });
 }
 
 #[test]

@@ -1,0 +1,77 @@
+//! Takes up an edge's offer: the first, which names the object, and each later edge's.
+
+use std::time::Duration;
+
+use tidecast_wire::catalogue::MAX_CHANNELS;
+use tidecast_wire::frame::{self, Frame};
+use tidecast_wire::message::{MAX_GRANTS, Offer};
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
+
+use super::DownloadState;
+use crate::edge_fault::{EdgeFault, check_offer};
+use crate::outbox::{Command, Output};
+use crate::transfer::Transfer;
+
+impl DownloadState {
+    pub(super) fn offered(&mut self, now: Time, offer: Box<Offer>) -> Result<(), EdgeFault> {
+        check_offer(&offer)?;
+        match &mut self.transfer {
+            None if self.offer.is_none() => {
+                self.outbox.push(Output::Opened(offer.layout.stored()));
+                self.offer = Some((now, offer));
+            }
+            None if self
+                .offer
+                .as_ref()
+                .is_some_and(|(_, first)| first.layout.stored() == offer.layout.stored()) =>
+            {
+                self.offer = Some((now, offer))
+            }
+            None => self.refused(now, Refusal::Replaced, Duration::ZERO),
+            Some(transfer) if transfer.layout.stored() != offer.layout.stored() => {
+                self.refused(now, Refusal::Replaced, Duration::ZERO);
+            }
+            Some(transfer) => {
+                // A fleet that was restored may have published the same object on other channels.
+                if transfer.layout != offer.layout
+                    || transfer.subscriptions.stripes() != offer.stripes
+                {
+                    transfer.subscriptions.release_all(now, &mut self.outbox);
+                    let fresh = Transfer::new(
+                        now,
+                        &offer,
+                        transfer.blocks.have.clone(),
+                        self.settings.seed,
+                    );
+                    let old = std::mem::replace(transfer, fresh);
+                    (transfer.account, transfer.last_proven) = (old.account, old.last_proven);
+                }
+                self.take_up(now, *offer);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn take_up(&mut self, now: Time, offer: Offer) {
+        let (Some(transfer), Some((_, offered))) = (&mut self.transfer, &mut self.connection)
+        else {
+            return;
+        };
+        (*offered, self.outbox.connected) = (true, true);
+        self.outbox.commands.push_back(Command::LearnEdges(offer.edges));
+        self.outbox.send_with_next(Frame::Limits(frame::Limits {
+            sequence: 1,
+            ipv4_allowed: self.settings.multicast,
+            ipv6_allowed: self.settings.multicast,
+            max_aggregate_rate_kibps: (offer.fastest_line_bps / 1024).saturating_mul(4),
+            max_channel_ids: MAX_CHANNELS as u64,
+            max_joined_count: MAX_GRANTS as u64,
+        }));
+        transfer.subscriptions.channels.keyring.anchor(now, offer.now);
+        transfer.take_channel_status(now, offer.channel_status);
+        transfer.subscriptions.reconnected(now, &mut self.outbox);
+        self.reporter.start(now);
+        self.stall.start(now);
+    }
+}
