@@ -1,56 +1,167 @@
-# Prometheus alerts for one Tidecast fleet, scraped as the job "tidecast". docs/metrics.md explains the metrics.
+# Prometheus alerts for Tidecast. Scrape each fleet as one job, whose name starts with "tidecast".
+# docs/alerts.md has the set-up, and docs/metrics.md explains the metrics.
 groups:
-  - name: tidecast
+  - name: tidecast-fleet
     rules:
       - alert: TidecastNoMajority
-        expr: sum(tidecast_serving) <= max(tidecast_edges) / 2 or sum(up{job="tidecast"}) == 0
+        expr: >-
+          sum by (job) (tidecast_serving) <= max by (job) (tidecast_edges) / 2
+          or sum by (job) (up{job=~"tidecast.*"}) == 0
         for: 30s
         labels: { severity: page }
-        annotations: { summary: "Too few edges are serving for the fleet to work." }
-      - alert: TidecastTitleLost
-        expr: tidecast_fault{fault="title_lost"} == 1
+        annotations:
+          summary: Too few edges of {{ $labels.job }} are serving, so every download waits.
+          action: >-
+            Run `tidecast status`. Start the edges that are down, or mend the network between them.
+            If restarted edges wait for one that is gone for good, run `tidecast continue-without`.
+      - alert: TidecastNoEdgeToSpare
+        # Some edges are out, and the rest are a majority that one more failure would end.
+        expr: >-
+          sum by (job) (tidecast_serving) == floor(max by (job) (tidecast_edges) / 2) + 1
+          < max by (job) (tidecast_edges)
+        for: 15m
         labels: { severity: page }
-        annotations: { summary: "No edge has a good copy of a title. `tidecast status` names it." }
+        annotations:
+          summary: One more failed edge would stop {{ $labels.job }}.
+          action: >-
+            Restart no other edge. Bring back one that `tidecast status` shows as down, or put
+            another machine in its place with `tidecast replace-edge`.
+      - alert: TidecastTitleLost
+        expr: max by (job) (tidecast_fault{fault="title_lost"}) == 1
+        labels: { severity: page }
+        annotations:
+          summary: No edge of {{ $labels.job }} has a good copy of some title.
+          action: Run `tidecast status` to see which, and publish the same file under that name again.
+      - alert: TidecastTokensRefused
+        expr: >-
+          sum by (job) (rate(tidecast_refusals_total{reason=~"BadToken|TokenExpired|TokenNotYetValid"}[5m])) > 1
+          and sum by (job) (rate(tidecast_refusals_total{reason=~"BadToken|TokenExpired|TokenNotYetValid"}[5m])) * 300
+          > 0.1 * sum by (job) (tidecast_connections)
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: '{{ $labels.job }} refuses {{ $value | humanize }} tokens a second.'
+          action: >-
+            For the reason BadToken, check that `tidecast token-key list` has the key that the login
+            service signs with. For the others, check that service's clock and its tokens' lifetime.
+      - alert: TidecastMostlyUnicast
+        expr: >-
+          sum by (job) (rate(tidecast_unicast_bytes_total[5m]))
+          > 0.1 * sum by (job) (rate(tidecast_delivered_bytes_total[5m]))
+          and sum by (job) (tidecast_connections) > 100
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Over a tenth of the bytes of {{ $labels.job }} go by unicast.
+          action: >-
+            Run `tidecast status --links`. If consoles miss multicast below every link, check multicast
+            routing next to the edges, and the channels' MTU. Many titles with few consoles each also cause this.
+      - alert: TidecastVersionsDiffer
+        expr: count by (job) (count by (job, version) (tidecast_build_info)) > 1
+        for: 1d
+        labels: { severity: ticket }
+        annotations:
+          summary: The edges of {{ $labels.job }} have run different versions for a day.
+          action: Finish the upgrade. `tidecast status` shows each edge's version.
+
+  - name: tidecast-edges
+    rules:
       - alert: TidecastEdgeDown
-        expr: up{job="tidecast"} == 0 or tidecast_serving == 0
+        expr: up{job=~"tidecast.*"} == 0 or tidecast_serving == 0
         for: 5m
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} is not serving." }
+        annotations:
+          summary: '{{ $labels.instance }} is not serving.'
+          action: >-
+            Read its state in `tidecast status`, and `journalctl -u tidecast-edge` on its host. If
+            `status` says that it serves, Prometheus can't reach its `metrics_listen` address.
+      - alert: TidecastEdgeCutOff
+        expr: tidecast_edges_reachable < on (job) group_left sum by (job) (tidecast_serving)
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: '{{ $labels.instance }} does not hear every edge that serves.'
+          action: Check routes and firewalls between the edges, for their `peer_listen` port (UDP 4435).
       - alert: TidecastEdgeFault
         expr: tidecast_fault{fault!="title_lost"} == 1
         for: 1m
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} has the fault {{ $labels.fault }}." }
-      - alert: TidecastCopyMissing
-        expr: tidecast_titles_lacking > 0
-        for: 1h
-        labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} has lacked a title for an hour." }
-      - alert: TidecastDiskRotting
-        expr: increase(tidecast_healed_blocks_total[1d]) > 0
-        labels: { severity: ticket }
-        annotations: { summary: "The disk of {{ $labels.instance }} has returned bad bytes." }
+        annotations:
+          summary: '{{ $labels.instance }} has the fault {{ $labels.fault }}.'
+          action: >-
+            Its /health page gives the details. The table of faults in docs/metrics.md says what to do
+            for each, and the fault ends by itself when its cause does.
       - alert: TidecastEdgeFull
         expr: rate(tidecast_joins_refused_total[5m]) > 0 or rate(tidecast_bare_refusals_total[5m]) > 0
         for: 10m
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} is turning joins or consoles away." }
-      - alert: TidecastMostlyUnicast
+        annotations:
+          summary: '{{ $labels.instance }} keeps turning joins or consoles away.'
+          action: >-
+            If its host has CPU to spare, raise `max_members` or `max_connections` in its edge.toml.
+            Otherwise give it more cores, or run `tidecast add-edge`.
+      - alert: TidecastKeysLate
         expr: >-
-          sum(rate(tidecast_unicast_bytes_total[5m])) > 0.1 * sum(rate(tidecast_delivered_bytes_total[5m]))
-          and sum(tidecast_connections) > 100
+          increase(tidecast_evictions_total[5m]) > 100
+          and increase(tidecast_evictions_total[5m]) > 0.1 * tidecast_members
         for: 10m
         labels: { severity: ticket }
-        annotations: { summary: "Over a tenth of the bytes go by unicast, so multicast may not be reaching consoles." }
-      - alert: TidecastLinkMissesMulticast
-        expr: >-
-          max by (link) (tidecast_link_consoles_missing_multicast) > 0.5 * max by (link) (tidecast_link_consoles)
-          and max by (link) (tidecast_link_consoles) >= 10
-        for: 2m
+        annotations:
+          summary: Many consoles of {{ $labels.instance }} lose their channels for want of a new key.
+          action: Check its host's CPU, and loss on the way between it and its consoles.
+      - alert: TidecastCopyMissing
+        expr: tidecast_titles_lacking > 0
+        for: 1h
         labels: { severity: ticket }
-        annotations: { summary: "Most consoles below {{ $labels.link }} get no multicast." }
-      - alert: TidecastLinkSlowerThanMap
-        expr: min by (link) (tidecast_link_estimate_bps / tidecast_link_rate_bps) < 0.8
+        annotations:
+          summary: '{{ $labels.instance }} has lacked a title for an hour.'
+          action: >-
+            Check its free disk space, and its network to the other edges. If tidecast_stored_bytes
+            is rising, it is still fetching.
+      - alert: TidecastDiskRotting
+        expr: increase(tidecast_healed_blocks_total[1d]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: The disk of {{ $labels.instance }} has returned bad bytes, which other edges mended.
+          action: Check the disk's health. To replace it, run `tidecast drain` first.
+      - alert: TidecastCertificateExpiring
+        expr: max by (job, holder) (tidecast_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         for: 5m
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.link }} carries less than the map says." }
+        annotations: &renew
+          summary: The certificate of {{ $labels.holder }} has {{ $value | humanizeDuration }} left.
+          action: >-
+            Run `tidecast certificate renew`, or `tidecast certificate issue-admin` for a named admin.
+            If nobody uses the certificate any more, run `tidecast certificate revoke`.
+      - alert: TidecastEdgeCertificateAboutToExpire
+        expr: >-
+          max by (job, holder) (tidecast_certificate_expiry_timestamp_seconds{holder=~"edge-.*"}) - time()
+          < 3 * 86400
+        for: 5m
+        labels: { severity: page }
+        annotations: *renew
+
+  # Every edge reports the whole fleet's view of a link, so these take the worst report.
+  - name: tidecast-links
+    rules:
+      - alert: TidecastLinkMissesMulticast
+        expr: >-
+          max by (job, link) (tidecast_link_consoles_missing_multicast)
+          > 0.5 * max by (job, link) (tidecast_link_consoles)
+          and max by (job, link) (tidecast_link_consoles) >= 10
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: Most consoles below {{ $labels.link }} get no multicast.
+          action: >-
+            On that link's routers, check IGMPv3 or MLDv2, PIM, filters on the fleet's groups, and the
+            MTU. Its consoles go on by unicast meanwhile.
+      - alert: TidecastLinkSlowerThanMap
+        expr: min by (job, link) (tidecast_link_estimate_bps / tidecast_link_rate_bps) < 0.8
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: '{{ $labels.link }} carries {{ $value | humanizePercentage }} of its rate in the map.'
+          action: >-
+            Look for a fault or other traffic on that link. If the map is wrong, correct it with
+            `tidecast network set`.
