@@ -1,0 +1,320 @@
+// Downloads titles from a Tidecast fleet. The manual is c-library.md.
+//
+// Errors     A call that can fail returns a status, and tidecast_last_error() has the message.
+// Pointers   None may be NULL unless its comment says so. Text is UTF-8, and ends in a zero byte.
+// Ownership  Arguments are copied, apart from callbacks and their contexts. What a callback is given
+//            lasts until it returns. Free each handle once, in any order, when no call is using it.
+// Threads    Any thread may make any call, at the same time as others. Callbacks run on the thread
+//            that runs the download. They may call the library, and must not throw or longjmp.
+// Structs    Fill a struct with zeros, and set its `size` to its sizeof. Later versions add fields,
+//            statuses and kinds of event, so expect values that this header does not have.
+
+#ifndef TIDECAST_H
+#define TIDECAST_H
+
+// Generated from the Rust source: UPDATE_HEADER=1 cargo test -p tidecast-c
+
+#include <stddef.h>
+#include <stdint.h>
+
+// How a call ended, or why an edge refused. The numbers never change.
+enum tidecast_status
+#if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+  : int32_t
+#endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+ {
+    // It succeeded.
+    TIDECAST_STATUS_OK = 0,
+    // A NULL pointer, text that is not UTF-8, or a bad name, range or `size`.
+    TIDECAST_STATUS_INVALID_ARGUMENT = 1,
+    // The download has already been run, or another download is using the file.
+    TIDECAST_STATUS_IN_USE = 2,
+    // The profile can't be used.
+    TIDECAST_STATUS_BAD_PROFILE = 3,
+    // A bug in the library. Free the download and its file. New ones can resume.
+    TIDECAST_STATUS_INTERNAL = 4,
+    // `tidecast_download_cancel` was called.
+    TIDECAST_STATUS_CANCELLED = 5,
+    // The title does not have `expected_hash`. Nothing was stored.
+    TIDECAST_STATUS_UNEXPECTED_HASH = 6,
+    // The storage has no room.
+    TIDECAST_STATUS_DISK_FULL = 7,
+    // The storage failed in another way.
+    TIDECAST_STATUS_STORAGE = 8,
+    // The system refused a socket or a thread.
+    TIDECAST_STATUS_NETWORK = 9,
+    // The edges have no certificate from the profile's authority.
+    TIDECAST_STATUS_UNTRUSTED = 10,
+    // The edges speak another version of the protocol.
+    TIDECAST_STATUS_INCOMPATIBLE = 11,
+    // The fleet refused, for a reason that has no status of its own, such as a full edge.
+    TIDECAST_STATUS_REFUSED = 100,
+    // The token is malformed, or no key that the fleet trusts has signed it.
+    TIDECAST_STATUS_BAD_TOKEN = 101,
+    // The token has expired.
+    TIDECAST_STATUS_TOKEN_EXPIRED = 102,
+    // The token's time has not come. Only an event has this.
+    TIDECAST_STATUS_TOKEN_NOT_YET_VALID = 103,
+    // The token is for other titles.
+    TIDECAST_STATUS_NOT_ENTITLED = 104,
+    // The operator has locked this console out.
+    TIDECAST_STATUS_REVOKED = 105,
+    // No title has this name yet. Only an event has this.
+    TIDECAST_STATUS_UNKNOWN_TITLE = 106,
+    // The title's release time has not come. Only an event has this.
+    TIDECAST_STATUS_NOT_RELEASED = 107,
+    // The operator took the title down.
+    TIDECAST_STATUS_WITHDRAWN = 108,
+    // No edge has a good copy of the title.
+    TIDECAST_STATUS_LOST = 109,
+    // The name has come to stand for other bytes. A new download fetches those.
+    TIDECAST_STATUS_REPLACED = 110,
+};
+#ifndef __cplusplus
+#if __STDC_VERSION__ >= 202311L
+typedef enum tidecast_status tidecast_status;
+#else
+typedef int32_t tidecast_status;
+#endif // __STDC_VERSION__ >= 202311L
+#endif // __cplusplus
+
+// The kinds of event. The numbers never change.
+enum tidecast_event_kind
+#if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+  : int32_t
+#endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+ {
+    // The title became known, or another block was proven: see `proven_bytes` and `total_bytes`.
+    TIDECAST_EVENT_KIND_PROGRESS = 0,
+    // An edge turned the console away for `reason`, and may have asked it to wait `milliseconds`.
+    TIDECAST_EVENT_KIND_REFUSED = 1,
+    // No block has come for a few seconds. This holds until the next progress or refusal.
+    TIDECAST_EVENT_KIND_WAITING = 2,
+    // The token expires in `milliseconds`, so call `tidecast_download_renew_token`.
+    TIDECAST_EVENT_KIND_TOKEN_EXPIRING = 3,
+    // Multicast does not arrive, so everything comes by unicast.
+    TIDECAST_EVENT_KIND_NO_MULTICAST = 4,
+    // An edge sent what no correct edge would, so the console is moving to another.
+    TIDECAST_EVENT_KIND_EDGE_MISBEHAVED = 5,
+};
+#ifndef __cplusplus
+#if __STDC_VERSION__ >= 202311L
+typedef enum tidecast_event_kind tidecast_event_kind;
+#else
+typedef int32_t tidecast_event_kind;
+#endif // __STDC_VERSION__ >= 202311L
+#endif // __cplusplus
+
+// A fleet's profile and the console's line to it. A client's downloads take turns on that line.
+typedef struct tidecast_client tidecast_client;
+
+// One attempt to download a title. It runs once, and a new one resumes from what is stored.
+typedef struct tidecast_download tidecast_download;
+
+// A path to download to, and what is proven of it so far.
+typedef struct tidecast_file tidecast_file;
+
+// How far a download has come.
+typedef struct tidecast_progress {
+    // `sizeof(tidecast_progress)`.
+    size_t size;
+    // Bytes proven, those from before a resume included. Some may not be stored yet.
+    uint64_t proven_bytes;
+    // The title's length, or 0 until an edge has told it.
+    uint64_t total_bytes;
+    // Bytes that this download has received by multicast.
+    uint64_t multicast_bytes;
+    // Bytes that it has received by unicast.
+    uint64_t unicast_bytes;
+    // 1 if another of the client's downloads has the line.
+    uint32_t waiting_for_turn;
+    // 1 if the storage, and not the network, is holding it up.
+    uint32_t waiting_for_storage;
+} tidecast_progress;
+
+// The bytes from `start` up to, and not including, `end`. This struct never grows.
+typedef struct tidecast_range {
+    // The first offset.
+    uint64_t start;
+    // It may be past the title's end.
+    uint64_t end;
+} tidecast_range;
+
+// Something that happened to a download. None needs an answer, and none ends the download.
+typedef struct tidecast_event {
+    // The library's `sizeof(tidecast_event)`.
+    size_t size;
+    // What happened. Fields that its comment does not name are 0.
+    tidecast_event_kind kind;
+    // Why an edge refused.
+    tidecast_status reason;
+    // The same in English, or "" for progress.
+    const char *message;
+    // A time from now.
+    uint64_t milliseconds;
+    // Bytes proven, those from before a resume included.
+    uint64_t proven_bytes;
+    // The title's length.
+    uint64_t total_bytes;
+} tidecast_event;
+
+// What to download, and as whom.
+typedef struct tidecast_options {
+    // `sizeof(tidecast_options)`.
+    size_t size;
+    // The title's name: 1 to 128 bytes, with no control characters.
+    const char *name;
+    // This console's token.
+    const char *token;
+    // The 32 bytes of the BLAKE3 hash that the title must have, or NULL to take the edge's word.
+    const uint8_t *expected_hash;
+    // Told what happens during the download. It may be NULL.
+    void (*on_event)(void *context, const struct tidecast_event *event);
+    // Passed to `on_event`.
+    void *context;
+    // If this is not 0, the download joins no multicast group.
+    uint64_t unicast_only;
+} tidecast_options;
+
+// What a name stands for.
+typedef struct tidecast_title {
+    // `sizeof(tidecast_title)`.
+    size_t size;
+    // Its length in bytes.
+    uint64_t length;
+    // The bytes in each block but the last, which may be shorter.
+    uint32_t block_length;
+    // How many blocks it has.
+    uint32_t blocks;
+    // Its BLAKE3 hash.
+    uint8_t hash[32];
+} tidecast_title;
+
+// Storage of your own. Each callback returns 0, or an errno value that ends the download. ENOSPC and
+// EDQUOT become `TIDECAST_STATUS_DISK_FULL`, and the rest `TIDECAST_STATUS_STORAGE`.
+typedef struct tidecast_storage {
+    // `sizeof(tidecast_storage)`.
+    size_t size;
+    // Passed to each callback.
+    void *context;
+    // Called once the title is known. `held` has a zero byte for each block. To resume, set those of
+    // the blocks that you hold of a title with this very hash. The library takes them on trust.
+    int (*open)(void *context, const struct tidecast_title *title, uint8_t *held);
+    // Takes one whole, proven block. Each block that is not held comes once, in any order.
+    int (*write)(void *context, uint64_t offset, const uint8_t *bytes, size_t length);
+    // Called after the last block, to check what is stored. If it sets `*again` to 1, `open` is
+    // called again, and the blocks that are not held then are fetched. It may be NULL.
+    int (*confirm)(void *context, int *again);
+    // Called at the end of a download that succeeds. It may be NULL.
+    int (*finish)(void *context);
+} tidecast_storage;
+
+#ifdef __cplusplus
+extern "C" {
+#endif // __cplusplus
+
+// The library's version, such as "0.2.0". The text lasts for ever.
+const char *tidecast_version(void);
+
+// Makes a client from the `length` bytes of a profile, which need not end in a zero byte. It opens
+// no socket and starts no thread. On failure, `*client` is NULL.
+tidecast_status tidecast_client_new(const char *profile,
+                                    size_t length,
+                                    struct tidecast_client **client);
+
+// Limits all the client's downloads together, in bits a second of whole IP packets. 0 lifts the limit.
+tidecast_status tidecast_client_set_cap(const struct tidecast_client *client,
+                                        uint64_t bits_per_second);
+
+// Frees a client, or does nothing with NULL. Its downloads go on, under its last cap.
+void tidecast_client_free(struct tidecast_client *client);
+
+// Fills `progress`.
+tidecast_status tidecast_download_progress(const struct tidecast_download *download,
+                                           struct tidecast_progress *progress);
+
+// Stops taking anything from the line. Blocks that were already asked for still arrive.
+tidecast_status tidecast_download_pause(const struct tidecast_download *download);
+
+// Undoes `tidecast_download_pause`.
+tidecast_status tidecast_download_resume(const struct tidecast_download *download);
+
+// Makes the run return `TIDECAST_STATUS_CANCELLED`, and does not wait for that. What is stored stays.
+tidecast_status tidecast_download_cancel(const struct tidecast_download *download);
+
+// Limits this download, in bits a second of whole IP packets. 0 leaves only its client's limit.
+tidecast_status tidecast_download_set_cap(const struct tidecast_download *download,
+                                          uint64_t bits_per_second);
+
+// Of a client's downloads, those of the highest priority go first, and among them the one with least
+// left to fetch. The default is 0.
+tidecast_status tidecast_download_set_priority(const struct tidecast_download *download,
+                                               int32_t priority);
+
+// Replaces the ranges to fetch before the rest, the most urgent first. With a `count` of 0 there are
+// none, and `ranges` may be NULL.
+tidecast_status tidecast_download_want(const struct tidecast_download *download,
+                                       const struct tidecast_range *ranges,
+                                       size_t count);
+
+// Replaces the token, without interrupting the download. Call it before the old one expires, or
+// within 30 seconds of its refusal.
+tidecast_status tidecast_download_renew_token(const struct tidecast_download *download,
+                                              const char *token);
+
+// Makes a download that has not started. It can be steered at once. On failure, `*download` is NULL.
+tidecast_status tidecast_download_new(const struct tidecast_client *client,
+                                      const struct tidecast_options *options,
+                                      struct tidecast_download **download);
+
+// Downloads to a file, and returns once the whole title is proven and at the file's path. It keeps
+// trying through whatever can pass, until it is cancelled. On success it fills `title`, which may be NULL.
+tidecast_status tidecast_download_to_file(const struct tidecast_download *download,
+                                          const struct tidecast_file *file,
+                                          struct tidecast_title *title);
+
+// Like `tidecast_download_to_file`, for storage of your own.
+tidecast_status tidecast_download_to_storage(const struct tidecast_download *download,
+                                             const struct tidecast_storage *storage,
+                                             struct tidecast_title *title);
+
+// Fills `title`, and downloads nothing. This counts as the download's one run, and waits as that would.
+tidecast_status tidecast_download_look_up(const struct tidecast_download *download,
+                                          struct tidecast_title *title);
+
+// Frees a download, or does nothing with NULL. If it is running, cancel it and wait for it first.
+void tidecast_download_free(struct tidecast_download *download);
+
+// Prepares to download to `path`, which need not be UTF-8. It reads and proves all that an earlier
+// download left in PATH.partial, which can take minutes. On failure, `*file` is NULL.
+tidecast_status tidecast_file_open(const char *path, struct tidecast_file **file);
+
+// Copies up to `length` bytes from `offset`, as far as they are proven, and sets `*copied`. It never
+// waits for the download: 0 bytes means not yet, or past the end. The rest of `buffer` is zeroed.
+tidecast_status tidecast_file_read(const struct tidecast_file *file,
+                                   uint64_t offset,
+                                   void *buffer,
+                                   size_t length,
+                                   size_t *copied);
+
+// Sets `*end` to the first offset, from `offset` on, that can't be read now.
+tidecast_status tidecast_file_proven_until(const struct tidecast_file *file,
+                                           uint64_t offset,
+                                           uint64_t *end);
+
+// Sets `*bytes` to how many can be read now. This needs no network, and counts earlier downloads too.
+tidecast_status tidecast_file_proven_bytes(const struct tidecast_file *file,
+                                           uint64_t *bytes);
+
+// Syncs and frees a file, or does nothing with NULL. An unfinished one stays on disk, to be resumed.
+void tidecast_file_free(struct tidecast_file *file);
+
+// The message of the last call that failed on this thread, in English, or "" if none has. The text
+// lasts until the next failure on this thread, or the thread's end.
+const char *tidecast_last_error(void);
+
+#ifdef __cplusplus
+}  // extern "C"
+#endif  // __cplusplus
+
+#endif  /* TIDECAST_H */

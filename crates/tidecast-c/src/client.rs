@@ -1,0 +1,56 @@
+//! What a console's downloads share.
+
+use std::ffi::c_char;
+use std::mem::MaybeUninit;
+
+use tidecast_console::{ConsoleProfile, Line};
+use tidecast_profile::Network;
+
+use crate::arguments::{array, create, required};
+use crate::status::{Status, free, guard};
+
+/// A fleet's profile and the console's line to it. A client's downloads take turns on that line.
+pub struct Client {
+    pub(crate) profile: ConsoleProfile,
+    pub(crate) line: Line,
+}
+
+/// Makes a client from the `length` bytes of a profile, which need not end in a zero byte. It opens
+/// no socket and starts no thread. On failure, `*client` is NULL.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidecast_client_new(
+    profile: *const c_char,
+    length: usize,
+    client: Option<&mut MaybeUninit<*mut Client>>,
+) -> Status {
+    let make = || {
+        // SAFETY: the header's rules.
+        let bytes = unsafe { array(profile.cast::<u8>(), length, "profile") }?;
+        let bad = |why: String| Status::BadProfile.because(format!("the profile is bad: {why}"));
+        let text = str::from_utf8(bytes).map_err(|why| bad(why.to_string()))?;
+        let profile = text.parse::<ConsoleProfile>().map_err(|why| bad(why.to_string()))?;
+        if let Network::Fabric(_) = profile.network {
+            return Err(bad(
+                "it is for a simulated network: use a fleet from `tidecast init`".into()
+            ));
+        }
+        Ok(Client { profile, line: Line::new() })
+    };
+    guard(|| create(client, "client", make))
+}
+
+/// Limits all the client's downloads together, in bits a second of whole IP packets. 0 lifts the limit.
+#[unsafe(no_mangle)]
+pub extern "C" fn tidecast_client_set_cap(client: Option<&Client>, bits_per_second: u64) -> Status {
+    guard(|| required(client, "client").map(|client| client.line.set_cap(cap(bits_per_second))))
+}
+
+/// Frees a client, or does nothing with NULL. Its downloads go on, under its last cap.
+#[unsafe(no_mangle)]
+pub extern "C" fn tidecast_client_free(client: Option<Box<Client>>) {
+    free(client);
+}
+
+pub(crate) fn cap(bits_per_second: u64) -> Option<u64> {
+    (bits_per_second > 0).then_some(bits_per_second)
+}

@@ -1,0 +1,91 @@
+//! Tells C what happens during a download.
+
+use std::ffi::{CString, c_char, c_void};
+use std::time::Duration;
+
+use tidecast_console as console;
+
+use crate::status::{Status, c_text};
+
+/// Something that happened to a download. None needs an answer, and none ends the download.
+#[repr(C)]
+pub struct Event {
+    /// The library's `sizeof(tidecast_event)`.
+    pub size: usize,
+    /// What happened. Fields that its comment does not name are 0.
+    pub kind: EventKind,
+    /// Why an edge refused.
+    pub reason: Status,
+    /// The same in English, or "" for progress.
+    pub message: *const c_char,
+    /// A time from now.
+    pub milliseconds: u64,
+    /// Bytes proven, those from before a resume included.
+    pub proven_bytes: u64,
+    /// The title's length.
+    pub total_bytes: u64,
+}
+
+/// The kinds of event. The numbers never change.
+#[repr(i32)]
+pub enum EventKind {
+    /// The title became known, or another block was proven: see `proven_bytes` and `total_bytes`.
+    Progress = 0,
+    /// An edge turned the console away for `reason`, and may have asked it to wait `milliseconds`.
+    Refused = 1,
+    /// No block has come for a few seconds. This holds until the next progress or refusal.
+    Waiting = 2,
+    /// The token expires in `milliseconds`, so call `tidecast_download_renew_token`.
+    TokenExpiring = 3,
+    /// Multicast does not arrive, so everything comes by unicast.
+    NoMulticast = 4,
+    /// An edge sent what no correct edge would, so the console is moving to another.
+    EdgeMisbehaved = 5,
+}
+
+/// The application's callback, and its context.
+pub(crate) struct Listener(
+    pub Option<unsafe extern "C-unwind" fn(*mut c_void, *const Event)>,
+    pub *mut c_void,
+);
+
+impl Listener {
+    pub fn tell(&self, happened: console::Event) {
+        let Self(Some(callback), context) = *self else { return };
+        let mut event = Event {
+            size: size_of::<Event>(),
+            kind: EventKind::Progress,
+            reason: Status::Ok,
+            message: c"".as_ptr(),
+            milliseconds: 0,
+            proven_bytes: 0,
+            total_bytes: 0,
+        };
+        let milliseconds = |time: Duration| time.as_millis().try_into().unwrap_or(u64::MAX);
+        let message: CString;
+        (event.kind, message) = match happened {
+            console::Event::Progress(progress) => {
+                event.proven_bytes = progress.proven_bytes;
+                event.total_bytes = progress.total_bytes;
+                (EventKind::Progress, CString::default())
+            }
+            console::Event::Refused { reason, retry_after } => {
+                event.reason = reason.map_or(Status::Refused, Status::from);
+                event.milliseconds = retry_after.map_or(0, milliseconds);
+                (EventKind::Refused, reason.map_or_else(|| c_text("the edge is too busy"), c_text))
+            }
+            console::Event::Waiting(why) => (EventKind::Waiting, c_text(why)),
+            console::Event::TokenExpiring { left } => {
+                event.milliseconds = milliseconds(left);
+                (EventKind::TokenExpiring, c_text("the token is about to expire"))
+            }
+            console::Event::NoMulticast(why) => (EventKind::NoMulticast, c_text(why)),
+            console::Event::EdgeMisbehaved(how) => (EventKind::EdgeMisbehaved, c_text(how)),
+            // The rest are for the lab and audits.
+            _ => return,
+        };
+        event.message = message.as_ptr();
+        // SAFETY: the header's rules.
+        unsafe { callback(context, &event) };
+    }
+}
