@@ -14,7 +14,7 @@ use tidecast_sim::{Scenario, run};
 
 const SLOW_LEAVE: Duration = Duration::from_secs(2);
 
-/// Prints stretch and the share of unicast for each kind of home.
+/// Prints stretch, the share of unicast and the packets sent for each kind of home.
 #[derive(Parser)]
 struct Options {
     /// The kinds to run. The default is all.
@@ -51,6 +51,8 @@ enum Kind {
     Wifi,
     /// 1% lost in bursts of 3 packets, behind a deep bucket.
     Bursts,
+    /// A shaped line that multicast does not reach.
+    NoMulticast,
     /// Beside another download, on a queue of 20 or 250 ms.
     Cubic,
     Bbr,
@@ -103,6 +105,7 @@ impl Kind {
                 bucket: Some(Duration::from_millis(100)),
                 ..wire
             },
+            Self::NoMulticast => LineKind { multicast: false, ..shaped },
             Self::Cubic => beside(Rival::Cubic, millis(&[20, 250])),
             Self::Bbr => beside(Rival::Bbr, millis(&[20, 250])),
         }
@@ -114,6 +117,7 @@ struct Download {
     stretch: f64,
     unicast: f64,
     rival_share: f64,
+    upstream_pps: f64,
 }
 
 fn download(options: &Options, kind: Kind, seed: u64) -> Download {
@@ -139,6 +143,8 @@ fn download(options: &Options, kind: Kind, seed: u64) -> Download {
             .map_or(f64::INFINITY, |took| took.as_secs_f64() * rate / 8.0 / length),
         unicast: outcome.lines[0].unicast_bytes as f64 / length,
         rival_share: outcome.lines[0].rival_share,
+        upstream_pps: outcome.lines[0].upstream_packets as f64
+            / outcome.took[0].unwrap_or(outcome.lasted).as_secs_f64(),
     }
 }
 
@@ -160,12 +166,13 @@ fn row(options: &Options, kind: Kind) -> String {
         100.0 * all.iter().map(figure).sum::<f64>() / all.len() as f64
     };
     let (unicast, rival) = (mean(|one| one.unicast), mean(|one| one.rival_share));
+    let upstream = mean(|one| one.upstream_pps) / 100.0;
     all.sort_by(|a, b| a.unicast.total_cmp(&b.unicast));
     let most = all.last().map_or((0.0, 0), |one| (100.0 * one.unicast, one.seed));
     all.sort_by(|a, b| a.stretch.total_cmp(&b.stretch));
     let [p50, p90, worst] = [50, 90, 100].map(|rank| &all[(all.len() * rank).div_ceil(100) - 1]);
     format!(
-        "| {kind:?} | {:.3} | {:.3} | {:.3} (seed {}) | {unicast:.2}% | {:.2}% (seed {}) | {rival:.0}% |",
+        "| {kind:?} | {:.3} | {:.3} | {:.3} (seed {}) | {unicast:.2}% | {:.2}% (seed {}) | {rival:.0}% | {upstream:.2} |",
         p50.stretch, p90.stretch, worst.stretch, worst.seed, most.0, most.1
     )
 }
@@ -179,7 +186,7 @@ fn main() {
             .with_max_level(tracing::Level::DEBUG)
             .init();
     }
-    println!("| Home | Stretch, p50 | p90 | Worst | Unicast, mean | Most | Rival's share |");
+    println!("| Home | Stretch, p50 | p90 | Worst | Unicast, mean | Most | Rival's share | Packets up a second |");
     for kind in if options.kinds.is_empty() { Kind::value_variants() } else { &options.kinds } {
         println!("{}", row(&options, *kind));
     }
