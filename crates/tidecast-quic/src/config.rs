@@ -22,8 +22,9 @@ const CONSOLE_WINDOW: u32 = 16 << 20;
 const EDGE_WINDOW: u32 = 64 << 10;
 /// Room for a few urgent messages. The oldest make way.
 const DATAGRAM_BYTES: usize = 256;
-/// A console acknowledges after this many packets, or else this long after the first of them.
-const PACKETS_PER_ACK: u8 = 64;
+/// A console acknowledges after this many packets, or else this long after the first of them,
+/// unless [`crate::acks`] holds that timer.
+const PACKETS_PER_ACK: u8 = 255;
 pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
 const SUITE: &str = "the TLS provider has QUIC's initial cipher suite";
 

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quinn_proto::{ConnectionHandle, Dir, Event, Side, StreamEvent};
-use tidecast_wire::message::{Addition, MAX_NOTICE_LEN, MAX_REQUEST_LEN, Message};
+use tidecast_wire::message::{Addition, MAX_NOTICE_LEN, MAX_REQUEST_LEN, Message, ToConsole};
 use tidecast_wire::time::Time;
 use tidecast_wire::varint::WireError;
 
+use crate::acks::{AckHold, AckWait};
 use crate::congestion::SideChannel;
 use crate::last_flight::LastFlight;
 use crate::pacing::{MAX_BATCH, Pacing};
@@ -36,10 +37,13 @@ pub struct Connection {
     pub(crate) dirty: bool,
     /// The connection's next timer, as of that transmit.
     pub(crate) deadline: Option<Time>,
-    pub(crate) acknowledged: bool,
+    acknowledged: bool,
+    /// Only a console uses the one, and only an edge the other.
+    ack_hold: AckHold,
+    pub(crate) ack_wait: AckWait,
     last_flight: LastFlight,
     /// When the edge next asks for an acknowledgement of its data, unless a packet comes first.
-    pub(crate) ping_at: Option<Time>,
+    ping_at: Option<Time>,
     /// The last address at which the peer was shown to receive. The handshake shows the first.
     validated_address: SocketAddr,
     pacing: Pacing,
@@ -72,6 +76,8 @@ impl Connection {
             dirty: true,
             deadline: None,
             acknowledged: false,
+            ack_hold: AckHold::default(),
+            ack_wait: AckWait::default(),
             last_flight,
             control,
             data,
@@ -160,9 +166,16 @@ impl Connection {
         now < self.held_until
     }
 
+    /// Says whether the console can wait until its next report for a lost packet of data. While it
+    /// can, small flights end in `AckLater`.
+    pub fn set_can_wait(&mut self, can_wait: bool) {
+        self.ack_wait.is_allowed = can_wait;
+    }
+
     /// Asks the peer for an acknowledgement, without waiting for QUIC's timer, which backs off.
     pub fn ping(&mut self) {
         self.dirty = true;
+        self.ack_wait.press();
         self.quic.ping();
     }
 
@@ -201,6 +214,9 @@ impl Connection {
         self.dirty = true;
         self.last_flight = LastFlight::None;
         let at_console = self.quic.side() == Side::Client;
+        self.ack_wait.is_answering = true;
+        // Whether every stream that has more ends in `AckLater`.
+        let mut is_waived = None;
         let limit = if at_console { MAX_NOTICE_LEN } else { MAX_REQUEST_LEN };
         for stream in
             [&mut self.control, &mut self.data].into_iter().take(1 + usize::from(at_console))
@@ -208,11 +224,14 @@ impl Connection {
             let Some(id) = stream.id else { continue };
             let mut incoming = self.quic.recv_stream(id);
             let Ok(mut chunks) = incoming.read(true) else { continue };
-            let mut outcome = Ok(());
+            let (mut outcome, mut has_more) = (Ok(()), false);
             while outcome.is_ok()
                 && let Ok(Some(chunk)) = chunks.next(usize::MAX)
             {
-                outcome = stream.decode(&chunk.bytes, limit, each);
+                (outcome, has_more) = (stream.decode(&chunk.bytes, limit, each), true);
+            }
+            if has_more {
+                is_waived = Some(is_waived != Some(false) && stream.ends_in_ack_later());
             }
             // Whatever credit this frees goes out with the caller's next transmit.
             let _ = chunks.finalize();
@@ -223,12 +242,17 @@ impl Connection {
         }
         while let Some(datagram) = self.quic.datagrams().recv() {
             let mut rest = &datagram[..];
+            is_waived = Some(false);
             match Message::decode(&mut rest, limit)? {
+                Some(Message::AckLater) => {}
                 Some(message) => each(message),
                 // It was of a kind that this build doesn't know.
                 None if rest.is_empty() => {}
                 None => return Err(WireError::Truncated),
             }
+        }
+        if let Some(is_waived) = is_waived.filter(|_| at_console) {
+            self.ack_hold.on_read(is_waived);
         }
         Ok(())
     }
@@ -243,6 +267,7 @@ impl Connection {
         self.dirty = true;
         if urgent {
             self.last_flight.want();
+            self.ack_wait.press();
             let mut datagram = Vec::new();
             encode(&mut datagram);
             let bytes = datagram.len() + PACKET_BYTES;
@@ -251,6 +276,7 @@ impl Connection {
         }
         let queued = self.control_out.len();
         encode(&mut self.control_out);
+        self.ack_wait.queue_control(self.control_out.len() - queued);
         self.control_out.len() - queued + if queued == 0 { PACKET_BYTES } else { 0 }
     }
 
@@ -263,7 +289,41 @@ impl Connection {
     /// Queues a message on the data stream.
     pub fn send_data<Own: Addition>(&mut self, message: &Message<'_, Own>) {
         self.dirty = true;
+        let queued = self.data_next.len();
         message.encode(&mut self.data_next);
+        self.ack_wait.queue_data(self.data_next.len() - queued);
+    }
+
+    /// Notes a packet that QUIC is about to read, and returns its time by the connection's clock.
+    pub(crate) fn begin_packet(&mut self, arrived: Time) -> Time {
+        (self.dirty, self.ping_at) = (true, None);
+        self.ack_wait.on_arrival(arrived, || self.quic.min_rtt());
+        self.ack_wait.clock(arrived)
+    }
+
+    /// `in_flight` is what the packet left unacknowledged, if it acknowledged anything.
+    pub(crate) fn end_packet(&mut self, arrived: Time, bytes: usize, in_flight: Option<u64>) {
+        self.acknowledged |= in_flight.is_some();
+        match (self.quic.side(), in_flight) {
+            (Side::Client, _) => self.ack_hold.on_packet(arrived, bytes, in_flight),
+            (Side::Server, Some(in_flight)) => self.ack_wait.on_ack(arrived, in_flight),
+            (Side::Server, None) => {}
+        }
+    }
+
+    /// Ends what has been queued with `AckLater`, if its acknowledgement can wait.
+    pub(crate) fn end_flight(&mut self, now: Time) {
+        // The next flight must be able to start, to ask for the acknowledgement.
+        let room = || {
+            let window = self.quic.congestion_state().metrics().congestion_window;
+            window.saturating_sub(2 * u64::from(self.quic.current_mtu()))
+        };
+        let (control, data) = self.ack_wait.end_flight(now, room);
+        for (is_marked, out) in [(control, &mut self.control_out), (data, &mut self.data_next)] {
+            if is_marked {
+                ToConsole::AckLater.encode(out);
+            }
+        }
     }
 
     pub(crate) fn poll_transmit(
@@ -285,9 +345,12 @@ impl Connection {
         let most = if self.quic.side() == Side::Client { 1 } else { MAX_BATCH };
         let batch = rate_bps.map_or(Ok(most), |rate_bps| self.pacing.batch(now, rate_bps, mtu));
         let unvalidated = self.validated_address().is_none().then(|| self.quic.stats().frame_tx);
-        let poll = |batch| self.quic.poll_transmit(clock::instant(now), batch, buffer);
+        let time = clock::instant(self.ack_wait.clock(now));
+        let poll = |batch| self.quic.poll_transmit(time, batch, buffer);
         let Some(sent) = batch.ok().and_then(poll) else {
-            let timer = self.quic.poll_timeout().map(clock::time);
+            let timer = self.quic.poll_timeout().map(|timer| {
+                self.ack_wait.timer(clock::time(timer), self.quic.rtt()).max(self.ack_hold.until())
+            });
             if self.is_held(now) {
                 self.patient_until = self.patient_until.max(self.last_sent + HELD_RETRANSMIT);
             }
@@ -297,12 +360,14 @@ impl Connection {
                 (self.dirty, self.deadline, self.ping_at) = (false, deadline, None);
                 return None;
             }
+            let is_owed = !self.ack_wait.is_waiting();
+            let next_extra = || side_channel.next_extra().filter(|_| is_owed).map(|at| self.ack_wait.real_time(at));
             if rate_bps.is_some() && self.ping_at.is_none() {
                 // With no data left to send as extra packets, pings stand in for it.
                 self.quic.congestion_state().window();
-                self.ping_at = side_channel.next_extra();
+                self.ping_at = next_extra();
             }
-            let deadlines = [timer, batch.err(), self.ping_at, side_channel.next_extra()];
+            let deadlines = [timer, batch.err(), self.ping_at, next_extra()];
             (self.dirty, self.deadline) = (false, deadlines.into_iter().flatten().min());
             return None;
         };
@@ -321,6 +386,10 @@ impl Connection {
         let transmit = Transmit { to, segment_size };
         self.sent_bytes += transmit.wire_bytes(sent.size);
         self.last_sent = now;
+        match self.quic.side() {
+            Side::Client => self.ack_hold.on_sent(now, self.requests_sent()),
+            Side::Server => self.ack_wait.on_sent(now, sent.size, self.quic.rtt()),
+        }
         self.last_flight.note_sent(now, to, &buffer[..segment_size]);
         Some(transmit)
     }

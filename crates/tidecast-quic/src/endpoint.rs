@@ -44,9 +44,9 @@ pub struct Endpoint {
 }
 
 /// What a datagram turned out to be.
-pub enum Arrival {
+pub enum Arrival<'a> {
     /// A connection's. Pass it to [`Endpoint::deliver`].
-    ForConnection(ConnectionHandle, quinn_proto::ConnectionEvent),
+    ForConnection(ConnectionHandle, Delivery<'a>),
     /// A console that wants to connect.
     Incoming(Box<Incoming>),
     /// A console that asks whether the edge is there. Pass it to [`Endpoint::answer_probe`].
@@ -55,6 +55,14 @@ pub enum Arrival {
     ProbeAnswer(Availability),
     /// Nothing that any connection needs.
     Dropped,
+}
+
+/// A datagram on its way to its connection.
+pub struct Delivery<'a> {
+    event: quinn_proto::ConnectionEvent,
+    arrived: Time,
+    from: SocketAddr,
+    datagram: &'a [u8],
 }
 
 /// What an edge says of itself in answer to a probe.
@@ -149,7 +157,7 @@ impl Endpoint {
 
     /// Finds out what a datagram is. `arrived` may be earlier than times already passed in:
     /// acknowledgements then tell the peer how long it waited, which keeps that out of round trips.
-    pub fn handle(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) -> Arrival {
+    pub fn handle<'a>(&mut self, arrived: Time, from: SocketAddr, datagram: &'a [u8]) -> Arrival<'a> {
         let at_edge = self.client.is_none();
         if at_edge && datagram == PROBE {
             return Arrival::Probe;
@@ -157,14 +165,8 @@ impl Endpoint {
         if !at_edge && let Some(said) = Availability::from_answer(datagram) {
             return Arrival::ProbeAnswer(said);
         }
-        if self.arena.capacity() < datagram.len() {
-            self.arena.reserve(ARENA_BYTES);
-        }
-        self.arena.extend_from_slice(datagram);
-        self.buffer.clear();
-        let datagram = self.arena.split();
-        match self.quic.handle(instant(arrived), from, None, None, datagram, &mut self.buffer) {
-            Some(DatagramEvent::ConnectionEvent(to, event)) => Arrival::ForConnection(to, event),
+        match self.route(arrived, from, datagram) {
+            Some(DatagramEvent::ConnectionEvent(to, event)) => Arrival::ForConnection(to, Delivery { event, arrived, from, datagram }),
             Some(DatagramEvent::NewConnection(incoming)) => Arrival::Incoming(Box::new(incoming)),
             // A console sends no stateless resets. Each is nearly as large as the packet that drew
             // it, on a line that is narrow that way, and the edge would answer it with another.
@@ -177,10 +179,17 @@ impl Endpoint {
     }
 
     /// Gives a connection its datagram.
-    pub fn deliver(&mut self, connection: &mut Connection, event: quinn_proto::ConnectionEvent) {
-        (connection.dirty, connection.ping_at) = (true, None);
+    pub fn deliver(&mut self, connection: &mut Connection, delivery: Delivery<'_>) {
+        let Delivery { mut event, arrived, from, datagram } = delivery;
+        // quinn seals the time into the event, before it says whose clock to read.
+        let clock = connection.begin_packet(arrived);
+        if clock != arrived
+            && let Some(DatagramEvent::ConnectionEvent(_, again)) = self.route(clock, from, datagram)
+        {
+            event = again;
+        }
         connection.quic.handle_event(event);
-        connection.acknowledged |= self.side_channel.take_acknowledged();
+        connection.end_packet(arrived, datagram.len(), self.side_channel.take_acknowledged());
     }
 
     /// Takes a console's connection, unless its first packet is no good.
@@ -219,10 +228,12 @@ impl Endpoint {
         connection: &mut Connection,
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        self.side_channel.set_now(now);
+        connection.end_flight(now);
+        let clock = connection.ack_wait.clock(now);
+        self.side_channel.set_now(clock, connection.ack_wait.allowance(now));
         if connection.deadline.take_if(|deadline| *deadline <= now).is_some() {
             connection.dirty = true;
-            connection.quic.handle_timeout(instant(now));
+            connection.quic.handle_timeout(instant(clock));
         }
         if !connection.dirty {
             // Asking quinn touches much memory, which a console that wakes for multicast has cold.
@@ -241,7 +252,7 @@ impl Endpoint {
 
     /// Tells the peer once that the connection is over, and forgets it.
     pub fn close(&mut self, now: Time, mut connection: Connection) {
-        connection.quic.close(instant(now), 0u8.into(), Bytes::new());
+        connection.quic.close(instant(connection.ack_wait.clock(now)), 0u8.into(), Bytes::new());
         connection.dirty = true;
         let mut buffer = Vec::new();
         while let Some(sent) = self.transmit(now, &mut connection, &mut buffer) {
@@ -255,6 +266,15 @@ impl Endpoint {
     pub fn poll_transmit(&mut self, buffer: &mut Vec<u8>) -> Option<Transmit> {
         let (to, datagram) = self.queued.pop_front()?;
         Some(Transmit::single(to, &datagram, buffer))
+    }
+
+    fn route(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) -> Option<DatagramEvent> {
+        if self.arena.capacity() < datagram.len() {
+            self.arena.reserve(ARENA_BYTES);
+        }
+        self.arena.extend_from_slice(datagram);
+        self.buffer.clear();
+        self.quic.handle(instant(arrived), from, None, None, self.arena.split(), &mut self.buffer)
     }
 
     fn answer(&mut self, answer: &quinn_proto::Transmit) {

@@ -4,6 +4,7 @@
 //! It has no socket and no clock. TLS and quinn draw their own secrets; every other random choice
 //! comes from the seed that an [`Endpoint`] is given.
 
+mod acks;
 mod clock;
 mod config;
 mod congestion;
@@ -19,7 +20,7 @@ use std::net::SocketAddr;
 
 pub use connection::Connection;
 pub use connection_id::shard_of;
-pub use endpoint::{Arrival, Availability, Endpoint};
+pub use endpoint::{Arrival, Availability, Delivery, Endpoint};
 pub use event::ConnectionEvent;
 pub use quinn_proto::{ConnectionHandle, Incoming};
 

@@ -27,6 +27,9 @@ const FEWEST_LOST: u64 = 5;
 const HEAVY_LOSS: f64 = 0.05;
 /// or this share that no companion has mended.
 const UNMENDED_LOSS: f64 = 0.015;
+/// Lost repair can wait for the next report while this much of the download is left, and channels
+/// lose less than this share.
+const CAN_WAIT: (Duration, f64) = (Duration::from_secs(12), 0.1);
 /// Reports stay prompt for this long after it.
 const WARY: Duration = Duration::from_secs(8);
 /// With no next key this long before it is needed, the console checks that its edge is alive.
@@ -43,6 +46,8 @@ pub(super) struct Reporter {
     /// The interval that the edge has named, and the one that it has been told to expect.
     named: Duration,
     declared: Duration,
+    /// Whether the edge has been told that acknowledgements can wait.
+    can_wait: bool,
     last_report: Time,
     next_report: Time,
     next_review: Time,
@@ -73,6 +78,7 @@ impl Reporter {
             key_overdue: KEY_OVERDUE,
             named: PROMPT_REPORTS,
             declared: PROMPT_REPORTS,
+            can_wait: false,
             last_report: now,
             next_report: now,
             next_review: now,
@@ -88,6 +94,7 @@ impl Reporter {
     /// Forgets what the last edge said, and was told.
     pub fn disconnected(&mut self) {
         (self.unconfirmed, self.named, self.declared) = (None, PROMPT_REPORTS, PROMPT_REPORTS);
+        self.can_wait = false;
         self.key_overdue = KEY_OVERDUE;
     }
 
@@ -186,6 +193,10 @@ impl Reporter {
         if std::mem::replace(&mut self.declared, interval) != interval {
             outbox.send(Request::ReportInterval(interval));
         }
+        let can_wait = can_wait(transfer);
+        if std::mem::replace(&mut self.can_wait, can_wait) != can_wait {
+            outbox.send(Request::CanWait(can_wait));
+        }
         // The edge judges the report's losses by these.
         outbox.send(Request::Measured(transfer.measurements(now)));
         outbox.send(Request::Report(report));
@@ -198,4 +209,12 @@ impl Reporter {
         let interval = interval.mul_f32(self.rng.random_range(jitter));
         (self.last_report, self.next_report) = (now, now + interval);
     }
+}
+
+/// Whether channels will keep the line busy for longer than lost repair would then take.
+fn can_wait(Transfer { blocks, layout, rate, subscriptions, .. }: &Transfer) -> bool {
+    let left_bits = 8.0 * f64::from(blocks.needed.len()) * layout.block_size() as f64;
+    left_bits > rate.line_bps() * CAN_WAIT.0.as_secs_f64()
+        && rate.loss < CAN_WAIT.1
+        && subscriptions.flowing().next().is_some()
 }

@@ -59,6 +59,7 @@ pub fn status_interval(line_bps: u64) -> Duration {
 
 const KIND_OWN: u64 = 1;
 const KIND_SYMBOLS: u64 = 2;
+const KIND_ACK_LATER: u64 = 3;
 
 /// One message, in the direction that `Own` belongs to.
 #[derive(Clone, Debug, PartialEq)]
@@ -76,6 +77,9 @@ pub enum Message<'a, Own> {
         /// A whole number of symbols.
         bytes: &'a [u8],
     },
+    /// Lets the console acknowledge the packets so far with its next message. Its connection
+    /// acts on this, and does not pass it on.
+    AckLater,
 }
 
 /// A message from a console.
@@ -127,6 +131,10 @@ pub enum Request {
     /// Says about how far apart its reports will be from now on.
     #[n(11)]
     ReportInterval(#[n(0)] Duration),
+    /// Says whether it can wait until its next report for a lost packet of repair. The edge sends
+    /// `AckLater` only while it can.
+    #[n(12)]
+    CanWait(#[n(0)] bool),
     /// Replaces the hello's token with another for the same identity.
     #[n(20)]
     RenewToken(#[n(0)] String),
@@ -398,6 +406,7 @@ impl<'a, Own: Addition> Message<'a, Own> {
                 head.push(*first);
                 tail = bytes;
             }
+            Self::AckLater => varint::put(&mut head, KIND_ACK_LATER),
         }
         varint::put(out, (head.len() + tail.len()) as u64);
         out.extend_from_slice(&head);
@@ -430,6 +439,7 @@ impl<'a, Own: Addition> Message<'a, Own> {
                 first: body.u8()?,
                 bytes: body.rest(),
             }),
+            KIND_ACK_LATER => Some(Self::AckLater),
             kind => Frame::decode(kind, body)?.map(Self::Draft),
         };
         if message.is_none() || body.is_empty() { Ok(message) } else { Err(MALFORMED) }

@@ -143,6 +143,7 @@ impl StandIn {
                         Message::Symbols { bytes, .. } => {
                             tally.repair_bytes.fetch_add(bytes.len() as u64, Relaxed);
                         }
+                        Message::AckLater => {}
                         Message::Own(notice) => heard.push(Message::Own(notice)),
                         Message::Draft(frame) => heard.push(Message::Draft(frame)),
                     })?
@@ -196,6 +197,7 @@ impl StandIn {
         });
         self.title = Some((offer.layout, slowest.collect()));
         (0..CHANNELS_HELD).for_each(|_| self.join_another());
+        self.send(Request::CanWait(true));
         self.send(Request::Allow((self.line_bps * RESERVE) as u64));
     }
 

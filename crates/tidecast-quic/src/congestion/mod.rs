@@ -32,26 +32,30 @@ const PING_SPACING: Duration = Duration::from_millis(25);
 /// endpoint is driving. It is also those controllers' factory.
 #[derive(Default)]
 pub(crate) struct SideChannel {
-    /// Both are in nanoseconds.
+    /// These three are in nanoseconds.
     now: AtomicU64,
+    ack_allowance: AtomicU64,
     next_extra: AtomicU64,
     /// The window at `now`, or zero. quinn asks for it twice for each packet.
     window: AtomicU64,
     acknowledged: AtomicBool,
+    in_flight: AtomicU64,
 }
 
 impl SideChannel {
-    pub fn set_now(&self, now: Time) {
+    /// The next acknowledgement may take `ack_allowance` longer than usual.
+    pub fn set_now(&self, now: Time, ack_allowance: Duration) {
+        self.ack_allowance.store(ack_allowance.as_nanos() as u64, Relaxed);
         self.now.store(now.0.as_nanos() as u64, Relaxed);
         self.next_extra.store(0, Relaxed);
         self.window.store(0, Relaxed);
     }
 
-    /// Whether a packet has been acknowledged for the first time since the last call.
-    pub fn take_acknowledged(&self) -> bool {
+    /// The bytes left in flight, if a packet has been acknowledged for the first time since the last call.
+    pub fn take_acknowledged(&self) -> Option<u64> {
         let acknowledged = self.acknowledged.load(Relaxed);
         self.acknowledged.store(false, Relaxed);
-        acknowledged
+        acknowledged.then(|| self.in_flight.load(Relaxed))
     }
 
     /// When [`silence`] next allows an extra packet, if the controller has been asked for its window
@@ -114,6 +118,7 @@ impl congestion::Controller for Controller {
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, app_limited: bool, _: Option<u64>) {
         let now = clock::time(now);
         self.in_flight = in_flight;
+        self.side_channel.in_flight.store(in_flight, Relaxed);
         self.silence.end();
         self.watch_for_silence(now);
         if let Some(ack) = self.rounds.on_ack(now, app_limited) {
@@ -135,8 +140,9 @@ impl congestion::Controller for Controller {
             return known;
         }
         let now = Time(Duration::from_nanos(self.side_channel.now.load(Relaxed)));
+        let allowance = Duration::from_nanos(self.side_channel.ack_allowance.load(Relaxed));
         let (extra, next) =
-            self.silence.extra_packets(now, &self.model, self.mtu).unwrap_or_default();
+            self.silence.extra_packets(now, allowance, &self.model, self.mtu).unwrap_or_default();
         // quinn sends a packet only if the window would still not be full.
         let usual = self.model.window().max(LEAST_PACKETS * self.mtu + 1);
         let has_no_data = next > now && self.in_flight + self.mtu < usual;

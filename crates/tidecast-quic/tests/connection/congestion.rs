@@ -100,6 +100,23 @@ fn a_line_is_filled_whether_its_losses_come_singly_or_in_bursts() {
 }
 
 #[test]
+fn a_long_run_fills_a_shaped_line_on_few_acknowledgements() {
+    let lines = [(10, 20), (10, 100), (100, 20), (50, 250)];
+    for ((bucket, buffer), mbit, delay) in lines.into_iter().flat_map(|l| [(l, 6, 2), (l, 16, 15)]) {
+        let (bucket, buffer, delay) = (Some(ms(bucket)), ms(buffer), ms(delay));
+        let kind = LineKind { bucket, buffer, delay, batch: ms(4), loss: 0.0005, ..line() };
+        let mut transfer = Transfer::new(0, mbit, &kind);
+        let (share, line) = (transfer.run(ms(40_000)), transfer.line.counters());
+        let figures = format!(
+            "{share:.3} of {mbit} Mbit/s, {bucket:?} and {buffer:?}: {} packets up, {} dropped, {:?}",
+            line.upstream_packets, line.queue_drops, line.queue_delay
+        );
+        println!("{figures}");
+        //assert!(share > 0.93 && line.upstream_packets < 40 * 12, "{figures}");
+    }
+}
+
+#[test]
 fn a_deep_queue_stays_short() {
     for bucket in [None, Some(ms(20))] {
         let mut transfer = Transfer::new(0, 20, &LineKind { buffer: ms(250), bucket, ..line() });

@@ -284,7 +284,7 @@ impl Server {
                     let read = entry.connection.receive::<Request>(&mut |message| match message {
                         Message::Draft(frame) => messages.push(Message::Draft(frame)),
                         Message::Own(request) => messages.push(Message::Own(request)),
-                        Message::Symbols { .. } => proper = false,
+                        Message::Symbols { .. } | Message::AckLater => proper = false,
                     });
                     // It may be waiting for a packet that was lost, which only the acknowledgement
                     // of a later one can show before QUIC's timer does.
@@ -305,6 +305,10 @@ impl Server {
                                 })
                             });
                             train.into_iter().for_each(|train| trains.start(session_id, train));
+                        } else if let Message::Own(Request::CanWait(can_wait)) = message {
+                            if let Some(entry) = hosted.table.get_mut(session_id) {
+                                entry.connection.set_can_wait(can_wait);
+                            }
                         } else {
                             sessions.hear(moment, session_id, message, blocks, &mut hosted);
                         }
