@@ -242,10 +242,14 @@ impl Connection {
         }
         while let Some(datagram) = self.quic.datagrams().recv() {
             let mut rest = &datagram[..];
-            is_waived = Some(false);
             match Message::decode(&mut rest, limit)? {
-                Some(Message::AckLater) => {}
-                Some(message) => each(message),
+                Some(Message::Coasting(millis)) if at_console => {
+                    self.ack_hold.on_coasting(Duration::from_millis(millis.into()))
+                }
+                Some(message) => {
+                    is_waived = Some(false);
+                    each(message)
+                }
                 // It was of a kind that this build doesn't know.
                 None if rest.is_empty() => {}
                 None => return Err(WireError::Truncated),
@@ -308,6 +312,16 @@ impl Connection {
             (Side::Client, _) => self.ack_hold.on_packet(arrived, bytes, in_flight),
             (Side::Server, Some(in_flight)) => self.ack_wait.on_ack(arrived, in_flight),
             (Side::Server, None) => {}
+        }
+    }
+
+    /// Tells the console that the edge's controller coasts for `time`.
+    pub(crate) fn coast(&mut self, now: Time, time: Duration) {
+        if self.quic.side() == Side::Server && self.ack_wait.coast(now, time, self.quic.rtt()) {
+            let mut datagram = Vec::new();
+            ToConsole::Coasting(time.as_millis() as u16).encode(&mut datagram);
+            // A console that is not told only acknowledges as often as before.
+            let _ = self.quic.datagrams().send(datagram.into(), false);
         }
     }
 

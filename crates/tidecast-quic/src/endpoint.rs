@@ -190,6 +190,9 @@ impl Endpoint {
         }
         connection.quic.handle_event(event);
         connection.end_packet(arrived, datagram.len(), self.side_channel.take_acknowledged());
+        if let Some(time) = self.side_channel.take_coast() {
+            connection.coast(arrived, time);
+        }
     }
 
     /// Takes a console's connection, unless its first packet is no good.

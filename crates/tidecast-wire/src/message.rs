@@ -60,6 +60,7 @@ pub fn status_interval(line_bps: u64) -> Duration {
 const KIND_OWN: u64 = 1;
 const KIND_SYMBOLS: u64 = 2;
 const KIND_ACK_LATER: u64 = 3;
+const KIND_COASTING: u64 = 4;
 
 /// One message, in the direction that `Own` belongs to.
 #[derive(Clone, Debug, PartialEq)]
@@ -80,6 +81,9 @@ pub enum Message<'a, Own> {
     /// Lets the console acknowledge the packets so far with its next message. Its connection
     /// acts on this, and does not pass it on.
     AckLater,
+    /// Lets the console acknowledge data less often for so many milliseconds. It goes in a QUIC
+    /// datagram, and is not passed on either.
+    Coasting(u16),
 }
 
 /// A message from a console.
@@ -407,6 +411,10 @@ impl<'a, Own: Addition> Message<'a, Own> {
                 tail = bytes;
             }
             Self::AckLater => varint::put(&mut head, KIND_ACK_LATER),
+            Self::Coasting(millis) => {
+                varint::put(&mut head, KIND_COASTING);
+                varint::put(&mut head, (*millis).into());
+            }
         }
         varint::put(out, (head.len() + tail.len()) as u64);
         out.extend_from_slice(&head);
@@ -440,6 +448,7 @@ impl<'a, Own: Addition> Message<'a, Own> {
                 bytes: body.rest(),
             }),
             KIND_ACK_LATER => Some(Self::AckLater),
+            KIND_COASTING => Some(Self::Coasting(body.varint()?.try_into().map_err(|_| MALFORMED)?)),
             kind => Frame::decode(kind, body)?.map(Self::Draft),
         };
         if message.is_none() || body.is_empty() { Ok(message) } else { Err(MALFORMED) }

@@ -143,7 +143,7 @@ impl StandIn {
                         Message::Symbols { bytes, .. } => {
                             tally.repair_bytes.fetch_add(bytes.len() as u64, Relaxed);
                         }
-                        Message::AckLater => {}
+                        Message::AckLater | Message::Coasting(_) => {}
                         Message::Own(notice) => heard.push(Message::Own(notice)),
                         Message::Draft(frame) => heard.push(Message::Draft(frame)),
                     })?

@@ -4,18 +4,16 @@ use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
-use super::{DATA_BYTES, LONGEST_GAP, Run};
+use super::{DATA_BYTES, LONGEST_GAP, LONGEST_HOLD, STRIDE};
 use crate::config::MAX_ACK_DELAY;
-
-/// After `AckLater`. A report comes sooner.
-pub(super) const LONGEST_HOLD: Duration = Duration::from_secs(7);
 
 #[derive(Default)]
 pub(crate) struct AckHold {
-    run: Run,
-    /// The usual time between the run's packets.
+    coasting_until: Time,
+    /// When the last packet of data came, the usual time between two, and how long to wait for the next.
+    last_data: Time,
     gap: Duration,
-    run_until: Time,
+    data_until: Time,
     last_sent: Time,
     last_heard: Time,
     /// Whether the last packet ended in `AckLater`.
@@ -33,15 +31,17 @@ impl AckHold {
         if bytes < DATA_BYTES {
             return;
         }
-        self.gap = (7 * self.gap + (arrived - self.run.last).min(LONGEST_GAP)) / 8;
-        self.run.note(arrived, LONGEST_GAP);
+        self.gap = (7 * self.gap + (arrived - self.last_data).min(LONGEST_GAP)) / 8;
+        self.last_data = arrived;
         // It acknowledges just as a packet comes, so the edge still measures true round trips.
-        self.run_until = match self.run.stride() {
-            Some(stride) if arrived - self.last_sent < stride => {
-                arrived + (3 * self.gap).clamp(MAX_ACK_DELAY, LONGEST_GAP)
-            }
-            _ => arrived,
-        };
+        self.data_until = arrived;
+        if arrived < self.coasting_until.min(self.last_sent + STRIDE) {
+            self.data_until += (3 * self.gap).clamp(MAX_ACK_DELAY, LONGEST_GAP);
+        }
+    }
+
+    pub fn on_coasting(&mut self, time: Duration) {
+        self.coasting_until = self.last_heard + time;
     }
 
     /// Notes whether everything that was just read ended in `AckLater`.
@@ -57,6 +57,6 @@ impl AckHold {
     /// No timer runs before this. QUIC shows only its earliest, so the hold is short while another
     /// may have to repeat a request.
     pub fn until(&self) -> Time {
-        if self.is_waived && !self.is_owed { self.last_heard + LONGEST_HOLD } else { self.run_until }
+        if self.is_waived && !self.is_owed { self.last_heard + LONGEST_HOLD } else { self.data_until }
     }
 }

@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
-use super::hold::LONGEST_HOLD;
-use super::{DATA_BYTES, LONGEST_GAP, Run};
+use super::{DATA_BYTES, LONGEST_GAP, LONGEST_HOLD, STRIDE};
 use crate::config::MAX_ACK_DELAY;
 
 /// The most bytes whose acknowledgement may wait. The edge holds them in memory meanwhile.
@@ -42,7 +41,10 @@ pub(crate) struct AckWait {
     /// When that clock stops, and how far it is behind from earlier stops.
     stops_at: Option<Time>,
     behind: Duration,
-    run: Run,
+    /// The first and the last of the latest packets of data with no long gap between them.
+    run: (Time, Time),
+    /// Until when the console's acknowledgements may be a stride apart.
+    coasting_until: Time,
 }
 
 impl AckWait {
@@ -77,8 +79,7 @@ impl AckWait {
 
     pub fn on_sent(&mut self, now: Time, bytes: usize, round_trip: Duration) {
         if bytes >= DATA_BYTES {
-            // The console's run must not outlast this one.
-            self.run.note(now, 2 * LONGEST_GAP);
+            self.run = (if now - self.run.1 > 2 * LONGEST_GAP { now } else { self.run.0 }, now);
         }
         if !mem::replace(&mut self.has_gone, true) || bytes > ACK_BYTES {
             self.restart_clock(now);
@@ -106,6 +107,16 @@ impl AckWait {
         }
     }
 
+    /// Returns whether to tell the console that the controller coasts for `time`. Repair comes in
+    /// short runs, which would only have the acknowledgement of their last packet put off.
+    pub fn coast(&mut self, now: Time, time: Duration, round_trip: Duration) -> bool {
+        let is_steady = self.run.1 - self.run.0 > time;
+        if is_steady {
+            self.coasting_until = now + time + round_trip;
+        }
+        is_steady
+    }
+
     pub fn is_waiting(&self) -> bool {
         self.is_waiting
     }
@@ -122,17 +133,16 @@ impl AckWait {
     }
 
     /// When to run a timer of QUIC's. One that is past the usual time for an acknowledgement is a
-    /// probe's, and allows for the console's wait for more of a run.
+    /// probe's, and allows for the console's wait for more data.
     pub fn timer(&self, time: Time, round_trip: Duration) -> Time {
         let (at, due) = (self.real_time(time), self.last_sent + round_trip + MAX_ACK_DELAY);
-        let is_in_run = self.run.last + LONGEST_GAP >= self.last_sent && self.run.stride().is_some();
-        if is_in_run && at > due { at.max(due + LONGEST_GAP) } else { at }
+        if self.last_sent < self.coasting_until && at > due { at.max(due + LONGEST_GAP) } else { at }
     }
 
     /// How much longer than usual the next acknowledgement may take after the last.
     pub fn allowance(&self, now: Time) -> Duration {
         let waited = self.first_waiting.map(|first| self.last_sent - self.behind - first);
-        let stride = self.run.stride().filter(|_| now - self.run.last < 4 * LONGEST_GAP);
+        let stride = (now < self.coasting_until + LONGEST_GAP).then_some(STRIDE);
         stride.max(waited).unwrap_or_default()
     }
 

@@ -4,13 +4,15 @@
 //! Loss is not part of that model, so a lossy line is still filled. [`LossLimit`] adds what it
 //! takes to leave room for a flow that does back off for loss.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
 use super::loss_limit::LossLimit;
 use super::rounds::{Ack, Round};
-use crate::config::INITIAL_RTT;
+use crate::acks::STRIDE;
+use crate::config::{INITIAL_RTT, MAX_ACK_DELAY};
 
 /// RFC 9002, section 7.2.
 pub(super) const INITIAL_WINDOW: u64 = 14_720;
@@ -37,6 +39,14 @@ const SQUEEZED_ROUNDS: u8 = BANDWIDTH_ROUNDS as u8;
 const PROBE_RTT_TIME: Duration = Duration::from_millis(200);
 /// What the two ends' threads add to a round trip. A delay below this is not taken for a queue.
 const HOST_DELAY: Duration = Duration::from_millis(4);
+/// On a path that has been steady, it coasts between two probes for this share of that time, within
+/// these bounds. The console then acknowledges seldom.
+const STEADY_PER_COAST: u32 = 4;
+const COAST: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(4);
+/// A steady path's bandwidth stays within this factor.
+const STEADY_RANGE: f64 = 1.5;
+/// Above this loss it does not coast, as each gap draws an acknowledgement anyway.
+const COAST_LOSS: f64 = 0.015;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum State {
@@ -69,6 +79,9 @@ pub(super) struct Bbr {
     /// quinn's, which leaves out the time that the peer sat on an acknowledgement.
     pub smoothed_rtt: Duration,
     loss_limit: LossLimit,
+    /// Since when the bandwidth has been about this, with no other flow filling the queue.
+    steady: (Time, f64),
+    coasts_until: Option<Time>,
 }
 
 impl Bbr {
@@ -82,6 +95,8 @@ impl Bbr {
             squeezed_rounds: 0,
             smoothed_rtt: INITIAL_RTT,
             loss_limit: LossLimit::new(),
+            steady: (now, 0.0),
+            coasts_until: None,
         }
     }
 
@@ -107,6 +122,9 @@ impl Bbr {
     pub fn window(&self) -> u64 {
         let window = WINDOW_GAIN * self.product() + self.ack_batch();
         match self.state {
+            _ if self.coasts_until.is_some() => {
+                (window + self.bandwidth() * (STRIDE + MAX_ACK_DELAY).as_secs_f64()) as u64
+            }
             State::Startup { .. } => INITIAL_WINDOW.max(window as u64),
             State::ProbeRtt { rate, .. } => {
                 (PROBE_RTT_WINDOW_GAIN * rate * self.min_rtt.as_secs_f64()) as u64
@@ -115,7 +133,12 @@ impl Bbr {
         }
     }
 
-    pub fn on_ack(&mut self, now: Time, ack: &Ack, in_flight: u64) {
+    /// Returns how long it will coast for, if it begins to.
+    pub fn on_ack(&mut self, now: Time, ack: &Ack, in_flight: u64) -> Option<Duration> {
+        if let Some(until) = self.coasts_until {
+            self.coast(now, ack, until);
+            return None;
+        }
         self.update_min_rtt(now, ack);
         self.rates[0] = self.rates[0].max(ack.rate as f32);
         self.ack_sizes[0] = self.ack_sizes[0].max(ack.bytes as u32);
@@ -124,6 +147,30 @@ impl Bbr {
         }
         if matches!(self.state, State::Drain | State::Down) && in_flight as f64 <= self.product() {
             self.state = CRUISE;
+        }
+        let time = ((now - self.steady.0) / STEADY_PER_COAST).min(*COAST.end());
+        let is_between_probes = match self.state {
+            State::Cruise { rounds_left } => rounds_left == 2,
+            State::Startup { .. } => ack.round.app_limited,
+            _ => false,
+        };
+        let is_calm = is_between_probes && self.loss_limit.loss < COAST_LOSS;
+        (ack.ends_round && is_calm && time >= *COAST.start()).then(|| {
+            self.coasts_until = Some(now + time + self.smoothed_rtt);
+            time
+        })
+    }
+
+    /// Takes in an acknowledgement while it coasts.
+    fn coast(&mut self, now: Time, ack: &Ack, until: Time) {
+        self.note_rtt(now, ack);
+        self.rates[0] = self.rates[0].max(ack.rate as f32);
+        if ack.ends_round && !ack.round.app_limited {
+            self.loss_limit.count(&ack.round);
+            self.age_rates();
+        }
+        if now >= until {
+            self.coasts_until = None;
         }
     }
 
@@ -161,6 +208,10 @@ impl Bbr {
             let until = now + ack.rtt + PROBE_RTT_TIME;
             self.state = State::ProbeRtt { until, rate: ack.rate, least: ack.rtt };
         }
+        self.note_rtt(now, ack);
+    }
+
+    fn note_rtt(&mut self, now: Time, ack: &Ack) {
         self.min_rtt = self.min_rtt.min(ack.rtt);
         if ack.rtt <= (self.min_rtt + self.min_rtt / 16).max(HOST_DELAY) {
             self.min_rtt_seen = now;
@@ -177,10 +228,20 @@ impl Bbr {
         let held_back = round.app_limited || matches!(self.state, State::ProbeRtt { .. });
         self.state = self.next_state(held_back);
         if !held_back {
-            self.rates.rotate_right(1);
+            self.age_rates();
             self.ack_sizes.rotate_right(1);
-            (self.rates[0], self.ack_sizes[0]) = (0.0, 0);
+            self.ack_sizes[0] = 0;
         }
+        let (bandwidth, before) = (self.bandwidth(), self.steady.1);
+        let has_moved = bandwidth.max(before) > STEADY_RANGE * bandwidth.min(before);
+        if has_moved || self.squeezed_rounds >= SQUEEZED_ROUNDS {
+            self.steady = (now, bandwidth);
+        }
+    }
+
+    fn age_rates(&mut self) {
+        self.rates.rotate_right(1);
+        self.rates[0] = 0.0;
     }
 
     /// Whether the bandwidth has grown by almost a half in six rounds.

@@ -25,7 +25,8 @@ const LIFT: f64 = 1.125;
 #[derive(Clone)]
 pub(super) struct LossLimit {
     pub window: f64,
-    loss: f64,
+    /// The share lost lately.
+    pub loss: f64,
     rounds_since_cut: u8,
     /// When the last cut was, and the bytes in flight then.
     last_cut: (Time, f64),

@@ -32,7 +32,8 @@ const PING_SPACING: Duration = Duration::from_millis(25);
 /// endpoint is driving. It is also those controllers' factory.
 #[derive(Default)]
 pub(crate) struct SideChannel {
-    /// These three are in nanoseconds.
+    /// These four are in nanoseconds.
+    coast: AtomicU64,
     now: AtomicU64,
     ack_allowance: AtomicU64,
     next_extra: AtomicU64,
@@ -56,6 +57,13 @@ impl SideChannel {
         let acknowledged = self.acknowledged.load(Relaxed);
         self.acknowledged.store(false, Relaxed);
         acknowledged.then(|| self.in_flight.load(Relaxed))
+    }
+
+    /// How long the controller will coast for, if it has begun to since the last call.
+    pub fn take_coast(&self) -> Option<Duration> {
+        let nanos = self.coast.load(Relaxed);
+        self.coast.store(0, Relaxed);
+        (nanos > 0).then(|| Duration::from_nanos(nanos))
     }
 
     /// When [`silence`] next allows an extra packet, if the controller has been asked for its window
@@ -121,8 +129,10 @@ impl congestion::Controller for Controller {
         self.side_channel.in_flight.store(in_flight, Relaxed);
         self.silence.end();
         self.watch_for_silence(now);
-        if let Some(ack) = self.rounds.on_ack(now, app_limited) {
-            self.model.on_ack(now, &ack, in_flight);
+        if let Some(ack) = self.rounds.on_ack(now, app_limited)
+            && let Some(coast) = self.model.on_ack(now, &ack, in_flight)
+        {
+            self.side_channel.coast.store(coast.as_nanos() as u64, Relaxed);
         }
     }
 

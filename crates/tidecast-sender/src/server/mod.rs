@@ -284,7 +284,7 @@ impl Server {
                     let read = entry.connection.receive::<Request>(&mut |message| match message {
                         Message::Draft(frame) => messages.push(Message::Draft(frame)),
                         Message::Own(request) => messages.push(Message::Own(request)),
-                        Message::Symbols { .. } | Message::AckLater => proper = false,
+                        _ => proper = false,
                     });
                     // It may be waiting for a packet that was lost, which only the acknowledgement
                     // of a later one can show before QUIC's timer does.
