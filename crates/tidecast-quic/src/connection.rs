@@ -375,7 +375,9 @@ impl Connection {
                 return None;
             }
             let is_owed = !self.ack_wait.is_waiting();
-            let next_extra = || side_channel.next_extra().filter(|_| is_owed).map(|at| self.ack_wait.real_time(at));
+            let next_extra = || {
+                side_channel.next_extra().filter(|_| is_owed).map(|at| self.ack_wait.real_time(at))
+            };
             if rate_bps.is_some() && self.ping_at.is_none() {
                 // With no data left to send as extra packets, pings stand in for it.
                 self.quic.congestion_state().window();

@@ -157,7 +157,12 @@ impl Endpoint {
 
     /// Finds out what a datagram is. `arrived` may be earlier than times already passed in:
     /// acknowledgements then tell the peer how long it waited, which keeps that out of round trips.
-    pub fn handle<'a>(&mut self, arrived: Time, from: SocketAddr, datagram: &'a [u8]) -> Arrival<'a> {
+    pub fn handle<'a>(
+        &mut self,
+        arrived: Time,
+        from: SocketAddr,
+        datagram: &'a [u8],
+    ) -> Arrival<'a> {
         let at_edge = self.client.is_none();
         if at_edge && datagram == PROBE {
             return Arrival::Probe;
@@ -166,7 +171,9 @@ impl Endpoint {
             return Arrival::ProbeAnswer(said);
         }
         match self.route(arrived, from, datagram) {
-            Some(DatagramEvent::ConnectionEvent(to, event)) => Arrival::ForConnection(to, Delivery { event, arrived, from, datagram }),
+            Some(DatagramEvent::ConnectionEvent(to, event)) => {
+                Arrival::ForConnection(to, Delivery { event, arrived, from, datagram })
+            }
             Some(DatagramEvent::NewConnection(incoming)) => Arrival::Incoming(Box::new(incoming)),
             // A console sends no stateless resets. Each is nearly as large as the packet that drew
             // it, on a line that is narrow that way, and the edge would answer it with another.
@@ -184,7 +191,8 @@ impl Endpoint {
         // quinn seals the time into the event, before it says whose clock to read.
         let clock = connection.begin_packet(arrived);
         if clock != arrived
-            && let Some(DatagramEvent::ConnectionEvent(_, again)) = self.route(clock, from, datagram)
+            && let Some(DatagramEvent::ConnectionEvent(_, again)) =
+                self.route(clock, from, datagram)
         {
             event = again;
         }

@@ -68,6 +68,10 @@ pub(super) struct Outbox {
     pub commands: VecDeque<Command>,
     waiting: Vec<ToEdge<'static>>,
     pub flush_at: Option<Time>,
+    /// The rate of the channels whose leaves are waiting. While the edge takes the console to hold
+    /// no more than `most_held_bps` with them, they can wait for the next report.
+    pub left_bps: u64,
+    pub most_held_bps: u64,
     pub connected: bool,
     pub reveal_channel_keys: bool,
 }
@@ -113,13 +117,13 @@ impl Outbox {
     }
 
     pub fn flush(&mut self) {
-        self.flush_at = None;
+        (self.flush_at, self.left_bps) = (None, 0);
         self.commands.extend(self.waiting.drain(..).map(Command::Send));
     }
 
     /// Drops the messages that were meant for a connection that has ended.
     pub fn disconnect(&mut self) {
-        self.connected = false;
+        (self.connected, self.most_held_bps) = (false, 0);
         self.waiting.clear();
         self.commands.retain(|command| !matches!(command, Command::Send(_)));
     }

@@ -25,7 +25,7 @@ const AWAITING_REPAIR: (usize, usize) = (20 << 20, 128);
 /// Trouble is a back-off, or this many packets lost that are also this share of a review's,
 const FEWEST_LOST: u64 = 5;
 const HEAVY_LOSS: f64 = 0.05;
-/// or this share that no companion has mended.
+/// or this share without a companion.
 const UNMENDED_LOSS: f64 = 0.015;
 /// Lost repair can wait for the next report while this much of the download is left, and channels
 /// lose less than this share.
@@ -67,7 +67,6 @@ pub(super) struct Reporter {
 struct Counts {
     packets: u64,
     lost: u64,
-    rebuilt: u64,
     backoffs: u32,
 }
 
@@ -135,8 +134,9 @@ impl Reporter {
             let jitter = Duration::from_millis(self.rng.random_range(0..300));
             self.next_report = self.next_report.min(now + jitter);
         }
-        // A report that is half due also shares the packet of a request.
-        let is_sharing = outbox.is_sending() && self.next_report - now < now - self.last_report;
+        // A report that is nearly due also shares the packet of a request. One that went sooner
+        // would leave the next due before the next key.
+        let is_sharing = outbox.is_sending() && now - self.last_report >= self.named.mul_f32(0.85);
         let is_due = now >= self.next_report || (is_sharing && self.declared > PROMPT_REPORTS);
         let is_pressing = (is_due || now >= self.next_review) && self.review(now, transfer);
         if is_due || is_pressing {
@@ -150,16 +150,14 @@ impl Reporter {
         let pace = PROMPT_REPORTS.as_secs_f64().min(8.0 * REVIEW_BYTES / rate.line_bps());
         self.next_review = now + Duration::from_secs_f64(pace * self.rng.random_range(0.8..1.2));
 
-        let (packets, lost, rebuilt) = (account.channel_packets, account.lost, account.rebuilt);
-        let counts = Counts { packets, lost, rebuilt, backoffs: rate.backoffs() };
+        let (packets, lost) = (account.channel_packets, account.lost);
+        let counts = Counts { packets, lost, backoffs: rate.backoffs() };
         let before = std::mem::replace(&mut self.reviewed, counts);
         let lost = lost.saturating_sub(before.lost);
-        let unmended = lost.saturating_sub(rebuilt.saturating_sub(before.rebuilt));
         let sent = (packets.saturating_sub(before.packets) + lost) as f64;
         let is_much = |count: u64, share| count >= FEWEST_LOST && count as f64 >= share * sent;
         if counts.backoffs != before.backoffs
-            || is_much(lost, HEAVY_LOSS)
-            || is_much(unmended, UNMENDED_LOSS)
+            || is_much(lost, if self.protection.is_some() { HEAVY_LOSS } else { UNMENDED_LOSS })
         {
             self.wary_until = now + WARY;
         }
@@ -197,6 +195,7 @@ impl Reporter {
         if std::mem::replace(&mut self.can_wait, can_wait) != can_wait {
             outbox.send(Request::CanWait(can_wait));
         }
+        outbox.most_held_bps = if can_wait { transfer.fastest_line_bps / 2 * 3 } else { 0 };
         // The edge judges the report's losses by these.
         outbox.send(Request::Measured(transfer.measurements(now)));
         outbox.send(Request::Report(report));

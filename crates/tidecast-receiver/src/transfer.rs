@@ -47,7 +47,7 @@ pub(super) struct Transfer {
     pub subscriptions: Subscriptions,
     pub account: Account,
     pub rate: RateController,
-    fastest_line_bps: u64,
+    pub fastest_line_bps: u64,
     pub falling_back: bool,
     fell_back_at: Time,
     /// What the present edge has been told it may send.

@@ -186,7 +186,9 @@ fn main() {
             .with_max_level(tracing::Level::DEBUG)
             .init();
     }
-    println!("| Home | Stretch, p50 | p90 | Worst | Unicast, mean | Most | Rival's share | Packets up a second |");
+    println!(
+        "| Home | Stretch, p50 | p90 | Worst | Unicast, mean | Most | Rival's share | Packets up a second |"
+    );
     for kind in if options.kinds.is_empty() { Kind::value_variants() } else { &options.kinds } {
         println!("{}", row(&options, *kind));
     }

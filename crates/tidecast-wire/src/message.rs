@@ -448,7 +448,9 @@ impl<'a, Own: Addition> Message<'a, Own> {
                 bytes: body.rest(),
             }),
             KIND_ACK_LATER => Some(Self::AckLater),
-            KIND_COASTING => Some(Self::Coasting(body.varint()?.try_into().map_err(|_| MALFORMED)?)),
+            KIND_COASTING => {
+                Some(Self::Coasting(body.varint()?.try_into().map_err(|_| MALFORMED)?))
+            }
             kind => Frame::decode(kind, body)?.map(Self::Draft),
         };
         if message.is_none() || body.is_empty() { Ok(message) } else { Err(MALFORMED) }

@@ -57,6 +57,10 @@ impl AckHold {
     /// No timer runs before this. QUIC shows only its earliest, so the hold is short while another
     /// may have to repeat a request.
     pub fn until(&self) -> Time {
-        if self.is_waived && !self.is_owed { self.last_heard + LONGEST_HOLD } else { self.data_until }
+        if self.is_waived && !self.is_owed {
+            self.last_heard + LONGEST_HOLD
+        } else {
+            self.data_until
+        }
     }
 }

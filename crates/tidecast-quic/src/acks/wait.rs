@@ -136,7 +136,11 @@ impl AckWait {
     /// probe's, and allows for the console's wait for more data.
     pub fn timer(&self, time: Time, round_trip: Duration) -> Time {
         let (at, due) = (self.real_time(time), self.last_sent + round_trip + MAX_ACK_DELAY);
-        if self.last_sent < self.coasting_until && at > due { at.max(due + LONGEST_GAP) } else { at }
+        if self.last_sent < self.coasting_until && at > due {
+            at.max(due + LONGEST_GAP)
+        } else {
+            at
+        }
     }
 
     /// How much longer than usual the next acknowledgement may take after the last.

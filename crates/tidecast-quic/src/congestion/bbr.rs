@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
+use super::coast::Coast;
 use super::loss_limit::LossLimit;
 use super::rounds::{Ack, Round};
 use crate::acks::STRIDE;
@@ -79,9 +80,9 @@ pub(super) struct Bbr {
     /// quinn's, which leaves out the time that the peer sat on an acknowledgement.
     pub smoothed_rtt: Duration,
     loss_limit: LossLimit,
-    /// Since when the bandwidth has been about this, with no other flow filling the queue.
+    /// Since when the bandwidth has been about this.
     steady: (Time, f64),
-    coasts_until: Option<Time>,
+    coast: Option<Coast>,
 }
 
 impl Bbr {
@@ -96,7 +97,7 @@ impl Bbr {
             smoothed_rtt: INITIAL_RTT,
             loss_limit: LossLimit::new(),
             steady: (now, 0.0),
-            coasts_until: None,
+            coast: None,
         }
     }
 
@@ -108,6 +109,9 @@ impl Bbr {
     /// Bytes a second.
     pub fn pacing_rate(&self) -> f64 {
         match self.state {
+            State::Cruise { .. } if let Some(coast) = &self.coast => {
+                coast.rate.min(self.bandwidth())
+            }
             State::Startup { .. } => {
                 let rtt = self.min_rtt.min(self.smoothed_rtt).max(HOST_DELAY);
                 STARTUP_GAIN * self.bandwidth().max(INITIAL_WINDOW as f64 / rtt.as_secs_f64())
@@ -122,7 +126,7 @@ impl Bbr {
     pub fn window(&self) -> u64 {
         let window = WINDOW_GAIN * self.product() + self.ack_batch();
         match self.state {
-            _ if self.coasts_until.is_some() => {
+            _ if self.coast.is_some() => {
                 (window + self.bandwidth() * (STRIDE + MAX_ACK_DELAY).as_secs_f64()) as u64
             }
             State::Startup { .. } => INITIAL_WINDOW.max(window as u64),
@@ -135,8 +139,8 @@ impl Bbr {
 
     /// Returns how long it will coast for, if it begins to.
     pub fn on_ack(&mut self, now: Time, ack: &Ack, in_flight: u64) -> Option<Duration> {
-        if let Some(until) = self.coasts_until {
-            self.coast(now, ack, until);
+        if self.coast.is_some() {
+            self.coast_on(now, ack);
             return None;
         }
         self.update_min_rtt(now, ack);
@@ -156,22 +160,27 @@ impl Bbr {
         };
         let is_calm = is_between_probes && self.loss_limit.loss < COAST_LOSS;
         (ack.ends_round && is_calm && time >= *COAST.start()).then(|| {
-            self.coasts_until = Some(now + time + self.smoothed_rtt);
+            let mut rates = self.rates;
+            rates.sort_by(f32::total_cmp);
+            self.coast = Some(Coast::new(
+                now + time + self.smoothed_rtt,
+                rates[BANDWIDTH_ROUNDS / 2].into(),
+            ));
             time
         })
     }
 
     /// Takes in an acknowledgement while it coasts.
-    fn coast(&mut self, now: Time, ack: &Ack, until: Time) {
+    fn coast_on(&mut self, now: Time, ack: &Ack) {
         self.note_rtt(now, ack);
         self.rates[0] = self.rates[0].max(ack.rate as f32);
         if ack.ends_round && !ack.round.app_limited {
             self.loss_limit.count(&ack.round);
             self.age_rates();
+            let queue = ack.rtt - self.min_rtt;
+            self.coast.iter_mut().for_each(|coast| coast.end_round(ack, queue));
         }
-        if now >= until {
-            self.coasts_until = None;
-        }
+        self.coast.take_if(|coast| now >= coast.until);
     }
 
     /// The bandwidth-delay product: the bytes that fill the path with no queue.
@@ -233,8 +242,7 @@ impl Bbr {
             self.ack_sizes[0] = 0;
         }
         let (bandwidth, before) = (self.bandwidth(), self.steady.1);
-        let has_moved = bandwidth.max(before) > STEADY_RANGE * bandwidth.min(before);
-        if has_moved || self.squeezed_rounds >= SQUEEZED_ROUNDS {
+        if bandwidth.max(before) > STEADY_RANGE * bandwidth.min(before) {
             self.steady = (now, bandwidth);
         }
     }

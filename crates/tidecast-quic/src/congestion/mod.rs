@@ -4,6 +4,7 @@
 //! a pacing rate and a window. [`silence`] widens the window while nothing is acknowledged.
 
 mod bbr;
+mod coast;
 mod loss_limit;
 mod rounds;
 mod silence;

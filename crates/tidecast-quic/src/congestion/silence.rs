@@ -34,7 +34,13 @@ impl Silence {
 
     /// How many packets may go beyond the window, and when there will be another.
     /// The console may hold its acknowledgement for `allowance` longer than usual.
-    pub fn extra_packets(&self, now: Time, allowance: Duration, model: &Bbr, mtu: u64) -> Option<(u64, Time)> {
+    pub fn extra_packets(
+        &self,
+        now: Time,
+        allowance: Duration,
+        model: &Bbr,
+        mtu: u64,
+    ) -> Option<(u64, Time)> {
         let overdue = self.0? + model.smoothed_rtt + MAX_ACK_DELAY + allowance;
         if now < overdue {
             return Some((0, overdue));

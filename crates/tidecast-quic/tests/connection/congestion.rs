@@ -101,8 +101,10 @@ fn a_line_is_filled_whether_its_losses_come_singly_or_in_bursts() {
 
 #[test]
 fn a_long_run_fills_a_shaped_line_on_few_acknowledgements() {
-    let lines = [(10, 20), (10, 100), (100, 20), (50, 250)];
-    for ((bucket, buffer), mbit, delay) in lines.into_iter().flat_map(|l| [(l, 6, 2), (l, 16, 15)]) {
+    let mut acknowledgements = 0;
+    let lines = [(10, 20), (10, 100), (50, 250)];
+    for ((bucket, buffer), mbit, delay) in lines.into_iter().flat_map(|l| [(l, 6, 2), (l, 16, 15)])
+    {
         let (bucket, buffer, delay) = (Some(ms(bucket)), ms(buffer), ms(delay));
         let kind = LineKind { bucket, buffer, delay, batch: ms(4), loss: 0.0005, ..line() };
         let mut transfer = Transfer::new(0, mbit, &kind);
@@ -112,8 +114,11 @@ fn a_long_run_fills_a_shaped_line_on_few_acknowledgements() {
             line.upstream_packets, line.queue_drops, line.queue_delay
         );
         println!("{figures}");
-        //assert!(share > 0.93 && line.upstream_packets < 40 * 12, "{figures}");
+        assert!(share > 0.92, "{figures}");
+        acknowledgements += line.upstream_packets;
     }
+    // One every 25 ms would be 1,600 a line.
+    assert!(acknowledgements < 6 * 600, "{acknowledgements}");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Real QUIC connections on a virtual clock.
 
 mod congestion;
+mod late_acks;
 mod lost_packets;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};

@@ -118,13 +118,22 @@ impl Subscriptions {
 
     fn release_unwanted(&mut self, now: Time, decision: &mut Decision, outbox: &mut Outbox) {
         let unused = if self.channel_status.link_tight { TIGHT_UNUSED_GRANT } else { UNUSED_GRANT };
-        for index in self.channels.granted() {
+        let granted = self.channels.granted();
+        let held_bps = granted.iter().map(|index| self.stripe(*index).rate_bps).sum::<u64>();
+        let is_room = !self.channel_status.link_tight && !self.channel_status.link_congested;
+        let can_wait = is_room && held_bps + outbox.left_bps <= outbox.most_held_bps;
+        let flush_at = outbox.flush_at;
+        for index in granted {
             let Some(grant) = self.channels.grant_mut(index) else { continue };
             let joined = grant.receiver.is_some();
             if decision.join.contains(&index) || (!joined && decision.soon.contains(&index)) {
                 grant.last_wanted = now;
             } else if joined || now - grant.last_wanted >= unused {
                 self.release(now, index, Reason::Unspecified, outbox);
+                outbox.left_bps += self.stripe(index).rate_bps;
+                if can_wait {
+                    outbox.flush_at = flush_at;
+                }
             } else {
                 decision.review_in = decision.review_in.min(unused);
             }
