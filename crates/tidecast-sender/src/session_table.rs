@@ -39,7 +39,7 @@ const PATIENCE: Duration = Duration::from_secs(8);
 /// Turns of unicast in one call, so that a busy session table still hears its consoles.
 const TURNS_AT_ONCE: usize = 128;
 /// A swamped table gives one turn this often. Each packet of blocks draws one back.
-const SWAMPED_TURN: Duration = Duration::from_millis(50);
+const SWAMPED_TURN: Duration = Duration::from_millis(100);
 /// How soon a console whose stream was full gets another turn.
 const FULL_STREAM_WAIT: Duration = Duration::from_millis(2);
 

@@ -36,6 +36,9 @@ const REMINDER: Duration = Duration::from_millis(2500);
 const CALL_INTERVAL: Duration = Duration::from_millis(25);
 const CALLS_AT_ONCE: usize = 3;
 const FEW_TO_CALL: usize = 6;
+/// When more than those few are late at once, and as large a share as in an outage, one is likely
+/// to begin. Calls then wait this long for it to show.
+const CALLS_WAIT: Duration = Duration::from_millis(1500);
 
 /// One console's part of it.
 pub(super) struct Contact {
@@ -90,9 +93,14 @@ impl Contact {
         now < self.held_until + REMINDER
     }
 
-    fn is_silent(&self, now: Time) -> bool {
+    /// How long ago its report was due at the latest.
+    fn lateness(&self, now: Time) -> Duration {
         let expected = if self.was_held_lately(now) { CALM_REPORTS } else { self.expected };
-        now - self.heard >= expected.mul_f32(OVERDUE.0) + OVERDUE.1
+        now - (self.heard + expected.mul_f32(OVERDUE.0))
+    }
+
+    fn is_silent(&self, now: Time) -> bool {
+        self.lateness(now) >= OVERDUE.1
     }
 }
 
@@ -110,6 +118,8 @@ pub(super) enum Verdict {
 pub(super) struct Silence {
     /// Consoles looked at in this sweep, and how many of them were silent.
     counted: (usize, usize),
+    /// How many of them were late, and whether many were in the last sweep.
+    late: (usize, bool),
     /// Until when there is an outage, and one that is taken to include every console.
     outage_until: Time,
     total_until: Time,
@@ -132,6 +142,7 @@ impl Silence {
             || self.is_total_outage(now)
             || contact.link_overloaded;
         self.counted = (self.counted.0 + 1, self.counted.1 + usize::from(silent));
+        self.late.0 += usize::from(!contact.lateness(now).is_zero());
         // A console that an edge has slept through is first called, like any other.
         let was_called = contact.told > contact.heard;
         let patience =
@@ -157,6 +168,11 @@ impl Silence {
 
     pub fn end_sweep(&mut self, now: Time) {
         let (all, silent) = std::mem::take(&mut self.counted);
+        let many_are_late = self.late.0 > FEW_TO_CALL && self.late.0 * OUTAGE_ONE_IN >= all;
+        if many_are_late && !self.late.1 {
+            self.next_calls = now + CALLS_WAIT;
+        }
+        self.late = (0, many_are_late);
         let fewest =
             if now < self.outage_until { FEWEST_FOR_OUTAGE / 4 } else { FEWEST_FOR_OUTAGE };
         if silent >= fewest && silent * OUTAGE_ONE_IN >= all {

@@ -63,7 +63,7 @@ fn members_keep_their_speed_while_the_edges_hear_only_a_part_of_them() {
         );
         println!("{figures}");
         assert!(speed > 0.9 && late_speed > 0.95, "{figures}");
-        assert!(load < 2.0 && late_load < 1.1, "{figures}");
+        assert!(load < 1.75 && late_load < 1.1, "{figures}");
         assert_eq!(handshakes(&outcome, &after), 0.0, "{figures}");
     }
 }
