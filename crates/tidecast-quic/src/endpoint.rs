@@ -44,6 +44,10 @@ pub struct Endpoint {
 }
 
 /// What a datagram turned out to be.
+#[expect(
+    clippy::large_enum_variant,
+    reason = "boxing the usual case would allocate for each packet"
+)]
 pub enum Arrival<'a> {
     /// A connection's. Pass it to [`Endpoint::deliver`].
     ForConnection(ConnectionHandle, Delivery<'a>),
