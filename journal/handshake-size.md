@@ -1,4 +1,4 @@
-# Small handshakes, and certificates that never expire
+# Small handshakes
 
 ## The problem
 
@@ -8,15 +8,13 @@ trusts no edge's wall clock either.
 
 ## Decisions
 
-- Ed25519 for the authority, certificates and tokens, one-word names, and no intermediate.
+- Ed25519 for the authority and certificates, one-word names, and no intermediate.
 - X25519 and AES-128-GCM only. A post-quantum key share alone is over 1,000 bytes each way. Recorded
   traffic would give a future attacker a published game and an expired token.
 - No session tickets: they cost every console bytes, and a console that reconnects has usually
   moved to another edge.
-- Certificates are valid from 1970 to 9999. A lifetime of years with a margin of days was set aside:
-  a console that boots in 1970 would still fail, and a fleet would stop on a date that nobody
-  remembers. The price is that a stolen edge key can pose as the fleet to consoles until the
-  authority is replaced.
+- Certificates are valid from 1970, so a console that boots with no clock accepts them.
+  [Their end](certificates.md#whose-clock) is a later decision, and so is the [form of tokens](tokens.md).
 - Tokens are signed, not MACed. A MAC is 48 bytes shorter and cheaper to check, but every edge could
   then mint an identity that has not been revoked.
 

@@ -1,0 +1,34 @@
+# Tokens that a login service can issue
+
+## The problem
+
+A trial by an ISP's and an SDK's standards found four faults. A token was a private binary format, whose key ordinary libraries could not read. Any token fetched any
+title. Expiry was checked only at the hello, so a console kept its keys for as long as its connection lasted, and then failed for good at its next edge. And changing the key
+meant editing each `edge.toml`: with two of four edges done, 9 of 20 downloads worked with the old token and 11 of 20 with the new.
+
+## Decisions
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Format | JWT; PASETO; the old format with more fields | JWT, through `jsonwebtoken` on aws-lc. Login services have it already |
+| Where keys live | Each `edge.toml`; a JWK set that edges fetch; the log | The log. It changes every edge at once, an edge serves only after catching up, and edges need no way out to the internet |
+| One identity string on two platforms | Trust the token's `iss`; revoke by (key, subject); a prefix that comes from the key | The prefix. One platform could write another's `iss`, and a revocation tied to a key would end at its rotation. Revocations and limits stay keyed on one string |
+| Who notices expiry | The console reads `exp`; the edge says so | The edge. A console's clock may be wrong, and its library needs no JWT parser |
+| An expired token | Final at once; retried for ever; wait, then final | Wait 30 s without dialling. A console that wakes from sleep gets time to log in, one that never renews gets an error, and neither spends handshakes on a token that can't work |
+| `nbf` | A leeway; a refusal that passes | The refusal. A login service whose clock is a second ahead costs a second, and no token is good early |
+| A missing `aud` | Always accepted; always refused | Refused, except from the fleet's own key. A login service's key also signs sessions for other uses |
+
+`"titles": null` allows nothing. Go writes an empty slice that way, and reading it as an absent claim would give a player with no games all of them.
+
+These were weighed on paper. Only the chosen designs were built.
+
+## Cost
+
+The worry was the handshake. The old token had 115 bytes, and a JWT has about 200, or 455 with RSA. A capture on loopback showed that the console's second datagram is padded to
+1,200 bytes, as it carries an Initial acknowledgement. The datagrams were the same in number and size with tokens of 196 to 838 bytes. At 1,238 bytes there was one more.
+
+[The docs](../docs/tokens.md#cost) have the CPU figures. The commit before JWTs, run in turn with them, took 420 and 640 µs for an arrival, against 580 and 740 with EdDSA. That
+is 100 to 150 µs more in each pair, but the same build varied by 200 µs, and the signature check itself is the same. Whether the difference is real was not settled.
+
+With all 3,700 arrivals a second aimed at one edge on two cores, both builds refused consoles until they came back. Getting 9,000 in took 21,000 refusals before, and 23,000 to 42,000
+after, depending on the key. An edge's share of that rate is 185 a second.
