@@ -62,7 +62,9 @@ pub(crate) struct ProtectionChoice {
     /// The most damaged blocks that can wait for their windows.
     most_waiting: usize,
     /// Whether parity comes on top of the channels, so that more of it displaces none.
-    pub is_free: bool,
+    is_free: bool,
+    /// The choice from before it was free.
+    unshared: Option<Protection>,
     chosen: Option<Protection>,
     /// The period of the last change, and the choice before it.
     former: (u32, Option<Protection>),
@@ -110,6 +112,7 @@ impl ProtectionChoice {
             layout,
             most_waiting,
             is_free: false,
+            unshared: None,
             chosen: None,
             former: (0, None),
             trials,
@@ -125,6 +128,18 @@ impl ProtectionChoice {
 
     pub fn chosen(&self) -> Option<Protection> {
         self.chosen
+    }
+
+    /// Says whether the line is shared with another download. The loss that it causes ends with it.
+    pub fn set_shared(&mut self, is_shared: bool) {
+        match (std::mem::replace(&mut self.is_free, is_shared), is_shared) {
+            (false, true) => self.unshared = self.chosen,
+            (true, false) => {
+                self.chosen = self.chosen.min(self.unshared);
+                (self.trials, self.period) = Default::default();
+            }
+            _ => {}
+        }
     }
 
     /// Notes a source packet, and how many of its channel were `lost` just before it. Every block
@@ -218,8 +233,10 @@ impl ProtectionChoice {
             _ => STEP_DOWN,
         };
         let is_due = trials().any(|(trial, choice)| {
+            // Less protection drops no channel, so it has little to pay back.
+            let seen = if choice > self.chosen { trial.packets } else { 0.0 };
             trial.savings > step(choice)
-                && (self.is_free || packets_left > PAYBACK * trial.packets.max(CHANGE_PACKETS))
+                && (self.is_free || packets_left > PAYBACK * seen.max(CHANGE_PACKETS))
         });
         if is_due {
             let saving = trials().filter(|(trial, _)| trial.savings > 0.0);

@@ -47,6 +47,8 @@ pub struct Planner {
     schedule: Schedule,
     /// When `schedule` was worked out.
     decided: Time,
+    /// The finish that the last search found, in seconds from then.
+    promised: f64,
     next_slip: Time,
     /// The budget, groups, count of open channels and leave delay that it was for.
     room: (u64, usize, usize, Duration),
@@ -148,6 +150,7 @@ impl Planner {
             segments,
             schedule: Schedule::default(),
             decided: Time::default(),
+            promised: 0.0,
             next_slip: Time::default(),
             room: Default::default(),
             leaving: Vec::new(),
@@ -198,7 +201,10 @@ impl Planner {
         let idle = !unicast.is_empty()
             || !outlook.scraps.is_empty()
             || LastBlocks::is_slack(&self.schedule.steps, &outlook);
-        let review = switch.review.min(if idle { LastBlocks::ROUND } else { REVIEW.end });
+        let mut review = switch.review.min(if idle { LastBlocks::ROUND } else { REVIEW.end });
+        if self.has_slipped(&outlook) {
+            review = review.min((self.next_slip - now).as_secs_f64());
+        }
         let indices = |channels: Vec<usize>| {
             channels.into_iter().map(|channel| channel as ChannelIndex).collect()
         };
@@ -216,7 +222,7 @@ impl Planner {
         let elapsed =
             (situation.now - std::mem::replace(&mut self.decided, situation.now)).as_secs_f64();
         self.search.wait(elapsed);
-        let expected_finish = self.schedule.finish - elapsed;
+        self.promised -= elapsed;
         let near = |step: &&Step| step.is_near(outlook);
         let settled: Vec<_> =
             self.schedule.steps.iter().filter(near).map(|step| step.turn.channel).collect();
@@ -227,16 +233,16 @@ impl Planner {
 
         let open = situation.channels.iter().filter(|view| view.open).count();
         let room = (situation.budget_bps, situation.max_groups, open, situation.leave_delay);
-        let late = self.schedule.finish - expected_finish > LATE.0 + LATE.1 * outlook.horizon
-            && situation.now >= self.next_slip;
+        let late = self.has_slipped(outlook) && situation.now >= self.next_slip;
         if late {
             self.next_slip =
                 situation.now + SLIPS_APART.max(Duration::from_secs_f64(outlook.horizon / 20.0));
         }
-        if std::mem::replace(&mut self.room, room) != room {
-            self.search.improve(&mut self.schedule, Occasion::Upset, outlook);
-        } else if late {
-            self.search.improve(&mut self.schedule, Occasion::Slip, outlook);
+        let is_upset = std::mem::replace(&mut self.room, room) != room;
+        if is_upset || late {
+            let occasion = if is_upset { Occasion::Upset } else { Occasion::Slip };
+            self.search.improve(&mut self.schedule, occasion, outlook);
+            self.promised = self.schedule.finish;
         } else if self
             .schedule
             .steps
@@ -246,6 +252,11 @@ impl Planner {
         {
             self.search.improve(&mut self.schedule, Occasion::Switch, outlook);
         }
+        self.promised = self.promised.min(self.schedule.finish);
+    }
+
+    fn has_slipped(&self, outlook: &Outlook) -> bool {
+        self.schedule.finish - self.promised > LATE.0 + LATE.1 * outlook.horizon
     }
 
     /// The schedule's turns without those that are over, and with the joined channels first.

@@ -128,6 +128,15 @@ impl Controller {
         self.settled_at = self.settled_at.max(until);
     }
 
+    /// Whether the line carries the present rate, so that a train can be read beside it.
+    pub fn may_measure(&self, now: f64) -> bool {
+        match self.state {
+            State::Steady | State::Shared => true,
+            State::Drain { .. } => now >= self.settled_at,
+            State::Startup | State::Increase { .. } => false,
+        }
+    }
+
     /// Whether a sample is of the present rate.
     pub fn is_settled(&self, sample: &Sample) -> bool {
         sample.since >= self.settled_at && self.state != State::Startup
@@ -167,6 +176,22 @@ impl Controller {
             {
                 (self.capacity, self.measured) = (found.bps, found.bps);
                 self.share();
+            }
+            // A train pushes past another download, so one that reads this low shows a slower line.
+            (State::Steady | State::Drain { .. } | State::Shared, Some(found))
+                if !found.crowded
+                    && found.policed == self.policed
+                    && !self.is_multicast_capped()
+                    && found.bps * (1.0 + found.error)
+                        < self.capacity * (1.0 - 2.0 * P.same_rate) =>
+            {
+                if self.state == State::Shared {
+                    (self.state, self.cuts, self.calm_since) = (State::Steady, 0, now);
+                    self.available = self.available.min(found.bps) * (1.0 - P.same_rate / 2.0);
+                } else if self.state != State::Steady {
+                    self.available = self.available.min(found.bps * (1.0 + P.same_rate));
+                }
+                self.capacity = found.bps.max(self.available);
             }
             (_, Some(found)) if found.bps > self.ceiling * (1.0 + P.same_rate + found.error) => {
                 (self.ceiling, self.measured, self.failures) = (ceiling(found), found.bps, 0);
@@ -232,7 +257,9 @@ impl Controller {
                 self.capacity = self.capacity.max(self.available);
                 self.increase(now, (step * step).min(2.0), from_shared);
             }
-            State::Steady if self.is_increase_due(now) => self.increase(now, P.step, false),
+            State::Steady if self.is_increase_due(now) && self.former_bps().is_none() => {
+                self.increase(now, P.step, false);
+            }
             _ => {}
         }
     }
@@ -242,6 +269,26 @@ impl Controller {
         let hoped = self.ceiling.min(self.capacity.max(self.available * P.step));
         let forgone = (now - self.calm_since) * (1.0 - self.available / hoped);
         forgone > P.increase_cost * 2_f64.powi(self.failures)
+    }
+
+    /// What a line that has slowed once carried, if a train can show whether it does so again.
+    pub fn former_bps(&self) -> Option<f64> {
+        let former = self.measured.min(self.ceiling);
+        let has_slowed = self.available < former * (1.0 - P.same_rate) && self.measured.is_finite();
+        (has_slowed && !self.is_multicast_capped()).then_some(former)
+    }
+
+    /// Takes in the most that trains found room for on a line that had slowed, if any came.
+    pub fn on_recovery(&mut self, now: f64, room_bps: Option<f64>) {
+        match room_bps {
+            Some(bps) if bps > self.available => {
+                (self.available, self.capacity) = (bps, self.capacity.max(bps));
+                (self.failures, self.cuts) = (0, 0);
+                self.settle(now + 4.0 * P.interval);
+            }
+            None if self.is_increase_due(now) => self.increase(now, P.step, false),
+            _ => {}
+        }
     }
 
     /// Takes in whether a probe found the rest of a shared line free.
@@ -344,7 +391,7 @@ impl Controller {
     fn drain(&mut self, sample: &Sample, cause: Congestion) {
         let before = self.available;
         let delivered =
-            self.offered_bps(sample) * self.kept(sample) / (1.0 + sample.gradient.max(0.0));
+            self.offered_bps(sample) * self.kept(sample) * (1.0 - sample.gradient.clamp(0.0, 1.0));
         // However bad the line, some channel must go on showing when it mends.
         let delivered = delivered.min(self.rate_bps()).max(self.lines.slowest_bps / 20.0);
         if matches!(self.state, State::Increase { .. }) {
@@ -378,7 +425,10 @@ impl Controller {
     fn kept(&self, sample: &Sample) -> f64 {
         // A full queue drops all the time, so a spell of loss is not its doing.
         if sample.is_loss_steady || sample.loss_delay > 0.0 {
-            ((1.0 - sample.loss - sample.loss_error()) / (1.0 - self.own_loss)).clamp(0.01, 1.0)
+            // A queue that never empties lets out what the line carries, and little is left to chance.
+            let is_standing = sample.queue > self.standing_queue();
+            let chance = sample.loss_error() / if is_standing { 4.0 } else { 1.0 };
+            ((1.0 - sample.loss - chance) / (1.0 - self.own_loss)).clamp(0.01, 1.0)
         } else {
             1.0
         }

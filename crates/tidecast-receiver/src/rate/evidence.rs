@@ -65,6 +65,9 @@ impl RateController {
     pub(super) fn on_outcome(&mut self, now: f64, outcome: Outcome) {
         tracing::debug!(?outcome, "probed");
         self.controller.settle(now);
+        if self.on_recovery_test(now, outcome) {
+            return;
+        }
         if outcome == Outcome::Unanswered && self.suspect.is_none() {
             self.guess_leaves();
         }
@@ -76,6 +79,7 @@ impl RateController {
             (Outcome::Unanswered, None) if self.controller.state == State::Shared => {
                 self.controller.on_room(now, false);
             }
+            (Outcome::Disturbed, _) => {}
             (Outcome::Room { is_free, .. }, _) => {
                 self.leaves = if is_free { Leaves::Fast } else { Leaves::Slow }
             }
@@ -108,7 +112,7 @@ impl RateController {
 
     fn conclude(&mut self, now: f64, sample: &Sample, cause: Option<Congestion>) {
         let Some(cause) = cause else { return self.controller.on_calm(now, sample) };
-        let (before, before_bps) = (self.controller.clone(), self.controller.capacity);
+        let (before, before_bps) = (self.controller.clone(), self.controller.available);
         // An increase that fails has found the line's own limit.
         let may_be_link = !matches!(before.state, State::Increase { .. });
         self.shared_link.backoffs += u32::from(may_be_link && before.state != State::Shared);
@@ -130,8 +134,8 @@ impl RateController {
                 // The other download has spoiled what was measured before it was noticed.
                 self.probe_credit_bits += self.prober.cost_bits();
                 self.leaves = Leaves::Untested(Time::default());
-            } else if self.controller.capacity < before_bps * (1.0 - 2.0 * P.same_rate) {
-                // What stopped the channels may let unicast through.
+            } else if self.controller.available < before_bps * (1.0 - 2.0 * P.same_rate) {
+                // The line may have slowed, or what stopped the channels may let unicast through.
                 self.probe_credit_bits += self.prober.cost_bits();
             }
         }

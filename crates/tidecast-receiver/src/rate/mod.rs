@@ -12,6 +12,7 @@ mod leaves;
 mod monitor;
 mod parameters;
 mod prober;
+mod recovery;
 mod repair;
 mod search;
 mod shared_link;
@@ -31,6 +32,7 @@ pub(crate) use self::monitor::Arrival;
 use self::monitor::{PathMonitor, Sample};
 use self::parameters::P;
 use self::prober::Prober;
+use self::recovery::Recovery;
 use self::repair::{MOST_REPAIR, RepairLoad};
 use self::search::LineLoad;
 use self::shared_link::SharedLink;
@@ -70,7 +72,7 @@ pub(crate) struct Load {
 pub(crate) enum LossCause {
     #[default]
     Line,
-    /// The console took too much, and has just begun to take less.
+    /// The console is taking too much, or has only just begun to take less.
     Overload,
     /// Forged packets make true ones seem lost.
     Forgery,
@@ -84,6 +86,7 @@ pub(crate) struct RateController {
     forgery: ForgeryShare,
     shared_link: SharedLink,
     leaves: Leaves,
+    recovery: Option<Recovery>,
     load: Load,
     /// The application's limit on channels and unicast together.
     pub cap_bps: Option<u64>,
@@ -120,6 +123,7 @@ impl RateController {
             shared_link: SharedLink::default(),
             forgery: ForgeryShare::default(),
             leaves: Leaves::Untested(Time::default()),
+            recovery: None,
             load: Load::default(),
             cap_bps: None,
             room_bps: 0.0,
@@ -186,10 +190,12 @@ impl RateController {
 
     /// What loss at this time is likely to come of.
     pub fn loss_cause(&self, now: Time) -> LossCause {
+        let is_queueing = self.monitor.queue() > 2.0 * self.controller.standing_queue();
         match () {
             () if seconds(now) < self.backing_off_until => LossCause::Overload,
             () if self.forgery.share() > 0.0 => LossCause::Forgery,
             () if self.is_shared() => LossCause::OtherDownload,
+            () if is_queueing && !self.is_multicast_capped() => LossCause::Overload,
             () => LossCause::Line,
         }
     }
@@ -293,7 +299,9 @@ impl RateController {
             self.controller.on_idle(at, seconds(load.last_leave));
         }
         self.restore(at);
-        if let Some(outcome) = self.prober.poll_outcome(at) {
+        let joined_bps = load.joined_bps / (1.0 - self.forgery.share());
+        let leaving_bps = if self.leaves == Leaves::Fast { 0.0 } else { load.leaving_bps };
+        if let Some(outcome) = self.prober.poll_outcome(at, joined_bps..=joined_bps + leaving_bps) {
             self.on_outcome(at, outcome);
         }
         if self.prober.is_busy() {
@@ -302,16 +310,18 @@ impl RateController {
             self.prober.measure_capacity(at, LineLoad::Empty);
         } else if self.leave_test_due().is_some_and(|due| now >= due) {
             self.test_leave(now);
+        } else if self.test_recovery(at) {
+            // It has begun a train.
         } else if self.is_shared() && self.controller.is_increase_due(at) {
             // Another download gives way to a slow increase, but not within one short train.
-            let rest_bps = self.line_bps() - load.joined_bps - load.leaving_bps;
+            let rest_bps = self.line_bps() - load.joined_bps - leaving_bps;
             let taken_bps = self.line_bps() - rest_bps;
             self.prober.test_room(at, self.line_bps(), (taken_bps, rest_bps), P.drain_time);
             if !self.prober.is_busy() {
                 self.controller.on_room(at, false);
             }
         } else if self.probe_credit_bits > self.prober.cost_bits()
-            && matches!(self.controller.state, State::Steady | State::Shared)
+            && self.controller.may_measure(at)
         {
             self.probe_credit_bits = 0.0;
             if self.leaves == Leaves::Slow && !self.is_shared() {

@@ -64,7 +64,7 @@ pub(super) struct Sample {
     pub queue: f64,
     /// The standing queue in the last interval.
     pub last_queue: f64,
-    /// Seconds of delay gained in a second. It is the share by which the line is overfilled.
+    /// Seconds of delay gained in a second. It is the share of the offer that the line can't carry.
     pub gradient: f64,
     /// The share lost, without the worst interval, which may have been one spell of interference.
     pub loss: f64,

@@ -6,6 +6,7 @@
 //! | Whether leaves are slow | One that fills the room which a leave should have made |
 //! | Whether a queue is real, and whether it is full | A short one, whose round trip is timed |
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidecast_wire::probe::{Probe, ProbePacket};
@@ -17,7 +18,7 @@ use super::train::Stamp;
 
 /// The first train is a usual bucket of a middling line, within these packets. Fewer can't build
 /// a queue that shows.
-const FIRST_PACKETS: std::ops::RangeInclusive<f64> = 5.0..=32.0;
+const FIRST_PACKETS: RangeInclusive<f64> = 5.0..=32.0;
 /// A first packet is given up on after this many seconds, and two round trips.
 const UNANSWERED: f64 = 0.3;
 /// The longest that packets are held back for a batch.
@@ -53,6 +54,8 @@ pub(super) enum Outcome {
     },
     /// The edge sent no train, or none arrived.
     Unanswered,
+    /// A channel was joined or left meanwhile, which may be all that the train showed.
+    Disturbed,
 }
 
 struct Flight {
@@ -70,8 +73,12 @@ struct Flight {
 
 enum Purpose {
     Capacity(Search),
-    /// If the leave is slow, this many of the train's packets are too many for the line.
-    Room(f64),
+    Room {
+        /// If there is no room, this many of the train's packets are too many for the line.
+        excess: f64,
+        /// The channels that it leaves room for.
+        joined_bps: f64,
+    },
     /// Whether this is a second train, after a first that found no room.
     Queue(bool),
 }
@@ -97,6 +104,12 @@ impl Prober {
         self.start(now, self.first_packets(), self.lines.burst_rate(), Purpose::Capacity(search));
     }
 
+    /// How much more than a line of this rate carries must be sent, for a queue to show.
+    pub fn room_test_bits(&self, line_bps: f64) -> f64 {
+        let bits = self.lines.packet_bits;
+        self.bucket() * bits + 2.0 * P.standing_queue(line_bps, bits) * line_bps
+    }
+
     /// Starts filling the room beside `joined_bps`, of which `leaving_bps` is only there if leaves
     /// are fast. It does nothing if that would cost much, or take over `within` seconds to show.
     pub fn test_room(
@@ -109,15 +122,14 @@ impl Prober {
         let bits = self.lines.packet_bits;
         let room_bps = line_bps * (1.0 - P.margin) - joined_bps;
         let excess = 2.0 * P.standing_queue(line_bps, bits) * line_bps / bits;
-        let seconds =
-            (self.bucket() + excess) * bits / (leaving_bps - line_bps * P.margin).max(1.0);
+        let seconds = self.room_test_bits(line_bps) / (leaving_bps - line_bps * P.margin).max(1.0);
         if seconds < within && room_bps > 0.0 && room_bps < 3.0 * leaving_bps {
             let rate = room_bps / bits;
             self.start(
                 now,
                 rate * seconds,
                 rate,
-                Purpose::Room(excess * room_bps / (line_bps + leaving_bps)),
+                Purpose::Room { excess: excess * room_bps / (line_bps + leaving_bps), joined_bps },
             );
         }
     }
@@ -178,7 +190,8 @@ impl Prober {
     }
 
     /// Ends the train if it is over, and returns the outcome unless another train follows.
-    pub fn poll_outcome(&mut self, now: f64) -> Option<Outcome> {
+    /// Channels now take `taken_bps`: more if leaves are slow, and less if they are fast.
+    pub fn poll_outcome(&mut self, now: f64, taken_bps: RangeInclusive<f64>) -> Option<Outcome> {
         // A request that a packet prompted goes only now, as packets are handed over late.
         self.flight.iter_mut().filter(|_| self.unsent).for_each(|flight| flight.asked = now);
         self.deadline().filter(|deadline| now >= *deadline)?;
@@ -193,12 +206,18 @@ impl Prober {
                 Some(search.conclude().map_or(Outcome::Unanswered, Outcome::Capacity))
             }
             (Purpose::Capacity(search), _) => self.search(now, search, probe, &stamps),
-            (Purpose::Room(excess), Some(_)) if !declined => {
+            (Purpose::Room { excess, joined_bps }, Some(_)) if !declined => {
                 let loss = 1.0 - stamps.len() as f64 / f64::from(probe.packets);
-                let room = self
-                    .had_room(probe, excess, &stamps)
-                    .map(|is_free| Outcome::Room { is_free, loss });
-                Some(room.unwrap_or(Outcome::Unanswered))
+                Some(match self.had_room(probe, excess, &stamps) {
+                    Some(true) if *taken_bps.end() < joined_bps * (1.0 - P.margin) => {
+                        Outcome::Disturbed
+                    }
+                    Some(false) if *taken_bps.start() > joined_bps * (1.0 + P.margin) => {
+                        Outcome::Disturbed
+                    }
+                    Some(is_free) => Outcome::Room { is_free, loss },
+                    None => Outcome::Unanswered,
+                })
             }
             (Purpose::Queue(is_second), times) if heard.is_some() || times.is_some() => {
                 let is_full =

@@ -22,11 +22,11 @@ impl BlockTracker {
 
     /// Notes a source packet, and how many of its channel were `lost` just before it.
     pub fn note_packet(&mut self, arrived: Time, lost: u64, parity: u8) {
-        self.choice.is_free = self.loss_cause == LossCause::OtherDownload;
-        match self.loss_cause {
-            LossCause::Overload | LossCause::Forgery => self.choice.discount_recent_loss(),
-            _ => self.choice.note_packet(arrived, lost, parity, self.needed.len()),
+        if matches!(self.loss_cause, LossCause::Overload | LossCause::Forgery) {
+            return self.choice.discount_recent_loss();
         }
+        self.choice.set_shared(self.loss_cause == LossCause::OtherDownload);
+        self.choice.note_packet(arrived, lost, parity, self.needed.len());
     }
 
     /// Says which companion of a joined channel the console is on.
