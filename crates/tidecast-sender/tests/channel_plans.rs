@@ -77,7 +77,8 @@ fn absurd_networks_still_give_a_plan() {
 fn three_lines_of_tiers_bring_every_segment_round_within_the_fastest_download() {
     let stripes = derive(64 << 20, &provider(8 * MBIT, 24 * MBIT, 900 * MBIT), None).stripes;
     let lap = |stripe: &Stripe| f64::from(stripe.blocks) / stripe.rate_bps as f64;
-    let download = 256.0 / (0.965 * 24e6);
+    let blocks = stripes.iter().map(|stripe| stripe.range().end).max().unwrap();
+    let download = f64::from(blocks) / (0.965 * 24e6);
     let is_brisk = |segment: &Stripe, tier| {
         stripes.iter().any(|s| s.range() == segment.range() && s.tier <= tier && lap(s) <= download)
     };

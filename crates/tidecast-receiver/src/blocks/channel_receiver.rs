@@ -38,6 +38,8 @@ pub(crate) struct ChannelReceiver {
     head: Option<Head>,
     left_entry: bool,
     strays: u32,
+    /// The parity that came right behind each of the last few blocks, the one now passing first.
+    parity: [u8; 4],
     /// Slots proven since the last acknowledgement.
     proven: Vec<RangeInclusive<u64>>,
 }
@@ -64,6 +66,8 @@ pub(crate) struct Step {
     pub received: u64,
     /// Source packets that never came, outages included.
     pub missed: u64,
+    /// Parity that other blocks had and these did not. Left out, it would seem to be delay.
+    missed_parity: u64,
     /// The first slot that has now gone by, and how many have.
     pub passed: Option<(u64, u64)>,
     /// Source symbols that the first of them lost, if it was followed from its start.
@@ -75,7 +79,7 @@ impl Step {
     /// for one that was overtaken, and `None` for one that the sender's pace has no place for.
     pub fn sent(&self) -> Option<u64> {
         let overtaken = self.received > self.expected;
-        (!self.surplus).then_some(if overtaken { 0 } else { 1 + self.missed })
+        (!self.surplus).then_some(if overtaken { 0 } else { 1 + self.missed + self.missed_parity })
     }
 }
 
@@ -96,6 +100,7 @@ impl ChannelReceiver {
             head: None,
             left_entry: false,
             strays: 0,
+            parity: [0; 4],
             proven: Vec::new(),
         }
     }
@@ -150,7 +155,9 @@ impl ChannelReceiver {
         self.last_heard = Some(arrived);
         let (block, symbol) = self.numbering.locate(number);
         if usize::from(symbol) >= layout.source_symbols(block) {
-            return Step { in_place: self.current() == Some(block), ..Step::default() };
+            let in_place = self.current() == Some(block);
+            self.parity[0] = self.parity[0].saturating_add(in_place.into());
+            return Step { in_place, ..Step::default() };
         }
         let place = u64::from(block - self.stripe.first_block) * self.per_block + u64::from(symbol);
         let fresh = Head { number, place, at: arrived, seen: None };
@@ -188,6 +195,9 @@ impl ChannelReceiver {
                 Numbering::slot(head.number) + u64::from(cut),
                 u64::from(count) - u64::from(cut),
             ));
+            let usual = self.parity.into_iter().max().unwrap_or_default();
+            step.missed_parity = u64::from(count) * u64::from(usual) - u64::from(self.parity[0]);
+            self.parity = [0, self.parity[0], self.parity[1], self.parity[2]];
             let sources = layout.source_symbols(head_block) as u64;
             step.lost_in_first = head.seen.map(|seen| sources.saturating_sub(seen));
         }

@@ -101,8 +101,14 @@ impl Limits {
     /// The largest block that a channel of this rate sends in time.
     fn block_log2_for(&self, rate: f64) -> u8 {
         /// With fewer, the blocks that a change of channels breaks are too large a share of the object.
-        const FEWEST_BLOCKS: u64 = 512;
-        let largest = ((rate * BLOCK_SECONDS / 8.0) as u64).min(self.length / FEWEST_BLOCKS);
+        const ENOUGH_BLOCKS: u64 = 512;
+        /// Under this size, one symbol of parity is too large a share of a block.
+        const SMALL_BLOCK: u64 = 64 << 10;
+        /// With fewer, one block by unicast is too large a share of the object.
+        const FEWEST_BLOCKS: u64 = 128;
+        let by_count =
+            (self.length / ENOUGH_BLOCKS).max(SMALL_BLOCK).min(self.length / FEWEST_BLOCKS);
+        let largest = ((rate * BLOCK_SECONDS / 8.0) as u64).min(by_count);
         let smallest = self.length.div_ceil(MAX_BLOCKS).next_power_of_two();
         (largest.max(smallest).ilog2() as u8).clamp(*BLOCK_LOG2.start(), *BLOCK_LOG2.end())
     }
