@@ -34,9 +34,11 @@ pub(super) struct Controller {
     pub policed: bool,
     /// Whether `available` was last lowered for loss that came with no queue.
     limited_by_loss: bool,
+    /// Whether a train lost packets too, when such loss was last looked into.
+    pub drops_unicast: bool,
     /// Samples from before this time show a rate that has since been changed.
     settled_at: f64,
-    calm_since: f64,
+    pub calm_since: f64,
     /// Cuts with no lasting calm between them.
     cuts: u8,
     /// Increases that have failed in a row.
@@ -85,6 +87,7 @@ impl Controller {
             own_loss: 0.0,
             policed: false,
             limited_by_loss: false,
+            drops_unicast: false,
             settled_at: 0.0,
             calm_since: 0.0,
             cuts: 0,
@@ -169,6 +172,15 @@ impl Controller {
                 self.capacity = guess.map_or(self.capacity, |guess| guess.bps);
                 (self.available, self.state, self.calm_since) = (self.capacity, State::Steady, now);
                 self.increase(now, P.step, false);
+            }
+            // The console has just backed off, so the queue that thinned the train is not its own.
+            (State::Steady | State::Drain { .. }, Some(found))
+                if found.crowded
+                    && self.cuts > 0
+                    && self.available < found.bps * (1.0 - P.same_rate / 2.0) =>
+            {
+                (self.capacity, self.measured) = (found.bps, found.bps);
+                self.share();
             }
             // Another download's packets can crowd a first measurement, which then reads too low.
             (State::Shared, Some(found))
@@ -265,14 +277,17 @@ impl Controller {
     }
 
     /// Whether the calm has lasted long enough to pay for an increase that fails.
-    pub fn is_increase_due(&self, now: f64) -> bool {
+    fn is_increase_due(&self, now: f64) -> bool {
         let hoped = self.ceiling.min(self.capacity.max(self.available * P.step));
         let forgone = (now - self.calm_since) * (1.0 - self.available / hoped);
         forgone > P.increase_cost * 2_f64.powi(self.failures)
     }
 
-    /// What a line that has slowed once carried, if a train can show whether it does so again.
+    /// What a line that has slowed or is shared once carried, if a train can show whether it does so again.
     pub fn former_bps(&self) -> Option<f64> {
+        if self.state == State::Shared {
+            return Some(self.capacity);
+        }
         let former = self.measured.min(self.ceiling);
         let has_slowed = self.available < former * (1.0 - P.same_rate) && self.measured.is_finite();
         (has_slowed && !self.is_multicast_capped()).then_some(former)
@@ -337,7 +352,9 @@ impl Controller {
         let has_company = match cause {
             Congestion::FullQueue => true,
             Congestion::Queue => is_yielding || self.cuts >= 2,
-            Congestion::Loss => is_yielding && !is_filled && (overflows || self.policed),
+            Congestion::Loss => {
+                is_yielding && !is_filled && (overflows || self.policed || self.drops_unicast)
+            }
         };
         match self.state {
             State::Shared if !self.is_swamped(sample) => return false,
@@ -405,7 +422,8 @@ impl Controller {
         if is_confirmed || delivered > self.ceiling * (1.0 - P.same_rate) {
             self.ceiling = delivered;
         }
-        (self.available, self.limited_by_loss) = (delivered, cause == Congestion::Loss);
+        (self.available, self.limited_by_loss) =
+            (delivered, cause == Congestion::Loss && !self.drops_unicast);
         self.cuts = self.cuts.saturating_add(1);
         let share = (sample.last_queue / P.drain_time).clamp(2.0 * P.margin, P.same_rate);
         self.state = State::Drain { share, before, loss: sample.loss };

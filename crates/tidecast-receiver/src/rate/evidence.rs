@@ -37,8 +37,13 @@ impl RateController {
         if self.shared_link.congested {
             return self.conclude(now, &sample, cause);
         }
+        if self.may_be_draining(now, &sample, cause) {
+            return;
+        }
         let is_shared = self.controller.state == State::Shared;
-        if cause.is_some() && self.blame_leave(&sample) {
+        // Congestion that outlasts one leave is not put down to the next.
+        let was_congested = std::mem::replace(&mut self.was_congested, cause.is_some());
+        if cause.is_some() && !was_congested && self.blame_leave(&sample) {
             return;
         }
         // A sender that has fallen behind looks like a queue, and so does lost parity, which can't
@@ -51,15 +56,36 @@ impl RateController {
             && !self.controller.policed
             && !self.is_multicast_capped()
             && match cause {
-                None => self.may_hide_queue && sample.has_loss,
+                // A leave that is a moment late overfills the line too.
+                None if self.may_hide_queue => sample.has_loss && sample.leaving_bps == 0.0,
+                // One train can miss a download that has been all but starved.
+                None => sample.is_loss_steady && now - self.last_check > self.checks_apart,
                 Some(cause) => cause == Congestion::Loss,
             };
         if may_be_full || (may_be_false && (!is_shared || now - self.last_check > CHECKS_APART)) {
+            self.checks_apart *= if may_be_full && cause.is_none() { 1.5 } else { 1.0 };
             (self.suspect, self.last_check) = (Some((sample, cause)), now);
             self.prober.check_queue(now, if may_be_full { room_bits } else { 0.0 });
         } else {
             self.conclude(now, &sample, cause);
         }
+    }
+
+    /// Whether a short queue is to be left to the margin, as any burst leaves one. It drains too
+    /// slowly for that to show in one sample, but a cut would cost a change of channels.
+    fn may_be_draining(&mut self, now: f64, sample: &Sample, cause: Option<Congestion>) -> bool {
+        let most = if sample.gradient < P.margin { LINK_QUEUE } else { 4.0 * P.queue_delay };
+        let is_short = cause == Some(Congestion::Queue)
+            && self.controller.state == State::Steady
+            && sample.last_queue < most
+            && !sample.is_loss_steady;
+        if !is_short {
+            self.queue_peak.take_if(|_| cause.is_some() || sample.queue < P.queue_delay);
+            return false;
+        }
+        let peak = self.queue_peak.filter(|(_, peak)| sample.queue < peak + P.queue_delay / 2.0);
+        let (since, peak) = *self.queue_peak.insert(peak.unwrap_or((now, sample.queue)));
+        now - since < P.drain_time || sample.queue < peak - P.margin / 4.0 * (now - since)
     }
 
     pub(super) fn on_outcome(&mut self, now: f64, outcome: Outcome) {
@@ -71,14 +97,13 @@ impl RateController {
         if outcome == Outcome::Unanswered && self.suspect.is_none() {
             self.guess_leaves();
         }
+        if let (Outcome::Queue { loss, .. }, Some((_, Some(Congestion::Loss)))) =
+            (outcome, self.suspect)
+        {
+            self.controller.drops_unicast = loss > 2.0 * P.tolerated_loss;
+        }
         match (outcome, self.suspect.take()) {
-            // A queue that is always full shows no growth, but it drops.
-            (Outcome::Room { is_free, loss }, _) if self.is_shared() => {
-                self.controller.on_room(now, is_free && loss < P.tolerated_loss / 2.0);
-            }
-            (Outcome::Unanswered, None) if self.controller.state == State::Shared => {
-                self.controller.on_room(now, false);
-            }
+            (Outcome::Room { .. }, _) if self.is_shared() => {}
             (Outcome::Disturbed, _) => {}
             (Outcome::Room { is_free, .. }, _) => {
                 self.leaves = if is_free { Leaves::Fast } else { Leaves::Slow }

@@ -40,8 +40,19 @@ impl RateController {
 
     /// The leave delay to make a schedule for.
     pub fn expected_leave_delay(&self) -> Duration {
-        let has_left = self.load.last_leave > Time::default();
-        if has_left { self.leave_delay() } else { self.leave_delay().min(UNKNOWN_LEAVE) }
+        self.planned_leave_delay
+    }
+
+    /// Brings that up to date, and returns whether it has changed. A schedule for slow leaves drops
+    /// channels, so the first leave's test is given as long as no join is due.
+    pub(super) fn review_leave_delay(&mut self, now: Time) -> bool {
+        if self.load.last_leave > Time::default() {
+            self.first_leave.get_or_insert(self.load.last_leave);
+        }
+        let is_unknown = self.leaves != Leaves::Slow
+            && self.first_leave.is_none_or(|first| now - first < UNKNOWN_LEAVE * 2 / 3);
+        let delay = self.leave_delay().min(if is_unknown { UNKNOWN_LEAVE } else { SLOW_LEAVE });
+        std::mem::replace(&mut self.planned_leave_delay, delay) != delay
     }
 
     /// When to test the last leave, if it has not been tested and the line is the console's own.
@@ -82,7 +93,8 @@ impl RateController {
     pub(super) fn blame_leave(&mut self, sample: &Sample) -> bool {
         // On a slow line a sample may end after the leave has taken effect.
         let (leaving_bps, last_leave) = (sample.leaving_bps, self.load.last_leave);
-        let excess_bps = sample.offered_bps * (sample.loss + sample.gradient);
+        let growth = sample.gradient.max(sample.last_queue / SLOW_LEAVE.as_secs_f64());
+        let excess_bps = sample.offered_bps * (sample.loss + growth);
         let mut over = last_leave + SLOW_LEAVE;
         let is_to_blame = if self.leave_delay() == SLOW_LEAVE {
             over += REPEATED_LEAVE;

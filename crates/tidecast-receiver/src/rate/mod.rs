@@ -18,6 +18,7 @@ mod search;
 mod shared_link;
 mod train;
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidecast_wire::probe::{MOST_LINES, Probe, ProbePacket};
@@ -96,10 +97,17 @@ pub(crate) struct RateController {
     /// What the planner was last given.
     channels_bps: f64,
     planned_leave_delay: Duration,
+    first_leave: Option<Time>,
     repair: RepairLoad,
     /// A sample and what it showed, while a probe checks the queue.
     suspect: Option<(Sample, Option<Congestion>)>,
+    /// When a short queue last grew, and its delay then.
+    queue_peak: Option<(f64, f64)>,
     last_check: f64,
+    /// Seconds between looks for a hidden queue, while loss is steady.
+    checks_apart: f64,
+    /// Whether the last sample showed congestion, even if a leave was blamed for it.
+    was_congested: bool,
     /// Whether the queue may be full with no delay to show it, as at the start and after a cut.
     may_hide_queue: bool,
     has_shared: bool,
@@ -130,9 +138,13 @@ impl RateController {
             lent_bps: 0.0,
             channels_bps: 0.0,
             planned_leave_delay: SLOW_LEAVE,
+            first_leave: None,
             repair: RepairLoad::default(),
             suspect: None,
+            queue_peak: None,
             last_check: 0.0,
+            checks_apart: 4.0 * P.interval,
+            was_congested: false,
             may_hide_queue: true,
             has_shared: false,
             backing_off_until: 0.0,
@@ -190,12 +202,13 @@ impl RateController {
 
     /// What loss at this time is likely to come of.
     pub fn loss_cause(&self, now: Time) -> LossCause {
-        let is_queueing = self.monitor.queue() > 2.0 * self.controller.standing_queue();
+        let is_overflowing = self.loss > P.tolerated_loss
+            && self.monitor.queue() > 2.0 * self.controller.standing_queue();
         match () {
             () if seconds(now) < self.backing_off_until => LossCause::Overload,
             () if self.forgery.share() > 0.0 => LossCause::Forgery,
             () if self.is_shared() => LossCause::OtherDownload,
-            () if is_queueing && !self.is_multicast_capped() => LossCause::Overload,
+            () if is_overflowing && !self.is_multicast_capped() => LossCause::Overload,
             () => LossCause::Line,
         }
     }
@@ -293,15 +306,13 @@ impl RateController {
 
     /// Does what is due, and returns whether the planner has to decide again.
     pub fn update(&mut self, now: Time, load: Load) -> bool {
-        let (leave_delay, at) = (self.planned_leave_delay, seconds(now));
+        let at = seconds(now);
         self.load = load;
         if load.joined_bps == 0.0 {
             self.controller.on_idle(at, seconds(load.last_leave));
         }
         self.restore(at);
-        let joined_bps = load.joined_bps / (1.0 - self.forgery.share());
-        let leaving_bps = if self.leaves == Leaves::Fast { 0.0 } else { load.leaving_bps };
-        if let Some(outcome) = self.prober.poll_outcome(at, joined_bps..=joined_bps + leaving_bps) {
+        if let Some(outcome) = self.prober.poll_outcome(at, self.taken_bps()) {
             self.on_outcome(at, outcome);
         }
         if self.prober.is_busy() {
@@ -312,14 +323,6 @@ impl RateController {
             self.test_leave(now);
         } else if self.test_recovery(at) {
             // It has begun a train.
-        } else if self.is_shared() && self.controller.is_increase_due(at) {
-            // Another download gives way to a slow increase, but not within one short train.
-            let rest_bps = self.line_bps() - load.joined_bps - leaving_bps;
-            let taken_bps = self.line_bps() - rest_bps;
-            self.prober.test_room(at, self.line_bps(), (taken_bps, rest_bps), P.drain_time);
-            if !self.prober.is_busy() {
-                self.controller.on_room(at, false);
-            }
         } else if self.probe_credit_bits > self.prober.cost_bits()
             && self.controller.may_measure(at)
         {
@@ -344,8 +347,7 @@ impl RateController {
         if moved {
             self.channels_bps = bps;
         }
-        self.planned_leave_delay = self.expected_leave_delay();
-        moved || self.planned_leave_delay != leave_delay
+        self.review_leave_delay(now) || moved
     }
 
     /// When [`Self::update`] must not be late.
@@ -367,6 +369,13 @@ impl RateController {
         let least = self.controller.least_bps();
         let is_slight = self.controller.is_near_miss(bps) && self.loss < P.tolerated_loss;
         if is_slight && !self.is_shared() { self.capped(least).max(bps) } else { bps }
+    }
+
+    /// What channels take of the line, without those that may still be leaving and with them.
+    fn taken_bps(&self) -> RangeInclusive<f64> {
+        let joined_bps = self.load.joined_bps / (1.0 - self.forgery.share());
+        let leaving_bps = if self.leaves == Leaves::Fast { 0.0 } else { self.load.leaving_bps };
+        joined_bps..=joined_bps + leaving_bps
     }
 
     fn spare_bps(&self) -> f64 {

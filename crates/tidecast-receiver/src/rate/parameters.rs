@@ -31,7 +31,7 @@ pub(super) struct Parameters {
     pub interval: f64,
     /// and of at least this many packets, so that one of them is likely to have met no batching.
     pub interval_packets: u64,
-    /// A probe goes on while it gains this many percent of the line for 1% of the object.
+    /// Trains are worth 1% of the object where they save this many percent of the time.
     pub probe_exchange: f64,
     /// The most of the object that the first probe may cost.
     pub probe_limit: f64,
@@ -52,7 +52,7 @@ pub(super) const P: Parameters = Parameters {
     increase_cost: 1.5,
     interval: 0.1,
     interval_packets: 32,
-    probe_exchange: 30.0,
+    probe_exchange: 15.0,
     probe_limit: 0.015,
     reprobe_share: 0.0002,
 };

@@ -51,6 +51,8 @@ pub(super) enum Outcome {
         delay: f64,
         /// Whether most of two trains running was dropped.
         is_full: bool,
+        /// The share of the last train that was.
+        loss: f64,
     },
     /// The edge sent no train, or none arrived.
     Unanswered,
@@ -201,13 +203,13 @@ impl Prober {
         let known = std::mem::replace(&mut self.least_round_trip, least);
         // An edge with no unicast to spare answers with one packet.
         let declined = ended && probe.packets > 1 && stamps[stamps.len() - 1].index == 0;
+        let loss = 1.0 - stamps.len() as f64 / f64::from(probe.packets);
         match (purpose, round_trip.zip(known)) {
             (Purpose::Capacity(search), _) if declined => {
                 Some(search.conclude().map_or(Outcome::Unanswered, Outcome::Capacity))
             }
             (Purpose::Capacity(search), _) => self.search(now, search, probe, &stamps),
             (Purpose::Room { excess, joined_bps }, Some(_)) if !declined => {
-                let loss = 1.0 - stamps.len() as f64 / f64::from(probe.packets);
                 Some(match self.had_room(probe, excess, &stamps) {
                     Some(true) if *taken_bps.end() < joined_bps * (1.0 - P.margin) => {
                         Outcome::Disturbed
@@ -234,7 +236,7 @@ impl Prober {
                 }
                 let delay = times
                     .map_or(f64::INFINITY, |(round_trip, least)| (round_trip - least).max(0.0));
-                Some(Outcome::Queue { delay, is_full })
+                Some(Outcome::Queue { delay, is_full, loss: if declined { 0.0 } else { loss } })
             }
             _ => Some(Outcome::Unanswered),
         }

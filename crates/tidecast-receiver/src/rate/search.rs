@@ -187,7 +187,9 @@ impl Search {
         };
         self.best = self.best.filter(is_better).or(Some(reading));
         let cost = 2.0 * last.packets * self.lines.packet_bits / self.lines.object_bits;
-        let good_enough = if self.load == LineLoad::Empty { P.probe_exchange * cost } else { 1.0 };
+        // The next train halves the error.
+        let good_enough =
+            if self.load == LineLoad::Empty { 2.0 * P.probe_exchange * cost } else { 1.0 };
         // A gentler train lasts longer before it overflows the queue, but gives way to other traffic.
         let is_rough = reading.error > 2.0 * P.same_rate;
         let overfill =
