@@ -1,5 +1,5 @@
-//! Notices channels that deliver packets and no blocks, as a forger can make them, and keeps the
-//! console off them for a while.
+//! Notices channels that deliver packets and few blocks, as a forger or a very lossy line can make
+//! them, and keeps the console off them for a while.
 
 use std::time::Duration;
 
@@ -8,9 +8,11 @@ use tidecast_wire::time::Time;
 /// Channels are left once they have flowed this long with no block proven. A stalled console has asked its edge
 /// by then, and the channels may be crowding the answer off the line.
 const FRUITLESS: Duration = Duration::from_millis(5500);
-/// Or once, with a forger about, fewer than one packet in `POOR` has gone into a block for this long.
+/// Or once, with a forger about or under heavy loss, fewer than one packet in `POOR` has gone into a block for this long.
 const TRIAL: Duration = Duration::from_secs(8);
 const POOR: i64 = 2;
+/// Loss is heavy past what the heaviest companion mends.
+const HEAVY_LOSS: f64 = 0.25;
 /// A console that has seen a forgery does not wait that long for a block.
 const SUSPICIOUS: Duration = Duration::from_secs(4);
 /// Packets further apart than this are not one flow.
@@ -24,14 +26,18 @@ pub(super) struct ForgeryBreaker {
     /// The first and the latest packet of the present flow.
     flow: (Time, Time),
     trial: Option<Trial>,
+    /// Whether the last trial was poor.
+    was_poor: bool,
     /// The last rest's end and length.
     rest: (Time, Duration),
 }
 
-/// What began when a forged packet came to light.
+/// What began when a forged packet came to light, or with heavy loss.
 #[derive(Clone, Copy)]
 struct Trial {
     began: Time,
+    has_forgery: bool,
+    /// Packets sent, as far as the console can tell.
     packets: i64,
     /// Source symbols of the blocks proven, less those that came by unicast.
     gained: i64,
@@ -45,7 +51,14 @@ impl ForgeryBreaker {
     }
 
     pub fn note_forgery(&mut self) {
-        self.trial.get_or_insert(Trial { began: self.flow.1, packets: 0, gained: 0 });
+        self.begin_trial().has_forgery = true;
+    }
+
+    /// Notes that so many packets were `lost`, while channels are losing this `share`.
+    pub fn note_loss(&mut self, lost: u64, share: f64) {
+        if share > HEAVY_LOSS || self.trial.is_some_and(|trial| !trial.has_forgery) {
+            self.begin_trial().packets += lost as i64;
+        }
     }
 
     pub fn note_gain(&mut self, symbols: i64) {
@@ -56,10 +69,13 @@ impl ForgeryBreaker {
     /// Symbols that are `awaiting_repair` count as gained, as repair can take half a trial.
     pub fn review(&mut self, now: Time, last_proven: Time, awaiting_repair: impl Fn() -> usize) {
         let fruitless = self.flow.1 - self.flow.0.max(last_proven) > FRUITLESS
-            || self.trial.is_some() && now - last_proven > SUSPICIOUS;
+            || self.trial.is_some_and(|trial| trial.has_forgery) && now - last_proven > SUSPICIOUS;
         let trial = self.trial.take_if(|trial| now - trial.began > TRIAL);
         let poor = trial.is_some_and(|trial| {
-            (trial.gained + awaiting_repair() as i64).max(0) * POOR < trial.packets
+            let is_poor = (trial.gained + awaiting_repair() as i64).max(0) * POOR < trial.packets;
+            // Loss gets a second trial, as a lower rate and more parity may have cured it.
+            let was_poor = std::mem::replace(&mut self.was_poor, is_poor);
+            is_poor && (was_poor || trial.has_forgery)
         });
         if (fruitless || poor) && !self.is_resting(now) {
             let (ended, length) = self.rest;
@@ -72,6 +88,11 @@ impl ForgeryBreaker {
 
     pub fn is_resting(&self, now: Time) -> bool {
         now < self.rest.0
+    }
+
+    fn begin_trial(&mut self) -> &mut Trial {
+        let began = self.flow.1;
+        self.trial.get_or_insert(Trial { began, has_forgery: false, packets: 0, gained: 0 })
     }
 }
 

@@ -171,6 +171,7 @@ impl Transfer {
             );
         }
         self.breaker.note_packet(arrived);
+        self.breaker.note_loss(step.expected.saturating_sub(1), self.rate.loss);
         self.congestion_breaker.note_packet(self.layout.packet_bits());
         self.account.channel_packets += 1;
         self.account.lost += step.missed;

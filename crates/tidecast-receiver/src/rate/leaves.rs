@@ -94,7 +94,8 @@ impl RateController {
         // On a slow line a sample may end after the leave has taken effect.
         let (leaving_bps, last_leave) = (sample.leaving_bps, self.load.last_leave);
         let growth = sample.gradient.max(sample.last_queue / SLOW_LEAVE.as_secs_f64());
-        let excess_bps = sample.offered_bps * (sample.loss + growth);
+        let unused_bps = (self.controller.available - sample.offered_bps).max(0.0);
+        let excess_bps = unused_bps + sample.offered_bps * (sample.loss + growth);
         let mut over = last_leave + SLOW_LEAVE;
         let is_to_blame = if self.leave_delay() == SLOW_LEAVE {
             over += REPEATED_LEAVE;
