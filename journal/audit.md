@@ -1,7 +1,7 @@
 # The independent audit
 
 The lab judges the product with code that shares its packet format, its idea of a key and its authors' blind spots. So
-`audit/` was written in Python from the docs alone, without reading the Rust. `docs/packets.md` was enough: the first
+`audit/` was written in Python from the docs alone, without reading the Rust. `docs/internals/packets.md` was enough: the first
 capture opened, and its proofs and parity recomputed, with no correction.
 
 ## What it found

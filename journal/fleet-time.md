@@ -49,7 +49,7 @@ expired key, and said for a second that it was serving. Nothing on the machine c
 | Move the anchor forward to any peer's time | The datagrams that wait in the socket cover only the start of the pause, since the peers' congestion windows fill. And one fast clock would drag the whole fleet |
 | Void the anchor when two peers are ahead | Kept. It costs 16 bytes in each datagram |
 
-It can't close the gap between waking and reading the first datagram, and `docs/fleet.md` says so. The tests set an anchor back by 12 s. It has not been tried under a real hypervisor.
+It can't close the gap between waking and reading the first datagram, and `docs/internals/fleet.md` says so. The tests set an anchor back by 12 s. It has not been tried under a real hypervisor.
 
 ## Two wall clocks that disagree
 

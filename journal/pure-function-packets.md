@@ -35,7 +35,7 @@ another order would have matched it, and then sealed different bytes. It now cov
 
 A bit that flips in memory between proof and seal is not guarded against. Edges need ECC memory for that.
 
-To check docs/packets.md, a throwaway Python script built packets from its formulas, with its own tree, field and
+To check docs/internals/packets.md, a throwaway Python script built packets from its formulas, with its own tree, field and
 framing. It reproduced all six packets of the snapshot.
 
 ## Rebuilding packet numbers

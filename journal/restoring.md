@@ -19,7 +19,7 @@ None of the first four was built, as each fails on paper.
 | The log holds its file's inode and birth time, and a file's name beside it counts writes | Kept. A restore either makes a new file, or overwrites in place and leaves the newer name |
 
 `old-disks.md` set the inode aside because a rollback below the file system keeps it. That is still so, and the survey still assumes the worst.
-But here a check that catches most restores is worth having, since the alternative catches none. The case that is left is in `docs/backup.md`.
+But here a check that catches most restores is worth having, since the alternative catches none. The case that is left is in `docs/operators/backup.md`.
 
 The first plan was for a restored fleet to commit no epoch. But edges catch up by the leader's clock, which starts with an epoch, and `revoke` waits for
 one. So the hold is a flag in the catalogue, committed before the first epoch, which the one function that admits consoles checks.

@@ -11,7 +11,7 @@ congested edge can afford about one packet in 4 s each. A console can't tell the
 ## The model
 
 The evidence comes from elsewhere: the loss that its channels show, and the edge, which knows whether one console is
-silent or most. [The manual](../docs/retries.md) has the rules. The budget sits below QUIC, because QUIC's own
+silent or most. [The manual](../docs/internals/retries.md) has the rules. The budget sits below QUIC, because QUIC's own
 retransmissions are most of the load.
 
 A first reserve of 150 packets was refilled only by time (16115ef), and left 36.6 s of silence on bursty Wi-Fi. Answers now refill it.

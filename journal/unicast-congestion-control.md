@@ -8,7 +8,7 @@ deep queue, starved Reno, and was starved by BBR.
 
 ## Three candidates on the kernel
 
-The set-up is the one in [the docs](../docs/unicast.md#measured), but with an edge patched to ignore the console's `Allow`, so that
+The set-up is the one in [the docs](../docs/internals/unicast.md#measured), but with an edge patched to ignore the console's `Allow`, so that
 only the controller is judged. There is one run a cell, ten at a time on four cores. A cell has the stretch, and then TCP's
 share of the line or a small packet's median wait. "None" is unfinished after 90 s.
 

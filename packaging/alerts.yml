@@ -1,5 +1,5 @@
 # Prometheus alerts for Tidecast. Scrape each fleet as one job, whose name starts with "tidecast".
-# docs/alerts.md has the set-up, and docs/metrics.md explains the metrics.
+# docs/operators/alerts.md has the set-up, and docs/operators/metrics.md explains the metrics.
 groups:
   - name: tidecast-fleet
     rules:
@@ -89,7 +89,7 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} has the fault {{ $labels.fault }}.'
           action: >-
-            Its /health page gives the details. The table of faults in docs/metrics.md says what to do
+            Its /health page gives the details. The table of faults in docs/operators/metrics.md says what to do
             for each, and the fault ends by itself when its cause does.
       - alert: TidecastEdgeFull
         expr: rate(tidecast_joins_refused_total[5m]) > 0 or rate(tidecast_bare_refusals_total[5m]) > 0

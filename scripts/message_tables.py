@@ -1,4 +1,4 @@
-"""Rewrites the tables at the end of docs/messages.md from the types in the source.
+"""Rewrites the tables at the end of docs/internals/messages.md from the types in the source.
 
 With --check it changes nothing, and fails if they are out of date.
 """
@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).parent.parent
-PAGE = ROOT / "docs/messages.md"
+PAGE = ROOT / "docs/internals/messages.md"
 HEADING = "## Tables\n"
 FIRST = ["Request", "Notice", "Item"]
 DEFINITION = re.compile(
@@ -83,4 +83,4 @@ if __name__ == "__main__":
     if "--check" not in sys.argv:
         PAGE.write_text(fresh)
     elif fresh != page:
-        sys.exit("docs/messages.md is out of date: run scripts/message_tables.py")
+        sys.exit("docs/internals/messages.md is out of date: run scripts/message_tables.py")

@@ -1,4 +1,4 @@
-"""Computes any symbol of an object, proof and parity included, by docs/packets.md."""
+"""Computes any symbol of an object, proof and parity included, by docs/internals/packets.md."""
 
 import math
 from functools import cache

@@ -1,4 +1,4 @@
-"""Companion packets, whose parity is recomputed by docs/companions.md."""
+"""Companion packets, whose parity is recomputed by docs/internals/companions.md."""
 
 import struct
 from collections import defaultdict

@@ -1,4 +1,4 @@
-"""The frames of a channel packet, in the only three shapes that docs/packets.md allows."""
+"""The frames of a channel packet, in the only three shapes that docs/internals/packets.md allows."""
 
 from typing import NamedTuple
 

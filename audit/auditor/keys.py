@@ -81,7 +81,7 @@ def check_keys(keys: list[Key], log_may_rewind: bool, findings: Findings) -> Non
 
 
 class Keyring:
-    """Opens packets as docs/packets.md tells a checker to."""
+    """Opens packets as docs/internals/packets.md tells a checker to."""
 
     def __init__(self, keys: list[Key]) -> None:
         self._keys: dict[bytes, list[Key]] = defaultdict(list)

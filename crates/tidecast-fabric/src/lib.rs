@@ -1,7 +1,7 @@
 //! A simulated multicast network over real UDP sockets. It knows nothing of what the packets mean.
 //!
 //! A [`Fabric`] describes links, lines and the hosts that they are on. Each host runs one [`Node`], to which its edges
-//! and consoles attach through [`FabricSockets`]. `docs/fabric.md` describes the model and its limits.
+//! and consoles attach through [`FabricSockets`]. `docs/internals/fabric.md` describes the model and its limits.
 
 mod address;
 mod change;

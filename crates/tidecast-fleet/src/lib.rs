@@ -1,5 +1,5 @@
 //! What the edges agree on: the replicated log, key epochs and fleet time, and the mutually
-//! authenticated connections that carry them. [`Fleet`] is the way in; `docs/fleet.md` has the rules.
+//! authenticated connections that carry them. [`Fleet`] is the way in; `docs/internals/fleet.md` has the rules.
 
 mod clock;
 mod codec;

@@ -1,5 +1,5 @@
 //! Runs the real `Client`, `Server` and `ChannelSender`, QUIC included, on a virtual clock, under
-//! random faults, and checks the five promises. See `docs/simulation.md`.
+//! random faults, and checks the five promises. See `docs/internals/simulation.md`.
 //!
 //! A seed and a commit replay any run.
 

@@ -1,4 +1,4 @@
-//! Console tokens, which are signed JWTs (RFC 7519). `docs/tokens.md` describes their claims.
+//! Console tokens, which are signed JWTs (RFC 7519). `docs/operators/tokens.md` describes their claims.
 //!
 //! A trusted key fixes its algorithm. A token's header only narrows down which keys are tried, and
 //! a key or an address that it carries is never used (RFC 8725 sections 3.1 and 3.10).

@@ -32,7 +32,7 @@ fn every_scenario_in_the_repository_is_valid() {
 
 #[test]
 fn the_example_in_the_docs_is_valid() {
-    let docs = include_str!("../../../../docs/scenarios.md");
+    let docs = include_str!("../../../../docs/internals/scenarios.md");
     let example = docs.split("```toml").nth(1).unwrap().split("```").next().unwrap();
     assert_eq!(Scenario::parse(example, &[]).unwrap().events.len(), 1);
 }

@@ -178,7 +178,7 @@ fn no_two_companions_epochs_or_channels_share_a_secret() {
     assert_eq!(all.iter().map(|key| key.channel).collect::<BTreeSet<_>>().len(), 5);
 }
 
-/// If this fails, companions have changed, and their version and docs/companions.md must too.
+/// If this fails, companions have changed, and their version and docs/internals/companions.md must too.
 #[test]
 fn packet_bytes_are_as_recorded() {
     let packets = Protection::ALL.map(|protection| Rig::new(protection).packets().concat());

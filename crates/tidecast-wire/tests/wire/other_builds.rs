@@ -109,7 +109,7 @@ fn an_unknown_frame_is_skipped_and_a_known_message_with_a_field_missing_is_not()
     assert!(ToConsole::decode(&mut &unhex("04 01 8205 a0")[..], 64).is_err());
 }
 
-/// The example in docs/messages.md.
+/// The example in docs/internals/messages.md.
 #[test]
 fn a_fetch_has_the_documented_bytes() {
     let fetch = Request::Fetch(vec![Fetch { block: 300, symbols: vec![4, 9] }]);

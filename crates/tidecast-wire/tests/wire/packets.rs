@@ -77,7 +77,7 @@ impl Channel {
     }
 }
 
-/// If this fails, packets have changed, and `FORMAT_VERSION` and docs/packets.md must change too.
+/// If this fails, packets have changed, and `FORMAT_VERSION` and docs/internals/packets.md must change too.
 #[test]
 fn packet_bytes_are_as_recorded() {
     let channel = Channel::new(40_000);
