@@ -19,8 +19,8 @@ use tokio::time::{Instant, sleep_until};
 use crate::object::{Lease, State};
 use crate::problem::Problem;
 
-/// What one read of the disk takes in.
-const CHUNK: u64 = 512 << 10;
+/// What one read of the disk takes in, which is the largest block. A response holds up to three.
+const CHUNK: u64 = 256 << 10;
 /// A drip is just over the 1 KiB a second below which some clients give up.
 const DRIP: u64 = 640;
 const DRIP_INTERVAL: Duration = Duration::from_millis(500);

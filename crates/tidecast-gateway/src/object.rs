@@ -21,8 +21,8 @@ use crate::problem::Problem;
 const LET_GO: Duration = Duration::from_millis(200);
 /// Short ranges are fetched at once, until they add up to this share of the object, or these bytes.
 /// A client that reads a whole title in small pieces then still gets it by multicast.
-const SHORT_RANGES_SHARE: u64 = 100;
-const SHORT_RANGES_BYTES: u64 = 1 << 20;
+const SHORT_RANGES_SHARE: u64 = 400;
+const SHORT_RANGES_BYTES: u64 = 512 << 10;
 
 /// An object this large has 256 blocks or more, and takes most lines several seconds.
 const LARGE_BYTES: u64 = 64 << 20;

@@ -15,6 +15,7 @@ use tidecast_net::Network;
 use tidecast_trust::ConsoleProfile;
 use tidecast_trust::units::{Rate, Size};
 use tokio::net::TcpListener;
+use tokio::runtime::Builder;
 
 use crate::interrupt::Interrupt;
 use crate::logging::LogOptions;
@@ -22,6 +23,8 @@ use crate::say;
 use crate::token_file::TokenFile;
 
 const TICK: Duration = Duration::from_millis(200);
+/// Threads that may wait for the disk.
+const READERS: usize = 32;
 /// How long downloads may take to save what they have.
 const LAST_WRITES: Duration = Duration::from_secs(3);
 
@@ -56,7 +59,8 @@ impl Gateway {
     pub fn run(self) -> Result<()> {
         ensure!(self.max_rate != Some(Rate(0)), "--max-rate must be above 0");
         self.log.start()?;
-        let runtime = tokio::runtime::Runtime::new()?;
+        let runtime =
+            Builder::new_multi_thread().max_blocking_threads(READERS).enable_all().build()?;
         let outcome = runtime.block_on(self.serve());
         // A read of a disk that hangs must not keep the process alive.
         runtime.shutdown_background();

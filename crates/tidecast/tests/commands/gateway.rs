@@ -218,6 +218,19 @@ fn each_refusal_has_its_status_and_a_name_is_never_a_path() {
 }
 
 #[test]
+fn more_small_titles_than_may_download_at_once_are_all_served() {
+    let (work, _up) = Workdir::with_fleet();
+    let names: Vec<_> = (0..40).map(|index| format!("file-{index}")).collect();
+    for (index, name) in names.iter().enumerate() {
+        work.publish(name, index * 1000);
+    }
+    let gateway = &Gateway::start(&work, "");
+    std::thread::scope(|scope| {
+        names.iter().for_each(|name| drop(scope.spawn(|| gateway.fetch(name))))
+    });
+}
+
+#[test]
 fn a_download_outlives_its_first_token() {
     let (work, _up) = Workdir::with_fleet();
     let hash = work.publish("patch", 20_000_000);
