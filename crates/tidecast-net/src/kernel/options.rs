@@ -7,18 +7,29 @@ use std::os::fd::{AsFd, AsRawFd};
 use libc::c_int;
 use socket2::{SockAddr, SockRef};
 
+/// The padding after an interface's index. Valgrind reports it unless it is set.
+const PADDING: usize = align_of::<socket2::SockAddrStorage>() - size_of::<u32>();
+
 /// `struct group_source_req` of RFC 3678, section 5.2.2.
 #[repr(C)]
 struct GroupSourceRequest {
     interface: u32,
+    padding: [u8; PADDING],
     group: socket2::SockAddrStorage,
     source: socket2::SockAddrStorage,
+}
+
+impl GroupSourceRequest {
+    fn new(interface: u32, group: IpAddr, source: IpAddr) -> Self {
+        Self { interface, padding: [0; _], group: storage(group), source: storage(source) }
+    }
 }
 
 /// `struct group_req` of RFC 3678, section 5.1.
 #[repr(C)]
 struct GroupRequest {
     interface: u32,
+    padding: [u8; PADDING],
     group: socket2::SockAddrStorage,
 }
 
@@ -28,7 +39,7 @@ pub(super) fn join_source(
     group: IpAddr,
     source: IpAddr,
 ) -> io::Result<()> {
-    let request = GroupSourceRequest { interface, group: storage(group), source: storage(source) };
+    let request = GroupSourceRequest::new(interface, group, source);
     set(socket, level(group), libc::MCAST_JOIN_SOURCE_GROUP, &request)
 }
 
@@ -38,7 +49,7 @@ pub(super) fn leave_source(
     group: IpAddr,
     source: IpAddr,
 ) -> io::Result<()> {
-    let request = GroupSourceRequest { interface, group: storage(group), source: storage(source) };
+    let request = GroupSourceRequest::new(interface, group, source);
     set(socket, level(group), libc::MCAST_LEAVE_SOURCE_GROUP, &request)
 }
 
@@ -47,7 +58,7 @@ pub(super) fn leave_group(socket: &impl AsFd, interface: u32, group: IpAddr) -> 
         socket,
         level(group),
         libc::MCAST_LEAVE_GROUP,
-        &GroupRequest { interface, group: storage(group) },
+        &GroupRequest { interface, padding: [0; _], group: storage(group) },
     )
 }
 
