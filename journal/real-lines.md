@@ -7,7 +7,7 @@ and beside BBR it did not finish. The fabric's lines were plain wires, on which 
 nobody else used them. A new rate control could not be judged there until the old one failed there too.
 
 So the old product was built on the new fabric, and run through the cases that had been measured on the kernel.
-[The tables](../docs/internals/fabric.md#against-the-kernel) have the result. No setting of the model was fitted to those downloads.
+[The tables](../docs/internals/fabric-accuracy.md) have the result. No setting of the model was fitted to those downloads.
 
 ## The rival is run when the line is next used
 

@@ -15,13 +15,13 @@ use crate::scenario::{LinkCopy, Scenario};
 /// `edges.peak_cores` is an average over this many seconds.
 const CORES_WINDOW_S: usize = 10;
 
-/// Declares a table of `report.json`. Its fields are specified once, in docs/internals/scenarios.md.
+/// Declares a table of `report.json`. Its fields are specified once, in docs/internals/lab-results.md.
 macro_rules! tables {
     ($($(#[$doc:meta])* $name:ident { $($field:ident: $kind:ty),* $(,)? })*) => {$(
         $(#[$doc])*
         #[derive(Clone, Debug, PartialEq, Serialize)]
         pub struct $name {
-            $(#[doc = concat!("`", stringify!($field), "` in docs/internals/scenarios.md.")] pub $field: $kind,)*
+            $(#[doc = concat!("`", stringify!($field), "` in docs/internals/lab-results.md.")] pub $field: $kind,)*
         }
     )*};
 }
