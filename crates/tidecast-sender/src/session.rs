@@ -182,7 +182,7 @@ impl Session {
     pub fn follow_links(&mut self, now: Time, fleet_view: &FleetView, tell: Tell<'_>) {
         self.count_demand();
         let channels = self.grants.channels();
-        self.links.attachment.update(channels);
+        self.links.attachment.follow(channels);
         if self.links.attachment.is_booking_void() && self.booked.1 > now {
             self.booked = (0, now);
         }

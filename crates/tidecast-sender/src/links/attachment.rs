@@ -37,6 +37,8 @@ pub(crate) struct Attachment {
     /// The channels that it is counted on.
     channels: ChannelSet,
     opening: Opening,
+    /// The sum of its links' versions at the last update.
+    version: u32,
     /// How often its links' queues for unicast have been begun again, and the same at its last booking.
     restarts: (u32, u32),
     /// Whether channels could have brought the whole object, all the time since its last report.
@@ -85,6 +87,7 @@ impl Attachment {
             demand_bps: 0,
             channels: ChannelSet::default(),
             opening: Opening::unlimited(),
+            version: 0,
             restarts: (0, 0),
             was_covered: true,
             history: History::default(),
@@ -125,8 +128,21 @@ impl Attachment {
         self.opening
     }
 
+    /// Counts the console on these channels, and finds out what its links allowed at their last review.
+    pub fn follow(&mut self, channels: ChannelSet) {
+        let signs = self.link_congested || self.link_overloaded || self.link_tight.0;
+        if channels != self.channels || self.demand_bps > 0 || signs || self.version() != self.version {
+            self.update(channels);
+        }
+    }
+
+    fn version(&self) -> u32 {
+        self.hops.iter().map(|(link, _)| self.table.version(*link)).fold(0, u32::wrapping_add)
+    }
+
     /// Counts the console on these channels, and finds out what its links now allow.
     pub fn update(&mut self, channels: ChannelSet) {
+        self.version = self.version();
         let before = std::mem::replace(&mut self.channels, channels);
         let mut part = Part {
             line: Crowd { consoles: 1, lines_bps: self.line_bps },

@@ -60,6 +60,8 @@ pub(super) struct LinkState {
     busy: bool,
     /// When it was last reviewed, and how many consoles this edge had then.
     reviewed: (Time, u32),
+    /// Whether an opening has changed since news was last taken, and the rest of what was so then.
+    news: (bool, [bool; 3], u32),
     pub completed: u64,
     pub failed: u64,
 }
@@ -102,6 +104,7 @@ impl LinkState {
             multicast_bps: 0,
             busy: false,
             reviewed: Default::default(),
+            news: Default::default(),
             completed: 0,
             failed: 0,
         }
@@ -149,6 +152,13 @@ impl LinkState {
     pub fn is_tight(&self) -> bool {
         let keys_bps = UNFORESEEN_BPS.1 * u64::from(self.total.consoles);
         keys_bps as f64 > TIGHT * self.spare_bps() as f64
+    }
+
+    /// Whether anything that a console with no fetches takes from it has changed since the last call.
+    pub fn take_news(&mut self) -> bool {
+        let signs = [self.is_congested(), self.is_overloaded(), self.is_tight()];
+        let now = (false, signs, self.unicast.restarts);
+        std::mem::replace(&mut self.news, now) != now
     }
 
     /// Whether packets are waiting for room.
@@ -246,7 +256,8 @@ impl LinkState {
         self.multicast_bps = allocation.multicast_bps;
         let is_tight = self.is_tight();
         for (title, opening) in self.titles.values_mut().zip(allocation.titles) {
-            title.opening = (title.consoles > 0).then_some(Opening { is_tight, ..opening });
+            let opening = (title.consoles > 0).then_some(Opening { is_tight, ..opening });
+            self.news.0 |= std::mem::replace(&mut title.opening, opening) != opening;
         }
         // On a tight link the shaper makes the room, or else complaints would crowd out their cure.
         let share = if is_tight && !self.is_congested() { TIGHT_FETCHES } else { 0.0 };

@@ -82,7 +82,11 @@ impl LinkReview {
             let mut state = table.state(link);
             state.is_handout = is_handout;
             let was_bps = state.own.estimate_bps;
-            let Some(Word { link: usage, titles }) = state.review(now, in_touch) else { continue };
+            let word = state.review(now, in_touch);
+            if state.take_news() {
+                table.note_news(link);
+            }
+            let Some(Word { link: usage, titles }) = word else { continue };
             if let Some(bps) = usage.estimate_bps.filter(|bps| was_bps.is_none_or(|was| *bps < was))
             {
                 let link = table.map.link(link).name.as_str();

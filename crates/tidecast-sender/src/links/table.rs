@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidecast_wire::catalogue::Title;
@@ -20,6 +21,9 @@ pub(crate) struct LinkTable {
     pub homes: Homes,
     /// No thread holds two of these at once.
     states: Vec<Mutex<LinkState>>,
+    /// How often each link has had [news](LinkState::take_news). Every console is looked at twice a
+    /// second, and this spares it the locks, which for the upper links all threads would contend for.
+    versions: Vec<AtomicU32>,
     /// By title number.
     costs: Mutex<BTreeMap<u32, Arc<TitleCost>>>,
 }
@@ -30,7 +34,8 @@ impl LinkTable {
             let multicast = map.path(index).all(|above| map.link(above).multicast);
             Mutex::new(LinkState::new(map.link(index).rate_bps, multicast))
         });
-        Self { homes: Homes::new(&map), states: states.collect(), costs: Mutex::default(), map }
+        let versions = map.indices().map(|_| AtomicU32::new(0)).collect();
+        Self { homes: Homes::new(&map), states: states.collect(), versions, costs: Mutex::default(), map }
     }
 
     /// Every link that has had consoles on this edge, worst first.
@@ -60,6 +65,14 @@ impl LinkTable {
 
     pub(super) fn state(&self, index: LinkIndex) -> MutexGuard<'_, LinkState> {
         lock(&self.states[usize::from(index)])
+    }
+
+    pub(super) fn version(&self, index: LinkIndex) -> u32 {
+        self.versions[usize::from(index)].load(Relaxed)
+    }
+
+    pub(super) fn note_news(&self, index: LinkIndex) {
+        self.versions[usize::from(index)].fetch_add(1, Relaxed);
     }
 
     pub(super) fn has(&self, index: LinkIndex) -> bool {
