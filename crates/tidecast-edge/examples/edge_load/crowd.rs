@@ -36,6 +36,11 @@ const ACCESS_LINKS: usize = 1024;
 /// Long enough for the last arrival to have joined and reported.
 const SETTLE: Duration = Duration::from_secs(10);
 const PASS: Duration = Duration::from_millis(1);
+/// Like a console on a clean line, a stand-in that has sent two packets in vain waits this long
+/// before each further one. QUIC alone would send a dozen in the first second.
+const RETRY_GAP: Duration = Duration::from_millis(1200);
+/// One that is turned away or dropped comes back after this long.
+const RETURN: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]
 pub struct Settings {
@@ -191,8 +196,8 @@ struct Crowd<'a> {
     members: Vec<Member>,
     /// A timer that is not its member's `wake` is stale.
     timers: BinaryHeap<Reverse<(Time, usize)>>,
-    /// The consoles that have yet to arrive, or to come back.
-    waiting: VecDeque<usize>,
+    /// The consoles that have yet to arrive or to come back, and from when they may.
+    waiting: VecDeque<(Time, usize)>,
     buffer: Vec<u8>,
 }
 
@@ -200,6 +205,8 @@ struct Member {
     stand_in: StandIn,
     console: usize,
     wake: Time,
+    /// Requests sent in all, packets of them since the last acknowledgement, and when the last went.
+    sent: (u64, u32, Time),
 }
 
 impl<'a> Crowd<'a> {
@@ -216,11 +223,12 @@ impl<'a> Crowd<'a> {
     fn run(mut self, first: usize, settings: &Settings) -> Outcome<()> {
         let (mut arrivals, mut batch) = (Pacer::default(), vec![0; udp::MAX_DATAGRAM]);
         let spacing = Duration::from_secs_f64(settings.threads as f64 / settings.arrivals);
-        self.waiting = (first..settings.members).step_by(settings.threads).collect();
+        let consoles = (first..settings.members).step_by(settings.threads);
+        self.waiting = consoles.map(|console| (now(), console)).collect();
         while !self.tally.over.load(Relaxed) {
             let pass = now();
             while arrivals.try_spend(pass, spacing, 10 * PASS)
-                && let Some(console) = self.waiting.pop_front()
+                && let Some((_, console)) = self.waiting.pop_front_if(|(from, _)| *from <= pass)
             {
                 self.arrive(console, settings.repair / 100.0)?;
             }
@@ -240,7 +248,7 @@ impl<'a> Crowd<'a> {
         let connection = self.endpoint.connect(now(), self.edge.address)?;
         let hello = (self.edge.token(console)?, self.edge.title.clone());
         let stand_in = StandIn::new(now(), connection, hello, repair_share, console as u64);
-        self.members.push(Member { stand_in, console, wake: now() });
+        self.members.push(Member { stand_in, console, wake: now(), sent: Default::default() });
         self.attend(self.members.len() - 1)
     }
 
@@ -271,20 +279,31 @@ impl<'a> Crowd<'a> {
     }
 
     fn attend(&mut self, index: usize) -> Outcome<()> {
-        let Member { stand_in, console, wake } = &mut self.members[index];
+        let Member { stand_in, console, wake, sent } = &mut self.members[index];
         let due = stand_in.run(now(), self.tally)?;
         if let Some(fate) = stand_in.fate.take() {
             *self.tally.fates.lock().expect("no thread panics").entry(fate).or_default() += 1;
-            self.waiting.push_back(*console);
+            self.waiting.push_back((now() + RETURN, *console));
         }
         let (connection, buffer) = (&mut stand_in.connection, &mut self.buffer);
-        while let Some(transmit) = self.endpoint.transmit(now(), connection, buffer) {
+        if connection.take_acknowledged() {
+            sent.1 = 0;
+        }
+        let blocked_until = |&(_, unanswered, last): &(u64, u32, Time)| {
+            if unanswered < 2 { last } else { last + RETRY_GAP }
+        };
+        while now() >= blocked_until(sent)
+            && let Some(transmit) = self.endpoint.transmit(now(), connection, buffer)
+        {
+            let requests = connection.requests_sent();
+            *sent = (requests, sent.1 + u32::from(requests > sent.0), now());
             for packet in buffer.chunks(transmit.segment_size) {
                 self.tally.packets_up.fetch_add(1, Relaxed);
                 send_from(&self.socket, address_of(*console), transmit.to, packet)?;
             }
         }
         let due = connection.deadline().map_or(due, |deadline| deadline.min(due));
+        let due = due.max(blocked_until(sent));
         if std::mem::replace(wake, due) != due {
             self.timers.push(Reverse((due, index)));
         }
