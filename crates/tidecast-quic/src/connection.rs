@@ -22,6 +22,8 @@ use crate::{ConnectionEvent, Transmit, clock};
 const CONTROL_BACKLOG: usize = 128 << 10;
 /// Headers of a packet that has only control messages.
 const PACKET_BYTES: usize = 64;
+/// A symbol's message is no more than this much longer, even with `AckLater` behind it.
+const SYMBOL_HEADER: usize = 12;
 /// Data that is buffered beyond two congestion windows.
 const DATA_BACKLOG: u64 = 64 << 10;
 /// While the peer holds off, its acknowledgements come this late, so nothing is repeated sooner.
@@ -288,6 +290,12 @@ impl Connection {
     pub fn has_room(&mut self) -> bool {
         self.write_data();
         self.data_out.is_empty() && self.data_next.is_empty()
+    }
+
+    /// Makes room for the symbols that are about to be queued. The buffer is held until they are
+    /// acknowledged, and one that grew by doubling would be copied often and be half empty.
+    pub fn expect_symbols(&mut self, count: usize, size: usize) {
+        self.data_next.reserve_exact(count * (size + SYMBOL_HEADER));
     }
 
     /// Queues a message on the data stream.

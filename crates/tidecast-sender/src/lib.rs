@@ -70,6 +70,8 @@ pub trait Connections {
     fn tell(&mut self, session_id: SessionId, message: &ToConsole<'_>);
     /// Whether the data stream has taken all that it was given.
     fn has_room(&mut self, session_id: SessionId) -> bool;
+    /// Says that up to so many symbols of this size are about to be sent.
+    fn expect_symbols(&mut self, _session_id: SessionId, _count: usize, _size: usize) {}
     /// Sends a message on the data stream.
     fn send_data(&mut self, session_id: SessionId, message: &ToConsole<'_>);
     /// The percentage of the packets sent since the last call that were lost.

@@ -158,8 +158,8 @@ impl Session {
         (!self.fetches.is_empty()).then(|| self.fetches.due().max(self.booked.1))
     }
 
-    /// Books its next turn on its links, or takes that turn if it has come.
-    pub fn serve(&mut self, now: Time, blocks: &mut dyn Blocks, send: Tell<'_>) -> Served {
+    /// Books its next turn on its links, unless it has. Returns its symbols if that turn has come.
+    pub fn book(&mut self, now: Time) -> Option<u64> {
         let (layout, links) = (&self.channel_map.title.layout, &mut self.links.attachment);
         if self.booked.0 == 0 {
             let symbols = self.fetches.quantum(layout, links.fair_rate_bps());
@@ -170,8 +170,14 @@ impl Session {
         }
         if self.booked.1 > now {
             self.count_demand();
-            return Served::default();
+            return None;
         }
+        Some(self.booked.0)
+    }
+
+    /// Takes the turn that has come.
+    pub fn serve(&mut self, now: Time, blocks: &mut dyn Blocks, send: Tell<'_>) -> Served {
+        let layout = &self.channel_map.title.layout;
         let served = self.fetches.serve(now, self.booked.0, layout, blocks, send);
         self.booked.0 -= served.symbols;
         self.count_demand();

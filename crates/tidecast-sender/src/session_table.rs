@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng};
 use super::admission::{in_service, released, standing};
 use super::channel_map::ChannelMap;
 use super::channels::Urgency;
+use super::fetches::Served;
 use super::grants::Tell;
 use super::laggards::Laggards;
 use super::links::ConsoleLinks;
@@ -526,8 +527,10 @@ impl SessionTable {
                 continue;
             }
             let layout = session.channel_map.title.layout;
-            let served =
-                session.serve(now, blocks, &mut |data| connections.send_data(session_id, &data));
+            let served = session.book(now).map_or_else(Served::default, |symbols| {
+                connections.expect_symbols(session_id, symbols as usize, layout.symbol_size());
+                session.serve(now, blocks, &mut |data| connections.send_data(session_id, &data))
+            });
             let (stats, symbol) = (&self.shared.stats, layout.symbol_size() as u64);
             stats.unicast_bytes.add(served.symbols * symbol);
             stats.unicast_repair_bytes.add(served.repair_symbols * symbol);

@@ -131,7 +131,11 @@ impl Attachment {
     /// Counts the console on these channels, and finds out what its links allowed at their last review.
     pub fn follow(&mut self, channels: ChannelSet) {
         let signs = self.link_congested || self.link_overloaded || self.link_tight.0;
-        if channels != self.channels || self.demand_bps > 0 || signs || self.version() != self.version {
+        if channels != self.channels
+            || self.demand_bps > 0
+            || signs
+            || self.version() != self.version
+        {
             self.update(channels);
         }
     }

@@ -35,7 +35,13 @@ impl LinkTable {
             Mutex::new(LinkState::new(map.link(index).rate_bps, multicast))
         });
         let versions = map.indices().map(|_| AtomicU32::new(0)).collect();
-        Self { homes: Homes::new(&map), states: states.collect(), versions, costs: Mutex::default(), map }
+        Self {
+            homes: Homes::new(&map),
+            states: states.collect(),
+            versions,
+            costs: Mutex::default(),
+            map,
+        }
     }
 
     /// Every link that has had consoles on this edge, worst first.

@@ -57,6 +57,12 @@ impl Connections for Hosted<'_> {
         self.table.mark_unsent(session_id).is_some_and(|entry| entry.connection.has_room())
     }
 
+    fn expect_symbols(&mut self, session_id: SessionId, count: usize, size: usize) {
+        if let Some(entry) = self.table.get_mut(session_id) {
+            entry.connection.expect_symbols(count, size);
+        }
+    }
+
     fn send_data(&mut self, session_id: SessionId, message: &ToConsole<'_>) {
         if let Some(entry) = self.table.mark_unsent(session_id) {
             self.host.observe(session_id, Activity::Sent(message));
