@@ -1,0 +1,104 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their measurements, and why one won. Figures are those of the
+commit that the entry names, and names in the code may have changed since. The [manual](../docs/README.md) describes the product as
+it is. Commit 400fe04 is version 0.1.0.
+
+## Packets and proofs
+
+| Entry | Question |
+|---|---|
+| [Pure-function packets](pure-function-packets.md) | How can any edge send a channel without reusing a nonce? |
+| [Block size](block-size.md) | How large should the unit of proof and parity be? |
+| [Packet size](packet-size.md) | Which MTU and which groups does a title get? |
+| [Erasure code](erasure-code.md) | Which code makes parity? |
+| [Tagged messages](tagged-messages.md) | How can messages gain fields without an upgrade of everything at once? |
+
+## Channels and loss
+
+| Entry | Question |
+|---|---|
+| [Channel plan](channel-plan.md) | How is a title cut into segments and rates? |
+| [Constant-rate channels](constant-rate-channels.md) | Why do parity and repair slow a channel's loop instead of raising its rate? |
+| [Parity](parity.md), [Channel repair](channel-repair.md) | How much of a channel may go to mending its members' losses? |
+| [Companion channels](companion-channels.md) | How do lossy lines get more parity without slowing clean ones? |
+| [Senders of a title](senders-of-a-title.md) | Which edge sends a channel, and how do members find it? |
+| [Sender fitness](sender-fitness.md) | When should a live edge give up its channels? |
+
+## A console and its line
+
+| Entry | Question |
+|---|---|
+| [Rate control](rate-control.md) | How does a console measure its line, and notice that it takes too much? |
+| [Sharing a line](sharing-a-line.md) | How does it share the line with another download? |
+| [Slow leaves](slow-leaves.md) | What does it do when a leave takes 2 s? |
+| [Console planner](console-planner.md) | Which channels does it join, and when? |
+| [Last blocks](last-blocks.md), [Small gaps](small-gaps.md) | When is unicast worth more than waiting for a channel? |
+| [Unicast congestion control](unicast-congestion-control.md) | Which controller runs on its QUIC connection? |
+| [File sink](file-sink.md) | How does a download resume safely? |
+| [Console CPU](console-cpu.md) | Where does a console's CPU time go? |
+
+## Shared links
+
+| Entry | Question |
+|---|---|
+| [Link allocation](link-allocation.md) | How is each link shared among titles and unicast? |
+| [Tiers](tiers.md) | Which channels does a narrow link open? |
+| [Congested links](congested-links.md) | How does the fleet find that a link is slower than its map says? |
+| [Many titles](many-titles.md) | What happens to titles with few consoles? Its first section was replaced by link allocation. |
+
+## Overload and scale
+
+| Entry | Question |
+|---|---|
+| [Retry budget](retry-budget.md) | How does an overload end when its cause does? |
+| [Answers on a bad line](answers-on-a-bad-line.md) | How does a console get an answer within 10 s under heavy loss? |
+| [Reports](reports.md) | How seldom can a console speak? |
+| [Out of CPU](out-of-cpu.md) | How does an edge find its own limit? |
+| [Hostile members](hostile-members.md) | What can one member cost the others? |
+| [Edge CPU](edge-cpu.md) | Where does an edge's CPU time go? |
+| [Handshake size](handshake-size.md), [Random seeding](random-seeding.md) | What makes a console's arrival cheap? |
+| [Scale](scale.md) | What did the largest runs find? |
+
+## The fleet and its disks
+
+| Entry | Question |
+|---|---|
+| [Fleet time](fleet-time.md) | How do edges switch keys together with no wall clock to trust? |
+| [Fleet connections](fleet-connections.md) | How do the log and bulk transfers share a port? |
+| [Log format](log-format.md) | How can the stored log gain fields? |
+| [Old disks](old-disks.md) | How does an edge rejoin when its disk may be out of date? |
+| [Restoring](restoring.md) | How does a restored fleet keep revoked consoles out? |
+| [Taking edges out](taking-edges-out.md) | When is it safe to stop an edge? |
+| [Publishing](publishing.md) | How does a file get to every edge? |
+| [Proofs on disk](proofs-on-disk.md) | How are an object's proofs stored? |
+| [Sick disks](sick-disks.md) | How does an edge judge its disk? |
+
+## Trust
+
+| Entry | Question |
+|---|---|
+| [Tokens](tokens.md) | What can a login service issue, and what does expiry end? |
+| [Identities](identities.md) | When are two spellings the same console? |
+| [Certificates](certificates.md) | How are certificates renewed and revoked? |
+
+## Structure and testing
+
+| Entry | Question |
+|---|---|
+| [QUIC without a runtime](quic-without-a-runtime.md), [One client and one server](sans-io-client-and-server.md) | Why does the protocol do no I/O of its own? |
+| [Simulation](simulation.md) | What did seeded faults find? |
+| [Real lines](real-lines.md) | How was the fabric made to fail where the kernel does? |
+| [Fabric's virtual time](fabric-virtual-time.md), [Fabric across hosts](fabric-across-hosts.md) | How does the simulated network stay accurate on busy machines, and on many? |
+| [Lab consoles](lab-consoles.md), [Lab hosts](lab-hosts.md), [Packet checker](packet-checker.md) | How does the lab run and check a large crowd? |
+| [Audit](audit.md) | What did an independent checker find? |
+| [Flaky tests](flaky-tests.md) | Why did tests fail by chance? |
+| [Baseline](baseline.md) | Which early commit are timings compared with? |
+
+## Designs that were replaced
+
+| Entry | Replaced by |
+|---|---|
+| [Finding the line](finding-the-line.md) from pairs of packets | [Rate control](rate-control.md) |
+| [Judging loss](judging-loss.md) by a table of rules | [Rate control](rate-control.md) |
+| The first [dialer](dialing.md) | [Retry budget](retry-budget.md) |
