@@ -1,6 +1,7 @@
 //! One download, from its options to its outcome.
 
 use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
 
 use tidecast_net::{KernelSockets, Sockets, now};
 use tidecast_profile::FLEET_SERVER_NAME;
@@ -9,6 +10,7 @@ use tidecast_wire::message::ALPN;
 
 use crate::application::{Application, Jobs};
 use crate::driver::Driver;
+use crate::resolver::Resolver;
 use crate::{
     BlockSet, ConsoleProfile, Control, Event, Layout, Line, Name, ObjectId, Progress, ProvenBlock,
     Refusal, Sink, SinkError, TimeSpent,
@@ -161,14 +163,11 @@ impl Download {
     fn fetch(&self, application: &mut Application<'_>) -> Result<Summary, Error> {
         let network = |jobs: &mut dyn Jobs| {
             let profile = &self.options.profile;
-            let no_edges =
-                || io::Error::new(io::ErrorKind::InvalidInput, "the profile names no edges");
-            let socket = self
-                .sockets
-                .console(&profile.network, *profile.edges.first().ok_or_else(no_edges)?)?;
+            let socket = self.sockets.console(&profile.network, first_address(profile)?)?;
+            let resolver = Resolver::new(now(), profile, socket.waker());
             let place = self.line.join(now(), socket.waker());
             let client = Client::new(now(), self.config());
-            Driver::new(client, jobs, place, self.expected).run(socket, &self.control)
+            Driver::new(client, resolver, jobs, place, self.expected).run(socket, &self.control)
         };
         let outcome = if self.on_one_thread {
             network(application)
@@ -183,7 +182,7 @@ impl Download {
         Config {
             tls: profile.tls(),
             server_name: FLEET_SERVER_NAME.to_owned(),
-            edges: profile.edges.clone(),
+            edges: Vec::new(),
             token: token.clone(),
             name: name.clone(),
             multicast: *multicast,
@@ -191,6 +190,13 @@ impl Download {
             seed: rand::random(),
         }
     }
+}
+
+/// An address in the family that the socket will probably need. It opens the other when it has to.
+fn first_address(profile: &ConsoleProfile) -> io::Result<SocketAddr> {
+    let no_edges = || io::Error::new(io::ErrorKind::InvalidInput, "the profile names no edges");
+    let first = profile.edges.first().ok_or_else(no_edges)?;
+    Ok(first.ip().unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into()))
 }
 
 /// Ends a download as soon as its object is known.

@@ -15,6 +15,7 @@ use crate::control::Wishes;
 use crate::diagnosis::Diagnosis;
 use crate::intake::Intake;
 use crate::line::{Claim, Place, TINY_BYTES};
+use crate::resolver::Resolver;
 use crate::{Control, Error, Event, Layout, ObjectId, Progress, ProvenBlock, Summary, Wait};
 
 /// How often a download that waits for its sink looks whether it has caught up.
@@ -30,6 +31,9 @@ const LONG_SLEEP: Duration = Duration::from_secs(60);
 
 pub(crate) struct Driver<'a> {
     client: Client,
+    resolver: Resolver,
+    /// Whether no edge has served or refused it yet, or none answers now.
+    is_searching: bool,
     jobs: &'a mut dyn Jobs,
     place: Place,
     expected: Option<ObjectId>,
@@ -52,6 +56,7 @@ pub(crate) struct Driver<'a> {
 impl<'a> Driver<'a> {
     pub fn new(
         client: Client,
+        resolver: Resolver,
         jobs: &'a mut dyn Jobs,
         place: Place,
         expected: Option<ObjectId>,
@@ -60,6 +65,8 @@ impl<'a> Driver<'a> {
             Default::default();
         Self {
             client,
+            resolver,
+            is_searching: true,
             jobs,
             place,
             expected,
@@ -111,6 +118,7 @@ impl<'a> Driver<'a> {
             if let Some(token) = &wishes.token {
                 self.client.renew_token(now(), token);
             }
+            self.client.learn_edges(now(), self.resolver.poll(now(), self.is_searching));
             self.client.handle_timeout(now());
             self.take_outputs();
             self.change_memberships(socket);
@@ -123,7 +131,8 @@ impl<'a> Driver<'a> {
                 return outcome;
             }
             let mut deadline = self.client.poll_timeout();
-            deadline = turn_begins.map_or(deadline, |begins| begins.min(deadline));
+            let more_edges = self.resolver.deadline().filter(|_| self.is_searching);
+            deadline = [turn_begins, more_edges].into_iter().flatten().fold(deadline, Time::min);
             if waiting {
                 deadline = deadline.min(now() + SINK_POLL);
             }
@@ -224,6 +233,11 @@ impl<'a> Driver<'a> {
     }
 
     fn tell(&mut self, event: Event) {
+        match event {
+            Event::Progress(_) | Event::Refused { .. } => self.is_searching = false,
+            Event::Waiting(Wait::NoAnswer { .. } | Wait::NoHandshake) => self.is_searching = true,
+            _ => {}
+        }
         if !matches!(event, Event::Progress(_) | Event::Key { .. }) {
             tracing::debug!(?event);
         }

@@ -9,6 +9,7 @@ mod driver;
 mod file_sink;
 mod intake;
 mod line;
+mod resolver;
 mod sink;
 
 pub use control::Control;
@@ -17,7 +18,7 @@ pub use file_sink::{FileSink, ProvenReader};
 pub use line::Line;
 pub use sink::{Sink, SinkError};
 pub use tidecast_net::Sockets;
-pub use tidecast_profile::{ConsoleProfile, InvalidProfile, LoadError};
+pub use tidecast_profile::{ConsoleProfile, EdgeAddress, InvalidProfile, LoadError};
 pub use tidecast_receiver::{Event, NoMulticast, PathEstimate, Progress, TimeSpent, Wait};
 pub use tidecast_wire::block_set::BlockSet;
 pub use tidecast_wire::ids::{Name, ObjectId};

@@ -70,7 +70,7 @@ fn main() -> Outcome<()> {
     let (heartbeats, catalogue) = (members_on_every_channel(&title), catalogue_of(title)?);
     let stats = Arc::new(Stats::default());
     let shared = SharedState::new(stats.clone(), Limits { members: 0, connections: 0 }, PROVIDER);
-    let (mut channel_sender, first) = ChannelSender::new(SENDER, SOURCE, shared);
+    let (mut channel_sender, first) = ChannelSender::new(SENDER, &[SOURCE], shared);
     let cache = BlockCache::new(store, Fingerprints::default(), CACHE_BYTES);
     let mut workers = Vec::new();
     for transmitter in
@@ -207,7 +207,12 @@ fn fabric_that_discards() -> Outcome<Network> {
 fn stored_title(scratch: &std::path::Path) -> Outcome<(Store, Title)> {
     let address = (Ipv4Addr::LOCALHOST, 1).into();
     let peer_address = (Ipv4Addr::LOCALHOST, 2).into();
-    let edges = vec![EdgeSpec { console_address: address, peer_address, metrics_listen: None }];
+    let edges = vec![EdgeSpec {
+        console_address: address,
+        peer_address,
+        metrics_listen: None,
+        ipv6_address: None,
+    }];
     let spec = FleetSpec { edges, network: Network::default(), provider: PROVIDER };
     let fleet = FleetDir::create(scratch.join("fleet"), &spec)?;
     let mut config = EdgeConfig::load(fleet.edge_config_path(SENDER))?;

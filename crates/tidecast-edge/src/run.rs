@@ -1,6 +1,7 @@
 //! Starts an edge's parts, and drains it when it is told to stop.
 
 use std::io;
+use std::net::IpAddr;
 use std::num::NonZero;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
@@ -159,9 +160,11 @@ fn start_shards(
 ) -> Result<Vec<Thread>, Error> {
     let (address, count) = (config.console_address, shards(config));
     let tls = context.fleet.credentials().console_tls();
-    let sockets = sockets
-        .edge(&config.network, address, count as u8)
-        .map_err(cannot(format!("listen for consoles on {address}")))?;
+    let sockets = match config.ipv6_address {
+        Some(ipv6) => sockets.dual_stack_edge(&config.network, [address, ipv6], count as u8),
+        None => sockets.edge(&config.network, address, count as u8),
+    };
+    let sockets = sockets.map_err(cannot("listen for consoles"))?;
     let (queues, strays): (Vec<_>, Vec<_>) = (0..count).map(|_| mpsc::sync_channel(STRAYS)).unzip();
     let siblings: Vec<_> = queues.into_iter().zip(sockets.iter().map(Socket::waker)).collect();
     let start = |(index, (socket, strays))| {
@@ -190,9 +193,11 @@ fn start_senders(
     context: &Context,
     heartbeats: tokio::sync::mpsc::Receiver<(tidecast_wire::ids::EdgeId, bytes::Bytes)>,
 ) -> Result<Vec<Thread>, Error> {
-    let source = config.console_address.ip();
+    let addresses = [config.console_address].into_iter().chain(config.ipv6_address);
+    let sources = Vec::from_iter(addresses.map(|address| address.ip()));
     let disk = start_disk("channel-disk", context)?;
-    let (mut channel_sender, first) = ChannelSender::new(config.id, source, context.shared.clone());
+    let (mut channel_sender, first) =
+        ChannelSender::new(config.id, &sources, context.shared.clone());
     let count = shards(config).div_ceil(2).min(MAX_TRANSMITTERS);
     let transmitters =
         [first].into_iter().chain((1..count).map(|_| channel_sender.add_transmitter()));
@@ -200,11 +205,13 @@ fn start_senders(
         KeyLog::open(path).map_err(cannot(format!("open the key log {}", path.display())))
     };
     let start = |(index, transmitter)| {
-        let socket = sockets
-            .sender(&config.network, source)
-            .and_then(|socket| socket.set_dscp(config.channels.dscp).map(|()| socket))
-            .map_err(cannot(format!("send channels from {source}")))?;
-        let socket = ChannelSocket::new(socket, config.key_log.as_deref().map(open).transpose()?);
+        let from = |&source: &IpAddr| {
+            (sockets.sender(&config.network, source))
+                .and_then(|socket| socket.set_dscp(config.channels.dscp).map(|()| socket))
+                .map_err(cannot(format!("send channels from {source}")))
+        };
+        let sockets = sources.iter().map(from).collect::<Result<_, _>>()?;
+        let socket = ChannelSocket::new(sockets, config.key_log.as_deref().map(open).transpose()?);
         let (context, disk) = (context.clone(), disk.clone());
         spawn(format!("transmitter-{index}"), move || {
             sender::run_transmitter(&context, transmitter, disk, socket);

@@ -65,25 +65,25 @@ pub(crate) fn run_transmitter(
         socket.lease_checked = moment.now;
         let due = transmitter.run(moment, &mut disk, &mut socket);
         if socket.is_stale() {
-            socket.socket.discard();
+            socket.sockets.iter_mut().for_each(|(socket, _)| socket.discard());
         }
-        socket.socket.flush();
+        socket.sockets.iter_mut().for_each(|(socket, _)| socket.flush());
         sleep(Transmitter::wake_time(moment.now, due) - now());
     }
 }
 
 /// Where one transmitter's packets and keys go.
 pub(crate) struct ChannelSocket {
-    socket: Socket,
+    /// The main one, then any for IPv6, each with the failures that the transmitter has been told of.
+    sockets: Vec<(Socket, u64)>,
     key_log: Option<KeyLog>,
     lease_checked: Time,
-    /// The socket's failures that the transmitter has been told of.
-    failures: u64,
 }
 
 impl ChannelSocket {
-    pub fn new(socket: Socket, key_log: Option<KeyLog>) -> Self {
-        Self { socket, key_log, lease_checked: now(), failures: 0 }
+    pub fn new(sockets: Vec<Socket>, key_log: Option<KeyLog>) -> Self {
+        let sockets = sockets.into_iter().map(|socket| (socket, 0)).collect();
+        Self { sockets, key_log, lease_checked: now() }
     }
 
     /// Whether the thread was frozen since then. Its keys may have gone out of use meanwhile.
@@ -98,10 +98,11 @@ impl ChannelOutput for ChannelSocket {
             let cause = "they were sealed before a pause".to_owned();
             return Err(Unsent { packets: packets.len() / packet_len, cause });
         }
-        self.socket.send(group, packets, packet_len);
-        let counters = self.socket.counters();
-        let failed =
-            counters.send_failures - std::mem::replace(&mut self.failures, counters.send_failures);
+        let index = if group.is_ipv6() { self.sockets.len() - 1 } else { 0 };
+        let (socket, failures) = &mut self.sockets[index];
+        socket.send(group, packets, packet_len);
+        let counters = socket.counters();
+        let failed = counters.send_failures - std::mem::replace(failures, counters.send_failures);
         if failed == 0 {
             return Ok(());
         }

@@ -45,6 +45,18 @@ impl Sockets for FabricSockets {
         (0..shards).map(|shard| Socket::new(open(shard)?)).collect()
     }
 
+    fn dual_stack_edge(
+        &self,
+        network: &Network,
+        addresses: [SocketAddr; 2],
+        shards: u8,
+    ) -> io::Result<Vec<Socket>> {
+        if let Network::Fabric(_) = network {
+            ipv4(addresses[1].ip())?;
+        }
+        KernelSockets.dual_stack_edge(network, addresses, shards)
+    }
+
     fn sender(&self, network: &Network, source: IpAddr) -> io::Result<Socket> {
         let Network::Fabric(at) = network else { return KernelSockets.sender(network, source) };
         Socket::new(AttachedSocket::attach(at, Party::Sender(ipv4(source)?))?)

@@ -209,6 +209,7 @@ fn spec(edges: u16) -> FleetSpec {
             console_address: SocketAddr::new(peer_address.ip(), 443),
             peer_address,
             metrics_listen: None,
+            ipv6_address: None,
         }
     };
     let rate = 1_000_000_000;

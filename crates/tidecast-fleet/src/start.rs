@@ -137,6 +137,7 @@ async fn start(
     tokio::spawn(epochs::commit_epochs(node.clone()));
     tokio::spawn(membership::follow_membership(node.clone()));
     tokio::spawn(changes::announce_move(node.clone(), config.console_address));
+    tokio::spawn(changes::announce_ipv6(node.clone(), config.ipv6_address));
     tokio::spawn(membership::reconcile(node.clone()));
     tokio::spawn(revocations::submit_queued(node.clone(), pending_revocations));
     Ok((node, inbox))

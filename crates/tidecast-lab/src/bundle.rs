@@ -52,5 +52,10 @@ pub(crate) fn unpack(
 }
 
 fn edge_spec(edge: u16, peer_address: SocketAddr) -> EdgeSpec {
-    EdgeSpec { console_address: edge_address(edge.into()), peer_address, metrics_listen: None }
+    EdgeSpec {
+        console_address: edge_address(edge.into()),
+        peer_address,
+        metrics_listen: None,
+        ipv6_address: None,
+    }
 }

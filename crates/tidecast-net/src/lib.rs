@@ -14,7 +14,7 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use tidecast_wire::time::Time;
 
-pub use kernel::KernelSockets;
+pub use kernel::{KernelSockets, has_route};
 pub use socket::{Datagram, MulticastPath, Socket, SocketCounters};
 pub use tidecast_profile::{Attachment, Network};
 pub use transport::{Sockets, Transport};

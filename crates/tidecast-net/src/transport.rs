@@ -9,10 +9,19 @@ use crate::{Datagram, MulticastPath, Network, Socket, SocketCounters, Waker};
 
 /// Opens sockets on the network that a profile or config names.
 pub trait Sockets: Sync {
-    /// Opens a console's socket, in the address family of the edge `toward`.
+    /// Opens a console's socket, in the address family of the edge `toward`. The kernel's sends to the other too.
     fn console(&self, network: &Network, toward: SocketAddr) -> io::Result<Socket>;
     /// Opens `shards` sockets on one address. Arrivals are spread over them by source address.
     fn edge(&self, network: &Network, address: SocketAddr, shards: u8) -> io::Result<Vec<Socket>>;
+    /// The same, but each socket has an address in both families.
+    fn dual_stack_edge(
+        &self,
+        _: &Network,
+        _: [SocketAddr; 2],
+        _shards: u8,
+    ) -> io::Result<Vec<Socket>> {
+        Err(io::Error::new(io::ErrorKind::Unsupported, "this network has one address family"))
+    }
     /// Opens a socket that sends to groups from `source`.
     fn sender(&self, network: &Network, source: IpAddr) -> io::Result<Socket>;
 }

@@ -2,11 +2,11 @@
 //! certificates but not make them.
 
 mod authority;
+mod edge_address;
 mod network;
 pub mod tls;
 mod version;
 
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::{fs, io};
@@ -14,6 +14,7 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 
 pub use authority::Authority;
+pub use edge_address::{EdgeAddress, InvalidEdgeAddress};
 pub use network::{Attachment, Network};
 pub use version::Version;
 
@@ -25,8 +26,8 @@ pub const FLEET_SERVER_NAME: &str = "tidecast";
 #[serde(deny_unknown_fields)]
 pub struct ConsoleProfile {
     version: Version,
-    /// Edges to try. Any one that is up will do.
-    pub edges: Vec<SocketAddr>,
+    /// Edges to try. Any one that is up will do. The first one's address family is tried first.
+    pub edges: Vec<EdgeAddress>,
     authority: Authority,
     /// How this console reaches the network.
     pub network: Network,
@@ -49,7 +50,7 @@ pub struct LoadError {
 
 impl ConsoleProfile {
     /// The profile of a fleet.
-    pub fn new(edges: Vec<SocketAddr>, authority: Authority, network: Network) -> Self {
+    pub fn new(edges: Vec<EdgeAddress>, authority: Authority, network: Network) -> Self {
         Self { version: Version, edges, authority, network }
     }
 

@@ -17,7 +17,7 @@ use crate::{DownloadState, Event, LineUse, Output, Progress, Settings, TimeSpent
 
 /// What a [`Client`] downloads, from where, and as whom.
 pub struct Config {
-    /// Edges to try. Any one that is up will do.
+    /// Edges to try. Any one that is up will do. [`Client::learn_edges`] adds more.
     pub edges: Vec<SocketAddr>,
     /// TLS that accepts only the fleet's edges.
     pub tls: rustls::ClientConfig,
@@ -63,6 +63,14 @@ impl Client {
             download: DownloadState::new(now, settings),
             connections: Connections::new(now, endpoint, &edges, &mut rng),
             due: now,
+        }
+    }
+
+    /// Adds edges to try, such as those that a host name has turned out to stand for.
+    pub fn learn_edges(&mut self, now: Time, edges: Vec<SocketAddr>) {
+        if !edges.is_empty() {
+            self.download.learn_edges(edges);
+            self.connections.obey(now, &mut self.download);
         }
     }
 

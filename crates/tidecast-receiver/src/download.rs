@@ -74,6 +74,8 @@ pub struct DownloadState {
     /// When the present connection was made, and whether its edge has made an offer.
     connection: Option<(Time, bool)>,
     announce: Option<frame::Announce>,
+    /// The address family of the last edge to serve it, and so of its channels' groups.
+    is_ipv6: bool,
     /// An edge that the console has been invited to move to, until it is dialled.
     pub(crate) home_edge: Option<SocketAddr>,
     started: Time,
@@ -113,6 +115,7 @@ impl DownloadState {
             transfer: None,
             connection: None,
             announce: None,
+            is_ipv6: false,
             home_edge: None,
             started: now,
             last_run: now,
@@ -225,6 +228,10 @@ impl DownloadState {
         if self.connection.is_some_and(|(since, _)| since <= now) {
             self.take_up(now, *offer);
         }
+    }
+
+    pub(crate) fn learn_edges(&mut self, edges: Vec<SocketAddr>) {
+        self.outbox.commands.push_back(Command::LearnEdges(edges));
     }
 
     /// A connection to an edge is ready.
@@ -341,7 +348,9 @@ impl DownloadState {
             self.fail(Failure::Refused(reason));
         }
         let last_run = std::mem::replace(&mut self.last_run, now);
-        if now - last_run > ASLEEP || self.paused || self.wanted.is_idle() {
+        // Until an edge has made an offer, it waits for the fleet and not for its turn.
+        let is_idle = self.wanted.is_idle() && self.transfer.is_some();
+        if now - last_run > ASLEEP || self.paused || is_idle {
             (self.awake_since, self.counted_from) = (now, now - self.waited(last_run));
         }
         let deadline =

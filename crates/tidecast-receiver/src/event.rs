@@ -76,6 +76,9 @@ pub enum Wait {
         /// Edges that did answer, with a certificate or a version that the console can't accept.
         foreign: usize,
     },
+    /// The profile has only host names, and none has been resolved.
+    #[error("no edge's host name has resolved to an address")]
+    NoAddress,
     /// Small packets get through, and handshakes don't.
     #[error(
         "edges answer, but no handshake ends: they are overloaded, or large packets are dropped"

@@ -161,7 +161,7 @@ impl Edge {
         let limits = Limits { members: u64::MAX, connections: u64::MAX };
         let shared = SharedState::new(Arc::default(), limits, provider);
         let (sender, transmitter) =
-            ChannelSender::new(EdgeId(id as u16), edge_address(id).ip(), shared.clone());
+            ChannelSender::new(EdgeId(id as u16), &[edge_address(id).ip()], shared.clone());
         Self {
             sender,
             transmitter,

@@ -15,7 +15,7 @@ use super::laggards::Laggards;
 use super::links::ChannelSet;
 use super::reach::SilentSenders;
 use super::shared::SharedState;
-use tidecast_wire::catalogue::{EPOCH_LEAD, Epoch};
+use tidecast_wire::catalogue::{EPOCH_LEAD, Epoch, Stack};
 use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::keys::CHANNEL_SUITE;
@@ -164,9 +164,14 @@ impl Grants {
     }
 
     /// Tells the console of changes in its channels' sources that are this urgent at least.
-    pub fn follow_sources(&mut self, table: &SourceTable, least: Urgency, tell: Tell<'_>) {
+    pub fn follow_sources(
+        &mut self,
+        (table, stack): (&SourceTable, Stack),
+        least: Urgency,
+        tell: Tell<'_>,
+    ) {
         for grant in self.channels.iter_mut().filter(|grant| grant.held) {
-            grant.follow_sources(table.of(grant.channel), least, tell);
+            grant.follow_sources(table.of(grant.channel, stack), least, tell);
         }
     }
 

@@ -145,7 +145,7 @@ pub enum Item {
         /// The link.
         #[n(1)]
         link: LinkIndex,
-        /// The title.
+        /// The title. Bit 31 is set for its consoles on the added IPv6 stack.
         #[n(2)]
         title: u32,
         /// What they ask of it.

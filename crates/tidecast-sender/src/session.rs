@@ -281,7 +281,7 @@ impl Session {
             && fleet_view.sources.get(&title.number).is_some_and(|sources| {
                 self.grants.grant(
                     channel,
-                    sources.of(channel),
+                    sources.of(channel, self.links.attachment.stack),
                     (moment, shared, &self.channel_map),
                     tell,
                 )
@@ -308,7 +308,9 @@ impl Session {
         self.links.measure(moment.now, measured, speaks);
         self.fetches.line_bps = measured.line_bps;
         let home = self.links.invite_home(moment.now, &fleet_view.loads);
-        if let Some(address) = home.and_then(|home| moment.catalogue.edges.get(&home)) {
+        if let Some(address) =
+            home.and_then(|home| moment.catalogue.edges_on(self.links.attachment.stack).get(&home))
+        {
             shared.stats.invitations.add(1);
             tell(ToConsole::Own(Notice::HomeEdge(*address)));
         }

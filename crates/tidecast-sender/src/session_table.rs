@@ -274,7 +274,8 @@ impl SessionTable {
             _ => 2000..6000,
         };
         let retry_after = Duration::from_millis(self.rng.random_range(millis));
-        let edges = if reason.is_final() { Vec::new() } else { edges(moment) };
+        let address = address_of(session_id, connections);
+        let edges = if reason.is_final() { Vec::new() } else { edges(moment, address) };
         connections
             .tell(session_id, &ToConsole::Own(Notice::Refused { reason, retry_after, edges }));
     }
@@ -325,14 +326,19 @@ impl SessionTable {
         let place =
             self.shared.places.take(&console, title.number, room).ok_or(Refusal::Overloaded)?;
         let (table, address) = (&self.fleet_view.links, address_of(session_id, connections));
-        let mut links = ConsoleLinks::new(moment.now, table.clone(), address, title);
+        let mut links = ConsoleLinks::new(
+            moment.now,
+            table.clone(),
+            (address, moment.catalogue.stack_of(address)),
+            title,
+        );
         let provider = table.map.description();
         let offer = Offer {
             layout: title.layout,
             stripes: title.stripes.clone(),
             slowest_line_bps: provider.slowest_line_bps,
             fastest_line_bps: provider.fastest_line_bps,
-            edges: edges(moment),
+            edges: edges(moment, address),
             now: moment.fleet_now.unwrap_or_default(),
             channel_status: links.channel_status(channel_status),
         };
@@ -368,7 +374,11 @@ impl SessionTable {
                     self.fleet_view.sources.get(&session.channel_map.title.number)
             {
                 let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
-                session.grants.follow_sources(sources, Urgency::AtOnce, tell);
+                session.grants.follow_sources(
+                    (sources, session.links.attachment.stack),
+                    Urgency::AtOnce,
+                    tell,
+                );
             }
         }
     }
@@ -460,7 +470,11 @@ impl SessionTable {
                             if let Some(sources) =
                                 self.fleet_view.sources.get(&context.2.title.number)
                             {
-                                session.grants.follow_sources(sources, urgency, tell);
+                                session.grants.follow_sources(
+                                    (sources, session.links.attachment.stack),
+                                    urgency,
+                                    tell,
+                                );
                             }
                             session.follow_links(moment.now, &self.fleet_view, tell);
                             if keyed {
@@ -549,6 +563,7 @@ fn address_of(session_id: SessionId, connections: &dyn Connections) -> IpAddr {
     address.map_or(Ipv6Addr::UNSPECIFIED.into(), |address| address.ip().to_canonical())
 }
 
-fn edges(moment: Moment<'_>) -> Vec<SocketAddr> {
-    moment.catalogue.edges.values().copied().collect()
+/// The edges' addresses in a console's family.
+fn edges(Moment { catalogue, .. }: Moment<'_>, console: IpAddr) -> Vec<SocketAddr> {
+    catalogue.edges_on(catalogue.stack_of(console)).values().copied().collect()
 }

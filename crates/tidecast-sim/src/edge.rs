@@ -137,7 +137,7 @@ impl Edge {
         let shared = SharedState::new(stats.clone(), limits, scenario.provider);
         let disk = std::mem::replace(&mut self.disk, Disk::Kept);
         let (me, source) = (EdgeId(index as u16), edge_address(index).ip());
-        let (channel_sender, transmitter) = ChannelSender::new(me, source, shared.clone());
+        let (channel_sender, transmitter) = ChannelSender::new(me, &[source], shared.clone());
         Process {
             replica: log.replica(disk == Disk::Old),
             servers: Servers::new(index, &shared, stats, &mut self.rng),

@@ -30,7 +30,8 @@ pub(crate) fn edge() -> rustls::ServerConfig {
 fn make() -> Result<Tls, Box<dyn std::error::Error>> {
     let scratch = tempfile::tempdir()?;
     let (console_address, peer_address) = (edge_address(0), edge_address(1));
-    let edges = vec![EdgeSpec { console_address, peer_address, metrics_listen: None }];
+    let edges =
+        vec![EdgeSpec { console_address, peer_address, metrics_listen: None, ipv6_address: None }];
     let spec =
         FleetSpec { edges, network: Default::default(), provider: Scenario::calm(0).provider };
     let fleet = FleetDir::create(scratch.path().join("fleet"), &spec)?;

@@ -30,6 +30,7 @@ impl Disk {
             console_address: ([127, 0, 0, 1], 1).into(),
             peer_address: ([127, 0, 0, 1], 2).into(),
             metrics_listen: None,
+            ipv6_address: None,
         };
         let provider = Provider {
             slowest_line_bps: 10_000_000,

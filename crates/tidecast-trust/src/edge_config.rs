@@ -27,6 +27,9 @@ pub struct EdgeConfig {
     pub data_dir: PathBuf,
     /// Where consoles reach it. The IP is also the source of its multicast.
     pub console_address: SocketAddr,
+    /// The same for consoles on IPv6, if `console_address` is IPv4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ipv6_address: Option<SocketAddr>,
     /// Where it listens for other edges and for admin commands.
     pub peer_listen: SocketAddr,
     /// Where it serves metrics and its health check over HTTP.
@@ -74,6 +77,9 @@ pub struct Peer {
     pub peer_address: SocketAddr,
     /// Where consoles reach it.
     pub console_address: SocketAddr,
+    /// Where they reach it over IPv6, if the other is IPv4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ipv6_address: Option<SocketAddr>,
 }
 
 impl EdgeConfig {
@@ -150,6 +156,7 @@ impl EdgeConfig {
         if self.scrub_every.is_some_and(|Span(every)| every < Duration::from_secs(1)) {
             return Err("`scrub_every` must be 1s or more".into());
         }
+        check_ipv6(self.console_address, self.ipv6_address)?;
         check_reachable(self.console_address)
     }
 }
@@ -160,11 +167,14 @@ pub(crate) fn check_peers(peers: &[Peer]) -> Result<(), String> {
         if !ids.insert(peer.id) {
             return Err(format!("edge {} is listed twice", peer.id));
         }
-        // A console has one socket for all edges.
+        // Any edge must be able to take over any channel, for the same members.
         if peer.console_address.is_ipv4() != peers[0].console_address.is_ipv4() {
-            return Err("the edges' console addresses must be all IPv4 or all IPv6".into());
+            return Err("the edges' console addresses must be all IPv4 or all IPv6. To serve both, give each edge one of each, as in 192.0.2.1+2001:db8::1".into());
         }
-        for address in [peer.peer_address, peer.console_address] {
+        check_ipv6(peer.console_address, peer.ipv6_address)?;
+        for address in
+            [peer.peer_address, peer.console_address].into_iter().chain(peer.ipv6_address)
+        {
             check_reachable(address)?;
             if !addresses.insert(address) {
                 return Err(format!("the address {address} is used twice"));
@@ -172,6 +182,15 @@ pub(crate) fn check_peers(peers: &[Peer]) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+fn check_ipv6(main: SocketAddr, added: Option<SocketAddr>) -> Result<(), String> {
+    match added {
+        Some(added) if main.is_ipv6() || added.ip().to_canonical().is_ipv4() => {
+            Err("`ipv6_address` must be IPv6, beside a `console_address` that is IPv4".into())
+        }
+        _ => added.map_or(Ok(()), check_reachable),
+    }
 }
 
 fn check_reachable(address: SocketAddr) -> Result<(), String> {

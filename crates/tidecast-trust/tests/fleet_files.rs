@@ -104,7 +104,7 @@ fn a_new_edge_never_takes_a_removed_id() {
     let config = EdgeConfig::load(fleet.edge_config_path(EdgeId(2))).unwrap();
     assert_eq!(config.peers, [edge(1).peer(EdgeId(0)), edge(3).peer(EdgeId(2))]);
     let profile = ConsoleProfile::load(fleet.console_profile_path()).unwrap();
-    assert_eq!(profile.edges, [edge(1).console_address, edge(3).console_address]);
+    assert_eq!(profile.edges, [edge(1).console_address.into(), edge(3).console_address.into()]);
 }
 
 #[test]

@@ -319,6 +319,13 @@ pub struct Offer {
     pub channel_status: ChannelStatus,
 }
 
+impl Offer {
+    /// Whether the console is served over IPv6. Its edges, groups and sources are all of one family.
+    pub fn is_ipv6(&self) -> bool {
+        self.edges.first().is_some_and(SocketAddr::is_ipv6)
+    }
+}
+
 /// Where a title's channels were at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 #[cbor(map)]

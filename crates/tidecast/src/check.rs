@@ -33,7 +33,8 @@ fn check(path: &Path) -> Result<()> {
         check_fleet(&FleetDir::open(path.parent().unwrap_or(path))?)
     } else if keys.contains_key("edges") {
         let edges = ConsoleProfile::load(path)?.edges;
-        Ok(say!("{}: a console profile for the edges {edges:?}", path.display())?)
+        let edges = Vec::from_iter(edges.iter().map(ToString::to_string)).join(", ");
+        Ok(say!("{}: a console profile for the edges [{edges}]", path.display())?)
     } else {
         check_edge(path, &EdgeConfig::load(path)?)
     }

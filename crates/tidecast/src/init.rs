@@ -1,13 +1,14 @@
 //! `tidecast init`.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use tidecast_net::Network;
 use tidecast_trust::units::Rate;
-use tidecast_trust::{ChannelSettings, EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
+use tidecast_trust::{ChannelSettings, EdgeAddress, EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::catalogue::groups::GroupRange;
 use tidecast_wire::mtu::Mtu;
@@ -21,9 +22,13 @@ pub struct Init {
     /// The folder to make
     #[arg(long, visible_alias = "fleet")]
     dir: PathBuf,
-    /// The edges' IP addresses or host names, separated by spaces or commas
+    /// The edges' IP addresses or host names, separated by spaces or commas. To serve both IPv4 and
+    /// IPv6, give each edge one of each, as in 192.0.2.1+2001:db8::1
     #[arg(required = true, value_name = "HOST", value_delimiter = ',')]
     hosts: Vec<String>,
+    /// List these in console.toml in place of the edges' addresses, such as edges.example.net:4433
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    profile_edges: Vec<EdgeAddress>,
     /// What the edges may send in all, such as 40Gbit
     #[arg(long, value_name = "RATE")]
     backbone: Rate,
@@ -85,7 +90,13 @@ impl Init {
         };
         let channels =
             ChannelSettings { mtu: self.mtu.try_into()?, groups: self.groups, dscp: self.dscp };
-        let fleet = FleetDir::create_with(&self.dir, &spec, channels)?;
+        let with_ipv6 = spec.edges.iter().filter(|edge| edge.ipv6_address.is_some()).count();
+        ensure!(
+            [0, spec.edges.len()].contains(&with_ipv6),
+            "give every edge an IPv6 address too, or none"
+        );
+        let mut fleet = FleetDir::create_with(&self.dir, &spec, channels)?;
+        fleet.set_profile_edges(self.profile_edges)?;
         say!("Made a fleet in {}. Keep its *.key files secret.", fleet.path().display())?;
         for edge in fleet.edges() {
             say!("  Copy edge-{} to {}", edge.id, edge.console_address.ip())?;
@@ -103,7 +114,7 @@ impl Init {
 impl Ports {
     /// An edge on `host`. Unless told otherwise, it serves metrics the way that `sibling` does.
     pub fn on(&self, host: &str, sibling: Option<&EdgeConfig>) -> Result<EdgeSpec> {
-        let ip = resolve(host)?;
+        let (ip, ipv6) = resolve(host)?;
         let inherited = sibling.and_then(|sibling| {
             let address = sibling.metrics_listen?;
             let on_any_host = address.ip().is_loopback() || address.ip().is_unspecified();
@@ -116,19 +127,28 @@ impl Ports {
         }
         Ok(EdgeSpec {
             console_address: (ip, self.console_port).into(),
+            ipv6_address: ipv6.map(|ip| (ip, self.console_port).into()),
             peer_address: (ip, self.peer_port).into(),
             metrics_listen: Some(metrics),
         })
     }
 }
 
-/// An SSM join names its source, so an edge must have exactly one address.
-fn resolve(host: &str) -> Result<IpAddr> {
-    let found = (host, 0)
-        .to_socket_addrs()
-        .with_context(|| format!("{host:?} is not an IP address or a known host name"))?;
-    match found.map(|address| address.ip()).collect::<Vec<_>>()[..] {
-        [ip] => Ok(ip),
-        ref several => bail!("{host} has the addresses {several:?}: give the one to use"),
+/// An edge's address, and any IPv6 one beside it. An SSM join names its source, so an edge can't have
+/// two in one family.
+fn resolve(hosts: &str) -> Result<(IpAddr, Option<IpAddr>)> {
+    let mut addresses = BTreeSet::new();
+    for host in hosts.split('+') {
+        let found = (host, 0)
+            .to_socket_addrs()
+            .with_context(|| format!("{host:?} is not an IP address or a known host name"))?;
+        addresses.extend(found.map(|address| address.ip()));
+    }
+    match Vec::from_iter(addresses)[..] {
+        [ip] => Ok((ip, None)),
+        [ipv4 @ IpAddr::V4(_), ipv6 @ IpAddr::V6(_)] => Ok((ipv4, Some(ipv6))),
+        ref several => {
+            bail!("{hosts} has the addresses {several:?}: give the one to use, or IPV4+IPV6")
+        }
     }
 }

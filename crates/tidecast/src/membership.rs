@@ -133,7 +133,13 @@ impl NewHost {
         // An edge's folder may have been moved to its host.
         let configs = fleet.edges().iter().rev().map(|edge| fleet.edge_config_path(edge.id));
         let sibling = configs.filter_map(|path| EdgeConfig::load(path).ok()).next();
-        self.ports.on(&self.host, sibling.as_ref())
+        let spec = self.ports.on(&self.host, sibling.as_ref())?;
+        ensure!(
+            spec.ipv6_address.is_some()
+                || fleet.edges().iter().any(|edge| edge.ipv6_address.is_none()),
+            "the fleet serves IPv6 too, so give both addresses, as in 192.0.2.1+2001:db8::1"
+        );
+        Ok(spec)
     }
 }
 

@@ -120,19 +120,26 @@ fn parse_list(bytes: &[u8], literal: bool) -> Result<BTreeSet<ConsoleId>> {
     ensure!(!malformed, "it is not UTF-8, or UTF-16 with a byte order mark: save it as UTF-8");
     let mut consoles = BTreeSet::new();
     for (number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
-        if let Some(mark) = line.trim().chars().find(|c| TABLE_MARKS.contains(c) && !literal) {
+        let cell = if literal { line } else { only_cell(line) };
+        if let Some(mark) = cell.chars().find(|c| TABLE_MARKS.contains(c) && !literal) {
             bail!(
                 "line {number}, {line:?}, has a {mark:?}, like a row of a table. Save one plain column, \
                  or add --literal if it is part of the identity"
             );
         }
-        match console_id(line) {
+        match console_id(cell) {
             Err(NameError::Length(0)) => {}
             console => _ = consoles.insert(console.with_context(|| format!("line {number}"))?),
         }
     }
     ensure!(!consoles.is_empty(), "it names no console");
     Ok(consoles)
+}
+
+/// A line without the quotes and empty columns that a spreadsheet puts around one cell.
+fn only_cell(line: &str) -> &str {
+    let cell = line.trim().trim_end_matches([',', ';']);
+    cell.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(cell)
 }
 
 #[cfg(test)]
@@ -147,7 +154,12 @@ mod tests {
     #[test]
     fn a_list_reads_the_same_however_it_was_saved() {
         let utf_16 = "\u{feff}a 1\r\nzoé".encode_utf16().flat_map(u16::to_le_bytes).collect();
-        let texts = ["a 1\nzoé", "\u{feff}zoé\r\n\r\n a\u{a0}1\t\r\n", "a 1\rzoe\u{301}\ra 1\r"];
+        let texts = [
+            "a 1\nzoé",
+            "\"a 1\"\nzoé;;",
+            "\u{feff}zoé\r\n\r\n a\u{a0}1\t\r\n",
+            "a 1\rzoe\u{301}\ra 1\r",
+        ];
         for bytes in texts.map(Vec::from).into_iter().chain([utf_16]) {
             assert_eq!(parsed(&bytes, false).unwrap(), "a 1|zoé");
         }
@@ -158,7 +170,7 @@ mod tests {
     fn what_may_name_the_wrong_console_is_an_error() {
         let cases: [(&[u8], _); _] = [
             (b"a\r\nb,stolen\r\n", "line 2"),
-            (b"\"a\"", "row of a table"),
+            (b"\"a\",\"b\"", "row of a table"),
             (b"a\n\nb\0", "line 3: a name can't contain"),
             (b"zo\xe9", "not UTF-8"),
             (b"\r\n", "no console"),

@@ -166,6 +166,7 @@ fn on_free_ports(edges: u16) -> io::Result<Vec<EdgeSpec>> {
             console_address: edge_address(edge.into()),
             peer_address,
             metrics_listen: Some(peer_address),
+            ipv6_address: None,
         }
     };
     Ok((0..edges).map(spec).collect())

@@ -40,7 +40,12 @@ impl Edge {
     ) -> Outcome<Self> {
         let scratch = tempfile::tempdir()?;
         let [address, peer_address] = [4433, 4435].map(|port| (Ipv4Addr::LOCALHOST, port).into());
-        let edges = vec![EdgeSpec { console_address: address, peer_address, metrics_listen: None }];
+        let edges = vec![EdgeSpec {
+            console_address: address,
+            peer_address,
+            metrics_listen: None,
+            ipv6_address: None,
+        }];
         let network = Network::Kernel { interface: Some("lo".to_owned()), ttl: 0 };
         let spec = FleetSpec { edges, network, provider };
         let fleet = FleetDir::create(scratch.path().join("fleet"), &spec)?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::{Fleet, FleetStatus};
@@ -30,6 +31,9 @@ pub struct EdgeReport {
     /// The admins' certificates that it has admitted since it started, but for those since revoked.
     #[serde(default)]
     pub admins: Vec<Certificate>,
+    /// Where it serves consoles over IPv6, beside IPv4.
+    #[serde(default)]
+    pub ipv6_address: Option<SocketAddr>,
     /// Its view of the replicated log.
     pub fleet: FleetStatus,
     /// Its copies of objects.
@@ -112,6 +116,7 @@ impl EdgeReport {
             version: VERSION.into(),
             certificate: Some(fleet.credentials().certificate()),
             admins: fleet.admins_seen(),
+            ipv6_address: catalogue.ipv6_edges.get(&status.edge).copied(),
             fleet: status,
             store: store.status(),
             stats: stats.snapshot(),

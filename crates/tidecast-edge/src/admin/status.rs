@@ -132,7 +132,18 @@ impl Status {
 
     fn risks(&self) -> Vec<String> {
         let unlisted = self.voters.iter().filter(|&&id| self.edges.iter().all(|e| e.id != id));
-        unlisted.map(|id| format!("edge {id} votes, but this fleet.toml lacks it")).collect()
+        let unlisted = unlisted.map(|id| format!("edge {id} votes, but this fleet.toml lacks it"));
+        let reports = self.edges.iter().filter_map(|edge| edge.report.as_ref());
+        let serves_ipv6 = reports.clone().any(|report| report.ipv6_address.is_some());
+        let without =
+            reports.filter(|r| serves_ipv6 && r.fleet.caught_up && r.ipv6_address.is_none());
+        let without = without.map(|report| {
+            format!(
+                "edge {} has no `ipv6_address`, so its channels reach no IPv6 console",
+                report.fleet.edge
+            )
+        });
+        unlisted.chain(without).collect()
     }
 }
 

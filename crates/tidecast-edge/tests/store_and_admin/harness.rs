@@ -217,6 +217,7 @@ fn edge_spec(host: IpAddr, edge: EdgeId) -> EdgeSpec {
         console_address: (host, 21_000 + edge.0).into(),
         peer_address: (host, 22_000 + edge.0).into(),
         metrics_listen: None,
+        ipv6_address: None,
     }
 }
 

@@ -6,12 +6,13 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::{Epoch, Title};
-use tidecast_wire::ids::{ConsoleId, Name};
+use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::time::FleetTime;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
@@ -31,6 +32,8 @@ pub enum Command {
     RevokeUnlessUndone(Vec<Revocation>),
     /// Undoes exactly these revocations, so that a late repeat can't undo a newer one.
     Unrevoke(Vec<Revocation>),
+    /// Gives an edge an IPv6 address for consoles beside its own, or takes it away.
+    SetIpv6Address(EdgeId, Option<SocketAddr>),
     /// Keeps every console out, because the log was restored and may lack changes.
     Hold,
     Resume,

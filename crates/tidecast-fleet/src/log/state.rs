@@ -66,6 +66,11 @@ impl State {
             Command::Revoke(consoles) => self.revoke(consoles)?,
             Command::RevokeUnlessUndone(revocations) => self.revoke_unless_undone(revocations)?,
             Command::Unrevoke(revocations) => self.unrevoke(revocations)?,
+            Command::SetIpv6Address(edge, address) => {
+                let Catalogue { edges, ipv6_edges, .. } = self.edit();
+                ipv6_edges.remove(&edge);
+                ipv6_edges.extend(edges.get(&edge).and(address).map(|address| (edge, address)));
+            }
             Command::Hold => self.edit().held = true,
             Command::Resume => self.edit().held = false,
             Command::Mark(marks) => self.mark(marks),
@@ -116,6 +121,8 @@ impl State {
         let voters: BTreeSet<_> = membership.voter_ids().collect();
         let edges = membership.nodes().filter(|(node, _)| voters.contains(node));
         self.edit().edges = edges.map(|(node, addresses)| (node.edge, addresses.console)).collect();
+        let Catalogue { edges, ipv6_edges, .. } = self.edit();
+        ipv6_edges.retain(|edge, _| edges.contains_key(edge));
         self.removed.extend(self.membership.nodes().map(|(node, _)| node.edge));
         self.removed.retain(|edge| membership.nodes().all(|(node, _)| node.edge != *edge));
         self.membership = StoredMembershipOf::<Types>::new(Some(since), membership);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{sleep, timeout};
 
@@ -162,4 +163,21 @@ pub async fn announce_move(node: Arc<Node>, console: SocketAddr) -> Option<()> {
         submit(&node, Change::MoveEdge(edge, addresses)).await.ok()?;
     }
     Some(())
+}
+
+/// Keeps the log's IPv6 address for this edge as its config has it, for as long as the edge runs.
+pub async fn announce_ipv6(node: Arc<Node>, address: Option<SocketAddr>) -> Option<()> {
+    let (edge, mut catalogues) = (node.id.edge, node.applied.catalogue.subscribe());
+    loop {
+        let differs = |c: &Arc<Catalogue>| {
+            c.edges.contains_key(&edge) && c.ipv6_edges.get(&edge) != address.as_ref()
+        };
+        catalogues.wait_for(differs).await.ok()?;
+        match submit(&node, Change::Command(Command::SetIpv6Address(edge, address).encode())).await
+        {
+            Ok(position) => node.applied.reach(position.index).await,
+            Err(error) => tracing::warn!(%error, "the fleet did not take this edge's IPv6 address"),
+        }
+        sleep(CHANGE_TIMEOUT).await;
+    }
 }

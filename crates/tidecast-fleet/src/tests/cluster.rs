@@ -280,6 +280,7 @@ pub fn edge_spec() -> EdgeSpec {
         console_address: SocketAddr::new(ip.into(), 443),
         peer_address,
         metrics_listen: None,
+        ipv6_address: None,
     }
 }
 

@@ -57,7 +57,8 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
         head_start,
     };
 
-    let (network, edge) = (profile.network.clone(), profile.edges[0]);
+    let (network, edge) = (profile.network.clone(), profile.edges[0].ip());
+    let edge = edge.expect("the lab gives its consoles addresses");
     let download = Download::new(Options { profile, token, name: object, multicast })
         .with_sockets(&FabricSockets)
         .reveal_channel_keys()

@@ -11,8 +11,8 @@ use super::{SOCKET_BUFFER, interface, options, wildcard};
 use crate::wait::MAX_WATCHED;
 use crate::{MulticastPath, now, udp};
 
-/// One place in a wait is for the unicast socket.
-const MAX_SOCKETS: usize = MAX_WATCHED - 1;
+/// Two places in a wait are for the unicast sockets.
+const MAX_SOCKETS: usize = MAX_WATCHED - 2;
 /// How often it looks whether another interface now leads to the sources.
 const ROUTE_CHECK: Duration = Duration::from_secs(1);
 

@@ -10,11 +10,7 @@ use super::wildcard;
 
 /// The interface whose address the system would use to reach `host`.
 pub(super) fn toward(host: IpAddr) -> Option<String> {
-    let host = SocketAddr::new(host, 9);
-    // Connecting a UDP socket looks the route up, and sends nothing.
-    let socket = UdpSocket::bind(wildcard(host, 0)).ok()?;
-    socket.connect(host).ok()?;
-    let own = socket.local_addr().ok()?.ip();
+    let own = own_address_toward(host)?;
     let found = getifaddrs().ok()?.find(|entry| {
         let v4 = entry.address.and_then(|address| Some(address.as_sockaddr_in()?.ip().into()));
         let v6 = entry.address.and_then(|address| Some(address.as_sockaddr_in6()?.ip().into()));
@@ -22,6 +18,19 @@ pub(super) fn toward(host: IpAddr) -> Option<String> {
     })?;
     // An IPv4 address may carry a label, as in `eth0:1`.
     found.interface_name.split(':').next().map(str::to_owned)
+}
+
+/// Whether this machine has a route to `host`. It sends nothing.
+pub fn has_route(host: IpAddr) -> bool {
+    own_address_toward(host).is_some()
+}
+
+fn own_address_toward(host: IpAddr) -> Option<IpAddr> {
+    let host = SocketAddr::new(host, 9);
+    // Connecting a UDP socket looks the route up, and sends nothing.
+    let socket = UdpSocket::bind(wildcard(host, 0)).ok()?;
+    socket.connect(host).ok()?;
+    Some(socket.local_addr().ok()?.ip())
 }
 
 /// Zero leaves the choice to the routing table.

@@ -14,6 +14,7 @@ use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
 use tidecast_wire::time::Time;
 
 use self::groups::Groups;
+pub use self::interface::has_route;
 use self::reader::Reader;
 use crate::wait::Waker;
 use crate::{
@@ -39,6 +40,20 @@ impl Sockets for KernelSockets {
         KernelSocket::edge(address, shards)?.into_iter().map(Socket::new).collect()
     }
 
+    fn dual_stack_edge(
+        &self,
+        network: &Network,
+        [one, other]: [SocketAddr; 2],
+        shards: u8,
+    ) -> io::Result<Vec<Socket>> {
+        settings(network)?;
+        let others = udp::bind_shared(other, shards.into(), SOCKET_BUFFER)?;
+        let both = |(socket, other): (KernelSocket, _)| {
+            Socket::new(KernelSocket { other_family: Some(prepared(other)?), ..socket })
+        };
+        KernelSocket::edge(one, shards)?.into_iter().zip(others).map(both).collect()
+    }
+
     fn sender(&self, network: &Network, source: IpAddr) -> io::Result<Socket> {
         let (interface, ttl) = settings(network)?;
         Socket::new(KernelSocket::sender(interface, ttl, source)?)
@@ -58,6 +73,10 @@ fn settings(network: &Network) -> io::Result<(Option<&str>, u8)> {
 
 struct KernelSocket {
     unicast: UdpSocket,
+    is_ipv6: bool,
+    other_family: Option<UdpSocket>,
+    /// Whether it opens `other_family` on first need.
+    is_console: bool,
     groups: Groups,
     reader: Reader,
     /// Cleared once the path has refused a batch and then taken its packets one by one.
@@ -68,7 +87,10 @@ struct KernelSocket {
 impl KernelSocket {
     fn console(interface: Option<&str>, toward: SocketAddr) -> io::Result<Self> {
         interface::index(interface)?;
-        Self::new(udp::bind(wildcard(toward, 0), SOCKET_BUFFER)?, interface)
+        let bind = |family| udp::bind(wildcard(family, 0), SOCKET_BUFFER);
+        // A system without IPv6 can still reach a profile's later edges.
+        let socket = bind(toward).or_else(|_| bind((Ipv4Addr::UNSPECIFIED, 0).into()))?;
+        Ok(Self { is_console: true, ..Self::new(socket, interface)? })
     }
 
     fn edge(address: SocketAddr, shards: u8) -> io::Result<Vec<Self>> {
@@ -87,27 +109,41 @@ impl KernelSocket {
     }
 
     fn new(unicast: UdpSocket, interface: Option<&str>) -> io::Result<Self> {
-        options::forbid_fragments(&unicast, unicast.local_addr()?.ip())?;
-        options::receive_stamped_batches(&unicast)?;
-        let (groups, reader) = (Groups::new(interface), Reader::new());
-        Ok(Self { unicast, groups, reader, batching: true, counters: SocketCounters::default() })
+        Ok(Self {
+            is_ipv6: unicast.local_addr()?.is_ipv6(),
+            unicast: prepared(unicast)?,
+            other_family: None,
+            is_console: false,
+            groups: Groups::new(interface),
+            reader: Reader::new(),
+            batching: true,
+            counters: SocketCounters::default(),
+        })
+    }
+
+    /// The socket in the family of `to`. With none, the system reports the failure.
+    fn toward(&self, to: SocketAddr) -> &UdpSocket {
+        self.other_family.as_ref().filter(|_| to.is_ipv6() != self.is_ipv6).unwrap_or(&self.unicast)
     }
 
     fn send_batch(&self, to: SocketAddr, batch: &[u8], segment_size: u16) -> nix::Result<usize> {
         let control = [ControlMessage::UdpGsoSegments(&segment_size)];
-        let to = SockaddrStorage::from(to);
-        sendmsg(
-            self.unicast.as_raw_fd(),
-            &[IoSlice::new(batch)],
-            &control,
-            MsgFlags::empty(),
-            Some(&to),
-        )
+        let (socket, to) = (self.toward(to).as_raw_fd(), SockaddrStorage::from(to));
+        sendmsg(socket, &[IoSlice::new(batch)], &control, MsgFlags::empty(), Some(&to))
     }
+}
+
+fn prepared(unicast: UdpSocket) -> io::Result<UdpSocket> {
+    options::forbid_fragments(&unicast, unicast.local_addr()?.ip())?;
+    options::receive_stamped_batches(&unicast)?;
+    Ok(unicast)
 }
 
 impl Transport for KernelSocket {
     fn send(&mut self, to: SocketAddr, packets: &[u8], segment_size: usize) {
+        if self.is_console && to.is_ipv6() != self.is_ipv6 && self.other_family.is_none() {
+            self.other_family = udp::bind(wildcard(to, 0), SOCKET_BUFFER).and_then(prepared).ok();
+        }
         let segments = (MAX_BATCH_BYTES / segment_size).clamp(1, MAX_SEGMENTS);
         for batch in packets.chunks(segments * segment_size) {
             let mut refused = false;
@@ -121,7 +157,7 @@ impl Transport for KernelSocket {
             }
             let failures = self.counters.send_failures;
             for packet in batch.chunks(segment_size) {
-                if let Err(error) = self.unicast.send_to(packet, to) {
+                if let Err(error) = self.toward(to).send_to(packet, to) {
                     self.counters.count_failures(1, error.raw_os_error().unwrap_or(libc::EIO));
                 }
             }
@@ -148,7 +184,8 @@ impl Transport for KernelSocket {
         self.groups.follow_route(now());
         let group_sockets =
             self.groups.sockets.iter().map(|group| (&group.socket, Some(&group.joined)));
-        let sockets = std::iter::once((&self.unicast, None)).chain(group_sockets);
+        let unicast = std::iter::once(&self.unicast).chain(&self.other_family);
+        let sockets = unicast.map(|socket| (socket, None)).chain(group_sockets);
         let ready =
             waker.wait(sockets.clone().map(|(socket, _)| socket.as_fd()), deadline - now())?;
         let mut behind = false;

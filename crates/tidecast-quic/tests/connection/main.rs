@@ -78,6 +78,7 @@ fn dialled() -> (End, rustls::ServerConfig) {
         console_address: ADDRESS,
         peer_address: SocketAddr::new(ADDRESS.ip(), 4434),
         metrics_listen: None,
+        ipv6_address: None,
     };
     let provider = Provider {
         slowest_line_bps: 1_000_000,

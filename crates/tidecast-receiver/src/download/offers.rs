@@ -34,7 +34,9 @@ impl DownloadState {
             }
             Some(transfer) => {
                 // A fleet that was restored may have published the same object on other channels.
+                // The other address family has other groups, and may take another path.
                 if transfer.layout != offer.layout
+                    || self.is_ipv6 != offer.is_ipv6()
                     || transfer.subscriptions.stripes() != offer.stripes
                 {
                     transfer.subscriptions.release_all(now, &mut self.outbox);
@@ -59,6 +61,7 @@ impl DownloadState {
             return;
         };
         (*offered, self.outbox.connected) = (true, true);
+        self.is_ipv6 = offer.is_ipv6();
         self.outbox.commands.push_back(Command::LearnEdges(offer.edges));
         self.outbox.send_with_next(Frame::Limits(frame::Limits {
             sequence: 1,

@@ -37,12 +37,12 @@ const MAX_LACKING: usize = 64;
 /// Decides which channels this edge sends, and keeps the session tables' fleet view current.
 pub struct ChannelSender {
     me: EdgeId,
-    source: IpAddr,
     shared: Arc<SharedState>,
     peers: Peers,
     transmitters: Transmitters,
     fitness: Fitness,
-    reach: OwnReach,
+    /// The addresses that its channels come from, and what consoles have shown of each.
+    sources: Vec<(IpAddr, OwnReach)>,
     title_states: BTreeMap<u32, TitleState>,
     links: LinkReview,
     /// Counts the reviews in which a running channel had another sender.
@@ -56,17 +56,16 @@ pub struct ChannelSender {
 }
 
 impl ChannelSender {
-    /// A channel sender for edge `me`, whose channels come from `source`, and its first transmitter.
-    pub fn new(me: EdgeId, source: IpAddr, shared: Arc<SharedState>) -> (Self, Transmitter) {
+    /// A channel sender for edge `me`, whose channels come from each of `sources`, and its first transmitter.
+    pub fn new(me: EdgeId, sources: &[IpAddr], shared: Arc<SharedState>) -> (Self, Transmitter) {
         let mut channel_sender = Self {
             me,
-            source,
             links: LinkReview::new(me, &shared),
             shared,
             peers: Peers::new(me),
             transmitters: Transmitters::default(),
             fitness: Fitness::default(),
-            reach: OwnReach::default(),
+            sources: sources.iter().map(|source| (*source, OwnReach::default())).collect(),
             title_states: BTreeMap::new(),
             handovers: 0,
             has_ranked: false,
@@ -81,7 +80,8 @@ impl ChannelSender {
 
     /// Makes one more transmitter, which gets its share of the channels that start from now on.
     pub fn add_transmitter(&mut self) -> Transmitter {
-        self.transmitters.add(self.source, self.shared.stats.clone())
+        let sources = self.sources.iter().map(|(source, _)| *source).collect();
+        self.transmitters.add(sources, self.shared.stats.clone())
     }
 
     /// Hands this edge's channels to their standbys, and has the session tables send consoles elsewhere.
@@ -131,8 +131,10 @@ impl ChannelSender {
                 );
             }
             Item::Link { .. } | Item::LinkTitle { .. } => self.links.hear(now, from, &item),
-            Item::Reach { source, reach } if source == self.source => self.reach.hear(now, reach),
-            Item::Reach { .. } => {}
+            Item::Reach { source, reach } => {
+                let own = self.sources.iter_mut().filter(|(own, _)| *own == source);
+                own.for_each(|(_, own)| own.hear(now, reach));
+            }
             Item::Receivers { title, .. }
             | Item::Protected { title, .. }
             | Item::Members { title, .. }
@@ -159,7 +161,7 @@ impl ChannelSender {
         }
         self.peers.review(moment);
         self.fitness.review(now, elapsed, self.transmitters.renew(now), &self.shared.stats.faults);
-        if let Some(consoles) = self.reach.take_verdict(now) {
+        for consoles in self.sources.iter_mut().filter_map(|(_, own)| own.take_verdict(now)) {
             self.fitness.note_unreached(now, consoles, &self.shared.stats.faults);
         }
 
@@ -233,7 +235,9 @@ impl ChannelSender {
         if refresh {
             self.next_refresh = now + REFRESH;
             let mut reach = std::mem::take(&mut demand.reach);
-            reach.remove(&self.source).into_iter().for_each(|own| self.reach.hear(now, own));
+            for (source, own) in &mut self.sources {
+                reach.remove(source).into_iter().for_each(|shown| own.hear(now, shown));
+            }
             items.extend(reach.into_iter().map(|(source, reach)| Item::Reach { source, reach }));
         }
         demand.titles.retain(|title, demand| {

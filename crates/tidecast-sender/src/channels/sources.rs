@@ -1,9 +1,11 @@
 //! The source addresses that members are told for each of a title's channels.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
 use super::candidates::{Candidate, Candidates};
+use tidecast_wire::catalogue::Stack;
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::message::{JOINED_SOURCES, MAX_SOURCES};
 
@@ -20,7 +22,10 @@ pub(super) struct Pair {
 pub(crate) struct SourceTable {
     pub(super) candidates: Arc<Candidates>,
     pub(super) pairs: Vec<Option<Pair>>,
-    lists: Vec<OnceLock<Arc<[IpAddr]>>>,
+    /// Each source's address on the added IPv6 stack, if it has one.
+    pub(super) ipv6: BTreeMap<IpAddr, IpAddr>,
+    /// For each channel and stack.
+    lists: Vec<[OnceLock<Arc<[IpAddr]>>; 2]>,
 }
 
 /// How soon a member must learn of a change in a channel's sources.
@@ -35,13 +40,30 @@ pub(crate) enum Urgency {
 }
 
 impl SourceTable {
-    pub(super) fn new(candidates: Arc<Candidates>, pairs: Vec<Option<Pair>>) -> Self {
-        Self { candidates, lists: vec![OnceLock::new(); pairs.len()], pairs }
+    pub(super) fn new(
+        candidates: Arc<Candidates>,
+        pairs: Vec<Option<Pair>>,
+        ipv6: BTreeMap<IpAddr, IpAddr>,
+    ) -> Self {
+        Self { candidates, lists: vec![Default::default(); pairs.len()], pairs, ipv6 }
     }
 
     /// A channel's sender, standby and reserves. It is empty if no edge can send the channel.
-    pub fn of(&self, channel: ChannelIndex) -> &Arc<[IpAddr]> {
-        self.lists[usize::from(channel)].get_or_init(|| {
+    pub fn of(&self, channel: ChannelIndex, stack: Stack) -> &Arc<[IpAddr]> {
+        let main = self.on_main_stack(channel);
+        if stack == Stack::Main {
+            return main;
+        }
+        self.lists[usize::from(channel)][stack as usize].get_or_init(|| {
+            let is_sent = main.first().is_some_and(|sender| self.ipv6.contains_key(sender));
+            main.iter()
+                .filter_map(|source| self.ipv6.get(source).copied().filter(|_| is_sent))
+                .collect()
+        })
+    }
+
+    fn on_main_stack(&self, channel: ChannelIndex) -> &Arc<[IpAddr]> {
+        self.lists[usize::from(channel)][Stack::Main as usize].get_or_init(|| {
             let mut list = match self.pairs[usize::from(channel)] {
                 Some(Pair { sender, standby: None }) => return [sender].into(),
                 Some(Pair { sender, standby: Some(standby) }) => vec![sender, standby],

@@ -1,5 +1,6 @@
 //! One title as a channel sender sees it: who wants its channels, who sends them and how they fare.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,7 +51,12 @@ impl TitleState {
     pub fn new(now: Time, title: &Arc<Title>) -> Self {
         let candidates = Arc::new(Candidates::new(title, Vec::new(), Vec::new()));
         Self {
-            sources: SourceTable::new(candidates.clone(), vec![None; title.stripes.len()]).into(),
+            sources: SourceTable::new(
+                candidates.clone(),
+                vec![None; title.stripes.len()],
+                BTreeMap::new(),
+            )
+            .into(),
             candidates,
             channel_map: ChannelMap::new(title).into(),
             reproducible: reference_digest(&title.layout) == title.reference,
@@ -209,8 +215,14 @@ impl TitleState {
         let moved = pairs.iter().zip(&self.sources.pairs).any(|(pair, before)| {
             pair.zip(*before).is_some_and(|(pair, before)| pair.sender != before.sender)
         });
-        if pairs != self.sources.pairs || !Arc::ptr_eq(&self.candidates, &self.sources.candidates) {
-            self.sources = SourceTable::new(self.candidates.clone(), pairs).into();
+        let ipv6 = catalogue.ipv6_edges.iter();
+        let ipv6 =
+            ipv6.filter_map(|(edge, address)| Some((source(*edge)?, address.ip()))).collect();
+        if pairs != self.sources.pairs
+            || ipv6 != self.sources.ipv6
+            || !Arc::ptr_eq(&self.candidates, &self.sources.candidates)
+        {
+            self.sources = SourceTable::new(self.candidates.clone(), pairs, ipv6).into();
         }
         moved
     }

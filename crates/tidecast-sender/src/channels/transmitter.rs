@@ -49,7 +49,8 @@ pub struct Unsent {
 /// Neither outlasts a hang of the other. A transmitter stops when its channel sender has not run
 /// for as long as a standby waits, and an edge gives up its channels when a transmitter has not.
 pub struct Transmitter {
-    source: IpAddr,
+    /// One for each address family. Every packet is sent from each, to that family's group.
+    sources: Vec<IpAddr>,
     stats: Arc<Stats>,
     assignment: Arc<Mutex<Assignment>>,
     /// When it last asked to be run.
@@ -140,21 +141,28 @@ impl Transmitter {
         // A send may block, and the channel sender must still be able to hand the channel over.
         let mut locked = lock(carousel);
         let mut burst = locked.seal_burst(turn, &mut self.buffer);
-        let (due, group) = (locked.due(now), locked.group(self.source));
+        let due = locked.due(now);
+        let groups =
+            [0, 1].map(|stack| self.sources.get(stack).map(|source| locked.group(*source)));
+        let groups = groups.into_iter().flatten();
         let (interval, packet_len) = (locked.interval, locked.packet_len());
         let protections = locked.protections();
         drop(locked);
-        let mut sent = burst.packets;
-        if let Err(unsent) = self.send(group, sent, packet_len, turn.output) {
-            sent -= unsent.packets;
-            burst.missed.refused = interval * unsent.packets as u32;
-            burst.missed.error = Some(unsent.cause);
+        for group in groups.clone() {
+            let mut sent = burst.packets;
+            if let Err(unsent) = self.send(group, sent, packet_len, turn.output) {
+                sent -= unsent.packets;
+                burst.missed.refused = burst.missed.refused.max(interval * unsent.packets as u32);
+                burst.missed.error = Some(unsent.cause);
+            }
+            self.stats.channel_repair_bytes.add((burst.repair.min(sent) * packet_len) as u64);
         }
-        self.stats.channel_repair_bytes.add((burst.repair.min(sent) * packet_len) as u64);
         for protection in protections {
             let packets = lock(carousel).seal_companion(protection, turn, &mut self.buffer);
-            // Failures are counted, and the channel's own decide whether the edge is fit to send.
-            let _ = self.send(companion_group(group, protection), packets, packet_len, turn.output);
+            for group in groups.clone().map(|group| companion_group(group, protection)) {
+                // Failures are counted, and the channel's own decide whether the edge is fit to send.
+                let _ = self.send(group, packets, packet_len, turn.output);
+            }
         }
         (due, burst.missed)
     }
@@ -181,11 +189,11 @@ impl Transmitter {
 }
 
 impl Transmitters {
-    pub fn add(&mut self, source: IpAddr, stats: Arc<Stats>) -> Transmitter {
+    pub fn add(&mut self, sources: Vec<IpAddr>, stats: Arc<Stats>) -> Transmitter {
         let assignment = Arc::<Mutex<Assignment>>::default();
         self.0.push(assignment.clone());
         Transmitter {
-            source,
+            sources,
             stats,
             assignment,
             wake_time: None,

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_wire::catalogue::Title;
+use tidecast_wire::catalogue::{Stack, Title};
 use tidecast_wire::companion::Protection;
 use tidecast_wire::message::Measurements;
 use tidecast_wire::network_map::LinkIndex;
@@ -29,6 +29,8 @@ const BACKLOG: Duration = Duration::from_millis(150);
 pub(crate) struct Attachment {
     table: Arc<LinkTable>,
     title: Arc<TitleCost>,
+    /// The addresses and groups by which it is served.
+    pub stack: Stack,
     /// From the console's own link up to the root, with what it now adds to each.
     hops: Vec<(LinkIndex, Option<Part>)>,
     line_bps: u64,
@@ -75,10 +77,11 @@ struct Part {
 }
 
 impl Attachment {
-    pub fn new(table: Arc<LinkTable>, address: IpAddr, title: &Title) -> Self {
+    pub fn new(table: Arc<LinkTable>, address: IpAddr, stack: Stack, title: &Title) -> Self {
         let lines = table.map.description();
         let mut attachment = Self {
-            title: table.cost_of(title),
+            title: table.cost_of(title, stack),
+            stack,
             hops: table.map.path(table.map.link_of(address)).map(|link| (link, None)).collect(),
             // Until the console has measured its line, the middle of those on sale.
             line_bps: (lines.slowest_line_bps as f64 * lines.fastest_line_bps as f64).sqrt() as u64,
@@ -103,7 +106,7 @@ impl Attachment {
 
     /// The same console on another map, or at another address.
     pub fn moved_to(&self, table: Arc<LinkTable>, address: IpAddr, title: &Title) -> Self {
-        let mut moved = Self::new(table, address, title);
+        let mut moved = Self::new(table, address, self.stack, title);
         (moved.line_bps, moved.reception) = (self.line_bps, self.reception);
         (moved.demand_bps, moved.link_tight) = (self.demand_bps, self.link_tight);
         moved.update(self.channels);

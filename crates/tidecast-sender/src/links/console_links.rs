@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_wire::catalogue::Title;
+use tidecast_wire::catalogue::{Stack, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::message::{ChannelStatus, Measurements};
 use tidecast_wire::refusal::Refusal;
@@ -40,8 +40,13 @@ pub(crate) struct ConsoleLinks {
 }
 
 impl ConsoleLinks {
-    pub fn new(now: Time, table: Arc<LinkTable>, address: IpAddr, title: &Arc<Title>) -> Self {
-        let attachment = Attachment::new(table, address, title);
+    pub fn new(
+        now: Time,
+        table: Arc<LinkTable>,
+        (address, stack): (IpAddr, Stack),
+        title: &Arc<Title>,
+    ) -> Self {
+        let attachment = Attachment::new(table, address, stack, title);
         Self {
             told: attachment.opening(),
             told_congested: false,

@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidecast_wire::catalogue::{Catalogue, Title};
+use tidecast_wire::catalogue::{Catalogue, Stack, Title};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::network_map::LinkIndex;
 use tidecast_wire::time::Time;
 
 use super::link_state::Word;
-use super::table::LinkTable;
+use super::table::{ADDED_IPV6, LinkTable};
 use crate::Moment;
 use crate::grants::is_handout;
 use crate::heartbeat::Item;
@@ -51,8 +51,9 @@ impl LinkReview {
                 self.table.state(link).hear_link(now, from, usage);
             }
             Item::LinkTitle { map, link, title, usage } if known(map, link) => {
-                if let Some(title) = self.titles.get(&title) {
-                    let cost = self.table.cost_of(title);
+                let stack = if title & ADDED_IPV6 == 0 { Stack::Main } else { Stack::AddedIpv6 };
+                if let Some(title) = self.titles.get(&(title & !ADDED_IPV6)) {
+                    let cost = self.table.cost_of(title, stack);
                     self.table.state(link).title(&cost).hear(now, from, usage);
                 }
             }

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tidecast_wire::catalogue::Title;
+use tidecast_wire::catalogue::{Stack, Title};
 use tidecast_wire::network_map::{LinkIndex, NetworkMap};
 use tidecast_wire::time::Time;
 
@@ -14,6 +14,10 @@ use super::link_state::LinkState;
 use super::status::LinkStatus;
 use super::title_cost::TitleCost;
 use crate::shared::lock;
+
+/// A channel with members on both stacks crosses a link twice. So to a link, a title on the added
+/// stack is another title, whose number has this bit set.
+pub(super) const ADDED_IPV6: u32 = 1 << 31;
 
 /// Session tables and the channel sender share it. A new map gets a new table.
 pub(crate) struct LinkTable {
@@ -85,12 +89,10 @@ impl LinkTable {
         usize::from(index) < self.states.len()
     }
 
-    pub(super) fn cost_of(&self, title: &Title) -> Arc<TitleCost> {
+    pub(super) fn cost_of(&self, title: &Title, stack: Stack) -> Arc<TitleCost> {
+        let number = title.number | if stack == Stack::AddedIpv6 { ADDED_IPV6 } else { 0 };
         let mut costs = lock(&self.costs);
-        costs
-            .entry(title.number)
-            .or_insert_with(|| TitleCost::new(title.number, &title.stripes).into())
-            .clone()
+        costs.entry(number).or_insert_with(|| TitleCost::new(number, &title.stripes).into()).clone()
     }
 
     /// Forgets the titles that no link has any more.

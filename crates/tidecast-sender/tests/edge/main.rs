@@ -69,7 +69,7 @@ impl Edge {
         let stats = Arc::<Stats>::default();
         let shared = SharedState::new(stats.clone(), limits, provider);
         let (channel_sender, transmitter) =
-            ChannelSender::new(EdgeId(me), address(me).ip(), shared.clone());
+            ChannelSender::new(EdgeId(me), &[address(me).ip()], shared.clone());
         Self {
             now: Time::default(),
             catalogue: Catalogue {

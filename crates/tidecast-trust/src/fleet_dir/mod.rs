@@ -18,7 +18,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tidecast_profile::Network;
+use tidecast_profile::{EdgeAddress, Network};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::token::PublicKey;
@@ -57,6 +57,8 @@ pub struct FleetSpec {
 pub struct EdgeSpec {
     /// Where consoles reach it.
     pub console_address: SocketAddr,
+    /// Where they reach it over IPv6, if the other is IPv4.
+    pub ipv6_address: Option<SocketAddr>,
     /// Where other edges and admin commands reach it.
     pub peer_address: SocketAddr,
     /// Where it serves metrics.
@@ -66,7 +68,8 @@ pub struct EdgeSpec {
 impl EdgeSpec {
     /// The edge as others will see it.
     pub fn peer(&self, id: EdgeId) -> Peer {
-        Peer { id, peer_address: self.peer_address, console_address: self.console_address }
+        let Self { peer_address, console_address, ipv6_address, .. } = *self;
+        Peer { id, peer_address, console_address, ipv6_address }
     }
 }
 
@@ -83,6 +86,9 @@ struct Manifest {
     version: Version,
     /// The ID of a removed edge is not used again, as its certificate still names it.
     next_edge_id: EdgeId,
+    /// What the console profile lists in place of the edges' addresses.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    profile_edges: Vec<EdgeAddress>,
     #[serde(with = "hex")]
     token_public_key: [u8; 32],
     authority: Authority,
@@ -131,6 +137,7 @@ impl FleetDir {
         let manifest = Manifest {
             version: Version,
             next_edge_id: EdgeId(count),
+            profile_edges: Vec::new(),
             token_public_key: public_half(&token_key),
             authority,
             network: spec.network.clone(),
@@ -190,11 +197,12 @@ impl FleetDir {
         if let Network::Kernel { interface, .. } = &mut network {
             *interface = None;
         }
-        ConsoleProfile::new(
-            self.edges().iter().map(|edge| edge.console_address).collect(),
-            self.manifest.authority.clone(),
-            network,
-        )
+        let mut edges = self.manifest.profile_edges.clone();
+        if edges.is_empty() {
+            edges.extend(self.edges().iter().map(|edge| edge.console_address.into()));
+            edges.extend(self.edges().iter().filter_map(|edge| Some(edge.ipv6_address?.into())));
+        }
+        ConsoleProfile::new(edges, self.manifest.authority.clone(), network)
     }
 
     /// Where the console profile is written.
@@ -273,6 +281,12 @@ impl FleetDir {
         self.save()
     }
 
+    /// Has the console profile list these from now on. With none, it lists the edges' addresses.
+    pub fn set_profile_edges(&mut self, edges: Vec<EdgeAddress>) -> Result<(), Error> {
+        self.manifest.profile_edges = edges;
+        self.save()
+    }
+
     fn edges_but(&self, id: EdgeId) -> impl Iterator<Item = Peer> {
         self.edges().iter().copied().filter(move |edge| edge.id != id)
     }
@@ -312,6 +326,7 @@ impl FleetDir {
             id,
             data_dir: folder.join("data"),
             console_address: edge.console_address,
+            ipv6_address: edge.ipv6_address,
             peer_listen: edge.peer_address,
             metrics_listen: edge.metrics_listen,
             max_members: None,

@@ -31,6 +31,9 @@ pub const MAX_CHANNELS: usize = 256;
 pub struct Catalogue {
     /// The edges, and the address at which consoles reach each. Its IP is also its SSM source.
     pub edges: BTreeMap<EdgeId, SocketAddr>,
+    /// In an IPv4 fleet, the edges that serve consoles over IPv6 too, and where.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub ipv6_edges: BTreeMap<EdgeId, SocketAddr>,
     /// Every title ever published, withdrawn ones too: a name never changes its bytes.
     pub titles: BTreeMap<Name, Arc<Title>>,
     /// The last few epochs, oldest first.
@@ -49,6 +52,23 @@ pub struct Catalogue {
 }
 
 impl Catalogue {
+    /// Which of the edges' addresses serve a console that is at `console`.
+    pub fn stack_of(&self, console: IpAddr) -> Stack {
+        if console.is_ipv6() && !self.ipv6_edges.is_empty() {
+            Stack::AddedIpv6
+        } else {
+            Stack::Main
+        }
+    }
+
+    /// The edges that have an address on a stack.
+    pub fn edges_on(&self, stack: Stack) -> &BTreeMap<EdgeId, SocketAddr> {
+        match stack {
+            Stack::Main => &self.edges,
+            Stack::AddedIpv6 => &self.ipv6_edges,
+        }
+    }
+
     /// The epoch in use at `now`. With none, the edge's lease has run out.
     pub fn epoch_at(&self, now: FleetTime) -> Option<&Epoch> {
         self.epochs.iter().rev().find(|epoch| (epoch.start..epoch.end).contains(&now))
@@ -58,6 +78,15 @@ impl Catalogue {
     pub fn epoch_after(&self, now: FleetTime) -> Option<&Epoch> {
         self.epochs.iter().find(|epoch| epoch.start > now)
     }
+}
+
+/// One of a fleet's sets of addresses. Each has its own groups and sources for the same packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stack {
+    /// Every edge's `console_address`, which are all IPv4 or all IPv6.
+    Main,
+    /// The IPv6 addresses that the edges of an IPv4 fleet may have as well.
+    AddedIpv6,
 }
 
 /// A published object and its channels.

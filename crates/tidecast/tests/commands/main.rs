@@ -1,5 +1,6 @@
 //! The commands as an operator runs them, on real processes.
 
+mod addresses;
 mod backups;
 mod bridge;
 mod certificates;

@@ -297,7 +297,9 @@ impl Dialer {
     pub fn finding(&self, now: Time) -> Option<Wait> {
         let search = self.search.as_ref().filter(|_| now >= self.resting_until)?;
         let foreign = self.edges.len() - self.usable().count();
-        Some(if search.any_answered && search.handshakes > 1 && self.queueing_since.is_none() {
+        Some(if self.edges.is_empty() {
+            Wait::NoAddress
+        } else if search.any_answered && search.handshakes > 1 && self.queueing_since.is_none() {
             Wait::NoHandshake
         } else {
             Wait::NoAnswer { foreign }
