@@ -16,6 +16,7 @@ pub mod metrics;
 mod run;
 mod sender;
 mod shard;
+mod traffic;
 
 pub use block_cache::BlockCache;
 pub use fingerprints::Fingerprints;

@@ -23,7 +23,7 @@ use crate::disk::Disk;
 use crate::key_log::KeyLog;
 use crate::sender::{self, ChannelSocket};
 use crate::shard::{Shard, Tokens};
-use crate::{BlockCache, Stats, admin, data_dir, metrics};
+use crate::{BlockCache, Stats, admin, data_dir, metrics, traffic};
 
 /// Connections where the config sets no limit. They take about 6 GB.
 const MAX_CONNECTIONS: u32 = 130_000;
@@ -92,6 +92,8 @@ async fn serve(
     let store = Store::open(config)?;
     let (fleet, inbox) = Fleet::start(config).await?;
     let stats = Arc::new(Stats::default());
+    traffic::load(&config.data_dir, &stats);
+    tokio::spawn(traffic::keep_saved(config.data_dir.as_path().into(), stats.clone()));
     let connections = config.max_connections.unwrap_or(MAX_CONNECTIONS).into();
     let limits = Limits { connections, members: config.max_members.map_or(connections, u64::from) };
     let shared = SharedState::new(stats.clone(), limits, config.provider);
@@ -146,6 +148,7 @@ async fn serve(
     let _ = tokio::time::timeout(DRAIN_LIMIT, until(|| stats.connections.get() == 0)).await;
     tokio::time::sleep(DRAIN_SETTLE).await;
     fleet.shutdown().await;
+    traffic::save(&config.data_dir, &stats).await;
     context.stop.store(true, Relaxed);
     let mut outcomes = threads.into_iter().map(|thread| thread.join().expect("a thread panicked"));
     outcomes.try_for_each(|outcome| outcome.map_err(cannot("hear consoles")))

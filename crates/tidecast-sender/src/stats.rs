@@ -133,10 +133,26 @@ stats! {
     Counter invitations,
     /// Bytes that this edge's consoles received, by their acknowledgements and its own unicast.
     Counter delivered_bytes,
+    /// Bytes of channel packets and symbols that it sent before it last started.
+    Gauge earlier_sent_bytes,
+    /// Bytes that its consoles received before it last started.
+    Gauge earlier_delivered_bytes,
     /// Datagrams from consoles that belonged to no connection or could not be read.
     Counter dropped_datagrams,
     /// Messages from consoles that were malformed or broke a limit.
     Counter dropped_messages,
     /// Heartbeats from edges that could not be read.
     Counter dropped_heartbeats,
+}
+
+impl StatsSnapshot {
+    /// Bytes of channel packets and symbols sent, through restarts.
+    pub fn total_sent_bytes(&self) -> u64 {
+        self.earlier_sent_bytes.saturating_add(self.multicast_bytes + self.unicast_bytes)
+    }
+
+    /// Bytes that consoles received, through restarts.
+    pub fn total_delivered_bytes(&self) -> u64 {
+        self.earlier_delivered_bytes.saturating_add(self.delivered_bytes)
+    }
 }

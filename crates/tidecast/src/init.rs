@@ -106,6 +106,13 @@ impl Init {
                 "Warning: a fleet of 2 edges stops when either does. It takes 3 to outlast one."
             );
         }
+        if spec.provider.narrowest_link_bps.min(spec.provider.backbone_bps)
+            < spec.provider.fastest_line_bps
+        {
+            eprintln!(
+                "Warning: a shared link is slower than the fastest line, so it will hold those lines back."
+            );
+        }
         say!("On each host, run `tidecast edge --config edge-N/edge.toml`.")?;
         Ok(say!("Give each console console.toml, and a token from `tidecast token`.")?)
     }

@@ -115,7 +115,15 @@ fn print_status(status: &admin::Status) -> Result<()> {
     let knows_titles = |report: &EdgeReport| report.fleet.caught_up && !report.fleet.contradicted;
     if status.edges.iter().filter_map(|edge| edge.report.as_ref()).any(knows_titles) {
         say!("")?;
-        print_titles(&status.titles)?;
+        let (withdrawn, titles): (Vec<_>, _) =
+            status.titles.iter().cloned().partition(|title| title.withdrawn);
+        print_titles(&titles)?;
+        if !withdrawn.is_empty() {
+            say!(
+                "`tidecast list` also shows {}",
+                counted(withdrawn.len() as u64, "withdrawn title")
+            )?;
+        }
     }
     if let Some(links) = &status.links {
         say!("")?;

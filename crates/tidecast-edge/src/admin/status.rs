@@ -44,7 +44,7 @@ pub struct Status {
     pub connections: u64,
     /// Consoles on one channel or more.
     pub members: u64,
-    /// Bytes that the edges sent to consoles since they started.
+    /// Bytes that the edges sent to consoles, through restarts.
     pub sent_bytes: u64,
     /// Bytes that consoles received, which is what unicast alone would have sent.
     pub delivered_bytes: u64,
@@ -211,8 +211,8 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
     let voters = voters.unwrap_or_default();
     let serving = reports().filter(|r| r.health.takes_consoles() && voters.contains(&r.fleet.edge));
     let can_serve = serving.count() >= majority(voters.len());
-    let sent_bytes = sum(|stats| stats.multicast_bytes + stats.unicast_bytes);
-    let delivered_bytes = sum(|stats| stats.delivered_bytes);
+    let sent_bytes = sum(StatsSnapshot::total_sent_bytes);
+    let delivered_bytes = sum(StatsSnapshot::total_delivered_bytes);
     let status = Status {
         can_serve,
         ready: false,

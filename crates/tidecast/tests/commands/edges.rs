@@ -18,6 +18,7 @@ fn start_edge(work: &Workdir, edge: u16) -> Running {
 fn a_download_lives_through_a_restart_of_every_edge() {
     let (work, mut up) = Workdir::with_fleet();
     let object = work.publish("patch", 30_000_000);
+    work.run("get --fleet fleet patch -o first --unicast-only");
     let mut get = work.start("get --fleet fleet patch -o copy --max-rate 12Mbit --timeout 10s");
     work.wait_for_partial("copy", 1);
 
@@ -38,6 +39,8 @@ fn a_download_lives_through_a_restart_of_every_edge() {
         assert_eq!(&notice, b"READY=1\n");
         assert_eq!(work.health(edge), "serving");
     }
+    let delivered = work.status()["delivered_bytes"].as_u64().unwrap();
+    assert!(delivered >= 30_000_000, "the restarts wiped the first download: {delivered}");
     get.succeed();
     assert_eq!(work.hash("copy"), object);
 
