@@ -6,13 +6,14 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use quinn::{RecvStream, SendStream};
-use tidecast_trust::{Certificate, Credentials, EdgeConfig, Peer, console_id};
+use tidecast_trust::{Certificate, Credentials, EdgeConfig, KeyAndCertificate, Peer, console_id};
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::time::{FleetTime, Time};
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::error::{Error, Rejection};
@@ -211,6 +212,16 @@ impl Fleet {
     /// This edge's certificate, and the revocations that it knows of.
     pub fn credentials(&self) -> Arc<Credentials> {
         self.node.mesh.gatekeeper.credentials.clone()
+    }
+
+    /// Syncs a new key and certificate to disk, shows them from now on, and moves this edge's
+    /// connections with the others over to them without a gap.
+    pub async fn install_certificate(&self, new: KeyAndCertificate) -> Result<(), Error> {
+        let credentials = self.credentials();
+        spawn_blocking(move || credentials.install(&new)).await.expect("it does not panic")?;
+        tracing::info!(serial = %self.credentials().certificate().serial, "showing a new certificate");
+        certificates::reconnect(&self.node).await;
+        Ok(())
     }
 
     /// Takes in revocation lists in PEM, ends the connections that they concern, and passes them on.

@@ -41,6 +41,8 @@ pub enum Request {
     ContinueWithout(Vec<EdgeId>),
     /// The caller's revocation lists in PEM. The edge's own, with those merged in: `String`.
     RevokedCertificates(String),
+    /// The caller has a new certificate. `()`, once the edge has connected to it again.
+    Redial,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

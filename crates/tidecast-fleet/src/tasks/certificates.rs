@@ -1,6 +1,6 @@
-//! Spreading revoked certificates among the edges, and keeping them on disk.
+//! Taking up a new certificate, and spreading revoked ones among the edges.
 //!
-//! They are not in the log, since an edge must know whom to refuse before it follows any leader.
+//! Revocations are not in the log, since an edge must know whom to refuse before it follows any leader.
 //! A revocation is confirmed once a majority has stored it, so any majority includes an edge that knows.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +21,22 @@ use crate::protocol::{Request, ask};
 /// How soon an edge that has connected is told, and how long it has to answer.
 const TELL_EVERY: Duration = Duration::from_millis(200);
 const ANSWER_WAIT: Duration = Duration::from_millis(500);
+const REDIAL_WAIT: Duration = Duration::from_secs(1);
 const STORE_RETRY: Duration = Duration::from_secs(5);
+
+/// Moves the control connections, both ways, to this edge's new certificate. Otherwise revoking a whole
+/// fleet's old certificates would end all its connections at once. One that is missed is dialled again then.
+pub async fn reconnect(node: &Node) {
+    let both_ways = async |edge| {
+        let theirs = ask::<()>(&node.mesh, edge, &Request::Redial, REDIAL_WAIT + ANSWER_WAIT);
+        tokio::join!(theirs, redial(node, edge))
+    };
+    join_all(node.mesh.reachable().into_iter().map(both_ways)).await;
+}
+
+pub async fn redial(node: &Node, edge: EdgeId) {
+    timeout(REDIAL_WAIT, node.mesh.redial(edge)).await.ok();
+}
 
 /// Tells each edge of the revocations whenever they change, and whenever it connects.
 pub async fn spread(node: Arc<Node>) {

@@ -8,7 +8,7 @@ use serde::Serialize;
 use tidecast_wire::ids::EdgeId;
 use tokio::sync::mpsc;
 
-use super::{changes, contradicted, reads, rejoin, restore, revocations};
+use super::{certificates, changes, contradicted, reads, rejoin, restore, revocations};
 use crate::error::Error;
 use crate::log::contents::Write;
 use crate::log::snapshot;
@@ -50,6 +50,10 @@ async fn answer(node: &Arc<Node>, Call { from, mut send, mut receive }: Call) ->
         Request::Origin => reply(send, Ok(restore::origin(node))).await,
         Request::Understands(command) => reply(send, Ok(command.decode().is_ok())).await,
         Request::ContinueWithout(edges) => reply(send, Ok(rejoin::give_up(node, &edges))).await,
+        Request::Redial => {
+            certificates::redial(node, from).await;
+            reply(send, Ok(())).await
+        }
         Request::RevokedCertificates(theirs) => {
             node.mesh.gatekeeper.learn(&theirs);
             reply(send, Ok(node.mesh.gatekeeper.credentials.revocations())).await

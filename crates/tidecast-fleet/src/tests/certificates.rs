@@ -17,6 +17,25 @@ fn revoke(cluster: &Cluster, certificate: &Certificate, told: &[u16]) {
 }
 
 #[tokio::test]
+async fn revoking_every_edges_old_certificate_ends_no_connection_that_is_in_use() {
+    let cluster = Cluster::start(3).await;
+    let old = [0, 1, 2].map(|edge| cluster.edge(edge).credentials().certificate());
+    for edge in 0..3 {
+        let new = cluster.dir.renew(Role::Edge(EdgeId(edge)), CERTIFICATE_LIFE).unwrap();
+        cluster.edge(edge).install_certificate(new).await.unwrap();
+    }
+    cluster.settle().await;
+    let in_use = [0, 1, 2].map(|edge| cluster.edge(edge).node.mesh.control_connections()).concat();
+    old.iter().for_each(|certificate| revoke(&cluster, certificate, &[0, 1, 2]));
+    assert_eq!(in_use.len(), 6);
+    for edge in 0..3 {
+        let admin = cluster.dir.admin_certificate().unwrap();
+        cluster.edge(edge).confirm_caller(&admin).await.unwrap();
+    }
+    assert!(in_use.iter().all(|connection| connection.close_reason().is_none()));
+}
+
+#[tokio::test]
 async fn an_admins_open_stream_ends_at_an_edge_that_hears_only_from_its_peers() {
     let mut cluster = Cluster::start(3).await;
     let connection = admin_connect(&cluster.dir, EdgeId(2)).await.unwrap();

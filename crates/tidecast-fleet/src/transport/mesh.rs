@@ -119,7 +119,7 @@ impl Mesh {
             .collect()
     }
 
-    /// The same, each with a number that changes when the edge restarts.
+    /// The same, each with a number that changes whenever it is connected to again.
     pub fn sessions(&self) -> Vec<(EdgeId, u64)> {
         let peers = self.peers.read().unwrap();
         peers.iter().filter_map(|(edge, peer)| Some((*edge, peer.session()?))).collect()
@@ -173,6 +173,18 @@ impl Mesh {
         service: Service,
     ) -> Result<(SendStream, RecvStream), Error> {
         open_stream(&self.peer(edge)?.bulk().await?, service).await
+    }
+
+    /// See [`PeerConnections::redial`].
+    pub async fn redial(&self, edge: EdgeId) {
+        if let Ok(peer) = self.peer(edge) {
+            peer.redial().await;
+        }
+    }
+
+    #[cfg(test)]
+    pub fn control_connections(&self) -> Vec<quinn::Connection> {
+        self.peers.read().unwrap().values().filter_map(|peer| peer.control()).collect()
     }
 
     pub async fn close(&self) {

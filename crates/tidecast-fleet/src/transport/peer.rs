@@ -33,6 +33,8 @@ const BULK_WAIT: Duration = Duration::from_millis(250);
 pub struct PeerConnections {
     control: watch::Receiver<Control>,
     upkeep: AbortHandle,
+    /// Counts the times that either end has had a new certificate.
+    renewals: watch::Sender<u64>,
     bulk_dialer: Dialer,
     bulk: Mutex<Option<Bulk>>,
     gatekeeper: Arc<Gatekeeper>,
@@ -44,6 +46,8 @@ struct Control {
     answering: bool,
     /// Counts the times that the peer has begun to answer.
     session: u64,
+    /// How many renewals there had been when the connection was dialled.
+    renewals: u64,
 }
 
 struct Bulk {
@@ -67,9 +71,11 @@ impl PeerConnections {
         gatekeeper: Arc<Gatekeeper>,
     ) -> Self {
         let (report, control) = watch::channel(Control::default());
-        let upkeep = tokio::spawn(maintain(control_dialer, report, clocks, gatekeeper.clone()))
-            .abort_handle();
-        Self { control, upkeep, bulk_dialer, bulk: Mutex::default(), gatekeeper }
+        let (renewals, wanted) = watch::channel(0);
+        let upkeep =
+            tokio::spawn(maintain(control_dialer, report, wanted, clocks, gatekeeper.clone()))
+                .abort_handle();
+        Self { control, upkeep, renewals, bulk_dialer, bulk: Mutex::default(), gatekeeper }
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -85,6 +91,14 @@ impl PeerConnections {
     pub fn session(&self) -> Option<u64> {
         let control = self.control.borrow();
         control.answering.then_some(control.session)
+    }
+
+    /// Replaces the control connection with one that has both ends' present certificates, and resolves
+    /// once that is done or the peer is down. The old one serves until then, and finishes its calls.
+    pub async fn redial(&self) {
+        self.renewals.send_modify(|renewals| *renewals += 1);
+        let wanted = *self.renewals.borrow();
+        self.control.clone().wait_for(|now| now.renewals >= wanted || !now.answering).await.ok();
     }
 
     /// Sends to a silent peer too, so that one that was only stalled hears again the moment it runs.
@@ -129,21 +143,36 @@ impl Drop for PeerConnections {
 async fn maintain(
     dialer: Dialer,
     report: watch::Sender<Control>,
+    wanted: watch::Receiver<u64>,
     clocks: Arc<Clocks>,
     gatekeeper: Arc<Gatekeeper>,
 ) {
     let peer = dialer.edge;
-    let (mut connection, mut certificate) = connect(&dialer, &gatekeeper).await;
+    let dial_after = async |least: u64| {
+        let renewals = wanted.clone().wait_for(|count| *count >= least).await.map(|count| *count);
+        let (connection, certificate) = connect(&dialer, &gatekeeper).await;
+        (connection, certificate, renewals.unwrap_or(least))
+    };
+    let (mut connection, mut certificate, mut renewals) = dial_after(0).await;
     for session in 0.. {
         tracing::debug!(%peer, "a peer is up");
         // The certificate may have been revoked while the peer was silent.
         let (since, answering) = (Instant::now(), gatekeeper.check(&certificate).is_ok());
         connection.send_datagram(clocks.stamp(Bytes::new())).ok();
-        report.send_replace(Control { latest: Some(connection.clone()), answering, session });
+        report.send_replace(Control {
+            latest: Some(connection.clone()),
+            answering,
+            session,
+            renewals,
+        });
         tokio::select! {
             () = silence(&connection, &clocks) => {}
             _ = connection.closed() => {}
             () = gatekeeper.guard(&connection, &certificate) => {}
+            fresh = dial_after(renewals + 1) => {
+                (connection, certificate, renewals) = fresh;
+                continue;
+            }
         }
         report.send_modify(|control| control.answering = false);
         let shut_out = why_shut_out(&connection);
@@ -160,9 +189,9 @@ async fn maintain(
             sleep(RETRY).await;
         }
         tokio::select! {
-            fresh = connect(&dialer, &gatekeeper) => {
+            fresh = dial_after(0) => {
                 connection.close(0u8.into(), b"replaced");
-                (connection, certificate) = fresh;
+                (connection, certificate, renewals) = fresh;
             }
             () = revival(&connection, &clocks) => {}
         }

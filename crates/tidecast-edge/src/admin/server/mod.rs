@@ -8,13 +8,13 @@ use quinn::{RecvStream, SendStream};
 use serde::Serialize;
 use tidecast_fleet::{Fleet, Service, rpc};
 use tidecast_store::Store;
-use tidecast_trust::{Certificate, EdgeConfig, KeyAndCertificate, Role};
+use tidecast_trust::{Certificate, EdgeConfig, Role};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::catalogue::groups::GroupRange;
 use tidecast_wire::mtu::Mtu;
 use tidecast_wire::token::TokenKeys;
 use tokio::sync::{Mutex, mpsc, watch};
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::protocol::{
@@ -198,7 +198,10 @@ impl Server {
             Request::ContinueWithout { edges } => {
                 confirm(send, fleet.continue_without(edges).boxed()).await
             }
-            Request::InstallCertificate { new } => reply(send, self.install(new).await).await,
+            Request::InstallCertificate { new } => {
+                let installed = fleet.install_certificate(new).boxed().await;
+                reply(send, installed.map(|()| Done {}).map_err(refused)).await
+            }
             Request::Lock {} => self.lock(send, receive).await,
             Request::Drain {} => {
                 // The answer has to be out before the edge goes.
@@ -233,16 +236,6 @@ impl Server {
         }
         let waiting_for = status.waiting_for.unwrap_or_else(|| "a leader".into());
         Err(Failure::NotNow(format!("it is waiting for {waiting_for}")))
-    }
-
-    async fn install(&self, new: KeyAndCertificate) -> Answer<Done> {
-        let credentials = self.fleet.credentials();
-        spawn_blocking(move || credentials.install(&new))
-            .await
-            .map_err(refused)?
-            .map_err(refused)?;
-        tracing::info!(serial = %self.fleet.credentials().certificate().serial, "showing a new certificate");
-        Ok(Done {})
     }
 
     async fn lock(&self, send: &mut SendStream, receive: &mut RecvStream) {
