@@ -19,14 +19,13 @@ fn a_fleet_and_a_partial_download_of_version_1_open_whole() {
         let edges = start_edges(&work);
         check_catalogue(&work);
 
-        // Version 1's tokens are not JWTs, so the upgrade includes new ones, from the same key.
         let resume = "get --profile fleet/console.toml --token-file player.token patch -o copy";
-        work.refuse(resume, "does not accept this console's token");
-        fs::write(work.path("player.token"), work.run("token --fleet fleet player")).unwrap();
         let mut resumed = work.start(resume);
         resumed.succeed();
         assert!(resumed.printed().contains("Resuming with"), "{}", resumed.printed());
         assert_eq!(work.hash("copy"), old_title(&work, "patch")["object"]);
+        work.run("revoke --fleet fleet player");
+        work.refuse(&resume.replace("copy", "refused"), "revoked");
 
         let mut slow =
             work.start("get --fleet fleet patch -o other --interface lo --max-rate 12Mbit");
