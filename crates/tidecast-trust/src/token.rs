@@ -105,6 +105,12 @@ fn check(token: &str, (id, key): (&Fingerprint, &TokenKey)) -> Result<Claims, To
     };
     let decoded = jsonwebtoken::decode(token, &decoding_key(&key.public), &rules);
     let Payload { sub, exp, nbf, titles } = decoded.map_err(explain)?.claims;
+    // In milliseconds, as JavaScript and Java give the time, it would never expire.
+    if exp > LATEST as f64 {
+        return Err(TokenError::Malformed(format!(
+            "`exp` must be in seconds, and {exp} is after the year 9999"
+        )));
+    }
     Ok(Claims {
         console: identity(&sub, key).map_err(|cause| TokenError::Subject(cause.to_string()))?,
         key: *id,
@@ -197,8 +203,8 @@ impl TokenIssuer {
     }
 }
 
-/// The largest whole number that every JSON library keeps exactly.
-const LATEST: u64 = 1 << 53;
+/// The last second of the year 9999.
+const LATEST: u64 = 253_402_300_799;
 
 pub(crate) fn sole_key(public: PublicKey) -> TokenKeys {
     TokenKeys::from([(public.fingerprint(), public.into())])

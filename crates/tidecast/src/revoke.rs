@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use tidecast_edge::admin::MAX_REVOKED;
+use tidecast_edge::admin::{Client, MAX_REVOKED};
 use tidecast_trust::console_id;
 use tidecast_wire::ids::{ConsoleId, NameError};
 
@@ -54,6 +54,7 @@ impl Consoles {
         let epoch = client.revoke(consoles.clone()).with_context(|| {
             "the fleet did not confirm it. Some may be revoked, and it is safe to run this again"
         })?;
+        warn_of_missing_platform(&client, &consoles);
         self.fleet.record().add(&client, Change::Revoked(consoles));
         if self.file.is_some() {
             say!("Revoked {count}: they have no key for epoch {epoch} or any later one")?;
@@ -102,6 +103,24 @@ impl Revocations {
         consoles.try_for_each(|console| writeln!(output, "{console}"))?;
         Ok(output.flush()?)
     }
+}
+
+/// A platform lists its players by their bare subjects, and revoking those locks none of them out.
+fn warn_of_missing_platform(client: &Client, consoles: &[ConsoleId]) {
+    let keys = client.token_keys().unwrap_or_default().into_values();
+    let platforms = BTreeSet::from_iter(keys.filter_map(|key| Some(format!("{}/", key.platform?))));
+    let Some(example) = platforms.first() else { return };
+    let is_bare = |id: &&ConsoleId| !platforms.iter().any(|p| id.as_str().starts_with(p));
+    let mut bare = consoles.iter().filter(is_bare);
+    let Some(first) = bare.next() else { return };
+    let which = match bare.count() {
+        0 => format!("{:?} names", first.as_str()),
+        more => format!("{:?} and {more} more name", first.as_str()),
+    };
+    eprintln!(
+        "Warning: {which} no platform, so no platform's console is locked out by that. \
+         Those are named as in \"{example}{first}\""
+    );
 }
 
 fn read(path: &Path) -> Result<Vec<u8>> {

@@ -74,7 +74,7 @@ pub enum Error {
         object: String,
     },
     /// The bytes are not those that the operator meant.
-    #[error("its {length} bytes have the hash {found}, and {expected} was expected")]
+    #[error("its {length} bytes have the BLAKE3 hash {found}, and {expected} was expected")]
     UnexpectedHash {
         /// The operator's hash.
         expected: ObjectId,

@@ -75,6 +75,7 @@ fn pyjwt_and_the_fleets_own_key_understand_each_other() {
     work.refuse(&format!("{GET} patch --timeout 1s"), "has expired");
     for (claims, cause) in [
         (json!({"exp": "absent"}), "exp"),
+        (json!({"exp": now() * 1000}), "must be in seconds"),
         (json!({"sub": "absent"}), "sub"),
         (json!({"sub": " "}), "can't be an identity"),
         (json!({"aud": "store"}), "must include \"tidecast\""),
@@ -131,7 +132,9 @@ fn two_platforms_have_their_own_keys_identities_and_titles() {
     work.refuse(&format!("{GET} patch"), "not for this title");
 
     // Both platforms have a player 7, and neither can name the other's.
-    work.run("revoke --fleet fleet red/7");
+    let mut revoke = work.start("revoke --fleet fleet red/7 8");
+    revoke.succeed();
+    assert!(revoke.printed().contains("Warning: \"8\" names no platform"), "{}", revoke.printed());
     download(&work, "blue-patch");
     red(json!({"aud": "tidecast"}));
     work.refuse(&format!("{GET} patch"), "revoked");
