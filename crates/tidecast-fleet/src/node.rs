@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::clock::Clock;
 use crate::log::applied::Applied;
-use crate::log::command::Outcome;
+use crate::log::command::{Outcome, UndoCounts};
 use crate::log::machine::StateMachine;
 use crate::log::origin::Origin;
 use crate::log::store::LogStore;
@@ -52,7 +52,7 @@ pub struct Node {
 pub struct PendingRevocation {
     pub consoles: Vec<ConsoleId>,
     /// The counts of undos that this edge knew when it was asked, if it had caught up.
-    pub undone: Option<Arc<BTreeMap<ConsoleId, u32>>>,
+    pub undone: Option<UndoCounts>,
     /// The admin who asked, if it came by an admin call.
     pub caller: Option<Certificate>,
     pub committed: oneshot::Sender<Outcome>,

@@ -127,7 +127,7 @@ impl Log {
             around.checks.lockout.committed(console, last + 1);
             if around.scenario.sabotage != Some(Sabotage::ForgetRevocations) {
                 let name = console.to_string().parse().expect("a number is a valid name");
-                Arc::make_mut(&mut catalogue.revoked).insert(name);
+                catalogue.revoked.insert_cow(name);
             }
         }
         if epoch_due {

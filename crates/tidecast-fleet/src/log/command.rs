@@ -4,12 +4,12 @@
 //! the same log. An edge that can't read all of a committed command stops instead of skipping it.
 //! To keep that rare, the leader refuses a command that an edge which is up says it can't read.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use immutable_chunkmap::map::MapS;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::{Epoch, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
@@ -56,6 +56,9 @@ impl Command {
     }
 }
 
+/// How many of a console's revocations have been undone, if any has. A count never falls.
+pub type UndoCounts = MapS<ConsoleId, u32>;
+
 /// One revocation of a console. Its count tells it from the same console's earlier and later ones.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Revocation {
@@ -68,7 +71,7 @@ pub struct Revocation {
 
 impl Revocation {
     /// The revocation that a console is under, or that its next one will be, by these counts of undos.
-    pub(crate) fn under(undone: &BTreeMap<ConsoleId, u32>, console: ConsoleId) -> Self {
+    pub(crate) fn under(undone: &UndoCounts, console: ConsoleId) -> Self {
         Self { undone: undone.get(&console).copied().unwrap_or(0), console }
     }
 }

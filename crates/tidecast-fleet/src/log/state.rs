@@ -1,6 +1,6 @@
 //! What the log's entries do to the catalogue.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use openraft::EntryPayload;
@@ -10,7 +10,7 @@ use tidecast_wire::catalogue::{Catalogue, Epoch, MAX_CHANNELS, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::token::{Fingerprint, MAX_TOKEN_KEYS, TokenKey};
 
-use super::command::{Command, Outcome, Position, Revocation};
+use super::command::{Command, Outcome, Position, Revocation, UndoCounts};
 use super::types::{Entry, LogId, Membership, Types};
 use crate::clock::Era;
 use crate::codec::Malformed;
@@ -32,12 +32,15 @@ pub struct State {
     pub removed: BTreeSet<EdgeId>,
     pub era: Era,
     pub catalogue: Arc<Catalogue>,
-    /// How many of a console's revocations have been undone, if any has. A count never falls.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub undone: Arc<BTreeMap<ConsoleId, u32>>,
+    #[serde(default, skip_serializing_if = "has_none")]
+    pub undone: UndoCounts,
     /// The operators' recorded changes that this log has, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub marks: Arc<Vec<u64>>,
+}
+
+fn has_none(undone: &UndoCounts) -> bool {
+    undone.len() == 0
 }
 
 impl State {
@@ -103,7 +106,7 @@ impl State {
 
     /// The revocations that are in force.
     pub fn revocations(&self) -> impl Iterator<Item = Revocation> {
-        self.catalogue.revoked.iter().map(|console| self.revocation(console.clone()))
+        self.catalogue.revoked.into_iter().map(|console| self.revocation(console.clone()))
     }
 
     /// Those of `marks` that this log lacks.
@@ -201,7 +204,7 @@ impl State {
         self.revoke(revocations.iter().map(|revocation| revocation.console.clone()).collect())?;
         // A log that lost an undo catches up with the count, or the next undo would not cover this.
         for Revocation { console, undone } in revocations.into_iter().filter(|r| r.undone > 0) {
-            let own = Arc::make_mut(&mut self.undone).entry(console).or_default();
+            let own = self.undone.get_or_default_cow(console);
             *own = undone.max(*own);
         }
         Ok(())
@@ -217,8 +220,8 @@ impl State {
             return Err(Rejection::TooManyUndone);
         }
         for Revocation { console, undone } in revocations {
-            Arc::make_mut(&mut self.edit().revoked).remove(&console);
-            Arc::make_mut(&mut self.undone).insert(console, undone.saturating_add(1));
+            self.edit().revoked.remove_cow(&console);
+            self.undone.insert_cow(console, undone.saturating_add(1));
         }
         Ok(())
     }
@@ -229,8 +232,8 @@ impl State {
         if revoked.len() + consoles.len() > MAX_REVOKED {
             return Err(Rejection::TooManyRevoked);
         }
-        if !consoles.is_empty() {
-            Arc::make_mut(&mut self.edit().revoked).extend(consoles);
+        for console in consoles {
+            self.edit().revoked.insert_cow(console);
         }
         Ok(())
     }

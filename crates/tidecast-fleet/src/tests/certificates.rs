@@ -83,7 +83,7 @@ async fn an_edge_that_was_cut_off_does_nothing_for_an_admin_who_was_revoked_mean
     cluster.settle().await;
     // This one is behind the admin's in the queue.
     edge.revoke(vec![name("thief")]).await.unwrap();
-    assert!(cluster.catalogue(2).revoked.iter().eq([&name("thief")]));
+    assert!(cluster.catalogue(2).revoked.into_iter().eq([&name("thief")]));
 }
 
 #[tokio::test]

@@ -202,6 +202,6 @@ impl TestShard {
     }
 
     pub fn revoke(&mut self, console: &str) {
-        Arc::make_mut(&mut self.edge.catalogue.revoked).insert(console.parse().unwrap());
+        self.edge.catalogue.revoked.insert_cow(console.parse().unwrap());
     }
 }

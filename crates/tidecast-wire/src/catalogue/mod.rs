@@ -2,12 +2,13 @@
 
 pub mod groups;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use immutable_chunkmap::set::SetS;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -38,8 +39,9 @@ pub struct Catalogue {
     pub titles: BTreeMap<Name, Arc<Title>>,
     /// The last few epochs, oldest first.
     pub epochs: Vec<Epoch>,
-    /// Consoles that get no further key.
-    pub revoked: Arc<BTreeSet<ConsoleId>>,
+    /// Consoles that get no further key. Copies share what they have in common, so a change to a
+    /// million costs as little as one to a few, both to make and to free.
+    pub revoked: SetS<ConsoleId>,
     /// Whether the log was restored from a backup, and no console is served until the operator says.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub held: bool,

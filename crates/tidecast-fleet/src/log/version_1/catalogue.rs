@@ -15,7 +15,7 @@ pub fn catalogue(state: old::State) -> Result<Catalogue, Failure> {
     let mut catalogue = Catalogue {
         edges: state.edges.into_iter().map(|(edge, address)| (EdgeId(edge), address)).collect(),
         epochs: state.epochs.into_iter().map(epoch).collect(),
-        revoked: Arc::new(consoles(state.revoked)?),
+        revoked: consoles(state.revoked)?,
         ..Catalogue::default()
     };
     for (name, old) in state.titles {
