@@ -1,5 +1,6 @@
 //! One edge is down while two confirm a change, one of those is restored from a backup, and the other is absent.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidecast_wire::ids::EdgeId;
@@ -26,14 +27,19 @@ async fn only_edge_0_holds_a_change() -> Cluster {
     cluster.settle().await;
     cluster.edge(0).publish(name("lost"), title_of(1)).await.unwrap();
     cluster.edge(0).revoke(vec![name("thief")]).await.unwrap();
+    cut_off_0_and_restore_1(&mut cluster, &backup).await;
+    cluster
+}
+
+/// Also starts edge 2, which is down, and returns once both it and edge 1 wait for edge 0.
+pub async fn cut_off_0_and_restore_1(cluster: &mut Cluster, backup: &BTreeMap<u16, Vec<u8>>) {
     cluster.isolate(&[0]);
     cluster.kill([1]).await;
-    cluster.restore(&[1], &backup);
+    cluster.restore(&[1], backup);
     cluster.run([1, 2]).await;
     for edge in [1, 2] {
-        until_waiting_for(&cluster, edge, "run `tidecast continue-without 0`").await;
+        until_waiting_for(cluster, edge, "run `tidecast continue-without 0`").await;
     }
-    cluster
 }
 
 pub async fn until_waiting_for(cluster: &Cluster, edge: u16, text: &str) {

@@ -3,7 +3,7 @@
 use tidecast_wire::ids::EdgeId;
 
 use super::cluster::{Cluster, name, until};
-use super::contradictions::until_waiting_for;
+use super::contradictions::{cut_off_0_and_restore_1, until_waiting_for};
 use crate::raft_config::SNAPSHOT_EVERY;
 
 async fn revoke(cluster: &Cluster, through: u16, console: &str) {
@@ -77,13 +77,7 @@ async fn a_contradicted_edge_passes_on_only_the_revocations_that_the_fleet_has_n
     undo_all(&cluster, 0).await;
     revoke(&cluster, 0, "twice").await;
     revoke(&cluster, 0, "typo").await;
-    cluster.isolate(&[0]);
-    cluster.kill([1]).await;
-    cluster.restore(&[1], &backup);
-    cluster.run([1, 2]).await;
-    for edge in [1, 2] {
-        until_waiting_for(&cluster, edge, "run `tidecast continue-without 0`").await;
-    }
+    cut_off_0_and_restore_1(&mut cluster, &backup).await;
     cluster.edge(1).continue_without(vec![EdgeId(0)]).await.unwrap();
     cluster.settle_among(&[1, 2]).await;
     // This undoes the first revocation of each. The fleet has never heard of the second of "twice".

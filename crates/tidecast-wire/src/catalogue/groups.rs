@@ -1,7 +1,7 @@
 //! The multicast groups of a title's channels.
 //!
-//! A title has one run of groups, four for each channel: its own, then one for each companion.
-//! A channel's own is a multiple of four.
+//! A title has one run of groups, eight for each channel: its own, then one for each companion, and
+//! the rest spare. A channel's own is a multiple of eight.
 
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
