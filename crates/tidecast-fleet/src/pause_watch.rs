@@ -95,7 +95,9 @@ mod tests {
     #[test]
     fn short_pauses_add_up() {
         let seen = jumps(|now| 0.2 * now.min(10.0).floor());
-        assert!(matches!(seen[..], [tenths] if tenths <= 90), "{seen:?}");
+        assert!(seen.first().is_some_and(|tenths| *tenths <= 90), "{seen:?}");
+        // Those after the first jump may add up to a second one. The last pause is at 10 s.
+        assert!(seen.len() <= 2 && seen.iter().all(|tenths| *tenths <= 110), "{seen:?}");
     }
 
     #[test]
