@@ -119,19 +119,10 @@ impl ChannelTable {
         }
     }
 
-    /// Joins for the reserves of each channel that has been silent since before `cutoff`, when
-    /// even a standby would have taken over. If all are silent, the line is likelier to blame, so
-    /// only one tries. That is the last to be renewed, so its reserves take no other group's room.
-    pub(super) fn try_reserves(&mut self, cutoff: Time, outbox: &mut Outbox) {
-        let is_silent = |r: &ChannelReceiver| {
-            r.last_heard.is_some_and(|at| at + r.packet_interval() * 2 < cutoff)
-        };
-        let silent: Vec<_> = self.joined().filter(|(_, r)| is_silent(r)).map(|(i, _)| i).collect();
-        let only = silent.iter().copied().max().filter(|_| silent.len() == self.joined().count());
-        for index in only.map_or(silent, |index| vec![index]) {
-            let channel = self.channel(index);
-            channel.set_sources(channel.sources.with_reserves(true), outbox);
-        }
+    /// Joins for a channel's reserves too, until its next key or list of sources.
+    pub(super) fn try_reserves(&mut self, index: ChannelIndex, outbox: &mut Outbox) {
+        let channel = self.channel(index);
+        channel.set_sources(channel.sources.with_reserves(true), outbox);
     }
 
     pub fn keyed(&mut self, now: Time, key: frame::Key, outbox: &mut Outbox) {

@@ -53,7 +53,11 @@ impl Subscriptions {
         let delivering = heard.filter(|at| heard_until - *at < JOIN_SILENCE).count();
         self.renew_if_forgotten(now, heard_until, awake_since, outbox);
         if heard_until - awake_since > TAKEOVER {
-            self.channels.try_reserves(heard_until - TAKEOVER, outbox);
+            let is_silent = |receiver| reserves_due(receiver).is_some_and(|due| due < heard_until);
+            let silent = self.channels.joined().filter(|(_, receiver)| is_silent(receiver));
+            for index in silent.map(|(index, _)| index).collect::<Vec<_>>() {
+                self.channels.try_reserves(index, outbox);
+            }
         }
         // A channel that was joined all along may have come back.
         let heard = self.channels.joined().filter_map(|(_, receiver)| receiver.last_heard).max();
@@ -107,10 +111,8 @@ impl Subscriptions {
         let wait = self.read_delay.delay + Duration::from_millis(1);
         let trails = self.channels.trails.iter().map(|trail| trail.left + wait);
         // A silent channel's reserves must be tried while there is still time for them to deliver.
-        let reserves = self.channels.joined().filter_map(|(_, receiver)| {
-            Some(receiver.last_heard? + receiver.packet_interval() * 2 + TAKEOVER + wait)
-        });
-        let reserves = reserves.filter(|due| *due > self.watched);
+        let reserves = self.channels.joined().filter_map(|(_, receiver)| reserves_due(receiver));
+        let reserves = reserves.map(|due| due + wait).filter(|due| *due > self.watched);
         trails
             .chain(reserves)
             .chain(self.channels.keys_end().map(|end| end - self.key_margin()))
@@ -159,4 +161,10 @@ impl Subscriptions {
             self.channels.renew(outbox);
         }
     }
+}
+
+/// When a channel's standby should have been heard, even if a packet or two were lost.
+fn reserves_due(receiver: &ChannelReceiver) -> Option<Time> {
+    let interval = receiver.packet_interval();
+    Some(receiver.last_heard? + (TAKEOVER + interval).max(interval * 3))
 }
