@@ -155,7 +155,9 @@ fn highest_level(fits: impl Fn(f64) -> bool) -> f64 {
 /// that it can, largest crowds first. Returns what is still left.
 fn spend_remainder(titles: &[Title<'_>], services: &mut [Service], mut remainder: f64) -> f64 {
     let mut order: Vec<_> = titles.iter().zip(services).collect();
-    order.sort_by_key(|(title, _)| std::cmp::Reverse(title.usage.crowd.consoles));
+    order.sort_by_key(|(title, service)| {
+        std::cmp::Reverse(title.claimants(service.cost_bps) as u64)
+    });
     for (title, service) in order {
         if let Some(next) = service.tier.map(|tier| tier + 1)
             && let Some(&cost_bps) = title.loads_bps.get(next)
@@ -174,6 +176,13 @@ impl<'a> Title<'a> {
         Self { cost, usage: *usage, loads_bps, flowing_bps }
     }
 
+    /// Its crowd, as a claim to the tier above the one that costs this. A title that is using that
+    /// tier counts for more, or two like crowds would pass it back and forth.
+    fn claimants(&self, cost_bps: f64) -> f64 {
+        let margin = if self.flowing_bps > cost_bps { SWITCHING_MARGIN } else { 1.0 };
+        f64::from(self.usage.crowd.consoles.max(1)) * margin
+    }
+
     fn service(&self, level: f64, multicast: bool) -> Service {
         let Self { cost, usage: TitleUsage { crowd, flowing }, loads_bps, .. } = self;
         let consoles = f64::from(crowd.consoles.max(1));
@@ -183,7 +192,9 @@ impl<'a> Title<'a> {
         let as_fast = cost.tier_for(level);
         if multicast && loads_bps[as_fast] <= pooled_bps * margin {
             let affordable = loads_bps.partition_point(|load| *load <= pooled_bps).max(1) - 1;
-            let weighted = cost.tier_for(level * consoles.powf(CROWD_WEIGHT));
+            let weighted_for = |consoles: f64| cost.tier_for(level * consoles.powf(CROWD_WEIGHT));
+            let plain = weighted_for(consoles);
+            let weighted = weighted_for(self.claimants(loads_bps[plain])).min(plain + 1);
             let tier = weighted.min(affordable).max(as_fast);
             Service { tier: Some(tier), cost_bps: loads_bps[tier] }
         } else if multicast && crowd.consoles >= TAKE_TURNS_FROM {

@@ -74,6 +74,21 @@ fn a_larger_crowd_gets_more_but_a_small_one_is_not_starved() {
 }
 
 #[test]
+fn a_slight_change_in_the_crowds_leaves_the_open_tiers_as_they_are() {
+    for mbit in (20..200).step_by(5) {
+        let crowds = [1000, 999, 300];
+        let opened = tiers(mbit, &crowds, 0);
+        let flowing = |title: usize| (0..8 * (u16::from(opened[title].unwrap()) + 1)).collect();
+        for later in [[990, 1010, 300], [1010, 990, 303], [1000, 1001, 297]] {
+            let titles = [0, 1, 2].map(|title| (later[title], flowing(title)));
+            let openings = share(mbit, &titles, 0).titles;
+            let tiers: Vec<_> = openings.iter().map(|opening| Some(opening.tier)).collect();
+            assert_eq!(tiers, opened, "at {mbit} Mbit/s, for {later:?}");
+        }
+    }
+}
+
+#[test]
 fn consoles_without_multicast_get_a_share_and_cannot_squeeze_a_crowd_out() {
     assert!(tiers(70, &[10], 10) < tiers(70, &[10], 0));
     assert!(tiers(70, &[10_000], 100)[0] >= Some(1));
