@@ -40,16 +40,21 @@ Calls that overlap share an entry: the test revokes 22,000 consoles in 2,001 cal
 ## A pause that the boot clock misses
 
 QEMU puts a guest's clocks back after a pause. A sender that was stopped for 12 s, with that time hidden from it, woke up and sent under an
-expired key, and said for a second that it was serving. Nothing on the machine can show such a pause, so the evidence has to come from peers.
+expired key, and said for a second that it was serving.
 
 | Option, weighed on paper | Why or why not |
 |---|---|
 | Send only within a moment of hearing a peer | "A moment" is measured by the clock that stood still |
-| Watch the wall clock for a step | The hypervisor stops that too, and it is put right seconds later or never |
+| Watch the wall clock for a step | Not enough alone: the hypervisor stops that too, and it is put right seconds later or never. It is watched as well, since that costs nothing |
 | Move the anchor forward to any peer's time | The datagrams that wait in the socket cover only the start of the pause, since the peers' congestion windows fill. And one fast clock would drag the whole fleet |
-| Void the anchor when two peers are ahead | Kept. It costs 16 bytes in each datagram |
+| Void the anchor when two peers are ahead | Kept. It costs 16 bytes in each datagram. It does nothing for an edge that wakes cut off |
+| Void the anchor when the hardware clock jumps | Kept too. A false alarm costs one question to the leader |
 
-It can't close the gap between waking and reading the first datagram, and `docs/internals/fleet.md` says so. The tests set an anchor back by 12 s. It has not been tried under a real hypervisor.
+The first belief was that nothing on the machine could show such a pause. That was wrong. A Linux guest under QEMU was stopped from its monitor: between
+two readings its boot and wall clocks moved 1 s, and its hardware clock 13 s.
+
+Neither sign closes the gap between waking and looking, and `docs/internals/fleet.md` says so. The tests set an anchor back by 12 s, or move a stand-in for the hardware
+clock. One try with a whole fleet in an emulated guest was too slow to show anything, so a real edge has not been seen through a real pause.
 
 ## Two wall clocks that disagree
 
