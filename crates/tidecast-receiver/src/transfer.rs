@@ -312,6 +312,7 @@ impl Transfer {
             self.subscriptions.plan_at = now + Duration::from_secs(1);
         } else if now >= self.subscriptions.plan_at {
             let unicast = self.subscriptions.plan(now, &self.rate, &mut self.blocks, outbox);
+            self.rate.note_plan(self.subscriptions.load(now));
             if outbox.connected && !falling_back {
                 // Orders can't be taken back, and shed channels will return.
                 let room = FEWEST_ON_ORDER.saturating_sub(self.blocks.on_order());

@@ -304,6 +304,11 @@ impl RateController {
         self.controller.settle(seconds(now));
     }
 
+    /// Takes in what the planner has just joined and left, so that a leave's test is not late.
+    pub fn note_plan(&mut self, load: Load) {
+        self.load = load;
+    }
+
     /// Does what is due, and returns whether the planner has to decide again.
     pub fn update(&mut self, now: Time, load: Load) -> bool {
         let at = seconds(now);
