@@ -13,7 +13,8 @@ pub(super) const JOIN_SILENCE: Duration = Duration::from_millis(700);
 /// A gateway that has been slower is given twice as long as it last took, up to this.
 const SLOWEST_JOIN: Duration = Duration::from_secs(3);
 const DOUBT: Duration = Duration::from_millis(150);
-/// One more group is tried this long after a join failed, and twice as late each time.
+/// A dead sender fails a join too, so what a failure showed is put to the test again. That is
+/// twice this long after the first, and twice as late each time.
 const RETRY_GROUPS: Duration = Duration::from_secs(20);
 
 pub(super) struct Gateway {
@@ -25,6 +26,8 @@ pub(super) struct Gateway {
     /// Whether a group that was left has been seen to keep its place. Its packets may have stopped
     /// all the same, as a channel with no members is not sent.
     pub keeps_groups: bool,
+    /// How often that has been seen, and when it is next doubted.
+    kept_groups: (u32, Time),
     /// The most groups that have delivered at once.
     proven_groups: usize,
     retry_groups_at: Option<Time>,
@@ -38,6 +41,7 @@ impl Gateway {
             join_delay: Duration::from_millis(30),
             last_join: Duration::ZERO,
             keeps_groups: false,
+            kept_groups: Default::default(),
             proven_groups: 0,
             retry_groups_at: None,
             failures: 0,
@@ -70,25 +74,38 @@ impl Gateway {
         if is_past_limit && groups <= self.max_groups {
             self.failures += 1;
             self.max_groups = groups - 1;
-            self.retry_groups_at = Some(now + RETRY_GROUPS * (1 << self.failures.min(6)));
+            self.retry_groups_at = Some(now + retry_gap(self.failures));
         }
         is_past_limit
     }
 
     /// A join that made `groups` groups brought nothing, just after a leave that was taken to have
     /// freed a place. Returns whether that explains it.
-    pub fn join_failed_after_leave(&mut self, groups: usize) -> bool {
+    pub fn join_failed_after_leave(&mut self, now: Time, groups: usize) -> bool {
         let had_room = groups <= self.proven_groups;
-        self.keeps_groups |= had_room;
+        if had_room && !self.keeps_groups {
+            let times = self.kept_groups.0 + 1;
+            (self.keeps_groups, self.kept_groups) = (true, (times, now + retry_gap(times)));
+        }
         had_room
     }
 
+    /// No channel delivers, which explains failed joins better than the gateway's leaves do.
+    pub fn multicast_is_down(&mut self) {
+        (self.keeps_groups, self.kept_groups) = Default::default();
+    }
+
     pub fn review(&mut self, now: Time) {
+        self.keeps_groups &= now < self.kept_groups.1;
         if self.retry_groups_at.is_some_and(|at| now >= at) {
             self.max_groups += 1;
             self.retry_groups_at = (self.max_groups < USUAL_GROUPS).then(|| now + RETRY_GROUPS);
         }
     }
+}
+
+fn retry_gap(failures: u32) -> Duration {
+    RETRY_GROUPS * (1 << failures.min(6))
 }
 
 #[cfg(test)]
@@ -105,5 +122,21 @@ mod tests {
         assert_eq!(gateway.max_groups, 2);
         gateway.review(now + RETRY_GROUPS * 2);
         assert_eq!(gateway.max_groups, 3);
+    }
+
+    #[test]
+    fn groups_are_taken_to_keep_their_places_for_ever_longer_but_not_past_an_outage() {
+        let (mut gateway, at) = (Gateway::new(), |seconds| Time(Duration::from_secs(seconds)));
+        gateway.join_worked(Duration::from_millis(20), 4);
+        for (failed, doubted) in [(0, 40), (50, 130)] {
+            assert!(gateway.join_failed_after_leave(at(failed), 4));
+            gateway.review(at(doubted - 1));
+            assert!(gateway.keeps_groups);
+            gateway.review(at(doubted));
+            assert!(!gateway.keeps_groups);
+        }
+        gateway.join_failed_after_leave(at(140), 4);
+        gateway.multicast_is_down();
+        assert!(!gateway.keeps_groups);
     }
 }

@@ -62,6 +62,9 @@ impl Subscriptions {
         // A channel that was joined all along may have come back.
         let heard = self.channels.joined().filter_map(|(_, receiver)| receiver.last_heard).max();
         self.down_since.take_if(|since| heard > Some(*since));
+        if self.down_since.is_some() {
+            self.gateway.multicast_is_down();
+        }
         self.watch_keys(now, outbox);
         self.watch_companions(now, heard_until);
         for index in self.channels.granted() {
@@ -83,7 +86,7 @@ impl Subscriptions {
             let was_hasty = last_heard.is_none()
                 && !self.allowed_for_slow_leave(joined)
                 && self.left.iter().any(left_before);
-            if was_hasty && self.gateway.join_failed_after_leave(groups) {
+            if was_hasty && self.gateway.join_failed_after_leave(now, groups) {
                 continue;
             }
             let at_gateway = last_heard.is_none() && delivering > 0;
