@@ -11,7 +11,7 @@ use tidecast_trust::FLEET_SERVER_NAME;
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::refusal::Refusal;
 
-use crate::network::{Arrival, console_address, v4};
+use crate::network::{Arrival, console_address, console_at, v4};
 use crate::object::title_name;
 use crate::tls;
 use crate::world::{START, Surroundings};
@@ -93,6 +93,9 @@ impl Console {
                     client.handle_multicast(arrived, &mut packet.to_vec())
                 }
                 Arrival::Unicast(from, to, datagram) if to == address => {
+                    let (index, bytes) = (self.index, datagram.len());
+                    let what = format_args!("console {index} gets {bytes} from {from}");
+                    around.checks.trace(now, what);
                     client.handle_unicast(arrived, from, &datagram)
                 }
                 Arrival::Unicast(..) => {}
@@ -180,6 +183,10 @@ fn transmit(client: &mut Client, from: SocketAddr, around: &mut Surroundings<'_>
     let mut buffer = Vec::new();
     while let Some(transmit) = client.poll_transmit(around.now, &mut buffer) {
         for datagram in buffer.chunks(transmit.segment_size) {
+            let (console, bytes, to) = (console_at(from), datagram.len(), transmit.to);
+            around
+                .checks
+                .trace(around.now, format_args!("console {console} sends {bytes} to {to}"));
             around.network.send_up(around.now, from, transmit.to, datagram);
         }
     }
