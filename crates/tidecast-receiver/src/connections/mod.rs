@@ -113,7 +113,7 @@ impl Connections {
     }
 
     pub fn handle_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
-        self.heard = true;
+        (self.heard, self.retries.new_since) = (true, None);
         let (handle, event) = match self.endpoint.handle(arrived, from, datagram) {
             Arrival::ForConnection(handle, event) => (handle, event),
             Arrival::ProbeAnswer(said) => return self.on_probe_answer(arrived, from, said),

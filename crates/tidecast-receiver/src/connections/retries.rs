@@ -8,6 +8,7 @@
 //! - A line that is not known to be clean has a reserve, which answers refill.
 //! - An edge that says it is overloaded suspends both, for the time that it names.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -29,6 +30,9 @@ const QUEUEING: Duration = Duration::from_millis(600);
 const REACHED: Duration = Duration::from_secs(10);
 /// How long word of an overload is believed.
 const BLAME: Duration = Duration::from_millis(4500);
+/// A console that has never heard from the fleet has its reserve only this long after its start, as
+/// its ten seconds run out. Newcomers would otherwise bury an edge that stalls for a moment.
+const NEWCOMER_HURRIES: Range<Duration> = Duration::from_secs(7)..Duration::from_millis(9700);
 /// A line is clean while its channels lose less than this share, once this many packets have come.
 const CLEAN_LOSS: f32 = 0.03;
 /// A line that has lately lost three packets close together passes this share, and may lose more.
@@ -43,6 +47,8 @@ pub(crate) struct Retries {
     /// Whether the last answer was slow to come. The next message then has no prompt repeat.
     was_slow: bool,
     reserve: (f32, Time),
+    /// When the console started, until it first hears from an edge.
+    pub new_since: Option<Time>,
     /// Until when silence is put down to the line, as an edge has just been reached.
     reached_until: Time,
     /// Until when silence is put down to the fleet, and not to the line.
@@ -72,6 +78,7 @@ impl Retries {
             unanswered: None,
             was_slow: false,
             reserve: (RESERVE, now),
+            new_since: Some(now),
             reached_until: now,
             blamed_until: now,
             held_until: Time::default(),
@@ -213,6 +220,9 @@ impl Retries {
 
     fn suspects_line(&self, now: Time, least_loss: f32) -> bool {
         let ((_, peak), (packets, _)) = self.loss;
+        if let Some(start) = self.new_since.filter(|_| packets == 0) {
+            return NEWCOMER_HURRIES.contains(&(now - start));
+        }
         (peak >= least_loss || packets < FEWEST_PACKETS || now < self.reached_until)
             && now >= self.blamed_until.max(self.held_until)
     }
@@ -255,6 +265,17 @@ mod tests {
             "{clean:?}"
         );
         assert!(lossy[0] > 150 && lossy[1..].iter().all(|sent| *sent <= 10), "{lossy:?}");
+    }
+
+    #[test]
+    fn a_newcomer_hurries_only_at_the_last_until_it_hears_the_fleet() {
+        let mut retries = Retries::new(Time::default(), 1);
+        let hurries = |retries: &Retries| {
+            [0, 2, 8, 20].map(|second| retries.has_reserve(Time(Duration::from_secs(second))))
+        };
+        assert_eq!(hurries(&retries), [false, false, true, false]);
+        retries.new_since = None;
+        assert_eq!(hurries(&retries), [true; 4]);
     }
 
     #[test]

@@ -36,6 +36,8 @@ const REFUSAL_BURST: Duration = Duration::from_secs(1);
 const RETRY_PAST: usize = 1024;
 /// Past this many, it is refused.
 const MAX_HANDSHAKES: usize = 4096;
+/// The least that a handshake's first datagram may have (RFC 9000, section 14.1).
+const HANDSHAKE_BYTES: usize = 1200;
 /// An acknowledgement is no longer than this, and one that came late would draw a repeat.
 const NEVER_DELAYED: u64 = 72;
 
@@ -155,6 +157,10 @@ impl Server {
     pub fn shed_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
         self.last_arrival = self.last_arrival.max(arrived);
         self.shared.stats.dropped_datagrams.add(1);
+        // Even to refuse a handshake takes its keys, and the console also sends probes.
+        if datagram.len() >= HANDSHAKE_BYTES {
+            return;
+        }
         match self.endpoint.handle(arrived, from, datagram) {
             Arrival::ForConnection(handle, _) => self.sessions.note_flood(handle.0),
             Arrival::Incoming(incoming) => self.endpoint.refuse(*incoming),
