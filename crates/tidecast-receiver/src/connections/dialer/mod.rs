@@ -236,7 +236,7 @@ impl Dialer {
             let gap = gap.mul_f32(self.rng.random_range(0.7..1.3)).max(named);
             (search.probes, search.next_probe, search.began_pressed) = (0, now + gap, false);
             // Probes are getting through, so there is no call for a handshake without an answer.
-            search.last_handshake = now;
+            search.last_handshake = now + gap;
             return Some(gap);
         }
         let overloaded = availability == Availability::Congested;

@@ -111,6 +111,22 @@ fn a_full_fleet_is_asked_with_probes_alone_and_ever_less_often() {
 }
 
 #[test]
+fn a_long_wait_for_a_turn_is_not_cut_short_by_a_handshake() {
+    let (mut dialer, mut now) = (Dialer::new(&[address(1)], 1), Time::default());
+    dialer.crowded_out(now);
+    dialer.set_need(now, Some(Need::Connection));
+    for _ in 0..5 {
+        assert_eq!(dialer.dial(now, Pace::Steady), Some(Call::Probe(address(1))));
+        let rest = dialer.answered(now, address(1), Availability::Full(Availability::LONGEST_WAIT));
+        now += rest.unwrap();
+        assert_eq!(dialer.deadline(), Some(now));
+    }
+    // An answer that there is room is taken up at once.
+    dialer.answered(now, address(1), Availability::Open);
+    assert_eq!(dialer.dial(now, Pace::Steady), Some(Call::Handshake(address(1))));
+}
+
+#[test]
 fn a_download_fails_only_when_every_edge_is_foreign() {
     assert_eq!(
         search(&[Kind::Foreign; 24], Need::Connection, 1).failure,
