@@ -30,6 +30,15 @@ struct Options {
     /// The slowest and fastest line on sale, in Mbit/s.
     #[arg(long, value_delimiter = ',', default_value = "4,24")]
     lines: Vec<f64>,
+    /// The fastest line to draw, in Mbit/s, if that is less than the fastest on sale.
+    #[arg(long)]
+    up_to: Option<f64>,
+    /// List each download with more than this stretch.
+    #[arg(long, default_value_t = f64::INFINITY)]
+    list_over: f64,
+    /// List each download that was silent for more seconds than this.
+    #[arg(long, default_value_t = f64::INFINITY)]
+    list_silent: f64,
     /// Log the rate controller's decisions. Use it with one seed.
     #[arg(long)]
     trace: bool,
@@ -118,6 +127,7 @@ struct Download {
     unicast: f64,
     rival_share: f64,
     upstream_pps: f64,
+    silence: f64,
 }
 
 fn download(options: &Options, kind: Kind, seed: u64) -> Download {
@@ -128,7 +138,7 @@ fn download(options: &Options, kind: Kind, seed: u64) -> Download {
     (provider.slowest_line_bps, provider.fastest_line_bps) = (slowest as u64, fastest as u64);
     (provider.backbone_bps, provider.narrowest_link_bps) =
         (100 * fastest as u64, 100 * fastest as u64);
-    let rate = rng.random_range(slowest..=fastest);
+    let rate = rng.random_range(slowest..=options.up_to.map_or(fastest, |mbps| mbps * 1e6));
     let console = &mut scenario.customers[0];
     (console.rate_bps, console.line) = (rate as u64, kind.draw(&mut rng));
     // A rival starts with the run, so that it has the line to itself at first.
@@ -142,6 +152,7 @@ fn download(options: &Options, kind: Kind, seed: u64) -> Download {
         stretch: outcome.took[0]
             .map_or(f64::INFINITY, |took| took.as_secs_f64() * rate / 8.0 / length),
         unicast: outcome.lines[0].unicast_bytes as f64 / length,
+        silence: outcome.longest_silence.as_secs_f64(),
         rival_share: outcome.lines[0].rival_share,
         upstream_pps: outcome.lines[0].upstream_packets as f64
             / outcome.took[0].unwrap_or(outcome.lasted).as_secs_f64(),
@@ -170,6 +181,11 @@ fn row(options: &Options, kind: Kind) -> String {
     all.sort_by(|a, b| a.unicast.total_cmp(&b.unicast));
     let most = all.last().map_or((0.0, 0), |one| (100.0 * one.unicast, one.seed));
     all.sort_by(|a, b| a.stretch.total_cmp(&b.stretch));
+    for Download { seed, stretch, silence, .. } in &all {
+        if *stretch > options.list_over || *silence > options.list_silent {
+            eprintln!("{kind:?}, seed {seed}: stretch {stretch:.3}, silent for {silence:.1} s");
+        }
+    }
     let [p50, p90, worst] = [50, 90, 100].map(|rank| &all[(all.len() * rank).div_ceil(100) - 1]);
     format!(
         "| {kind:?} | {:.3} | {:.3} | {:.3} (seed {}) | {unicast:.2}% | {:.2}% (seed {}) | {rival:.0}% | {upstream:.2} |",
