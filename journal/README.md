@@ -11,6 +11,7 @@ it is. Commit 400fe04 is version 0.1.0.
 | [Pure-function packets](pure-function-packets.md) | How can any edge send a channel without reusing a nonce? |
 | [Block size](block-size.md) | How large should the unit of proof and parity be? |
 | [Packet size](packet-size.md) | Which MTU and which groups does a title get? |
+| [Two families](two-families.md) | How does one fleet serve IPv4 and IPv6? |
 | [Erasure code](erasure-code.md) | Which code makes parity? |
 | [Tagged messages](tagged-messages.md) | How can messages gain fields without an upgrade of everything at once? |
 

@@ -35,7 +35,7 @@ back without A and survives every lost disk. The same goes for 4 absent of 24, w
 The wrong guess was that a backup from the very moment that another edge stopped is a rare coincidence. An idle
 log grows by one entry in 10 s, so that moment is 10 s wide, and "back up, stop an edge, publish" is the obvious
 drill. The run that lost the title kept no logs, but a test that starts the holder late reproduces the early
-return every time with the 2 s wait. Time is not proof, and `docs/internals/fleet.md` states what is left. It makes the fleet
+return every time with the 2 s wait. Time is not proof, and `docs/internals/recovery.md` states what is left. It makes the fleet
 wait longest where the evidence is thinnest: 20 s for 1 of 3, and 2.2 s for 4 of 24.
 
 A change is also confirmed only after it has reached every edge that is up, not a bare majority, so the bad case
