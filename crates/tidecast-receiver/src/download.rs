@@ -257,7 +257,13 @@ impl DownloadState {
 
     /// Takes in a unicast datagram, and returns whether it was a probe's rather than QUIC's.
     pub fn hear_unicast(&mut self, arrived: Time, datagram: &[u8]) -> bool {
-        self.transfer.as_mut().is_some_and(|transfer| transfer.hear_unicast(arrived, datagram))
+        let is_probe =
+            self.transfer.as_mut().is_some_and(|transfer| transfer.hear_unicast(arrived, datagram));
+        // A train answers a request, though a full queue may have dropped the acknowledgement.
+        if is_probe && !matches!(self.outbox.commands.back(), Some(Command::Answer)) {
+            self.outbox.commands.push_back(Command::Answer);
+        }
+        is_probe
     }
 
     /// Takes in a multicast datagram, which it overwrites.

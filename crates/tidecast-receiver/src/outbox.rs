@@ -51,7 +51,7 @@ pub enum Command {
     Send(ToEdge<'static>),
     /// The fleet has these edges.
     LearnEdges(Vec<SocketAddr>),
-    /// The edge can't hear the console, and asks for a packet.
+    /// The edge has asked for a packet, or has shown that it hears the console.
     Answer,
     /// The edge is congested: send little for this long.
     HoldOff(Duration),

@@ -26,6 +26,9 @@ pub struct Probe {
     /// How fast to send them, in bits a second of IP packets.
     #[n(2)]
     pub rate_bps: u64,
+    /// How many of the first packets to send as fast as is allowed, to empty a token bucket.
+    #[cbor(n(3), default)]
+    pub head: u32,
 }
 
 /// The start of a train's packet. Zeros follow it.

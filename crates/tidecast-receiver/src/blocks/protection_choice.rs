@@ -131,9 +131,15 @@ impl ProtectionChoice {
     }
 
     /// Says whether the line is shared with another download. The loss that it causes ends with it.
-    pub fn set_shared(&mut self, is_shared: bool) {
+    /// Such a download that `is_harsh` does most harm in its first seconds, before any trial has ended.
+    pub fn set_shared(&mut self, is_shared: bool, is_harsh: bool) {
         match (std::mem::replace(&mut self.is_free, is_shared), is_shared) {
-            (false, true) => self.unshared = self.chosen,
+            (false, true) => {
+                self.unshared = self.chosen;
+                if is_harsh || self.period.start.is_none() && self.periods == 0 && self.run == 0 {
+                    self.chosen = Some(Protection::Heaviest);
+                }
+            }
             (true, false) => {
                 self.chosen = self.chosen.min(self.unshared);
                 (self.trials, self.period) = Default::default();
@@ -229,7 +235,7 @@ impl ProtectionChoice {
             chosen if self.is_free && choice > chosen => EARLY_STEP / 2.0,
             None if self.periods < EARLY_PERIODS => EARLY_STEP,
             None => 1.0,
-            chosen if choice > chosen => STEP_UP,
+            chosen if choice > chosen || self.is_free => STEP_UP,
             _ => STEP_DOWN,
         };
         let is_due = trials().any(|(trial, choice)| {
@@ -240,9 +246,11 @@ impl ProtectionChoice {
         });
         if is_due {
             let saving = trials().filter(|(trial, _)| trial.savings > 0.0);
-            // The light one's bucket takes seconds to fill with a loss that it can't keep up with.
+            // A bucket takes seconds to fill with a loss that it can't keep up with. Only spells
+            // call for a deep one, and a full queue's loss is steady.
             let cost = |(trial, choice): &(&Trial, Option<Protection>)| {
-                let owed = if *choice == Some(Protection::Light) { trial.backlog } else { 0.0 };
+                let is_owed = self.is_free || *choice == Some(Protection::Light);
+                let owed = if is_owed { trial.backlog } else { 0.0 };
                 trial.regret + f64::from(UNICAST_COST) * owed * 0.6 / first_step
             };
             let best = saving.min_by(|a, b| cost(a).total_cmp(&cost(b)));

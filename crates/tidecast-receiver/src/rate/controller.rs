@@ -140,6 +140,11 @@ impl Controller {
         }
     }
 
+    /// Whether it has lately cut its rate, and for long enough to drain a queue of its own making.
+    pub fn has_drained(&self) -> bool {
+        self.cuts > 1 || (self.cuts > 0 && self.state == State::Steady)
+    }
+
     /// Whether a sample is of the present rate.
     pub fn is_settled(&self, sample: &Sample) -> bool {
         sample.since >= self.settled_at && self.state != State::Startup
@@ -409,6 +414,10 @@ impl Controller {
         let before = self.available;
         let delivered =
             self.offered_bps(sample) * self.kept(sample) * (1.0 - sample.gradient.clamp(0.0, 1.0));
+        // A longer view is more exact, unless the line has changed meanwhile.
+        let is_unchanged = (sample.served_bps / delivered - 1.0).abs() < 4.0 * P.margin;
+        let delivered =
+            if is_unchanged && cause == Congestion::Queue { sample.served_bps } else { delivered };
         // However bad the line, some channel must go on showing when it mends.
         let delivered = delivered.min(self.rate_bps()).max(self.lines.slowest_bps / 20.0);
         if matches!(self.state, State::Increase { .. }) {

@@ -50,7 +50,9 @@ impl RateController {
         // be counted.
         let may_be_false = cause == Some(Congestion::Queue);
         // A slow line's queue may hold too few packets to tell.
-        let room_bits = self.controller.standing_queue().min(2.0 * P.queue_delay) * self.line_bps();
+        let room = self.controller.standing_queue().min(2.0 * P.queue_delay);
+        let room_bits =
+            if sample.is_sawtooth { 2.0 * P.queue_delay } else { room } * self.line_bps();
         let may_be_full = !is_shared
             && room_bits > 4.0 * self.packet_bits
             && !self.controller.policed
@@ -59,13 +61,17 @@ impl RateController {
                 // A leave that is a moment late overfills the line too.
                 None if self.may_hide_queue => sample.has_loss && sample.leaving_bps == 0.0,
                 // One train can miss a download that has been all but starved.
-                None => sample.is_loss_steady && now - self.last_check > self.checks_apart,
+                None => {
+                    (sample.is_loss_steady || sample.is_sawtooth)
+                        && now - self.last_check > self.checks_apart
+                }
                 Some(cause) => cause == Congestion::Loss,
             };
         if may_be_full || (may_be_false && (!is_shared || now - self.last_check > CHECKS_APART)) {
             self.checks_apart *= if may_be_full && cause.is_none() { 1.5 } else { 1.0 };
             (self.suspect, self.last_check) = (Some((sample, cause)), now);
-            self.prober.check_queue(now, if may_be_full { room_bits } else { 0.0 });
+            let full_loss = P.tolerated_loss * if sample.is_sawtooth { 2.0 } else { 6.0 };
+            self.prober.check_queue(now, if may_be_full { room_bits } else { 0.0 }, full_loss);
         } else {
             self.conclude(now, &sample, cause);
         }
@@ -109,8 +115,10 @@ impl RateController {
                 self.leaves = if is_free { Leaves::Fast } else { Leaves::Slow }
             }
             (Outcome::Queue { is_full: true, .. }, Some((sample, _))) => {
-                // A queue that has come into view meanwhile is for the next samples to measure.
-                if self.monitor.queue() < 2.0 * self.controller.standing_queue() {
+                // A queue that has come into view meanwhile is for the next samples to measure,
+                // unless it has outlasted a cut.
+                let is_hidden = self.monitor.queue() < 2.0 * self.controller.standing_queue();
+                if is_hidden || self.controller.has_drained() {
                     self.conclude(now, &sample, Some(Congestion::FullQueue));
                 }
             }

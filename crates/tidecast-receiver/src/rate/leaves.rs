@@ -103,7 +103,8 @@ impl RateController {
                 && sample.loss < P.most_own_loss
                 && sample.since < seconds(over)
         } else if self.is_shared() {
-            sample.loss > 3.0 * P.tolerated_loss && leaving_bps > self.total_bps() / 2.0
+            sample.loss > sample.usual_loss + 3.0 * P.tolerated_loss
+                && leaving_bps > self.total_bps() / 2.0
         } else {
             self.leaves == Leaves::Fast && (leaving_bps / 8.0..leaving_bps).contains(&excess_bps)
         };

@@ -335,8 +335,7 @@ impl RateController {
             if self.leaves == Leaves::Slow && !self.is_shared() {
                 self.leaves = Leaves::Untested(load.last_leave);
             }
-            let load =
-                if self.is_shared() { LineLoad::Full(self.line_bps()) } else { LineLoad::Channels };
+            let load = if self.is_shared() { LineLoad::Full } else { LineLoad::Channels };
             self.prober.measure_capacity(at, load);
         }
         // A fair share is no hard limit, so there repair comes on top.

@@ -12,6 +12,11 @@ use super::parameters::P;
 
 /// Intervals in a sample.
 const INTERVALS: usize = 4;
+/// Intervals that are kept, for the rate at which a standing queue has been served.
+const REMEMBERED: usize = 32;
+/// A sawtooth has this many intervals with loss, and as many rises and falls of these seconds.
+const TEETH: usize = 5;
+const TOOTH: f64 = 0.0015;
 /// Loss counts as steady after this many intervals, less this many for each share that is lost.
 /// Spells of interference seldom follow each other for as long.
 const STEADY: (f64, f64) = (8.0, 6.0);
@@ -66,6 +71,8 @@ pub(super) struct Sample {
     pub last_queue: f64,
     /// Seconds of delay gained in a second. It is the share of the offer that the line can't carry.
     pub gradient: f64,
+    /// What the line has carried for as long as this queue has stood, or for a few seconds.
+    pub served_bps: f64,
     /// The share lost, without the worst interval, which may have been one spell of interference.
     pub loss: f64,
     /// The packets that it is a share of.
@@ -73,6 +80,11 @@ pub(super) struct Sample {
     /// Whether every interval lost about its share of that, and for longer than spells of
     /// interference are likely to follow each other.
     pub is_loss_steady: bool,
+    /// The share lost in the few seconds before it.
+    pub usual_loss: f64,
+    /// Whether the queue has kept rising, dropping packets and falling again in those seconds.
+    /// Evenly paced channels can't do that, and a download that yields to loss does.
+    pub is_sawtooth: bool,
     /// Whether anything at all was lost.
     pub has_loss: bool,
     /// The mean delay of the packets that followed a loss, in the interval where that was least.
@@ -152,10 +164,10 @@ impl PathMonitor {
         self.queue = open.delay;
         self.lossy = if open.sent > open.received { self.lossy + 1 } else { 0 };
         self.closed.extend(self.open.take());
-        if self.closed.len() > INTERVALS {
+        if self.closed.len() > REMEMBERED {
             self.closed.pop_front();
         }
-        (self.closed.len() == INTERVALS).then(|| self.sample(at))
+        (self.closed.len() >= INTERVALS).then(|| self.sample(at))
     }
 
     /// Notes that channels which were left may still be taking `bps`.
@@ -216,9 +228,36 @@ impl PathMonitor {
         Some((sent, self.latest, self.latest - (schedule.floor - self.queue).max(0.0)))
     }
 
+    /// While a queue stands, the line carries what was offered less what the queue gained.
+    fn served_bps(&self, start: usize, now: f64) -> f64 {
+        let was_empty = |interval: &Interval| interval.delay < P.queue_delay / 2.0;
+        let from = self.closed.range(..start).rposition(was_empty).map_or(0, |empty| empty + 1);
+        let (first, last) = (self.closed[from], self.closed[self.closed.len() - 1]);
+        let sum = |part: fn(&Interval) -> f64| self.closed.range(from..).map(part).sum::<f64>();
+        let offered_bps = sum(|interval| interval.offered)
+            / sum(|interval| interval.received as f64)
+            + sum(|interval| interval.unicast_bits) / (now - first.began);
+        offered_bps * (1.0 - (last.delay - first.delay) / (last.delay_at - first.delay_at))
+    }
+
+    fn usual_loss(&self, end: usize) -> f64 {
+        let sum = |part: fn(&Interval) -> u64| self.closed.range(..end).map(part).sum::<u64>();
+        let sent = sum(|interval| interval.sent);
+        sent.saturating_sub(sum(|interval| interval.received)) as f64 / sent.max(1) as f64
+    }
+
+    fn is_sawtooth(&self) -> bool {
+        let steps = || self.closed.iter().zip(self.closed.range(1..));
+        let falls = steps().filter(|(a, b)| a.delay - b.delay > TOOTH).count();
+        let rises = steps().filter(|(a, b)| b.delay - a.delay > TOOTH).count();
+        let drops = self.closed.iter().filter(|interval| interval.gaps > 0.0).count();
+        falls.min(rises).min(drops) >= TEETH
+    }
+
     fn sample(&self, now: f64) -> Sample {
-        let intervals = || self.closed.iter();
-        let (first, last) = (self.closed[0], self.closed[INTERVALS - 1]);
+        let start = self.closed.len() - INTERVALS;
+        let intervals = || self.closed.range(start..);
+        let (first, last) = (self.closed[start], self.closed[start + INTERVALS - 1]);
         let sum = |part: fn(&Interval) -> f64| intervals().map(part).sum::<f64>();
         let lost = |interval: &Interval| interval.sent as f64 - interval.received as f64;
         let worst = intervals().max_by(|a, b| lost(a).total_cmp(&lost(b))).unwrap_or(&last);
@@ -235,7 +274,10 @@ impl PathMonitor {
             last_queue: last.delay,
             packets: sent,
             gradient: (last.delay - first.delay) / (last.delay_at - first.delay_at),
+            served_bps: self.served_bps(start, now),
             loss,
+            usual_loss: self.usual_loss(start),
+            is_sawtooth: self.is_sawtooth(),
             has_loss: sum(lost) > 0.0,
             burst: (sum(lost) / sum(|interval| interval.gaps).max(1.0)).max(1.0),
             unicast_bits: sum(|interval| interval.unicast_bits) / INTERVALS as f64,
@@ -283,6 +325,22 @@ mod tests {
         let sample =
             sample_of(|channel, sent| Some(if channel == 0 && sent > 1.0 { 0.1 } else { 0.0 }));
         assert!(sample.queue < 1e-3, "{sample:?}");
+    }
+
+    #[test]
+    fn a_queue_that_rises_drops_and_falls_is_a_sawtooth() {
+        let tooth = |sent: f64| sent % 0.3 / 20.0;
+        let is_dropped = |sent: f64| sent % 0.3 > 0.295;
+        assert!(sample_of(|_, sent| (!is_dropped(sent)).then_some(tooth(sent))).is_sawtooth);
+        assert!(!sample_of(|_, sent| Some(tooth(sent))).is_sawtooth);
+        assert!(!sample_of(|_, sent| (!is_dropped(sent)).then_some(sent / 50.0)).is_sawtooth);
+    }
+
+    #[test]
+    fn a_burst_behind_a_standing_queue_hardly_moves_the_rate_served() {
+        let sample = sample_of(|_, sent| Some(sent / 100.0 + if sent > 1.7 { 0.008 } else { 0.0 }));
+        assert!(sample.gradient > 0.025, "{sample:?}");
+        assert!((0.98e6..0.99e6).contains(&sample.served_bps), "{sample:?}");
     }
 
     #[test]

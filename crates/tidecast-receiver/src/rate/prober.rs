@@ -21,6 +21,9 @@ use super::train::Stamp;
 const FIRST_PACKETS: RangeInclusive<f64> = 5.0..=32.0;
 /// A first packet is given up on after this many seconds, and two round trips.
 const UNANSWERED: f64 = 0.3;
+/// A first search makes a request that seems lost this many times more, which outlasts a burst of
+/// loss. A join would fare no better meanwhile, and a guess at the line costs far more than the wait.
+const REPEATS: u8 = 10;
 /// The longest that packets are held back for a batch.
 const LONGEST_BATCH: f64 = 0.02;
 
@@ -34,6 +37,7 @@ pub(super) struct Prober {
     least_round_trip: Option<f64>,
     /// What the first search found, on an empty line.
     first: Option<Capacity>,
+    repeats: u8,
 }
 
 /// What a probe found.
@@ -49,7 +53,7 @@ pub(super) enum Outcome {
     Queue {
         /// At most this many seconds of a round trip were spent in queues.
         delay: f64,
-        /// Whether most of two trains running was dropped.
+        /// Whether two trains running found no room.
         is_full: bool,
         /// The share of the last train that was.
         loss: f64,
@@ -81,13 +85,25 @@ enum Purpose {
         /// The channels that it leaves room for.
         joined_bps: f64,
     },
-    /// Whether this is a second train, after a first that found no room.
-    Queue(bool),
+    Queue {
+        /// A train that loses more than this share found no room.
+        full_loss: f64,
+        /// Whether the train before it found none.
+        is_second: bool,
+    },
 }
 
 impl Prober {
     pub fn new(lines: Lines, token: u64) -> Self {
-        Self { lines, token, flight: None, unsent: false, least_round_trip: None, first: None }
+        Self {
+            lines,
+            token,
+            flight: None,
+            unsent: false,
+            least_round_trip: None,
+            first: None,
+            repeats: 0,
+        }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -103,7 +119,7 @@ impl Prober {
     /// Starts measuring the capacity of the line.
     pub fn measure_capacity(&mut self, now: f64, load: LineLoad) {
         let search = Search::new(self.lines, load);
-        self.start(now, self.first_packets(), self.lines.burst_rate(), Purpose::Capacity(search));
+        self.start(now, self.burst(self.first_packets()), Purpose::Capacity(search));
     }
 
     /// How much more than a line of this rate carries must be sent, for a queue to show.
@@ -129,17 +145,17 @@ impl Prober {
             let rate = room_bps / bits;
             self.start(
                 now,
-                rate * seconds,
-                rate,
+                Train::even(rate * seconds, rate),
                 Purpose::Room { excess: excess * room_bps / (line_bps + leaving_bps), joined_bps },
             );
         }
     }
 
     /// Starts timing a round trip, with a train that fits in any queue with `room_bits` to spare.
-    pub fn check_queue(&mut self, now: f64, room_bits: f64) {
+    /// The queue is full if two such trains lose over `full_loss`.
+    pub fn check_queue(&mut self, now: f64, room_bits: f64, full_loss: f64) {
         let packets = (room_bits / self.lines.packet_bits).clamp(1.0, *FIRST_PACKETS.end());
-        self.start(now, packets, self.lines.burst_rate(), Purpose::Queue(false));
+        self.start(now, self.burst(packets), Purpose::Queue { full_loss, is_second: false });
     }
 
     /// Notes that a packet of the connection has come.
@@ -204,7 +220,13 @@ impl Prober {
         // An edge with no unicast to spare answers with one packet.
         let declined = ended && probe.packets > 1 && stamps[stamps.len() - 1].index == 0;
         let loss = 1.0 - stamps.len() as f64 / f64::from(probe.packets);
+        let is_lost = stamps.is_empty() && heard.is_none() && self.first.is_none();
         match (purpose, round_trip.zip(known)) {
+            (Purpose::Capacity(search), _) if is_lost && self.repeats < REPEATS => {
+                self.repeats += 1;
+                self.start(now, self.train_of(probe), Purpose::Capacity(search));
+                None
+            }
             (Purpose::Capacity(search), _) if declined => {
                 Some(search.conclude().map_or(Outcome::Unanswered, Outcome::Capacity))
             }
@@ -221,16 +243,16 @@ impl Prober {
                     None => Outcome::Unanswered,
                 })
             }
-            (Purpose::Queue(is_second), times) if heard.is_some() || times.is_some() => {
-                let is_full =
-                    !declined && probe.packets > 1 && 5 * stamps.len() < 2 * probe.packets as usize;
+            (Purpose::Queue { full_loss, is_second }, times)
+                if heard.is_some() || times.is_some() =>
+            {
+                let is_full = !declined && probe.packets > 1 && loss > full_loss;
                 // One spell of interference can take a whole train.
                 if is_full && !is_second {
                     self.start(
                         now,
-                        probe.packets.into(),
-                        self.lines.burst_rate(),
-                        Purpose::Queue(true),
+                        self.burst(probe.packets.into()),
+                        Purpose::Queue { full_loss, is_second: true },
                     );
                     return None;
                 }
@@ -249,21 +271,13 @@ impl Prober {
         probe: Probe,
         stamps: &[Stamp],
     ) -> Option<Outcome> {
-        let last = Train {
-            packets: probe.packets.into(),
-            rate: probe.rate_bps as f64 / self.lines.packet_bits,
-        };
+        let last = self.train_of(probe);
         if let Some(next) = search.next(last, stamps, self.least_round_trip.unwrap_or(0.0)) {
-            self.start(now, next.packets, next.rate, Purpose::Capacity(search));
+            self.start(now, next, Purpose::Capacity(search));
             return None;
         }
         if let Some(again) = search.retry() {
-            self.start(
-                now,
-                self.first_packets(),
-                self.lines.burst_rate(),
-                Purpose::Capacity(again),
-            );
+            self.start(now, self.burst(self.first_packets()), Purpose::Capacity(again));
             return None;
         }
         let capacity = search.conclude();
@@ -295,10 +309,24 @@ impl Prober {
         (whole || !is_prompt).then_some(is_prompt)
     }
 
-    fn start(&mut self, now: f64, packets: f64, rate: f64, purpose: Purpose) {
+    fn train_of(&self, probe: Probe) -> Train {
+        let rate = probe.rate_bps as f64 / self.lines.packet_bits;
+        Train { packets: probe.packets.into(), head: probe.head.into(), rate }
+    }
+
+    fn burst(&self, packets: f64) -> Train {
+        Train::even(packets, self.lines.burst_rate())
+    }
+
+    fn start(&mut self, now: f64, Train { packets, head, rate }: Train, purpose: Purpose) {
         let rate_bps = (rate * self.lines.packet_bits).max(self.lines.slowest_bps / 10.0) as u64;
         self.token = (self.token & !0xff) | (self.token.wrapping_add(1) & 0xff);
-        let probe = Probe { token: self.token, packets: packets.ceil() as u32, rate_bps };
+        let probe = Probe {
+            token: self.token,
+            packets: packets.ceil() as u32,
+            rate_bps,
+            head: head as u32,
+        };
         self.flight = Some(Flight {
             probe,
             purpose,

@@ -8,6 +8,8 @@ use super::parameters::P;
 const REPAIR_MEMORY: f64 = 10.0;
 /// On a slow line it is averaged over this many packets, as a few losses say little of the next.
 const REPAIR_PACKETS: f64 = 4000.0;
+/// Changes of channel leave about this share of a line idle, and light repair fits in that.
+const IDLE: f64 = 0.02;
 /// It may take this share of the rate.
 pub(super) const MOST_REPAIR: f64 = 0.25;
 
@@ -30,7 +32,7 @@ impl RepairLoad {
 
     /// The share of `total_bps` that channels leave for it.
     pub fn share(&self, total_bps: f64) -> f64 {
-        (1.2 * self.bps / total_bps).clamp(P.margin / 2.0, MOST_REPAIR)
+        (1.2 * self.bps / total_bps - IDLE).clamp(P.margin / 2.0, MOST_REPAIR)
     }
 
     /// Notes unicast that came while channels left `spare_bps` free. It takes the backlog no

@@ -33,7 +33,15 @@ pub(super) struct Capacity {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Train {
     pub packets: f64,
+    /// How many of them go as fast as an edge allows, before the rest go at `rate`.
+    pub head: f64,
     pub rate: f64,
+}
+
+impl Train {
+    pub fn even(packets: f64, rate: f64) -> Self {
+        Self { packets, head: 0.0, rate }
+    }
 }
 
 /// What else is on the line.
@@ -42,8 +50,8 @@ pub(super) enum LineLoad {
     Empty,
     /// The console's own channels. They make a reading a little low, which does no harm.
     Channels,
-    /// Another download too, which fills it. It is thought to carry these bits a second.
-    Full(f64),
+    /// Another download too, which fills it.
+    Full,
 }
 
 pub(super) struct Search {
@@ -84,6 +92,7 @@ impl Search {
     /// Takes in what came of a train, and returns the next one unless the search is over.
     pub fn next(&mut self, last: Train, stamps: &[Stamp], round_trip: f64) -> Option<Train> {
         let fastest = self.lines.fastest_bps / self.lines.packet_bits;
+        let (burst, mut head) = (self.lines.burst_rate(), 0.0);
         let (came, is_empty) = (stamps.len() as f64, self.load == LineLoad::Empty);
         self.arrivals.extend(stamps.iter().map(|stamp| stamp.arrived));
         self.asked += last.packets;
@@ -92,18 +101,22 @@ impl Search {
         let is_of_line = |reading: &Reading| {
             reading.rate < fastest * (1.0 + P.same_rate + reading.error.min(0.5))
         };
-        let reading = train::read(stamps, last.rate).map(|reading| {
-            let LineLoad::Full(bps) = self.load else { return reading };
-            // What else came while the train was being sent took its turn between its packets.
-            let sending = stamps[stamps.len() - 1].sent - stamps[0].sent;
-            let others = bps / self.lines.packet_bits * sending;
-            Reading { rate: reading.rate * (1.0 + others / last.packets), ..reading }
-        });
+        let reading =
+            train::read(stamps, if last.head > 0.0 { burst } else { last.rate }).map(|reading| {
+                // What else came while the train was being sent took its turn between its packets,
+                // which then can't be evenly spaced.
+                if self.load != LineLoad::Full || reading.error < P.margin / 8.0 {
+                    return reading;
+                }
+                let sending = stamps[stamps.len() - 1].sent - stamps[0].sent;
+                let others = (reading.rate * sending / last.packets).min(0.5);
+                Reading { rate: reading.rate / (1.0 - others), ..reading }
+            });
         tracing::trace!(?last, came, ?reading, "a train came");
         let rate = match reading.filter(is_of_line) {
             None if stamps.is_empty() => {
                 self.silent += 1;
-                return (self.silent < 3 && is_empty).then_some(last);
+                return (self.silent < 3 && self.load != LineLoad::Channels).then_some(last);
             }
             // A policer has cut the train off. It has about a round trip to refill.
             None if came < 0.8 * last.packets => {
@@ -116,14 +129,24 @@ impl Search {
                 self.guess = came / span.max(USUAL_BUCKET);
                 2.0 * last.rate
             }
-            Some(reading) => self.refine(reading, last, came)?,
+            Some(reading) => {
+                let overfill = self.refine(reading, last, came)?;
+                // A gentle train would spend most of itself on what the bucket has regained, so its
+                // head takes that at once and starts a short queue.
+                if overfill < OVERFILL {
+                    let refilled =
+                        deepest_burst(&self.arrivals, reading.rate).min(round_trip * reading.rate);
+                    head = refilled + P.queue_delay * reading.rate;
+                }
+                reading.rate * overfill
+            }
         };
-        let burst = self.lines.burst_rate();
         let next = Train {
             packets: 2.0 * last.packets,
+            head,
             rate: if is_empty { rate.min(burst) } else { burst },
         };
-        let is_unshaped = self.best.is_none() && last.packets > fastest * DEEPEST_BUCKET;
+        let is_unshaped = self.best.is_none() && came > fastest * DEEPEST_BUCKET;
         let is_crowded = self.spacings.len() >= 8 && self.through_full_queue().is_some();
         (self.arrivals.len() as f64 + 2.0 * came <= self.allowance && !is_unshaped && !is_crowded)
             .then_some(next)
@@ -170,7 +193,8 @@ impl Search {
             .then(|| Self { is_retry: true, ..Self::new(self.lines, self.load) })
     }
 
-    /// Keeps the better reading, and returns the rate of another train if one is worth its bytes.
+    /// Keeps the better reading, and returns how many times that rate another train should go
+    /// at, if one is worth its bytes.
     fn refine(&mut self, reading: Reading, last: Train, came: f64) -> Option<f64> {
         if let Some(best) = self.best.filter(|best| best.error < P.same_rate / 2.0) {
             // A gentle train shows only its share of a queue that holds other traffic too.
@@ -192,10 +216,12 @@ impl Search {
             if self.load == LineLoad::Empty { 2.0 * P.probe_exchange * cost } else { 1.0 };
         // A gentler train lasts longer before it overflows the queue, but gives way to other traffic.
         let is_rough = reading.error > 2.0 * P.same_rate;
-        let overfill =
-            if reading.policed || is_rough || came < 0.5 * last.packets { OVERFILL } else { 1.4 };
-        (reading.error > good_enough.clamp(P.margin, 4.0 * P.margin))
-            .then_some(reading.rate * overfill)
+        let overfill = if reading.policed || is_rough || came < 0.5 * last.packets {
+            OVERFILL
+        } else {
+            1.03 + reading.error / 2.0
+        };
+        (reading.error > good_enough.clamp(P.margin, 4.0 * P.margin)).then_some(overfill)
     }
 }
 
@@ -240,11 +266,13 @@ mod tests {
             Line { rate, bucket: bucket * rate, queue: queue * rate, batch, full_at: 0.0 };
         let lines = Lines { object_bits: 60.0 * rate * LINES.packet_bits, ..LINES };
         let (mut search, mut now) = (Search::new(lines, LineLoad::Empty), 0.0);
-        let mut next = Some(Train { packets: 32.0, rate: lines.burst_rate() });
+        let mut next = Some(Train::even(32.0, lines.burst_rate()));
         while let Some(train) = next {
             let stamp = |index: u32| {
                 // The edge's timer ticks every 2 ms.
-                let sent = (f64::from(index) / train.rate / 0.002).floor() * 0.002;
+                let head = train.head.min(index.into());
+                let due = head / lines.burst_rate() + (f64::from(index) - head) / train.rate;
+                let sent = (due / 0.002).floor() * 0.002;
                 let arrived = line.carry(now + sent).filter(|_| !rng.random_bool(loss))?;
                 Some(Stamp { index, sent, arrived, others: 0.0 })
             };

@@ -135,7 +135,9 @@ fn play(home: Home, length: usize) -> (Vec<Second>, RateController) {
         }
         while let Some((probe, began, index)) = &mut train
             && *index < probe.packets
-            && now >= *began + f64::from(*index) * BITS / probe.rate_bps as f64
+            && now
+                >= *began
+                    + f64::from(index.saturating_sub(probe.head)) * BITS / probe.rate_bps as f64
         {
             let (is_last, sent_micros) =
                 (*index + 1 == probe.packets, ((now - *began).max(0.0) * 1e6) as u32);

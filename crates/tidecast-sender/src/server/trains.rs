@@ -42,6 +42,9 @@ pub(super) struct Train {
     token: u64,
     packets: u32,
     packet_len: usize,
+    /// How far apart its first `head` packets go, and the rest.
+    head: u32,
+    head_spacing: Duration,
     spacing: Duration,
     sent: u32,
     began: Option<Time>,
@@ -66,8 +69,8 @@ impl TrainAllowance {
         if self.packets == 0 {
             return None;
         }
-        let rate_bps = probe.rate_bps.clamp(1, fastest_line_bps.saturating_mul(MOST_LINES).max(1));
-        let spacing = time_to_send(layout.packet_bits(), rate_bps);
+        let most_bps = fastest_line_bps.saturating_mul(MOST_LINES).max(1);
+        let spacing = time_to_send(layout.packet_bits(), probe.rate_bps.clamp(1, most_bps));
         let fits = (2..=self.packets).contains(&probe.packets.into())
             && spacing.saturating_mul(probe.packets) <= LONGEST
             && afford(u64::from(probe.packets) * layout.packet_bits(), !self.has_had_train);
@@ -81,6 +84,8 @@ impl TrainAllowance {
             token,
             packets,
             packet_len,
+            head: probe.head,
+            head_spacing: time_to_send(layout.packet_bits(), most_bps),
             spacing,
             sent: 0,
             began: None,
@@ -137,7 +142,8 @@ impl Train {
             ProbePacket { token: self.token, index: self.sent, is_last, sent_micros }
                 .encode(self.packet_len, buffer);
             self.sent += 1;
-            self.due = began + self.spacing * self.sent;
+            let head = self.head.min(self.sent);
+            self.due = began + self.head_spacing * head + self.spacing * (self.sent - head);
         }
         Transmit { to: self.to, segment_size: self.packet_len }
     }
@@ -158,18 +164,32 @@ mod tests {
     }
 
     fn probe(packets: u32) -> Probe {
-        Probe { token: 7, packets, rate_bps: u64::MAX }
+        Probe { token: 7, packets, rate_bps: u64::MAX, head: 0 }
     }
 
-    #[test]
-    fn a_train_is_paced_at_no_more_than_the_limit() {
+    fn packets_of(probe: Probe) -> Vec<ProbePacket> {
         let (mut trains, mut buffer, mut packets) = (Trains::default(), Vec::new(), Vec::new());
-        let train = TrainAllowance::new(layout(), FASTEST).admit(probe(100), HOME, |_, _| true);
+        let train = TrainAllowance::new(layout(), FASTEST).admit(probe, HOME, |_, _| true);
         trains.start(3, train.unwrap());
         while let Some(now) = trains.due() {
             let transmit = trains.poll_transmit(now, &mut buffer).unwrap();
             packets.extend(buffer.chunks(transmit.segment_size).filter_map(ProbePacket::decode));
         }
+        packets
+    }
+
+    #[test]
+    fn a_head_goes_at_the_limit_and_the_rest_at_the_rate() {
+        let packets = packets_of(Probe { rate_bps: FASTEST / 10, head: 40, ..probe(50) });
+        let sent = |index: usize| Duration::from_micros(packets[index].sent_micros.into());
+        let time = |packets, bps| time_to_send(packets * layout().packet_bits(), bps);
+        assert!(sent(40).abs_diff(time(40, MOST_LINES * FASTEST)) <= BATCH);
+        assert!((sent(49) - sent(40)).abs_diff(time(9, FASTEST / 10)) <= BATCH);
+    }
+
+    #[test]
+    fn a_train_is_paced_at_no_more_than_the_limit() {
+        let packets = packets_of(probe(100));
         assert!(
             packets
                 .iter()

@@ -1,6 +1,6 @@
 //! Mends blocks from companions' parity, and orders what that falls short by.
 
-use super::BlockTracker;
+use super::{BlockTracker, HEAVY_LOSS};
 use crate::blocks::windows::State;
 use crate::rate::LossCause;
 use tidecast_wire::assembler::{Added, Origin};
@@ -25,7 +25,7 @@ impl BlockTracker {
         if matches!(self.loss_cause, LossCause::Overload | LossCause::Forgery) {
             return self.choice.discount_recent_loss();
         }
-        self.choice.set_shared(self.loss_cause == LossCause::OtherDownload);
+        self.choice.set_shared(self.loss_cause == LossCause::OtherDownload, self.loss > HEAVY_LOSS);
         self.choice.note_packet(arrived, lost, parity, self.needed.len());
     }
 
