@@ -31,7 +31,7 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::layout::IP_UDP_OVERHEAD;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::packet::ReadyBlock;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::{FleetTime, Time};
 
@@ -166,8 +166,8 @@ impl Blocks for Inline {
         self.0.holds(layout)
     }
 
-    fn read_block(&mut self, layout: &Layout, block: u32) -> Read<Arc<ProvenBlock>> {
-        Read::ready(self.0.block(layout, block))
+    fn read_block(&mut self, layout: &Layout, block: u32, parity: u8) -> Read<ReadyBlock> {
+        Read::ready(self.0.block(layout, block).map(|block| ReadyBlock::new(block, parity)))
     }
 
     fn read_symbols(&mut self, layout: &Layout, block: u32, symbols: &[u8]) -> Read<Vec<u8>> {

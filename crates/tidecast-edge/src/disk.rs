@@ -1,14 +1,13 @@
 //! Threads that read blocks, so that those which serve consoles and send channels never wait for
 //! the disk.
 
-use std::sync::Arc;
 use std::{io, thread};
 
 use crossbeam_channel::Sender;
 use tidecast_sender::{Blocks, Read};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::packet::ReadyBlock;
 
 use crate::BlockCache;
 
@@ -53,10 +52,11 @@ impl Blocks for Disk {
         self.cache.holds(layout)
     }
 
-    fn read_block(&mut self, &layout: &Layout, index: BlockIndex) -> Read<Arc<ProvenBlock>> {
+    fn read_block(&mut self, &layout: &Layout, index: BlockIndex, parity: u8) -> Read<ReadyBlock> {
+        let ready = move |block| ReadyBlock::new(block, parity);
         match self.cache.cached(&layout, index) {
-            Some(block) => Read::ready(Some(block)),
-            None => self.request(move |cache| cache.block(&layout, index)),
+            Some(block) => Read::ready(Some(ready(block))),
+            None => self.request(move |cache| cache.block(&layout, index).map(ready)),
         }
     }
 

@@ -21,7 +21,7 @@ use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{Measurements, Message, Notice, Request, ToConsole};
 use tidecast_wire::network_map::{Description, Link, NetworkMap, Prefix};
-use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::packet::ReadyBlock;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::{FleetTime, Time};
 use tidecast_wire::token::Claims;
@@ -266,7 +266,7 @@ impl Blocks for NoBlocks {
         true
     }
 
-    fn read_block(&mut self, _: &Layout, _: BlockIndex) -> Read<Arc<ProvenBlock>> {
+    fn read_block(&mut self, _: &Layout, _: BlockIndex, _: u8) -> Read<ReadyBlock> {
         Read::ready(None)
     }
 

@@ -5,14 +5,14 @@ use std::task::Poll;
 
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::packet::ReadyBlock;
 
 /// An edge's stored objects. No method may block.
 pub trait Blocks {
     /// Whether it has the whole object.
     fn holds(&mut self, layout: &Layout) -> bool;
-    /// Starts to read a block and prove it.
-    fn read_block(&mut self, layout: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>>;
+    /// Starts to read a block, prove it, and make so many of its parity symbols.
+    fn read_block(&mut self, layout: &Layout, block: BlockIndex, parity: u8) -> Read<ReadyBlock>;
     /// Starts to read these source symbols of a block, end to end. They are for unicast, so any
     /// check will do.
     fn read_symbols(&mut self, layout: &Layout, block: BlockIndex, symbols: &[u8])

@@ -243,10 +243,8 @@ fn symbols_of<'a>(fetch: &'a Fetch, layout: &Layout) -> &'a [u8] {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tidecast_wire::ids::{BlockIndex, ObjectId};
-    use tidecast_wire::proof::ProvenBlock;
+    use tidecast_wire::packet::ReadyBlock;
 
     use super::*;
 
@@ -271,7 +269,7 @@ mod tests {
             true
         }
 
-        fn read_block(&mut self, _: &Layout, _: BlockIndex) -> Read<Arc<ProvenBlock>> {
+        fn read_block(&mut self, _: &Layout, _: BlockIndex, _: u8) -> Read<ReadyBlock> {
             unreachable!("unicast needs no proven block")
         }
 

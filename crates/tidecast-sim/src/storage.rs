@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidecast_sender::{Blocks, Read};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
+use tidecast_wire::packet::ReadyBlock;
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
 
@@ -56,8 +57,8 @@ impl Blocks for Storage<'_> {
         self.filled
     }
 
-    fn read_block(&mut self, _: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
-        self.read(block, Arc::clone)
+    fn read_block(&mut self, _: &Layout, block: BlockIndex, parity: u8) -> Read<ReadyBlock> {
+        self.read(block, |block| ReadyBlock::new(block.clone(), parity))
     }
 
     fn read_symbols(&mut self, _: &Layout, block: BlockIndex, symbols: &[u8]) -> Read<Vec<u8>> {

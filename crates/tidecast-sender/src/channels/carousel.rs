@@ -21,7 +21,6 @@ use tidecast_wire::ids::{BlockIndex, ChannelIndex};
 use tidecast_wire::numbering::{Numbering, USABLE_SYMBOLS};
 use tidecast_wire::pacer::time_to_send;
 use tidecast_wire::packet::{ReadyBlock, Sealer};
-use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
 
 /// Time lost to a late thread is made up to this much, which is half of a usual line's buffer.
@@ -54,7 +53,7 @@ pub(super) struct Carousel {
     unreadable_since: Option<Time>,
     pub repairs: RepairQueue,
     /// The slot that is being repaired, and its block.
-    repairing: Option<(u64, Read<Arc<ProvenBlock>>)>,
+    repairing: Option<(u64, Read<ReadyBlock>)>,
     /// Those that are wanted, in the order of [`Protection::ALL`].
     companions: [Option<CompanionSender>; Protection::ALL.len()],
 }
@@ -222,12 +221,13 @@ impl Carousel {
         let slot = self.repairs.first_slot();
         if self.repairing.as_ref().map(|(repairing, _)| *repairing) != slot {
             let layout = &self.channel_map.title.layout;
-            self.repairing = slot
-                .map(|slot| (slot, turn.blocks.read_block(layout, self.numbering.block_in(slot))));
+            self.repairing = slot.map(|slot| {
+                (slot, turn.blocks.read_block(layout, self.numbering.block_in(slot), 0))
+            });
         }
         let Poll::Ready(block) = self.repairing.as_ref()?.1.poll() else { return None };
         let number = self.repairs.pop()?;
-        self.sealer().seal(self.within_epoch(number, turn.epoch.sequence), block?, packet);
+        self.sealer().seal_ready(self.within_epoch(number, turn.epoch.sequence), block?, packet);
         Some(())
     }
 
@@ -236,8 +236,9 @@ impl Carousel {
         let index = self.block_of(self.next);
         let symbols = (layout.source_symbols(index) + usize::from(self.parity)).min(USABLE_SYMBOLS);
         if self.current.is_none() {
-            let Poll::Ready(block) = self.read_ahead.take(index, turn.blocks) else { return None };
-            self.current = block.map(|block| ReadyBlock::new(block, self.parity));
+            let read = self.read_ahead.take(index, self.parity, turn.blocks);
+            let Poll::Ready(block) = read else { return None };
+            self.current = block;
         }
         let Some(block) = &self.current else {
             if turn.now - *self.unreadable_since.get_or_insert(turn.now) > HEAL_WAIT {

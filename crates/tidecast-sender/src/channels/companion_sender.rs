@@ -4,7 +4,6 @@
 //! then decode as soon as the window ends, and needs no more than one lap of either.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use tidecast_wire::companion::{Companion, CompanionSealer, ParitySums, Protectio
 use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::packet::ReadyBlock;
 
 /// Parity is worked out for the next window at least, and for this much of the channel.
 const LOOKAHEAD: Duration = Duration::from_millis(100);
@@ -43,7 +42,7 @@ pub(super) struct CompanionSender {
 struct Encoding {
     sums: ParitySums,
     /// Reads under way, oldest first, and the block after the last of them.
-    reads: VecDeque<Read<Arc<ProvenBlock>>>,
+    reads: VecDeque<Read<ReadyBlock>>,
     unread: BlockIndex,
 }
 
@@ -175,7 +174,7 @@ impl Encoding {
         while added < most
             && let Some(Poll::Ready(block)) = self.reads.front().map(Read::poll)
         {
-            block.inspect(|block| self.sums.add(block));
+            block.inspect(|ready| self.sums.add(ready.block()));
             self.reads.pop_front();
             added += 1;
         }
@@ -185,7 +184,7 @@ impl Encoding {
     /// Keeps up to `most` reads under way, and returns how many are.
     fn read(&mut self, most: usize, layout: &Layout, blocks: &mut dyn Blocks) -> usize {
         while self.reads.len() < most && self.unread < self.sums.window().blocks().end {
-            self.reads.push_back(blocks.read_block(layout, self.unread));
+            self.reads.push_back(blocks.read_block(layout, self.unread, 0));
             self.unread += 1;
         }
         self.reads.len()

@@ -1,7 +1,6 @@
 //! Keeps reads under way for the blocks that a channel will send next.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -10,7 +9,7 @@ use tidecast_wire::catalogue::Stripe;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::pacer::time_to_send;
-use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::packet::ReadyBlock;
 
 /// A read may take this long without holding the channel up.
 const LEAD: Duration = Duration::from_millis(50);
@@ -21,7 +20,7 @@ pub(super) struct ReadAhead {
     stripe: Stripe,
     depth: usize,
     /// Consecutive blocks of the stripe's loop.
-    reads: VecDeque<(BlockIndex, Read<Arc<ProvenBlock>>)>,
+    reads: VecDeque<(BlockIndex, Read<ReadyBlock>)>,
 }
 
 impl ReadAhead {
@@ -35,17 +34,18 @@ impl ReadAhead {
     pub fn take(
         &mut self,
         index: BlockIndex,
+        parity: u8,
         blocks: &mut dyn Blocks,
-    ) -> Poll<Option<Arc<ProvenBlock>>> {
+    ) -> Poll<Option<ReadyBlock>> {
         if self.reads.front().is_none_or(|(first, _)| *first != index) {
-            self.reads.push_front((index, blocks.read_block(&self.layout, index)));
+            self.reads.push_front((index, blocks.read_block(&self.layout, index, parity)));
         }
         if self.reads.get(1).is_some_and(|(second, _)| *second != self.after(index)) {
             self.reads.truncate(1);
         }
         while self.reads.len() <= self.depth {
             let next = self.after(self.reads[self.reads.len() - 1].0);
-            self.reads.push_back((next, blocks.read_block(&self.layout, next)));
+            self.reads.push_back((next, blocks.read_block(&self.layout, next, parity)));
         }
         let outcome = self.reads[0].1.poll().map(Option::<&_>::cloned);
         if outcome.is_ready() {

@@ -24,8 +24,11 @@ const LATENESS_RUNS: u32 = 128;
 /// A transmitter of slow channels waits until its fastest has this many packets to send, but no
 /// longer than this. Waking costs far more than a packet does.
 const SLOW_BURST: (u32, Duration) = (2, Duration::from_millis(4));
+/// A send costs as much as five packets. So a transmitter of many channels allows each this long
+/// between its runs, up to this long in all.
+const CROWDED_BURST: (Duration, Duration) = (Duration::from_micros(25), Duration::from_millis(2));
 /// The most that is sealed for one channel before it is handed over.
-const BATCH_BYTES: usize = 64_000;
+const BATCH_BYTES: usize = 192_000;
 
 /// What a [`Transmitter`] sends through.
 pub trait ChannelOutput {
@@ -99,7 +102,7 @@ impl Transmitter {
             permitted.filter_map(|(carousel, _)| carousel.upgrade()).collect()
         };
         let interval = carousels.iter().map(|carousel| lock(carousel).interval).min();
-        self.pause = (interval.unwrap_or_default() * SLOW_BURST.0).clamp(Self::BURST, SLOW_BURST.1);
+        self.pause = pause(carousels.len(), interval.unwrap_or_default());
         let (mut due, mut missed) = (now + IDLE, Missed::default());
         match moment.lease().filter(|_| !carousels.is_empty()) {
             Some((_, epoch)) => {
@@ -188,6 +191,12 @@ impl Transmitter {
     }
 }
 
+/// The time between a transmitter's runs, if its fastest channel has a packet every `interval`.
+fn pause(channels: usize, interval: Duration) -> Duration {
+    let least = (CROWDED_BURST.0 * channels as u32).clamp(Transmitter::BURST, CROWDED_BURST.1);
+    (interval * SLOW_BURST.0).clamp(least, SLOW_BURST.1)
+}
+
 impl Transmitters {
     pub fn add(&mut self, sources: Vec<IpAddr>, stats: Arc<Stats>) -> Transmitter {
         let assignment = Arc::<Mutex<Assignment>>::default();
@@ -230,5 +239,16 @@ impl Transmitters {
         let least = self.0.iter().min_by_key(load).expect("a channel sender has a transmitter");
         lock(least).carousels.push((Arc::downgrade(&carousel), rate_bps));
         carousel
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_transmitter_of_many_channels_sends_fast_ones_in_longer_bursts() {
+        let micros = |channels| pause(channels, Duration::from_micros(30)).as_micros();
+        assert_eq!([1, 40, 60, 80, 256].map(micros), [1000, 1000, 1500, 2000, 2000]);
     }
 }

@@ -22,6 +22,7 @@ use tidecast_wire::catalogue::{Catalogue, EPOCH_LENGTH, Epoch, Provider, Stripe,
 use tidecast_wire::ids::{BlockIndex, ChannelId, ChannelIndex, EdgeId};
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::layout::Layout;
+use tidecast_wire::packet::ReadyBlock;
 use tidecast_wire::packet::{Opener, channel_id_of};
 use tidecast_wire::proof::{ProvenBlock, lone_block_hash, prove_all};
 use tidecast_wire::secret::Secret;
@@ -153,8 +154,8 @@ impl Blocks for Store {
         !self.0.is_empty()
     }
 
-    fn read_block(&mut self, _: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
-        self.read(block, Arc::clone)
+    fn read_block(&mut self, _: &Layout, block: BlockIndex, parity: u8) -> Read<ReadyBlock> {
+        self.read(block, |block| ReadyBlock::new(block.clone(), parity))
     }
 
     fn read_symbols(&mut self, _: &Layout, block: BlockIndex, symbols: &[u8]) -> Read<Vec<u8>> {

@@ -10,9 +10,10 @@ use crate::proof::ProvenBlock;
 ///
 /// Parity reads the whole block. That is cheap just after its proof, and dear by parity's turn on
 /// the channel, when it has left the cache.
+#[derive(Clone)]
 pub struct ReadyBlock {
     block: Arc<ProvenBlock>,
-    parity: Vec<u8>,
+    parity: Arc<[u8]>,
 }
 
 impl ReadyBlock {
@@ -25,7 +26,12 @@ impl ReadyBlock {
         for (symbol, out) in symbols.zip(parity.chunks_exact_mut(size)) {
             erasure::encode(block.coded(), symbol as u8, out);
         }
-        Self { block, parity }
+        Self { block, parity: parity.into() }
+    }
+
+    /// The block itself.
+    pub fn block(&self) -> &ProvenBlock {
+        &self.block
     }
 
     pub(super) fn parts(&self) -> (&ProvenBlock, &[u8]) {
