@@ -35,6 +35,7 @@ pub(crate) struct ChannelReceiver {
     per_block: u64,
     cycle: u64,
     packets_per_second: f64,
+    packet_interval: Duration,
     head: Option<Head>,
     left_entry: bool,
     strays: u32,
@@ -87,6 +88,7 @@ impl ChannelReceiver {
     pub fn new(now: Time, layout: &Layout, stripe: &Stripe, groups: usize) -> Self {
         let per_block = layout.source_symbols(0) as u64;
         let in_last = layout.source_symbols(stripe.range().end - 1) as u64;
+        let packets_per_second = stripe.rate_bps as f64 / layout.packet_bits() as f64;
         Self {
             joined: now,
             groups,
@@ -96,7 +98,8 @@ impl ChannelReceiver {
             stripe: *stripe,
             per_block,
             cycle: u64::from(stripe.blocks - 1) * per_block + in_last,
-            packets_per_second: stripe.rate_bps as f64 / layout.packet_bits() as f64,
+            packets_per_second,
+            packet_interval: Duration::from_secs_f64(packets_per_second.recip().min(10.0)),
             head: None,
             left_entry: false,
             strays: 0,
@@ -106,7 +109,7 @@ impl ChannelReceiver {
     }
 
     pub fn packet_interval(&self) -> Duration {
-        Duration::from_secs_f64(self.packets_per_second.recip().min(10.0))
+        self.packet_interval
     }
 
     /// Blocks into the stripe at the last packet, and when that came.
@@ -170,7 +173,8 @@ impl ChannelReceiver {
         let gap = arrived - head.at;
         let ahead = (place + self.cycle - head.place - 1) % self.cycle + 1;
         let behind = self.cycle - ahead;
-        if ahead > packets_in(gap + SLACK) + SLACK_PACKETS || (behind < ahead && gap < SLACK) {
+        let is_too_far = ahead > SLACK_PACKETS && ahead - SLACK_PACKETS > packets_in(gap + SLACK);
+        if is_too_far || (behind < ahead && gap < SLACK) {
             let late = behind <= packets_in(SLACK) + SLACK_PACKETS;
             self.strays = if late { 0 } else { self.strays + 1 };
             let surplus = !late || behind == 0;
@@ -182,7 +186,7 @@ impl ChannelReceiver {
         let within = block == head_block && symbol > head_symbol;
         let seen = if within { head.seen.map(|seen| seen + 1) } else { Some(1) };
         (self.head, self.strays) = (Some(Head { seen, ..fresh }), 0);
-        let outage = gap > OUTAGE.max(self.packet_interval() * 8);
+        let outage = gap > OUTAGE && gap > self.packet_interval * 8;
         let expected = if outage { 1 } else { ahead };
         let mut step =
             Step { in_place: true, expected, received: 1, missed: ahead - 1, ..Step::default() };

@@ -128,6 +128,10 @@ impl Windows {
         due
     }
 
+    pub fn has_news(&self) -> bool {
+        self.news
+    }
+
     pub fn abandon(&mut self, which: impl Fn(&OpenWindow) -> bool) {
         self.open
             .iter_mut()

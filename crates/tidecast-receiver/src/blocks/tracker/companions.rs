@@ -44,8 +44,14 @@ impl BlockTracker {
         self.windows.add_parity(channel, parity, &self.have)
     }
 
-    /// The blocks that parity can now finish. It costs nothing while no window has news.
+    /// The blocks that parity can now finish. It is called for every packet, and inlined because a
+    /// result that comes back through memory would wait for the packet's copy to reach the cache.
+    #[inline(always)]
     pub fn rebuild(&mut self) -> Vec<ProvenBlock> {
+        if self.windows.has_news() { self.decode_windows() } else { Vec::new() }
+    }
+
+    fn decode_windows(&mut self) -> Vec<ProvenBlock> {
         let mut proven = Vec::new();
         while let Some(decoder) = self.windows.next_to_decode(&self.needed) {
             for Rebuilt { block, symbol, bytes } in decoder.rebuild(&self.assembler) {
