@@ -5,6 +5,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{io, mem, panic};
 
+use super::page_cache;
 use super::record::{Claim, Record};
 use super::work_file::{WorkFile, naming};
 use crate::ProvenBlock;
@@ -20,11 +21,14 @@ pub struct Checkpoints {
     unclaimed: Vec<Claim>,
     running: Option<JoinHandle<io::Result<()>>>,
     last_started: Instant,
+    /// Whether synced data leaves the page cache.
+    pub bypasses_cache: bool,
 }
 
 impl Checkpoints {
     pub fn new(data: Arc<WorkFile>, record: Arc<Record>) -> Self {
-        Self { data, record, unclaimed: Vec::new(), running: None, last_started: Instant::now() }
+        let (unclaimed, last_started) = (Vec::new(), Instant::now());
+        Self { data, record, unclaimed, running: None, last_started, bypasses_cache: false }
     }
 
     /// Notes a block that was written. An error is that of an earlier checkpoint.
@@ -47,11 +51,15 @@ impl Checkpoints {
         // A failed sync may have dropped these blocks' pages too, so it drops their claims.
         let claims = mem::take(&mut self.unclaimed);
         self.wait()?;
-        let (data, record) = (self.data.clone(), self.record.clone());
+        let (data, record, releases) =
+            (self.data.clone(), self.record.clone(), self.bypasses_cache);
         self.last_started = Instant::now();
         self.running = Some(thread::Builder::new().name("checkpoint".into()).spawn(move || {
             data.check_in_place()?;
             data.file().sync_data().map_err(naming("can't sync", data.path()))?;
+            if releases {
+                page_cache::release(data.file());
+            }
             record.claim(&claims).map_err(naming("can't write", record.0.path()))
         })?);
         Ok(())

@@ -7,6 +7,7 @@
 
 mod checkpoint;
 mod destination;
+mod page_cache;
 mod reader;
 mod record;
 mod reservations;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 
 use checkpoint::Checkpoints;
 use destination::Destination;
+use page_cache::DirectReader;
 pub use reader::ProvenReader;
 use record::Record;
 use reservations::Reservations;
@@ -144,6 +146,7 @@ impl FileSink {
         }
         self.unproven.drop_short_runs();
         self.reservations = Reservations::default();
+        self.checkpoints.bypasses_cache = page_cache::is_too_large(layout.length());
         self.check_room(layout)?;
         self.resize(layout.length())?;
         self.record.prepare(layout).map_err(naming("can't write", self.record.0.path()))?;
@@ -174,7 +177,8 @@ impl FileSink {
         self.resize(layout.length())?;
         self.partial.file().sync_all().map_err(naming("can't sync", self.partial.path()))?;
         let before = self.changed_at()?;
-        if self.held.drop_changed_blocks() == 0 && self.changed_at()? == before {
+        let direct = self.checkpoints.bypasses_cache.then(|| DirectReader::open(&self.partial));
+        if self.held.drop_changed_blocks(direct.flatten()) == 0 && self.changed_at()? == before {
             self.state = State::Confirmed(layout, before);
             return Ok(());
         }

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tidecast_wire::ids::BlockIndex;
 
+use super::page_cache::DirectReader;
 use crate::{BlockSet, Layout, ProvenBlock};
 
 /// Stands for a block's bytes once they are proven, to tell if they change on disk. It guards
@@ -177,11 +178,16 @@ impl ProvenReader {
     }
 
     /// Reads every block, lets go of those that have changed or can't be read, and counts them.
-    pub(super) fn drop_changed_blocks(&self) -> usize {
+    pub(super) fn drop_changed_blocks(&self, mut direct: Option<DirectReader>) -> usize {
         let (mut buffer, mut dropped) = (Vec::new(), 0);
+        let mut has_changed =
+            |stored: Stored| match direct.as_mut().and_then(|it| it.read(&stored.range)) {
+                Some(bytes) => checksum(bytes) != stored.checksum,
+                None => stored.read(&mut buffer).is_err(),
+            };
         for block in self.blocks().iter() {
             let stored = self.lock().as_ref().and_then(|held| held.stored(block));
-            if stored.is_some_and(|stored| stored.read(&mut buffer).is_err())
+            if stored.is_some_and(&mut has_changed)
                 && let Some(held) = &mut *self.lock()
             {
                 held.blocks.remove(block);
