@@ -1,5 +1,6 @@
 //! Connects a [`Client`] to its socket, and to the application's jobs.
 
+use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use crate::backlog::Backlog;
 use crate::control::Wishes;
 use crate::diagnosis::Diagnosis;
 use crate::intake::Intake;
-use crate::line::{Claim, Place, TINY_BYTES};
+use crate::line::{Claim, Grant, Place, TINY_BYTES};
 use crate::resolver::Resolver;
 use crate::{Control, Error, Event, Layout, ObjectId, Progress, ProvenBlock, Summary, Wait};
 
@@ -24,10 +25,12 @@ const SINK_POLL: Duration = Duration::from_millis(20);
 const SPARE_BUFFERS: usize = 16;
 /// Events that may wait for an application that hangs. Later ones are dropped.
 const MAX_EVENTS: usize = 1 << 16;
-/// A download that has had nothing to fetch for this long hangs up until it has, as an edge allows a
-/// console only a few connections. Its line and its application wake it.
+/// A download that has had nothing to fetch for this long hangs up until it has, or at once if
+/// another is waiting to connect. Its line and its application wake it.
 const IDLE: Duration = Duration::from_secs(2);
 const LONG_SLEEP: Duration = Duration::from_secs(60);
+/// How often a download that waits to connect looks whether another's slot has run out.
+const SLOT_POLL: Duration = Duration::from_millis(250);
 
 pub(crate) struct Driver<'a> {
     client: Client,
@@ -41,6 +44,7 @@ pub(crate) struct Driver<'a> {
     wanted: (Arc<Vec<Range<u64>>>, bool),
     /// Since when it has had neither the line nor a wanted block to fetch.
     idle_since: Option<Time>,
+    /// Whether it has no connection, and is making none.
     is_asleep: bool,
     backlog: Backlog,
     diagnosis: Diagnosis,
@@ -72,7 +76,7 @@ impl<'a> Driver<'a> {
             expected,
             wanted: Default::default(),
             idle_since: None,
-            is_asleep: false,
+            is_asleep: true,
             backlog,
             diagnosis,
             opening,
@@ -109,9 +113,9 @@ impl<'a> Driver<'a> {
             if wishes.cancelled {
                 return Err(Error::Cancelled);
             }
-            let turn_begins = self.share_line(control, &wishes, waiting);
-            if self.outcome.is_none() && self.idle_since.is_some_and(|since| now() - since > IDLE) {
-                self.sleep(socket)?;
+            let was_idle = self.idle_since.is_some();
+            let grant = self.share_line(control, &wishes, waiting);
+            if self.outcome.is_none() && self.rest(socket, grant, was_idle)? {
                 continue;
             }
             self.is_asleep = false;
@@ -132,8 +136,10 @@ impl<'a> Driver<'a> {
             }
             let mut deadline = self.client.poll_timeout();
             let more_edges = self.resolver.deadline().filter(|_| self.is_searching);
-            deadline = [turn_begins, more_edges].into_iter().flatten().fold(deadline, Time::min);
-            if waiting {
+            deadline = [grant.begins, more_edges].into_iter().flatten().fold(deadline, Time::min);
+            if self.idle_since.is_some() && grant.is_crowded {
+                deadline = now();
+            } else if waiting {
                 deadline = deadline.min(now() + SINK_POLL);
             }
             let Progress { unicast_bytes, multicast_bytes, .. } = self.client.progress();
@@ -157,17 +163,13 @@ impl<'a> Driver<'a> {
         }
     }
 
-    /// Passes on what the application and the line allow. Returns when its turn begins, if it is next.
-    fn share_line(
-        &mut self,
-        control: &Control,
-        wishes: &Wishes,
-        waiting_for_sink: bool,
-    ) -> Option<Time> {
+    /// Passes on what the application and the line allow.
+    fn share_line(&mut self, control: &Control, wishes: &Wishes, waiting_for_sink: bool) -> Grant {
         let Progress { proven_bytes, total_bytes, .. } = self.client.progress();
         let claim = Claim {
             is_ready: total_bytes > 0 && !wishes.paused,
             is_waiting_for_sink: waiting_for_sink,
+            is_dormant: self.is_asleep && self.idle_since.is_some(),
             priority: wishes.priority,
             bytes_left: total_bytes - proven_bytes,
             line_use: if self.is_asleep { LineUse::default() } else { self.client.line_use() },
@@ -185,23 +187,39 @@ impl<'a> Driver<'a> {
             let all = wants_all.then_some(0..total_bytes);
             self.client.want(wishes.wanted.iter().cloned().chain(all).collect());
         }
-        let waits = lacks_line && claim.is_ready;
+        let waits = (lacks_line && claim.is_ready) || (!grant.may_connect && total_bytes == 0);
         if control.set_waiting_for_turn(waits) && waits {
             self.tell(Event::Waiting(Wait::Turn));
         }
         let is_fetching = self.client.line_use().lacks_wanted && !wishes.paused;
         let is_idle = is_queued && total_bytes > 0 && !is_fetching;
         self.idle_since = is_idle.then(|| self.idle_since.unwrap_or_else(now));
-        grant.begins
+        grant
     }
 
-    fn sleep(&mut self, socket: &mut Socket) -> std::io::Result<()> {
-        if !std::mem::replace(&mut self.is_asleep, true) {
-            self.client.hang_up();
-            self.transmit(socket);
+    /// Hangs up or sleeps, if it has nothing to fetch or may not connect. Returns whether it did.
+    ///
+    /// The line knows only whether it `was_idle` before, so a change of that takes one more round.
+    fn rest(&mut self, socket: &mut Socket, grant: Grant, was_idle: bool) -> io::Result<bool> {
+        let is_idle = self.idle_since.is_some();
+        if !self.is_asleep {
+            let is_long = self.idle_since.is_some_and(|since| now() - since > IDLE);
+            // The round before has left its channels.
+            self.is_asleep = was_idle && is_idle && (is_long || grant.is_crowded);
+            if self.is_asleep {
+                self.client.hang_up();
+                self.transmit(socket);
+            }
+            return Ok(self.is_asleep);
         }
-        self.exchange_jobs();
-        socket.receive(now() + LONG_SLEEP, &mut |_| {})
+        if grant.may_connect && !is_idle {
+            return Ok(false);
+        }
+        if was_idle == is_idle {
+            self.exchange_jobs();
+            socket.receive(now() + if is_idle { LONG_SLEEP } else { SLOT_POLL }, &mut |_| {})?;
+        }
+        Ok(true)
     }
 
     fn take_outputs(&mut self) {

@@ -3,6 +3,9 @@
 //! Two rate controllers on one line take each other for rivals, and each one's probes and joins
 //! damage the other's blocks. So one download has the line, and the others fetch only their wanted
 //! ranges, in room that it makes for them.
+//!
+//! Each download has a connection of its own, and an edge ends a console's oldest when it opens a
+//! ninth. So those that don't have the line also queue to connect.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -20,6 +23,11 @@ const FRUITLESS: Duration = Duration::from_secs(20);
 const MUCH_SMALLER: u64 = 2;
 /// A title with this little left interrupts none. It is fetched as if all of it were wanted.
 pub(crate) const TINY_BYTES: u64 = 2 << 20;
+/// Downloads that may be connected beside the holder. The edge's other places are left for
+/// connections that are closing, and for those that have outlasted their slot.
+const CONNECTION_SLOTS: usize = 4;
+/// A connection stops counting after this long, so that a title which never comes holds no other up.
+const SLOT_TIME: Duration = Duration::from_secs(3);
 
 /// One connection to the internet, on which downloads take turns. Clones are the same line.
 #[derive(Clone, Default)]
@@ -42,6 +50,15 @@ struct Member {
     /// When it last had a block, or was not trying to get one.
     advanced: Time,
     passed_over_until: Time,
+    slot: Slot,
+}
+
+/// A download's claim to a connection, and since when.
+#[derive(Clone, Copy, PartialEq)]
+enum Slot {
+    Unneeded,
+    Queued(Time),
+    Taken(Time),
 }
 
 /// What a download tells its line.
@@ -50,6 +67,8 @@ pub(crate) struct Claim {
     /// Whether it knows its object, and is not paused.
     pub is_ready: bool,
     pub is_waiting_for_sink: bool,
+    /// Whether it has hung up, and has nothing to fetch.
+    pub is_dormant: bool,
     pub priority: i32,
     pub bytes_left: u64,
     pub line_use: LineUse,
@@ -62,6 +81,9 @@ pub(crate) struct Grant {
     pub cap_bps: Option<u64>,
     /// When its turn begins, if it is next.
     pub begins: Option<Time>,
+    pub may_connect: bool,
+    /// Whether any download is waiting to connect.
+    pub is_crowded: bool,
 }
 
 /// A download's place on a line, which it gives up when this is dropped.
@@ -93,8 +115,10 @@ impl Line {
         let mut shared = self.shared();
         let id = shared.next_id;
         shared.next_id += 1;
-        let claim = Claim::default();
-        shared.members.insert(id, Member { claim, waker, advanced: now, passed_over_until: now });
+        let (claim, slot) = (Claim::default(), Slot::Unneeded);
+        shared
+            .members
+            .insert(id, Member { claim, waker, advanced: now, passed_over_until: now, slot });
         Place { line: self.clone(), id }
     }
 
@@ -122,7 +146,8 @@ impl Place {
         let said = |claim: Claim| {
             (claim.is_ready, claim.priority, claim.line_use.wanted_bps, claim.line_use.lent_bps)
         };
-        if said(old) != said(claim) && shared.members.len() > 1 {
+        let has_moved = shared.review_slot(now, self.id);
+        if (has_moved || said(old) != said(claim)) && shared.members.len() > 1 {
             shared.wake_all();
         }
         shared.grant(now, self.id)
@@ -162,6 +187,29 @@ impl Shared {
         }
     }
 
+    /// Returns whether the download's slot has changed.
+    fn review_slot(&mut self, now: Time, id: u64) -> bool {
+        let Member { claim, slot: old, .. } = self.members[&id];
+        let since = if let Slot::Queued(since) = old { since } else { now };
+        let is_ahead = |(other, member): &(&u64, &Member)| match member.slot {
+            _ if self.holder == Some(**other) => false,
+            Slot::Unneeded => false,
+            Slot::Queued(at) => (at, **other) < (since, id),
+            Slot::Taken(at) => now - at < SLOT_TIME,
+        };
+        let new = match old {
+            _ if claim.is_dormant => Slot::Unneeded,
+            Slot::Taken(_) => old,
+            _ if self.holder == Some(id) => Slot::Taken(now),
+            _ if self.members.iter().filter(is_ahead).count() < CONNECTION_SLOTS => {
+                Slot::Taken(now)
+            }
+            _ => Slot::Queued(since),
+        };
+        self.members.entry(id).and_modify(|member| member.slot = new);
+        new != old
+    }
+
     fn release(&mut self, now: Time) {
         if let Some(holder) = self.holder.take() {
             self.clear_at = self.clear_at.max(now + self.members[&holder].claim.line_use.clears_in);
@@ -181,10 +229,39 @@ impl Shared {
             let share = line_use(id).wanted_bps as f64 / others_want_bps.max(1) as f64;
             Turn::Waiting { borrowed_bps: (lent_bps as f64 * share.min(1.0)) as u64 }
         };
-        Grant { turn, cap_bps: self.cap_bps, begins }
+        let may_connect = matches!(self.members[&id].slot, Slot::Taken(_));
+        let is_crowded = self.members.values().any(|it| matches!(it.slot, Slot::Queued(_)));
+        Grant { turn, cap_bps: self.cap_bps, begins, may_connect, is_crowded }
     }
 
     fn wake_all(&self) {
         self.members.values().for_each(|member| member.waker.wake());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn downloads_connect_a_few_at_a_time_in_order_and_none_waits_for_ever() {
+        let (line, start) = (Line::new(), Time::default());
+        let places: Vec<_> = (0..10).map(|_| line.join(start, Waker::new().unwrap())).collect();
+        let mut claims = [Claim::default(); 10];
+        let connected = |now, claims: &[Claim]| {
+            let may_connect = |at: &usize| places[*at].exchange(now, claims[*at]).may_connect;
+            (0..10).filter(may_connect).collect::<Vec<_>>()
+        };
+        assert_eq!(connected(start, &claims), [0, 1, 2, 3]);
+        claims[0].is_ready = true;
+        assert_eq!(connected(start, &claims), [0, 1, 2, 3, 4], "the holder takes no slot");
+        claims[1].is_dormant = true;
+        assert_eq!(connected(start, &claims), [0, 2, 3, 4, 5]);
+
+        claims[1].is_dormant = false;
+        let later = start + Duration::from_secs(1);
+        assert_eq!(connected(later, &claims), [0, 2, 3, 4, 5]);
+        assert_eq!(connected(start + SLOT_TIME, &claims), [0, 2, 3, 4, 5, 6, 7, 8, 9]);
+        assert_eq!(connected(start + 2 * SLOT_TIME, &claims).len(), 10);
     }
 }

@@ -12,9 +12,8 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::net::sockopt::set_tcp_user_timeout;
 use tidecast_console::{Layout, Name, Refusal};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::body::{Body, Cut, Piece, Writer};
 use crate::names::{Found, Names};
@@ -33,13 +32,10 @@ const STUCK_MILLIS: u32 = 300_000;
 const BUFFER_BYTES: usize = 64 << 10;
 /// How long a response's head waits for the object to open, as a failure could still be its status.
 const OPENING: Duration = Duration::from_secs(2);
-/// Small titles don't wait for the line, and each takes one of the eight connections that an edge
-/// allows. So only a few are fetched at once, unless they have waited this long.
-const SMALL_BYTES: u64 = 2 << 20;
-const SMALL_AT_ONCE: usize = 3;
-const SMALL_PATIENCE: Duration = Duration::from_secs(6);
-/// The pause after `accept` fails, as it does when the process is out of descriptors.
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// How long a request waits for one of too many downloads to end.
+const QUEUEING: Duration = Duration::from_secs(6);
+/// The pause between its looks, and after `accept` fails for want of descriptors.
+const RETRY: Duration = Duration::from_millis(100);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Serves a fleet's titles over HTTP/1.1.
@@ -47,15 +43,13 @@ pub struct Gateway {
     fleet: Arc<Fleet>,
     names: Names,
     store: Arc<Store>,
-    small_titles: Semaphore,
 }
 
 impl Gateway {
     /// A gateway that keeps what it downloads in `store`.
     pub fn new(fleet: Fleet, store: Store) -> Arc<Self> {
         let fleet = Arc::new(fleet);
-        let (names, small_titles) = (Names::new(fleet.clone()), Semaphore::new(SMALL_AT_ONCE));
-        Arc::new(Self { fleet, names, store: store.into(), small_titles })
+        Arc::new(Self { names: Names::new(fleet.clone()), fleet, store: store.into() })
     }
 
     /// Answers requests until the future is dropped.
@@ -66,7 +60,7 @@ impl Gateway {
             tokio::select! {
                 accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                     Ok((stream, _)) => drop(connections.spawn(self.clone().converse(stream))),
-                    Err(_) => sleep(ACCEPT_RETRY).await,
+                    Err(_) => sleep(RETRY).await,
                 },
                 Some(_) = connections.join_next() => {}
             }
@@ -144,7 +138,8 @@ impl Gateway {
             return Ok(response);
         }
 
-        let (lease, State { reader, hindrance, failure, .. }) = self.open(&name, layout).await?;
+        let mut lease = self.lease(&name, layout).await?;
+        let State { reader, hindrance, failure, .. } = opened(&mut lease).await;
         let proven_until = |offset| reader.as_ref().map_or(offset, |it| it.proven_until(offset));
         let lacking =
             ranges.iter().map(|range| range.end.saturating_sub(proven_until(range.start)));
@@ -178,21 +173,17 @@ impl Gateway {
         Ok(response)
     }
 
-    async fn open(
-        self: &Arc<Self>,
-        name: &Name,
-        layout: Layout,
-    ) -> Result<(Lease, State), Problem> {
-        let is_small = layout.length() <= SMALL_BYTES;
-        let _place = match is_small {
-            true => timeout(SMALL_PATIENCE, self.small_titles.acquire()).await.ok(),
-            false => None,
-        };
-        let (gateway, name) = (self.clone(), name.clone());
-        let lease = spawn_blocking(move || gateway.store.lease(&gateway.fleet, &name, layout));
-        let mut lease = lease.await.map_err(|failed| Problem::Local(failed.to_string()))??;
-        let state = opened(&mut lease, if is_small { layout.length() } else { 0 }).await;
-        Ok((lease, state))
+    /// Small titles soon make way for others, so a burst of them is not turned away at once.
+    async fn lease(self: &Arc<Self>, name: &Name, layout: Layout) -> Result<Lease, Problem> {
+        let began = Instant::now();
+        loop {
+            let (gateway, name) = (self.clone(), name.clone());
+            let lease = spawn_blocking(move || gateway.store.lease(&gateway.fleet, &name, layout));
+            match lease.await.map_err(|failed| Problem::Local(failed.to_string()))? {
+                Err(Problem::TooManyTitles) if began.elapsed() < QUEUEING => sleep(RETRY).await,
+                outcome => return outcome,
+            }
+        }
     }
 
     /// A download may learn something of a name before the last answer about it has gone stale.
@@ -203,12 +194,8 @@ impl Gateway {
     }
 }
 
-/// Waits a moment for the object to open, and for its first `bytes`.
-async fn opened(lease: &mut Lease, bytes: u64) -> State {
-    let is_open = |state: &State| {
-        state.failure.is_some()
-            || state.reader.as_ref().is_some_and(|it| it.proven_until(0) >= bytes)
-    };
-    let _goes_on_without = timeout(OPENING, lease.state.wait_for(is_open)).await.is_err();
+async fn opened(lease: &mut Lease) -> State {
+    let is_open = |state: &State| state.reader.is_some() || state.failure.is_some();
+    let _slow_disk = timeout(OPENING, lease.state.wait_for(is_open)).await.is_err();
     lease.state.borrow().clone()
 }

@@ -5,7 +5,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
 use tidecast_console::{
-    Control, Download, Error, Event, FileSink, Line, ObjectId, ProvenReader, Summary, Wait,
+    Control, Download, Error, Event, FileSink, Line, ObjectId, ProvenReader, Refusal, Summary, Wait,
 };
 
 use crate::harness::{Workdir, wait_for};
@@ -124,10 +124,20 @@ fn more_titles_than_an_edge_allows_connections_all_complete() {
     let (work, _up) = Workdir::with_fleet();
     let (names, line) = ((0..12).map(|index| format!("title-{index}")), Line::new());
     let titles: Vec<_> = names.map(|name| (work.publish(&name, 2_200_000), name)).collect();
-    let start =
-        |(_, name): &(_, String)| start(&work, download_of(&work, name).on_line(&line), name);
+    let start = |(_, name): &(_, String)| {
+        let mut sink = FileSink::new(work.path(&format!("{name}.copy"))).unwrap();
+        let download = download_of(&work, name).on_line(&line);
+        thread::spawn(move || {
+            let mut events = Vec::new();
+            download.run(&mut sink, &mut |event| events.push(event)).unwrap();
+            events
+        })
+    };
     let running: Vec<_> = titles.iter().map(start).collect();
-    wait_for("every title", || running.iter().all(|title| title.thread.is_finished()));
+    wait_for("every title", || running.iter().all(JoinHandle::is_finished));
+    for event in running.into_iter().flat_map(|title| title.join().unwrap()) {
+        assert!(!matches!(event, Event::Refused { reason: Some(Refusal::Superseded), .. }));
+    }
     for (hash, name) in &titles {
         assert_eq!(work.hash(&format!("{name}.copy")), *hash);
     }
