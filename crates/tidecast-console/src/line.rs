@@ -28,6 +28,8 @@ pub(crate) const TINY_BYTES: u64 = 2 << 20;
 const CONNECTION_SLOTS: usize = 4;
 /// A connection stops counting after this long, so that a title which never comes holds no other up.
 const SLOT_TIME: Duration = Duration::from_secs(3);
+/// How long the line is taken to have the rate that a download last found.
+const RATE_MEMORY: Duration = Duration::from_secs(30);
 
 /// One connection to the internet, on which downloads take turns. Clones are the same line.
 #[derive(Clone, Default)]
@@ -42,6 +44,8 @@ struct Shared {
     holder: Option<u64>,
     /// When the last holder's packets will have stopped.
     clear_at: Time,
+    /// The rate that a holder last vouched for, and when.
+    carried: (u64, Time),
 }
 
 struct Member {
@@ -140,6 +144,9 @@ impl Place {
         } else if now - member.advanced > FRUITLESS {
             (member.advanced, member.passed_over_until) = (now, now + FRUITLESS);
         }
+        if let Some(bps) = claim.line_use.carried_bps.filter(|_| is_holder) {
+            shared.carried = (bps, now);
+        }
         if is_holder || shared.holder.is_none() {
             shared.choose_holder(now);
         }
@@ -223,7 +230,8 @@ impl Shared {
         let is_holder = self.holder == Some(id);
         let begins = (is_holder && now < self.clear_at).then_some(self.clear_at);
         let turn = if is_holder && begins.is_none() {
-            Turn::Own { others_want_bps }
+            let (bps, at) = self.carried;
+            Turn::Own { others_want_bps, carried_bps: if now - at < RATE_MEMORY { bps } else { 0 } }
         } else {
             let lent_bps = self.holder.map_or(0, |holder| line_use(holder).lent_bps);
             let share = line_use(id).wanted_bps as f64 / others_want_bps.max(1) as f64;

@@ -27,6 +27,9 @@ const ORDER_AHEAD: Duration = Duration::from_millis(300);
 const MOST_ON_ORDER: usize = 64;
 /// A waiting title may always take this share of its rate, which is the margin that channels leave.
 const TRICKLE: f64 = 0.004;
+/// A download that would take less than this starts from the last title's rate. One that has had
+/// the line this long knows the rate.
+const SHORT: Duration = Duration::from_secs(3);
 
 /// Whether a download has the line, which it may share with other titles.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +38,8 @@ pub enum Turn {
     Own {
         /// The sum of their [`LineUse::wanted_bps`].
         others_want_bps: u64,
+        /// The last title's [`LineUse::carried_bps`], or 0.
+        carried_bps: u64,
     },
     /// It fetches only its wanted ranges.
     Waiting {
@@ -45,7 +50,7 @@ pub enum Turn {
 
 impl Default for Turn {
     fn default() -> Self {
-        Self::Own { others_want_bps: 0 }
+        Self::Own { others_want_bps: 0, carried_bps: 0 }
     }
 }
 
@@ -60,6 +65,8 @@ pub struct LineUse {
     pub lent_bps: u64,
     /// How long its packets would go on loading the line if it stopped now.
     pub clears_in: Duration,
+    /// The line's rate, if it has the line and knows that. It is 0 if the line is not calm.
+    pub carried_bps: Option<u64>,
 }
 
 #[derive(Default)]
@@ -67,6 +74,9 @@ pub(crate) struct Wanted {
     pub turn: Turn,
     /// Whether its turn has begun, which takes a connection, as the line is measured through that.
     has_line: bool,
+    /// From when it can vouch for the line's rate.
+    knows_line_at: Time,
+    carried_bps: Option<u64>,
     /// Most urgent first. Each loses its start as that is proven.
     ranges: Vec<Range<u64>>,
     on_order: Vec<BlockIndex>,
@@ -105,6 +115,7 @@ impl Wanted {
             wanted_bps: self.room.0 as u64,
             lent_bps: self.lent_bps as u64,
             clears_in: self.clears_in,
+            carried_bps: self.carried_bps,
         }
     }
 
@@ -116,7 +127,15 @@ impl Wanted {
         cap_bps: Option<u64>,
         (connected, paused): (bool, bool),
     ) {
-        self.has_line = matches!(self.turn, Turn::Own { .. }) && (self.has_line || connected);
+        match self.turn {
+            Turn::Own { carried_bps, .. } if connected && !self.has_line => {
+                self.begin_turn(now, transfer, carried_bps as f64);
+            }
+            Turn::Own { .. } => {}
+            Turn::Waiting { .. } => self.has_line = false,
+        }
+        let knows_line = self.has_line && !paused && now >= self.knows_line_at;
+        self.carried_bps = knows_line.then(|| transfer.rate.carried_bps() as u64);
         self.forget_proven(transfer);
         // Blocks would crowd the train that measures the line.
         let is_measuring = self.has_line() && !transfer.rate.is_ready();
@@ -128,6 +147,15 @@ impl Wanted {
         }
         self.divide(transfer, cap_bps);
         self.clears_in = transfer.rate.clears_in();
+    }
+
+    fn begin_turn(&mut self, now: Time, transfer: &mut Transfer, carried_bps: f64) {
+        (self.has_line, self.knows_line_at) = (true, now + SHORT);
+        let left_bits = 8.0 * (transfer.layout.length() - transfer.blocks.proven_bytes()) as f64;
+        if !transfer.rate.is_ready() && left_bits < carried_bps * SHORT.as_secs_f64() {
+            transfer.rate.start_from(now, carried_bps);
+            self.knows_line_at = now;
+        }
     }
 
     fn order(&mut self, now: Time, transfer: &mut Transfer, may_order: bool) {
@@ -166,7 +194,7 @@ impl Wanted {
         let taken_bps = transfer.taken_bps();
         let rate = &mut transfer.rate;
         (rate.room_bps, self.lent_bps) = match self.turn {
-            Turn::Own { others_want_bps } => {
+            Turn::Own { others_want_bps, .. } => {
                 let asked_bps = self.room.0 + others_want_bps as f64;
                 let room_bps = asked_bps.min(rate.total_bps() * MOST_ROOM);
                 // A channel that was left may still be in the way, and a train needs an empty line.
@@ -288,6 +316,19 @@ mod tests {
             vec![last..u64::MAX, 5..5, BLOCK - 1..BLOCK + 1, 0..3 * BLOCK, last + 1..last + 9];
         let blocks: Vec<_> = orders(UnicastPrice::Usual, ranges).iter().map(|it| it.0).collect();
         assert_eq!(blocks, [BLOCKS - 1, 0, 1, 2]);
+    }
+
+    #[test]
+    fn only_a_short_download_starts_from_the_last_titles_rate() {
+        // The title has 2.1 Gbit.
+        for (carried_bps, starts) in [(0, false), (500_000_000, false), (900_000_000, true)] {
+            let mut transfer = transfer(UnicastPrice::Usual);
+            let turn = Turn::Own { others_want_bps: 0, carried_bps };
+            let mut wanted = Wanted { turn, ..Wanted::default() };
+            wanted.review(Time::default(), &mut transfer, None, (true, false));
+            assert_eq!(transfer.rate.is_ready(), starts);
+            assert_eq!(wanted.line_use().carried_bps, starts.then_some(carried_bps));
+        }
     }
 
     #[test]

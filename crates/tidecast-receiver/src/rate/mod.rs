@@ -9,6 +9,7 @@ mod controller;
 mod evidence;
 mod forgery;
 mod leaves;
+mod memory;
 mod monitor;
 mod parameters;
 mod prober;
