@@ -6,19 +6,26 @@
 use tidecast_wire::time::Time;
 
 use super::controller::State;
+use super::leaves::Leaves;
 use super::search::Capacity;
 use super::{RateController, seconds};
 
 impl RateController {
-    /// The rate that the next title can start from. It is 0 while the line is congested or shared.
+    /// The rate that the next title can start from. It is 0 while the line is congested or shared,
+    /// and unless leaves are fast: otherwise each title's channels would overflow into the next's.
     pub fn carried_bps(&self) -> f64 {
         let is_calm = matches!(self.controller.state, State::Steady | State::Increase { .. });
-        if is_calm && !self.is_multicast_capped() { self.controller.available } else { 0.0 }
+        if is_calm && self.leaves == Leaves::Fast && !self.is_multicast_capped() {
+            self.controller.available
+        } else {
+            0.0
+        }
     }
 
     /// Starts from what the line has just carried, instead of measuring it.
     pub fn start_from(&mut self, now: Time, bps: f64) {
         let found = Capacity { bps, error: 0.0, policed: false, crowded: false, bucket: 0.0 };
         self.controller.on_capacity(seconds(now), Some(found));
+        self.leaves = Leaves::Fast;
     }
 }
