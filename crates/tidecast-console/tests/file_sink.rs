@@ -189,6 +189,20 @@ type Meddling = fn(&Fixture);
 
 #[test]
 fn a_partial_file_that_is_changed_during_the_download_is_mended() {
+    changes_are_mended();
+}
+
+#[test]
+fn a_file_that_is_too_large_for_the_page_cache_is_mended_too() {
+    with_private_mounts(|| {
+        let figures = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&figures, "MemAvailable:  64 kB\n").unwrap();
+        system(&format!("mount --bind {} /proc/meminfo", figures.path().display()));
+        changes_are_mended();
+    });
+}
+
+fn changes_are_mended() {
     let changes: [(Meddling, &[u32]); 5] = [
         (|fixture| fixture.overwrite("game.bin.partial", BLOCK + 9, b"rot"), &[3, 4, 1]),
         (|fixture| fs::write(fixture.path("game.bin.partial"), "").unwrap(), &[3, 4, 0, 1, 2]),
