@@ -293,9 +293,10 @@ impl Dialer {
         self.queueing_since.get_or_insert(now);
     }
 
-    /// What the search has found so far, unless the console is resting after a refusal.
+    /// What the search has found so far, unless the console is resting after a refusal, or has
+    /// only just ended its rest.
     pub fn finding(&self, now: Time) -> Option<Wait> {
-        let search = self.search.as_ref().filter(|_| now >= self.resting_until)?;
+        let search = self.search.as_ref().filter(|_| now >= self.resting_until + 2 * FIRST_GAP)?;
         let foreign = self.edges.len() - self.usable().count();
         Some(if self.edges.is_empty() {
             Wait::NoAddress

@@ -148,6 +148,15 @@ fn a_named_retry_time_is_kept() {
 }
 
 #[test]
+fn edges_are_not_called_silent_before_they_have_had_time_to_answer() {
+    let (mut dialer, at) = (Dialer::new(&[address(1)], 1), |ms| Time(Duration::from_millis(ms)));
+    dialer.rebuffed(at(0), Some(Duration::from_secs(5)));
+    dialer.set_need(at(0), Some(Need::Connection));
+    let found = [4000, 5100, 6000].map(|millis| dialer.finding(at(millis)));
+    assert_eq!(found, [None, None, Some(Wait::NoAnswer { foreign: 0 })]);
+}
+
+#[test]
 fn a_search_that_begins_late_makes_only_its_first_round_faster() {
     let rounds = |pace| {
         let mut dialer = Dialer::new(&(0..24).map(address).collect::<Vec<_>>(), 1);
