@@ -115,3 +115,17 @@ fn a_brief_dip_takes_no_console_off_the_only_channel() {
         assert!(unicast < scenario.length / 50, "{unicast} after a dip of {lasts:?}");
     }
 }
+
+/// On so slow a line the test of a leave takes most of the time that it has, so it must not be late.
+#[test]
+fn fast_leaves_are_found_however_late_packets_are_handed_over() {
+    let stretches = (0..12).map(|seed| {
+        let mut scenario = Scenario { seed, length: 1_777_777, ..Scenario::steady(2, 1) };
+        scenario.provider.slowest_line_bps = 400_000;
+        (scenario.provider.fastest_line_bps, scenario.customers[0].rate_bps) = (400_000, 400_000);
+        worst_stretch(&scenario)
+    });
+    let stretches: Vec<_> = stretches.collect();
+    println!("{stretches:.3?}");
+    assert!(stretches.iter().sum::<f64>() / 12.0 < 1.19, "{stretches:.3?}");
+}
