@@ -51,6 +51,8 @@ pub enum Command {
     Send(ToEdge<'static>),
     /// The fleet has these edges.
     LearnEdges(Vec<SocketAddr>),
+    /// The edge has made an offer, and so has a place for the console.
+    Admitted,
     /// The edge has asked for a packet, or has shown that it hears the console.
     Answer,
     /// The edge is congested: send little for this long.

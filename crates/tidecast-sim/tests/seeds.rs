@@ -39,3 +39,10 @@ fn a_seed_replays_exactly() {
     first.dedup();
     assert_eq!(first.len(), 8);
 }
+
+#[test]
+fn seeds_that_once_broke_a_promise_keep_them_all() {
+    let failures =
+        [17939, 33496, 46371, 52865].map(|seed| sweep(Trial::Faults, seed..seed + 1, 1, false).1);
+    assert_eq!(failures.concat(), [""; 0]);
+}

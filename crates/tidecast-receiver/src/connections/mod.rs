@@ -117,6 +117,9 @@ impl Connections {
         let (handle, event) = match self.endpoint.handle(arrived, from, datagram) {
             Arrival::ForConnection(handle, event) => (handle, event),
             Arrival::ProbeAnswer(said) => return self.on_probe_answer(arrived, from, said),
+            // An edge that has restarted answers with stateless resets, under a key that is new. So
+            // it is up and keeping up, and any further silence is the line's doing.
+            Arrival::Dropped if self.is_current_edge(from) => return self.retries.reached(arrived),
             Arrival::Probe | Arrival::Incoming(_) | Arrival::Dropped => return,
         };
         let mut attempts = self.attempts.iter_mut();
@@ -185,6 +188,7 @@ impl Connections {
                     }
                 }
                 Command::LearnEdges(edges) => self.dialer.learn(&edges),
+                Command::Admitted => self.dialer.admitted(),
                 Command::Answer => self.retries.earn(now),
                 Command::HoldOff(time) => self.retries.hold(now, time),
                 Command::Queue => {
@@ -194,13 +198,13 @@ impl Connections {
                 Command::HangUp(retry_after) => {
                     self.close_current(now);
                     self.dialer.rebuffed(now, Some(retry_after));
-                    self.retries.rebuffed(now + retry_after);
+                    self.retries.reached(now + retry_after);
                 }
             }
         }
     }
 
-    /// An edge made an offer, or sent a block.
+    /// A block has come.
     pub fn served(&mut self) {
         self.fruitless = 0;
         self.dialer.served();
@@ -315,11 +319,15 @@ impl Connections {
         self.attempts.drain(..).for_each(|attempt| self.endpoint.close(now, attempt.connection));
     }
 
+    fn is_current_edge(&self, address: SocketAddr) -> bool {
+        self.current.as_ref().is_some_and(|current| current.connection.remote_address() == address)
+    }
+
     fn on_probe_answer(&mut self, now: Time, edge: SocketAddr, availability: Availability) {
         let rest = self.dialer.answered(now, edge, availability);
         if let Availability::Full(_) = availability {
             self.turned_away = Some(rest.unwrap_or_default());
-            self.retries.rebuffed(now + rest.unwrap_or_default());
+            self.retries.reached(now + rest.unwrap_or_default());
         }
         let Some(need) = self.dialer.need() else { return };
         if availability == Availability::Open {

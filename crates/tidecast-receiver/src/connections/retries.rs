@@ -26,7 +26,7 @@ const REFILL_A_SECOND: f32 = 0.25;
 const REFILL_AN_ANSWER: f32 = 10.0;
 /// Answers that take this long have waited in a queue, which more packets would only lengthen.
 const QUEUEING: Duration = Duration::from_millis(600);
-/// How long an edge that turned the console away is taken to be within reach: promise 3's limit.
+/// How long an edge that has been heard is taken to be within reach: promise 3's limit.
 const REACHED: Duration = Duration::from_secs(10);
 /// How long word of an overload is believed.
 const BLAME: Duration = Duration::from_millis(4500);
@@ -145,9 +145,9 @@ impl Retries {
         self.blamed_until = now + BLAME;
     }
 
-    /// An edge has turned the console away, and so is within reach.
-    pub fn rebuffed(&mut self, until: Time) {
-        self.reached_until = until + REACHED;
+    /// An edge is within reach and keeping up, and the console has no reason to wait past `from`.
+    pub fn reached(&mut self, from: Time) {
+        self.reached_until = from + REACHED;
     }
 
     pub fn hold(&mut self, now: Time, time: Duration) {

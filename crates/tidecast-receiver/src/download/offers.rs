@@ -62,7 +62,7 @@ impl DownloadState {
         };
         (*offered, self.outbox.connected) = (true, true);
         self.is_ipv6 = offer.is_ipv6();
-        self.outbox.commands.push_back(Command::LearnEdges(offer.edges));
+        self.outbox.commands.extend([Command::Admitted, Command::LearnEdges(offer.edges)]);
         self.outbox.send_with_next(Frame::Limits(frame::Limits {
             sequence: 1,
             ipv4_allowed: self.settings.multicast,

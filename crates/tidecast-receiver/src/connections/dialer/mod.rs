@@ -85,8 +85,12 @@ pub(crate) struct Dialer {
     resting_until: Time,
     /// Times turned away since the console was last served.
     rebuffs: u32,
-    /// Since when it has been turned away for want of room. It then asks with probes alone.
+    /// Whether it was last turned away for want of room. It then asks with probes alone.
+    is_queueing: bool,
+    /// When that first happened, since it last had a place.
     queueing_since: Option<Time>,
+    /// The last edge to say that it was full.
+    last_full: Option<usize>,
     probes_pass: bool,
     /// Whether the line may be what loses the probes, so that a few would not be enough.
     pub persists: bool,
@@ -124,7 +128,9 @@ impl Dialer {
             search,
             resting_until,
             rebuffs,
+            is_queueing: false,
             queueing_since: None,
+            last_full: None,
             probes_pass,
             persists: false,
             rng,
@@ -184,9 +190,14 @@ impl Dialer {
         }
         let search = self.search.as_mut().filter(|search| now >= search.next_probe)?;
         let count = self.edges.len();
-        let index = (self.next_probed..)
-            .take(count)
-            .map(|index| index % count)
+        // A console that queues probes too slowly to get round a fleet that is mostly dead.
+        let is_repeat = self.is_queueing
+            && search.probes % 2 == 1
+            && (search.probes as usize) < QUEUE_GAPS.len();
+        let repeated = self.last_full.filter(|_| is_repeat);
+        let index = repeated
+            .into_iter()
+            .chain((self.next_probed..).take(count).map(|index| index % count))
             .find(|&index| self.edges[index].rejected.is_none())?;
         search.is_pressed = pace == Pace::Pressed;
         search.began_pressed |= search.probes == 0 && search.is_pressed;
@@ -194,7 +205,7 @@ impl Dialer {
         let longest = if self.persists { PERSISTENT_GAP } else { ROUND };
         let gap = match search.need {
             Need::IdlerEdge => IDLE_GAP,
-            _ if self.queueing_since.is_some() => match QUEUE_GAPS.get(search.probes as usize) {
+            _ if self.is_queueing => match QUEUE_GAPS.get(search.probes as usize) {
                 Some(millis) => Duration::from_millis(*millis),
                 None if (search.probes as usize) < QUEUE_GAPS.len() + QUEUE_HURRIED => HURRIED_GAP,
                 None => ROUND / count as u32,
@@ -205,7 +216,10 @@ impl Dialer {
             _ => longest.min(doubled(search.probes)).min(ROUND / count.max(3) as u32),
         };
         search.next_probe = now + gap.mul_f32(self.rng.random_range(0.8..1.2));
-        (search.probes, self.next_probed) = (search.probes + 1, index + 1);
+        search.probes += 1;
+        if repeated != Some(index) {
+            self.next_probed = index + 1;
+        }
         Some(Call::Probe(self.edges[index].address))
     }
 
@@ -229,7 +243,8 @@ impl Dialer {
         if let Availability::Full(named) = availability {
             // Other edges are asked at once the first time, as one full edge says little of them.
             let since = self.queueing_since;
-            self.queueing_since.get_or_insert(now);
+            (self.is_queueing, self.queueing_since) = (true, since.or(Some(now)));
+            self.last_full = since.and(Some(index));
             let gap = ((now - since?) / 4).clamp(IDLE_GAP, LONGEST_QUEUE_GAP);
             let named =
                 named.min(Availability::LONGEST_WAIT).mul_f32(self.rng.random_range(0.9..1.0));
@@ -268,9 +283,15 @@ impl Dialer {
         self.usable().next().is_none().then_some(failure)
     }
 
-    /// An edge made an offer.
+    /// An edge made an offer, so the console no longer waits for a place.
+    pub fn admitted(&mut self) {
+        (self.is_queueing, self.queueing_since) = (false, None);
+    }
+
+    /// A block has come.
     pub fn served(&mut self) {
-        (self.rebuffs, self.queueing_since) = (0, None);
+        self.rebuffs = 0;
+        self.admitted();
     }
 
     /// The connection was lost.
@@ -281,7 +302,7 @@ impl Dialer {
 
     /// An edge turned the console away, for `retry_after` if it said.
     pub fn rebuffed(&mut self, now: Time, retry_after: Option<Duration>) {
-        self.rebuffs = self.rebuffs.saturating_add(1);
+        (self.rebuffs, self.is_queueing) = (self.rebuffs.saturating_add(1), false);
         let least = if retry_after.is_some() { 25 } else { 250 };
         let backoff = Duration::from_millis(least << self.rebuffs.min(8)).min(LONGEST_BACKOFF);
         let backoff = backoff.mul_f32(self.rng.random_range(0.5..1.0));
@@ -290,6 +311,7 @@ impl Dialer {
 
     /// The last edge to turn the console away had no room for it.
     pub fn crowded_out(&mut self, now: Time) {
+        self.is_queueing = true;
         self.queueing_since.get_or_insert(now);
     }
 
@@ -300,7 +322,7 @@ impl Dialer {
         let foreign = self.edges.len() - self.usable().count();
         Some(if self.edges.is_empty() {
             Wait::NoAddress
-        } else if search.any_answered && search.handshakes > 1 && self.queueing_since.is_none() {
+        } else if search.any_answered && search.handshakes > 1 && !self.is_queueing {
             Wait::NoHandshake
         } else {
             Wait::NoAnswer { foreign }
@@ -322,7 +344,7 @@ impl Dialer {
         }
         let gap = match (need, handshakes) {
             (Need::IdlerEdge, _) => return None,
-            (Need::Connection, 0) if self.queueing_since.is_none() => Duration::ZERO,
+            (Need::Connection, 0) if !self.is_queueing => Duration::ZERO,
             _ if self.probes_pass => BLIND_GAP,
             _ => doubled(handshakes + 1).min(BLIND_GAP / 2),
         };

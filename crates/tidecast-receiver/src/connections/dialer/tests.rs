@@ -136,6 +136,36 @@ fn a_download_fails_only_when_every_edge_is_foreign() {
 }
 
 #[test]
+fn a_console_that_no_longer_queues_goes_round_the_fleet_in_time() {
+    let refused_otherwise = |dialer: &mut Dialer| dialer.rebuffed(Time::default(), None);
+    for end_queue in [Dialer::admitted, refused_otherwise] {
+        let edges: Vec<_> = (0..24).map(address).collect();
+        let (mut dialer, mut now, mut probes) = (Dialer::new(&edges, 1), Time::default(), 0);
+        dialer.crowded_out(now);
+        end_queue(&mut dialer);
+        dialer.set_need(now, Some(Need::Replacement));
+        while probes < edges.len() {
+            now = dialer.deadline().unwrap();
+            probes += usize::from(matches!(dialer.dial(now, Pace::Steady), Some(Call::Probe(_))));
+        }
+        assert!(now.0 < Duration::from_secs(5), "{now:?}");
+    }
+}
+
+#[test]
+fn a_console_that_queues_soon_asks_the_only_edge_that_answers_again() {
+    let edges: Vec<_> = (0..24).map(address).collect();
+    let (mut dialer, now) = (Dialer::new(&edges, 1), Time::default());
+    dialer.crowded_out(now);
+    dialer.set_need(now, Some(Need::Connection));
+    let Some(Call::Probe(live)) = dialer.dial(now, Pace::Steady) else { panic!("no probe") };
+    dialer.answered(now, live, Availability::Full(Duration::ZERO));
+    let calls = [(); 4].map(|()| dialer.dial(dialer.deadline().unwrap(), Pace::Steady));
+    assert_eq!(calls.map(|call| call == Some(Call::Probe(live))), [false, true, false, true]);
+    assert_ne!(calls[0], calls[2]);
+}
+
+#[test]
 fn a_named_retry_time_is_kept() {
     let mut dialer = Dialer::new(&[address(1)], 1);
     dialer.rebuffed(Time::default(), Some(Duration::from_secs(5)));
