@@ -443,7 +443,8 @@ impl DownloadState {
     /// An edge has said, without a handshake, that it has no room. The next is asked after `rest`.
     pub(crate) fn turned_away(&mut self, now: Time, rest: Duration) {
         let last_block = self.transfer.as_ref().map_or(self.started, |t| t.last_proven);
-        if now + rest - last_block >= 2 * WORTH_TELLING {
+        // The slow probes that follow a rest take most of the time that a silence may last.
+        if !rest.is_zero() || now - last_block >= 2 * WORTH_TELLING {
             let reason = Some(Refusal::Overloaded);
             self.outbox.event(Event::Refused { reason, retry_after: Some(rest) });
             self.stall.waiting_since = now + rest;
