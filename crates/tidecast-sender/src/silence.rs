@@ -30,6 +30,9 @@ const TOTAL_LINGERS: Duration = Duration::from_secs(3);
 /// How long consoles are told to hold off. They are told twice in that time, as one may be lost.
 pub(super) const HOLD: Duration = Duration::from_secs(6);
 const REMINDER: Duration = Duration::from_millis(2500);
+/// A swamped edge lets a newcomer measure its line for this long before it holds it off. That takes
+/// a few packets, and a console that has to guess overfills its line and needs hundreds of repairs.
+const STARTING: Duration = Duration::from_secs(3);
 /// A line can lose a hundred packets in a row, so calls come this often. Their answers are load,
 /// so each round goes to one console in 200, and the silent ones take turns. While they are few, it
 /// goes to this many.
@@ -43,6 +46,7 @@ const CALLS_WAIT: Duration = Duration::from_millis(1500);
 /// One console's part of it.
 pub(super) struct Contact {
     pub heard: Time,
+    began: Time,
     /// Whether one of its links is overloaded, which is an outage for those below it.
     pub link_overloaded: bool,
     /// Whether it has sent something since the last look, at a time when the edge was swamped.
@@ -62,6 +66,7 @@ impl Contact {
         let (named, expected) = (PROMPT_REPORTS, PROMPT_REPORTS);
         Self {
             heard: now,
+            began: now,
             link_overloaded: false,
             sent_in_flood: false,
             named,
@@ -137,7 +142,8 @@ impl Silence {
     pub fn review(&mut self, now: Time, session_id: SessionId, contact: &mut Contact) -> Verdict {
         let silent = contact.is_silent(now);
         let held = now < contact.held_until;
-        let outage = std::mem::take(&mut contact.sent_in_flood)
+        let is_starting = now - contact.began < STARTING;
+        let outage = (!is_starting && std::mem::take(&mut contact.sent_in_flood))
             || (silent && now < self.outage_until)
             || self.is_total_outage(now)
             || contact.link_overloaded;
