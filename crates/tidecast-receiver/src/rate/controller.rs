@@ -285,7 +285,10 @@ impl Controller {
     fn is_increase_due(&self, now: f64) -> bool {
         let hoped = self.ceiling.min(self.capacity.max(self.available * P.step));
         let forgone = (now - self.calm_since) * (1.0 - self.available / hoped);
-        forgone > P.increase_cost * 2_f64.powi(self.failures)
+        // A slow line's samples take longer, so it is overfilled for longer before that shows.
+        let interval = P.interval_packets as f64 * self.lines.packet_bits / self.capacity;
+        let cost = P.increase_cost * (interval / P.interval).max(1.0);
+        forgone > cost * 2_f64.powi(self.failures)
     }
 
     /// What a line that has slowed or is shared once carried, if a train can show whether it does so again.

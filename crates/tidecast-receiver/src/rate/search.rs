@@ -146,7 +146,9 @@ impl Search {
             head,
             rate: if is_empty { rate.min(burst) } else { burst },
         };
-        let is_unshaped = self.best.is_none() && came > fastest * DEEPEST_BUCKET;
+        // A busy edge may send a train slowly, and the line may lose its tail.
+        let sending = stamps[stamps.len() - 1].sent - stamps[0].sent;
+        let is_unshaped = self.best.is_none() && came > fastest * (DEEPEST_BUCKET + sending);
         let is_crowded = self.spacings.len() >= 8 && self.through_full_queue().is_some();
         (self.arrivals.len() as f64 + 2.0 * came <= self.allowance && !is_unshaped && !is_crowded)
             .then_some(next)
