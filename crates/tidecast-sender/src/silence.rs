@@ -277,6 +277,15 @@ mod tests {
     }
 
     #[test]
+    fn a_swamped_edge_holds_a_newcomer_off_only_once_it_has_started() {
+        let at = |second: u64| Time(Duration::from_secs(100 + second));
+        let (mut silence, mut contact) = (Silence::default(), Contact::new(at(0)));
+        contact.sent_in_flood = true;
+        let verdicts = [1, 2, 3].map(|second| silence.review(at(second), 0, &mut contact));
+        assert_eq!(verdicts, [Verdict::Nothing, Verdict::Nothing, Verdict::Hold]);
+    }
+
+    #[test]
     fn a_few_silent_consoles_are_called_often_and_then_closed() {
         let fates = fates(2, u64::MAX);
         assert!(

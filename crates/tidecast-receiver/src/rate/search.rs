@@ -288,6 +288,21 @@ mod tests {
     }
 
     #[test]
+    fn a_train_shows_a_line_to_be_unshaped_only_if_it_came_whole_and_was_sent_fast() {
+        let lines = Lines { slowest_bps: 3e5, fastest_bps: 5e5, ..LINES };
+        let goes_on = |came: u32, spacing: f64| {
+            let stamp = |index: u32| {
+                let sent = f64::from(index) * spacing;
+                Stamp { index, sent, arrived: sent, others: 0.0 }
+            };
+            let train = Train::even(20.0, lines.burst_rate());
+            let stamps = Vec::from_iter((0..came).map(stamp));
+            Search::new(lines, LineLoad::Empty).next(train, &stamps, 0.02).is_some()
+        };
+        assert_eq!([goes_on(20, 0.005), goes_on(6, 0.005), goes_on(20, 0.03)], [false, true, true]);
+    }
+
+    #[test]
     fn it_finds_the_rate_of_lines_drawn_at_random_at_little_cost() {
         let (mut errors, mut costs): (Vec<_>, Vec<_>) = (0..1000).map(search).unzip();
         errors.sort_by(f64::total_cmp);
