@@ -81,7 +81,14 @@ pub enum Error {
     Incompatible,
     /// The console's socket failed.
     #[error("the network can't be used: {0}")]
-    Network(#[from] io::Error),
+    Network(io::Error),
+}
+
+// With `#[from]` the cause would also be the source, and a chain of errors would print it twice.
+impl From<io::Error> for Error {
+    fn from(cause: io::Error) -> Self {
+        Self::Network(cause)
+    }
 }
 
 impl Download {

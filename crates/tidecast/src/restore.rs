@@ -31,7 +31,9 @@ impl Restore {
         let news = make_good(&self.fleet, &client)?;
         news.iter().try_for_each(|line| say!("{line}"))?;
         if news.is_empty() {
-            say!("The fleet has every change that this folder records")?;
+            say!(
+                "Every change that this folder records is in the fleet, or was listed before as to do"
+            )?;
         }
         if self.resume {
             client.resume()?;
