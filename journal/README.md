@@ -81,6 +81,7 @@ it is. Commit 400fe04 is version 0.1.0.
 |---|---|
 | [Tokens](tokens.md) | What can a login service issue, and what does expiry end? |
 | [Identities](identities.md) | When are two spellings the same console? |
+| [Revocation list](revocation-list.md) | How does the catalogue hold a million revoked consoles? |
 | [Certificates](certificates.md) | How are certificates renewed and revoked? |
 
 ## Structure and testing

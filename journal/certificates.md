@@ -33,3 +33,12 @@ Two years is a guess at a balance between that window and the risk of a missed r
 
 The unit makes the config's folder read-only, so a renewed key goes in `data_dir`. The file names the configured certificate that it replaces, so one that is installed by hand wins without
 any comparing of dates. `renew` does not revoke the old certificate, because an edge whose disk is replaced falls back on it, and other operators may still hold the old admin's.
+
+## Open connections keep their old certificate
+
+The first version left the connections between edges alone at a renewal. TLS shows a certificate only at the handshake, so `revoke --superseded`, which is the second
+step of every renewal, ended them, and with them heartbeats and the log until they were dialled again. In five renewals of three edges, the edges logged 20 peers
+that had stopped answering. Each gap was short on loopback, but it is a fleet-wide event that routine upkeep should not cause.
+
+Sparing the connections of a holder that has a newer certificate would have spared a thief's too. So an edge that installs a certificate dials its peers again, and
+has them dial it, while the old connections still serve. The same five renewals then logged none. Object transfers that are running still break off, and resume.

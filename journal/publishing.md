@@ -51,3 +51,19 @@ An edge can count toward a majority while cut off from the log, so "my catalogue
 An edge with a lease has seen everything committed more than a lead and an epoch ago (19 s). A whole copy is therefore
 freed only under a lease, and 29 s after its publish let go. Partial copies never counted, and go after 5 s. Measured
 after a SIGKILL of the command: 13 s.
+
+## URLs and pipes
+
+Hashing first means that a source which can be read only once has to be kept somewhere. The command spools it, which is what an operator did by hand with version 0.1.
+These are medians of alternating runs to three edges on 4 cores, where 0.1 used `cat` or `curl` and then `publish`.
+
+| | File | Pipe | HTTPS |
+|---|---|---|---|
+| 1 kB, 0.1, ms | 70 | 75 | 104 |
+| 1 kB, now, ms | 94 | 117 | 116 |
+| 3 GiB on a memory disk, 0.1, s | 14.7 | 19.2 | 23.2 |
+| 3 GiB on a memory disk, now, s | 14.9 | 20.1 | 21.0 |
+
+A small publish is 12 to 42 ms slower. It now makes more calls, to check and add to the [record of changes](restoring.md), though that was not measured apart. For a large one,
+three runs overlap in every column. A profile of the edges was flat: nothing but the kernel's wake-ups took more than the 8% of BLAKE3. Sending while spooling
+would save a quarter of a pipe's time at most, and needs the unproven way to receive that was turned down above.

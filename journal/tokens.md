@@ -22,6 +22,14 @@ meant editing each `edge.toml`: with two of four edges done, 9 of 20 downloads w
 
 These were weighed on paper. Only the chosen designs were built.
 
+## What a trial by hand changed
+
+- **Tokens of version 1 were refused at first**, since consoles must be upgraded anyway. But those tokens last 30 days and are on every console, so each upgrade also needed
+  a new token. Reading them takes 30 lines. They have no audience or titles, so only a key without limits vouches for one.
+- **An `exp` in milliseconds never expired.** That is what `Date.now()` gives, and nothing would have shown it. A time after the year 9999 is now refused.
+- **`revoke p7` said "Revoked" and left `red/p7` in.** A platform's own list of players has bare subjects. It can't be an error, as the fleet's own key signs bare
+  identities, so it is a warning.
+
 ## Cost
 
 The worry was the handshake. The old token had 115 bytes, and a JWT has about 200, or 455 with RSA. A capture on loopback showed that the console's second datagram is padded to
