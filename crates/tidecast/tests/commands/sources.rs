@@ -195,7 +195,7 @@ fn a_url_that_cannot_be_relied_on_leaves_no_title() {
     (0..6).for_each(|_| server.answer("200 OK\r\nTransfer-Encoding: chunked", b"5\r\nstart\r\n"));
     work.refuse(&publish, "broke off");
     server.answer("200 OK", &bytes[..5000]);
-    work.refuse(&(publish.clone() + &pinned), "its 5000 bytes have the hash");
+    work.refuse(&(publish.clone() + &pinned), "its 5000 bytes have the BLAKE3 hash");
     assert_eq!(work.run("list --fleet fleet --json"), "[]\n");
     assert!(spooled(&work).is_empty());
 
