@@ -50,9 +50,10 @@ impl RateController {
         // be counted.
         let may_be_false = cause == Some(Congestion::Queue);
         // A slow line's queue may hold too few packets to tell.
-        let room = self.controller.standing_queue().min(2.0 * P.queue_delay);
-        let room_bits =
-            if sample.is_sawtooth { 2.0 * P.queue_delay } else { room } * self.line_bps();
+        let most_bits = 2.0 * P.queue_delay * self.line_bps();
+        let is_sawtooth = sample.is_sawtooth && most_bits > 10.0 * self.packet_bits;
+        let standing_bits = self.controller.standing_queue() * self.line_bps();
+        let room_bits = if is_sawtooth { most_bits } else { standing_bits.min(most_bits) };
         let may_be_full = !is_shared
             && room_bits > 4.0 * self.packet_bits
             && !self.controller.policed
@@ -62,7 +63,7 @@ impl RateController {
                 None if self.may_hide_queue => sample.has_loss && sample.leaving_bps == 0.0,
                 // One train can miss a download that has been all but starved.
                 None => {
-                    (sample.is_loss_steady || sample.is_sawtooth)
+                    (sample.is_loss_steady || is_sawtooth)
                         && now - self.last_check > self.checks_apart
                 }
                 Some(cause) => cause == Congestion::Loss,
@@ -70,7 +71,7 @@ impl RateController {
         if may_be_full || (may_be_false && (!is_shared || now - self.last_check > CHECKS_APART)) {
             self.checks_apart *= if may_be_full && cause.is_none() { 1.5 } else { 1.0 };
             (self.suspect, self.last_check) = (Some((sample, cause)), now);
-            let full_loss = P.tolerated_loss * if sample.is_sawtooth { 2.0 } else { 6.0 };
+            let full_loss = P.tolerated_loss * if is_sawtooth { 2.0 } else { 6.0 };
             self.prober.check_queue(now, if may_be_full { room_bits } else { 0.0 }, full_loss);
         } else {
             self.conclude(now, &sample, cause);
@@ -97,6 +98,14 @@ impl RateController {
     pub(super) fn on_outcome(&mut self, now: f64, outcome: Outcome) {
         tracing::debug!(?outcome, "probed");
         self.controller.settle(now);
+        self.monitor.on_train(now);
+        if matches!(outcome, Outcome::Room { is_free: false, .. }) {
+            // It was long enough to empty a full bucket, so it may all stand in the queue.
+            let line_bps = self.line_bps();
+            let queued_bits = self.monitor.queue() * line_bps;
+            let train_bits = self.prober.room_test_bits(line_bps);
+            self.repair.on_arrival(now, train_bits, self.spare_bps(), queued_bits.min(train_bits));
+        }
         if self.on_recovery_test(now, outcome) {
             return;
         }

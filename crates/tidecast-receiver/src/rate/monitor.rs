@@ -40,6 +40,8 @@ pub(super) struct PathMonitor {
     last_waited: f64,
     /// How many intervals running have lost something.
     lossy: usize,
+    /// When a train last ended.
+    disturbed_at: f64,
 }
 
 /// One packet of a joined channel. Times are in seconds.
@@ -82,7 +84,7 @@ pub(super) struct Sample {
     pub is_loss_steady: bool,
     /// The share lost in the few seconds before it.
     pub usual_loss: f64,
-    /// Whether the queue has kept rising, dropping packets and falling again in those seconds.
+    /// Whether a short queue has kept rising, dropping packets and falling again in those seconds.
     /// Evenly paced channels can't do that, and a download that yields to loss does.
     pub is_sawtooth: bool,
     /// Whether anything at all was lost.
@@ -180,6 +182,11 @@ impl PathMonitor {
         self.open.iter_mut().for_each(|open| open.unicast_bits += bits);
     }
 
+    /// Notes that a train has ended, as what it did to the queue is no other download's doing.
+    pub fn on_train(&mut self, now: f64) {
+        self.disturbed_at = now;
+    }
+
     /// The standing queue lately.
     pub fn queue(&self) -> f64 {
         self.queue
@@ -247,11 +254,18 @@ impl PathMonitor {
     }
 
     fn is_sawtooth(&self) -> bool {
-        let steps = || self.closed.iter().zip(self.closed.range(1..));
-        let falls = steps().filter(|(a, b)| a.delay - b.delay > TOOTH).count();
-        let rises = steps().filter(|(a, b)| b.delay - a.delay > TOOTH).count();
-        let drops = self.closed.iter().filter(|interval| interval.gaps > 0.0).count();
-        falls.min(rises).min(drops) >= TEETH
+        let intervals = || self.closed.iter().filter(|each| each.began >= self.disturbed_at);
+        let steps = || intervals().zip(intervals().skip(1));
+        // Channels' packets wait for each other, which on a slow line moves the delay as much.
+        let tooth = |a: &Interval, b: &Interval| TOOTH.max((b.began - a.began) / a.sent as f64);
+        let falls = steps().filter(|(a, b)| a.delay - b.delay > tooth(a, b)).count();
+        // Loss brings repair, which raises the queue too.
+        let own = |each: &Interval| each.unicast_bits * each.received as f64 / each.offered;
+        let rises =
+            steps().filter(|(a, b)| b.delay - a.delay - own(a) - own(b) > tooth(a, b)).count();
+        let drops = intervals().filter(|interval| interval.gaps > 0.0).count();
+        // A deeper queue shows a download by standing, and a train could fill the rest of it.
+        falls.min(rises).min(drops) >= TEETH && self.queue < 2.0 * P.queue_delay
     }
 
     fn sample(&self, now: f64) -> Sample {
