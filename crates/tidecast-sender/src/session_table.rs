@@ -459,11 +459,10 @@ impl SessionTable {
                             let context = (moment, &*self.shared, &*session.channel_map);
                             let tell: Tell<'_> =
                                 &mut |message| connections.tell(session_id, &message);
-                            session.grants.curb(
-                                context,
-                                links.map.description().fastest_line_bps,
-                                tell,
-                            );
+                            // While it holds off, it seems to be on what it has left as well.
+                            let lines = 1 + u64::from(session.contact.was_held_lately(moment.now));
+                            let line_bps = lines * links.map.description().fastest_line_bps;
+                            session.grants.curb(context, line_bps, tell);
                             let keyed =
                                 session.grants.rotate(turn, &mut self.laggards, context, tell);
                             let urgency = if keyed { Urgency::WithNextKey } else { Urgency::Soon };
