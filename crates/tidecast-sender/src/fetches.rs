@@ -19,6 +19,9 @@ const QUANTUM_SYMBOLS: std::ops::RangeInclusive<u64> = 2..=44;
 /// Repair goes in turns of this much of the console's line, if that is more. What one report asks
 /// for then mostly leaves in one send, and draws one acknowledgement.
 const REPAIR_BURST: Duration = Duration::from_millis(3);
+/// A turn on a tight link takes in the rest of a block, up to this many symbols. In small turns,
+/// every block in a long queue would come as late as the last.
+const FINISHING_SYMBOLS: usize = 16;
 /// Time lost to a late thread is made up to this much.
 const CATCH_UP: Duration = Duration::from_millis(10);
 /// Reads from disk start this long before they are needed, at the pace that the console has been served.
@@ -128,7 +131,13 @@ impl Fetches {
         true
     }
 
-    /// The symbols of its next turn, if its links give each console no more than `fair_bps`.
+    /// The symbols that would finish its first block, within [`FINISHING_SYMBOLS`].
+    pub fn finishing(&self, layout: &Layout) -> u64 {
+        let first = self.queue.front().map_or(0, |first| symbols_of(&first.fetch, layout).len());
+        (first - self.progress).min(FINISHING_SYMBOLS) as u64
+    }
+
+    /// The symbols that it is sent at once, if its links give each console no more than `fair_bps`.
     pub fn quantum(&self, layout: &Layout, fair_bps: u64) -> u64 {
         let symbols_in = |time: Duration, rate_bps: u64| {
             let bits = (rate_bps.min(fair_bps) as f64 * time.as_secs_f64()) as u64;
@@ -312,6 +321,16 @@ mod tests {
         }
         // The first block can't be read after its first two turns.
         assert_eq!(fetch_two(12, false).0, [all[..10].to_vec(), all]);
+    }
+
+    #[test]
+    fn a_turn_on_a_tight_link_brings_a_small_block_whole_but_at_the_pace_of_the_line() {
+        let mut fetches = Fetches { allowed_bps: 500_000, ..Default::default() };
+        assert!(fetches.push(Fetch { block: 0, symbols: (0..13).collect() }, &layout()));
+        assert!(fetches.push(Fetch { block: 1, symbols: Vec::new() }, &layout()));
+        assert_eq!([fetches.finishing(&layout()), fetches.quantum(&layout(), u64::MAX)], [13, 2]);
+        fetches.queue.pop_front();
+        assert_eq!(fetches.finishing(&layout()), 16);
     }
 
     #[test]

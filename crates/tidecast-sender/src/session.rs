@@ -162,7 +162,9 @@ impl Session {
     pub fn book(&mut self, now: Time) -> Option<u64> {
         let (layout, links) = (&self.channel_map.title.layout, &mut self.links.attachment);
         if self.booked.0 == 0 {
-            let symbols = self.fetches.quantum(layout, links.fair_rate_bps());
+            let finishing =
+                if links.opening().is_tight { self.fetches.finishing(layout) } else { 0 };
+            let symbols = self.fetches.quantum(layout, links.fair_rate_bps()).max(finishing);
             self.booked = (symbols, links.book(now, symbols * layout.packet_bits()));
         }
         if self.booked.1 <= now {
@@ -172,13 +174,18 @@ impl Session {
             self.count_demand();
             return None;
         }
-        Some(self.booked.0)
+        Some(self.next_symbols())
+    }
+
+    /// What is left of its turn, as far as its line can take that at once.
+    fn next_symbols(&self) -> u64 {
+        self.booked.0.min(self.fetches.quantum(&self.channel_map.title.layout, u64::MAX))
     }
 
     /// Takes the turn that has come.
     pub fn serve(&mut self, now: Time, blocks: &mut dyn Blocks, send: Tell<'_>) -> Served {
         let layout = &self.channel_map.title.layout;
-        let served = self.fetches.serve(now, self.booked.0, layout, blocks, send);
+        let served = self.fetches.serve(now, self.next_symbols(), layout, blocks, send);
         self.booked.0 -= served.symbols;
         self.count_demand();
         served
