@@ -20,6 +20,9 @@ const REPEATED_LEAVE: Duration = Duration::from_secs(1);
 /// slow leaves costs a fast gateway more than this one costs a slow gateway.
 const UNKNOWN_LEAVE: Duration = Duration::from_millis(450);
 
+/// A line that loses this share just after a leave has overflowed.
+const OVERFLOW: f64 = 0.04;
+
 /// What is known of the gateway's leaves. They are taken for slow until they are shown to be fast.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Leaves {
@@ -108,7 +111,9 @@ impl RateController {
         } else {
             self.leaves == Leaves::Fast && (leaving_bps / 8.0..leaving_bps).contains(&excess_bps)
         };
-        if is_to_blame && self.leave_delay() == FAST_LEAVE {
+        // A tight link makes queues of its own, and has no room to test the gateway again.
+        let is_convincing = !self.shared_link.tight || sample.loss > OVERFLOW;
+        if is_to_blame && is_convincing && self.leave_delay() == FAST_LEAVE {
             self.leaves =
                 if self.is_shared() { Leaves::Slow } else { Leaves::Untested(last_leave) };
         }
