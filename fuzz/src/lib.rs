@@ -45,6 +45,7 @@ pub fn fleet_in(folder: &Path) -> FleetDir {
         edges: vec![EdgeSpec {
             console_address: at(4433),
             peer_address: at(4434),
+            ipv6_address: None,
             metrics_listen: None,
         }],
         network: Network::Kernel { interface: None, ttl: 16 },
