@@ -54,6 +54,7 @@ it is. Commit 400fe04 is version 0.1.0.
 |---|---|
 | [Retry budget](retry-budget.md) | How does an overload end when its cause does? |
 | [Answers on a bad line](answers-on-a-bad-line.md) | How does a console get an answer within 10 s under heavy loss? |
+| [Fault seeds](fault-seeds.md) | What breaks promise 3 once in thousands of runs? |
 | [Reports](reports.md) | How seldom can a console speak? |
 | [Out of CPU](out-of-cpu.md) | How does an edge find its own limit? |
 | [Hostile members](hostile-members.md) | What can one member cost the others? |

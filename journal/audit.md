@@ -55,10 +55,10 @@ random, with those among them. It found the worst fault below, which no fixed mi
 | `no-quorum`, `last-edge`, `split` | When edges lost their majority, every channel stopped after 0.45 s, though the manual has them run until the lease ends | Fixed in de59ff9. The check `channels-dropped` was added |
 | `overload.toml` | Those first in reached a stretch of 2.20, against a bound of 1.45 | Fixed |
 | `implosion.toml`, on two machines of 8 cores | 04b9fb1 ran them out of CPU and broke promise 3. That looked like too small a test bed, until 400fe04 passed on the same two: p99 1.20, and 4.5 s of consoles' CPU a gigabyte, against 8.9 | Fixed by 0c72f04 |
-| `many-down` | Seven edges return, and 6 s later seven others freeze. A member's sender, standby, three reserves and own edge can all be among them. The channel resumes in 0.6 s, from an edge that the member has not joined for, so the member waits 1.2 to 2.0 s. With eight sources it was 0.5 s | **Open**, and the mix fails. No promise breaks |
+| `many-down` | Seven edges return, and 6 s later seven others freeze. A member's sender, standby, three reserves and own edge can all be among them. The channel resumes in 0.6 s, from an edge that the member has not joined for, so the member waits 1.2 to 2.0 s. With eight sources it was 0.5 s | Mostly fixed, by [better reserves](senders-of-a-title.md#seven-edges-at-once): 18 of 19 runs are within the second, and one had 1.35 s |
 | Simulation, seed 18474 | A console that was frozen for 2.5 s began its count of silence again, and passed 10 s in two parts | Fixed |
-| Simulation, seeds 14984 and 18347 | The last edge says `NoQuorum`, and under light loss the console gets no handshake through for 10 s | These seeds pass, but see seed 17939 below |
-| Simulation, seeds 12561, 15879 and 16217 | On a line that caps multicast, the console takes the cap for the line's rate, and crawls | These seeds pass |
+| Simulation, seeds 14984 and 18347 | The last edge says `NoQuorum`, and under light loss the console gets no handshake through for 10 s | These seeds pass, and so does 17939 below. [Later sweeps](fault-seeds.md) found more |
+| Simulation, seeds 12561, 15879 and 16217 | On a line that caps multicast, the console takes the cap for the line's rate, and crawls | These seeds pass, but a [later one](fault-seeds.md#what-is-left) did the same |
 
 Three alarms were the checkers' own faults:
 
@@ -114,7 +114,7 @@ Every test function of 400fe04 was matched by name with today's, and each differ
 | `wants_another_edge` | It replaces a check for hanging up | As strict: the same window of 6 to 8 s |
 | The edge swap, the drain's health check, the full disk, taking an edge out, restarting at once | More is asserted, or sooner | Stricter |
 | The fourth companion | Counts, ranges and the recorded hash | As strict. The audit recomputes the new parity from the manual |
-| 33 tests whose names are gone | Besides those above, they are renamed, or tested the old rate control, rationing and `MC_INTEGRITY` | Sound, as their code is gone. Nothing asserts any more that a slight change in the crowds leaves the open tiers as they are |
+| 33 tests whose names are gone | Besides those above, they are renamed, or tested the old rate control, rationing and `MC_INTEGRITY` | Sound, as their code is gone. The test that a slight change in the crowds leaves the open tiers as they are was lost. It is restored, with a margin in the allocator to meet it |
 
 ## Is the median of three as strict?
 

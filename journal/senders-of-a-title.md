@@ -45,6 +45,19 @@ eight consoles, this is how much longer a download took when the sender and the 
 | Lists by unicast only | 0.48 to 0.64 s | 3.2 to 4.6 s |
 | The console also tries the reserves after 0.55 s | 0.32 to 0.48 s | 1.1 to 1.2 s |
 
+## Seven edges at once
+
+In the audit's `many-down`, seven of 15 edges return, and 6 s later seven others freeze. Members waited 1.2 to 2.1 s for a channel that had
+resumed in 0.6 s, for two reasons. Their lists had been made while the first seven were down, so they named only edges that then froze. And a console
+whose channels were all silent blamed its line, and tried no reserves.
+
+Lists now name absent edges too, and every silent channel tries its reserves. Trying them for only one channel when all are silent was built first
+(4a60fb9). It spares gateways three entries a group during an outage, but leaves the other channels waiting for a new edge.
+
+In 19 runs on 18 seeds, the longest gap was 0.68 to 0.95 s in 18, and 1.35 s in one, whose seed gave 0.83 s the next time. That run kept no consoles' logs, so its cause
+is not known. One cause must remain: all five sources of a channel are among seven dead edges 0.7% of the time. Eight sources would close that, and were not
+built, as five already cover the four edges that a fleet is meant to lose.
+
 ## What went wrong on the way
 
 - **The first edge to be ready took every channel.** In the first fleet test one edge of five had all 16, as the others were not yet

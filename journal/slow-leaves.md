@@ -31,3 +31,7 @@ It is 450 ms. Nothing is joined in a left channel's place until the test, whatev
   a slow leave would explain takes the verdict back, and does not lower the rate.
 - **That the leave is still under way when its congestion is seen.** On a line of 2 Mbit/s a sample takes 0.9 s, and ended just after the leave did. The console cut its rate to a third, and
   took 47 s in place of 24. A sample now remembers what was leaving while it was taken.
+- **That an overloaded fleet was slow to recover.** A test's latecomer took 5.6% longer than a lone console, and admission was suspected. It had no part. On a line of
+  400 kbit/s a leave's test needs 1.401 s of the 1.50 s that it has, and the controller heard of the leave a turn late, which left 1.398 s. Over 12 seeds, stretch went from 1.16 to 1.26 to 1.16 in all.
+- **That a join which fails just after a leave shows a gateway that keeps its groups.** A dead sender looks the same, and the verdict lasted for the whole download. It now lapses,
+  and ends with any outage. `extra/fleet-restart` went from a p99 of 1.88 and 1.84 on two seeds to 1.78 and 1.73. In the simulation of it, gateways that do keep 4 groups had a median of 1.67 before and 1.66 after.
