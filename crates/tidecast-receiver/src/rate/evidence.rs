@@ -15,6 +15,9 @@ use super::{RateController, seconds};
 const CHECKS_APART: f64 = 8.0;
 /// About the longest queue that a shared link has, in seconds.
 const LINK_QUEUE: f64 = 0.06;
+/// A short train that loses over these shares has met a full queue, with other signs of one and without.
+const LIKELY_FULL: f64 = 0.2;
+const SURELY_FULL: f64 = 0.6;
 
 impl RateController {
     /// Passes a sample on, once a probe has ruled out what it could only seem to show.
@@ -51,7 +54,8 @@ impl RateController {
         let may_be_false = cause == Some(Congestion::Queue);
         // A slow line's queue may hold too few packets to tell.
         let most_bits = 2.0 * P.queue_delay * self.line_bps();
-        let is_sawtooth = sample.is_sawtooth && most_bits > 10.0 * self.packet_bits;
+        let is_long = most_bits > 10.0 * self.packet_bits;
+        let is_sawtooth = sample.is_sawtooth && is_long;
         let standing_bits = self.controller.standing_queue() * self.line_bps();
         let room_bits = if is_sawtooth { most_bits } else { standing_bits.min(most_bits) };
         let may_be_full = !is_shared
@@ -71,7 +75,9 @@ impl RateController {
         if may_be_full || (may_be_false && (!is_shared || now - self.last_check > CHECKS_APART)) {
             self.checks_apart *= if may_be_full && cause.is_none() { 1.5 } else { 1.0 };
             (self.suspect, self.last_check) = (Some((sample, cause)), now);
-            let full_loss = P.tolerated_loss * if is_sawtooth { 2.0 } else { 6.0 };
+            // Loss that goes on with no congestion to show for it is half of the evidence already.
+            let is_likely = is_sawtooth || (is_long && sample.is_loss_steady && cause.is_none());
+            let full_loss = if is_likely { sample.loss + LIKELY_FULL } else { SURELY_FULL };
             self.prober.check_queue(now, if may_be_full { room_bits } else { 0.0 }, full_loss);
         } else {
             self.conclude(now, &sample, cause);
