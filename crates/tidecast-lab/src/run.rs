@@ -128,7 +128,7 @@ pub fn run(
     let own_edges: Vec<u16> = (0..scenario.fleet.edges)
         .filter(|&edge| fabric.host_of_edge(edge.into()) == hosts.me)
         .collect();
-    let own_consoles = (0..population.consoles.len() as u32)
+    let own_consoles: Vec<_> = (0..population.consoles.len() as u32)
         .filter(|&line| fabric.host_of_line(line as usize) == hosts.me)
         .collect();
     let log_bytes =
@@ -179,6 +179,7 @@ pub fn run(
         fleet: &fleet,
         fabric: &fabric,
         own: &own_edges,
+        has_consoles: !own_consoles.is_empty(),
         shared_objects: shared_objects.as_deref(),
         logs: &logs,
         log_bytes,

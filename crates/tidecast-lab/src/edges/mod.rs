@@ -35,6 +35,8 @@ pub(crate) struct EdgeSetup<'a> {
     pub fleet: &'a FleetDir,
     pub fabric: &'a Fabric,
     pub own: &'a [u16],
+    /// Whether this host runs consoles too. Its edges then have threads for only half its cores.
+    pub has_consoles: bool,
     pub shared_objects: Option<&'a Path>,
     pub logs: &'a Path,
     /// For each edge.
@@ -226,7 +228,8 @@ impl Edge {
         config.max_connections = scenario.fleet.max_connections_per_edge;
         config.shared_objects = setup.shared_objects.map(Path::to_owned);
         if setup.own.len() > 1 {
-            config.threads = Some(usage::cores().div_ceil(2 * setup.own.len()));
+            let shares = setup.own.len() * if setup.has_consoles { 2 } else { 1 };
+            config.threads = Some(usage::cores().div_ceil(shares));
         }
         let mut relays = BTreeMap::new();
         if scenario.events.iter().any(|event| event.action == Action::Isolate) {
