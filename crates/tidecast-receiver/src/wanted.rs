@@ -65,7 +65,8 @@ pub struct LineUse {
     pub lent_bps: u64,
     /// How long its packets would go on loading the line if it stopped now.
     pub clears_in: Duration,
-    /// The line's rate, if it has the line and knows that. It is 0 if the line is not calm.
+    /// The line's rate, if it has the line and knows that. It is 0 unless the line is calm and its
+    /// leaves are fast.
     pub carried_bps: Option<u64>,
 }
 
@@ -129,7 +130,7 @@ impl Wanted {
     ) {
         match self.turn {
             Turn::Own { carried_bps, .. } if connected && !self.has_line => {
-                self.begin_turn(now, transfer, carried_bps as f64);
+                self.begin_turn(now, transfer, carried_bps, cap_bps);
             }
             Turn::Own { .. } => {}
             Turn::Waiting { .. } => self.has_line = false,
@@ -149,11 +150,24 @@ impl Wanted {
         self.clears_in = transfer.rate.clears_in();
     }
 
-    fn begin_turn(&mut self, now: Time, transfer: &mut Transfer, carried_bps: f64) {
+    fn begin_turn(
+        &mut self,
+        now: Time,
+        transfer: &mut Transfer,
+        carried_bps: u64,
+        cap: Option<u64>,
+    ) {
         (self.has_line, self.knows_line_at) = (true, now + SHORT);
-        let left_bits = 8.0 * (transfer.layout.length() - transfer.blocks.proven_bytes()) as f64;
-        if !transfer.rate.is_ready() && left_bits < carried_bps * SHORT.as_secs_f64() {
-            transfer.rate.start_from(now, carried_bps);
+        if carried_bps == 0 {
+            return;
+        }
+        transfer.rate.trust_leaves();
+        let left_bits = 8 * (transfer.layout.length() - transfer.blocks.proven_bytes());
+        let is_short = left_bits / carried_bps < SHORT.as_secs();
+        // Well below the line's rate, a better figure for that would change nothing.
+        let is_capped = cap.is_some_and(|cap_bps| cap_bps < carried_bps / 4 * 3);
+        if !transfer.rate.is_ready() && (is_short || is_capped) {
+            transfer.rate.start_from(now, carried_bps as f64);
             self.knows_line_at = now;
         }
     }
@@ -319,13 +333,19 @@ mod tests {
     }
 
     #[test]
-    fn only_a_short_download_starts_from_the_last_titles_rate() {
+    fn only_a_short_or_capped_download_starts_from_the_last_titles_rate() {
         // The title has 2.1 Gbit.
-        for (carried_bps, starts) in [(0, false), (500_000_000, false), (900_000_000, true)] {
+        for (carried_bps, cap_bps, starts) in [
+            (0, Some(1), false),
+            (500_000_000, None, false),
+            (500_000_000, Some(450_000_000), false),
+            (500_000_000, Some(300_000_000), true),
+            (900_000_000, None, true),
+        ] {
             let mut transfer = transfer(UnicastPrice::Usual);
             let turn = Turn::Own { others_want_bps: 0, carried_bps };
             let mut wanted = Wanted { turn, ..Wanted::default() };
-            wanted.review(Time::default(), &mut transfer, None, (true, false));
+            wanted.review(Time::default(), &mut transfer, cap_bps, (true, false));
             assert_eq!(transfer.rate.is_ready(), starts);
             assert_eq!(wanted.line_use().carried_bps, starts.then_some(carried_bps));
         }

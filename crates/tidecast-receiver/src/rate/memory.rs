@@ -1,4 +1,4 @@
-//! Hands the line's rate from one title to the next.
+//! Hands what is known of the line from one title to the next.
 //!
 //! A short download can't afford trains that outlast a fast line's token bucket, so by itself it
 //! would run at little more than the slowest line's rate.
@@ -22,10 +22,14 @@ impl RateController {
         }
     }
 
+    /// Takes the last title's word that leaves are fast, since each test of that costs unicast.
+    pub fn trust_leaves(&mut self) {
+        self.leaves = Leaves::Fast;
+    }
+
     /// Starts from what the line has just carried, instead of measuring it.
     pub fn start_from(&mut self, now: Time, bps: f64) {
         let found = Capacity { bps, error: 0.0, policed: false, crowded: false, bucket: 0.0 };
         self.controller.on_capacity(seconds(now), Some(found));
-        self.leaves = Leaves::Fast;
     }
 }
