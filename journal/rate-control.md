@@ -45,6 +45,34 @@ about five buckets, which is 0.01 to 1% of a download.
 | A margin of 0.8% is needed | Half of it drains a queue too | 0.4%, which gains 0.005 |
 | Measuring again costs little | With 5,000 consoles on one small link, trains took the room that repair needed | Later trains get 0.02% of the bytes received |
 
+## Fewer packets for a better reading
+
+On Wi-Fi-like lines the readings were 2.0% off at the root mean square, for 300 packets. The trains that refined a reading went at 1.4 times the line, so most
+of each only emptied the bucket again. A reading that was too high then cost a cut, and the cut took its rate from the gradient of one sample. That sample
+was the one that had crossed the threshold, so it overstated the excess: 1.7% where 0.5% was true.
+
+These are 64 or 96 simulated Wi-Fi lines of 5 to 16 Mbit/s, which lose 2.5% in spells, with 192 MiB.
+
+| Change | Stretch: median, p90 | Trains, % of the object |
+|---|---|---|
+| Before | 1.176, 1.208 | 0.21 |
+| **A head empties the bucket; the cut uses the whole time that the queue stood; repair under 2% changes no channel** (c5b8653) | 1.166, 1.195 | 0.16 |
+| The same, with trains until the error is half as much | 1.164, 1.191 | 0.25 |
+| Blocks of 256 KiB, to halve the one parity symbol in each | 1.176, 1.207 | 0.23 |
+
+The readings are now 1.1% off. Our first head was as long as the bucket was deep. A bucket of 100 ms regains only a round trip's worth between two trains, so that head
+overflowed the queue, and one line in 200 read 27% too high. The head is now what the bucket can have regained.
+
+## A line that slows and recovers
+
+A line of 8 to 16 Mbit/s fell to half for 25 s. The best possible stretch is about 1.37, and the median was 1.69. The console climbed back by increases, each of which
+changed its channels, and each failure damaged a block on every channel. With trains to find the room first (82005d7), the median is 1.52.
+The same change corrected the model: a queue that gains `g` seconds in a second is served at `1 - g` of the offer, and we had used `1 / (1 + g)`.
+
 ## What is still bad
 
-A line with neither a bucket nor a queue drops part of every burst in which a sender's packets leave. It has a stretch of 2.3 to 2.4 with 10.6% by unicast, where nginx has 1.51.
+real-morning.toml asks for a median of 1.11 with 0.2% by unicast. Headers and proofs take 0.063 and parity 0.009. Over two fifths of its homes take 2 s to leave, which adds
+about 0.035 to downloads that short, and the median console is one of them. Trains are half of the unicast, as a bucket of 100 ms must be emptied once for the capacity
+and once for the leave. Both costs are fixed for each download, so they vanish in 48 GB. The median would need headers about 9 bytes shorter, which was not built.
+
+A line with neither a bucket nor a queue drops part of every burst in which a sender's packets leave. [Performance](../docs/performance.md#real-homes) has its figure.
