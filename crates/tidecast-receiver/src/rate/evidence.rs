@@ -181,7 +181,10 @@ impl RateController {
             if self.is_shared() && !std::mem::replace(&mut self.has_shared, true) {
                 // The other download has spoiled what was measured before it was noticed.
                 self.probe_credit_bits += self.prober.cost_bits();
-                self.leaves = Leaves::Untested(Time::default());
+                // It can only have made a leave seem slow.
+                if self.leaves != Leaves::Fast {
+                    self.leaves = Leaves::Untested(Time::default());
+                }
             } else if self.controller.available < before_bps * (1.0 - 2.0 * P.same_rate) {
                 // The line may have slowed, or what stopped the channels may let unicast through.
                 self.probe_credit_bits += self.prober.cost_bits();
