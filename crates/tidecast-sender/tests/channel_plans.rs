@@ -86,3 +86,19 @@ fn three_lines_of_tiers_bring_every_segment_round_within_the_fastest_download() 
     assert!(!stripes.iter().all(|segment| is_brisk(segment, 0)));
     assert!(stripes.iter().all(|segment| is_brisk(segment, within.unwrap())));
 }
+
+#[test]
+fn a_narrow_network_gets_a_brisk_channel_for_every_segment_within_three_lines() {
+    for (slowest, fastest, link) in [(6, 20, 60), (25, 1000, 3000), (4, 24, 160)] {
+        let provider = provider(slowest * MBIT, fastest * MBIT, link * MBIT);
+        let stripes = derive((fastest * 8) << 20, &provider, None).stripes;
+        let object = stripes.iter().map(|stripe| stripe.range().end).max().unwrap();
+        let lap = |stripe: &Stripe| f64::from(stripe.blocks) / stripe.rate_bps as f64;
+        let download = f64::from(object) / provider.fastest_line_bps as f64;
+        let is_brisk = |segment: &Stripe| {
+            stripes.iter().any(|s| s.range() == segment.range() && lap(s) <= 0.8 * download)
+        };
+        assert!(stripes.iter().all(is_brisk), "{stripes:?}");
+        assert!(open_rate(&stripes, u8::MAX) <= 3 * provider.fastest_line_bps);
+    }
+}

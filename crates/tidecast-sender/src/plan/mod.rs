@@ -5,6 +5,7 @@
 //! duplicates. Large segments go first and small ones square off the end. No two segments have the same
 //! rates, so a few channels add up to almost any line.
 
+mod lean;
 mod shape;
 mod tiers;
 
@@ -39,8 +40,8 @@ pub fn multicast_budget_bps(provider: &Provider) -> u64 {
 /// The plan for an object of `length` bytes, with at most `channel_limit` channels (one at least).
 pub fn derive(length: u64, provider: &Provider, channel_limit: Option<u32>) -> Plan {
     let limits = Limits::new(length, provider, channel_limit);
-    Shape::candidates(&limits)
-        .find_map(|shape| shape.plan(&limits))
+    lean::plan(&limits)
+        .or_else(|| Shape::candidates(&limits).find_map(|shape| shape.plan(&limits)))
         .unwrap_or_else(|| limits.ladder())
 }
 
@@ -91,6 +92,11 @@ impl Limits {
         let blocks = self.blocks(block_log2);
         let stripe = |rate: f64| Stripe { first_block: 0, blocks, rate_bps: rate as u64, tier: 0 };
         Plan { block_log2, stripes: tiers::ranked(rates(rungs).map(stripe).collect()) }
+    }
+
+    fn allow(&self, stripes: &[Stripe]) -> bool {
+        let total: f64 = stripes.iter().map(|stripe| stripe.rate_bps as f64).sum();
+        stripes.len() <= self.channels && total <= self.total
     }
 
     /// The block size that leaves the slowest line room for several channels.

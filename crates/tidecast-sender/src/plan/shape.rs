@@ -13,9 +13,9 @@ use tidecast_wire::catalogue::Stripe;
 /// The slowest line over the slowest channel that is worth having.
 const MOST_LANES: f64 = 12.0;
 /// A join costs some 300 bytes of unicast, which is 0.03% of this.
-const BYTES_PER_JOIN: u64 = 1 << 20;
+pub(super) const BYTES_PER_JOIN: u64 = 1 << 20;
 /// With fewer, whole-object carousels do better.
-const FEWEST_SEGMENTS: usize = 8;
+pub(super) const FEWEST_SEGMENTS: usize = 8;
 /// The steps that are tried. Closer laps gain nothing, and wider ones leave too little to choose from.
 const STEPS: RangeInclusive<f64> = 1.05..=4.0;
 /// A segment's fastest channel goes with this power of its size, as small segments come round soon anyway.
@@ -66,38 +66,17 @@ impl Shape {
 
     /// The plan of this shape with the closest laps, if any is within the limits.
     pub fn plan(&self, limits: &Limits) -> Option<Plan> {
-        let sizes = self.sizes(limits.blocks(self.block_log2))?;
+        let sizes = segment_sizes(limits.blocks(self.block_log2), self.segments, self.taper)?;
         let steps = std::iter::successors(Some(*STEPS.start()), |step| Some(step.powf(1.03)));
-        let fits = |stripes: &Vec<Stripe>| {
-            let total: f64 = stripes.iter().map(|stripe| stripe.rate_bps as f64).sum();
-            stripes.len() <= limits.channels && total <= limits.total
-        };
         let stripes = steps
             .take_while(|step| STEPS.contains(step))
             .map(|step| self.stripes(&sizes, step, limits))
-            .find(fits)?;
+            .find(|stripes| limits.allow(stripes))?;
         Some(Plan { block_log2: self.block_log2, stripes: tiers::ranked(stripes) })
     }
 
     fn slowest_channel(&self) -> f64 {
         f64::from(8 << self.block_log2) / BLOCK_SECONDS
-    }
-
-    /// Blocks in each segment, largest first.
-    fn sizes(&self, blocks: u32) -> Option<Vec<u32>> {
-        if self.segments < 2 || self.segments > blocks as usize || self.taper < 1.0 {
-            return None;
-        }
-        let weight =
-            |segment: usize| self.taper.powf(-(segment as f64) / (self.segments - 1) as f64);
-        let mut sizes = vec![0; self.segments];
-        let mut left = blocks;
-        for segment in (0..self.segments).rev() {
-            let share = weight(segment) / (0..=segment).map(weight).sum::<f64>();
-            sizes[segment] = ((f64::from(left) * share).round() as u32).max(1);
-            left -= sizes[segment];
-        }
-        Some(sizes)
     }
 
     /// The channels of segments of these sizes, whose laps are powers of `step` apart.
@@ -125,4 +104,20 @@ impl Shape {
         }
         stripes
     }
+}
+
+/// Blocks in each segment, largest first. The first is `taper` times the last.
+pub(super) fn segment_sizes(blocks: u32, segments: usize, taper: f64) -> Option<Vec<u32>> {
+    if segments < 2 || segments > blocks as usize || taper < 1.0 {
+        return None;
+    }
+    let weight = |segment: usize| taper.powf(-(segment as f64) / (segments - 1) as f64);
+    let mut sizes = vec![0; segments];
+    let mut left = blocks;
+    for segment in (0..segments).rev() {
+        let share = weight(segment) / (0..=segment).map(weight).sum::<f64>();
+        sizes[segment] = ((f64::from(left) * share).round() as u32).max(1);
+        left -= sizes[segment];
+    }
+    Some(sizes)
 }
