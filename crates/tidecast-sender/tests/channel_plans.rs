@@ -89,7 +89,7 @@ fn three_lines_of_tiers_bring_every_segment_round_within_the_fastest_download() 
 
 #[test]
 fn a_narrow_network_gets_a_brisk_channel_for_every_segment_within_three_lines() {
-    for (slowest, fastest, link) in [(6, 20, 60), (25, 1000, 3000), (4, 24, 160)] {
+    for (slowest, fastest, link) in [(6, 20, 60), (25, 1000, 3000), (4, 24, 110)] {
         let provider = provider(slowest * MBIT, fastest * MBIT, link * MBIT);
         let stripes = derive((fastest * 8) << 20, &provider, None).stripes;
         let object = stripes.iter().map(|stripe| stripe.range().end).max().unwrap();

@@ -18,6 +18,8 @@ use tidecast_wire::layout::{BLOCK_LOG2, MAX_BLOCKS};
 const LINE_SHARE: f64 = 0.965;
 /// One title's channels together, in fastest lines. Parity for lossy lines brings it to about 12.
 const FASTEST_LINES: f64 = 11.2;
+/// A link is narrow for a title if it has room for fewer than this many of the fastest line.
+pub(crate) const NARROW_LINES: f64 = 4.5;
 /// The share of a link that one title's channels may take. The rest is for repair.
 const LINK_SHARE: f64 = 0.93;
 /// The longest that a block may take on any channel, in seconds.
@@ -91,7 +93,7 @@ impl Limits {
         let block_log2 = self.block_log2_for(self.slowest / 2.0);
         let blocks = self.blocks(block_log2);
         let stripe = |rate: f64| Stripe { first_block: 0, blocks, rate_bps: rate as u64, tier: 0 };
-        Plan { block_log2, stripes: tiers::ranked(rates(rungs).map(stripe).collect()) }
+        Plan { block_log2, stripes: tiers::ranked(rates(rungs).map(stripe).collect(), 0.0) }
     }
 
     fn allow(&self, stripes: &[Stripe]) -> bool {
