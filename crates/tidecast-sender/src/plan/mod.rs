@@ -93,7 +93,7 @@ impl Limits {
         let block_log2 = self.block_log2_for(self.slowest / 2.0);
         let blocks = self.blocks(block_log2);
         let stripe = |rate: f64| Stripe { first_block: 0, blocks, rate_bps: rate as u64, tier: 0 };
-        Plan { block_log2, stripes: tiers::ranked(rates(rungs).map(stripe).collect(), 0.0) }
+        Plan { block_log2, stripes: tiers::ranked(rates(rungs).map(stripe).collect()) }
     }
 
     fn allow(&self, stripes: &[Stripe]) -> bool {

@@ -72,8 +72,7 @@ impl Shape {
             .take_while(|step| STEPS.contains(step))
             .map(|step| self.stripes(&sizes, step, limits))
             .find(|stripes| limits.allow(stripes))?;
-        let stripes = tiers::ranked(stripes, tiers::BRISK_LINES * limits.fastest);
-        Some(Plan { block_log2: self.block_log2, stripes })
+        Some(Plan { block_log2: self.block_log2, stripes: tiers::ranked(stripes) })
     }
 
     fn slowest_channel(&self) -> f64 {
