@@ -99,23 +99,49 @@ fn small_objects_and_few_channels_complete() {
     }
 }
 
-fn first_decision(title: &Title, budget_bps: u64, view: ChannelView) -> Decision {
+fn at_the_start<'a>(needed: &'a BlockSet, channels: &'a [ChannelView]) -> Situation<'a> {
     let delay = Duration::from_millis(20);
-    Planner::new(&title.layout, &title.stripes).decide(&Situation {
+    Situation {
         now: Time::default(),
-        needed: &BlockSet::full(title.layout.blocks()),
+        needed,
         held: &[],
-        channels: &vec![view; title.stripes.len()],
-        budget_bps,
+        channels,
+        budget_bps: 0,
         max_groups: 8,
         parity: 2,
         unicast: UnicastPrice::Usual,
         link_tight: false,
+        link_narrow: false,
         fetching: false,
         grant_delay: delay,
         join_delay: delay,
         leave_delay: delay,
-    })
+    }
+}
+
+fn first_decision(title: &Title, budget_bps: u64, view: ChannelView) -> Decision {
+    let (needed, views) = (BlockSet::full(title.layout.blocks()), vec![view; title.stripes.len()]);
+    let situation = Situation { budget_bps, ..at_the_start(&needed, &views) };
+    Planner::new(&title.layout, &title.stripes).decide(&situation)
+}
+
+#[test]
+fn only_a_console_that_a_narrow_link_puts_behind_fills_its_line_by_unicast() {
+    let title = title(256 << 20, None);
+    let needed = BlockSet::full(title.layout.blocks());
+    let ordered = |open_tier, link_narrow, unicast, fetching| {
+        let is_open = title.stripes.iter().map(|stripe| stripe.tier <= open_tier);
+        let views: Vec<_> =
+            is_open.map(|open| ChannelView { open, ..Default::default() }).collect();
+        let (budget_bps, start) = (40_000_000, at_the_start(&needed, &views));
+        let situation = Situation { budget_bps, link_narrow, unicast, fetching, ..start };
+        Planner::new(&title.layout, &title.stripes).decide(&situation).unicast.len()
+    };
+    assert_eq!(ordered(0, true, UnicastPrice::Usual, false), 1);
+    assert_eq!(ordered(0, false, UnicastPrice::Usual, false), 0);
+    assert_eq!(ordered(0, true, UnicastPrice::Dear, false), 0);
+    assert_eq!(ordered(0, true, UnicastPrice::Usual, true), 0);
+    assert_eq!(ordered(u8::MAX, true, UnicastPrice::Usual, false), 0);
 }
 
 #[test]

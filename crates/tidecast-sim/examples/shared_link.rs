@@ -23,6 +23,12 @@ struct Options {
     seeds: u64,
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
+    /// Consoles, in place of the kind's own number.
+    #[arg(long)]
+    consoles: Option<usize>,
+    /// The link's rate, in place of the kind's own.
+    #[arg(long)]
+    link_mbit: Option<u64>,
     /// Print every message, and what the edges take the link to carry. Use it with one run.
     #[arg(long)]
     trace: bool,
@@ -34,6 +40,8 @@ enum Kind {
     Wide,
     /// One that carries three of its fastest lines.
     Narrow,
+    /// One of three lines, beside wide ones for which the title was planned.
+    Village,
     /// One of five lines that falls to half its rate.
     Halved,
     /// One with an 8 ms buffer that falls to 40%.
@@ -61,6 +69,8 @@ struct Setting {
     lines_mbit: (u64, u64),
     arrivals_s: f64,
     link_mbit: u64,
+    /// The link that the title's channels are planned for, if it is another.
+    planned_mbit: Option<u64>,
     buffer_ms: u64,
     leave_ms: u64,
     home_loss: f64,
@@ -77,6 +87,7 @@ impl Kind {
             lines_mbit: (3, 8),
             arrivals_s: 10.0,
             link_mbit: 200,
+            planned_mbit: None,
             buffer_ms: 50,
             leave_ms: 0,
             home_loss: 0.001,
@@ -89,6 +100,7 @@ impl Kind {
             Self::Narrow => {
                 Setting { mib: 64, lines_mbit: (6, 20), arrivals_s: 30.0, link_mbit: 60, ..wide }
             }
+            Self::Village => Setting { link_mbit: 24, planned_mbit: Some(200), ..wide },
             Self::Halved => {
                 Setting { consoles: 60, arrivals_s: 15.0, ..falling(40, (15, 45, 0.5)) }
             }
@@ -152,15 +164,17 @@ impl Setting {
                 Change::Cut
             }),
         };
+        let provider = |link_mbit: u64| Provider {
+            slowest_line_bps: slowest as u64,
+            fastest_line_bps: fastest as u64,
+            backbone_bps: link_mbit * 1_000_000,
+            narrowest_link_bps: link_mbit * 1_000_000,
+        };
         Scenario {
             seed,
             length: self.mib << 20,
-            provider: Provider {
-                slowest_line_bps: slowest as u64,
-                fastest_line_bps: fastest as u64,
-                backbone_bps: self.link_mbit * 1_000_000,
-                narrowest_link_bps: self.link_mbit * 1_000_000,
-            },
+            provider: provider(self.link_mbit),
+            planned_for: self.planned_mbit.map(provider),
             backbone_buffer: Duration::from_millis(self.buffer_ms),
             symmetric: true,
             faults: self.fall.map(fault).into_iter().collect(),
@@ -186,11 +200,13 @@ fn pick<T: Copy>(rng: &mut SmallRng, choices: &[T]) -> T {
 
 /// The median and the worst console's time over the least, the percentage of unicast, the longest
 /// silence, and the percentage of packets that the link dropped.
-fn figures(kind: Kind, seed: u64, trace: bool) -> Result<[f64; 5], String> {
+fn figures(kind: Kind, seed: u64, options: &Options) -> Result<[f64; 5], String> {
     let rng = &mut SmallRng::seed_from_u64(seed);
-    let setting = kind.setting(rng);
+    let mut setting = kind.setting(rng);
+    setting.consoles = options.consoles.unwrap_or(setting.consoles);
+    setting.link_mbit = options.link_mbit.unwrap_or(setting.link_mbit);
     let scenario = setting.scenario(seed, rng);
-    let outcome = run(&scenario, trace).map_err(|breach| format!("seed {seed}: {breach}"));
+    let outcome = run(&scenario, options.trace).map_err(|breach| format!("seed {seed}: {breach}"));
     if kind == Kind::Random && outcome.is_err() {
         eprintln!("seed {seed} is {setting:?}");
     }
@@ -221,13 +237,13 @@ fn main() {
         log.with_max_level(tracing::Level::DEBUG).init();
     }
     let usual = Kind::value_variants().iter().copied().filter(|kind| *kind != Kind::Random);
-    let kinds = if options.kinds.is_empty() { usual.collect() } else { options.kinds };
+    let kinds = if options.kinds.is_empty() { usual.collect() } else { options.kinds.clone() };
     let seeds = options.first_seed..options.first_seed + options.seeds;
     let runs: Vec<_> = kinds.iter().flat_map(|kind| seeds.clone().map(|s| (*kind, s))).collect();
     let next = AtomicUsize::new(0);
     let work = || -> Vec<_> {
         let runs = std::iter::from_fn(|| runs.get(next.fetch_add(1, Ordering::Relaxed)));
-        runs.map(|&(kind, seed)| (kind, figures(kind, seed, options.trace))).collect()
+        runs.map(|&(kind, seed)| (kind, figures(kind, seed, &options))).collect()
     };
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let all: Vec<_> = std::thread::scope(|scope| {

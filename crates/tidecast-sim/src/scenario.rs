@@ -32,6 +32,8 @@ pub struct Scenario {
     pub limits: Limits,
     /// The network, as the operator states it and as it is.
     pub provider: Provider,
+    /// The network that the title's channels are planned for, if it is another.
+    pub planned_for: Option<Provider>,
     /// The backbone's queue.
     pub backbone_buffer: Duration,
     /// Whether the backbone is as fast towards the edges. If not, it is as lopsided as a line.
@@ -79,6 +81,7 @@ impl Scenario {
             edges: pick(rng, &[1, 2, 3, 3, 3, 5, 5, 7]),
             limits: Limits { members: u64::MAX, connections: u64::MAX },
             provider,
+            planned_for: None,
             backbone_buffer: LineKind::default().buffer,
             symmetric: false,
             access_links: 0,

@@ -1,9 +1,10 @@
-//! Home edges, and a shared link that is slower than its map.
+//! Home edges, and a shared link that is narrow, or slower than its map.
 
 use std::time::Duration;
 
 use tidecast_fabric::Change;
-use tidecast_sim::{Fault, Outcome, Scenario, Trouble, run};
+use tidecast_sim::{Customer, Fault, Outcome, Scenario, Trouble, run};
+use tidecast_wire::catalogue::Provider;
 
 fn invitations(outcome: &Outcome) -> u64 {
     outcome.stats.iter().map(|stats| stats.invitations).sum()
@@ -45,6 +46,40 @@ fn a_home_edge_that_consoles_cannot_reach_does_not_stall_them() {
     let mut scenario = Scenario { faults: vec![strand(1)], ..Scenario::steady(3, 12) };
     scenario.customers.iter_mut().for_each(|customer| customer.multicast = false);
     moving_costs_little(scenario);
+}
+
+/// The worst stretch of a crowd on a link that carries three of its fastest lines.
+fn worst_on_a_narrow_link(planned_for_bps: u64) -> f64 {
+    let provider = |link_bps| Provider {
+        slowest_line_bps: 3_000_000,
+        fastest_line_bps: 8_000_000,
+        backbone_bps: link_bps,
+        narrowest_link_bps: link_bps,
+    };
+    let mut scenario = Scenario {
+        provider: provider(24_000_000),
+        planned_for: Some(provider(planned_for_bps)),
+        symmetric: true,
+        length: 24 << 20,
+        ..Scenario::steady(3, 20)
+    };
+    for (nth, customer) in (0..).zip(&mut scenario.customers) {
+        customer.rate_bps = 8_000_000 - nth * 7 % 20 * 250_000;
+        customer.arrives = Duration::from_millis(1000 + 300 * nth);
+    }
+    let outcome = run(&scenario, false).unwrap();
+    let stretch = |(took, customer): (&Option<Duration>, &Customer)| {
+        took.unwrap().as_secs_f64() * customer.rate_bps as f64 / (8 * scenario.length) as f64
+    };
+    outcome.took.iter().zip(&scenario.customers).map(stretch).fold(0.0, f64::max)
+}
+
+#[test]
+fn a_link_of_three_lines_holds_no_console_back_much() {
+    for planned_for_bps in [24_000_000, 200_000_000] {
+        let worst = worst_on_a_narrow_link(planned_for_bps);
+        assert!(worst < 1.35, "{worst} with channels planned for {planned_for_bps} bit/s");
+    }
 }
 
 #[test]

@@ -355,6 +355,10 @@ pub struct ChannelStatus {
     /// Whether one of those links has so little room that changes of channel should be few.
     #[cbor(n(7), default)]
     pub link_tight: bool,
+    /// Whether one of those links leaves it too few channels to fill a line. If the console falls
+    /// behind, it may then fetch by unicast whenever its line idles.
+    #[cbor(n(8), default)]
+    pub link_narrow: bool,
 }
 
 /// What it costs the fleet when a console fetches a block to finish sooner.

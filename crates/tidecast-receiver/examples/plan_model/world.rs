@@ -308,6 +308,7 @@ impl<'a> World<'a> {
             parity: self.title.parity,
             unicast: self.title.unicast,
             link_tight: false,
+            link_narrow: false,
             fetching: self.unicast_done > self.now,
             grant_delay: Duration::from_secs_f64(self.grant_delay),
             join_delay: Duration::from_secs_f64(self.join_delay),

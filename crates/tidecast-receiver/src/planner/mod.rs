@@ -5,6 +5,7 @@
 //! spends a bounded search on finding one that finishes sooner.
 
 mod builder;
+mod catch_up;
 mod last_blocks;
 mod needs;
 mod outlook;
@@ -15,6 +16,7 @@ mod switching;
 use std::ops::Range;
 use std::time::Duration;
 
+use self::catch_up::CatchUp;
 use self::last_blocks::LastBlocks;
 use self::outlook::Outlook;
 use self::schedule::{Schedule, Step, Turn};
@@ -58,6 +60,7 @@ pub struct Planner {
     overlap_since: Option<Time>,
     search: Search,
     last_blocks: LastBlocks,
+    catch_up: CatchUp,
 }
 
 /// What a console knows when it has to decide.
@@ -81,6 +84,8 @@ pub struct Situation<'a> {
     pub unicast: UnicastPrice,
     /// Whether its links have little room for the messages and repair that each join brings.
     pub link_tight: bool,
+    /// Whether a link has held it to few channels, now or earlier, and has room to make up for that.
+    pub link_narrow: bool,
     /// Whether whole blocks are on order by unicast.
     pub fetching: bool,
     /// From asking for a key to holding it.
@@ -157,6 +162,7 @@ impl Planner {
             overlap_since: None,
             search: Search::new(layout),
             last_blocks: LastBlocks::new(layout),
+            catch_up: CatchUp::default(),
         }
     }
 
@@ -189,8 +195,11 @@ impl Planner {
             .filter(|(_, left)| *left + situation.leave_delay > now + situation.join_delay);
         let lingering_bps = lingering.map(|(channel, _)| self.tracks[*channel].rate as u64).sum();
 
-        let unicast =
-            self.last_blocks.order(situation, &self.segments, &self.schedule.steps, &outlook);
+        let (segments, steps) = (&self.segments, &self.schedule.steps);
+        let mut unicast = self.last_blocks.order(situation, segments, steps, &outlook);
+        if unicast.is_empty() {
+            unicast = self.catch_up.order(situation, segments, steps, &outlook);
+        }
         let changes = switch.join.len() != outlook.joined.len()
             || switch.join.iter().any(|channel| !outlook.joined.contains(channel));
         if changes || !unicast.is_empty() {
@@ -200,6 +209,7 @@ impl Planner {
         }
         let idle = !unicast.is_empty()
             || !outlook.scraps.is_empty()
+            || self.catch_up.is_behind
             || LastBlocks::is_slack(&self.schedule.steps, &outlook);
         let mut review = switch.review.min(if idle { LastBlocks::ROUND } else { REVIEW.end });
         if self.has_slipped(&outlook) {

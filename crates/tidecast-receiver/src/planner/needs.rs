@@ -38,7 +38,10 @@ impl Span {
     }
 
     /// Its blocks, in a segment that starts at `first_block`.
-    pub fn indices(&self, first_block: BlockIndex) -> impl Iterator<Item = BlockIndex> + use<> {
+    pub fn indices(
+        &self,
+        first_block: BlockIndex,
+    ) -> impl DoubleEndedIterator<Item = BlockIndex> + use<> {
         let lap = self.lap as u32;
         (self.start as u32..(self.start + self.length) as u32)
             .map(move |offset| first_block + offset % lap)

@@ -37,6 +37,8 @@ pub(super) struct Subscriptions {
     stripes: Vec<Stripe>,
     planner: Planner,
     pub channel_status: ChannelStatus,
+    /// Whether one of its links has been narrow. The gaps that this leaves outlast it.
+    pub was_link_narrow: bool,
     pub gateway: Gateway,
     pub channels: ChannelTable,
     pub read_delay: ReadDelay,
@@ -69,6 +71,7 @@ impl Subscriptions {
             planner: Planner::new(&layout, &stripes),
             layout,
             stripes,
+            was_link_narrow: channel_status.link_narrow,
             channel_status,
             gateway: Gateway::new(),
             channels: ChannelTable::new(),

@@ -101,6 +101,7 @@ impl Subscriptions {
             parity: self.channel_status.parity,
             unicast: if is_dear { UnicastPrice::Dear } else { self.channel_status.unicast_price },
             link_tight,
+            link_narrow: self.was_link_narrow && !link_tight,
             fetching: blocks.whole_orders().next().is_some(),
             grant_delay: self.channels.grant_delay
                 + if link_tight { TIGHT_GRANT_DELAY } else { Duration::ZERO },

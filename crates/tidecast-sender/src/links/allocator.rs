@@ -25,6 +25,8 @@ const CONTROL_BPS: f64 = 1_500.0;
 /// A title with n consoles gets n to this power times the level, because one more channel speeds
 /// up all n. At 0 every console would get one speed, and at 0.5 the mean time would be least.
 const CROWD_WEIGHT: f64 = 0.25;
+/// The crowd is favoured only up to this many times its mean line, past which it gains little.
+const USEFUL_LINES: f64 = 2.5;
 /// However many consoles need unicast, the others keep this part of their even share of a link.
 /// Otherwise a region that loses its multicast would close channels that cost little, for everyone.
 const ASSURED: f64 = 0.5;
@@ -172,7 +174,8 @@ fn spend_remainder(titles: &[Title<'_>], services: &mut [Service], mut remainder
 
 impl<'a> Title<'a> {
     fn new((cost, usage): &'a (Arc<TitleCost>, TitleUsage)) -> Self {
-        let (loads_bps, flowing_bps) = (cost.loads_bps(usage.crowd), cost.rate_bps(usage.flowing));
+        let (loads_bps, flowing_bps) =
+            (cost.loads_bps(usage.expected_crowd()), cost.rate_bps(usage.flowing));
         Self { cost, usage: *usage, loads_bps, flowing_bps }
     }
 
@@ -184,7 +187,7 @@ impl<'a> Title<'a> {
     }
 
     fn service(&self, level: f64, multicast: bool) -> Service {
-        let Self { cost, usage: TitleUsage { crowd, flowing }, loads_bps, .. } = self;
+        let Self { cost, usage: TitleUsage { crowd, flowing, .. }, loads_bps, .. } = self;
         let consoles = f64::from(crowd.consoles.max(1));
         // The crowd's shares of the link, pooled. Its channels never get much more than that.
         let pooled_bps = consoles * level;
@@ -192,7 +195,9 @@ impl<'a> Title<'a> {
         let as_fast = cost.tier_for(level);
         if multicast && loads_bps[as_fast] <= pooled_bps * margin {
             let affordable = loads_bps.partition_point(|load| *load <= pooled_bps).max(1) - 1;
-            let weighted_for = |consoles: f64| cost.tier_for(level * consoles.powf(CROWD_WEIGHT));
+            let useful_bps = USEFUL_LINES * crowd.lines_bps as f64 / consoles;
+            let weighted_for =
+                |consoles: f64| cost.tier_for(useful_bps.min(level * consoles.powf(CROWD_WEIGHT)));
             let plain = weighted_for(consoles);
             let weighted = weighted_for(self.claimants(loads_bps[plain])).min(plain + 1);
             let tier = weighted.min(affordable).max(as_fast);
@@ -220,10 +225,16 @@ impl<'a> Title<'a> {
             };
         };
         let mut to_keep = service.cost_bps.max(self.flowing_bps + link.before_overflow);
+        // Channels of closed tiers are finished only in room that the open ones don't need. Or they
+        // would keep those from being joined for up to a lap.
+        let for_closed = to_keep - service.cost_bps;
         let to_join = (service.cost_bps - self.flowing_bps).max(link.for_joins);
         let (mut shed, mut covers_object) = (ChannelSet::default(), true);
         for (channel, stripe) in self.cost.ranked() {
             let (flows, rate) = (self.usage.flowing.contains(channel), stripe.rate_bps as f64);
+            if stripe.tier > tier {
+                to_keep = to_keep.min(for_closed);
+            }
             let fits = if flows { rate <= to_keep } else { rate <= to_join || stripe.tier > tier };
             if !fits {
                 shed.insert(channel);

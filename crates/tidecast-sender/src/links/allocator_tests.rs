@@ -33,7 +33,9 @@ fn crowd(consoles: u32) -> Crowd {
 
 /// Titles with these crowds and flowing channels, and so many consoles with no multicast.
 fn share(mbit: u64, titles: &[(u32, ChannelSet)], unicast_only: u32) -> Allocation {
-    let usage = |&(consoles, flowing)| (title(), TitleUsage { crowd: crowd(consoles), flowing });
+    let usage = |&(consoles, flowing)| {
+        (title(), TitleUsage { crowd: crowd(consoles), flowing, newcomers: 0 })
+    };
     allocate(&Demand {
         capacity_bps: mbit * MBIT,
         multicast: true,
@@ -58,6 +60,16 @@ fn a_crowd_gets_the_tiers_that_fit_its_link() {
 #[test]
 fn a_few_consoles_get_every_channel_though_the_sum_would_not_fit() {
     assert_eq!(tiers(25, &[2], 0), [Some(TOP_TIER)]);
+}
+
+#[test]
+fn the_first_of_a_crowd_get_only_the_tiers_that_will_fit_it() {
+    let tier_with = |newcomers| {
+        let usage = TitleUsage { crowd: crowd(3), newcomers, ..TitleUsage::default() };
+        let (titles, usage) = (&[(title(), usage)], &LinkUsage::default());
+        allocate(&Demand { capacity_bps: 33 * MBIT, multicast: true, usage, titles }).titles[0].tier
+    };
+    assert_eq!([0, 3].map(tier_with), [TOP_TIER, 2]);
 }
 
 #[test]
@@ -131,7 +143,8 @@ fn last_blocks_are_dear_for_a_crowd_that_the_link_could_not_send_them_to() {
 #[test]
 fn companions_take_their_share_of_the_channels_that_lossy_lines_are_on() {
     let usage = LinkUsage { protected_bps: [100 * MBIT, 10 * MBIT, 0, 0], ..LinkUsage::default() };
-    let titles = [(title(), TitleUsage { crowd: crowd(100), flowing: (0..32).collect() })];
+    let title_usage = TitleUsage { crowd: crowd(100), flowing: (0..32).collect(), newcomers: 0 };
+    let titles = [(title(), title_usage)];
     let demand =
         Demand { capacity_bps: 100 * MBIT, multicast: true, usage: &usage, titles: &titles };
     assert_eq!(allocate(&demand).multicast_bps, 60 * MBIT + 1_200_000 + 500_000);

@@ -18,7 +18,8 @@ use super::samples::{History, Sample, Samples};
 use super::table::LinkTable;
 use super::title_cost::TitleCost;
 use super::unicast_share::HANDSHAKE_BITS;
-use super::usage::Crowd;
+use super::usage::{Crowd, NEWCOMER_PARTS};
+use crate::plan::NARROW_LINES;
 
 /// Fewer packets than this between two reports say nothing of a path.
 const FEWEST_PACKETS: u64 = 16;
@@ -34,6 +35,9 @@ pub(crate) struct Attachment {
     /// From the console's own link up to the root, with what it now adds to each.
     hops: Vec<(LinkIndex, Option<Part>)>,
     line_bps: u64,
+    /// The title's length.
+    bits: f64,
+    is_newcomer: bool,
     reception: Reception,
     demand_bps: u64,
     /// The channels that it is counted on.
@@ -71,6 +75,7 @@ struct Reception {
 struct Part {
     line: Crowd,
     unicast_only: bool,
+    is_newcomer: bool,
     reception: Reception,
     protection: Option<Protection>,
     demand_bps: u64,
@@ -85,6 +90,8 @@ impl Attachment {
             hops: table.map.path(table.map.link_of(address)).map(|link| (link, None)).collect(),
             // Until the console has measured its line, the middle of those on sale.
             line_bps: (lines.slowest_line_bps as f64 * lines.fastest_line_bps as f64).sqrt() as u64,
+            bits: 8.0 * title.layout.length() as f64,
+            is_newcomer: true,
             table,
             reception: Reception::default(),
             demand_bps: 0,
@@ -109,6 +116,7 @@ impl Attachment {
         let mut moved = Self::new(table, address, self.stack, title);
         (moved.line_bps, moved.reception) = (self.line_bps, self.reception);
         (moved.demand_bps, moved.link_tight) = (self.demand_bps, self.link_tight);
+        moved.is_newcomer = self.is_newcomer;
         moved.update(self.channels);
         moved
     }
@@ -154,6 +162,7 @@ impl Attachment {
         let mut part = Part {
             line: Crowd { consoles: 1, lines_bps: self.line_bps },
             unicast_only: self.reception.mostly_unicast,
+            is_newcomer: self.is_newcomer,
             reception: self.reception,
             protection: self.protection,
             // A console on unicast allows any rate, and leaves the rest to congestion control.
@@ -204,6 +213,8 @@ impl Attachment {
         let covered = std::mem::replace(&mut self.was_covered, true);
         let lines = self.table.map.description();
         self.line_bps = now.line_bps.clamp(lines.slowest_line_bps, lines.fastest_line_bps);
+        let could_have_bits = self.line_bps as f64 * now.elapsed_ms as f64 / 1000.0;
+        self.is_newcomer = could_have_bits < self.bits / f64::from(NEWCOMER_PARTS);
         // A console that has left its channels to fetch its last blocks has no fault.
         let (is_member, relies_on_unicast) =
             (!self.channels.is_empty(), now.unicast_symbols > now.channel_packets);
@@ -230,6 +241,16 @@ impl Attachment {
     /// Whether what the console loses is lost to congestion, which more parity would only worsen.
     pub fn is_congested(&self) -> bool {
         self.link_congested || self.history.is_congested()
+    }
+
+    /// Whether its links keep it from the channels that would fill a fast line.
+    pub fn is_narrow(&self) -> bool {
+        let map = &self.table.map;
+        let rates = self.hops.iter().map(|(link, _)| map.link(*link).rate_bps);
+        let (least_bps, tier) = (rates.fold(u64::MAX, u64::min), self.opening.tier);
+        let narrow_bps = NARROW_LINES * map.description().fastest_line_bps as f64;
+        let room_bps = self.title.room_bps(tier, least_bps);
+        self.link_congested || room_bps.is_some_and(|bps| (bps as f64) < narrow_bps)
     }
 
     /// Whether its links have room for a probe of so many bits. If so, it is counted on them.
@@ -346,6 +367,7 @@ impl Part {
         state.unicast.waiting += u32::from(self.demand_bps > 0);
         *state.by_child.entry(child).or_default() += 1;
         state.title(title).consoles += 1;
+        state.title(title).own.newcomers += u32::from(self.is_newcomer && !self.unicast_only);
         self.crowd(state, title).add(self.line);
     }
 
@@ -360,6 +382,7 @@ impl Part {
         state.unicast.waiting -= u32::from(self.demand_bps > 0);
         count_down(&mut state.by_child, child);
         state.title(title).consoles -= 1;
+        state.title(title).own.newcomers -= u32::from(self.is_newcomer && !self.unicast_only);
         self.crowd(state, title).remove(self.line);
     }
 

@@ -80,6 +80,7 @@ impl ConsoleLinks {
             unicast_price,
             link_congested: self.told_congested,
             link_tight: is_tight,
+            link_narrow: self.attachment.is_narrow(),
             ..title_wide.clone()
         }
     }

@@ -70,6 +70,15 @@ impl TitleCost {
         self.ranked.iter().map(|channel| (*channel, &self.stripes[usize::from(*channel)]))
     }
 
+    /// What its channels are held to, on a link of this rate that opens this tier. It is `None` if
+    /// they are all open and leave most of the link, since the link is then not why they are few.
+    pub fn room_bps(&self, tier: u8, link_bps: u64) -> Option<u64> {
+        let open = self.stripes.iter().filter(|stripe| stripe.tier <= tier);
+        let open_bps: u64 = open.map(|stripe| stripe.rate_bps).sum();
+        let is_held = usize::from(tier) + 1 < self.paces.len() || open_bps > link_bps / 2;
+        is_held.then_some(open_bps.min(link_bps))
+    }
+
     /// The sum of these channels' rates.
     pub fn rate_bps(&self, channels: ChannelSet) -> f64 {
         let stripes = channels.iter().filter_map(|channel| self.stripes.get(usize::from(channel)));

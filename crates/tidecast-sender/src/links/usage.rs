@@ -7,6 +7,9 @@ use tidecast_wire::network_map::LinkIndex;
 use super::channel_set::ChannelSet;
 use super::samples::Samples;
 
+/// A console is a newcomer for one part in this many of the time that its line needs for the title.
+pub(super) const NEWCOMER_PARTS: u32 = 8;
+
 /// Some consoles, and their lines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Crowd {
@@ -68,6 +71,9 @@ pub struct TitleUsage {
     /// The channels that have members among them, and so cross the link.
     #[n(1)]
     pub flowing: ChannelSet,
+    /// How many of the crowd have lately arrived.
+    #[cbor(n(2), default)]
+    pub newcomers: u32,
 }
 
 impl Crowd {
@@ -119,5 +125,18 @@ impl TitleUsage {
     pub(super) fn add(&mut self, other: &Self) {
         self.crowd.add(other.crowd);
         self.flowing = self.flowing.union(other.flowing);
+        self.newcomers = self.newcomers.saturating_add(other.newcomers);
+    }
+
+    /// The crowd that arrivals at the present rate would build up, or the present one if that is larger.
+    ///
+    /// A channel that is joined now flows for a whole lap. If tiers were opened for the first few of a
+    /// large crowd, their channels would keep out the ones that fit it, and then have to be shed.
+    pub(super) fn expected_crowd(&self) -> Crowd {
+        let Crowd { consoles, lines_bps } = self.crowd;
+        let built_up = self.newcomers.saturating_mul(NEWCOMER_PARTS);
+        let expected = built_up.max(consoles);
+        let mean_line_bps = lines_bps / u64::from(consoles.max(1));
+        Crowd { consoles: expected, lines_bps: mean_line_bps.saturating_mul(expected.into()) }
     }
 }
