@@ -357,7 +357,7 @@ pub struct ChannelStatus {
     pub link_tight: bool,
     /// Whether one of those links leaves it too few channels to fill a line. If the console falls
     /// behind, it may then fetch by unicast whenever its line idles.
-    #[cbor(n(8), default)]
+    #[cbor(n(8), skip_if = "std::ops::Not::not")]
     pub link_narrow: bool,
 }
 
