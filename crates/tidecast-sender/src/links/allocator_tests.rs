@@ -81,8 +81,20 @@ fn on_a_full_link_only_titles_that_save_something_get_channels() {
 
 #[test]
 fn a_larger_crowd_gets_more_but_a_small_one_is_not_starved() {
-    let opened = tiers(100, &[3000, 10, 10], 0);
+    let opened = tiers(60, &[3000, 10, 10], 0);
     assert!(opened[0] > opened[1] && opened[1] >= Some(1), "{opened:?}");
+}
+
+#[test]
+fn a_larger_crowd_gets_no_more_once_it_has_enough_for_its_lines() {
+    assert_eq!(tiers(100, &[3000, 10, 10], 0), [Some(2); 3]);
+}
+
+#[test]
+fn a_closed_tiers_channels_give_way_to_the_open_ones() {
+    let opening = share(31, &[(10_000, (24..31).collect())], 0).titles[0];
+    assert_eq!(opening.tier, 2);
+    assert!((24..31).all(|channel| opening.shed.contains(channel)), "{opening:?}");
 }
 
 #[test]
