@@ -17,6 +17,9 @@ use super::usage::{LinkUsage, TitleUsage};
 const FILL: f64 = 0.97;
 /// The share of a link that channels never take, so that repair never stops.
 const REPAIR_RESERVE: f64 = 0.03;
+/// On a link that is cut, tiers are opened for only this share of the room. The rest repairs what
+/// overflowed, and lets unicast, which can stop at once, be what tests a higher estimate.
+const SHARE_WHILE_CUT: f64 = 0.78;
 /// What keys, channel statuses and acknowledgements take for each console.
 const CONTROL_BPS: f64 = 1_500.0;
 /// A title with n consoles gets n to this power times the level, because one more channel speeds
@@ -97,7 +100,8 @@ pub(super) fn allocate(demand: &Demand<'_>) -> Allocation {
     let (usable, reserve) = (capacity * FILL - control - companions, capacity * REPAIR_RESERVE);
     let serve = |title: &Title<'_>, level| title.service(level, demand.multicast);
     let titles_at = |level| titles.iter().map(|title| serve(title, level).cost_bps).sum::<f64>();
-    let (unicast_only, planned) = (demand.usage.unicast_only, usable - reserve);
+    let share = if demand.usage.estimate_bps.is_some() { SHARE_WHILE_CUT } else { 1.0 };
+    let (unicast_only, planned) = (demand.usage.unicast_only, (usable - reserve) * share);
     let level =
         highest_level(|level| titles_at(level) + unicast_only.unicast_bps(level) <= planned);
     let members: f64 = titles.iter().map(|title| f64::from(title.usage.crowd.consoles)).sum();
