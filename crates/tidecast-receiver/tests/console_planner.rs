@@ -129,19 +129,18 @@ fn first_decision(title: &Title, budget_bps: u64, view: ChannelView) -> Decision
 fn only_a_console_that_a_narrow_link_puts_behind_fills_its_line_by_unicast() {
     let title = title(256 << 20, None);
     let needed = BlockSet::full(title.layout.blocks());
-    let ordered = |open_tier, link_narrow, unicast, fetching| {
+    let ordered = |open_tier, link_narrow, fetching| {
         let is_open = title.stripes.iter().map(|stripe| stripe.tier <= open_tier);
         let views: Vec<_> =
             is_open.map(|open| ChannelView { open, ..Default::default() }).collect();
         let (budget_bps, start) = (40_000_000, at_the_start(&needed, &views));
-        let situation = Situation { budget_bps, link_narrow, unicast, fetching, ..start };
+        let situation = Situation { budget_bps, link_narrow, fetching, ..start };
         Planner::new(&title.layout, &title.stripes).decide(&situation).unicast.len()
     };
-    assert_eq!(ordered(0, true, UnicastPrice::Usual, false), 1);
-    assert_eq!(ordered(0, false, UnicastPrice::Usual, false), 0);
-    assert_eq!(ordered(0, true, UnicastPrice::Dear, false), 0);
-    assert_eq!(ordered(0, true, UnicastPrice::Usual, true), 0);
-    assert_eq!(ordered(u8::MAX, true, UnicastPrice::Usual, false), 0);
+    assert_eq!(ordered(0, true, false), 1);
+    assert_eq!(ordered(0, false, false), 0);
+    assert_eq!(ordered(0, true, true), 0);
+    assert_eq!(ordered(u8::MAX, true, false), 0);
 }
 
 #[test]

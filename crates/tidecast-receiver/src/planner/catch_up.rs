@@ -7,7 +7,6 @@
 use std::ops::Range;
 
 use tidecast_wire::ids::BlockIndex;
-use tidecast_wire::message::UnicastPrice;
 use tidecast_wire::time::Time;
 
 use super::Situation;
@@ -52,7 +51,6 @@ impl CatchUp {
         let least = f64::from(blocks) * outlook.block_time;
         let last = steps.iter().max_by(|a, b| a.end.total_cmp(&b.end)).filter(|last| {
             situation.link_narrow
-                && situation.unicast != UnicastPrice::Dear
                 && (now - began).as_secs_f64() + last.end > least * (1.0 + LATE)
                 && last.end - outlook.horizon > least * IDLE_AHEAD
         });

@@ -91,6 +91,8 @@ impl Subscriptions {
         let line_cost = if rate.is_shared() { 1.0 } else { self.line_cost() };
         // Beside another download, an idle moment is not wasted.
         let is_dear = late || rate.is_shared();
+        let has_room =
+            !late && !link_tight && self.channel_status.unicast_price != UnicastPrice::Dear;
         let decision = self.planner.decide(&Situation {
             now,
             needed: &blocks.needed,
@@ -101,7 +103,7 @@ impl Subscriptions {
             parity: self.channel_status.parity,
             unicast: if is_dear { UnicastPrice::Dear } else { self.channel_status.unicast_price },
             link_tight,
-            link_narrow: self.was_link_narrow && !link_tight,
+            link_narrow: self.was_link_narrow && has_room,
             fetching: blocks.whole_orders().next().is_some(),
             grant_delay: self.channels.grant_delay
                 + if link_tight { TIGHT_GRANT_DELAY } else { Duration::ZERO },
