@@ -337,7 +337,8 @@ impl Attachment {
         let mut weight = 1.0;
         for (link, _) in &self.hops {
             let mut state = self.table.state(*link);
-            state.own.samples.add(Samples::of(sample, weight));
+            let is_witness = sample.is_witness || state.estimator.was_lately_calm();
+            state.own.samples.add(Samples::of(Sample { is_witness, ..sample }, weight));
             weight = 1.0 / state.total.consoles.max(1) as f32;
         }
     }

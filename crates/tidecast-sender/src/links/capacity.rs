@@ -21,6 +21,8 @@ const ENOUGH_SAMPLES: u32 = 8;
 /// or for [`MOST_HOME_LOSS`] if its consoles have always had trouble.
 /// Lighter trouble there is more likely in the homes, and consoles can relieve it themselves.
 const LIGHT_LOAD: f64 = 0.25;
+/// For this long after most of a link's consoles were clear, trouble below it is news.
+const LATELY: Duration = Duration::from_secs(8);
 /// The estimate is cut to this share of what got through, so that the queue drains.
 const MARGIN: f64 = 0.95;
 /// After a cut that cured nothing it is cut to this share, which a full link can't fail to show.
@@ -81,6 +83,8 @@ pub(super) struct CapacityEstimator {
     cut: Option<Cut>,
     /// Since when consoles have been losing this much in their homes, which no cut would cure.
     acquitted: Option<(Time, f32)>,
+    /// Until when the link counts as lately calm.
+    calm_until: Time,
     round: Samples,
     round_from: Time,
     load_bps: f64,
@@ -127,6 +131,12 @@ impl CapacityEstimator {
         self.round.add(samples);
     }
 
+    /// Whether most of its consoles were clear a moment ago. Newcomers have no past of their own to
+    /// show that their trouble is news, and can go by this.
+    pub fn was_lately_calm(&self) -> bool {
+        self.last_review < self.calm_until
+    }
+
     /// The link's rate if it is below `mapped_bps`. A link whose consoles are all below one child is
     /// not `answerable`: that child answers for them.
     pub fn review(
@@ -144,6 +154,9 @@ impl CapacityEstimator {
             let round = std::mem::take(&mut self.round);
             let lasted = now - std::mem::replace(&mut self.round_from, now);
             self.loss = round.loss();
+            if enough && round.most_are_clear() {
+                self.calm_until = now + LATELY;
+            }
             let accused = enough
                 && answerable
                 && round.accuse_link(self.cut.is_some())

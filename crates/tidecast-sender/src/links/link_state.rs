@@ -51,7 +51,7 @@ pub(super) struct LinkState {
     others: BTreeMap<EdgeId, (Time, LinkUsage)>,
     /// Every edge's consoles, as of the last allocation.
     pub total: LinkUsage,
-    estimator: CapacityEstimator,
+    pub estimator: CapacityEstimator,
     pub unicast: UnicastShare,
     /// Whether members are being sent their next keys, or are about to be.
     pub is_handout: bool,

@@ -149,6 +149,10 @@ impl Samples {
         self.witness_weight > self.weight / 2.0
     }
 
+    pub(super) fn most_are_clear(&self) -> bool {
+        self.clear_weight > self.weight / 2.0
+    }
+
     pub(super) fn most_see_a_queue(&self) -> bool {
         self.queued_weight > self.weight / 2.0
     }
