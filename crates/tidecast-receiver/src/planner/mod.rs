@@ -36,6 +36,9 @@ const LATE: (f64, f64) = (0.1, 0.01);
 /// Channels go on slipping while they repair, so slips are searched over no more often than this,
 /// nor than a twentieth of the time left.
 const SLIPS_APART: Duration = Duration::from_secs(2);
+/// One that slips by these seconds and this share has missed a block. On a tight link it is searched
+/// over at once, or the link would carry the joins of a schedule that is about to be replaced.
+const SPOILED: (f64, f64) = (1.0, 0.1);
 /// How long a leave is remembered, in case the gateway is then found to be slow.
 const LEAVES_REMEMBERED: Duration = Duration::from_secs(3);
 
@@ -243,7 +246,9 @@ impl Planner {
 
         let open = situation.channels.iter().filter(|view| view.open).count();
         let room = (situation.budget_bps, situation.max_groups, open, situation.leave_delay);
-        let late = self.has_slipped(outlook) && situation.now >= self.next_slip;
+        let is_spoiled = situation.link_tight
+            && self.schedule.finish - self.promised > SPOILED.0 + SPOILED.1 * outlook.horizon;
+        let late = is_spoiled || (self.has_slipped(outlook) && situation.now >= self.next_slip);
         if late {
             self.next_slip =
                 situation.now + SLIPS_APART.max(Duration::from_secs_f64(outlook.horizon / 20.0));
