@@ -31,6 +31,8 @@ const LINK_SECONDS: f64 = 1.0;
 pub(super) struct CatchUp {
     /// When planning began, and how many blocks were then needed.
     began: Option<(Time, u32)>,
+    /// The most blocks a second that its budget has allowed.
+    best_pace: f64,
     /// When the last order was made, and its number of blocks.
     last_order: (Time, usize),
     /// Whether the last review found the console behind.
@@ -48,7 +50,9 @@ impl CatchUp {
     ) -> Vec<BlockIndex> {
         let now = situation.now;
         let (began, blocks) = *self.began.get_or_insert((now, situation.needed.len()));
-        let least = f64::from(blocks) * outlook.block_time;
+        // By the best budget so far, or a console would seem less late for having backed off.
+        self.best_pace = self.best_pace.max(outlook.block_time.recip());
+        let least = f64::from(blocks) / self.best_pace;
         let last = steps.iter().max_by(|a, b| a.end.total_cmp(&b.end)).filter(|last| {
             situation.link_narrow
                 && (now - began).as_secs_f64() + last.end > least * (1.0 + LATE)
