@@ -377,12 +377,14 @@ impl Session {
         let mut demand = shared.demand();
         let demand = demand.title(&self.channel_map.title);
         demand.protections.extend(report.protection);
-        // Parity and repair slow a channel for all its members, on healthy links too.
-        if self.links.attachment.is_congested() {
+        // Parity and repair slow a channel for all its members, on healthy links too. But all the
+        // consoles below a cut link lose the same packets, and it has no room to send each a copy.
+        if !self.links.attachment.is_congested() {
+            for (sum, count) in demand.losses.iter_mut().zip(&report.losses) {
+                *sum += elapsed.as_secs_f32() * *count as f32 / blocks.max(1.0);
+            }
+        } else if !self.links.attachment.link_congested {
             return Ok(());
-        }
-        for (sum, count) in demand.losses.iter_mut().zip(&report.losses) {
-            *sum += elapsed.as_secs_f32() * *count as f32 / blocks.max(1.0);
         }
         for &(channel, number) in &report.shortfalls {
             if self.grants.is_new_shortfall(channel, number) {

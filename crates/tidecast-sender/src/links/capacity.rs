@@ -56,7 +56,7 @@ const FLUSH: RangeInclusive<Duration> = Duration::from_millis(2500)..=Duration::
 const GROWTH: (f64, Duration) = (0.015, Duration::from_secs(9));
 /// A link that has carried more than got through at the cut has changed. The estimate then also
 /// grows by this many times that gain a second.
-const HASTE: f64 = 1.5;
+const HASTE: f64 = 4.0;
 /// An estimate that is far short of what got through grows by this many times its shortfall.
 const CATCH_UP: f64 = 0.6;
 const FASTEST_GROWTH: f64 = 0.5;
