@@ -342,6 +342,20 @@ mod tests {
     }
 
     #[test]
+    fn a_link_counts_as_lately_calm_only_for_a_while_after_its_consoles_were_clear() {
+        let mut estimator = CapacityEstimator::default();
+        let is_calm_in = |second: &u64| {
+            let queue = Duration::from_millis(if *second == 5 { 0 } else { 50 });
+            (0..10).for_each(|_| {
+                estimator.hear(Samples::of(Sample { queue, ..Sample::default() }, 1.0))
+            });
+            estimator.review(Time(Duration::from_secs(*second)), Load::default(), MAPPED, true);
+            estimator.was_lately_calm()
+        };
+        assert!((1..20).filter(is_calm_in).eq(5..13));
+    }
+
+    #[test]
     fn trouble_in_eight_homes_of_ten_moves_nothing() {
         let estimates = estimates(|_, console, _| behind(if console < 8 { 1 } else { 2 }, 2, 200));
         assert!(estimates.iter().all(|estimate| *estimate == 100));
