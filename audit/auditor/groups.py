@@ -1,4 +1,4 @@
-"""Where packets go, and how large they are, by docs/internals/packets.md with the lab's default MTU and range of groups."""
+"""Where packets go, and how large they are, by docs/internals/packets.md with the lab's default MTU and groups."""
 
 from collections import defaultdict
 from ipaddress import IPv4Address, IPv4Network
