@@ -37,6 +37,9 @@ it is. Commit 400fe04 is version 0.1.0.
 | [Last blocks](last-blocks.md), [Small gaps](small-gaps.md) | When is unicast worth more than waiting for a channel? |
 | [Unicast congestion control](unicast-congestion-control.md) | Which controller runs on its QUIC connection? |
 | [File sink](file-sink.md) | How does a download resume safely? |
+| [Several titles](several-titles.md) | How do a console's own downloads share its line? |
+| [HTTP gateway](http-gateway.md) | How is a file served in order, when its blocks come in any order? |
+| [C library](c-library.md) | What shape does it have, and why did it crash under Valgrind? |
 | [Console CPU](console-cpu.md) | Where does a console's CPU time go? |
 
 ## Shared links

@@ -1,0 +1,39 @@
+# Serving HTTP in order, from blocks that come in any order
+
+## The problem
+
+A launcher reads a file from its first byte, and gives up on a server that is silent for 10 to 60 s. Channels bring each block once
+a lap, so the block that a response needs next may be the last to come, hours later.
+
+## What a response does at a missing block
+
+| Option | Result |
+|---|---|
+| Wait in silence | The client times out. Not built |
+| Fetch each block by unicast as the client reaches it | A client on loopback is always at a missing block, so unicast takes all the room that it is given. Not built |
+| Answer 503 until the title is whole | Launchers would need a change, and no range comes early. Not built |
+| **Hold back the last bytes before the gap, and drip them** | One block lasts 200 s at 1,280 bytes a second. A whole title takes 0.42 to 0.46% by unicast, against 0.30% for `get` |
+
+The drip is just over 1 KiB a second, a usual least speed. Its price is a progress bar that stands still, and that a client with a
+time limit on each request has to retry. [Performance](../docs/performance.md#the-gateway-and-the-c-library) has the figures.
+
+A request's shape does not say whether it is in a hurry: a download manager asks for a whole title as many short ranges. So short
+ranges are hurried only up to a small allowance, and anything more takes the standard `Priority` header.
+
+## Wanted ranges at the start
+
+With a tenth of the title wanted from the start, the first design gave channels half the line, and the rest once the range was in.
+Changing the plan cost more than the range did: stretch 1.36, with the range in after 7 s. Fetching the range before joining any
+channel (e3c9f1b) gives 1.11 to 1.14, and 4.0 s.
+
+## Checking what is sent
+
+`sendfile` would be faster, but a block that has rotted on disk would reach the client as good. So each block is read into memory
+and compared with the checksum that was taken when it was proven. From the store that is 0.87 times nginx's speed for one client,
+and 0.65 times for eight, both far above any line.
+
+## Known gaps
+
+- After a restart, a stored title is proven again before any of it is sent, and the response is silent meanwhile. Keeping the
+  checksums on disk would end that for whole titles, but not for partial ones, which are what a restart usually leaves.
+- 900 clients that had stopped reading took 750 MB, as each response holds up to three blocks.
