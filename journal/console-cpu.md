@@ -44,6 +44,22 @@ The first gain did not repeat everywhere. On a second virtual machine that ran n
 in turn, it was 1.45, 1.48 and 1.64 before (779f9a0), and 1.49, 1.49 and 1.59 after (a1a32ae). On the first, at a load
 over 1,000, three pairs went from 2.18, 2.57 and 1.64 to 2.48, 2.01 and 1.37. The host matters more than these changes.
 
+### A third attempt
+
+Eight runs of one scenario (six consoles, 2 GB) on a quiet machine spread from 1.02 to 1.30 s a GB, so changes were judged by BLAKE3's
+share of the profile. Its work is fixed, so its share rises as the rest falls.
+
+| Tried | BLAKE3's share | Kept |
+|---|---|---|
+| Before | 16.5% | |
+| Inline the look for rebuilt blocks, whose empty result stalled as above, and do less arithmetic on times (c824c02) | 17.6 and 18.0% | Yes |
+| With that, `prefetchw` in place of `prefetcht1` | 18.0 and 18.5% | No: within the noise |
+| `prefetcht0`; `prefetchw` two symbols ahead; no prefetch | 17.5%; 17.3%; 17.4% | No |
+
+That suggests 7% less CPU, which whole runs don't confirm. With eight consoles and 6 GB, the build before took 0.91 to 1.23 s a GB in
+four runs, with a share of 19.6% in the fastest, and the build after took 1.14 in one. `aws-lc` spends about a tenth of the time on
+setting up and finishing each packet.
+
 ## Writing a real file
 
 `scripts/get-cpu` runs `get` at 1 Gbit/s into ext4. In a fast hour 400fe04 took 0.84 s a GB, and the build with a second thread and a
@@ -55,11 +71,28 @@ read-back 1.09. A third of that was the writing thread, and a third of its write
 | Let up to 1.2 MB gather in the socket, not 512 kB | With the above: 1.00 to 1.26, against 1.02 to 1.44 before | Yes |
 | Direct I/O for the writes and the read-back (8e4a21e) | 2.19, 2.20 and 2.12, against 1.75, 1.86 and 1.69 in turn. The download took 21 to 25 s, not 19 | No |
 
-Direct I/O needs a copy into aligned memory, and on a virtual disk each request costs the caller about what the page cache does. It
-might still win for a file that is too large for the cache, whose read-back alone took 0.25 to 0.4 s a GB through the cache and 0.1 to
-0.2 past it. That was not measured on a whole download.
+Direct I/O needs a copy into aligned memory, and on a virtual disk each request costs the caller about what the page cache does.
 
-The result is level with 400fe04, which did not read the file back. The target is missed on a busy host.
+### A file that does not fit in memory
+
+Some runs took 4 to 6 s a GB, in 400fe04 too. Two thirds of the samples were then in the kernel's clearing of fresh pages for the page
+cache, presumably because the host supplies a virtual machine's memory only when it is first touched. That drew attention to the real
+case: a 48 GB title never stays in the cache, so it pays for every page and is read back from the disk anyway.
+
+A small program wrote 1 GiB at 1 Gbit/s as the sink does, and read it back. These are CPU seconds a GB:
+
+| Writing | Cost | Reading back | Cost |
+|---|---|---|---|
+| Leave it in the cache | 3.2 to 3.6, on fresh memory | From the cache | 0.07 to 0.08 |
+| **Drop the pages after each sync** | 0.49 to 0.51 | From the disk, through the cache | 0.18 to 0.20 |
+| `RWF_DONTCACHE` | 0.37 to 0.42 | Direct I/O, a block at a time | 0.17 to 0.21 |
+| Direct I/O | 0.47 to 0.58 | **Direct I/O, 4 MiB at a time** | 0.04 to 0.06 |
+
+`RWF_DONTCACHE` needs Linux 6.14, and its gain may only be work that moves to the kernel's own threads. With the two in bold
+(edf60c4), `get` wrote 4 GiB with 5 GB of memory available for 1.56 and 1.79 s a GB, against 1.97 and 2.16 before, and ended a second
+sooner. A file that fits is left in the cache, because reading it back from a hard disk could double a fast download's time.
+
+The target is still missed. About 0.9 s a GB is spent outside the kernel, and the kernel adds 0.7 to 0.8 for the socket and the file.
 
 ## The planner
 
