@@ -98,6 +98,8 @@ mod tests {
         assert!(seen.first().is_some_and(|tenths| *tenths <= 90), "{seen:?}");
         // Those after the first jump may add up to a second one. The last pause is at 10 s.
         assert!(seen.len() <= 2 && seen.iter().all(|tenths| *tenths <= 110), "{seen:?}");
+        // Rounding gives up to 1 s of a jump, so another needs three more pauses.
+        assert!(seen.windows(2).all(|pair| pair[1] / 10 >= pair[0] / 10 + 3), "{seen:?}");
     }
 
     #[test]

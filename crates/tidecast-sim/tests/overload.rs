@@ -103,7 +103,8 @@ fn a_full_fleet_stays_busy_and_those_who_wait_cost_it_little() {
         let mut scenario = limited(times * places);
         let mut latecomer = scenario.customers[0].clone();
         latecomer.arrives = Duration::from_secs((end + RECOVERY) as u64) + alone / 2;
-        // Where the channels are in their laps decides a few percent, so it is compared with itself.
+        // It must match both itself on an idle fleet and the first console, since a fault that
+        // depends on when a console starts would slow it on the idle fleet too.
         let unhindered = Scenario { customers: vec![latecomer.clone()], ..limited(1) };
         let unhindered = run(&unhindered, false).unwrap().took[0].unwrap();
         scenario.customers.push(latecomer);
@@ -114,7 +115,7 @@ fn a_full_fleet_stays_busy_and_those_who_wait_cost_it_little() {
             causes.iter().filter_map(|cause| second.up.get(cause)).map(|up| up.packets).sum()
         });
         let load = asking / ((times - 1) * places) as f64;
-        let late = outcome.took.last().unwrap().unwrap().div_duration_f64(unhindered);
+        let late = outcome.took.last().unwrap().unwrap().div_duration_f64(unhindered.min(alone));
         let figures =
             format!("{times} times: goodput {speed:.3}, {load:.2} packets each, then {late:.3}");
         println!("{figures}");
