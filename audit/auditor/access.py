@@ -1,0 +1,160 @@
+"""Checks who was given which bytes and when, from a record of downloads and HTTP requests (see sdk_drill.py)."""
+
+import math
+from collections import Counter
+from dataclasses import dataclass, field
+
+from .findings import Findings
+from .history import Call
+
+LOCKOUT_S = 19
+EPOCH_S = 10
+SILENCE_S = 10
+SLACK_S = 1
+"""For the log to commit, and for a block that was already on its way."""
+
+CAUSES = {"REVOKED": "revoked", "TOKEN_EXPIRED": "expired", "BAD_TOKEN": "key removed", "NOT_ENTITLED": "not entitled"}
+"""Each refusal that ends a download, and the ban that must lie behind it."""
+
+
+@dataclass
+class Download:
+    """One run of the C library. `expires` is that of its last token, and `key` names the key that signed that.
+
+    `blocks` has the time of each proven block, and `refusals` the time and the wait that each refusal named.
+    """
+
+    title: str
+    console: str
+    key: str = ""
+    expires: float = math.inf
+    entitled: bool = True
+    start: float = 0
+    end: float = 0
+    status: str = ""
+    blocks: list[float] = field(default_factory=list)
+    refusals: list[tuple[float, float]] = field(default_factory=list)
+    wrong: list[str] = field(default_factory=list)
+    whole: bool = False
+    by_multicast: int = 0
+    healed: bool = False
+
+    def __str__(self) -> str:
+        return f"{self.console}'s download of {self.title} ({self.start:.2f} to {self.end:.2f} s, {self.status})"
+
+
+@dataclass
+class Request:
+    """One request to the gateway. The body is `true` if it is the start of what was asked for, and `whole` if all."""
+
+    title: str
+    wanted: str
+    start: float
+    end: float = 0
+    status: int = 0
+    true: bool = True
+    whole: bool = False
+    cut_off: bool = False
+    entitled: bool = True
+    healed: bool = False
+
+
+@dataclass
+class Ban:
+    """It may be enforced from `asked`. It binds new downloads from `new` and all from `old`, until `lifted`."""
+
+    cause: str
+    asked: float
+    new: float = math.inf
+    old: float = math.inf
+    lifted: float = math.inf
+    gone: float = math.inf
+
+
+def bans_on(download: Download, calls: list[Call]) -> list[Ban]:
+    expiry = download.expires
+    bans = [Ban("expired", expiry - SLACK_S, expiry + SLACK_S, expiry + LOCKOUT_S + SLACK_S)]
+    if not download.entitled:
+        bans.append(Ban("not entitled", 0, 0, 0))
+    for call in calls:
+        if call.verb == "revoke" and call.console == download.console:
+            ban = Ban("revoked", call.start)
+            if call.ok:
+                ban.new, ban.old = call.end, call.end + EPOCH_S + SLACK_S
+            undone = [it for it in calls if (it.verb, it.console) == ("unrevoke", call.console)]
+            ban.lifted = min((it.start for it in undone), default=math.inf)
+            # An edge that is cut off may not hear of it until its lease ends.
+            ban.gone = min((it.end + LOCKOUT_S for it in undone if it.ok and call.ok), default=math.inf)
+            bans.append(ban)
+        if call.verb == "token-key remove" and call.name == download.key:
+            due = call.end + LOCKOUT_S + SLACK_S if call.ok else math.inf
+            bans.append(Ban("key removed", call.start, due, due))
+    return bans
+
+
+def longest_silence(download: Download) -> float:
+    longest, since = 0.0, download.start
+    for time, wait in sorted([*((time, 0.0) for time in download.blocks), *download.refusals, (download.end, 0.0)]):
+        longest, since = max(longest, time - since), max(since, time + wait)
+    return longest
+
+
+def check_download(download: Download, calls: list[Call], findings: Findings) -> None:
+    for fault in download.wrong:
+        findings.breach("wrong-byte", f"{download}: {fault}")
+    if download.status == "OK" and not download.whole:
+        findings.breach("wrong-copy", f"{download} left holes")
+    bans = [ban for ban in bans_on(download, calls) if ban.asked < download.end and download.start < ban.gone]
+    for ban in bans:
+        due = ban.new if download.start >= ban.new else ban.old
+        if late := [time for time in download.blocks if due < time < ban.lifted]:
+            findings.breach("served-while-banned", f"{download} got a block at {late[-1]:.2f} s despite {ban}")
+    if download.status == "HUNG":
+        findings.breach("hang-or-crash", str(download))
+    elif download.status not in ("OK", "CANCELLED") and CAUSES.get(download.status) not in {ban.cause for ban in bans}:
+        findings.breach("wrongly-refused", str(download))
+    elif download.healed and not bans and download.status != "OK":
+        findings.breach("not-recovered", str(download))
+    # A banned download may wait for a new token, and is told nothing meanwhile.
+    if not bans and (silence := longest_silence(download)) > SILENCE_S:
+        findings.breach("silence", f"{download} had no block and no refusal for {silence:.2f} s")
+
+
+def check_request(request: Request, findings: Findings) -> None:
+    served = request.status in (200, 206)
+    if served and not request.entitled:
+        findings.breach("served-while-banned", str(request))
+    elif served and not (request.true and (request.whole or request.cut_off)):
+        findings.breach("wrong-byte", str(request))
+    elif request.healed and request.entitled and not (served and request.whole):
+        findings.breach("not-recovered", str(request))
+
+
+def check_access(downloads: list[Download], requests: list[Request], calls: list[Call]) -> Findings:
+    findings = Findings()
+    for download in downloads:
+        check_download(download, calls, findings)
+    for request in requests:
+        check_request(request, findings)
+    for call in calls:
+        if call.code not in (0, 1):
+            findings.breach("hang-or-crash", str(call))
+        elif call.verb == "revoked admin" and call.ok:
+            findings.breach("revoked-admin-obeyed", str(call))
+        elif call.verb == "status when held" and call.ok:
+            findings.breach("not-held", str(call))
+        elif call.healed and not call.ok and call.verb not in ("revoked admin", "status when held"):
+            findings.breach("not-recovered", str(call))
+    outcomes = Counter(download.status for download in downloads)
+    if unseen := sorted({"OK", *CAUSES} - set(outcomes)):
+        findings.breach("void-run", f"no download ended with {unseen}")
+    if not any(request.whole for request in requests):
+        findings.breach("void-run", "the gateway served nothing")
+    free = [it for it in downloads if not any(ban.asked < it.end for ban in bans_on(it, calls))]
+    findings.note(f"downloads: {dict(outcomes)}; {sum(len(it.blocks) for it in downloads)} blocks")
+    findings.note(f"{sum(it.by_multicast for it in downloads) / 1e6:.0f} MB came by multicast")
+    findings.note(f"longest silence: {max(map(longest_silence, free), default=0):.2f} s")
+    findings.note(f"requests: {dict(Counter(it.status for it in requests))}; {sum(it.whole for it in requests)} whole")
+    done, tried = Counter(c.verb for c in calls if c.ok), Counter(c.verb for c in calls)
+    findings.note("succeeded: " + ", ".join(f"{done[verb]} of {tried[verb]} {verb}" for verb in tried))
+    return findings

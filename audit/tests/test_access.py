@@ -1,0 +1,94 @@
+"""Each wrong answer, planted in a clean record of downloads and requests, is caught."""
+
+import ctypes
+from dataclasses import replace
+
+import pytest
+
+from auditor.access import Download, Request, check_access
+from auditor.c_library import Run
+from auditor.history import Call
+
+CALLS = [
+    Call("revoke", 10, 15, 0, console="thief"),
+    Call("unrevoke", 50, 51, 0, console="thief"),
+    Call("token-key remove", 10, 11, 0, name="stolen"),
+    Call("revoked admin", 10, 11, 1, healed=True),
+    Call("status when held", 10, 11, 1),
+]
+GOOD = Download("patch", "player", end=25, status="OK", whole=True, blocks=[5, 24], refusals=[(10, 5)], healed=True)
+REVOKED = Download("patch", "thief", end=26, status="REVOKED", blocks=[25])
+EXPIRED = Download("patch", "player", expires=10, end=40, status="TOKEN_EXPIRED", blocks=[29])
+KEYLESS = Download("patch", "player", "stolen", end=40, status="BAD_TOKEN", blocks=[30])
+CHANCER = Download("patch", "player", entitled=False, end=1, status="NOT_ENTITLED")
+PARDONED = Download("patch", "thief", start=80, end=81, status="OK", whole=True, blocks=[81], healed=True)
+DOWNLOADS = [GOOD, REVOKED, EXPIRED, KEYLESS, CHANCER, PARDONED]
+SERVED = Request("patch", "", 0, status=200, whole=True, healed=True)
+REQUESTS = [SERVED, Request("patch", "", 0, status=200, cut_off=True)]
+
+
+def test_a_clean_record_passes() -> None:
+    assert not check_access(DOWNLOADS, REQUESTS, CALLS).counts
+
+
+def test_a_record_that_tries_too_little_is_void() -> None:
+    assert set(check_access([GOOD], REQUESTS, CALLS).counts) == {"void-run"}
+    assert set(check_access(DOWNLOADS, [], CALLS).counts) == {"void-run"}
+
+
+@pytest.mark.parametrize(
+    ("download", "check"),
+    [
+        (replace(GOOD, wrong=["at 0"]), "wrong-byte"),
+        (replace(GOOD, whole=False), "wrong-copy"),
+        (replace(GOOD, refusals=[(10, 3)]), "silence"),
+        (replace(GOOD, end=35), "silence"),
+        (replace(GOOD, status="CANCELLED"), "not-recovered"),
+        (replace(GOOD, status="HUNG"), "hang-or-crash"),
+        (replace(GOOD, status="REVOKED"), "wrongly-refused"),
+        (replace(GOOD, status="TOKEN_EXPIRED", expires=27), "wrongly-refused"),
+        (replace(REVOKED, status="BAD_TOKEN"), "wrongly-refused"),
+        (replace(PARDONED, status="REVOKED"), "wrongly-refused"),
+        (replace(REVOKED, blocks=[26.1], end=27), "served-while-banned"),
+        (replace(REVOKED, start=15.1, blocks=[15.2]), "served-while-banned"),
+        (replace(EXPIRED, blocks=[30.1]), "served-while-banned"),
+        (replace(EXPIRED, start=12, blocks=[12.1]), "served-while-banned"),
+        (replace(KEYLESS, blocks=[31.1]), "served-while-banned"),
+        (replace(CHANCER, blocks=[0.5]), "served-while-banned"),
+    ],
+)
+def test_a_wrong_download(download: Download, check: str) -> None:
+    assert set(check_access([*DOWNLOADS, download], REQUESTS, CALLS).counts) == {check}
+
+
+@pytest.mark.parametrize(
+    ("planted", "check"),
+    [
+        (replace(SERVED, true=False, whole=False, cut_off=True), "wrong-byte"),
+        (replace(SERVED, whole=False), "wrong-byte"),
+        (replace(SERVED, entitled=False), "served-while-banned"),
+        (replace(SERVED, status=503, whole=False), "not-recovered"),
+    ],
+)
+def test_a_wrong_response(planted: Request, check: str) -> None:
+    assert set(check_access(DOWNLOADS, [*REQUESTS, planted], CALLS).counts) == {check}
+
+
+@pytest.mark.parametrize(
+    ("call", "check"),
+    [
+        (Call("revoked admin", 20, 21, 0), "revoked-admin-obeyed"),
+        (Call("status when held", 20, 21, 0), "not-held"),
+        (Call("restore", 20, 21, 1, healed=True), "not-recovered"),
+        (Call("certificate renew", 20, 21, -11), "hang-or-crash"),
+    ],
+)
+def test_a_wrong_command(call: Call, check: str) -> None:
+    assert set(check_access(DOWNLOADS, REQUESTS, [*CALLS, call]).counts) == {check}
+
+
+def test_the_storage_sees_a_wrong_or_repeated_block() -> None:
+    run = Run(ctypes.CDLL(None), Download("patch", "player"), b"abcd", lambda: 0)
+    for offset, block, faults in ((0, b"ab", 0), (2, b"cx", 1), (0, b"ab", 2)):
+        run.storage.write(None, offset, block, len(block))
+        assert len(run.record.wrong) == faults
