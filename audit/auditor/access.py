@@ -126,6 +126,8 @@ def check_request(request: Request, findings: Findings) -> None:
         findings.breach("served-while-banned", str(request))
     elif served and not (request.true and (request.whole or request.cut_off)):
         findings.breach("wrong-byte", str(request))
+    elif request.entitled and 400 <= request.status < 500:
+        findings.breach("wrongly-refused", str(request))
     elif request.healed and request.entitled and not (served and request.whole):
         findings.breach("not-recovered", str(request))
 

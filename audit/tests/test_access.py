@@ -67,6 +67,7 @@ def test_a_wrong_download(download: Download, check: str) -> None:
         (replace(SERVED, true=False, whole=False, cut_off=True), "wrong-byte"),
         (replace(SERVED, whole=False), "wrong-byte"),
         (replace(SERVED, entitled=False), "served-while-banned"),
+        (replace(SERVED, status=404, whole=False, healed=False), "wrongly-refused"),
         (replace(SERVED, status=503, whole=False), "not-recovered"),
     ],
 )
