@@ -62,7 +62,7 @@ fn a_standby_resumes_at_the_number_last_claimed() {
         );
         run_beside_peer(&mut edge, 1, 1, &[0]);
     }
-    assert_eq!(edge.output.numbers, [], "it sent while the sender was alive");
+    assert_eq!(edge.output.numbers, [0_u64; 0], "it sent while the sender was alive");
     run_beside_peer(&mut edge, 60, 1, &[0]);
     assert_eq!(edge.output.numbers[..3], [next, next + 1, next + 2]);
 }
@@ -103,7 +103,7 @@ fn an_edge_that_the_majority_cannot_hear_stops_sending() {
     run_beside_peer(&mut edge, 50, 1, &[0]);
     assert!(!std::mem::take(&mut edge.output.numbers).is_empty());
     run_beside_peer(&mut edge, 50, 1, &[2]);
-    assert_eq!(edge.output.numbers, []);
+    assert_eq!(edge.output.numbers, [0_u64; 0]);
 }
 
 #[test]
@@ -113,7 +113,7 @@ fn an_edge_past_its_lease_stops_sending() {
     run_beside_peer(&mut edge, 999, 1, &[0]);
     assert!(!std::mem::take(&mut edge.output.numbers).is_empty());
     run_beside_peer(&mut edge, 50, 1, &[0]);
-    assert_eq!(edge.output.numbers, []);
+    assert_eq!(edge.output.numbers, [0_u64; 0]);
 }
 
 #[test]

@@ -99,7 +99,7 @@ fn channels_are_spread_evenly_over_transmitters() {
     // The second one comes back from its hang, and the edge starts its channels again.
     second.run(moment(edge.now, &edge.catalogue), &mut edge.store, &mut edge.output);
     fleet.run(100);
-    assert_eq!(fleet.edge(0).stats.channels_sending.get(), CHANNELS.into());
+    assert_eq!(fleet.edge(0).stats.channels_sending.get(), u64::from(CHANNELS));
     assert_eq!(fleet.channels_of(0), usize::from(CHANNELS / 2));
 }
 
