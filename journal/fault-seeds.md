@@ -23,6 +23,8 @@ Two harsher scenarios measure the fixes. Each has 20 consoles, and from the mome
 
 Only the first row's change is beyond chance.
 
+Another 10,000 fresh seeds then all passed.
+
 ## Options that lost
 
 | Option | Why not |

@@ -88,3 +88,12 @@ that the machine's disk filled up. That test then passed 48 times of 48 under th
 quarter of the time. Its output was not kept. It then passed 270 times of 270, 150 of them on 2 cores beside 100 busy loops. So lack of CPU does not
 explain either failure. Slow syncs might, and that is not shown. Putting the tests' logs in `/dev/shm` would take the disk out, and was set aside
 because a container's is often only 64 MB. No limit was changed.
+
+## On 2 cores, and what a whole run needs
+
+With wire version 2 complete, each binary that uses real time was pinned to 2 cores of an otherwise idle machine: the commands' twice, and the
+lab's, the fleet's, the edge's, the fabric's, the sockets' and the file sink's three times each. None failed by chance. One of the commands' failed
+both times, on a message that had been reworded. The commands' tests take 8.5 minutes there, and under 2 on 24 cores.
+
+A CI run once failed 17 tests because its disk was full. `.ci/run` leaves about 5 GB in `target/` without incremental builds. Its temporary files peak at
+3.1 GB when 24 of the commands' tests run at once, and are deleted as each ends.

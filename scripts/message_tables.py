@@ -53,7 +53,7 @@ def rows(keyword: str, body: str) -> Iterator[str]:
             yield f"| **{number}** | **`{name}`** | {held} | {prose(comment)} |"
         else:
             held = "bytes" if "minicbor::bytes" in options else type_name(line.split(": ", 1)[1])
-            optional = ", optional" if re.search(r"\bdefault\b", options) else ""
+            optional = ", optional" if re.search(r"\b(default|skip_if)\b", options) else ""
             yield f"| {number} | `{name}` | {held}{optional} | {prose(comment)} |"
 
 
