@@ -105,6 +105,9 @@ impl Host {
         if self.runs_edges {
             self.operator.watch();
         }
+        if self.uses_old_disks() {
+            self.operator.attend_to_restores(self.record.host == 0);
+        }
         let events = self
             .scenario
             .events
@@ -136,6 +139,10 @@ impl Host {
         play.finish()
     }
 
+    fn uses_old_disks(&self) -> bool {
+        self.scenario.events.iter().any(|event| event.action == Action::Kill { disk: Disk::Old })
+    }
+
     fn await_time_zero(&mut self) -> Result<Clock, Error> {
         if self.record.host == 0 {
             let objects = self.scenario.objects.iter().cloned().zip(self.sources.iter().cloned());
@@ -148,8 +155,7 @@ impl Host {
             match self.inputs.recv_timeout(CHECK_INTERVAL) {
                 Ok(Input::FleetUp) => self.exchange.tell(Fact::FleetUp),
                 Ok(Input::Heard(Fact::FleetUp)) => {
-                    let old = Action::Kill { disk: Disk::Old };
-                    if self.scenario.events.iter().any(|event| event.action == old) {
+                    if self.uses_old_disks() {
                         self.edges.snapshot_disks()?;
                     }
                     self.exchange.tell(Fact::Ready);
