@@ -1,7 +1,7 @@
-# Going up to 500,000 consoles, and why not further
+# Going up to 250,000 consoles cleanly, and why not further
 
-`fleet-2m.toml` has not been run. Its quarter did not come out clean, and the whole would have taken about 400 core-hours to show the
-same faults. [Capacity](../docs/capacity.md) has the figures of the largest run.
+`fleet-2m.toml` has not been run. One try would take about 400 core-hours, which we did not have. An eighth of it exited 0. Three larger
+runs did not, and each had machines that lost cores to their hypervisors. [Capacity](../docs/capacity.md) has the figures.
 
 ## Earlier runs
 
@@ -26,11 +26,32 @@ Every machine had 8 cores. The crowds were scaled, and each row is one run. Buil
 | 200,000 | 13,560 | 3 | All 8 | 1.413 | 0.92 | 5 | Void: one fabric node fell 7.5 s behind |
 | 500,000 | 11,111 | 6 | All 8; the median 5.9 | 1.251 | 0.54 | 2 | 148 silent, 2,399 keyless |
 | 11,000 | 11,000 | 24 on one machine | 6.3 | 1.208 | 0.51 | 0 | Held |
+| 22,000 | 11,000 | The same | 6.0 | 1.196 | 0.383 | 0 | Held: exit 0 |
+| 30,000, nearly all on Wi-Fi | 10,000 | The same | 7.6 | 1.267 | 0.44 | 0 | Held |
+| 440,000 | 9,200 | 24 on 6 machines | All 8 | | 0.47 | 5,469 when stopped at 495 s | Void: fabric nodes fell up to 51 s behind |
+| 250,000 (e88ad5b) | 8,100 | 24 on 5 machines | 6.3 | 1.203 | 0.394 | 0 | Held: exit 0 |
+| 400,000 (9c58f17) | 8,700 | 24 on 6 machines | All 8 | 1.219 | 0.4003 | 0 | Void: one fabric node fell 6.2 s behind. 2 silent, 139 keyless |
+
+The run of 500,000 is the only one in which an edge had its full share of real consoles. With 100,000 members an edge took 2.4 to 2.8 cores
+and 2.6 GB, and 4.1 cores in the second that it took over a killed edge's consoles.
 
 We expected the lab to be the obstacle, since 3,190 consoles had filled three cores. It no longer was: a console takes 0.3 ms a
 second, and 16,000 fitted on a machine. The obstacle is that machines are not alike, nor steady. The same consoles took 0.07 s of CPU each
 on one and 0.14 s on another, and a machine's host took up to 1.5 of its cores for a while. One machine in 15 ran out at 13,560 consoles,
-and one or two in 45 at 11,111. A clean run of 2 million probably needs 9,000 or fewer on each, which is 2,000 cores with the edges.
+and one or two in 45 at 11,111.
+
+We then expected 9,000 on a machine to be safe, and it was not. In the last three large runs, about one machine in 15 lost 3 cores or more to its hypervisor
+for a while, and three of 125 machines of consoles were starved enough to fall over 5 s behind. One such machine voids a run. It also delays multicast to the machines that it relays to, whose consoles
+then fetch by unicast. We tried to pick good machines in two ways. Six seconds of full load just after a run showed nothing on the two that
+had spoiled it. Keeping the machines that had been quiet in one run did not help either, as one of the quietest lost over 4 cores in the next. At that rate a
+run on 250 such machines would almost never be valid, so the whole scenario needs machines whose cores are their own.
+
+## One shard was too few
+
+In the run of 440,000, 2.2% of the consoles on healthy machines left their channels for want of a key, against 0.01% in small runs. The lab gave four
+edges on 8 cores one shard each, and a shard with 18,000 members peaked at 0.94 of a core. A host without consoles now gives its edges all its cores.
+The share was then 0.2% at 250,000 and 1.4% at 400,000, so that was not the whole cause. Both runs had a starved machine of edges, and the
+records don't say which edge a console was on, so we can't tell how much is that machine's doing.
 
 ## Slow, lossy lines
 
@@ -49,6 +70,11 @@ of a train. Counting them took the worst of 1,500 seeds from 1.96 to 1.53. What 
 idles until it comes round. Buying those blocks by unicast at a lower price gave 1.41, for 0.4% more unicast on these lines and 2.6% more
 beside a rival download. That was not kept.
 
+The slowest of the 500,000 were of another kind, with 200 changes of channel where 23 is usual. In 3,000 simulated downloads on lines of 300 to 330 kbit/s, we
+traced 17 of the worst, and every one had begun with a guess at its line. Either three requests for a train had been lost in one burst, or a train had lost its tail and was taken
+to show that the line had no bucket. The search now goes on in both cases (c5b8653), which took those 17 from between 1.33 and 1.47 to between 1.14 and 1.20. No console has
+been left unfinished since, except in the run that was stopped.
+
 ## Keys after an edge is killed
 
 Between 8 and 25% of a killed edge's consoles left their channels for want of the next key. They noticed 5.4 s before the switch, waited 2 s
@@ -56,12 +82,14 @@ for an answer, and then needed over 3 s to reach another edge through an uplink 
 also left late, which breaks promise 4's check.
 
 The wait is now 0.7 s once a key is overdue. With 400 consoles and five kills, on two seeds, that took 22 and 12 such consoles to 3 and 7.
-With 24 edges it went from 1.8% of all consoles to 0.4%, though other changes came between.
-Leaving earlier would have satisfied the check too, and was set aside: it takes more consoles off their channels, not fewer.
+With 24 edges it went from 1.8% of all consoles to 0.4%, though other changes came between. The rest were mostly jamming their own uplinks
+with repeated handshakes. A console now sends one large packet at a time (96dafbd), and 2 of 22,000 left their channels.
+Leaving earlier always would have satisfied the check too, and was set aside: it takes more consoles off their channels, not fewer. Only a console
+that has lately been woken late does so (288cc7f).
 
 ## Real machines losing power
 
 The drill in [Capacity](../docs/capacity.md#faults-on-real-machines) was the third, and the first with hundreds of downloads under way at
 each fault. None of the three found a wrong byte, a lost title or a served revoked console. The last check named one edge at a time, but a
 console learns of the others from its first, so the edges' own lists of titles were checked as well. Multicast was not part of any drill,
-since the machines' network has none.
+since the machines' network has none. The drill used wire version 2, but came before tokens that expire and the hold on a restored fleet.
