@@ -97,3 +97,14 @@ both times, on a message that had been reworded. The commands' tests take 8.5 mi
 
 A CI run once failed 17 tests because its disk was full. `.ci/run` leaves about 5 GB in `target/` without incremental builds. Its temporary files peak at
 3.1 GB when 24 of the commands' tests run at once, and are deleted as each ends.
+
+## Still flaky: shaped lines with slow leaves
+
+`shaped_lines_with_slow_leaves_are_served_by_multicast` failed 2 of 18 runs on a busy machine. One home's line carried up to 1.6 copies, where 1.13 is usual and 1.25 the
+bound. The consoles' logs show two causes, both in the product:
+
+- **A slow leave tests as fast.** The request for the test's train carries word of the leave. With three consoles the channel then often has no member, so the edge stops it, and the
+  train finds room. The console later swaps a whole line of channels at once, and overflows it for 2 s. In a large crowd the channel runs on. Holding back word of
+  the leave until the test has ended should mend it, and has not been built.
+- **A console takes its own queue for another download's.** A budget 0.5% over the line fills a buffer of 20 ms, and the next train finds it full. Counting a visible, flat queue as
+  the console's own cut those verdicts from 4 in 63 downloads to 1 in 81. The test still failed 3 of 24 runs, so that change was not kept.
