@@ -19,7 +19,7 @@ their own entries. These choices were measured:
 | Assure titles of half their even share | Without it, 600 consoles that had lost multicast closed channels for 400 elsewhere, whose p99 was 2.09. With that and a limit on handshakes it was 1.47 |
 | Home edges | At 10,000 links, an edge sends a sixteenth as much to the others, on a fifth of the CPU |
 
-The sixty titles now finish in 147 s. With `--unicast-only` they take 199 s.
+The sixty titles now finish in 150 s. With `--unicast-only` they take 199 s.
 
 ## The best that a link allows
 
@@ -38,6 +38,21 @@ lacks some of it. Layers of such packets then give every console its whole line,
 
 So the bound is 1.06 in all five, and within 15% of it means a p99 of 1.22. On links without limit, the same crowds get a p99 of 1.12 to 1.16.
 
-**None of the five comes within 15%.** Channels repeat the object's own blocks, so a console must wait for the ones that it lacks to come round. On a
-link of three lines the largest segment takes about as long to do that as the fastest line takes for the whole object. A fall also damages blocks and
-makes consoles leave channels part way, and each gap then costs up to another lap.
+| Scenario | p99 before (353edfa) | p99 now (9e58d00) | Two other runs of nearly the same code | Within 15%? |
+|---|---|---|---|---|
+| `narrow-links` | 1.45 | 1.18 | 1.18, 1.19 | Yes |
+| `dozen-titles` | 1.42 | 1.21, and 1.25 on seed 2 | 1.24, 1.30 | At the bound, and more often over it |
+| `one-metro`, the worst of the 40 consoles that are hit | 1.67 | 1.55 | 1.75, 1.79 | No |
+| `halved-link` | 1.96 | 2.09 | 1.98, and 2.55 without repair on the channel | No |
+| `shallow-link` | 1.86 | 2.10 | 1.81 (one run) | No |
+
+Each is a single run on a machine with 8 cores. One more run of `dozen-titles` on seed 2 gave 1.57, while the lab's network was sending some packets late.
+
+The steady links gained from [a lean plan and an expected crowd](tiers.md), and from [catching up](catching-up.md). What is left in `dozen-titles` is
+that its titles are planned for a wide link. Planned lean, they gave 1.19.
+
+**The three links that fall are no better than before, within the noise.** [Several designs](congested-links.md#what-a-fall-costs) were built for them, and the best gave 1.6 to 1.9.
+The cause is that channels repeat the object's own blocks. When a link falls, consoles lose 2 to 5 s of each segment under way, or must leave it part way.
+Those blocks come round a lap later, and on a link of three lines the largest segment's lap is three quarters of the fastest line's whole download.
+So a fast console that is hit near its end takes at least 1.7 times as long, unless unicast makes that up. Its part of the fallen link's spare room is
+about 100 kbit/s. A code over whole segments would remove the wait, and was not built.

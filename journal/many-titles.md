@@ -79,7 +79,7 @@ to another edge needs it.
 
 With room for 2.2 fastest lines, the model's worst console takes 1.50. Of 32 shapes (8 to 16 segments, tapers of 3 to 14,
 steps of 2 and 3), the best gave 1.34 there, and was worse on another narrow network or after a pause. A ladder gave 1.41, but
-1.99 after a pause, against 1.66. The plan was left as it is.
+1.99 after a pause, against 1.66. The plan was left as it was then. [Tiers](tiers.md#a-lean-plan-for-narrow-networks) has the one that followed.
 
 ## A later correction
 
