@@ -59,9 +59,9 @@ The worst console's stretch over 8 seeds, on top of [catching up](catching-up.md
 | Brisk channels ranked first | 2.15 | 2.17 | 1.69 |
 | The same, with an early blame on 1% of loss and fewer trains | 2.18 | 2.18 | 1.70 |
 | Consoles may join any channel that flows, with channel repair and fewer trains | 1.97 | 2.02 | 1.60 |
-| **Closed tiers give way to open ones** (measured with channel repair and fewer trains) | 2.00 | 1.91 | 1.57 |
-| The same, with tiers for the whole estimate (ad252bc) | 2.10 | 1.93 | 1.56 |
-| The same as in bold, with channel repair and faster regrowth (3b47ddf) | 1.88 | 1.85 | 1.68 |
+| Closed tiers give way to open ones, with channel repair and fewer trains | 2.00 | 1.91 | 1.57 |
+| Closed tiers give way, and tiers open for the whole estimate (ad252bc) | 2.10 | 1.93 | 1.56 |
+| **Closed tiers give way, with channel repair and faster regrowth** (3b47ddf) | 1.88 | 1.85 | 1.68 |
 | Brisk first, closed tiers giving way, the whole estimate, an early blame, channel repair and fewer trains | 1.87 | 1.63 | 1.61 |
 
 The third row cut the packets that `shallow` dropped from 3.1% to 0.9%, and gained nothing. So the guess that loss is the cost was wrong. The
