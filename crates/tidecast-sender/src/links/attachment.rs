@@ -263,7 +263,7 @@ impl Attachment {
         for mut state in states().filter(|_| has_room) {
             let capacity_bps = state.capacity_bps();
             state.unicast.charge_probe(now, bits, first, capacity_bps);
-            if state.is_tight() && !first {
+            if state.is_tight() {
                 state.book_packets(now, bits);
             }
         }
