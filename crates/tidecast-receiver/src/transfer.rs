@@ -256,6 +256,7 @@ impl Transfer {
     pub fn take_channel_status(&mut self, now: Time, channel_status: ChannelStatus) {
         self.rate.set_link_congested(now, channel_status.link_congested);
         self.rate.set_link_tight(channel_status.link_tight);
+        self.blocks.set_link_tight(channel_status.link_tight);
         self.subscriptions.was_link_narrow |= channel_status.link_narrow;
         let old = std::mem::replace(&mut self.subscriptions.channel_status, channel_status);
         let new = &self.subscriptions.channel_status;

@@ -81,6 +81,9 @@ pub(crate) struct ProtectionChoice {
     last_arrival: Time,
     /// Whether the line has lost everything for a while.
     has_spells: bool,
+    /// Whether one of its links is tight. A crowd that took companions for that link's passing loss
+    /// would fill it, so a first companion then needs as much evidence as a later change.
+    pub link_tight: bool,
 }
 
 #[derive(Default)]
@@ -123,6 +126,7 @@ impl ProtectionChoice {
             run: 0,
             last_arrival: Time::default(),
             has_spells: false,
+            link_tight: false,
         }
     }
 
@@ -233,6 +237,7 @@ impl ProtectionChoice {
         let trials = || self.trials.iter().zip(CHOICES);
         let step = |choice| match self.chosen {
             chosen if self.is_free && choice > chosen => EARLY_STEP / 2.0,
+            None if self.link_tight => STEP_UP,
             None if self.periods < EARLY_PERIODS => EARLY_STEP,
             None => 1.0,
             chosen if choice > chosen || self.is_free => STEP_UP,
@@ -289,9 +294,19 @@ mod tests {
         spell: f64,
         loss: impl Fn(u32) -> f64,
     ) -> Vec<Option<Protection>> {
+        choices_below(false, seed, pace, spell, loss)
+    }
+
+    fn choices_below(
+        link_tight: bool,
+        seed: u64,
+        pace: u32,
+        spell: f64,
+        loss: impl Fn(u32) -> f64,
+    ) -> Vec<Option<Protection>> {
         let layout = Layout::new(ObjectId([0; 32]), 1 << 30, 18).unwrap();
-        let (mut choice, mut rng) =
-            (ProtectionChoice::new(layout, 96), SmallRng::seed_from_u64(seed));
+        let mut choice = ProtectionChoice { link_tight, ..ProtectionChoice::new(layout, 96) };
+        let mut rng = SmallRng::seed_from_u64(seed);
         let (mut lost, mut damaged) = (0, false);
         let second = |second: u32| {
             for packet in second * pace..(second + 1) * pace {
@@ -330,6 +345,18 @@ mod tests {
             let right = runs.filter(|choice| *choice == expected).count();
             assert!(right >= 950, "{right} of 1000 for {loss} in spells of {spell} at {pace}");
         }
+    }
+
+    #[test]
+    fn below_a_tight_link_only_loss_that_lasts_calls_for_a_companion() {
+        let takes_one = |link_tight, lasts: u32| {
+            let loss = |second| if (8..8 + lasts).contains(&second) { 0.1 } else { 0.0 };
+            choices_below(link_tight, 1, 55, 1.0, loss).iter().any(Option::is_some)
+        };
+        assert_eq!(
+            [takes_one(false, 15), takes_one(true, 15), takes_one(true, 100)],
+            [true, false, true]
+        );
     }
 
     #[test]

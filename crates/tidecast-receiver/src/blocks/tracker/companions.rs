@@ -29,6 +29,11 @@ impl BlockTracker {
         self.choice.note_packet(arrived, lost, parity, self.needed.len());
     }
 
+    /// Takes in the edge's word on whether one of the console's links is tight.
+    pub fn set_link_tight(&mut self, tight: bool) {
+        self.choice.link_tight = tight;
+    }
+
     /// Says which companion of a joined channel the console is on.
     pub fn protect(&mut self, channel: ChannelIndex, companion: Option<Companion>) {
         self.windows.protect(channel, companion);
