@@ -365,7 +365,10 @@ impl Session {
             return Err(Violation);
         }
         shared.stats.reports.add(1);
-        self.links.attachment.protection = report.protection;
+        let links = &mut self.links.attachment;
+        if std::mem::replace(&mut links.protection, report.protection) != report.protection {
+            links.update(self.grants.channels());
+        }
         if !self.place.speaks() {
             return Ok(());
         }
