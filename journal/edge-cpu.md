@@ -53,8 +53,20 @@ kind. Both builds send the same bytes, and BLAKE3 took the same time in each, wh
 Half of the loss is twice as many sends: 97 channels every millisecond, against 76 every two. An earlier trial of 2 ms bursts gained
 only 5%, and was misread: it left most of the sends, probably because the fastest channels then exceed one batch and keep the thread
 at its pace for catching up. A quarter is read-ahead, after which a block is out of cache when its parity is made and its symbols are
-copied. Both stay. Consoles measure delay by short bursts, a slow disk must not stall a channel, and an edge sends only a twentieth
-of a title's channels.
+copied.
+
+Two changes won part of it back (2351bfa). The thread that reads and proves a block now makes its parity too, which fell from 9% of the
+profile to 3%. A transmitter with over 40 channels wakes less often, and a channel's whole burst fits its buffer. That helps a small
+fleet, or a large one with many titles. An edge with a few channels on each thread keeps its bursts of 1 ms, by which consoles measure delay.
+
+| In turn on one machine, nine runs each | Gbit/s a core |
+|---|---|
+| 400fe04 | 8.7 to 11.6 |
+| Before | 5.8 to 6.6 |
+| After | 7.6 to 8.8 |
+
+The rest is not regained. Packets are smaller, to fit tunnels, so each byte bears more of a packet's fixed cost. And 50 ms of read-ahead
+at 10 Gbit/s is 60 MB, so symbols come from memory and not from cache. It stays, since a slow disk must not stall a channel.
 
 ### Many edges on one machine
 
@@ -82,7 +94,9 @@ whenever it is touched, so each touch costs 10 to 20 µs whatever it does. The c
 | Huge pages for the heap | 90 to 83 µs in one pair, and within the noise in others | No |
 | mimalloc, preloaded | 68 µs, against 73 for glibc with huge pages, in the one pair that kept all its members. It would be every console's allocator too | No |
 
-What is left is 16 µs for the member and 30 to 39 for its five symbols of repair a second. Repair at unicast's best speed would
+Since then acknowledgements of repair wait for the next report, the sweep skips links that have no news, and a turn's buffer is sized once.
+A member now sends 0.37 packets a second, and the profile is still flat: the kernel has 24%, the allocator 12%, and no function over 5%.
+Two thirds of the cost is a member's five symbols of repair a second. Repair at unicast's best speed would
 still take over a core for 100,000 members, so the target needs less repair, or repair that does not go through a QUIC stream.
 
 ### A shard that fell behind stayed behind
@@ -92,9 +106,8 @@ acknowledgement that waits 25 ms in the edge's socket looks like silence, which 
 acknowledgement. Now timers run only up to the last datagram read while more are waiting, and pings are 25 ms apart. The first
 change alone was not enough: one run of 10,000 still stuck, perhaps because the stand-ins were late too.
 
-A shard that is offered more than it can carry still drops some members as well as refusing newcomers. With 20,000 offered to one
-shard, about 2,300 connections were closed and 21 members were taken off their channels. The cause was not traced, and the stand-ins,
-which retry at once, were short of CPU too.
+A shard that is offered more than it can carry still drops some members as well as refusing newcomers. Of 100,000 offered to three
+shards, about 3,000 connections were lost while stand-ins retried at once. With a console's budget for retries, and the edge's later changes, 57 were. Their cause was not traced.
 
 ## Reading for unicast
 

@@ -26,7 +26,7 @@ state of its console's budget showed 967 *first* tries a second, where only 240 
 acknowledgements to any packet that it sends, and each had reset the budget. A budget now resets only when a packet is acknowledged
 for the first time. With that and [slower reports](reports.md) the lab's peak was 3,444.
 
-## The outage: three designs
+## The outage
 
 `outage-recovery` collapsed a minute before its cut. The count showed why. At 50 arrivals a second, trains took 6 Mbit/s of the
 14, the search for a packet size 2.5, and handshakes 0.7, and only part of the trains was on any link's account. Once the link dropped
@@ -53,9 +53,56 @@ These variants of the second design ran in the simulation, which was within 0.05
 | 12% | 2.30 | 2.73 |
 | 20% | 1.99 | 2.12 |
 
-The bound of 1.5 is still missed. Twelve times the planner's search, half or twice the tolls on joins, and cheaper unicast for the last
-blocks all left p99 between 1.58 and 1.61. On a link with room to spare, 200 consoles gave 1.46 and 1.61 after the same cut. So most of what
-is left seems to be the wait for a gap to come round on a long segment, which would take another channel plan to shorten.
+Twelve times the planner's search, half or twice the tolls on joins, and cheaper unicast for the last blocks all left p99 between 1.58
+and 1.61. We blamed the wait for a gap to come round, and were wrong: 300 consoles on the same link reach 1.41 after the same cut.
+
+### Where the slowest consoles' time went
+
+Later work on acknowledgements and rate control brought p99 to 1.52 (seed 5) and 1.57 (seed 11). The cut itself is 0.11 of that, and headers
+0.08. The logs of the slowest 60 consoles showed five causes. Four were cured.
+
+| Cause | Cure |
+|---|---|
+| Holding off, a console could ask for new channels but not give old ones back, and was thrown off all of them as a hoarder | The limit is doubled while it holds off |
+| After a missed block the planner acted on a greedy schedule for 2 s, and the link carried joins that the search then undid | On a tight link it searches at once |
+| Unicast went in turns of two symbols, so in a long queue one last block took 18 s | On a tight link a turn finishes the block |
+| The link's queue was taken for a slow leave, and the train that would disprove it was refused for up to 30 s | On a tight link only loss counts |
+| One newcomer in a hundred got no first train, guessed its line, and overfilled it every half minute | None: see below |
+
+These are lab runs of seed 11, one each, so a difference of 0.02 may be chance.
+
+| Build | p99 |
+|---|---|
+| Before (353edfa) | 1.570 |
+| The first three cures, and no repair of a broken block that lies next to a gap | 1.496 |
+| That, with no further joins while three await an answer, and a toll on channels not yet asked for | 1.508, and one console did not finish |
+| **The four cures** | 1.479, and 1.490 with other later changes (ef09595) |
+| That, with no such repair, and last blocks bought at 30 to 1 though unicast is dear | 1.468 |
+
+The rows that are not kept were never committed. The fifth gains too little to risk the crowd of `implosion` buying its last blocks
+together. The second and third cures were first made for every link. There the turns left a narrow link 60% idle in one test, and the search put
+one seed of the hostile members' test over its limit, for a reason that was not traced.
+
+A simulation of 3,000 consoles takes 8 minutes, so we tried one with a quarter to a sixth of the crowd and of the link's spare room.
+It matched the median, but not the tail: with six edges one train filled an edge's share of the link, and with one or two nothing went wrong.
+
+### The cliff
+
+Letting first trains take a third of the link, not a quarter, gave 1.499 and 1.487 (seeds 5 and 12), against 1.477 and 1.491, and was dropped.
+Taking leaves for fast from the start on a tight link was tried on top of it, and both runs collapsed: a quarter to two fifths of the consoles did not finish,
+and thousands were on a channel without its key. We blamed that change and dropped it. Then ef09595, which has neither, collapsed on seed 12.
+
+The second guess was companions, which consoles took for the link's own loss: multicast grew from 7.8 to 9.4 Mbit/s. Below a tight link a first companion now needs
+ten bad periods. That kept multicast at 7.9 and left 29 consoles unfinished in place of 1,226, but the run still broke a promise.
+
+The edges' logs then showed that the trouble began at 54 s, before the cut. A handout of keys fills a tight link to 94%, and newcomers' first trains went on top
+of that without a booking. The link dropped packets and was blamed. First trains are now booked like other packets, though they still leave at once. In the first 68 s
+of seed 12, the link then dropped 82 packets in place of 2,604.
+
+That removes the trigger and not the cliff. A tight link that is wrongly blamed while a crowd arrives did not recover in those runs, and why it did not is not understood.
+
+The margin is thin. With 12% less link, that small simulation gave 1.64 to 2.0 with or without the cures. After the cut, 3,000 consoles ask
+for their keys afresh, which takes the link up to 10 s. Keeping a console's grants through an outage would save most of that, and was not built.
 
 ## What failed on the way
 
