@@ -93,11 +93,11 @@ Taking leaves for fast from the start on a tight link was tried on top of it, an
 and thousands were on a channel without its key. We blamed that change and dropped it. Then ef09595, which has neither, collapsed on seed 12.
 
 The second guess was companions, which consoles took for the link's own loss: multicast grew from 7.8 to 9.4 Mbit/s. Below a tight link a first companion now needs
-ten bad periods. That kept multicast at 7.9 and left 29 consoles unfinished in place of 1,226, but the run still broke a promise.
+ten bad periods. On the build with the two dropped changes, that kept multicast at 7.9 and left 29 consoles unfinished in place of 1,226, but the run still broke a promise.
 
 The edges' logs then showed that the trouble began at 54 s, before the cut. A handout of keys fills a tight link to 94%, and newcomers' first trains went on top
 of that without a booking. The link dropped packets and was blamed. First trains are now booked like other packets, though they still leave at once. In the first 68 s
-of seed 12, the link then dropped 82 packets in place of 2,604.
+of seed 12, the link then dropped 82 packets in place of 2,604. Whole runs of seeds 5, 11 and 12 gave 1.473, 1.485 and 1.480 (0217e34).
 
 That removes the trigger and not the cliff. A tight link that is wrongly blamed while a crowd arrives did not recover in those runs, and why it did not is not understood.
 
