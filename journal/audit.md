@@ -68,26 +68,47 @@ Three alarms were the checkers' own faults:
   and unicast went on, that looked like a key too many. The limit is then the time at which the keys were due to end.
 - **Limits in the simulation**, seeds 12778 and 16221. It learnt of a closed session one step after the edge had given its place away.
 
+## Tokens, certificates, restores and the SDK
+
+The lab has no tokens that expire, no certificates to renew and no C library, so `sdk_drill.py` tries those with real clients. The first drill uses
+`tidecast up`, whose edges can't be cut off from each other and whose network the C library can't use. So this one uses the kernel's network, in a namespace.
+It found no fault in the product. To see that it can fail, it was run through two wrappers of the program:
+
+| The wrapper | What the drill reported |
+|---|---|
+| Confirms revocations and removals without making them, and changes four bytes of a title | 62 `served-while-banned`, 27 `revoked-admin-obeyed`, 24 `wrong-byte` and 12 `wrong-copy` |
+| Deletes the record of changes before `restore` | 27 `served-while-banned` |
+
+The old mix `blackout` did find a regression. A fleet whose disks are all old is now held, and the lab had no operator to resume it, so 71 of 80 consoles
+were refused until the time limit. Since accd821 the lab resumes the fleet. The mix was not changed.
+
 ## The latest full run
 
-This was on 39df090, on machines of 8 cores, with each scenario run once. About 9 million packets showed no reused nonce, wrong byte,
-leaked secret or late lockout.
+This was on 45b24fe. Scenarios ran on machines of 8 cores, and the SDK drills and the simulation on one of 32. Over 11 million packets showed no reused nonce,
+wrong byte, leaked secret or late lockout.
 
 | What | Result |
 |---|---|
-| 18 fixed mixes, both drills, 7 random mixes | Clean, but for `many-down`'s gap of 2.14 s. An eighth random mix was stopped before it ended |
-| Worst figures in those | Silence 9.30 s in `lossy` (limit 10), gap at a failover 0.57 s (1), lockout on the wire 18.52 s (19) |
-| `failover`, `rotation`, `overload`, and `halved-link`, `one-metro` and `shallow-link` from `extra/` | Clean, with every expectation met |
-| `implosion`, on two machines | **Promise 3 broke**, with a silence of 10.34 s, while the fabric was late with 0.3% of packets. Four expectations were missed: p99 stretch was 1.69 (bound 1.45), with 2,158 refusals (bound 0) |
-| Simulation: `faults --seed 10000 --count 9000` | **One failed.** In seed 17939 a lone edge is dead for 12 s, and a console on a line with bursts of loss has not found it 10 s after it returns |
-| Simulation: 20 seeds of `large`, 100 of `hostile` | All passed |
+| 19 fixed mixes, and both command-line drills | Clean |
+| Worst figures in those | Silence 9.95 s in `queue` (limit 10), and 8.02 s elsewhere. Gap at a failover 0.67 s (1). Lockout on the wire 19.15 s in `frozen` (19, and the time to commit) |
+| Both SDK drills: 972 downloads, 375 HTTP requests and 19 faults | Clean. The longest silence was 2.96 s |
+| Random mixes 401 to 412 | **One failed.** In 402, 13 of 70 consoles had not completed after 480 s |
+| `failover`, `rotation` and `overload`, first run | **All three missed bounds on stretch**, and kept every promise. Their machine was short of CPU |
+| The same three, each on another machine | Clean, with every expectation met. p99 stretch was 1.21 in `failover` |
+| Simulation: `faults --seed 300000 --count 10000` | **Two broke promise 3** |
+| Simulation: 200 seeds of `hostile` from 300000 | **One failed.** In 300144 the mean console took 18.9 s with hostile members, and 14.6 s without. That seed passes on b8f56a3 |
+| Simulation: 20 seeds of `large` from 300000 | All passed |
 
-`extra/fleet-restart`, `extra/homes` and `extra/sustained-forging` were last run on 04b9fb1. They kept every promise, but the first
-two missed their bounds on stretch: a p99 of 1.90 in one, and up to 3.73 on plain Wi-Fi in the other.
+`implosion` and the scenarios of `extra/` were not part of it.
 
-Five changes to the product followed, up to 0c72f04. On that build, **`implosion` passed** on the same two machines: p99 stretch 1.21,
-no refusal, 0.21% by unicast, a silence of 4.2 s, and 4.6 s of consoles' CPU a gigabyte. `short`, `lossy`, `narrow`, `starved`, `bounce`
-and `one-street` were clean. Nothing else was run again.
+- **Mix 402** is slow, not stalled. All 13 are on lines of 2 to 3 Mbit/s, beside a BBR download and behind a gateway that caps multicast at 1 Mbit/s. The rival took
+  68 to 84% of the line, where half is the aim, and they had 75 to 96% of their bytes. On b8f56a3, on a busier machine, 36 did not complete.
+- **The first machine** lost half its CPU time to its hypervisor, as `top` showed during `rotation`. p99 stretch was 1.84 in `failover` (bound 1.5), 2.32 for the homes in
+  `rotation` (1.5), where 4 consoles did not complete, and 1.69 for the early crowd of `overload` (1.45). That capture of `rotation` was not audited to the end, so its
+  promises rest on the lab's own checks. With no capture, on the machine of 32 cores, `failover` had 1.21, and so did the early crowd.
+- **Seed 305060** is the [known limit](fault-seeds.md#what-is-left): a console's edge freezes on a line that has just begun to lose a fifth of its packets, and none of its nine probes is answered.
+- **Seed 304365** has a fifth of packets lost, every edge frozen for 3 s, and then the console killed. Its wait ran out during the new process's handshake. Both seeds fail on b8f56a3 too.
+- **`queue`** has no margin on promise 3. An earlier run, on b8f56a3, had 9.17 s.
 
 ## Are the changed tests as strict?
 
@@ -115,6 +136,23 @@ Every test function of 400fe04 was matched by name with today's, and each differ
 | The edge swap, the drain's health check, the full disk, taking an edge out, restarting at once | More is asserted, or sooner | Stricter |
 | The fourth companion | Counts, ranges and the recorded hash | As strict. The audit recomputes the new parity from the manual |
 | 33 tests whose names are gone | Besides those above, they are renamed, or tested the old rate control, rationing and `MC_INTEGRITY` | Sound, as their code is gone. The test that a slight change in the crowds leaves the open tiers as they are was lost. It is restored, with a margin in the allocator to meet it |
+
+The same was done for the tests of a1aa80b against those of 45b24fe, with their helpers and the simulation's checks. The standard scenarios are unchanged.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_full_fleet_stays_busy_and_those_who_wait_cost_it_little` | After it failed, its latecomer was compared with itself on an idle fleet, and no longer with the first console | **Weaker, and it hid a real fault**: a console tested its leaves one turn late, which the old comparison caught and the new one passed. **Restored**, so both comparisons apply. It gives 1.005 at worst, against 1.05 |
+| `short_pauses_add_up` | After it failed, it allowed a second jump | The old test was wrong. A separate model gives jumps at 4.0 and 8.1 s, with four real pauses between them, and a jump only makes an edge ask for the time. **Tightened**: jumps must be three pauses apart |
+| `trains_are_limited_to_a_proven_address_…` | It lost its case of another address, as that check moved to the server | **Weaker**: with the server's check removed, the sender's tests still passed. **Restored** as `no_train_goes_to_an_address_that_the_console_only_claims`, which then fails |
+| `a_console_with_any_clock_accepts_the_fleet` | Certificates now expire | As strict. It pins the last second, and keeps both old cases for a certificate that never expires |
+| The fleet tests' `restore` | It also deletes the counter of writes | Sound. The old tests keep their unnoticed rollback, and new ones cover the hold |
+| `a_larger_crowd_gets_more_but_a_small_one_is_not_starved` | A link of 60 Mbit/s, where it was 100 | Changed by design. The old input is pinned in a new test, where all three crowds get the same |
+| Three assertions that an empty file is refused | Deleted | Sound. An empty file is now a title, with a test of its own |
+| `a_fleet_and_a_partial_download_of_version_1_open_whole` | The old token is accepted, and then revoked | Stricter |
+| `three_lines_of_tiers_bring_every_segment_round_…` | The number of blocks is computed | As strict. The bound is still the fastest download's time |
+| The rate controller's test lines | They send a train's head at once | Sound, as edges now do. No bound changed |
+| `retries_add_nothing_to_the_log`, and the mending of a partial file | One counts a new command too, and the other runs twice | As strict, or stricter |
+| `members_keep_their_speed_while_…`, the restart of every edge, the edge swap, a file that can't be published | A tighter bound on load, or more assertions | Stricter |
 
 ## Is the median of three as strict?
 
@@ -167,4 +205,4 @@ planted slowdown in `tests/planted.rs` now goes through the trial's own `compare
 ## What would make it stronger
 
 The consoles' event logs are not in a run's folder, and the capture doesn't show members. So silences, and the time of a revoked
-console's last opened packet, are taken from the lab's rows. Only the wire is checked from raw evidence.
+console's last opened packet, are taken from the lab's rows. Only the wire, and the SDK drill's own clients, are checked from raw evidence.
