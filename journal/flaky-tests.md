@@ -98,13 +98,26 @@ both times, on a message that had been reworded. The commands' tests take 8.5 mi
 A CI run once failed 17 tests because its disk was full. `.ci/run` leaves about 5 GB in `target/` without incremental builds. Its temporary files peak at
 3.1 GB when 24 of the commands' tests run at once, and are deleted as each ends.
 
-## Still flaky: shaped lines with slow leaves
+## Shaped lines with slow leaves
 
 `shaped_lines_with_slow_leaves_are_served_by_multicast` failed 2 of 18 runs on a busy machine. One home's line carried up to 1.6 copies, where 1.13 is usual and 1.25 the
-bound. The consoles' logs show two causes, both in the product:
+bound. The consoles' logs showed two causes, both in the product.
 
-- **A slow leave tests as fast.** The request for the test's train carries word of the leave. With three consoles the channel then often has no member, so the edge stops it, and the
-  train finds room. The console later swaps a whole line of channels at once, and overflows it for 2 s. In a large crowd the channel runs on. Holding back word of
-  the leave until the test has ended should mend it, and has not been built.
-- **A console takes its own queue for another download's.** A budget 0.5% over the line fills a buffer of 20 ms, and the next train finds it full. Counting a visible, flat queue as
-  the console's own cut those verdicts from 4 in 63 downloads to 1 in 81. The test still failed 3 of 24 runs, so that change was not kept.
+**A slow leave tested as fast.** The request for the test's train carries word of the leave. With three consoles the channel then often had no member, so the edge stopped it, and the
+train found room. The console later swapped a whole line of channels at once, and overflowed it for 2 s. In a large crowd the channel runs on.
+
+Now the edge counts a member for a channel that a console left in the 0.5 s before its train, until that train ends. The console holds no key for it, so the limits
+on held channels are as they were. Holding back word of the leave was the other option, and was not built. Any request for a channel must take that word along, to stay
+within those limits, and the planner asks for its next channels at about that time.
+
+| | Slow leaves that tested as fast | Runs that failed |
+|---|---|---|
+| Before | 53 of 75 | 2 of 18 |
+| After, eight runs at once on 8 cores | 0 of 72, in the 24 runs that were logged | 0 of 48 |
+
+The edge can't tell a leave's test from another train, so any train has this effect. What that costs the backbone in a large run was not measured. A test that begins over 0.5 s after
+word of the leave can still find the channel stopped.
+
+**A console takes its own queue for another download's.** This is not mended. A budget 0.5% over the line fills a buffer of 20 ms, and the next train finds it full. Counting a visible, flat queue as
+the console's own cut those verdicts from 4 in 63 downloads to 1 in 81. The test still failed 3 of 24 runs then, so that change was not kept. Two of the 144 lines in the runs above
+carried 1.22 and 1.247 copies, and the rest at most 1.18. Those two were not logged, so their cause is not known, and the test may still fail now and then.

@@ -34,6 +34,8 @@ const CONFIRM_LEAD: Duration = Duration::from_millis(1200);
 const CONFIRM_WAIT: Duration = Duration::from_secs(2);
 /// Reports are at most this far apart, and acknowledgements ride with them.
 const MAX_ACK_DELAY: Duration = Duration::from_millis(6500);
+/// A train that begins this soon after word of a leave may be a test of that leave.
+const TESTED_WITHIN: Duration = Duration::from_millis(500);
 
 pub(super) type Tell<'a> = &'a mut dyn FnMut(ToConsole<'_>);
 
@@ -59,6 +61,8 @@ struct Grant {
     state_sequence: u64,
     /// The slot of its last shortfall, so that each counts once.
     last_short: Option<u64>,
+    /// When the console last left it by choice.
+    left_at: Option<Time>,
 }
 
 impl Grants {
@@ -131,6 +135,7 @@ impl Grants {
                 sources: sources.clone(),
                 state_sequence: 0,
                 last_short: None,
+                left_at: None,
             });
             self.channels.len() - 1
         });
@@ -190,9 +195,30 @@ impl Grants {
             if state.state == ChannelState::Left(Reason::HighLoss) {
                 self.silent_senders.note_silence(now, self.channels[place].sources[0]);
             }
+            if state.state == ChannelState::Left(Reason::Unspecified) && self.channels[place].held {
+                self.channels[place].left_at = Some(now);
+            }
             if state.state != ChannelState::Joined {
                 self.release(place, shared, channel_map);
             }
+        }
+    }
+
+    /// Has the channels that the console has just left sent until its train ends. A channel that
+    /// stopped would make room on the line, and a slow leave would test as fast.
+    pub fn note_train(
+        &self,
+        (now, ends): (Time, Time),
+        shared: &SharedState,
+        channel_map: &ChannelMap,
+    ) {
+        let is_new = |grant: &&Grant| grant.left_at.is_some_and(|at| now - at < TESTED_WITHIN);
+        for grant in self.channels.iter().filter(is_new) {
+            let mut demand = shared.demand();
+            let title = demand.title(&channel_map.title);
+            let until = title.tested.entry(grant.channel).or_default();
+            *until = ends.max(*until);
+            demand.news |= title.members[usize::from(grant.channel)] == 0;
         }
     }
 

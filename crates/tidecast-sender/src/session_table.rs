@@ -146,6 +146,13 @@ impl SessionTable {
         }
     }
 
+    /// Notes that a console is being sent a train, which takes this long.
+    pub fn note_train(&self, now: Time, session_id: SessionId, length: Duration) {
+        if let Some(Some(Entry::Admitted(session))) = self.entries.get(session_id) {
+            session.grants.note_train((now, now + length), &self.shared, &session.channel_map);
+        }
+    }
+
     /// Whether the links to an address have room for a handshake. If so, it is charged to them.
     pub fn afford_handshake(&self, now: Time, address: IpAddr) -> bool {
         self.fleet_view.links.afford_handshake(now, address.to_canonical())

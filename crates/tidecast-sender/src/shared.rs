@@ -14,6 +14,7 @@ use tidecast_wire::companion::Protection;
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::message::{ChannelStatus, LOSS_BUCKETS};
 use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::time::Time;
 
 /// Distinct shortfalls of one title that wait for the next heartbeat.
 const MAX_TALLIED_SHORTFALLS: usize = 4096;
@@ -52,6 +53,8 @@ pub(super) struct TitleDemand {
     pub members: Vec<u32>,
     /// Channels that a member was on when its connection ended, since the last heartbeat.
     pub abandoned: BTreeSet<ChannelIndex>,
+    /// Channels whose leaves a train may be testing, and when the last such train ends.
+    pub tested: BTreeMap<ChannelIndex, Time>,
     /// Member-seconds since the last heartbeat, by source symbols lost in a block.
     pub losses: [f32; LOSS_BUCKETS],
     /// The companions that members have asked for since the last heartbeat.
@@ -130,6 +133,12 @@ impl Demand {
 }
 
 impl TitleDemand {
+    /// Each channel's members. One whose leave is being tested has at least one.
+    pub fn counts(&self) -> impl Iterator<Item = u32> {
+        let channels = (0..).zip(&self.members);
+        channels.map(|(channel, count)| u32::from(self.tested.contains_key(&channel)).max(*count))
+    }
+
     pub fn count_shortfall(&mut self, channel: ChannelIndex, number: u64) {
         if let Some(count) = self.shortfalls.get_mut(&(channel, number)) {
             *count += 1;

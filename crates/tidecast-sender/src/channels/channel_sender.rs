@@ -243,7 +243,7 @@ impl ChannelSender {
         demand.titles.retain(|title, demand| {
             if let Some(title_state) = self.title_states.get_mut(title) {
                 let first = items.len();
-                title_state.tell_demand(demand, refresh, items);
+                title_state.tell_demand(now, demand, refresh, items);
                 items[first..].iter().for_each(|item| title_state.hear(now, self.me, item));
             }
             demand.receivers > 0

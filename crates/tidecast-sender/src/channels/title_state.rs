@@ -140,13 +140,19 @@ impl TitleState {
     /// Whether a channel has gained its first member here, and may have none elsewhere by the next
     /// heartbeat.
     pub fn has_pressing_news(&self, demand: &TitleDemand) -> bool {
-        let mut channels = demand.members.iter().zip(&self.told).zip(&self.elections);
-        channels.any(|((count, told), election)| *count > 0 && !told && election.members() < 3)
+        let mut channels = demand.counts().zip(&self.told).zip(&self.elections);
+        channels.any(|((count, told), election)| count > 0 && !told && election.members() < 3)
     }
 
     /// Turns what this edge's consoles have said into items. Counts of members go out when they
     /// rise from or fall to zero, and otherwise only if `refresh` is set.
-    pub fn tell_demand(&mut self, demand: &mut TitleDemand, refresh: bool, items: &mut Vec<Item>) {
+    pub fn tell_demand(
+        &mut self,
+        now: Time,
+        demand: &mut TitleDemand,
+        refresh: bool,
+        items: &mut Vec<Item>,
+    ) {
         let title = self.channel_map.title.number;
         let mut losses = mem::take(&mut demand.losses).to_vec();
         while losses.last() == Some(&0.0) {
@@ -157,7 +163,8 @@ impl TitleState {
         items.extend(protections.map(|protection| Item::Protected { title, protection }));
         let abandoned = mem::take(&mut demand.abandoned).into_iter();
         items.extend(abandoned.map(|channel| Item::Abandoned { title, channel }));
-        for ((channel, &count), told) in (0..).zip(&demand.members).zip(&mut self.told) {
+        demand.tested.retain(|_, until| now < *until);
+        for ((channel, count), told) in (0..).zip(demand.counts()).zip(&mut self.told) {
             if mem::replace(told, count > 0) != (count > 0) || (refresh && count > 0) {
                 items.push(Item::Members { title, channel, count });
             }

@@ -310,7 +310,12 @@ impl Server {
                                             .afford_probe(moment.now, session_id, bits, first)
                                 })
                             });
-                            train.into_iter().for_each(|train| trains.start(session_id, train));
+                            if let Some(train) = train {
+                                if let Some(length) = train.length() {
+                                    sessions.note_train(moment.now, session_id, length);
+                                }
+                                trains.start(session_id, train);
+                            }
                         } else if let Message::Own(Request::CanWait(can_wait)) = message {
                             if let Some(entry) = hosted.table.get_mut(session_id) {
                                 entry.connection.set_can_wait(can_wait);

@@ -130,6 +130,11 @@ impl Trains {
 }
 
 impl Train {
+    /// The longest that it takes, unless it is the one packet that declines a probe.
+    pub fn length(&self) -> Option<Duration> {
+        (self.packets > 1).then(|| self.spacing * self.packets)
+    }
+
     fn transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Transmit {
         let began = *self.began.get_or_insert(now);
         let sent_micros = (now - began).as_micros() as u32;

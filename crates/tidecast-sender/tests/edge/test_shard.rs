@@ -8,8 +8,8 @@ use std::time::Duration;
 use tidecast_sender::{Connections, Limits, SessionId, SessionTable};
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::frame::Frame;
-use tidecast_wire::ids::ChannelIndex;
-use tidecast_wire::message::{Message, Notice, Request, ToConsole};
+use tidecast_wire::ids::{ChannelId, ChannelIndex};
+use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 use tidecast_wire::token::Claims;
@@ -40,6 +40,8 @@ pub struct Transcript {
     /// What tokens say. Any other text is a token for that identity, with no limits.
     pub tokens: BTreeMap<&'static str, Claims>,
     pub wall_clock: u64,
+    /// The channel that was last announced.
+    pub channel: Option<ChannelId>,
     announced: Option<IpAddr>,
 }
 
@@ -59,6 +61,7 @@ impl Connections for Transcript {
             Message::Draft(Frame::Key(key)) => Told::Key(key.sequence),
             Message::Draft(Frame::Leave(_)) => Told::Leave,
             Message::Draft(Frame::Announce(announce)) => {
+                self.channel = Some(announce.channel);
                 return self.announced = Some(announce.source);
             }
             Message::Own(Notice::Announced { channel, standbys, .. }) => {
@@ -141,8 +144,11 @@ impl TestShard {
     }
 
     pub fn say(&mut self, session_id: SessionId, request: Request) -> Vec<Told> {
+        self.send(session_id, Message::Own(request))
+    }
+
+    pub fn send(&mut self, session_id: SessionId, message: ToEdge<'_>) -> Vec<Told> {
         let Edge { now, catalogue, store, .. } = &mut self.edge;
-        let message = Message::Own(request);
         self.session_tables[session_id % 2].hear(
             moment(*now, catalogue),
             session_id,

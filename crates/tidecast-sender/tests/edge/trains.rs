@@ -1,16 +1,20 @@
-//! Where a whole server sends trains, since a console could aim them at another's address.
+//! Where a whole server sends trains, since a console could aim them at another's address, and
+//! which channels they keep running.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use tidecast_quic::{Arrival, Endpoint};
 use tidecast_sender::{Host, Server, ServerConfig};
 use tidecast_trust::{EdgeConfig, EdgeSpec, FLEET_SERVER_NAME, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::{Catalogue, Provider};
+use tidecast_wire::frame::{ChannelState, Frame, Reason, State};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::message::{Message, Request};
 use tidecast_wire::probe::{Probe, ProbePacket};
 use tidecast_wire::token::Claims;
 
+use crate::test_shard::TestShard;
 use crate::{Edge, LINE_BPS, address, moment, room_for};
 
 struct Trusting;
@@ -89,4 +93,24 @@ fn no_train_goes_to_an_address_that_the_console_only_claims() {
     ask(home, Some(Request::Hello { token: "1".into(), name: "patch".parse().unwrap() }));
     assert!(ask(home, Some(probe.clone())).contains(&home));
     assert!(!ask(victim, Some(probe)).contains(&victim));
+}
+
+#[test]
+fn a_channel_that_was_just_left_is_sent_until_the_train_ends() {
+    // The leave is at 1 s, and the train takes 1 s.
+    for (train_at, is_kept) in [(1000, true), (1300, true), (1600, false)] {
+        let mut shard = TestShard::new(room_for(1));
+        shard.enrol(0);
+        shard.run_until(1000);
+        let channel = shard.transcript.channel.unwrap();
+        let left = State { channel, sequence: 1, state: ChannelState::Left(Reason::Unspecified) };
+        shard.send(0, Message::Draft(Frame::State(left)));
+        shard.run_until(train_at);
+        shard.session_tables[0].note_train(shard.edge.now, 0, Duration::from_secs(1));
+        let sent = [800, 1000, 1300, 2000].map(|millis| {
+            shard.run_until(train_at + millis);
+            !std::mem::take(&mut shard.edge.output.numbers).is_empty()
+        });
+        assert_eq!((sent[1], sent[3]), (is_kept, false), "with a train at {train_at} ms");
+    }
 }
