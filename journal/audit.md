@@ -110,6 +110,9 @@ wrong byte, leaked secret or late lockout.
 - **Seed 304365** has a fifth of packets lost, every edge frozen for 3 s, and then the console killed. Its wait ran out during the new process's handshake. Both seeds fail on b8f56a3 too.
 - **`queue`** has no margin on promise 3. An earlier run, on b8f56a3, had 9.17 s.
 
+One change to the sender followed, in 2e699fd. On that build `short`, `homes`, `one-street`, `many-down`, `split`, `no-quorum`, `queue` and `lossy` were clean.
+Of 2,000 `faults` seeds from 310000, **311819 broke promise 3**, under bursts that lose a fifth of all packets. It fails on 45b24fe too. So 3 of these 12,000 fresh seeds failed.
+
 ## Are the changed tests as strict?
 
 Every test function of 400fe04 was matched by name with today's, and each difference was read. Most are renames. These are the rest.
