@@ -234,7 +234,7 @@ impl Planner {
     fn reschedule(&mut self, situation: &Situation<'_>, outlook: &Outlook) {
         let elapsed =
             (situation.now - std::mem::replace(&mut self.decided, situation.now)).as_secs_f64();
-        self.search.wait(elapsed);
+        self.search.earn(situation.needed.len());
         self.promised -= elapsed;
         let near = |step: &&Step| step.is_near(outlook);
         let settled: Vec<_> =

@@ -62,7 +62,9 @@ impl Span {
             return Run { wait: 0.0, length: self.blocks(), missed: 0.0 };
         }
         let laps = (position - self.start) / self.lap;
-        let into = (laps - laps.floor()) * self.lap;
+        // This is the planner's innermost step, and on plain x86-64 `floor` is a call.
+        let part = laps - laps as i64 as f64;
+        let into = if part < 0.0 { part + 1.0 } else { part } * self.lap;
         if into >= self.length {
             return Run { wait: self.lap - into, length: self.blocks(), missed: 0.0 };
         }

@@ -16,9 +16,9 @@ const USUAL_SPANS: f64 = 16.0;
 /// times the usual trials, or about 5 ms.
 const MOST_EFFORT: f64 = 40.0;
 /// A console that is short of CPU slips, and must not spend more for that. It saves up for this many
-/// of its longest searches, and earns one in this many seconds.
-const SAVED_SEARCHES: f64 = 4.0;
-const SECONDS_A_SEARCH: f64 = 5.0;
+/// of its longest searches, and earns one by receiving this share of the object, or these bytes.
+const SAVED_SEARCHES: f64 = 3.0;
+const EARNS_A_SEARCH: (f64, f64) = (0.125, (64 << 20) as f64);
 /// What a search gets when that has run out.
 const LEAST_EFFORT: f64 = 2.0;
 
@@ -40,6 +40,9 @@ pub(super) struct Search {
     effort: f64,
     /// The effort that it may spend now.
     credit: f64,
+    blocks_a_search: f64,
+    /// The fewest blocks that have been needed.
+    least_needed: u32,
     trial: Schedule,
     order: Vec<Turn>,
 }
@@ -52,16 +55,21 @@ impl Search {
             rng: SmallRng::seed_from_u64(0),
             effort,
             credit: f64::INFINITY,
+            blocks_a_search: (f64::from(layout.blocks()) * EARNS_A_SEARCH.0)
+                .clamp(1.0, EARNS_A_SEARCH.1 / layout.block_size() as f64),
+            least_needed: layout.blocks(),
             trial: Schedule::default(),
             order: Vec::new(),
         }
     }
 
-    /// Earns the credit for so many seconds.
-    pub fn wait(&mut self, seconds: f64) {
+    /// Earns the credit for the blocks that have come, now that so many are `needed`.
+    pub fn earn(&mut self, needed: u32) {
+        let came = self.least_needed.saturating_sub(needed);
+        self.least_needed -= came;
         let longest = self.effort_for(Occasion::Upset);
-        self.credit =
-            (self.credit + longest * seconds / SECONDS_A_SEARCH).min(longest * SAVED_SEARCHES);
+        self.credit = (self.credit + longest * f64::from(came) / self.blocks_a_search)
+            .min(longest * SAVED_SEARCHES);
     }
 
     /// Adds steps until nothing is left to bring.
@@ -77,9 +85,10 @@ impl Search {
         let effort = self.effort_for(occasion).min(self.credit.max(LEAST_EFFORT));
         self.credit = (self.credit - effort).max(0.0);
         let restart_chance = if occasion == Occasion::Switch { 0.1 } else { 0.6 };
-        // Trials get cheaper toward the end, where they also matter most.
-        let trials =
-            USUAL_TRIALS * effort * (USUAL_SPANS + 4.0) / (outlook.spans.len() as f64 + 4.0);
+        // Trials get cheaper toward the end, where they also matter most. After trouble has left
+        // many spans, each step of a trial is dearer too.
+        let ease = (USUAL_SPANS + 4.0) / (outlook.spans.len() as f64 + 4.0);
+        let trials = USUAL_TRIALS * effort * ease * ease.min(1.0);
         for _ in 0..trials as u32 {
             self.vary(&best.steps, restart_chance, outlook);
             self.trial.replay(&self.order, outlook);
