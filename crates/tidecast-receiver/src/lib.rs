@@ -5,13 +5,13 @@
 
 mod account;
 mod blocks;
+mod circuit_breaker;
 mod client;
 mod congestion_breaker;
 mod connections;
 mod download;
 mod edge_fault;
 mod event;
-mod forgery_breaker;
 mod gateway;
 mod keyring;
 mod lag;

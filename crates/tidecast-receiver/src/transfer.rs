@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::account::Account;
+use super::circuit_breaker::CircuitBreaker;
 use super::congestion_breaker::CongestionBreaker;
-use super::forgery_breaker::ForgeryBreaker;
 use super::outbox::{Outbox, Output};
 use super::recent_loss::{RecentLoss, Totals};
 use super::subscriptions::Subscriptions;
@@ -55,7 +55,7 @@ pub(super) struct Transfer {
     /// Symbols that had been ordered as repair at the last report.
     repair_reported: u64,
     losses: [u32; LOSS_BUCKETS],
-    breaker: ForgeryBreaker,
+    breaker: CircuitBreaker,
     congestion_breaker: CongestionBreaker,
     recent_loss: RecentLoss,
     /// Blocks to order at the next stall.
@@ -98,7 +98,7 @@ impl Transfer {
             allowed_bps: None,
             repair_reported: 0,
             losses: [0; LOSS_BUCKETS],
-            breaker: ForgeryBreaker::default(),
+            breaker: CircuitBreaker::default(),
             congestion_breaker: CongestionBreaker::default(),
             recent_loss: RecentLoss::default(),
             rescue: 1,
@@ -125,7 +125,11 @@ impl Transfer {
             elapsed_ms: (now - self.started).as_millis() as u64,
             missing_blocks: self.layout.blocks() - self.blocks.have.len(),
             channel_packets: self.account.channel_packets,
-            loss_permille: self.recent_loss.permille(self.channel_totals(now)),
+            // The fleet would take a busy console's own drops for a link's, and cut the link.
+            loss_permille: match self.subscriptions.read_delay.is_overrun(now) {
+                true => 0,
+                false => self.recent_loss.permille(self.channel_totals(now)),
+            },
             unicast_symbols: self.account.unicast_symbols,
             queue_delay_ms: self.rate.queue().as_millis().min(u16::MAX.into()) as u16,
             line_bps: self.rate.line_bps() as u64,

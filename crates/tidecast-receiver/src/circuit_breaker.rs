@@ -22,7 +22,7 @@ const SHORTEST_REST: Duration = Duration::from_secs(5);
 const LONGEST_REST: Duration = Duration::from_secs(40);
 
 #[derive(Default)]
-pub(super) struct ForgeryBreaker {
+pub(super) struct CircuitBreaker {
     /// The first and the latest packet of the present flow.
     flow: (Time, Time),
     trial: Option<Trial>,
@@ -43,7 +43,7 @@ struct Trial {
     gained: i64,
 }
 
-impl ForgeryBreaker {
+impl CircuitBreaker {
     pub fn note_packet(&mut self, arrived: Time) {
         let first = if arrived - self.flow.1 > GAP { arrived } else { self.flow.0 };
         self.flow = (first, arrived);
@@ -102,7 +102,7 @@ mod tests {
 
     /// The seconds of a minute in which it rests, if packets come in those that `flows` picks.
     fn resting(flows: impl Fn(u64) -> bool) -> Vec<u64> {
-        let mut breaker = ForgeryBreaker::default();
+        let mut breaker = CircuitBreaker::default();
         let rests = |second: &u64| {
             let now = Time(Duration::from_secs(100 + second));
             if flows(*second) && !breaker.is_resting(now) {
@@ -125,7 +125,7 @@ mod tests {
     #[test]
     fn a_forger_is_put_up_with_while_most_packets_go_into_blocks() {
         for (gained, awaiting, rests) in [(30, 0, true), (60, 0, false), (30, 30, false)] {
-            let mut breaker = ForgeryBreaker::default();
+            let mut breaker = CircuitBreaker::default();
             breaker.note_forgery();
             (0..100).for_each(|_| breaker.note_packet(Time::default()));
             breaker.note_gain(gained);
