@@ -477,7 +477,7 @@ impl DownloadState {
             transfer.blocks.recall_orders();
         }
         if let Some(began) = self.batch_began.take() {
-            transfer.subscriptions.read_delay.note_batch(now - began);
+            transfer.subscriptions.read_delay.note_batch(now - began, transfer.rate.line_bps());
         }
         transfer.subscriptions.end_trails(now, &mut transfer.blocks);
         if watch {

@@ -8,8 +8,10 @@ use tidecast_wire::time::Time;
 
 /// Packets may be handed over in batches, this long after they came off the line.
 const DELAY: RangeInclusive<Duration> = Duration::from_millis(60)..=Duration::from_millis(500);
-/// A socket may overflow in this long, and the loss is in a console's reports for this long.
-const OVERRUN: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(2));
+/// A socket may have overflowed once a batch is this late, and the line has brought these bits meanwhile.
+const OVERRUN: (Duration, f64) = (Duration::from_millis(200), 1.6e6);
+/// What it dropped is in a console's reports for this long.
+const OVERRUN_SHOWS: Duration = Duration::from_secs(2);
 
 pub(crate) struct ReadDelay {
     /// When the latest packet to be handed over came off the line.
@@ -26,8 +28,8 @@ impl ReadDelay {
     }
 
     /// Notes that a batch was handed over `late` after its first packet came off the line.
-    pub fn note_batch(&mut self, late: Duration) {
-        if late > OVERRUN.0 {
+    pub fn note_batch(&mut self, late: Duration, line_bps: f64) {
+        if late > OVERRUN.0 && late.as_secs_f64() * line_bps > OVERRUN.1 {
             self.overrun_at = Some(self.latest + late);
         }
         let late = (late + late / 4 + *DELAY.start() / 2).max(self.delay.mul_f32(0.97));
@@ -36,7 +38,7 @@ impl ReadDelay {
 
     /// Whether packets that were lost lately may have been lost in the console itself.
     pub fn is_overrun(&self, now: Time) -> bool {
-        self.overrun_at.is_some_and(|at| now - at < OVERRUN.1)
+        self.overrun_at.is_some_and(|at| now - at < OVERRUN_SHOWS)
     }
 
     /// The time up to which every packet has been seen.
@@ -61,9 +63,10 @@ mod tests {
     fn only_a_very_late_batch_puts_loss_down_to_the_console_and_not_for_long() {
         let at = |millis| Time(Duration::from_millis(millis));
         let mut delay = ReadDelay { latest: at(1000), ..ReadDelay::new() };
-        delay.note_batch(Duration::from_millis(50));
+        delay.note_batch(Duration::from_millis(50), 1e9);
+        delay.note_batch(Duration::from_millis(400), 5e5);
         assert!(!delay.is_overrun(at(1100)));
-        delay.note_batch(Duration::from_millis(400));
+        delay.note_batch(Duration::from_millis(400), 1e7);
         assert!(delay.is_overrun(at(1500)) && !delay.is_overrun(at(4000)));
     }
 }
