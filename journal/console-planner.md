@@ -60,8 +60,24 @@ the slowest four had 2 to 4% of duplicates. Afterwards, with other changes to th
 
 Ten times the search took the 90th percentile of Wi-Fi consoles from 1.220 to 1.192 in the simulation, where CPU is free. In the lab one search then
 took 50 ms. A host that fell behind made its consoles slip, each slip began a search, and the median stretch was 5.3. So no search takes more than
-about 5 ms, and a console earns one every 5 s and saves up four. Searching at once on a large slip, in place of every 2 s, was worse: the slip was
+about 5 ms, and a console at first earned one every 5 s. Searching at once on a large slip, in place of every 2 s, was worse: the slip was
 usually still growing.
+
+That was not enough. `release-morning` ran three times in turn with 400fe04, on a machine of 32 cores that the hypervisor starved for part of the first two rounds.
+
+| Round | CPU withheld, in core-seconds: 400fe04, 9c58f17 | 400fe04: p99 stretch, longest silence | 9c58f17 |
+|---|---|---|---|
+| 1 | 885, 2,874 | 2.44, 10.4 s | 7.79, 147 s, and 11 unfinished |
+| 2 | 146, 909 | 1.10 | 9.04, 134 s, and 14 unfinished |
+| 3 | 4, 41 | 1.098 | 1.116 |
+
+We first put it down to the host. But those consoles used 12 s of CPU a gigabyte where 2.9 is usual, and a busy loop on every core reproduced it. Long after the loop had ended,
+half of the machine was in the planner. A stall leaves many spans, a trial's cost grows with their square, and the credit counted trials. It was also earned by time, which a stalled console has.
+Trials now fall with that square, and credit is earned by blocks. With 15 s of such starvation on 24 cores the planner left the profile and all 2,000 completed, but p99 was 2.73 and the longest
+silence 15 s.
+
+The fleet had also taken the consoles' own drops for the links', and cut links to under 1% of their rate. A console that has read its socket very late now reports no loss. In the one run with that
+change no link was cut in three minutes, against 20 cuts before. Other load spoiled that run, and it was stopped, so the gain in stretch is not measured.
 
 The price of unicast for the last blocks was 16% of the time for 1% of the object. At 5%, Wi-Fi went from 1.220 to 1.201 at the 90th
 percentile, for 0.18% more by unicast. It is now 10%.

@@ -73,6 +73,6 @@ The same change corrected the model: a queue that gains `g` seconds in a second 
 
 real-morning.toml asks for a median of 1.11 with 0.2% by unicast. Headers and proofs take 0.063 and parity 0.009. Over two fifths of its homes take 2 s to leave, which adds
 about 0.035 to downloads that short, and the median console is one of them. Trains are half of the unicast, as a bucket of 100 ms must be emptied once for the capacity
-and once for the leave. Both costs are fixed for each download, so they vanish in 48 GB. The median would need headers about 9 bytes shorter, which was not built.
+and once for the leave. Both costs are fixed for each download, so they vanish in 48 GB. Single consoles on clean lines have also reached 1.5 and 1.9, for a reason that was not traced. The median would need headers about 9 bytes shorter, which was not built.
 
-A line with neither a bucket nor a queue drops part of every burst in which a sender's packets leave. [Performance](../docs/performance.md) has its figure.
+A line with neither a bucket nor a queue drops part of every burst in which a sender's packets leave. [Performance](../docs/performance.md#real-homes) has its figure.
