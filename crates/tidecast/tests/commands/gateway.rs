@@ -12,7 +12,7 @@ use crate::harness::{Running, Workdir, wait_for};
 /// How curl exits when a body ends early.
 const PARTIAL_FILE: i32 = 18;
 
-struct Gateway<'a> {
+pub struct Gateway<'a> {
     work: &'a Workdir,
     process: Running,
     url: String,
@@ -26,7 +26,7 @@ struct Response {
 }
 
 impl<'a> Gateway<'a> {
-    fn start(work: &'a Workdir, options: &str) -> Self {
+    pub fn start(work: &'a Workdir, options: &str) -> Self {
         if !work.path("token").exists() {
             issue_token(work, "den");
         }
@@ -57,6 +57,11 @@ impl<'a> Gateway<'a> {
         Response { status, head, body: body.to_vec(), is_whole }
     }
 
+    /// The hash of a response's body.
+    pub fn hash(&self, path: &str) -> String {
+        blake3::hash(&self.request(path, &[]).body).to_string()
+    }
+
     fn status(&self, path: &str) -> u16 {
         self.request(path, &["--head"]).status
     }
@@ -78,7 +83,7 @@ impl<'a> Gateway<'a> {
     }
 
     /// The values of one field in its log.
-    fn logged(&self, field: &str) -> Vec<u64> {
+    pub fn logged(&self, field: &str) -> Vec<u64> {
         let printed = self.process.printed();
         let value = |word: &str| word.strip_prefix(field)?.strip_prefix('=')?.parse().ok();
         printed.split_whitespace().filter_map(value).collect()

@@ -1,4 +1,6 @@
-//! What version 1 left on disk opens whole. `fixtures/make-version-1` says what is in the archive.
+//! What earlier releases left on disk opens whole. Each `fixtures/make-version-*` says what is in its archive.
+//!
+//! The archives fix the edges' addresses, so each test needs a network of its own.
 
 use std::fs;
 
@@ -6,47 +8,63 @@ use serde_json::{Value, json};
 use tidecast_testing::{in_private_network, system};
 
 use crate::certificates::{assert_openssl_accepts, openssl_finds_revoked, states};
+use crate::gateway::Gateway;
 use crate::harness::{Running, Workdir, wait_for};
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1.tar.xz");
+const RESUME: &str = "get --profile fleet/console.toml --token-file player.token patch -o copy";
 
-/// The archive fixes the edges' addresses, so the test needs a network of its own.
 #[test]
 fn a_fleet_and_a_partial_download_of_version_1_open_whole() {
     in_private_network(|| {
-        let work = unpack();
+        let work = unpack(1);
         work.run("check fleet");
         let edges = start_edges(&work);
         check_catalogue(&work);
+        work.refuse(RESUME, "token");
+        fs::write(work.path("player.token"), work.run("token --fleet fleet player")).unwrap();
+        resume_and_go_on(&work, edges);
+    });
+}
 
-        let resume = "get --profile fleet/console.toml --token-file player.token patch -o copy";
-        let mut resumed = work.start(resume);
-        resumed.succeed();
-        assert!(resumed.printed().contains("Resuming with"), "{}", resumed.printed());
-        assert_eq!(work.hash("copy"), old_title(&work, "patch")["object"]);
-        work.run("revoke --fleet fleet player");
-        work.refuse(&resume.replace("copy", "refused"), "revoked");
-
-        let mut slow =
-            work.start("get --fleet fleet patch -o other --interface lo --max-rate 12Mbit");
-        slow.succeed();
-        assert!(!slow.printed().contains(" 0 B came by multicast"), "{}", slow.printed());
-        assert_eq!(work.hash("other"), work.hash("copy"));
-
-        // Whatever this build made of the old files has to open too, with new entries on top.
-        let new = work.publish("new", 40_000);
-        drop(edges);
-        let _edges = start_edges(&work);
+#[test]
+fn a_fleet_a_gateways_store_and_a_partial_download_of_version_2_open_whole() {
+    in_private_network(|| {
+        let work = unpack(2);
+        work.run("check fleet ana");
+        let edges = spawn_edges(&work);
+        // Unpacking an archive is restoring a backup, after which a fleet waits for its operator.
+        wait_for("the fleet to answer", || work.start("list --fleet fleet").end().success());
+        let redone = work.run("restore --fleet fleet --resume");
+        assert!(!redone.contains("again"), "the log lacked a change: {redone}");
+        (0..3).for_each(|edge| work.wait_until_serving(edge));
         check_catalogue(&work);
-        work.run("get --fleet fleet new -o new-copy");
-        assert_eq!(work.hash("new-copy"), new);
+        let saved = |name| fs::read_to_string(work.path(name)).unwrap();
+        let parsed = |text: String| serde_json::from_str::<Value>(&text).unwrap();
+        let revoked = parsed(work.run("revocations --fleet fleet --json"));
+        assert_eq!(revoked, parsed(saved("revocations.json")));
+        let keys = parsed(work.run("token-key list --fleet fleet --json"));
+        assert_eq!(keys, parsed(saved("token-keys.json")));
+        assert_eq!(work.run("network show --fleet fleet"), saved("map.toml"));
+        work.run("list --fleet ana");
+        work.refuse("list --fleet ben", "is revoked");
+        work.run("get --fleet fleet patch -o pardoned --console pardoned");
+        work.run("get --profile fleet/console.toml --token-file red.token patch -o red");
+
+        fs::copy(work.path("player.token"), work.path("token")).unwrap();
+        let gateway = Gateway::start(&work, "");
+        assert_eq!(gateway.hash("mise%20%C3%A0%20jour"), old_title(&work, "mise à jour")["object"]);
+        assert_eq!(gateway.logged("missing_bytes"), [0; 0], "the store had all of it");
+        assert_eq!(gateway.hash("patch"), old_title(&work, "patch")["object"]);
+        assert!(gateway.logged("missing_bytes")[0] < 6_000_000, "the store had a part of it");
+        drop(gateway);
+        resume_and_go_on(&work, edges);
     });
 }
 
 #[test]
 fn a_fleet_of_version_1_gets_new_certificates_and_its_consoles_keep_their_profile() {
     in_private_network(|| {
-        let work = unpack();
+        let work = unpack(1);
         work.tool("cp", &["-r", "fleet", "before"]);
         let edges = start_edges(&work);
         work.run("certificate renew --fleet fleet");
@@ -70,15 +88,43 @@ fn a_fleet_of_version_1_gets_new_certificates_and_its_consoles_keep_their_profil
     });
 }
 
-fn unpack() -> Workdir {
+/// Ends the partial download, gets an old title by multicast, and adds to the old files.
+fn resume_and_go_on(work: &Workdir, edges: [Running; 3]) {
+    let mut resumed = work.start(RESUME);
+    resumed.succeed();
+    assert!(resumed.printed().contains("Resuming with"), "{}", resumed.printed());
+    assert_eq!(work.hash("copy"), old_title(work, "patch")["object"]);
+    work.run("revoke --fleet fleet player");
+    work.refuse(&RESUME.replace("copy", "refused"), "revoked");
+
+    let mut slow = work.start("get --fleet fleet patch -o other --interface lo --max-rate 12Mbit");
+    slow.succeed();
+    assert!(!slow.printed().contains(" 0 B came by multicast"), "{}", slow.printed());
+    assert_eq!(work.hash("other"), work.hash("copy"));
+
+    // Whatever this build made of the old files has to open too, with new entries on top.
+    let new = work.publish("new", 40_000);
+    drop(edges);
+    let _edges = start_edges(work);
+    check_catalogue(work);
+    work.run("get --fleet fleet new -o new-copy");
+    assert_eq!(work.hash("new-copy"), new);
+}
+
+fn unpack(version: u32) -> Workdir {
     let work = Workdir::new();
-    fs::copy(ARCHIVE, work.path("archive")).unwrap();
+    let archive = format!("{}/tests/fixtures/version-{version}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    fs::copy(archive, work.path("archive")).unwrap();
     system(&format!("tar -C {0} -xf {0}/archive", work.path("").display()));
     work
 }
 
+fn spawn_edges(work: &Workdir) -> [Running; 3] {
+    [0, 1, 2].map(|id| work.start(&format!("edge --config fleet/edge-{id}/edge.toml")))
+}
+
 fn start_edges(work: &Workdir) -> [Running; 3] {
-    let edges = [0, 1, 2].map(|id| work.start(&format!("edge --config fleet/edge-{id}/edge.toml")));
+    let edges = spawn_edges(work);
     (0..3).for_each(|edge| work.wait_until_serving(edge));
     edges
 }
@@ -103,7 +149,7 @@ fn check_catalogue(work: &Workdir) {
     }
 }
 
-/// A title as version 1 listed it.
+/// A title as the old version listed it.
 fn old_title(work: &Workdir, name: &str) -> Value {
     title(&fs::read_to_string(work.path("titles.json")).unwrap(), name)
 }
