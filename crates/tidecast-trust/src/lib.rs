@@ -22,7 +22,6 @@ mod revocations;
 mod role;
 mod tls;
 mod token;
-mod token_version_1;
 pub mod units;
 
 pub use certificate::{CERTIFICATE_LIFE, Certificate, EXPIRY_WARNING, Serial};

@@ -13,9 +13,9 @@ use tidecast_wire::ids::{ConsoleId, Name, NameError};
 use tidecast_wire::message::MAX_TOKEN_LEN;
 use tidecast_wire::token::{Claims, Fingerprint, PublicKey, TokenKey, TokenKeys};
 
+use crate::Error;
 use crate::identity::console_id;
 use crate::key_file::load_key;
-use crate::{Error, token_version_1};
 
 /// The `aud` that names a fleet, unless a key is trusted with another.
 pub const DEFAULT_AUDIENCE: &str = "tidecast";
@@ -62,9 +62,6 @@ fn null_as_empty<'de, D: Deserializer<'de>>(claim: D) -> Result<Option<Vec<Strin
 pub fn verify_token(token: &str, keys: &TokenKeys) -> Result<Claims, TokenError> {
     if token.len() > MAX_TOKEN_LEN {
         return Err(TokenError::TooLong(token.len()));
-    }
-    if let Some(verdict) = token_version_1::verify(token, keys) {
-        return verdict;
     }
     let Header { alg, kid, .. } = jsonwebtoken::decode_header(token).map_err(|cause| {
         TokenError::Malformed(format!(

@@ -18,7 +18,6 @@ use tidecast_trust::{
 };
 use tidecast_wire::ids::{ConsoleId, EdgeId};
 use tidecast_wire::refusal::Refusal;
-use tidecast_wire::token::{PublicKey, TokenKey};
 
 const HOUR: Duration = Duration::from_secs(3600);
 static ISSUER: LazyLock<TokenIssuer> = LazyLock::new(|| fleet().1.token_issuer().unwrap());
@@ -29,30 +28,6 @@ static CERTIFICATE: LazyLock<CertificateDer> =
 
 fn verify(token: &str) -> Option<ConsoleId> {
     verify_token(token, &ISSUER.sole_key()).ok().map(|claims| claims.console)
-}
-
-#[test]
-fn a_token_of_version_1_is_good_until_it_expires_and_only_under_a_key_without_limits() {
-    // Tidecast 0.1.0 issued it for `player-7`, with this key.
-    let token = "AQAAAABrPg9kcGxheWVyLTduK3yRQ7mKkru-sctY3ZfCSuaIMNprOa79xh0u-KXIPie3LLSmJ9AYH4pXOrIUkemQGbwDj-uXlSJojpegQCgG";
-    let public = "4307748a25f5b073c114273baa70d21388880ccbc424e8e13a5c501b9a57ef05";
-    let own = TokenKey::from(PublicKey::EdDSA(hex::decode(public).unwrap()));
-    let under =
-        |key: TokenKey, token: &str| verify_token(token, &[(key.public.fingerprint(), key)].into());
-
-    let claims = under(own.clone(), token).unwrap();
-    assert_eq!((claims.console.as_str(), claims.key), ("player-7", own.public.fingerprint()));
-    assert_eq!(claims.check_time(1_799_229_284), Ok(()));
-    assert_eq!(claims.check_time(1_799_229_285), Err(Refusal::TokenExpired));
-
-    let later = token.replacen("AQAAAAB", "AQAAAAC", 1);
-    assert_eq!(under(own.clone(), &later), Err(TokenError::Signature));
-    assert_eq!(verify_token(token, &ISSUER.sole_key()), Err(TokenError::Signature));
-    let platforms = TokenKey { platform: "red".parse().ok(), ..own.clone() };
-    let limited = TokenKey { title_prefix: "red-".parse().ok(), ..own };
-    for key in [platforms, limited] {
-        assert_eq!(under(key, token), Err(TokenError::Signature));
-    }
 }
 
 #[test]
