@@ -1,5 +1,6 @@
 //! An honest console: the real client, on the simulated network.
 
+use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ pub(crate) struct Console {
     starts: u16,
     /// The blocks that outlive a kill.
     stored: Option<BlockSet>,
+    /// Where a channel packet is opened.
+    buffer: Vec<u8>,
     rng: SmallRng,
 }
 
@@ -60,6 +63,7 @@ impl Console {
             process: None,
             starts: 0,
             stored: None,
+            buffer: Vec::new(),
             rng,
         }
     }
@@ -90,7 +94,9 @@ impl Console {
             woken = true;
             match arrival {
                 Arrival::Channel(arrived, packet) => {
-                    client.handle_multicast(arrived, &mut packet.to_vec())
+                    self.buffer.clear();
+                    self.buffer.extend_from_slice(&packet);
+                    client.handle_multicast(arrived, &mut self.buffer)
                 }
                 Arrival::Unicast(from, to, datagram) if to == address => {
                     let (index, bytes) = (self.index, datagram.len());
@@ -122,7 +128,7 @@ impl Console {
             tls: tls::console(),
             server_name: FLEET_SERVER_NAME.to_owned(),
             token: self.index.to_string(),
-            name: title_name(),
+            name: title_name(around.scenario.customers[self.index].title),
             multicast: around.scenario.customers[self.index].multicast,
             reveal_channel_keys: false,
             seed: self.rng.random(),
@@ -146,10 +152,11 @@ impl Console {
                 client.resume(self.stored.get_or_insert(BlockSet::empty(layout.blocks())).clone());
             }
             Output::Block(block) => {
-                let mut bytes = block.data().to_vec();
-                bytes[0] ^= u8::from(around.scenario.sabotage == Some(Sabotage::WrongByte));
-                let offset = block.layout().block_range(block.index()).start;
-                checks.delivered(now, index, offset, &bytes);
+                let mut bytes = Cow::from(block.data());
+                if around.scenario.sabotage == Some(Sabotage::WrongByte) {
+                    bytes.to_mut()[0] ^= 1;
+                }
+                checks.delivered(now, index, block.index(), &bytes);
                 around.network.traffic.deliver(now, bytes.len());
                 self.stored.as_mut().expect("the object was opened").insert(block.index());
                 client.recycle(block);

@@ -105,7 +105,7 @@ impl Edge {
         let filled = now >= *filled_at && around.scenario.sabotage != Some(Sabotage::NeverFill);
         reads.finish(now, self.ailments.read_latency);
         let mut store =
-            Storage { now, object: around.object, filled, rot: self.ailments.rot, reads };
+            Storage { now, objects: around.objects, filled, rot: self.ailments.rot, reads };
 
         if self.ailments.draining {
             *drained = true;
@@ -160,8 +160,13 @@ struct ChannelSocket<'a, 'b> {
 
 impl ChannelOutput for ChannelSocket<'_, '_> {
     fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) -> Result<(), Unsent> {
-        let Surroundings { now, network, checks, scenario, object } = self.around;
+        let Surroundings { now, network, checks, scenario, objects } = self.around;
+        let object = &objects[0];
         for packet in packets.chunks(packet_len) {
+            if !scenario.is_checked() {
+                network.multicast(*now, self.edge, group, packet);
+                continue;
+            }
             let Some(sealed) = checks.channel_packet(*now, packet) else { continue };
             if scenario.sabotage == Some(Sabotage::ReuseNonce) {
                 checks.channel_packet(*now, &self.forger.twin((&sealed, packet), self.log, object));
@@ -176,7 +181,9 @@ impl ChannelOutput for ChannelSocket<'_, '_> {
     }
 
     fn key_in_use(&mut self, key: ChannelKey) {
-        self.forger.key_in_use(key.clone());
-        self.around.checks.nonces.key_in_use(key);
+        if self.around.scenario.is_checked() {
+            self.forger.key_in_use(key.clone());
+            self.around.checks.nonces.key_in_use(key);
+        }
     }
 }

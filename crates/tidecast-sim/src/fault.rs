@@ -29,6 +29,8 @@ pub enum Trouble {
     Backbone(Change),
     /// A console's gateway forgets its groups.
     ExpireGroups(usize),
+    /// The other download in a console's home stops.
+    StopRival(usize),
     /// A console's application pauses the download.
     PauseDownload(usize),
     /// A console's application caps the download, in bits a second.

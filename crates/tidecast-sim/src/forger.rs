@@ -92,7 +92,7 @@ impl Forger {
             symbol % USABLE_SYMBOLS as u8,
         );
         let mut packet = vec![0; descriptor.layout().packet_len()];
-        Sealer::new(descriptor, epoch).seal(model, &object.blocks[block as usize], &mut packet);
+        Sealer::new(descriptor, epoch).seal(model, &object.block(block), &mut packet);
         Some((model, packet))
     }
 

@@ -3,6 +3,7 @@
 //!
 //! A seed and a commit replay any run.
 
+pub mod bench;
 mod check;
 mod console;
 mod edge;
@@ -12,6 +13,7 @@ mod hostile;
 mod log;
 mod network;
 mod object;
+mod parallel;
 mod scenario;
 mod servers;
 mod storage;
@@ -23,7 +25,8 @@ mod world;
 pub use check::Breach;
 pub use fault::{Disk, Fault, Sabotage, Trouble};
 pub use hostile::Vice;
-pub use scenario::{Customer, Scenario};
+pub use parallel::in_parallel;
+pub use scenario::{Customer, Mode, Scenario};
 pub use sweep::{Trial, compare, sweep};
 pub use traffic::{Cause, Count, Second};
 pub use world::{Outcome, run};

@@ -51,10 +51,10 @@ impl Replica {
 }
 
 impl Log {
-    pub fn new(scenario: &Scenario, title: Arc<Title>) -> Self {
+    pub fn new(scenario: &Scenario, titles: &[Arc<Title>]) -> Self {
         let catalogue = Catalogue {
             edges: (0..scenario.edges).map(|e| (EdgeId(e as u16), edge_address(e))).collect(),
-            titles: [(title_name(), title)].into(),
+            titles: (0..).map(title_name).zip(titles.iter().cloned()).collect(),
             network: Some(scenario.network_map().into()),
             ..Catalogue::default()
         };

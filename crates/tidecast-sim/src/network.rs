@@ -1,6 +1,6 @@
 //! Carries packets over one shared link and each console's line, and heartbeats between edges.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
@@ -57,8 +57,8 @@ pub(crate) enum Arrival {
 
 /// What is on its way to one socket, or waiting in it.
 pub(crate) struct Mailbox<T> {
-    items: BTreeMap<(Time, u64), T>,
-    count: u64,
+    /// In order of arrival.
+    items: VecDeque<(Time, T)>,
 }
 
 impl Network {
@@ -80,9 +80,11 @@ impl Network {
                 .symmetric
                 .then(|| Household::new(rng.random(), scenario.provider.backbone_bps, &shared)),
             at_consoles: Mailbox::many(lines.len()),
-            handovers: lines
-                .iter()
-                .map(|_| Duration::from_millis(pick(&mut rng, &HANDOVER_MS)))
+            handovers: (0..lines.len())
+                .map(|line| {
+                    let drawn = Duration::from_millis(pick(&mut rng, &HANDOVER_MS));
+                    scenario.customers.get(line).and_then(|c| c.handover).unwrap_or(drawn)
+                })
                 .collect(),
             lines,
             at_edges: Mailbox::many(scenario.edges),
@@ -170,21 +172,19 @@ impl Network {
 
 impl<T> Mailbox<T> {
     fn many(count: usize) -> Vec<Self> {
-        (0..count).map(|_| Self { items: BTreeMap::new(), count: 0 }).collect()
+        (0..count).map(|_| Self { items: VecDeque::new() }).collect()
     }
 
     fn put(&mut self, arrives: Time, item: T) {
         if self.items.len() < SOCKET_PACKETS {
-            self.count += 1;
-            self.items.insert((arrives, self.count), item);
+            let later = self.items.iter().rev().take_while(|(at, _)| *at > arrives).count();
+            self.items.insert(self.items.len() - later, (arrives, item));
         }
     }
 
     /// The next item that has arrived by `now`, and when it did.
     pub fn take(&mut self, now: Time) -> Option<(Time, T)> {
-        let ((arrived, _), item) =
-            self.items.first_entry().filter(|e| e.key().0 <= now)?.remove_entry();
-        Some((arrived, item))
+        self.items.pop_front_if(|(arrives, _)| *arrives <= now)
     }
 
     pub fn clear(&mut self) {

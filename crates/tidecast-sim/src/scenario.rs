@@ -40,7 +40,7 @@ pub struct Scenario {
     pub symmetric: bool,
     /// Links that the map puts below the backbone, one for each console. They never fill.
     pub access_links: usize,
-    /// The object's bytes.
+    /// The bytes in a title.
     pub length: u64,
     /// The most channels that the title may have.
     pub channels: Option<u32>,
@@ -54,6 +54,21 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// A breach planted to show that a check can fail.
     pub sabotage: Option<Sabotage>,
+    /// What the run is for.
+    pub mode: Mode,
+}
+
+/// What a run is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// Every byte and nonce is checked, and the first breach ends the run.
+    Checked,
+    /// Objects are zeros, so they can be of any length. Channel packets are not checked, and the
+    /// run goes on after a breach.
+    Measured {
+        /// When to give up on consoles that have not finished.
+        until: Duration,
+    },
 }
 
 /// An honest console and its line.
@@ -67,6 +82,10 @@ pub struct Customer {
     pub line: LineKind,
     /// Whether it tries channels at all.
     pub multicast: bool,
+    /// The title that it asks for. They are numbered from 0.
+    pub title: usize,
+    /// How often its socket hands multicast over, unless the seed is to decide.
+    pub handover: Option<Duration>,
 }
 
 impl Scenario {
@@ -94,6 +113,7 @@ impl Scenario {
             forged_share: 0.0,
             faults: Vec::new(),
             sabotage: None,
+            mode: Mode::Checked,
         }
     }
 
@@ -112,6 +132,8 @@ impl Scenario {
             rate_bps: 2_000_000,
             line: LineKind::default(),
             multicast: true,
+            title: 0,
+            handover: None,
         };
         let (provider, customers) = (PROVIDERS[0], (0..consoles).map(customer).collect());
         Self { edges, provider, length: LONG[2], channels: None, customers, ..Self::calm(0) }
@@ -143,6 +165,14 @@ impl Scenario {
         self.hostile = (0..rng.random_range(1..=2)).map(|_| pick(rng, &Vice::ALL)).collect();
         self.forged_share = pick(rng, &[0.0, 0.002, 0.01]);
         self
+    }
+
+    pub(crate) fn titles(&self) -> usize {
+        self.customers.iter().map(|customer| customer.title + 1).max().unwrap_or(1)
+    }
+
+    pub(crate) fn is_checked(&self) -> bool {
+        self.mode == Mode::Checked
     }
 
     /// The map in the fleet's log.
@@ -190,7 +220,7 @@ impl Customer {
             _ => {}
         }
         let arrives = Duration::from_secs(1) + spread.mul_f64(rng.random());
-        Self { arrives, rate_bps, line, multicast: rng.random_bool(0.95) }
+        Self { arrives, rate_bps, line, multicast: rng.random_bool(0.95), title: 0, handover: None }
     }
 }
 

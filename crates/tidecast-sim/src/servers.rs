@@ -177,10 +177,10 @@ mod tests {
         while console.transmit(at(1), &mut connection, &mut buffer).is_some() {
             server.handle_datagram(at(1), edge_address(1), &buffer, &mut Nobody);
         }
-        let (object, mut reads) = (Object::of(&scenario), Reads::default());
+        let (objects, mut reads) = (Object::all(&scenario), Reads::default());
         let mut sends = |now, has_backlog| {
             let mut storage =
-                Storage { now, object: &object, filled: true, rot: None, reads: &mut reads };
+                Storage { now, objects: &objects, filled: true, rot: None, reads: &mut reads };
             server.set_backlog(has_backlog);
             let moment = Moment { now, fleet_now: None, catalogue: &catalogue };
             server.handle_timeout(moment, &mut storage, &mut Nobody);

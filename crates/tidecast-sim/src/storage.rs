@@ -28,24 +28,30 @@ impl Reads {
 
 pub(crate) struct Storage<'a> {
     pub now: Time,
-    pub object: &'a Object,
+    pub objects: &'a [Arc<Object>],
     pub filled: bool,
     /// One block in this many is unreadable.
     pub rot: Option<u32>,
     pub reads: &'a mut Reads,
 }
 
-impl Storage<'_> {
+impl<'a> Storage<'a> {
+    fn object(&self, layout: &Layout) -> &'a Object {
+        let found = self.objects.iter().find(|object| object.layout() == layout);
+        found.expect("edges read only what was published")
+    }
+
     fn is_readable(&self, block: BlockIndex) -> bool {
         self.filled && self.rot.is_none_or(|one_in| !block.is_multiple_of(one_in))
     }
 
     fn read<T: 'static>(
         &mut self,
+        layout: &Layout,
         block: BlockIndex,
-        take: impl FnOnce(&Arc<ProvenBlock>) -> T,
+        take: impl FnOnce(Arc<ProvenBlock>) -> T,
     ) -> Read<T> {
-        let result = self.is_readable(block).then(|| take(&self.object.blocks[block as usize]));
+        let result = self.is_readable(block).then(|| take(self.object(layout).block(block)));
         let (read, completion) = Read::pending();
         self.reads.0.push((self.now, Box::new(|| completion.complete_with(|| result))));
         read
@@ -57,19 +63,24 @@ impl Blocks for Storage<'_> {
         self.filled
     }
 
-    fn read_block(&mut self, _: &Layout, block: BlockIndex, parity: u8) -> Read<ReadyBlock> {
-        self.read(block, |block| ReadyBlock::new(block.clone(), parity))
+    fn read_block(&mut self, layout: &Layout, block: BlockIndex, parity: u8) -> Read<ReadyBlock> {
+        self.read(layout, block, |block| ReadyBlock::new(block, parity))
     }
 
-    fn read_symbols(&mut self, _: &Layout, block: BlockIndex, symbols: &[u8]) -> Read<Vec<u8>> {
-        self.read(block, |block| block.copy_of(symbols))
+    fn read_symbols(
+        &mut self,
+        layout: &Layout,
+        block: BlockIndex,
+        symbols: &[u8],
+    ) -> Read<Vec<u8>> {
+        self.read(layout, block, |block| block.copy_of(symbols))
     }
 
     /// The first half of two blocks in three is in memory, so that fetches take every route.
     fn cached_symbols(&mut self, layout: &Layout, block: BlockIndex, run: &[u8]) -> Option<&[u8]> {
         let (first, size) = (usize::from(run[0]), layout.symbol_size());
         let is_cached = !block.is_multiple_of(3) && first < layout.source_symbols(block) / 2;
-        let coded = self.object.blocks[block as usize].coded();
+        let coded = self.object(layout).stored(block)?.coded();
         (is_cached && self.is_readable(block)).then(|| &coded[first * size..][..run.len() * size])
     }
 }

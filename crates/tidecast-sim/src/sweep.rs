@@ -2,10 +2,9 @@
 
 use std::ops::Range;
 use std::panic::catch_unwind;
-use std::sync::Mutex;
 use std::time::Duration;
 
-use crate::{Breach, Outcome, Scenario, run};
+use crate::{Breach, Outcome, Scenario, in_parallel, run};
 
 /// Hostile members may slow the honest crowd by this factor, and this much more for each console.
 const CROWD_COST: (f64, Duration) = (1.15, Duration::from_secs(1));
@@ -93,20 +92,9 @@ pub fn sweep(
     threads: usize,
     trace: bool,
 ) -> (Vec<Outcome>, Vec<String>) {
-    let seeds = Mutex::new(seeds);
-    let work = || -> Vec<_> {
-        let next = || seeds.lock().expect("no one panics while holding it").next();
-        std::iter::from_fn(next)
-            .map(|seed| {
-                (seed, catch_unwind(|| trial.run(seed, trace)).unwrap_or(Err(Breach::Panic)))
-            })
-            .collect()
-    };
-    let mut results: Vec<_> = std::thread::scope(|scope| {
-        let workers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
-        workers.into_iter().flat_map(|worker| worker.join().expect("panics are caught")).collect()
+    let results = in_parallel(&Vec::from_iter(seeds), threads, |&seed| {
+        (seed, catch_unwind(|| trial.run(seed, trace)).unwrap_or(Err(Breach::Panic)))
     });
-    results.sort_by_key(|(seed, _)| *seed);
     let (mut outcomes, mut failures) = (Vec::new(), Vec::new());
     let name = format!("{trial:?}").to_lowercase();
     for (seed, result) in results {

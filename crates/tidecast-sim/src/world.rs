@@ -1,5 +1,8 @@
 //! Runs one scenario: steps the clock, applies the faults, and waits for everything to end.
 
+use std::collections::BTreeSet;
+use std::mem::discriminant;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_fabric::Change;
@@ -15,7 +18,7 @@ use crate::hostile::Hostile;
 use crate::log::Log;
 use crate::network::Network;
 use crate::object::Object;
-use crate::{Breach, Scenario, Second, Trouble};
+use crate::{Breach, Mode, Scenario, Second, Trouble};
 
 /// What every machine's clock reads when a run begins.
 pub(crate) const START: Time = Time(Duration::from_secs(1000));
@@ -27,7 +30,7 @@ const TO_COMPLETE: (f64, Duration) = (3.0, Duration::from_secs(30));
 /// orphans and a channel's linger, with a margin.
 const TO_FORGET: Duration = Duration::from_secs(30);
 
-/// What came of a run that broke no promise.
+/// What came of a run.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Outcome {
     /// How long each honest console took, unless it was revoked.
@@ -48,13 +51,15 @@ pub struct Outcome {
     pub traffic: Vec<Second>,
     /// A hash of every channel packet, QUIC datagram's length and delivered block, and their times.
     pub digest: u64,
+    /// The first breach of each kind. Only a run in [`Mode::Measured`] gets this far with any.
+    pub breaches: Vec<Breach>,
 }
 
 /// What every machine in a run shares.
 pub(crate) struct Surroundings<'a> {
     pub now: Time,
     pub scenario: &'a Scenario,
-    pub object: &'a Object,
+    pub objects: &'a [Arc<Object>],
     pub network: Network,
     pub checks: Checks<'a>,
 }
@@ -66,24 +71,33 @@ struct World<'a> {
     edges: Vec<Edge>,
     consoles: Vec<Console>,
     hostile: Vec<Hostile>,
-    /// Whether each fault is in force.
-    active: Vec<bool>,
+    /// When faults have yet to begin or heal, the soonest last.
+    agenda: Vec<(Duration, usize)>,
+    /// The faults in force.
+    active: BTreeSet<usize>,
+    breaches: Vec<Breach>,
 }
 
 /// Runs a scenario to its end or its first breach. With `trace`, it prints what happens.
 pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
-    let object = Object::of(scenario);
-    let mut world = World::new(scenario, &object, trace);
+    let objects = Object::all(scenario);
+    let mut world = World::new(scenario, &objects, trace);
 
     // With a limit on connections, consoles take turns, and hostile ones must first give way.
     let limited = scenario.limits.connections < u64::MAX;
     let turns = if limited { scenario.customers.len() as u32 } else { 1 };
     let need = 8.0 * scenario.length as f64 / scenario.provider.slowest_line_bps as f64;
     let healed = START + scenario.healed();
-    let deadline = healed + (Duration::from_secs_f64(need * TO_COMPLETE.0) + TO_COMPLETE.1) * turns;
+    let deadline = match scenario.mode {
+        Mode::Checked => {
+            healed + (Duration::from_secs_f64(need * TO_COMPLETE.0) + TO_COMPLETE.1) * turns
+        }
+        Mode::Measured { until } => START + until,
+    };
     while let Some(console) = world.consoles.iter().position(|console| console.fate.is_none()) {
         if world.around.now > deadline {
-            return Err(Breach::Incomplete { console });
+            world.judge(Err(Breach::Incomplete { console }))?;
+            break;
         }
         if limited && world.around.now > healed {
             world.hostile.clear();
@@ -94,7 +108,9 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
     let lines = world.around.network.lines.iter().map(Household::counters).collect();
     world.hostile.clear();
     let deadline = world.around.now + TO_FORGET;
-    while let Err(breach) = world.around.checks.leftovers.verdict(world.around.now, &world.edges) {
+    while scenario.is_checked()
+        && let Err(breach) = world.around.checks.leftovers.verdict(world.around.now, &world.edges)
+    {
         if world.around.now > deadline.max(healed + TO_FORGET) {
             return Err(breach);
         }
@@ -116,29 +132,37 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
             .collect(),
         traffic: world.around.network.traffic.0,
         digest: world.around.checks.digest(),
+        breaches: world.breaches,
     })
 }
 
 impl<'a> World<'a> {
-    fn new(scenario: &'a Scenario, object: &'a Object, trace: bool) -> Self {
-        let (title, honest) = (object.title(scenario), scenario.customers.len());
-        let checks = Checks::new(scenario, object, &title, trace);
+    fn new(scenario: &'a Scenario, objects: &'a [Arc<Object>], trace: bool) -> Self {
+        let titles: Vec<_> = (0..).zip(objects).map(|(nth, o)| o.title(scenario, nth)).collect();
+        let (title, honest) = (&titles[0], scenario.customers.len());
+        let checks = Checks::new(scenario, objects, &titles, trace);
+        let ends =
+            (0..).zip(&scenario.faults).flat_map(|(id, f)| [(f.at, id), (f.at + f.lasts, id)]);
+        let mut agenda: Vec<_> = ends.collect();
+        agenda.sort_unstable_by(|a, b| b.cmp(a));
         checks.trace(START, format_args!("{scenario:?}\n{:?}", title.stripes));
         let vices = (honest..).zip(&scenario.hostile);
         Self {
             around: Surroundings {
                 now: START,
                 scenario,
-                object,
+                objects,
                 network: Network::new(scenario),
                 checks,
             },
-            forger: Forger::new(scenario, &title),
-            log: Log::new(scenario, title),
+            forger: Forger::new(scenario, title),
+            log: Log::new(scenario, &titles),
             edges: (0..scenario.edges).map(|index| Edge::new(scenario, index)).collect(),
             consoles: (0..honest).map(|index| Console::new(scenario, index)).collect(),
             hostile: vices.map(|(index, vice)| Hostile::new(scenario, index, *vice)).collect(),
-            active: vec![false; scenario.faults.len()],
+            agenda,
+            active: BTreeSet::new(),
+            breaches: Vec::new(),
         }
     }
 
@@ -162,19 +186,39 @@ impl<'a> World<'a> {
         };
         if self.edges.iter().enumerate().any(reachable) {
             for (index, _) in self.consoles.iter().enumerate().filter(|(_, c)| c.is_waiting()) {
-                around.checks.silence.waited(index, around.now, TICK)?;
+                let waited = around.checks.silence.waited(index, around.now, TICK);
+                around.checks.record(waited);
             }
         }
-        around.checks.verdict()
+        let verdict = around.checks.verdict();
+        self.judge(verdict)
+    }
+
+    /// Ends a checked run at a breach. A measured one lists it, and goes on.
+    fn judge(&mut self, verdict: Result<(), Breach>) -> Result<(), Breach> {
+        match verdict {
+            Err(breach) if !self.around.scenario.is_checked() => {
+                if self.breaches.iter().all(|known| discriminant(known) != discriminant(&breach)) {
+                    self.breaches.push(breach);
+                }
+                Ok(())
+            }
+            verdict => verdict,
+        }
     }
 
     /// Begins and heals the faults that are due.
     fn play_faults(&mut self) {
         let Surroundings { now, scenario, network, checks, .. } = &mut self.around;
         let mut changed = false;
-        for ((id, fault), active) in (0..).zip(&scenario.faults).zip(&mut self.active) {
+        let mut due = BTreeSet::new();
+        while let Some((_, index)) = self.agenda.pop_if(|(at, _)| *at <= *now - START) {
+            due.insert(index);
+        }
+        for index in due {
+            let (id, fault) = (index as u64, &scenario.faults[index]);
             let on = (fault.at..fault.at + fault.lasts).contains(&(*now - START));
-            if std::mem::replace(active, on) == on {
+            if !if on { self.active.insert(index) } else { self.active.remove(&index) } {
                 continue;
             }
             changed = true;
@@ -190,6 +234,7 @@ impl<'a> World<'a> {
                     let ways = network.backbone_up.iter_mut().chain([&mut network.backbone]);
                     ways.for_each(|way| way.change(id, on.then_some(*change)));
                 }
+                Trouble::StopRival(console) => network.lines[*console].set_rival(*now, !on),
                 Trouble::ExpireGroups(console) if on => network.lines[*console].expire(),
                 Trouble::Revoke(console) if on => {
                     checks.lockout.requested(*console, *now);
@@ -215,7 +260,7 @@ impl<'a> World<'a> {
         consoles.iter_mut().for_each(|console| console.restraints = Default::default());
         (network.severed, network.stranded, network.heartbeat_loss, network.throttle) =
             Default::default();
-        for (fault, _) in scenario.faults.iter().zip(active).filter(|(_, active)| **active) {
+        for fault in active.iter().map(|index| &scenario.faults[*index]) {
             match &fault.trouble {
                 Trouble::Line(console, Change::Cut | Change::BlockUnicast) => {
                     consoles[*console].restraints.cut_off = true
@@ -257,6 +302,7 @@ impl<'a> World<'a> {
                 Trouble::Line(..)
                 | Trouble::Backbone(_)
                 | Trouble::ExpireGroups(_)
+                | Trouble::StopRival(_)
                 | Trouble::Revoke(_) => {}
             }
         }

@@ -74,6 +74,12 @@ impl Household {
         self.report(now);
     }
 
+    /// Starts the rival download afresh, or ends it.
+    pub fn set_rival(&mut self, now: Time, running: bool) {
+        let now = self.start(now);
+        self.downlink.set_rival(now, running);
+    }
+
     /// Makes the gateway forget every group, without telling the console.
     pub fn expire(&mut self) {
         self.gateway.expire();

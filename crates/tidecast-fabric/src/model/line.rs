@@ -73,6 +73,13 @@ struct Totals {
     rival_time: Nanos,
 }
 
+impl RivalFlow {
+    fn start(&mut self, at: Nanos) {
+        let random = SmallRng::from_rng(&mut self.random);
+        self.download = Some(Download::new(self.control, self.delay, at, random));
+    }
+}
+
 impl Batches {
     #[inline]
     fn next(self, at: Nanos) -> Nanos {
@@ -132,11 +139,20 @@ impl Downlink {
         if let Some(rival) = &mut self.rival
             && rival.download.as_ref().is_none_or(|download| download.clock() + RIVAL_LEAD < now)
         {
-            let random = SmallRng::from_rng(&mut rival.random);
-            rival.download = Some(Download::new(rival.control, rival.delay, began, random));
+            rival.start(began);
         }
         self.run_rival(now);
         self.attached = Some(self.totals(now));
+    }
+
+    /// Starts the rival afresh, or ends it.
+    pub fn set_rival(&mut self, now: Nanos, running: bool) {
+        self.run_rival(now);
+        match &mut self.rival {
+            Some(rival) if running => rival.start(now),
+            Some(rival) => rival.download = None,
+            None => {}
+        }
     }
 
     /// The console has gone.

@@ -9,12 +9,14 @@ mod silence;
 
 use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use nonces::Sealed;
 pub(crate) use overload::Party;
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::frame::Frame;
+use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::keys::TAG_LEN;
 use tidecast_wire::message::{Message, Notice, ToConsole, ToEdge};
 use tidecast_wire::refusal::Refusal;
@@ -28,8 +30,8 @@ use crate::world::START;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says what its variant and fields mean")]
 pub enum Breach {
-    #[error("promise 1: console {console} was handed wrong or repeated bytes at offset {offset}")]
-    WrongBytes { console: usize, offset: u64 },
+    #[error("promise 1: console {console} was handed wrong or repeated bytes in block {block}")]
+    WrongBytes { console: usize, block: BlockIndex },
     #[error("promise 1: console {console} finished without the whole object")]
     Unfinished { console: usize },
     #[error("promise 2: two packets were sealed with number {number} under one key")]
@@ -78,14 +80,21 @@ pub(crate) struct Checks<'a> {
 }
 
 impl<'a> Checks<'a> {
-    pub fn new(scenario: &Scenario, object: &'a Object, title: &Title, tracing: bool) -> Self {
+    pub fn new(
+        scenario: &Scenario,
+        objects: &'a [Arc<Object>],
+        titles: &[Arc<Title>],
+        tracing: bool,
+    ) -> Self {
         let honest = scenario.customers.len();
+        let asked = || scenario.customers.iter().map(|customer| customer.title);
+        let by_all = asked().chain(scenario.hostile.iter().map(|_| 0));
         Self {
-            bytes: bytes::Bytes::new(&object.bytes, honest),
+            bytes: bytes::Bytes::new(asked().map(|title| &*objects[title])),
             nonces: Default::default(),
             silence: silence::Silence::new(honest),
             lockout: Default::default(),
-            overload: overload::Overload::new(scenario.limits, title),
+            overload: overload::Overload::new(scenario.limits, by_all.map(|title| &*titles[title])),
             leftovers: Default::default(),
             honest,
             breach: None,
@@ -115,10 +124,10 @@ impl<'a> Checks<'a> {
     }
 
     /// A console's application was handed bytes.
-    pub fn delivered(&mut self, now: Time, console: usize, offset: u64, bytes: &[u8]) {
-        (now, console, offset).hash(&mut self.digest);
+    pub fn delivered(&mut self, now: Time, console: usize, block: BlockIndex, bytes: &[u8]) {
+        (now, console, block).hash(&mut self.digest);
         self.silence.answered(console, now);
-        let result = self.bytes.delivered(console, offset, bytes);
+        let result = self.bytes.delivered(console, block, bytes);
         self.record(result);
     }
 

@@ -24,7 +24,8 @@ pub(crate) struct Party {
 
 pub(crate) struct Overload {
     limits: Limits,
-    channel_ids: Vec<ChannelId>,
+    /// The channels of each console's title.
+    channel_ids: Vec<Vec<ChannelId>>,
     admitted: BTreeMap<Party, Admitted>,
 }
 
@@ -38,10 +39,14 @@ struct Admitted {
 }
 
 impl Overload {
-    pub fn new(limits: Limits, title: &Title) -> Self {
-        let channels = 0..title.stripes.len() as u16;
-        let channel_ids = channels.map(|c| Descriptor::new(title, c).channel_id()).collect();
-        Self { limits, channel_ids, admitted: BTreeMap::new() }
+    /// `titles` has the title that each console asks for.
+    pub fn new<'a>(limits: Limits, titles: impl Iterator<Item = &'a Title>) -> Self {
+        let ids = |title: &Title| {
+            (0..title.stripes.len() as u16)
+                .map(|c| Descriptor::new(title, c).channel_id())
+                .collect()
+        };
+        Self { limits, channel_ids: titles.map(ids).collect(), admitted: BTreeMap::new() }
     }
 
     /// Whether a console is on a channel, or has just asked to be.
@@ -55,7 +60,7 @@ impl Overload {
         let Some(admitted) = self.admitted.get_mut(&party) else { return };
         match message {
             Message::Own(Request::Join(index)) => {
-                admitted.asked.extend(self.channel_ids.get(usize::from(*index)))
+                admitted.asked.extend(self.channel_ids[party.console].get(usize::from(*index)))
             }
             Message::Draft(Frame::State(state)) => {
                 if let Some(last) =

@@ -1,0 +1,212 @@
+//! Draws a case's lines and disturbances from a seed.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use tidecast_fabric::{Change, LineKind, Rival};
+use tidecast_wire::catalogue::Provider;
+
+use super::{Case, Word};
+use crate::scenario::pick;
+use crate::{Customer, Disk, Fault, Mode, Scenario, Trouble};
+
+/// The slowest and fastest lines on sale, in Mbit/s.
+const ON_SALE: (f64, f64) = (25.0, 1000.0);
+/// How long a step of a line or link, a pause or another download lasts, in seconds.
+const SPELL: (f64, f64) = (10.0, 300.0);
+/// A run is cut off after this many times what its slowest line needs, and this many seconds more.
+const PATIENCE: (f64, f64) = (6.0, 1500.0);
+
+/// How much is downloaded.
+#[derive(Clone, Copy, Debug)]
+pub struct Size {
+    /// The title's real length, in bytes.
+    pub bytes: f64,
+    /// What bytes and rates are divided by.
+    pub scale: f64,
+}
+
+struct Draw<'a> {
+    case: &'a Case,
+    rng: SmallRng,
+    /// The second at which the run is cut off.
+    until: f64,
+    faults: Vec<Fault>,
+}
+
+pub(super) fn scenario(case: &Case, size: Size, seed: u64) -> Scenario {
+    let bps = |mbit: f64| (mbit * 1e6 / size.scale) as u64;
+    let mut scenario = Scenario {
+        seed,
+        length: (size.bytes / size.scale) as u64,
+        provider: Provider {
+            slowest_line_bps: bps(ON_SALE.0.min(case.lines_mbit.0)),
+            fastest_line_bps: bps(ON_SALE.1.max(case.lines_mbit.1)),
+            backbone_bps: bps(case.link_mbit),
+            narrowest_link_bps: bps(case.link_mbit),
+        },
+        symmetric: true,
+        ..Scenario::steady(case.edges, 0)
+    };
+    let need = |mbit: f64| 8.0 * size.bytes / (mbit * 1e6);
+    let until = PATIENCE.0 * need(case.lines_mbit.0.min(case.link_mbit)) + PATIENCE.1;
+    let mut draw = Draw { case, rng: scenario.generator("link"), until, faults: Vec::new() };
+    draw.link();
+    draw.fleet();
+    // A crowd arrives over three gigabit downloads at most, so that most of it is there at once.
+    let spread = (0.08 * case.consoles as f64).min(3.0) * need(ON_SALE.1);
+    for console in 0..case.consoles {
+        draw.rng = scenario.generator(&format!("home {console}"));
+        // Successive seeds and consoles cover the range of rates evenly.
+        let place = ((seed % (1 << 20) + console as u64) as f64 * 0.618_033_988_749_895).fract();
+        let mbit = between(case.lines_mbit, 1.0 - place);
+        let arrives = 6.0 + spread * draw.rng.random::<f64>();
+        scenario.customers.push(Customer {
+            arrives: Duration::from_secs_f64(arrives),
+            rate_bps: bps(mbit),
+            line: draw.line(bps(mbit)),
+            multicast: true,
+            title: console % case.titles,
+            handover: Some(Duration::from_millis(20)),
+        });
+        draw.home(console, arrives, need(mbit));
+    }
+    let mode = Mode::Measured { until: Duration::from_secs_f64(until) };
+    Scenario { faults: draw.faults, mode, ..scenario }
+}
+
+impl Draw<'_> {
+    fn line(&mut self, rate_bps: u64) -> LineKind {
+        let (rng, millis) = (&mut self.rng, Duration::from_millis);
+        let mut line = LineKind {
+            delay: millis(pick(rng, &[3, 5, 10, 15])),
+            bucket: Some(millis(pick(rng, &[10, 20, 50, 100]))),
+            buffer: millis(pick(rng, &[30, 50, 100, 250])),
+            batch: millis(pick(rng, &[0, 0, 1, 4])),
+            loss: 0.0005,
+            ..LineKind::default()
+        };
+        let wifi = |line: &mut LineKind, loss| {
+            (line.loss, line.burst_time) = (loss, Some(millis(20)));
+            (line.batch, line.jitter, line.join_delay) = (millis(4), millis(3), millis(100));
+        };
+        // The usual loss would hold a loss-based rival far below its share of a fast line.
+        let beside = |line: &mut LineKind, rival| {
+            line.rival = Some(rival);
+            line.loss = line.burst_time.map_or(0.000_001, |_| line.loss);
+        };
+        for word in &self.case.words {
+            match word {
+                Word::GoodWifi => wifi(&mut line, 0.005),
+                Word::Wifi => wifi(&mut line, 0.025),
+                Word::BadWifi => wifi(&mut line, 0.05),
+                Word::Lossy => line.loss = 0.08,
+                Word::Old => (line.max_groups, line.leave_delay) = (4, millis(2000)),
+                Word::SlowLeave => line.leave_delay = millis(2000),
+                Word::Policed => line.buffer = Duration::ZERO,
+                Word::Shallow => line.buffer = millis(10),
+                Word::Bloated => line.buffer = millis(500),
+                Word::Capped => line.multicast_rate_bps = Some(rate_bps / 3),
+                Word::Cubic => beside(&mut line, Rival::Cubic),
+                Word::Bbr => beside(&mut line, Rival::Bbr),
+                Word::Reno => beside(&mut line, Rival::Reno),
+                _ => {}
+            }
+        }
+        line
+    }
+
+    /// What happens in one home, whose line takes `need` seconds for the bare bytes.
+    fn home(&mut self, console: usize, arrives: f64, need: f64) {
+        let rate = |factor| Trouble::Line(console, Change::Rate { factor });
+        // Dips come last, since of two changes of rate the later applies.
+        if self.case.has(Word::Steps) {
+            self.steps(arrives, &[1.0, 0.7, 0.5, 0.3], rate);
+        }
+        if self.case.has(Word::Wander) {
+            let mut factor = 0.7_f64;
+            for (at, lasts) in self.spells(arrives - 1.0, (10.0, 10.0)) {
+                factor = (factor * self.rng.random_range(-0.2..0.2_f64).exp()).clamp(0.33, 1.0);
+                self.add(at, lasts, rate(factor));
+            }
+        }
+        if self.case.has(Word::Dips) {
+            for (at, gap) in self.spells(arrives, (50.0, 200.0)) {
+                let lasts = self.rng.random_range(1.0..5.0);
+                self.add(at + gap, lasts, rate(0.02));
+            }
+        }
+        if self.case.has(Word::Pauses) {
+            let mut paused = 0.0;
+            for nth in 0..4 {
+                let done = (f64::from(nth) + self.rng.random_range(0.05..0.85)) / 4.0;
+                let lasts = between(SPELL, self.rng.random());
+                self.add(arrives + done * need + paused, lasts, Trouble::PauseDownload(console));
+                paused += lasts;
+            }
+        }
+        let has_rival = [Word::Cubic, Word::Bbr, Word::Reno].iter().any(|w| self.case.has(*w));
+        if has_rival && !self.case.has(Word::Stays) {
+            for (at, lasts) in self.spells(arrives, SPELL).into_iter().step_by(2) {
+                self.add(at, lasts, Trouble::StopRival(console));
+            }
+        }
+    }
+
+    fn link(&mut self) {
+        let rate = |factor| Trouble::Backbone(Change::Rate { factor });
+        if self.case.has(Word::Swing) {
+            self.steps(0.0, &[1.0, 0.85, 0.7, 0.5], rate);
+        }
+        if self.case.has(Word::Deep) {
+            self.steps(0.0, &[1.0, 0.6, 0.35, 0.2], rate);
+        }
+        if self.case.has(Word::Collapse) {
+            for (at, gap) in self.spells(0.0, (200.0, 400.0)) {
+                self.add(at + gap, 20.0, rate(0.02));
+            }
+        }
+    }
+
+    fn fleet(&mut self) {
+        if self.case.has(Word::Killed) {
+            for (nth, (at, gap)) in self.spells(0.0, (50.0, 200.0)).into_iter().enumerate() {
+                self.add(
+                    at + gap,
+                    20.0,
+                    Trouble::KillEdges(vec![nth % self.case.edges], Disk::Kept),
+                );
+            }
+        }
+    }
+
+    /// After a first spell at the full rate, each spell has one of these factors.
+    fn steps(&mut self, from: f64, factors: &[f64], rate: impl Fn(f64) -> Trouble) {
+        for (at, lasts) in self.spells(from, SPELL).into_iter().skip(1) {
+            let factor = pick(&mut self.rng, factors);
+            self.add(at, lasts, rate(factor));
+        }
+    }
+
+    /// Cuts the rest of the run into spells, and gives the start and length of each.
+    fn spells(&mut self, mut at: f64, lengths: (f64, f64)) -> Vec<(f64, f64)> {
+        let mut spells = Vec::new();
+        while at < self.until {
+            let lasts = (between(lengths, self.rng.random()) * 1000.0).round() / 1000.0;
+            spells.push((at, lasts));
+            at += lasts;
+        }
+        spells
+    }
+
+    fn add(&mut self, at: f64, lasts: f64, trouble: Trouble) {
+        let [at, lasts] = [at, lasts].map(|s| Duration::from_millis((s * 1000.0).round() as u64));
+        self.faults.push(Fault { at, lasts, trouble });
+    }
+}
+
+/// The value that is `place` of the way from `least` to `most`, on a logarithmic scale.
+fn between((least, most): (f64, f64), place: f64) -> f64 {
+    least * (most / least).powf(place)
+}

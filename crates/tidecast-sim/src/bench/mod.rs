@@ -1,0 +1,20 @@
+//! Plays downloads of the real length on homes and links that change, and sums them up.
+//!
+//! A [`Case`] and a seed give a scenario. Bytes and rates are divided by a scale, and no time is,
+//! so a download meets as many changes, key epochs and probes as a real one.
+
+mod case;
+mod draw;
+mod figures;
+mod supply;
+
+pub use case::{Case, Word};
+pub use draw::Size;
+pub use figures::{Download, Figures, HEADING, row};
+
+/// Plays one seed of a case. With `trace`, it prints what happens.
+pub fn play(case: &Case, size: Size, seed: u64, trace: bool) -> Figures {
+    let scenario = draw::scenario(case, size, seed);
+    let outcome = crate::run(&scenario, trace).expect("a measured run lists its breaches");
+    Figures::new(&scenario, size, &outcome)
+}
