@@ -160,6 +160,11 @@ impl Get {
                         ));
                     }
                 }
+                Ok(News::Event(Event::Refused { reason: Some(why), retry_after }))
+                    if retry_after == Some(Duration::ZERO) =>
+                {
+                    meter.say(&format!("Trying again with the newest token not yet refused: {why}"))
+                }
                 Ok(News::Event(Event::Refused { reason, .. })) => {
                     refusal = Some(reason.unwrap_or(Refusal::Overloaded))
                 }

@@ -245,6 +245,22 @@ fn get_takes_up_a_new_token_from_its_file_without_a_refusal() {
 }
 
 #[test]
+fn a_damaged_or_early_renewal_leaves_a_download_its_good_token() {
+    let (work, _up) = Workdir::with_fleet();
+    let object = work.publish("patch", 25_000_000);
+    give_token(&work, "den", "1h");
+    let mut get = start_slowly(&work, "den", "fleet/console.toml");
+    let good = fs::read_to_string(work.path("den.token")).unwrap();
+    fs::write(work.path("den.token"), &good[..good.len() - 9]).unwrap();
+    get.wait_to_print(NOT_ACCEPTED);
+    issue(&work, "fleet/token.key", "EdDSA", json!({"sub": "den", "nbf": now() + 600}), json!({}));
+    fs::rename(work.path("token"), work.path("den.token")).unwrap();
+    get.wait_to_print("not valid yet");
+    get.succeed();
+    assert_eq!(work.hash("den"), object);
+}
+
+#[test]
 fn the_key_is_rotated_under_downloading_consoles_while_an_edge_is_down() {
     let (work, up) = Workdir::with_fleet();
     let object = work.publish("patch", 25_000_000);
