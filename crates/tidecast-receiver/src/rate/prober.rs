@@ -178,8 +178,9 @@ impl Prober {
         let Some(flight) = flight else { return packet.token >> 8 == self.token >> 8 };
         // A packet that was overtaken is passed over, like one that was lost.
         let is_next = flight.stamps.last().is_none_or(|last| last.index < packet.index);
-        if is_next && packet.index < flight.probe.packets {
-            let sent = Duration::from_micros(packet.sent_micros.into()).as_secs_f64();
+        // Nothing authenticates the time of sending, and no packet is sent before it is asked for.
+        let sent = Duration::from_micros(packet.sent_micros.into()).as_secs_f64();
+        if is_next && packet.index < flight.probe.packets && sent <= arrived - flight.asked {
             flight.stamps.push(Stamp { index: packet.index, sent, arrived, others: flight.others });
             flight.ended = packet.is_last;
         }
@@ -343,5 +344,30 @@ impl Prober {
         let middling = (self.lines.slowest_bps * self.lines.fastest_bps).sqrt();
         (middling * USUAL_BUCKET / self.lines.packet_bits)
             .clamp(*FIRST_PACKETS.start(), *FIRST_PACKETS.end())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_packet_that_claims_an_impossible_time_is_passed_over() {
+        let mut prober = Prober::new(
+            Lines {
+                slowest_bps: 1e7,
+                fastest_bps: 1e8,
+                least_channel_bps: 1e6,
+                packet_bits: 1e4,
+                object_bits: 1e9,
+            },
+            7,
+        );
+        prober.check_queue(60.0, 0.0, 0.5);
+        let token = prober.poll_request().unwrap().token;
+        for (sent_micros, stamps) in [(u32::MAX, 0), (30_000, 0), (0, 1)] {
+            prober.on_packet(60.02, &ProbePacket { token, index: 0, is_last: true, sent_micros });
+            assert_eq!(prober.flight.as_ref().unwrap().stamps.len(), stamps);
+        }
     }
 }
