@@ -89,6 +89,13 @@ async fn serve(
 ) -> Result<(), Error> {
     let mut terminate = signal(SignalKind::terminate()).map_err(cannot("catch SIGTERM"))?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(cannot("catch SIGINT"))?;
+    // Other daemons reload on SIGHUP, so tools send it freely. Uncaught, it would end the edge undrained.
+    let mut hangup = signal(SignalKind::hangup()).map_err(cannot("catch SIGHUP"))?;
+    tokio::spawn(async move {
+        while hangup.recv().await.is_some() {
+            tracing::warn!("ignoring SIGHUP: an edge reads its config only when it starts");
+        }
+    });
     let store = Store::open(config)?;
     let (fleet, inbox) = Fleet::start(config).await?;
     let stats = Arc::new(Stats::default());

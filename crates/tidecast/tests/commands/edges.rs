@@ -15,6 +15,15 @@ fn start_edge(work: &Workdir, edge: u16) -> Running {
 }
 
 #[test]
+fn an_edge_outlives_sighup() {
+    let (work, up) = Workdir::with_fleet();
+    kill_process(up.children()[1], Signal::HUP).unwrap();
+    let log = || std::fs::read_to_string(work.path("fleet/edge-0/edge.log")).unwrap();
+    wait_for("its warning", || log().contains("ignoring SIGHUP"));
+    assert_eq!(work.health(0), "serving");
+}
+
+#[test]
 fn a_download_lives_through_a_restart_of_every_edge() {
     let (work, mut up) = Workdir::with_fleet();
     let object = work.publish("patch", 30_000_000);
