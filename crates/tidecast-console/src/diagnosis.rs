@@ -1,19 +1,22 @@
-//! Notices when channels bring nothing, and works out the likeliest cause.
+//! Works out the likeliest cause when channels bring nothing, or no edge answers.
 
 use std::collections::BTreeSet;
 use std::io;
+use std::io::ErrorKind::{AddrNotAvailable, HostUnreachable, NetworkDown, NetworkUnreachable};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidecast_net::MulticastPath;
+use tidecast_net::{MulticastPath, SocketCounters};
 use tidecast_wire::time::Time;
 
-use crate::NoMulticast;
+use crate::{Event, NoMulticast, Wait};
 
 /// Longer than a slow gateway takes to join, or a standby to take over.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// More multicast than a home's own chatter, and more unicast than could all be in small packets.
 const EVIDENCE_BYTES: u64 = 30_000;
+/// Sends that have all failed for this long are why no edge answers. It is time to try both families.
+const ALL_SENDS_FAIL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Diagnosis {
@@ -23,6 +26,9 @@ pub(crate) struct Diagnosis {
     last_review: Time,
     /// All of this is since the last channel packet.
     silence: Silence,
+    sends: SocketCounters,
+    /// When the first send failed, of those since the last that did not.
+    failing_since: Option<Time>,
 }
 
 #[derive(Default)]
@@ -47,6 +53,26 @@ impl Diagnosis {
 
     pub fn left(&mut self, group: SocketAddr) {
         self.joined.remove(&group);
+    }
+
+    /// Takes the socket's counters after each send.
+    pub fn sent(&mut self, now: Time, counters: SocketCounters) {
+        let has_failed = counters.send_failures > self.sends.send_failures;
+        self.failing_since = has_failed.then(|| self.failing_since.unwrap_or(now));
+        self.sends = counters;
+    }
+
+    /// Puts the blame on the console's own system, if that is where its packets stop.
+    pub fn explain(&self, now: Time, event: Event) -> Event {
+        let is_local = self.failing_since.is_some_and(|since| now - since >= ALL_SENDS_FAIL);
+        if !is_local || !matches!(event, Event::Waiting(Wait::NoAnswer { .. })) {
+            return event;
+        }
+        let error = self.sends.last_send_error;
+        Event::Waiting(match io::Error::from_raw_os_error(error).kind() {
+            NetworkUnreachable | HostUnreachable | NetworkDown | AddrNotAvailable => Wait::NoRoute,
+            _ => Wait::SendsRefused(error),
+        })
     }
 
     pub fn heard_channel(&mut self) {
@@ -75,13 +101,15 @@ impl Diagnosis {
             return None;
         }
         silence.reported = true;
-        let MulticastPath { interface, toward_edges, multicast_bytes } = path();
+        let MulticastPath { interface, toward_edges, multicast_bytes, joins_name_no_source } =
+            path();
         let arrived = multicast_bytes.saturating_sub(silence.counted.unwrap_or(u64::MAX));
         Some(match (silence.refusal.take(), interface, toward_edges) {
             (Some(refusal), ..) => NoMulticast::JoinRefused(refusal),
             (_, Some(joined_on), Some(toward_edges)) if joined_on != toward_edges => {
                 NoMulticast::WrongInterface { joined_on, toward_edges }
             }
+            (_, Some(interface), _) if joins_name_no_source => NoMulticast::OldQuerier(interface),
             _ if silence.largest_unicast < self.packet_len => NoMulticast::PacketSize {
                 channel: self.packet_len,
                 largest: silence.largest_unicast,

@@ -261,7 +261,7 @@ impl<'a> Driver<'a> {
         }
         if self.events_waiting < MAX_EVENTS {
             self.events_waiting += 1;
-            self.submit(Job::Tell(event));
+            self.submit(Job::Tell(self.diagnosis.explain(now(), event)));
         }
     }
 
@@ -306,6 +306,7 @@ impl<'a> Driver<'a> {
     fn transmit(&mut self, socket: &mut Socket) {
         while let Some(transmit) = self.client.poll_transmit(now(), &mut self.buffer) {
             socket.send(transmit.to, &self.buffer, transmit.segment_size);
+            self.diagnosis.sent(now(), socket.counters());
         }
     }
 }

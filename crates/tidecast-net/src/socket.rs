@@ -38,6 +38,8 @@ pub struct MulticastPath {
     pub toward_edges: Option<String>,
     /// All the multicast that has reached this machine, whether or not its firewall let it in.
     pub multicast_bytes: u64,
+    /// Whether the interface speaks a version of IGMP or MLD that can't ask for a source.
+    pub joins_name_no_source: bool,
 }
 
 /// What a socket has had to throw away.

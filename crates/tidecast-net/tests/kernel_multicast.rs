@@ -249,3 +249,47 @@ fn memberships_follow_the_route_to_their_source() {
         assert_eq!(heard, Some(2));
     });
 }
+
+#[test]
+fn an_icmp_error_costs_a_sender_no_packet() {
+    in_namespaces(|family, senders| {
+        let (mut console, group) = (family.console(), family.group(1));
+        console.join(group, &[family.host(1)]).unwrap();
+        for mark in 0..20 {
+            // Nothing listens there, so the home answers that the port is unreachable.
+            senders[0].send((family.host(9), 9).into(), &[0; 300], 100);
+            senders[0].send(group, &[mark; 200], if mark % 2 == 0 { 100 } else { 200 });
+            let taken = take(&mut console, if mark % 2 == 0 { 2 } else { 1 });
+            assert_eq!(taken.iter().map(|(_, _, len)| len).sum::<usize>(), 200);
+        }
+        assert_eq!(senders[0].counters().send_failures, 0);
+    });
+}
+
+#[test]
+fn a_sender_follows_its_interface_when_that_is_made_again() {
+    let run = |family: Family| {
+        let make = || {
+            ip("link add edge type veth peer name home");
+            ["edge", "home"].iter().for_each(|name| ip(&format!("link set {name} up")));
+            ip(&format!("address add {}{} dev edge", family.host(1), family.prefix));
+        };
+        let packets_in = || {
+            let links = String::from_utf8(system("cat /proc/thread-self/net/dev")).unwrap();
+            let row = links.lines().find_map(|row| row.trim().strip_prefix("home:")).unwrap();
+            row.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+        };
+        make();
+        let mut sender = KernelSockets.sender(&network("edge"), family.host(1)).unwrap();
+        ip("link delete edge");
+        sender.send(family.group(1), &[1], 1);
+        assert_eq!(sender.counters().send_failures, 1);
+        make();
+        let deadline = now() + PATIENCE;
+        while packets_in() < 200 {
+            assert!(now() < deadline, "{:?}", sender.counters());
+            (0..20).for_each(|_| sender.send(family.group(1), &[1], 1));
+        }
+    };
+    FAMILIES.into_iter().for_each(|family| in_private_network(|| run(family)));
+}

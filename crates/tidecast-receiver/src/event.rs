@@ -79,6 +79,15 @@ pub enum Wait {
     /// The profile has only host names, and none has been resolved.
     #[error("no edge's host name has resolved to an address")]
     NoAddress,
+    /// The console has no network, or none in the edges' address family.
+    #[error("this system has no route to any edge")]
+    NoRoute,
+    /// The console's own system fails every send, with this error number.
+    #[error(
+        "this system refuses to send to the edges, as its firewall may: {}",
+        std::io::Error::from_raw_os_error(*.0)
+    )]
+    SendsRefused(i32),
     /// Small packets get through, and handshakes don't.
     #[error(
         "edges answer, but no handshake ends: they are overloaded, or large packets are dropped"
@@ -107,6 +116,11 @@ pub enum NoMulticast {
         /// The one that the routing table has for the edges.
         toward_edges: String,
     },
+    /// Joins on this interface name no source, and routers ignore such joins for Tidecast's groups.
+    #[error(
+        "a router or switch on {0} speaks IGMPv2 or MLDv1, which can't ask for a source: set it to IGMPv3 or MLDv2"
+    )]
+    OldQuerier(String),
     /// No unicast packet as large as a channel's has arrived either.
     #[error(
         "channel packets of {channel} bytes seem too large for this line, which has carried {largest} at most"

@@ -49,8 +49,12 @@ impl Groups {
 
     pub(super) fn path(&self) -> MulticastPath {
         let toward_edges = self.source.and_then(interface::toward);
+        let interface = self.chosen.clone().or(toward_edges.clone());
+        let joined = interface.as_deref().zip(self.source);
         MulticastPath {
-            interface: self.chosen.clone().or(toward_edges.clone()),
+            joins_name_no_source: joined
+                .is_some_and(|(name, source)| interface::joins_name_no_source(name, source)),
+            interface,
             toward_edges,
             multicast_bytes: self.source.and_then(interface::multicast_bytes).unwrap_or(0),
         }

@@ -55,3 +55,18 @@ pub(super) fn multicast_bytes(family: IpAddr) -> Option<u64> {
     let (names, values) = (rows.next()?, rows.next()?);
     names.zip(values).find(|(name, _)| *name == "InMcastOctets")?.1.parse().ok()
 }
+
+/// Whether joins on an interface name no source, as the system has heard a querier older than IGMPv3
+/// (RFC 3376, section 7.2.1) or is set to act as if it had. Linux shows only the setting for MLD.
+pub(super) fn joins_name_no_source(name: &str, family: IpAddr) -> bool {
+    if family.is_ipv6() {
+        let setting =
+            |name| fs::read_to_string(format!("/proc/sys/net/ipv6/conf/{name}/force_mld_version"));
+        return [name, "all"]
+            .into_iter()
+            .any(|name| setting(name).is_ok_and(|it| it.trim() == "1"));
+    }
+    let table = fs::read_to_string("/proc/thread-self/net/igmp").unwrap_or_default();
+    let Ok(index) = if_nametoindex(name).map(|index| format!("{index}\t")) else { return false };
+    table.lines().any(|row| row.starts_with(&index) && !row.ends_with("V3"))
+}

@@ -3,18 +3,19 @@
 mod groups;
 mod interface;
 mod options;
+mod outlet;
 mod reader;
 
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd};
 
-use nix::errno::Errno;
 use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
 use tidecast_wire::time::Time;
 
 use self::groups::Groups;
 pub use self::interface::has_route;
+use self::outlet::Outlet;
 use self::reader::Reader;
 use crate::wait::Waker;
 use crate::{
@@ -78,6 +79,8 @@ struct KernelSocket {
     /// Whether it opens `other_family` on first need.
     is_console: bool,
     groups: Groups,
+    /// Only a sender has one.
+    outlet: Option<Outlet>,
     reader: Reader,
     /// Cleared once the path has refused a batch and then taken its packets one by one.
     batching: bool,
@@ -101,11 +104,9 @@ impl KernelSocket {
     }
 
     fn sender(interface: Option<&str>, ttl: u8, source: IpAddr) -> io::Result<Self> {
-        let interface = interface::index(interface)?;
         let socket = udp::bind(SocketAddr::new(source, 0), SOCKET_BUFFER)?;
-        options::report_dropped_sends(&socket, source)?;
-        options::send_multicast(&socket, source, interface, ttl)?;
-        Self::new(socket, None)
+        let outlet = Some(Outlet::new(&socket, interface, source, ttl)?);
+        Ok(Self { outlet, ..Self::new(socket, None)? })
     }
 
     fn new(unicast: UdpSocket, interface: Option<&str>) -> io::Result<Self> {
@@ -115,6 +116,7 @@ impl KernelSocket {
             other_family: None,
             is_console: false,
             groups: Groups::new(interface),
+            outlet: None,
             reader: Reader::new(),
             batching: true,
             counters: SocketCounters::default(),
@@ -126,10 +128,15 @@ impl KernelSocket {
         self.other_family.as_ref().filter(|_| to.is_ipv6() != self.is_ipv6).unwrap_or(&self.unicast)
     }
 
-    fn send_batch(&self, to: SocketAddr, batch: &[u8], segment_size: u16) -> nix::Result<usize> {
+    fn send_batch(&self, to: SocketAddr, batch: &[u8], segment_size: u16) -> io::Result<usize> {
         let control = [ControlMessage::UdpGsoSegments(&segment_size)];
         let (socket, to) = (self.toward(to).as_raw_fd(), SockaddrStorage::from(to));
-        sendmsg(socket, &[IoSlice::new(batch)], &control, MsgFlags::empty(), Some(&to))
+        let batch = [IoSlice::new(batch)];
+        self.attempt(|| Ok(sendmsg(socket, &batch, &control, MsgFlags::empty(), Some(&to))?))
+    }
+
+    fn attempt(&self, send: impl Fn() -> io::Result<usize>) -> io::Result<usize> {
+        if self.outlet.is_some() { outlet::despite_icmp(&self.unicast, send) } else { send() }
     }
 }
 
@@ -144,6 +151,7 @@ impl Transport for KernelSocket {
         if self.is_console && to.is_ipv6() != self.is_ipv6 && self.other_family.is_none() {
             self.other_family = udp::bind(wildcard(to, 0), SOCKET_BUFFER).and_then(prepared).ok();
         }
+        self.outlet.iter_mut().for_each(|outlet| outlet.follow_interface(&self.unicast));
         let segments = (MAX_BATCH_BYTES / segment_size).clamp(1, MAX_SEGMENTS);
         for batch in packets.chunks(segments * segment_size) {
             let mut refused = false;
@@ -151,13 +159,16 @@ impl Transport for KernelSocket {
                 match self.send_batch(to, batch, segment_size as u16) {
                     Ok(_) => continue,
                     Err(error) => {
-                        refused = matches!(error, Errno::EIO | Errno::EINVAL | Errno::ENOPROTOOPT)
+                        refused = matches!(
+                            error.raw_os_error(),
+                            Some(libc::EIO | libc::EINVAL | libc::ENOPROTOOPT)
+                        )
                     }
                 }
             }
             let failures = self.counters.send_failures;
             for packet in batch.chunks(segment_size) {
-                if let Err(error) = self.toward(to).send_to(packet, to) {
+                if let Err(error) = self.attempt(|| self.toward(to).send_to(packet, to)) {
                     self.counters.count_failures(1, error.raw_os_error().unwrap_or(libc::EIO));
                 }
             }

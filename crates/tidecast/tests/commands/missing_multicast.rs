@@ -6,7 +6,7 @@ use crate::harness::Workdir;
 
 /// Each home has `eth0` to the edge, and a default route through `spare`, which leads nowhere.
 /// This is what else is done to it, what is added to `get`, and the cause that `get` must name.
-const HOMES: [(&[&str], &str, Option<&str>); 6] = [
+const HOMES: [(&[&str], &str, Option<&str>); 7] = [
     (&[], "", None),
     (&[], "--interface spare", Some("joined on spare, but eth0 leads to the edges")),
     (&["sysctl -w net.ipv4.igmp_max_memberships=0"], "", Some("refuses to join")),
@@ -36,6 +36,16 @@ const HOMES: [(&[&str], &str, Option<&str>); 6] = [
         ],
         "",
         Some("too large"),
+    ),
+    (
+        &[
+            "sysctl -w net.ipv4.conf.eth0.force_igmp_version=2",
+            "nft add table netdev wall",
+            "nft add chain netdev wall in { type filter hook ingress device eth0 priority 0 ; }",
+            "nft add rule netdev wall in ip daddr 224.0.0.0/4 drop",
+        ],
+        "",
+        Some("on eth0 speaks IGMPv2"),
     ),
 ];
 
@@ -96,5 +106,23 @@ fn get_joins_toward_the_edges_and_says_why_when_nothing_comes() {
                 }
             }
         }
+    });
+}
+
+#[test]
+fn get_says_when_its_own_system_stops_its_packets() {
+    in_private_network(|| {
+        let work = Workdir::new();
+        work.run("init --dir fleet --backbone 1Gbit 192.0.2.1");
+        let expect = |cause| {
+            let mut get = work.start("get --fleet fleet patch -o copy --wait");
+            get.wait_to_print(cause);
+        };
+        expect("no route to any edge");
+        system("ip route add default dev lo");
+        expect("no edge answers");
+        system("nft add table ip wall");
+        system("nft add chain ip wall out { type filter hook output priority 0 ; policy drop ; }");
+        expect("refuses to send to the edges");
     });
 }
