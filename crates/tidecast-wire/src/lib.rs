@@ -4,6 +4,7 @@
 pub mod assembler;
 pub mod block_set;
 pub mod catalogue;
+pub mod code;
 pub mod companion;
 pub mod descriptor;
 pub mod erasure;

@@ -1,0 +1,131 @@
+//! How an object is cut into spans, and its spans are dealt into generations.
+
+use std::ops::Range;
+
+use super::{Generation, MAX_ROWS, ROW_BYTES};
+use crate::ids::BlockIndex;
+use crate::layout::Layout;
+
+/// Objects over this length have large spans, which keeps their hash lists short.
+const LARGE_OBJECT: u64 = 1 << 30;
+const SMALL_SPAN_LOG2: u8 = 18;
+const LARGE_SPAN_LOG2: u8 = 20;
+/// How many generations past the least are tried, to find a count that leaves them nearly equal.
+const EXTRA_GENERATIONS: u32 = 8;
+/// The rows that the choice of a count charges for each generation, besides its source rows.
+const GENERATION_COST: u32 = 8;
+
+/// An object's spans and generations, which follow from its length alone.
+///
+/// A span is an aligned run of the object, and a subtree of its hash. Span `s` is in generation
+/// `s % generations`, so any long run of the object counts evenly towards every generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Coding {
+    length: u64,
+    block_log2: u8,
+    span_log2: u8,
+    generations: Generation,
+}
+
+impl Coding {
+    /// The coding of an object. An empty one has no spans or generations.
+    pub fn new(layout: &Layout) -> Self {
+        let length = layout.length();
+        let span_log2 = if length > LARGE_OBJECT { LARGE_SPAN_LOG2 } else { SMALL_SPAN_LOG2 };
+        let none = Self { length, block_log2: layout.block_log2(), span_log2, generations: 0 };
+        if length == 0 {
+            return none;
+        }
+        // A channel gives every generation an equal share, so each costs as much as the largest.
+        let cost = |coding: &Self| coding.generations * (coding.rows(0) + GENERATION_COST);
+        let least = none.spans().div_ceil(MAX_ROWS / none.rows_per_span());
+        let counts = least..=none.spans().min(least + EXTRA_GENERATIONS);
+        counts.map(|generations| Self { generations, ..none }).min_by_key(cost).unwrap_or(none)
+    }
+
+    /// How many generations the object has.
+    pub fn generations(&self) -> Generation {
+        self.generations
+    }
+
+    /// How many source rows a generation has. No generation has more than the first.
+    pub fn rows(&self, generation: Generation) -> u32 {
+        let mut spans = self.spans_of(generation);
+        let Some(last) = spans.next_back() else { return 0 };
+        spans.len() as u32 * self.rows_per_span() + rows_for(self.span_range(last))
+    }
+
+    /// How many symbols past [`Self::rows`] a column needs for a decode to work nearly always.
+    pub fn surplus(&self, _generation: Generation) -> u32 {
+        8
+    }
+
+    /// The generation that a block is in.
+    pub fn generation_of(&self, block: BlockIndex) -> Generation {
+        self.span_of(block) % self.generations
+    }
+
+    /// A generation's blocks, in rising order.
+    pub fn blocks(&self, generation: Generation) -> impl Iterator<Item = BlockIndex> + use<> {
+        let coding = *self;
+        self.spans_of(generation).flat_map(move |span| coding.blocks_in(span))
+    }
+
+    /// How many source rows a block has. The object's last row is filled up with zeros.
+    pub fn rows_in(&self, block: BlockIndex) -> u32 {
+        let start = u64::from(block) << self.block_log2;
+        rows_for(start..self.length.min(start + (1 << self.block_log2)))
+    }
+
+    /// The ids of a block's source rows in its generation.
+    pub fn rows_of(&self, block: BlockIndex) -> Range<u32> {
+        let within = (u64::from(block) << self.block_log2) % (1 << self.span_log2);
+        let first = self.span_of(block) / self.generations * self.rows_per_span();
+        let first = first + rows_for(0..within);
+        first..first + self.rows_in(block)
+    }
+
+    /// How many spans the object has.
+    pub fn spans(&self) -> u32 {
+        self.length.div_ceil(1 << self.span_log2) as u32
+    }
+
+    /// The span that a block is in.
+    pub fn span_of(&self, block: BlockIndex) -> u32 {
+        block >> self.span_height()
+    }
+
+    /// A generation's spans, in rising order.
+    pub fn spans_of(
+        &self,
+        generation: Generation,
+    ) -> impl DoubleEndedIterator<Item = u32> + ExactSizeIterator + use<> {
+        let first = if generation < self.generations { generation } else { self.spans() };
+        (first..self.spans()).step_by(self.generations.max(1) as usize)
+    }
+
+    /// The offsets that a span covers.
+    pub fn span_range(&self, span: u32) -> Range<u64> {
+        let start = u64::from(span) << self.span_log2;
+        start..self.length.min(start + (1 << self.span_log2))
+    }
+
+    /// A span's blocks.
+    pub fn blocks_in(&self, span: u32) -> Range<BlockIndex> {
+        let end = self.span_range(span).end.div_ceil(1 << self.block_log2);
+        span << self.span_height()..end as BlockIndex
+    }
+
+    /// How many levels above the blocks the spans are, in the object's tree.
+    pub fn span_height(&self) -> u32 {
+        (self.span_log2 - self.block_log2).into()
+    }
+
+    fn rows_per_span(&self) -> u32 {
+        rows_for(0..1 << self.span_log2)
+    }
+}
+
+fn rows_for(bytes: Range<u64>) -> u32 {
+    bytes.end.saturating_sub(bytes.start).div_ceil(ROW_BYTES as u64) as u32
+}

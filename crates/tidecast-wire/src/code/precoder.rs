@@ -1,0 +1,97 @@
+//! Turns a generation's source rows into the precoded rows from which every row is made.
+
+use std::collections::BTreeMap;
+
+use super::program::{CELL_BYTES, Cell};
+use super::solver::Solver;
+use super::{CodedRow, Coding, Equations, Generation, ROW_BYTES, Row, RowCheck, RowId, RowSum};
+use crate::ids::ObjectId;
+use crate::layout::Layout;
+
+/// Precodes the generations of one object, from any number of threads.
+pub struct Precoder {
+    object: ObjectId,
+    coding: Coding,
+    /// The code for each size of generation, of which an object has at most three.
+    codes: BTreeMap<u32, (Equations, Solver)>,
+}
+
+impl Precoder {
+    /// Prepares the code for an object, which takes some milliseconds.
+    pub fn new(layout: &Layout) -> Self {
+        let (coding, mut codes) = (Coding::new(layout), BTreeMap::new());
+        for rows in (0..coding.generations()).map(|generation| coding.rows(generation)) {
+            codes.entry(rows).or_insert_with(|| {
+                let (equations, mut solver) = (Equations::new(rows), Solver::default());
+                let ids: Vec<_> = (0..rows.into()).collect();
+                solver.solve(&equations, &ids).expect("the source rows fix the precoded rows");
+                (equations, solver)
+            });
+        }
+        Self { object: layout.object(), coding, codes }
+    }
+
+    /// A generation's code.
+    pub fn equations(&self, generation: Generation) -> &Equations {
+        &self.codes[&self.coding.rows(generation)].0
+    }
+
+    /// The precoded rows that make the row `id` of a generation.
+    pub fn sum(&self, generation: Generation, id: RowId) -> RowSum {
+        RowSum::new(self.object, generation, self.equations(generation), id)
+    }
+
+    /// Replaces a generation's source rows by its precoded rows, and returns their checks.
+    pub fn precode(&self, generation: Generation, rows: &mut Vec<Row>) -> Vec<RowCheck> {
+        let (equations, solver) = &self.codes[&self.coding.rows(generation)];
+        assert_eq!(rows.len(), equations.source_rows(), "the generation has another size");
+        let (mut symbols, mut slots) = (vec![Cell::ZERO; rows.len()], Vec::new());
+        rows.reserve_exact(equations.precoded_rows() - rows.len());
+        rows.resize(equations.precoded_rows(), [0; ROW_BYTES]);
+        for slice in 0..ROW_BYTES / CELL_BYTES {
+            for (cell, row) in symbols.iter_mut().zip(&*rows) {
+                cell.0 = row.as_chunks().0[slice];
+            }
+            solver.run(&symbols, &mut slots);
+            for (row, cell) in rows.iter_mut().zip(&slots) {
+                row.as_chunks_mut().0[slice] = cell.0;
+            }
+        }
+        let check = |(row, place)| RowCheck::of(self.object, generation, place, row);
+        rows.iter().zip(0..).map(check).collect()
+    }
+}
+
+/// The precoded rows of an object that is small enough to hold in memory.
+pub struct Precoded {
+    precoder: Precoder,
+    generations: Vec<(Vec<Row>, Vec<RowCheck>)>,
+}
+
+impl Precoded {
+    /// Precodes `object`, which must be the bytes that `layout` names.
+    pub fn of(layout: &Layout, object: &[u8]) -> Self {
+        assert_eq!(ObjectId(blake3::hash(object).into()), layout.object(), "it is another object");
+        let precoder = Precoder::new(layout);
+        let coding = precoder.coding;
+        let precode = |generation| {
+            let mut rows = vec![[0; ROW_BYTES]; coding.rows(generation) as usize];
+            let spans = coding.spans_of(generation).map(|span| coding.span_range(span));
+            let source = spans
+                .flat_map(|span| object[span.start as usize..span.end as usize].chunks(ROW_BYTES));
+            rows.iter_mut()
+                .zip(source)
+                .for_each(|(row, bytes)| row[..bytes.len()].copy_from_slice(bytes));
+            let checks = precoder.precode(generation, &mut rows);
+            (rows, checks)
+        };
+        Self { generations: (0..coding.generations()).map(precode).collect(), precoder }
+    }
+
+    /// The row `id` of a generation.
+    pub fn row(&self, generation: Generation, id: RowId) -> CodedRow {
+        let (rows, checks) = &self.generations[generation as usize];
+        let precoded = |place| (&rows[usize::from(place)], checks[usize::from(place)]);
+        self.precoder.sum(generation, id).make(precoded).expect("rows in memory don't rot")
+    }
+}

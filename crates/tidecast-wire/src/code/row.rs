@@ -1,0 +1,169 @@
+//! Coded rows, as an edge makes them and as a console receives them.
+
+use std::fmt;
+
+use crc_fast::CrcAlgorithm;
+
+use super::program::vectorised;
+use super::{Equations, Generation, MAX_COLUMNS, ROW_BYTES, Row, RowId};
+use crate::ids::ObjectId;
+
+/// The symbols that a console holds of one row.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct ReceivedRow {
+    /// The generation that the row belongs to.
+    pub generation: Generation,
+    /// The row's id.
+    pub id: RowId,
+    /// Bytes in each symbol. The row's last is cut at [`ROW_BYTES`].
+    pub symbol_size: u16,
+    /// A bit for each column whose symbol is here.
+    pub columns: u16,
+    /// Those symbols end to end, in rising order of column.
+    pub bytes: Vec<u8>,
+}
+
+impl ReceivedRow {
+    /// Each symbol, after its column. It stops early if the bytes are too few.
+    pub fn symbols(&self) -> impl Iterator<Item = (usize, &[u8])> {
+        let (size, mut rest) = (usize::from(self.symbol_size), self.bytes.as_slice());
+        let columns = (0..MAX_COLUMNS).filter(|column| self.columns >> column & 1 == 1);
+        columns.map_while(move |column| {
+            Some((column, rest.split_off(..size.min(ROW_BYTES.checked_sub(column * size)?))?))
+        })
+    }
+}
+
+impl fmt::Debug for ReceivedRow {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "ReceivedRow({} of generation {}, {:#06x})",
+            self.id, self.generation, self.columns
+        )
+    }
+}
+
+/// A whole row that was made from checked precoded rows. Only this can be sealed, since other bytes
+/// would make a second packet for one nonce.
+#[derive(Clone, PartialEq, Eq)]
+pub struct CodedRow {
+    object: ObjectId,
+    generation: Generation,
+    id: RowId,
+    bytes: Box<Row>,
+}
+
+impl CodedRow {
+    /// The object that it belongs to.
+    pub fn object(&self) -> ObjectId {
+        self.object
+    }
+
+    /// The generation that it belongs to.
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    /// Its id.
+    pub fn id(&self) -> RowId {
+        self.id
+    }
+
+    /// Its bytes.
+    pub fn bytes(&self) -> &Row {
+        &self.bytes
+    }
+
+    /// What a console holds if it gets the symbols in the mask `columns`.
+    pub fn received(&self, symbol_size: usize, columns: u16) -> ReceivedRow {
+        let symbols = self.bytes.chunks(symbol_size).enumerate();
+        let (mut bytes, mut held) = (Vec::with_capacity(ROW_BYTES), 0);
+        for (column, symbol) in symbols.filter(|(column, _)| columns >> column & 1 == 1) {
+            bytes.extend_from_slice(symbol);
+            held |= 1 << column;
+        }
+        let (generation, id, symbol_size) = (self.generation, self.id, symbol_size as u16);
+        ReceivedRow { generation, id, symbol_size, columns: held, bytes }
+    }
+}
+
+impl fmt::Debug for CodedRow {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "CodedRow({} of generation {} of {})", self.id, self.generation, self.object)
+    }
+}
+
+/// What is stored beside a precoded row to show that it has not changed or moved.
+///
+/// It is the row's CRC-64, XORed with a hash of its object and place. A CRC is linear, so the checks
+/// of several rows give the check of their XOR, and an edge checks one row for each that it sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RowCheck(pub u64);
+
+impl RowCheck {
+    /// The check of the precoded row at `place` in a generation.
+    pub fn of(object: ObjectId, generation: Generation, place: u16, row: &Row) -> Self {
+        Self(crc(row) ^ place_hash(object, generation, place))
+    }
+}
+
+/// A precoded row, or its check, is not what was stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a precoded row doesn't match its check")]
+pub struct Rotten;
+
+/// The precoded rows that make one row.
+pub struct RowSum {
+    object: ObjectId,
+    generation: Generation,
+    id: RowId,
+    terms: Vec<u16>,
+}
+
+impl RowSum {
+    /// The sum for the row `id` of a generation whose code is `equations`.
+    pub fn new(object: ObjectId, generation: Generation, equations: &Equations, id: RowId) -> Self {
+        Self { object, generation, id, terms: equations.terms(id) }
+    }
+
+    /// The places of its precoded rows.
+    pub fn terms(&self) -> &[u16] {
+        &self.terms
+    }
+
+    /// Makes the row. `precoded` gives the precoded row at a place, and the check stored with it.
+    pub fn make<'a>(
+        &self,
+        mut precoded: impl FnMut(u16) -> (&'a Row, RowCheck),
+    ) -> Result<CodedRow, Rotten> {
+        let Self { object, generation, id, .. } = *self;
+        let mut bytes: Box<Row> = vec![0; ROW_BYTES].try_into().expect("it has a row's length");
+        let mut expected = 0;
+        for &place in &self.terms {
+            let (row, check) = precoded(place);
+            expected ^= check.0 ^ place_hash(object, generation, place);
+            vectorised(
+                #[inline(always)]
+                || bytes.iter_mut().zip(row).for_each(|(sum, byte)| *sum ^= byte),
+            );
+        }
+        // The sum is checked, not its terms, so bytes that change while they are read are caught.
+        if crc(&bytes) == expected {
+            Ok(CodedRow { object, generation, id, bytes })
+        } else {
+            Err(Rotten)
+        }
+    }
+}
+
+/// CRC-64/ECMA-182 starts from zero and inverts nothing, so it is linear.
+fn crc(row: &Row) -> u64 {
+    crc_fast::checksum(CrcAlgorithm::Crc64Ecma182, row)
+}
+
+fn place_hash(object: ObjectId, generation: Generation, place: u16) -> u64 {
+    let place = u64::from(generation) << 16 | u64::from(place);
+    let hash = blake3::keyed_hash(&object.0, &place.to_le_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
