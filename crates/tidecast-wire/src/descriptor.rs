@@ -1,61 +1,57 @@
 //! Everything that decides a channel's bytes, and the ID and secrets that are derived from it.
 //!
-//! A key is derived from the descriptor's hash, so it can never meet another object, stripe, code
-//! or packet format. Under one descriptor a packet number has one content. Together these rule out
-//! nonce reuse, whichever edges send and whatever they have forgotten.
+//! A key is derived from the descriptor's hash, so it can never meet another object, plan, code or
+//! packet format. Under one descriptor a layer's packet number has one content. Together these rule
+//! out nonce reuse, whichever edges send and whatever they have forgotten.
 
-use crate::catalogue::{Epoch, Stripe, Title};
-use crate::ids::{ChannelId, ChannelIndex};
+use crate::catalogue::{Epoch, MAX_CHANNELS, MAX_LAYERS, Plan, Title};
+use crate::ids::{ChannelId, ChannelIndex, LayerIndex};
 use crate::keys::{CHANNEL_SUITE, ChannelKey};
 use crate::layout::Layout;
-pub use crate::numbering::{Numbering, USABLE_SYMBOLS};
 pub use crate::packet::reference_digest;
+use crate::schedule::Schedule;
 use crate::secret::Secret;
+use crate::tesla::{Anchor, Chain, DISCLOSURE_LAG, INTERVALS};
 
-/// The version of the packet format, the numbering and the erasure code.
-pub const FORMAT_VERSION: u64 = 1;
+/// The version of the packet format, the schedule, the key chain and the erasure code.
+pub const FORMAT_VERSION: u64 = 2;
 
 /// One channel of a title. Only edges have it: its hash is secret.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Descriptor {
     layout: Layout,
-    stripe: Stripe,
-    numbering: Numbering,
+    plan: Plan,
+    channel: ChannelIndex,
     hash: Secret,
     channel_id: ChannelId,
 }
 
 impl Descriptor {
-    /// The descriptor of one of the title's stripes.
+    /// The descriptor of one of the title's channels.
     ///
     /// Before sending, check that [`reference_digest`] gives [`Title::reference`] in this build.
     pub fn new(title: &Title, channel: ChannelIndex) -> Self {
-        let (layout, stripe) = (title.layout, title.stripes[usize::from(channel)]);
-        let numbering = Numbering::new(&layout, &stripe);
-        let integers = [
+        let Title { layout, plan, incarnation, reference, .. } = title;
+        assert!(usize::from(channel) < plan.channels.len().min(MAX_CHANNELS), "no such channel");
+        let mut integers = vec![
             FORMAT_VERSION,
             CHANNEL_SUITE.tls_number().into(),
             layout.length(),
-            layout.block_log2().into(),
             layout.symbol_size() as u64,
-            USABLE_SYMBOLS as u64,
+            INTERVALS,
+            DISCLOSURE_LAG,
             channel.into(),
-            stripe.first_block.into(),
-            stripe.blocks.into(),
-            stripe.rate_bps,
-            numbering.laps_per_epoch(),
-        ]
-        .map(u64::to_be_bytes);
-        let parts: [&[u8]; _] = [
-            title.incarnation.expose(),
-            &layout.object().0,
-            &title.reference,
-            integers.as_flattened(),
+            plan.layers.len() as u64,
         ];
-        let hash = derive("tidecast 1 descriptor", &parts);
-        let [a, b, c, d, e, f, g, h, ..] =
-            *derive("tidecast 1 channel id", &[hash.expose()]).expose();
-        Self { layout, stripe, numbering, hash, channel_id: ChannelId([a, b, c, d, e, f, g, h]) }
+        integers.extend(plan.layers.iter().copied().map(u64::from));
+        integers.extend(plan.channels.iter().flat_map(|run| [run.start, run.end]).map(u64::from));
+        let integers: Vec<_> = integers.into_iter().flat_map(u64::to_be_bytes).collect();
+        let parts: [&[u8]; _] = [incarnation.expose(), &layout.object().0, reference, &integers];
+        let hash = Secret::derive("tidecast 2 descriptor", &parts);
+        let [a, b, c, d, e, f, g, ..] =
+            *Secret::derive("tidecast 2 channel id", &[hash.expose()]).expose();
+        let channel_id = ChannelId([a, b, c, d, e, f, g, channel as u8 * MAX_LAYERS as u8]);
+        Self { layout: *layout, plan: plan.clone(), channel, hash, channel_id }
     }
 
     /// The object.
@@ -63,54 +59,60 @@ impl Descriptor {
         &self.layout
     }
 
-    /// The blocks that the channel loops over.
-    pub fn stripe(&self) -> &Stripe {
-        &self.stripe
+    /// The title's plan.
+    pub fn plan(&self) -> &Plan {
+        &self.plan
     }
 
-    /// The channel's packet numbers.
-    pub fn numbering(&self) -> Numbering {
-        self.numbering
+    /// The channel's place in the plan.
+    pub fn channel(&self) -> ChannelIndex {
+        self.channel
     }
 
-    /// How many laps each key epoch owns.
-    pub fn laps_per_epoch(&self) -> u64 {
-        self.numbering.laps_per_epoch()
+    /// The indexes of the channel's layers.
+    pub fn layers(&self) -> impl Iterator<Item = LayerIndex> + use<> {
+        0..self.plan.layers.len() as LayerIndex
     }
 
-    /// What the channel's packets carry in place of a connection ID.
+    /// The schedule of one of them.
+    pub fn schedule(&self, layer: LayerIndex) -> Schedule {
+        Schedule::new(&self.layout, &self.plan, self.channel, layer)
+    }
+
+    /// The ID by which frames name the channel.
     pub fn channel_id(&self) -> ChannelId {
         self.channel_id
     }
 
-    /// The secret for header protection, which is the same in every epoch.
+    /// The secret behind header protection, which is the same in every epoch.
     pub fn header_secret(&self) -> Secret {
-        derive("tidecast 1 header secret", &[self.hash.expose()])
+        Secret::derive("tidecast 2 header secret", &[self.hash.expose()])
     }
 
-    /// The secret for packet protection in one epoch.
+    /// The secret behind packet protection in one epoch.
     pub fn secret(&self, epoch: &Epoch) -> Secret {
-        let sequence = epoch.sequence.to_be_bytes();
-        derive("tidecast 1 channel secret", &[self.hash.expose(), epoch.secret.expose(), &sequence])
+        let parts: [&[u8]; _] =
+            [self.hash.expose(), epoch.secret.expose(), &epoch.sequence.to_be_bytes()];
+        Secret::derive("tidecast 2 channel secret", &parts)
     }
 
-    /// Both secrets for one epoch, and the numbers that they apply to.
+    /// Both secrets for one epoch, from which each layer's are derived.
     pub fn key(&self, epoch: &Epoch) -> ChannelKey {
         ChannelKey {
             channel: self.channel_id,
             header_secret: self.header_secret(),
             secret: self.secret(epoch),
             sequence: epoch.sequence,
-            from_packet_number: self.numbering.first_number(epoch.sequence),
+            from_packet_number: 0,
         }
     }
-}
 
-/// BLAKE3's key derivation. Every context has parts of fixed lengths, so they need no framing.
-pub(crate) fn derive(context: &str, parts: &[&[u8]]) -> Secret {
-    let mut hasher = blake3::Hasher::new_derive_key(context);
-    for part in parts {
-        hasher.update(part);
+    /// The anchor of an epoch's key chain. It takes 200 hashes, so keep it for the epoch.
+    pub fn anchor(&self, sequence: u64) -> Anchor {
+        self.chain(sequence).anchor()
     }
-    Secret::new(hasher.finalize().into())
+
+    pub(crate) fn chain(&self, sequence: u64) -> Chain {
+        Chain::new(&self.hash, self.channel_id, sequence)
+    }
 }

@@ -54,8 +54,25 @@ impl fmt::Display for EdgeId {
 #[cbor(transparent)]
 pub struct ChannelId(#[cbor(with = "minicbor::bytes")] pub [u8; 8]);
 
-/// A channel's place in its title's list of stripes.
+/// The bits of an ID's last byte that hold the layer's index. They are zero in a channel's ID.
+const LAYER_BITS: u8 = 0x0f;
+
+/// The ID in the packets of one of a channel's layers. Layer 0 has the channel's own.
+pub fn layer_id(mut channel: ChannelId, layer: LayerIndex) -> ChannelId {
+    channel.0[7] = channel.0[7] & !LAYER_BITS | layer & LAYER_BITS;
+    channel
+}
+
+/// The channel and layer that the ID in a packet stands for.
+pub fn split_layer_id(id: ChannelId) -> (ChannelId, LayerIndex) {
+    (layer_id(id, 0), id.0[7] & LAYER_BITS)
+}
+
+/// A channel's place in its title's plan.
 pub type ChannelIndex = u16;
+
+/// A layer's place in its channel.
+pub type LayerIndex = u8;
 
 /// A block's place in its object.
 pub type BlockIndex = u32;

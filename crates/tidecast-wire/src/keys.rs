@@ -8,7 +8,8 @@ use aws_lc_rs::hkdf;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::ids::ChannelId;
+use crate::catalogue::Plan;
+use crate::ids::{ChannelId, LayerIndex, layer_id};
 use crate::secret::Secret;
 
 /// Bytes of authentication tag at the end of a packet.
@@ -23,7 +24,7 @@ const SAMPLE_LEN: usize = 16;
 /// The bits of a short header's first byte that header protection hides.
 const PROTECTED_BITS: u8 = 0x1f;
 
-/// All that it takes to open one channel's packets in one epoch.
+/// A channel's or a layer's secrets for one epoch. Only a layer's protect packets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChannelKey {
     /// The channel.
@@ -36,6 +37,21 @@ pub struct ChannelKey {
     pub sequence: u64,
     /// The first packet number that the key applies to.
     pub from_packet_number: u64,
+}
+
+impl ChannelKey {
+    /// The key of one of this channel's layers, which must be in the plan.
+    pub fn for_layer(&self, plan: &Plan, layer: LayerIndex) -> Self {
+        let packets = plan.layers[usize::from(layer)];
+        let of_layer = |context, secret: &Secret| Secret::derive(context, &[secret.expose(), &[layer]]);
+        Self {
+            channel: layer_id(self.channel, layer),
+            header_secret: of_layer("tidecast 2 layer header secret", &self.header_secret),
+            secret: of_layer("tidecast 2 layer secret", &self.secret),
+            sequence: self.sequence,
+            from_packet_number: self.sequence.saturating_mul(packets.into()),
+        }
+    }
 }
 
 /// A TLS 1.3 cipher suite whose hash is SHA-256.

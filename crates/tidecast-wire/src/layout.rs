@@ -1,26 +1,28 @@
-//! How an object is cut into blocks, and a block into symbols.
+//! How an object is cut into blocks, and a row into symbols.
 //!
-//! A block is a subtree of the object's BLAKE3 tree. What is coded and sent is the block's bytes,
-//! then its proof, then zeros up to a whole number of symbols.
+//! A block is a subtree of the object's BLAKE3 tree, and is what unicast carries. Channels carry the
+//! rows of the [erasure code](crate::code), one symbol in each packet.
 
 use std::ops::{Range, RangeInclusive};
 
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use serde::{Deserialize, Serialize};
 
+use crate::code::ROW_BYTES;
 use crate::ids::{BlockIndex, ObjectId};
 use crate::mtu::{Mtu, MtuError};
+use crate::tesla::ChainKey;
 
 /// The largest object.
 pub const MAX_OBJECT_BYTES: u64 = 1 << 38;
-/// The most blocks in an object, which keeps a key epoch's packet numbers within four bytes.
+/// The most blocks in an object.
 pub const MAX_BLOCKS: u64 = 1 << 20;
 /// Block sizes, as powers of two: 16 to 256 KiB.
 pub const BLOCK_LOG2: RangeInclusive<u8> = 14..=18;
-/// Source and parity symbols that a block can have in all.
-pub const SYMBOLS_PER_SLOT: usize = 256;
-/// Bytes of a channel packet around its symbol: short header, frame headers and AEAD tag.
-pub const PACKET_OVERHEAD: usize = 45;
+/// Bytes of a channel packet around its symbol: short header, frame header and both tags.
+pub const PACKET_OVERHEAD: usize = 44;
+/// Bytes that a row's symbols hold between them: the row, then a disclosed key.
+const SENT_ROW_BYTES: usize = ROW_BYTES + size_of::<ChainKey>();
 /// Bytes of IPv4 and UDP header, which rates include.
 pub const IP_UDP_OVERHEAD: usize = 28;
 /// The largest UDP payload that fits an MTU of 1500 over IPv6.
@@ -36,6 +38,7 @@ pub struct Layout {
     length: u64,
     block_log2: u8,
     mtu: Mtu,
+    columns: u8,
     symbol_size: u16,
 }
 
@@ -70,15 +73,15 @@ impl Layout {
             return Err(LayoutError::BlockSize(block_log2));
         }
         let mtu = Mtu::DEFAULT;
-        Ok(Self { object, length, block_log2, mtu, symbol_size: 0 }.with_mtu(mtu))
+        Ok(Self { object, length, block_log2, mtu, columns: 0, symbol_size: 0 }.with_mtu(mtu))
     }
 
     /// The same blocks, in symbols for another MTU.
     pub fn with_mtu(self, mtu: Mtu) -> Self {
         // The fewest symbols that fit the MTU, then the smallest size that needs no more.
-        let coded = self.block_size() + self.proof_len();
-        let symbols = coded.div_ceil(mtu.udp_payload() - PACKET_OVERHEAD);
-        Self { mtu, symbol_size: coded.div_ceil(symbols) as u16, ..self }
+        let columns = SENT_ROW_BYTES.div_ceil(mtu.udp_payload() - PACKET_OVERHEAD);
+        let symbol_size = SENT_ROW_BYTES.div_ceil(columns) as u16;
+        Self { mtu, columns: columns as u8, symbol_size, ..self }
     }
 
     /// The layout by which edges' stores and consoles' sinks know the object. What is on disk does
@@ -139,14 +142,14 @@ impl Layout {
         self.symbol_size.into()
     }
 
-    /// How many symbols, source or parity, it takes to rebuild a block.
-    pub fn source_symbols(&self, block: BlockIndex) -> usize {
-        (self.block_len(block) + self.proof_len()).div_ceil(self.symbol_size())
+    /// How many symbols a row is cut into.
+    pub fn columns(&self) -> usize {
+        self.columns.into()
     }
 
-    /// Bytes in a block's source symbols.
-    pub fn coded_len(&self, block: BlockIndex) -> usize {
-        self.source_symbols(block) * self.symbol_size()
+    /// Bytes in a block and its proof.
+    pub fn proven_len(&self, block: BlockIndex) -> usize {
+        self.block_len(block) + self.proof_len()
     }
 
     /// The UDP payload of every channel packet of this object.

@@ -8,21 +8,19 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-use crate::catalogue::Stripe;
-use crate::companion::Protection;
+use crate::catalogue::{MAX_CHANNELS, Plan};
 use crate::frame::Frame;
 use crate::ids::{BlockIndex, ChannelId, ChannelIndex, Name};
 use crate::layout::Layout;
-use crate::pacer::time_to_send;
-use crate::probe::Probe;
 use crate::refusal::Refusal;
 use crate::tagged;
+use crate::tesla::Anchor;
 use crate::time::FleetTime;
 use crate::varint::{self, Reader, WireError};
 
 /// The application protocol, with the major version. That rises only with a change that an older
 /// peer can't skip.
-pub const ALPN: &[u8] = b"tidecast/2";
+pub const ALPN: &[u8] = b"tidecast/3";
 /// The longest message from a console.
 pub const MAX_REQUEST_LEN: usize = 16 << 10;
 /// The longest token. HTTP servers commonly allow a header as much.
@@ -31,36 +29,24 @@ pub const MAX_TOKEN_LEN: usize = 8 << 10;
 pub const MAX_NOTICE_LEN: usize = 80 << 10;
 /// The most fetches that a console may have waiting at its edge.
 pub const MAX_FETCHES: usize = 512;
-/// The most shortfalls in a report.
-pub const MAX_SHORTFALLS: usize = 128;
 /// The most channels whose keys a console may hold at once.
-pub const MAX_GRANTS: usize = 48;
+pub const MAX_GRANTS: usize = MAX_CHANNELS;
 /// How many of a channel's sources a console joins for: the sender and one standby.
 pub const JOINED_SOURCES: usize = 2;
 /// The most sources that an edge names for a channel. One is left when any four edges fail.
 pub const MAX_SOURCES: usize = 5;
-/// Buckets in a report's count of blocks by symbols lost. The last takes all greater losses.
-pub const LOSS_BUCKETS: usize = 24;
 /// A console that has waited this long for a block is told to wait, rather than left in silence.
 pub const TOO_LONG: Duration = Duration::from_millis(5500);
 /// The time between reports of a console in trouble, and of any until its edge names another.
 pub const PROMPT_REPORTS: Duration = Duration::from_secs(2);
 /// The most that an edge may name. It must notice a silent console in time to keep promise 3.
 pub const CALM_REPORTS: Duration = Duration::from_secs(5);
-/// The time between a fast line's channel statuses.
-pub const LEAST_STATUS_INTERVAL: Duration = Duration::from_secs(5);
-/// A slow line gets this many bytes between them, which keeps them a small share of it.
-const STATUS_BYTES: u64 = 1_500_000;
-
-/// About how often a console on such a line needs a [`ChannelStatus`].
-pub fn status_interval(line_bps: u64) -> Duration {
-    time_to_send(8 * STATUS_BYTES, line_bps).max(LEAST_STATUS_INTERVAL)
-}
 
 const KIND_OWN: u64 = 1;
-const KIND_SYMBOLS: u64 = 2;
+const KIND_BLOCK: u64 = 2;
 const KIND_ACK_LATER: u64 = 3;
 const KIND_COASTING: u64 = 4;
+const KIND_HASHES: u64 = 5;
 
 /// One message, in the direction that `Own` belongs to.
 #[derive(Clone, Debug, PartialEq)]
@@ -69,13 +55,20 @@ pub enum Message<'a, Own> {
     Draft(Frame),
     /// One of Tidecast's additions.
     Own(Own),
-    /// Consecutive source symbols of a block, in answer to a fetch.
-    Symbols {
+    /// A piece of a block's data and proof, in answer to a fetch. Pieces come in order.
+    Block {
         /// The block.
         block: BlockIndex,
-        /// The first symbol's number.
-        first: u8,
-        /// A whole number of symbols.
+        /// Where the piece starts in the data and proof.
+        offset: u32,
+        /// The piece.
+        bytes: &'a [u8],
+    },
+    /// A piece of the hash list. Pieces come in order.
+    Hashes {
+        /// The span that the first hash belongs to.
+        first: u32,
+        /// A whole number of hashes.
         bytes: &'a [u8],
     },
     /// Lets the console acknowledge the packets so far with its next message. Its connection
@@ -111,24 +104,25 @@ pub enum Request {
     /// Confirms that the console holds this epoch's key for each of its channels.
     #[n(2)]
     HasKeys(#[n(0)] u64),
-    /// The periodic report, which is also the console's heartbeat.
+    /// The periodic report, which is also the console's heartbeat. It goes once more at completion.
     #[n(3)]
-    Report(#[n(0)] Report),
-    /// Asks for symbols by unicast.
+    Report(#[n(0)] Measurements),
+    /// Asks for blocks by unicast.
     #[n(4)]
-    Fetch(#[n(0)] Vec<Fetch>),
+    Fetch(#[n(0)] Vec<BlockIndex>),
     /// Sets how fast the edge may answer fetches, in bits a second.
     #[n(5)]
     Allow(#[n(0)] u64),
     /// Says that no block has been proven for this long.
     #[n(6)]
     Stalled(#[n(0)] Duration),
-    /// Goes with each report, and once more when the download is complete.
-    #[n(8)]
-    Measured(#[n(0)] Measurements),
-    /// Asks for a train of packets to measure the line with.
-    #[n(9)]
-    Probe(#[n(0)] Probe),
+    /// Asks for the hash list.
+    #[n(7)]
+    Hashes {
+        /// The first span whose hash it lacks.
+        #[n(0)]
+        from: u32,
+    },
     /// Takes back every fetch that has not been answered yet.
     #[n(10)]
     CancelFetches,
@@ -144,25 +138,6 @@ pub enum Request {
     RenewToken(#[n(0)] String),
 }
 
-/// What a console has seen since its last report.
-#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
-#[cbor(map)]
-pub struct Report {
-    /// Element `n` counts blocks that lost `n` source symbols on a channel.
-    #[n(0)]
-    pub losses: Vec<u32>,
-    /// For each block that came up short: its channel, and the packet number up to which parity
-    /// would complete it. Numbers rise within a channel.
-    #[n(1)]
-    pub shortfalls: Vec<(ChannelIndex, u64)>,
-    /// Asks for a fresh [`ChannelStatus`].
-    #[n(2)]
-    pub wants_channel_status: bool,
-    /// The companions that it wants the title's channels to have.
-    #[n(3)]
-    pub protection: Option<Protection>,
-}
-
 /// How a download is going. Counts are totals since it began, on any connection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(map)]
@@ -170,40 +145,27 @@ pub struct Measurements {
     /// Milliseconds since it began.
     #[n(0)]
     pub elapsed_ms: u64,
-    /// Blocks that are not yet proven. With none, the download is complete.
+    /// Blocks' worth still to receive. It is 0 only when the download is complete.
     #[n(1)]
     pub missing_blocks: u32,
     /// Packets received on channels.
     #[n(2)]
     pub channel_packets: u64,
-    /// Not a total: the thousandths of its channels' packets that it lost in about the last 0.6 s.
+    /// Bytes received by unicast.
     #[n(3)]
-    pub loss_permille: u16,
-    /// Symbols received by unicast.
+    pub unicast_bytes: u64,
+    /// The best rate that the console has seen on its line, or 0 if unknown.
     #[n(4)]
-    pub unicast_symbols: u64,
-    /// The standing queue on the way to the console: how far even the quickest of its latest
-    /// packets were behind the quickest ever. It is 0 if unknown.
-    #[n(5)]
-    pub queue_delay_ms: u16,
-    /// What the console takes its own line's rate to be.
-    #[n(6)]
     pub line_bps: u64,
-    /// Times that it has met congestion, other than in trying a higher rate or beside a known rival.
-    #[cbor(n(7), default)]
-    pub backoffs: u32,
-}
-
-/// Source symbols of one block.
-#[derive(Clone, Debug, PartialEq, Encode, Decode)]
-#[cbor(map)]
-pub struct Fetch {
-    /// The block.
-    #[n(0)]
-    pub block: BlockIndex,
-    /// The symbols' numbers, rising. An empty list means all of them.
-    #[cbor(n(1), with = "minicbor::bytes")]
-    pub symbols: Vec<u8>,
+    /// The rate of the layers that it has joined now.
+    #[n(5)]
+    pub channel_bps: u64,
+    /// It will join only layers below this index until it says otherwise.
+    #[n(6)]
+    pub layers: u8,
+    /// Whether it has been joined for over a second, and hears no channel packet.
+    #[n(7)]
+    pub silent: bool,
 }
 
 /// What an edge says beyond the draft.
@@ -213,7 +175,7 @@ pub enum Notice {
     /// The answer to a hello.
     #[n(0)]
     Offer(#[n(0)] Box<Offer>),
-    /// Where the channels are.
+    /// Which layers are open.
     #[n(1)]
     ChannelStatus(#[n(0)] ChannelStatus),
     /// Follows an `MC_ANNOUNCE`.
@@ -287,6 +249,19 @@ pub enum Notice {
     /// Names how far apart the console's reports should be while all is well.
     #[n(9)]
     ReportInterval(#[n(0)] Duration),
+    /// Comes before each `MC_KEY`.
+    #[n(10)]
+    Anchor {
+        /// The channel.
+        #[n(0)]
+        channel: ChannelIndex,
+        /// The key sequence number.
+        #[n(1)]
+        sequence: u64,
+        /// What the keys that the channel discloses in that epoch must lead to.
+        #[cbor(n(2), with = "minicbor::bytes")]
+        anchor: Anchor,
+    },
     /// Says that the console's token expires this long from now, by the fleet's time of day.
     #[n(20)]
     TokenExpiring(#[n(0)] Duration),
@@ -299,9 +274,9 @@ pub struct Offer {
     /// The object, whose hash every block must prove.
     #[n(0)]
     pub layout: Layout,
-    /// What each channel carries.
+    /// Its channels and their layers.
     #[n(1)]
-    pub stripes: Vec<Stripe>,
+    pub plan: Plan,
     /// The slowest line on sale, at whose rate a console starts.
     #[n(2)]
     pub slowest_line_bps: u64,
@@ -314,7 +289,7 @@ pub struct Offer {
     /// The fleet's clock when this was sent.
     #[n(5)]
     pub now: FleetTime,
-    /// Where the channels are.
+    /// Which layers are open.
     #[n(6)]
     pub channel_status: ChannelStatus,
 }
@@ -326,52 +301,19 @@ impl Offer {
     }
 }
 
-/// Where a title's channels were at one moment.
+/// What a console's links had room for at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 #[cbor(map)]
 pub struct ChannelStatus {
     /// That moment.
     #[n(0)]
     pub at: FleetTime,
-    /// Parity symbols now sent with every block.
-    #[n(1)]
-    pub parity: u8,
-    /// Channels of higher tiers can't be joined.
+    /// For each channel, how many of its first layers may be joined. With 0, it is closed.
+    #[cbor(n(1), with = "minicbor::bytes")]
+    pub open_layers: Vec<u8>,
+    /// Whether there is room for bulk unicast.
     #[n(2)]
-    pub open_tier: u8,
-    /// How readily to fetch by unicast what a channel would bring later.
-    #[cbor(n(3), decode_with = "tagged::known_or_default")]
-    pub unicast_price: UnicastPrice,
-    /// Channels that the console's links have no room for. They can't be joined, and must be left.
-    #[n(4)]
-    pub shed: Vec<ChannelIndex>,
-    /// How far each channel is through its stripe, in 65,536ths.
-    #[n(5)]
-    pub positions: Vec<u16>,
-    /// Whether one of the console's links carries less than its map says. The fleet is then
-    /// relieving it, and the congestion says nothing of the console's own line.
-    #[cbor(n(6), default)]
-    pub link_congested: bool,
-    /// Whether one of those links has so little room that changes of channel should be few.
-    #[cbor(n(7), default)]
-    pub link_tight: bool,
-    /// Whether one of those links leaves it too few channels to fill a line. If the console falls
-    /// behind, it may then fetch by unicast whenever its line idles.
-    #[cbor(n(8), skip_if = "std::ops::Not::not")]
-    pub link_narrow: bool,
-}
-
-/// What it costs the fleet when a console fetches a block to finish sooner.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
-#[cbor(index_only)]
-pub enum UnicastPrice {
-    /// Its bytes.
-    #[default]
-    #[n(1)]
-    Usual,
-    /// Other consoles' repairs, as its links have no room. It would not come sooner either.
-    #[n(2)]
-    Dear,
+    pub spare_unicast: bool,
 }
 
 /// Tidecast's additions in one direction.
@@ -401,11 +343,12 @@ impl<'a, Own: Addition> Message<'a, Own> {
 
     /// Appends the message, with its length.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let symbols = self.encode_head(out);
-        out.extend_from_slice(symbols);
+        let piece = self.encode_head(out);
+        out.extend_from_slice(piece);
     }
 
-    /// Appends all of the message but its symbols, and returns those, which must follow.
+    /// Appends all of the message but its piece of a block or of the hash list, and returns that,
+    /// which must follow.
     pub fn encode_head(&self, out: &mut Vec<u8>) -> &'a [u8] {
         let mut head = Vec::new();
         let mut tail: &[u8] = &[];
@@ -415,10 +358,15 @@ impl<'a, Own: Addition> Message<'a, Own> {
                 varint::put(&mut head, KIND_OWN);
                 tagged::put(&mut head, own);
             }
-            Self::Symbols { block, first, bytes } => {
-                varint::put(&mut head, KIND_SYMBOLS);
+            Self::Block { block, offset, bytes } => {
+                varint::put(&mut head, KIND_BLOCK);
                 varint::put(&mut head, (*block).into());
-                head.push(*first);
+                varint::put(&mut head, (*offset).into());
+                tail = bytes;
+            }
+            Self::Hashes { first, bytes } => {
+                varint::put(&mut head, KIND_HASHES);
+                varint::put(&mut head, (*first).into());
                 tail = bytes;
             }
             Self::AckLater => varint::put(&mut head, KIND_ACK_LATER),
@@ -453,9 +401,13 @@ impl<'a, Own: Addition> Message<'a, Own> {
         const MALFORMED: WireError = WireError::Invalid("the message's body is malformed");
         let message = match body.varint()? {
             KIND_OWN => tagged::take(body)?.map(Self::Own),
-            KIND_SYMBOLS => Some(Self::Symbols {
+            KIND_BLOCK => Some(Self::Block {
                 block: body.varint()?.try_into().map_err(|_| MALFORMED)?,
-                first: body.u8()?,
+                offset: body.varint()?.try_into().map_err(|_| MALFORMED)?,
+                bytes: body.rest(),
+            }),
+            KIND_HASHES => Some(Self::Hashes {
+                first: body.varint()?.try_into().map_err(|_| MALFORMED)?,
                 bytes: body.rest(),
             }),
             KIND_ACK_LATER => Some(Self::AckLater),
@@ -479,10 +431,8 @@ mod tests {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
         #[test]
-        fn a_message_arrives_whole_or_not_at_all(
-            losses: Vec<u32>, shortfalls: Vec<(u16, u64)>, wants_channel_status: bool,
-        ) {
-            let sent = ToEdge::Own(Request::Report(Report { losses, shortfalls, wants_channel_status, ..Report::default() }));
+        fn a_message_arrives_whole_or_not_at_all(blocks: Vec<u32>) {
+            let sent = ToEdge::Own(Request::Fetch(blocks));
             let mut wire = Vec::new();
             sent.encode(&mut wire);
             for cut in 0..wire.len() {
@@ -494,7 +444,7 @@ mod tests {
         }
 
         #[test]
-        fn whatever_decodes_encodes_to_the_same_message(kind in 0..4u8, tag in 0..8u8, fields in 0..3u8, rest in prop::collection::vec(0..4u8, 0..5)) {
+        fn whatever_decodes_encodes_to_the_same_message(kind in 0..6u8, tag in 0..8u8, fields in 0..3u8, rest in prop::collection::vec(0..4u8, 0..5)) {
             let wire = [&[rest.len() as u8 + 4, kind, 0x82, tag, 0xa0 + fields][..], &rest].concat();
             if let Ok(Some(message)) = ToConsole::decode(&mut &wire[..], MAX_NOTICE_LEN) {
                 let mut again = Vec::new();

@@ -1,12 +1,5 @@
 //! Asking the processor for memory ahead of its use.
 
-/// Starts to load the symbol after `number`, if `coded` has one. With a block open on each of many
-/// channels, it has long since left the cache.
-pub(crate) fn prefetch_next_symbol(coded: &[u8], symbol_size: usize, number: u8) {
-    let start = (usize::from(number) + 1) * symbol_size;
-    prefetch(coded.get(start..start + symbol_size).unwrap_or_default());
-}
-
 /// Starts to load `value` into cache, and does not wait for it.
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code, reason = "the standard library has no stable portable prefetch")]

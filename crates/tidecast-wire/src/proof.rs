@@ -18,17 +18,12 @@ pub type Node = [u8; 32];
 /// What a proof holds at a level where the block's ancestor has no sibling.
 pub const NO_SIBLING: Node = [0; 32];
 
-/// A block's source symbols, every byte of which is fixed by the object's hash.
+/// A block and its proof, every byte of which is fixed by the object's hash.
 #[derive(Clone, PartialEq, Eq)]
-pub struct ProvenBlock(Box<Contents>);
-
-/// Boxed so that what [`Assembler::add`](crate::assembler::Assembler::add) returns fits in
-/// registers. Returned through memory, it stalls until the symbol's copy has reached cache.
-#[derive(Clone, PartialEq, Eq)]
-struct Contents {
+pub struct ProvenBlock {
     layout: Layout,
     index: BlockIndex,
-    coded: Vec<u8>,
+    bytes: Vec<u8>,
 }
 
 /// Why bytes are not a block of an object.
@@ -40,8 +35,8 @@ pub enum ProofError {
     /// There are too few or too many bytes.
     #[error("the block has the wrong length")]
     Length,
-    /// A byte that the hash doesn't cover is not zero.
-    #[error("the block's padding is not zero")]
+    /// The proof has a hash at a level where there is no sibling.
+    #[error("the proof's padding is not zero")]
     Padding,
     /// The block and its proof lead to another hash.
     #[error("the block doesn't match the object's hash")]
@@ -49,75 +44,57 @@ pub enum ProofError {
 }
 
 impl ProvenBlock {
-    /// Checks `coded`: the block's bytes, its proof, then zeros up to [`Layout::coded_len`].
-    /// A failure hands the buffer back unchanged.
+    /// Checks `bytes`: the block, then its proof. A failure hands the buffer back unchanged.
     pub fn prove(
         layout: &Layout,
         index: BlockIndex,
-        coded: Vec<u8>,
+        bytes: Vec<u8>,
     ) -> Result<Self, (ProofError, Vec<u8>)> {
-        match check(layout, index, &coded) {
-            Ok(()) => Ok(Self(Box::new(Contents { layout: *layout, index, coded }))),
-            Err(error) => Err((error, coded)),
+        match check(layout, index, &bytes) {
+            Ok(()) => Ok(Self { layout: *layout, index, bytes }),
+            Err(error) => Err((error, bytes)),
         }
     }
 
-    /// The same block in symbols for another MTU. Only the zeros at its end change.
-    pub fn with_mtu(mut self, mtu: Mtu) -> Self {
-        let Contents { layout, index, coded } = &mut *self.0;
-        *layout = layout.with_mtu(mtu);
-        coded.reserve_exact(layout.coded_len(*index).saturating_sub(coded.len()));
-        coded.resize(layout.coded_len(*index), 0);
-        self
+    /// The same block, as one of the layout with another MTU.
+    pub fn with_mtu(self, mtu: Mtu) -> Self {
+        Self { layout: self.layout.with_mtu(mtu), ..self }
     }
 
     /// The object that it belongs to.
     pub fn layout(&self) -> &Layout {
-        &self.0.layout
+        &self.layout
     }
 
     /// Its place in the object.
     pub fn index(&self) -> BlockIndex {
-        self.0.index
+        self.index
     }
 
     /// The object's bytes.
     pub fn data(&self) -> &[u8] {
-        &self.0.coded[..self.0.layout.block_len(self.0.index)]
+        &self.bytes[..self.layout.block_len(self.index)]
     }
 
     /// Its sibling at each level of the tree.
     pub fn proof(&self) -> &[Node] {
-        self.0.coded[self.data().len()..][..self.0.layout.proof_len()].as_chunks().0
+        self.bytes[self.data().len()..].as_chunks().0
     }
 
-    /// All its source symbols.
-    pub fn coded(&self) -> &[u8] {
-        &self.0.coded
-    }
-
-    /// One source symbol, which must be below [`Layout::source_symbols`].
-    pub fn source_symbol(&self, symbol: usize) -> &[u8] {
-        let size = self.0.layout.symbol_size();
-        &self.0.coded[symbol * size..][..size]
-    }
-
-    /// Some source symbols, end to end.
-    pub fn copy_of(&self, symbols: &[u8]) -> Vec<u8> {
-        let parts: Vec<_> =
-            symbols.iter().map(|&symbol| self.source_symbol(symbol.into())).collect();
-        parts.concat()
+    /// Its data and then its proof, as unicast carries them.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
     }
 
     /// Gives the buffer up, for use with another block.
     pub fn into_buffer(self) -> Vec<u8> {
-        self.0.coded
+        self.bytes
     }
 }
 
 impl fmt::Debug for ProvenBlock {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "ProvenBlock({} of {})", self.0.index, self.0.layout.object())
+        write!(f, "ProvenBlock({} of {})", self.index, self.layout.object())
     }
 }
 
@@ -160,29 +137,23 @@ pub fn prove_all(layout: &Layout, object: &[u8]) -> Result<Vec<ProvenBlock>, Pro
         levels.push(level_above(top));
     }
     let prove = |(index, bytes): (BlockIndex, &[u8])| {
-        let mut coded = bytes.to_vec();
+        let mut proven = bytes.to_vec();
         for (height, level) in levels.iter().enumerate().take(layout.proof_len() / 32) {
-            coded.extend(level.get((index as usize >> height) ^ 1).unwrap_or(&NO_SIBLING));
+            proven.extend(level.get((index as usize >> height) ^ 1).unwrap_or(&NO_SIBLING));
         }
-        coded.resize(layout.coded_len(index), 0);
-        ProvenBlock::prove(layout, index, coded).map_err(|(error, _)| error)
+        ProvenBlock::prove(layout, index, proven).map_err(|(error, _)| error)
     };
     blocks().map(prove).collect()
 }
 
-fn check(layout: &Layout, index: BlockIndex, coded: &[u8]) -> Result<(), ProofError> {
+fn check(layout: &Layout, index: BlockIndex, bytes: &[u8]) -> Result<(), ProofError> {
     if index >= layout.blocks() {
         return Err(ProofError::NoSuchBlock);
     }
-    if coded.len() != layout.coded_len(index) {
+    if bytes.len() != layout.proven_len(index) {
         return Err(ProofError::Length);
     }
-    let (data, rest) = coded.split_at(layout.block_len(index));
-    let (proof, padding) = rest.split_at(layout.proof_len());
-    // Padding gets sealed too, so a flipped bit in it would be a second packet for one nonce.
-    if padding.iter().any(|&byte| byte != 0) {
-        return Err(ProofError::Padding);
-    }
+    let (data, proof) = bytes.split_at(layout.block_len(index));
     check_leaf(layout, index, leaf_hash(layout, index, data), proof.as_chunks().0)
 }
 

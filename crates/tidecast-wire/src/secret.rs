@@ -15,6 +15,15 @@ impl Secret {
         Self(bytes)
     }
 
+    /// BLAKE3's key derivation. Parts are not framed, so each context fixes their lengths.
+    pub(crate) fn derive(context: &str, parts: &[&[u8]]) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key(context);
+        for part in parts {
+            hasher.update(part);
+        }
+        Self(hasher.finalize().into())
+    }
+
     /// The bytes, for deriving a key or sending over an encrypted connection.
     pub fn expose(&self) -> &[u8; 32] {
         &self.0

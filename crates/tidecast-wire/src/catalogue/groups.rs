@@ -1,7 +1,6 @@
 //! The multicast groups of a title's channels.
 //!
-//! A title has one run of groups, eight for each channel: its own, then one for each companion, and
-//! the rest spare. A channel's own is a multiple of eight.
+//! A title has one run of groups, sixteen for each channel. A channel's layers take them in order.
 
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -11,11 +10,12 @@ use std::str::FromStr;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::catalogue::{MAX_CHANNELS, Title};
-use crate::companion::Protection;
-use crate::ids::ChannelIndex;
+use crate::catalogue::{MAX_LAYERS, Title};
+use crate::ids::{ChannelIndex, LayerIndex};
 
-const GROUPS_PER_CHANNEL: u128 = (1 + Protection::ALL.len() as u128).next_power_of_two();
+const GROUPS_PER_CHANNEL: u128 = MAX_LAYERS as u128;
+/// The distance between titles that are placed by their numbers.
+const NUMBERED_RUN: u128 = 2048;
 /// IPv4 groups share an Ethernet address when their low 23 bits agree (RFC 1112, section 6.4).
 const ETHERNET_PERIOD: u128 = 1 << 23;
 /// The first of each period are those of 224.0.0.0/23, which switches may flood to every port.
@@ -82,32 +82,26 @@ impl GroupRange {
 }
 
 impl Title {
-    /// A channel's group, for senders of `source`'s family.
+    /// The group of a channel's first layer, for senders of `source`'s family.
     pub fn group(&self, channel: ChannelIndex, source: IpAddr) -> IpAddr {
         address(groups_of(self, source).start + u128::from(channel) * GROUPS_PER_CHANNEL, source)
     }
 }
 
-/// The group and port of a companion of the channel on `group`.
-pub fn companion_group(group: SocketAddr, protection: Protection) -> SocketAddr {
-    SocketAddr::new(address(bits(group.ip()) | protection as u128, group.ip()), group.port())
-}
-
-/// Whether a title's group is a companion's, and not a channel's own.
-pub fn is_companion_group(group: IpAddr) -> bool {
-    !bits(group).is_multiple_of(GROUPS_PER_CHANNEL)
+/// The group and port of a layer of the channel on `group`.
+pub fn layer_group(group: SocketAddr, layer: LayerIndex) -> SocketAddr {
+    SocketAddr::new(address(bits(group.ip()) + u128::from(layer), group.ip()), group.port())
 }
 
 fn groups_of(title: &Title, family: IpAddr) -> Range<u128> {
     // A title that was given none in this family has a place by its number, clear of flooded groups.
     let by_number = || {
-        let longest = MAX_CHANNELS as u128 * GROUPS_PER_CHANNEL;
-        let place = 1 + u128::from(title.number) % (ETHERNET_PERIOD / longest - 1);
-        bits(GroupRange::of_family(family).0.network()) + place * longest
+        let place = 1 + u128::from(title.number) % (ETHERNET_PERIOD / NUMBERED_RUN - 1);
+        bits(GroupRange::of_family(family).0.network()) + place * NUMBERED_RUN
     };
     let given = title.first_group.filter(|group| group.is_ipv4() == family.is_ipv4());
     let first = given.map_or_else(by_number, bits);
-    first..first + title.stripes.len() as u128 * GROUPS_PER_CHANNEL
+    first..first + title.plan.channels.len() as u128 * GROUPS_PER_CHANNEL
 }
 
 /// 232.0.0.0/8 and ff3x::/32 (RFC 4607).

@@ -1,18 +1,19 @@
 //! What the fleet agrees on. Every edge holds a copy, fed by the replicated log.
 
 pub mod groups;
+mod plan;
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use immutable_chunkmap::set::SetS;
-use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{BlockIndex, ConsoleId, EdgeId, Name};
+pub use self::plan::{MAX_CHANNELS, MAX_LAYERS, Plan, PlanError};
+pub use crate::ids::LayerIndex;
+use crate::ids::{ConsoleId, EdgeId, Name};
 use crate::layout::Layout;
 use crate::network_map::NetworkMap;
 use crate::packet::reference_digest;
@@ -24,8 +25,6 @@ use crate::token::TokenKeys;
 pub const EPOCH_LENGTH: Duration = Duration::from_secs(10);
 /// How long before its start an epoch is committed.
 pub const EPOCH_LEAD: Duration = Duration::from_secs(9);
-/// The most channels that a title can have.
-pub const MAX_CHANNELS: usize = 256;
 
 /// The state of the replicated log after some prefix of it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -98,8 +97,8 @@ pub struct Title {
     pub number: u32,
     /// The object.
     pub layout: Layout,
-    /// One for each channel.
-    pub stripes: Vec<Stripe>,
+    /// Its channels and their layers.
+    pub plan: Plan,
     /// Random. It makes this title's channel IDs and header secrets unlike any other's.
     pub incarnation: Secret,
     /// A digest of reference packets. A build that can't reproduce it must not send.
@@ -115,42 +114,17 @@ pub struct Title {
 
 impl Title {
     /// A title as it is proposed, with this build's reference digest. The log fills in its number.
-    pub fn new(layout: Layout, stripes: Vec<Stripe>, incarnation: Secret) -> Self {
+    pub fn new(layout: Layout, plan: Plan, incarnation: Secret) -> Self {
         Self {
             number: 0,
             layout,
-            stripes,
+            reference: reference_digest(&layout, &plan),
+            plan,
             incarnation,
-            reference: reference_digest(&layout),
             first_group: None,
             release_at: None,
             withdrawn: false,
         }
-    }
-}
-
-/// The run of blocks that one channel loops over, and how fast.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-#[cbor(map)]
-pub struct Stripe {
-    /// The first block.
-    #[n(0)]
-    pub first_block: BlockIndex,
-    /// How many blocks, one at least.
-    #[n(1)]
-    pub blocks: u32,
-    /// The channel's constant rate in whole IPv4 packets, parity and repair included.
-    #[n(2)]
-    pub rate_bps: u64,
-    /// Tier 0 covers the whole object. Higher tiers close first when the backbone is short.
-    #[n(3)]
-    pub tier: u8,
-}
-
-impl Stripe {
-    /// The blocks in the stripe.
-    pub fn range(&self) -> Range<BlockIndex> {
-        self.first_block..self.first_block + self.blocks
     }
 }
 

@@ -3,15 +3,14 @@
 mod opener;
 mod payload;
 mod protector;
-mod ready;
+mod reference;
 mod sealer;
 
 pub use opener::{OpenError, Opened, Opener};
-pub(crate) use payload::{DATAGRAM_TO_END, FRAMING_LEN};
-pub use payload::{Symbol, stream_id, symbol_of};
-pub(crate) use protector::Protector;
-pub use ready::ReadyBlock;
-pub use sealer::{Sealer, reference_digest};
+pub use payload::{TaggedSymbol, stream_id, tagged_symbol};
+use protector::Protector;
+pub use reference::reference_digest;
+pub use sealer::Sealer;
 
 use crate::ids::ChannelId;
 

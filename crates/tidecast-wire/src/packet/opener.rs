@@ -8,7 +8,7 @@ use crate::secret::Secret;
 /// How far past its From Packet Number a key can apply.
 const KEY_REACH: u32 = 1 << 31;
 
-/// Opens one channel's packets with the keys that its edge handed over.
+/// Opens one layer's packets with the keys that its edge handed over.
 ///
 /// The draft rebuilds a packet number from the largest one opened so far. Any member can forge a
 /// packet, so one far ahead would shut everyone out. Here it is rebuilt from the key's From Packet

@@ -4,8 +4,8 @@ use super::{HEADER_LEN, NUMBER_AT, first_byte};
 use crate::ids::ChannelId;
 use crate::keys::{CHANNEL_SUITE, ChannelKey, HeaderKey, PacketKey};
 
-/// One epoch's keys. It can't prevent nonce reuse, so only the sealers use it.
-pub(crate) struct Protector {
+/// A layer's keys for one epoch. It can't prevent nonce reuse, so only the sealer uses it.
+pub(super) struct Protector {
     channel: ChannelId,
     sequence: u64,
     header_key: HeaderKey,
@@ -22,8 +22,8 @@ impl Protector {
         }
     }
 
-    pub fn sequence(&self) -> u64 {
-        self.sequence
+    pub fn id(&self) -> ChannelId {
+        self.channel
     }
 
     /// Finishes a packet whose frames are in place.

@@ -1,0 +1,90 @@
+//! A title's channels and their layers.
+
+use std::ops::Range;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use super::EPOCH_LENGTH;
+use crate::code::{Coding, Generation};
+use crate::ids::LayerIndex;
+use crate::layout::Layout;
+
+/// The most channels that a title can have.
+pub const MAX_CHANNELS: usize = 3;
+/// The most layers that a channel can have.
+pub const MAX_LAYERS: usize = 16;
+/// The most packets that a layer sends in an epoch, which is about 70 Gbit/s. Keys of one phase
+/// then lie far less than 2^31 packets apart, so a four-byte number tells them apart.
+const MAX_PACKETS: u32 = 1 << 26;
+
+/// What a title's channels carry, and how fast. An empty plan means unicast only.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Plan {
+    /// The packets that each layer sends in an epoch. Every channel has these layers.
+    #[n(0)]
+    pub layers: Vec<u32>,
+    /// The generations that each channel covers. The first covers them all, and any others are the
+    /// title's parts.
+    #[n(1)]
+    pub channels: Vec<Range<Generation>>,
+}
+
+/// Why a plan can't be followed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PlanError {
+    /// It has too many channels, or layers and no channel.
+    #[error("a title has 1 to {MAX_CHANNELS} channels, and this one has {0}")]
+    Channels(usize),
+    /// It has too many layers, or channels and no layer.
+    #[error("a channel has 1 to {MAX_LAYERS} layers, and this one has {0}")]
+    Layers(usize),
+    /// A layer is silent, or too fast.
+    #[error("a layer sends 1 to {MAX_PACKETS} packets in an epoch, and one sends {0}")]
+    Rate(u32),
+    /// The first channel does not cover the object, or the parts don't cover it exactly once.
+    #[error("the channels don't cover the object's generations")]
+    Coverage,
+}
+
+impl Plan {
+    /// Checks all that a [`Schedule`](crate::schedule::Schedule) relies on.
+    pub fn check(&self, layout: &Layout) -> Result<(), PlanError> {
+        if *self == Self::default() {
+            return Ok(());
+        }
+        if !(1..=MAX_CHANNELS).contains(&self.channels.len()) {
+            return Err(PlanError::Channels(self.channels.len()));
+        }
+        if !(1..=MAX_LAYERS).contains(&self.layers.len()) {
+            return Err(PlanError::Layers(self.layers.len()));
+        }
+        if let Some(&packets) = self.layers.iter().find(|n| !(1..=MAX_PACKETS).contains(n)) {
+            return Err(PlanError::Rate(packets));
+        }
+        let generations = Coding::new(layout).generations();
+        let covers = |ranges: &[Range<Generation>]| {
+            let follow = |end, range: &Range<Generation>| {
+                (range.start == end && !range.is_empty()).then_some(range.end)
+            };
+            ranges.iter().try_fold(0, follow) == Some(generations)
+        };
+        let (whole, parts) = self.channels.split_at(1);
+        if covers(whole) && (parts.is_empty() || covers(parts)) {
+            Ok(())
+        } else {
+            Err(PlanError::Coverage)
+        }
+    }
+
+    /// A layer's rate, in whole IPv4 packets.
+    pub fn rate_bps(&self, layout: &Layout, layer: LayerIndex) -> u64 {
+        u64::from(self.layers[usize::from(layer)]) * layout.packet_bits() / EPOCH_LENGTH.as_secs()
+    }
+
+    /// The rate of a channel's first `layers` together, or of all that it has.
+    pub fn prefix_bps(&self, layout: &Layout, layers: u8) -> u64 {
+        (0..layers).take(self.layers.len()).map(|layer| self.rate_bps(layout, layer)).sum()
+    }
+}

@@ -1,0 +1,97 @@
+//! What each packet of a layer carries, and when it is due. Both follow from its number.
+//!
+//! A layer sends the same number of packets in every epoch, evenly spaced and numbered without
+//! gaps. They carry one row after another, each from the next of the channel's generations.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::catalogue::{EPOCH_LENGTH, MAX_CHANNELS, MAX_LAYERS, Plan};
+use crate::code::{FIRST_CODED_ROW, Generation, RowId};
+use crate::ids::{ChannelIndex, LayerIndex};
+use crate::layout::Layout;
+use crate::tesla::INTERVALS;
+
+/// Row IDs are dealt in turn among this many layers, so that no two of a title share a row.
+const LANES: u64 = (MAX_CHANNELS * MAX_LAYERS).next_power_of_two() as u64;
+const EPOCH_NANOS: u64 = EPOCH_LENGTH.as_nanos() as u64;
+
+/// The schedule of one layer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Schedule {
+    packets: u64,
+    columns: u64,
+    first_generation: Generation,
+    generations: u64,
+    lane: u64,
+}
+
+/// The symbol that a packet carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    /// The generation of its row.
+    pub generation: Generation,
+    /// Its row.
+    pub row: RowId,
+    /// Its place in the row.
+    pub column: u8,
+}
+
+impl Schedule {
+    /// The schedule of a layer that is in `plan`, which has passed [`Plan::check`].
+    pub fn new(layout: &Layout, plan: &Plan, channel: ChannelIndex, layer: LayerIndex) -> Self {
+        let generations = &plan.channels[usize::from(channel)];
+        Self {
+            packets: plan.layers[usize::from(layer)].into(),
+            columns: layout.columns() as u64,
+            first_generation: generations.start,
+            generations: generations.len() as u64,
+            lane: u64::from(channel) * MAX_LAYERS as u64 + u64::from(layer),
+        }
+    }
+
+    /// What packet `number` carries.
+    pub fn place(&self, number: u64) -> Place {
+        let slot = number / self.columns;
+        let round = slot / self.generations;
+        Place {
+            generation: self.first_generation + (slot % self.generations) as Generation,
+            row: round.saturating_mul(LANES).saturating_add(FIRST_CODED_ROW + self.lane),
+            column: (number % self.columns) as u8,
+        }
+    }
+
+    /// The epoch that a packet is in.
+    pub fn sequence(&self, number: u64) -> u64 {
+        number / self.packets
+    }
+
+    /// The packets of an epoch.
+    pub fn numbers(&self, sequence: u64) -> Range<u64> {
+        let first = sequence.saturating_mul(self.packets);
+        first..first.saturating_add(self.packets)
+    }
+
+    /// How long after its epoch's start a packet is due.
+    pub fn due(&self, number: u64) -> Duration {
+        Duration::from_nanos(self.scale(number, EPOCH_NANOS))
+    }
+
+    /// The first packet of an epoch that is due at or after `elapsed`. If none is, it is the first
+    /// of the next epoch.
+    pub fn first_due(&self, sequence: u64, elapsed: Duration) -> u64 {
+        let elapsed = elapsed.min(EPOCH_LENGTH).as_nanos() as u64;
+        let half_gaps = (2 * self.packets * elapsed).div_ceil(EPOCH_NANOS);
+        self.numbers(sequence).start.saturating_add(half_gaps / 2)
+    }
+
+    /// The [interval](crate::tesla) in which a packet is due, counted from epoch 0.
+    pub fn interval(&self, number: u64) -> u64 {
+        self.sequence(number).saturating_mul(INTERVALS).saturating_add(self.scale(number, INTERVALS))
+    }
+
+    /// When a packet is due, in an epoch of so many `units`: in the middle of its share.
+    fn scale(&self, number: u64, units: u64) -> u64 {
+        (2 * (number % self.packets) + 1) * units / (2 * self.packets)
+    }
+}
