@@ -11,7 +11,7 @@ use crate::layout::Layout;
 pub use crate::packet::reference_digest;
 use crate::schedule::Schedule;
 use crate::secret::Secret;
-use crate::tesla::{Anchor, Chain, DISCLOSURE_LAG, INTERVALS};
+use crate::tesla::{Anchor, Chain, ChainKey, DISCLOSURE_LAG, INTERVALS};
 
 /// The version of the packet format, the schedule, the key chain and the erasure code.
 pub const FORMAT_VERSION: u64 = 2;
@@ -110,6 +110,12 @@ impl Descriptor {
     /// The anchor of an epoch's key chain. It takes 200 hashes, so keep it for the epoch.
     pub fn anchor(&self, sequence: u64) -> Anchor {
         self.chain(sequence).anchor()
+    }
+
+    /// The keys that an epoch's packets disclose or use, for a checker: the last
+    /// [`DISCLOSURE_LAG`] of the epoch before, then its own.
+    pub fn chain_keys(&self, sequence: u64) -> Vec<ChainKey> {
+        self.chain(sequence).into_keys()
     }
 
     pub(crate) fn chain(&self, sequence: u64) -> Chain {

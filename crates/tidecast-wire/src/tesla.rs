@@ -146,18 +146,23 @@ impl Chain {
         self.keys[interval.wrapping_sub(self.first_interval) as usize]
     }
 
+    pub fn into_keys(self) -> Vec<ChainKey> {
+        self.keys
+    }
+
     pub fn anchor(&self) -> Anchor {
         self.anchor
     }
 }
 
 /// Makes tags. It keeps the cipher of the latest interval, since packets come in order of interval.
-pub(crate) struct Tagger {
+pub struct Tagger {
     channel: ChannelId,
     latest: Option<((u64, ChainKey), LessSafeKey)>,
 }
 
 impl Tagger {
+    /// A tagger for all of a channel's layers.
     pub fn new(channel: ChannelId) -> Self {
         Self { channel, latest: None }
     }

@@ -1,6 +1,7 @@
 //! The multicast groups of a title's channels.
 //!
-//! A title has one run of groups, sixteen for each channel. A channel's layers take them in order.
+//! A title has one run of groups, sixteen for each channel. A channel's layers take them in order,
+//! from a multiple of sixteen.
 
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -91,6 +92,11 @@ impl Title {
 /// The group and port of a layer of the channel on `group`.
 pub fn layer_group(group: SocketAddr, layer: LayerIndex) -> SocketAddr {
     SocketAddr::new(address(bits(group.ip()) + u128::from(layer), group.ip()), group.port())
+}
+
+/// The group of the channel that has a layer on `group`.
+pub fn channel_group(group: IpAddr) -> IpAddr {
+    address(bits(group) / GROUPS_PER_CHANNEL * GROUPS_PER_CHANNEL, group)
 }
 
 fn groups_of(title: &Title, family: IpAddr) -> Range<u128> {
