@@ -1,6 +1,7 @@
 //! What the fleet agrees on. Every edge holds a copy, fed by the replicated log.
 
 pub mod groups;
+mod layers;
 mod plan;
 
 use std::collections::BTreeMap;

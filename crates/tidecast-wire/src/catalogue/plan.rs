@@ -6,6 +6,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::EPOCH_LENGTH;
+use super::layers::TRUNKS;
 use crate::code::{Coding, Generation};
 use crate::ids::LayerIndex;
 use crate::layout::Layout;
@@ -16,7 +17,7 @@ pub const MAX_CHANNELS: usize = 3;
 pub const MAX_LAYERS: usize = 16;
 /// The most packets that a layer sends in an epoch, which is about 70 Gbit/s. Keys of one phase
 /// then lie far less than 2^31 packets apart, so a four-byte number tells them apart.
-const MAX_PACKETS: u32 = 1 << 26;
+pub(super) const MAX_PACKETS: u32 = 1 << 26;
 
 /// What a title's channels carry, and how fast. An empty plan means unicast only.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -76,6 +77,15 @@ impl Plan {
         } else {
             Err(PlanError::Coverage)
         }
+    }
+
+    /// How many layers are not the spare, which is a last one that follows the equal trunks.
+    pub fn ordinary_layers(&self) -> LayerIndex {
+        let has_spare = self.layers.split_last().is_some_and(|(last, others)| {
+            let trunks = others.last_chunk::<TRUNKS>();
+            trunks.is_some_and(|trunks| *trunks == [trunks[0]; TRUNKS] && trunks[0] < *last)
+        });
+        self.layers.len() as LayerIndex - LayerIndex::from(has_spare)
     }
 
     /// A layer's rate, in whole IPv4 packets.
