@@ -43,7 +43,8 @@ impl ChannelKey {
     /// The key of one of this channel's layers, which must be in the plan.
     pub fn for_layer(&self, plan: &Plan, layer: LayerIndex) -> Self {
         let packets = plan.layers[usize::from(layer)];
-        let of_layer = |context, secret: &Secret| Secret::derive(context, &[secret.expose(), &[layer]]);
+        let of_layer =
+            |context, secret: &Secret| Secret::derive(context, &[secret.expose(), &[layer]]);
         Self {
             channel: layer_id(self.channel, layer),
             header_secret: of_layer("tidecast 2 layer header secret", &self.header_secret),

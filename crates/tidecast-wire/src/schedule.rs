@@ -87,7 +87,9 @@ impl Schedule {
 
     /// The [interval](crate::tesla) in which a packet is due, counted from epoch 0.
     pub fn interval(&self, number: u64) -> u64 {
-        self.sequence(number).saturating_mul(INTERVALS).saturating_add(self.scale(number, INTERVALS))
+        self.sequence(number)
+            .saturating_mul(INTERVALS)
+            .saturating_add(self.scale(number, INTERVALS))
     }
 
     /// When a packet is due, in an epoch of so many `units`: in the middle of its share.

@@ -200,7 +200,12 @@ enum Purpose {
 }
 
 /// The salt makes a guess at one key useless against any other channel or interval.
-fn hash<const N: usize>(purpose: Purpose, channel: ChannelId, interval: u64, key: ChainKey) -> [u8; N] {
+fn hash<const N: usize>(
+    purpose: Purpose,
+    channel: ChannelId,
+    interval: u64,
+    key: ChainKey,
+) -> [u8; N] {
     let input = [(purpose as u64).to_be_bytes(), channel.0, interval.to_be_bytes(), key];
     prefix(blake3::hash(input.as_flattened()).as_bytes())
 }

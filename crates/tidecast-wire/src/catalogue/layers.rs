@@ -23,11 +23,16 @@ const FIRST_PART: f64 = 0.85;
 
 impl Plan {
     /// The plan for consoles on lines of these rates, with at most `most_groups` layers in all.
-    pub fn for_lines(layout: &Layout, lines_bps: RangeInclusive<u64>, most_groups: Option<u32>) -> Self {
+    pub fn for_lines(
+        layout: &Layout,
+        lines_bps: RangeInclusive<u64>,
+        most_groups: Option<u32>,
+    ) -> Self {
         if layout.length() == 0 {
             return Self::default();
         }
-        let packets = |bps: u64| bps as f64 * EPOCH_LENGTH.as_secs_f64() / layout.packet_bits() as f64;
+        let packets =
+            |bps: u64| bps as f64 * EPOCH_LENGTH.as_secs_f64() / layout.packet_bits() as f64;
         let fastest = packets(*lines_bps.end()).max(FEWEST_PACKETS);
         let slowest = packets(*lines_bps.start()).clamp(FEWEST_PACKETS, fastest);
         let most_groups = most_groups.map_or(usize::MAX, |most| most.max(1) as usize);

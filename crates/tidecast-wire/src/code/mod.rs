@@ -8,6 +8,7 @@
 mod coding;
 mod decoder;
 mod equations;
+mod fingerprint;
 mod hash_list;
 mod precoder;
 mod program;
@@ -17,6 +18,7 @@ mod solver;
 pub use coding::Coding;
 pub use decoder::{Decoded, Decoder, Solved};
 pub use equations::Equations;
+pub(crate) use fingerprint::fingerprint;
 pub use hash_list::{HashList, WrongHashList};
 pub use precoder::{Precoded, Precoder};
 pub use row::{CodedRow, ReceivedRow, Rotten, RowCheck, RowSum};

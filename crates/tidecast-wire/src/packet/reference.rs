@@ -2,7 +2,7 @@
 
 use super::Sealer;
 use crate::catalogue::{Epoch, Plan, Title};
-use crate::code::ROW_BYTES;
+use crate::code::{ROW_BYTES, fingerprint};
 use crate::descriptor::Descriptor;
 use crate::ids::ChannelIndex;
 use crate::layout::Layout;
@@ -13,8 +13,9 @@ use crate::time::FleetTime;
 const SEQUENCE: u64 = (1 << 32) + 1;
 
 /// A digest of what this build makes of a title under a public key: each layer's first and last
-/// packets of an epoch, with a made-up row in them, and the rows that they would carry.
-/// Builds that differ in code, schedule, framing, key chain or cipher differ in this too.
+/// packets of an epoch, with a made-up row in them, and the code of the rows that they would carry.
+/// Builds that differ in code, schedule, framing, key chain or cipher differ in this too. It takes
+/// some milliseconds.
 pub fn reference_digest(layout: &Layout, plan: &Plan) -> [u8; 32] {
     if plan.channels.is_empty() || plan.check(layout).is_err() {
         return [0; 32];
@@ -35,6 +36,7 @@ pub fn reference_digest(layout: &Layout, plan: &Plan) -> [u8; 32] {
     let mut row = vec![0; ROW_BYTES];
     blake3::Hasher::new().finalize_xof().fill(&mut row);
     let mut digest = blake3::Hasher::new();
+    digest.update(fingerprint(layout).as_bytes());
     let mut packet = vec![0; layout.packet_len()];
     for channel in 0..plan.channels.len() as ChannelIndex {
         let descriptor = Descriptor::new(&title, channel);

@@ -1,0 +1,47 @@
+//! A digest that differs between builds whose coded rows differ.
+
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+
+use super::{Coding, Equations, FIRST_CODED_ROW, Precoded, RowId};
+use crate::layout::{BLOCK_LOG2, Layout};
+use crate::proof::lone_block_hash;
+
+/// Enough rows to meet every degree.
+const SAMPLED_ROWS: RowId = 2048;
+
+/// Some coded rows of a made-up object of two spans with a ragged end. An object's own rows would
+/// take far too long to make.
+static SMALL_OBJECT: LazyLock<blake3::Hash> = LazyLock::new(|| {
+    let mut object = vec![0; 300_001];
+    blake3::Hasher::new().finalize_xof().fill(&mut object);
+    let layout = Layout::new(lone_block_hash(&object), object.len() as u64, *BLOCK_LOG2.start());
+    let precoded = Precoded::of(&layout.expect("it is in range"), &object);
+    let mut digest = blake3::Hasher::new();
+    for id in FIRST_CODED_ROW..FIRST_CODED_ROW + 16 {
+        digest.update(precoded.row(0, id).bytes());
+    }
+    digest.finalize()
+});
+
+/// A digest of how this build deals an object into generations, and of their equations.
+pub(crate) fn fingerprint(layout: &Layout) -> blake3::Hash {
+    let coding = Coding::new(layout);
+    let mut numbers = vec![u64::from(coding.generations())];
+    for span in coding.spans_of(coding.generations() - 1).take(2) {
+        numbers.extend([coding.span_range(span).start, coding.span_range(span).end]);
+    }
+    let sizes = (0..coding.generations()).map(|generation| coding.rows(generation));
+    numbers.extend(sizes.clone().map(u64::from));
+    for equations in BTreeSet::from_iter(sizes).into_iter().map(Equations::new) {
+        let ids = (0..SAMPLED_ROWS).map(|n| FIRST_CODED_ROW + n * n).chain(0..SAMPLED_ROWS);
+        let checks = equations.sparse.iter().chain([&equations.dense]).cloned();
+        for terms in ids.map(|id| equations.terms(id)).chain(checks) {
+            numbers.push(terms.len() as u64);
+            numbers.extend(terms.into_iter().map(u64::from));
+        }
+        numbers.push(equations.run_len() as u64);
+    }
+    let bytes: Vec<_> = numbers.into_iter().flat_map(u64::to_be_bytes).collect();
+    blake3::keyed_hash(SMALL_OBJECT.as_bytes(), &bytes)
+}
