@@ -1,28 +1,35 @@
-//! Reads of stored blocks, as requests and completions, so that nothing here waits for a disk.
+//! Reads of stored objects, as requests and completions, so that nothing here waits for a disk.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 
+use tidecast_wire::code::{CodedRow, Generation, HashList, RowId};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::packet::ReadyBlock;
+use tidecast_wire::proof::ProvenBlock;
 
 /// An edge's stored objects. No method may block.
+///
+/// A read fails if it meets rot. The store then mends that, so a later read may work.
 pub trait Blocks {
-    /// Whether it has the whole object.
+    /// Whether it has the whole object, which is all that unicast needs.
     fn holds(&mut self, layout: &Layout) -> bool;
-    /// Starts to read a block, prove it, and make so many of its parity symbols.
-    fn read_block(&mut self, layout: &Layout, block: BlockIndex, parity: u8) -> Read<ReadyBlock>;
-    /// Starts to read these source symbols of a block, end to end. They are for unicast, so any
-    /// check will do.
-    fn read_symbols(&mut self, layout: &Layout, block: BlockIndex, symbols: &[u8])
-    -> Read<Vec<u8>>;
-    /// A run of consecutive source symbols at once, if they are in memory.
-    fn cached_symbols(
+    /// Whether it has precoded the object too, so that it can send its channels.
+    fn can_send(&mut self, layout: &Layout) -> bool;
+    /// Starts to make a row for a channel.
+    fn read_row(&mut self, layout: &Layout, generation: Generation, id: RowId) -> Read<CodedRow>;
+    /// Starts to read the object's hash list.
+    fn read_hashes(&mut self, layout: &Layout) -> Read<Arc<HashList>>;
+    /// Starts to read a block and prove it.
+    fn read_block(&mut self, layout: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>>;
+    /// Part of [`ProvenBlock::bytes`] at once, if the block has been read before and is still in
+    /// memory. A slow console then needs no copy of its own.
+    fn cached_piece(
         &mut self,
         _layout: &Layout,
         _block: BlockIndex,
-        _symbols: &[u8],
+        _piece: Range<usize>,
     ) -> Option<&[u8]> {
         None
     }
