@@ -117,6 +117,7 @@ impl Load {
             lines: (0..self.consoles)
                 .map(|line| Line { link: (1 + line % METROS) as u32, kind: 0, rate_bps })
                 .collect(),
+            ..Topology::default()
         }
     }
 

@@ -18,9 +18,11 @@ const SECONDS_KEPT: usize = 86_400;
 pub struct Counters {
     /// One for each link of the topology. A host without edges counts nothing on them.
     pub links: Vec<LinkCounters>,
+    /// The unicast bytes that left each edge, and then each relay.
+    pub unicast_sent: Vec<Series>,
     /// This host's lines, in order.
     pub lines: Vec<LineCounters>,
-    /// Every group that has had a member.
+    /// Every channel that has had a member, by its first group.
     pub groups: BTreeMap<Ipv4Addr, GroupCounters>,
     /// Whether the fabric kept up.
     pub health: Health,
@@ -31,6 +33,9 @@ impl Counters {
     pub fn merge(&mut self, other: Self) {
         self.links.resize_with(self.links.len().max(other.links.len()), LinkCounters::default);
         self.links.iter_mut().zip(&other.links).for_each(|(ours, theirs)| ours.merge(theirs));
+        let servers = self.unicast_sent.len().max(other.unicast_sent.len());
+        self.unicast_sent.resize_with(servers, Series::default);
+        self.unicast_sent.iter_mut().zip(&other.unicast_sent).for_each(|(a, b)| a.merge(b));
         self.lines.extend(other.lines);
         self.lines.sort_by_key(|line| line.line);
         for (group, theirs) in other.groups {
@@ -129,7 +134,7 @@ pub struct LineCounters {
     pub rival_share: f64,
 }
 
-/// The life of one group. A member is a console whose join has taken effect, and that has not left.
+/// The life of one channel. A member is a console whose join to any of its groups has taken effect, and that has not left.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupCounters {
     /// Its members at the start of each second.

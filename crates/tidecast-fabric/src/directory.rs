@@ -59,6 +59,10 @@ impl Directory {
         self.places[line].1.into()
     }
 
+    pub fn move_line(&mut self, line: u32, host: u16) {
+        self.places[line as usize].1 = host;
+    }
+
     /// A host's lines, link by link.
     pub fn lines_on(&self, host: usize) -> impl Iterator<Item = u32> {
         self.lines

@@ -11,7 +11,7 @@ use tidecast_net::{Attachment, Network};
 use crate::directory::Directory;
 use crate::{Error, Topology, require};
 
-/// A relay's list of the hosts below it must fit in a frame.
+/// A host's list of the hosts that it forwards to must fit in a frame.
 const MAX_HOSTS: usize = 4096;
 /// So must one packet's times on every link, when there are several hosts.
 const MAX_LINKS_ACROSS_HOSTS: usize = 2048;
@@ -62,7 +62,7 @@ impl Fabric {
         }
     }
 
-    /// The host on which this edge must run.
+    /// The host on which this edge, or the relay with this number among the edges, must run.
     pub fn host_of_edge(&self, edge: usize) -> usize {
         let hosts = &self.placement.edge_hosts;
         hosts.start + edge % hosts.len().max(1)
@@ -80,8 +80,15 @@ impl Fabric {
 
     pub(crate) fn directory(&self) -> &Directory {
         let Placement { console_hosts, weights, .. } = &self.placement;
-        let hosts = || console_hosts.clone().map(|host| (host as u16, weights[host]));
-        self.directory.get_or_init(|| Arc::new(Directory::new(&self.topology, hosts())))
+        self.directory.get_or_init(|| {
+            let hosts = console_hosts.clone().map(|host| (host as u16, weights[host]));
+            let mut directory = Directory::new(&self.topology, hosts);
+            // What a relay sends crosses shared links, which only the edges' hosts model.
+            for (edge, &line) in (self.topology.edges..).zip(&self.topology.relays) {
+                directory.move_line(line, self.host_of_edge(edge) as u16);
+            }
+            Arc::new(directory)
+        })
     }
 
     /// How this edge attaches, on its host.
@@ -109,7 +116,7 @@ impl Fabric {
 
     /// The host of an edge that may not exist.
     pub(crate) fn find_edge(&self, edge: usize) -> Option<usize> {
-        (edge < self.topology.edges).then(|| self.host_of_edge(edge))
+        (edge < self.topology.servers()).then(|| self.host_of_edge(edge))
     }
 
     pub(crate) fn check(&self, host: usize) -> Result<(), Error> {

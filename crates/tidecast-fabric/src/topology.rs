@@ -21,6 +21,13 @@ pub struct Topology {
     pub seed: u64,
     /// How many edges sit above the backbone.
     pub edges: usize,
+    /// The port that each edge's channels and unicast share, if it has a limit.
+    pub port_bps: Option<u64>,
+    /// The line of each relay. A relay fills itself through that line as a console would. It also serves, at the line's
+    /// rate, the lines below its link, to which relay `n` is edge number `edges + n`.
+    pub relays: Vec<u32>,
+    /// Members and pauses are counted over aligned runs of this many groups. It is a power of two.
+    pub groups_per_channel: u32,
     /// The shared links. The first is the backbone.
     pub links: Vec<Link>,
     /// What the lines of a crowd have in common.
@@ -140,21 +147,45 @@ pub struct Line {
     pub rate_bps: u64,
 }
 
+impl Default for Topology {
+    /// One edge, and nothing below it.
+    fn default() -> Self {
+        let (links, line_kinds, lines, relays) = Default::default();
+        Self {
+            seed: 0,
+            edges: 1,
+            port_bps: None,
+            relays,
+            groups_per_channel: 1,
+            links,
+            line_kinds,
+            lines,
+        }
+    }
+}
+
 impl Topology {
     /// A lossless network with 4,096 like lines and a backbone that is never the limit, for trying a fleet out.
     pub fn simple(edges: usize, line_bps: u64) -> Self {
         Self {
-            seed: 0,
             edges,
             links: vec![Link::new(None, line_bps.saturating_mul(100))],
             line_kinds: vec![LineKind { delay: Duration::from_millis(1), ..LineKind::default() }],
             lines: vec![Line { link: 0, kind: 0, rate_bps: line_bps }; SIMPLE_LINES],
+            ..Self::default()
         }
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {
-        require((1..=MAX_EDGES).contains(&self.edges), || {
-            format!("there must be 1 to {MAX_EDGES} edges")
+        require(self.edges > 0 && self.servers() <= MAX_EDGES, || {
+            format!("there must be an edge, and at most {MAX_EDGES} edges and relays")
+        })?;
+        require(self.port_bps != Some(0), || "the edges' ports have no rate".into())?;
+        require(self.relays.iter().all(|&line| (line as usize) < self.lines.len()), || {
+            "a relay names a line that does not exist".into()
+        })?;
+        require(self.groups_per_channel.is_power_of_two(), || {
+            "the groups of a channel must be a power of two".into()
         })?;
         require((1..=MAX_LINKS).contains(&self.links.len()), || {
             format!("there must be 1 to {MAX_LINKS} links")
@@ -200,6 +231,16 @@ impl Topology {
             require(line.rate_bps > 0, || format!("line {index} has no rate"))?;
         }
         Ok(())
+    }
+
+    /// How many edges and relays there are.
+    pub(crate) fn servers(&self) -> usize {
+        self.edges + self.relays.len()
+    }
+
+    /// The line of the relay that has this number among the edges.
+    pub(crate) fn relay(&self, edge: usize) -> Option<Line> {
+        self.relays.get(edge.checked_sub(self.edges)?).map(|&line| self.lines[line as usize])
     }
 
     pub(crate) fn line(&self, line: u32) -> (Line, &LineKind) {

@@ -10,7 +10,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidecast_fabric::frame::{Header, Kind, Party};
 use tidecast_fabric::{
-    Change, Error, FabricSockets, Node, Options, Target, Topology, edge_address,
+    Change, Error, FabricSockets, Line, Link, LinkCounters, Node, Options, Series, Target,
+    Topology, edge_address,
 };
 use tidecast_net::{Network, Sockets, now};
 
@@ -270,4 +271,65 @@ fn a_bad_topology_and_a_taken_port_are_errors() {
     assert_eq!(error.to_string(), "invalid fabric: link 1 must have an earlier link as its parent");
     let node = start(topology(1, 1));
     assert!(matches!(Node::start(node.fabric(), 0, Options::default()), Err(Error::Io(_))));
+}
+
+#[test]
+fn an_edges_channels_and_unicast_share_its_port() {
+    let node = start(Topology { port_bps: Some(800_000), ..topology(1, 1) });
+    let (mut consoles, mut edge) = ([member(node.fabric(), 0)], edge(node.fabric(), 0));
+    let console = introduce(&mut consoles[0], (0, &mut edge), 9);
+    await_flow(&mut edge, &mut consoles);
+    std::thread::sleep(Duration::from_millis(300));
+    for mark in 1..=6 {
+        edge.send(if mark % 2 == 0 { GROUP } else { console }, &[mark; PAYLOAD], PAYLOAD);
+    }
+    edge.flush();
+    let received = receive_through(&mut consoles[0], 6);
+    assert_eq!(marks(&received), [1, 2, 3, 4, 5, 6]);
+    assert_eq!(received[5].arrived - received[0].arrived, Duration::from_millis(50));
+    assert_eq!(node.stop().unicast_sent[0].total(), 3000);
+}
+
+#[test]
+fn a_relay_serves_the_lines_below_its_link_without_crossing_it() {
+    let mut topology = topology(1, 3);
+    topology.links.push(Link::new(Some(1), 1_000_000_000));
+    topology.lines.push(Line { link: 3, ..topology.lines[0] });
+    topology.relays = vec![2];
+    let node = start(topology);
+    let mut relay = edge(node.fabric(), 1);
+    for line in [0, 3] {
+        let mut console = console(node.fabric(), line);
+        let address = introduce(&mut console, (1, &mut relay), 1 + line as u8);
+        send(&mut relay, address, [7]);
+        assert_eq!(receive_through(&mut console, 7)[0].from, edge_address(1));
+    }
+    let crossed = |link: &LinkCounters| (link.unicast.total(), link.upstream.total() > 0);
+    let counters = node.counters();
+    assert_eq!(
+        [0, 1, 3].map(|it| crossed(&counters.links[it])),
+        [(0, false), (0, false), (1000, true)]
+    );
+    assert_eq!(Vec::from_iter(counters.unicast_sent.iter().map(Series::total)), [0, 2000]);
+
+    let mut outsider = console(node.fabric(), 1);
+    until("a packet from another branch to be dropped", || {
+        send(&mut outsider, edge_address(1), [8]);
+        node.counters().health.unroutable > 0
+    });
+    assert!(!marks(&poll(&mut relay)).contains(&8));
+}
+
+#[test]
+fn a_console_on_several_groups_of_a_channel_is_one_member() {
+    let node = start(Topology { groups_per_channel: 16, ..topology(1, 2) });
+    let mut consoles = [0, 1].map(|line| console(node.fabric(), line));
+    let layer = |index| (Ipv4Addr::new(232, 0, 0, index), GROUP.port()).into();
+    consoles[0].join(layer(2), &[source(0)]).unwrap();
+    consoles[0].join(layer(16), &[source(0)]).unwrap();
+    consoles.iter_mut().for_each(|console| console.join(GROUP, &[source(0)]).unwrap());
+    await_flow(&mut sender(node.fabric(), 0), &mut consoles);
+    let groups = node.stop().groups;
+    let peaks = groups.iter().map(|(group, it)| (group.octets()[3], it.peak_on_one_host));
+    assert_eq!(Vec::from_iter(peaks), [(0, 2), (16, 1)]);
 }

@@ -9,6 +9,8 @@ use crate::error::Error;
 
 /// How far a host may be from hearing of time 0 at the right moment, by its own time of day.
 const TOLERANCE: Duration = Duration::from_secs(1);
+/// Leaves the operator time to set release times, which count from time 0.
+const LEAST_NOTICE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
@@ -44,7 +46,7 @@ impl Clock {
 }
 
 fn notice(hosts: usize) -> Duration {
-    Duration::from_millis(20) * (hosts as u32 - 1)
+    LEAST_NOTICE + Duration::from_millis(20) * (hosts as u32 - 1)
 }
 
 fn time_of_day() -> Duration {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tidecast_edge::admin::{self, Client, Health, PublishOptions, Status};
 use tidecast_report::scenario::Object;
 use tidecast_trust::FleetDir;
-use tidecast_wire::ids::ConsoleId;
+use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::network_map::NetworkMap;
 
 use crate::error::{Error, cannot};
@@ -21,6 +21,8 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 const WAIT_FOR_FLEET: Duration = Duration::from_secs(180);
 /// How long host 0 leaves a restored fleet held, for other hosts to repeat their revocations.
 const WAIT_FOR_REPEATS: Duration = Duration::from_secs(2);
+/// The release time of an embargoed object until time 0 is known: the year 2096.
+const UNSCHEDULED: u64 = 4_000_000_000;
 
 /// Each command runs on a thread of its own, until it is done or the operator is dropped.
 pub(crate) struct Operator {
@@ -72,6 +74,15 @@ impl Operator {
         self.command(move |session| {
             let error = session.persist(|| session.publish(&object, &source))?.err()?;
             Some(Input::Trouble(format!("{} was not published: {error}", object.name)))
+        });
+    }
+
+    /// Ends an object's embargo at this second from 1970.
+    pub fn schedule_release(&self, object: Name, release_at: u64) {
+        self.command(move |session| {
+            let reschedule = || session.client.reschedule(object.clone(), release_at);
+            let error = session.persist(reschedule)?.err()?;
+            Some(Input::Trouble(format!("the release of {object} was not scheduled: {error}")))
         });
     }
 
@@ -166,8 +177,9 @@ impl AdminSession {
     }
 
     fn publish(&self, object: &Object, source: &Source) -> Result<(), admin::Error> {
+        let release_at = object.release_at.map(|_| UNSCHEDULED);
         let (name, options) =
-            (object.name.clone(), PublishOptions { channels: object.channels, release_at: None });
+            (object.name.clone(), PublishOptions { channels: object.channels, release_at });
         match source {
             Source::File(path) => self.client.publish(path, name, options, &mut |_| {}),
             Source::Held(layout) => self.client.publish_held(*layout, name, options),

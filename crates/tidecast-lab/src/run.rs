@@ -108,6 +108,11 @@ pub fn run(
     progress: Option<&mut dyn FnMut(Progress)>,
 ) -> Result<Record, Error> {
     let scenario = Arc::new(options.scenario.clone());
+    if !scenario.relays.is_empty() {
+        let problem =
+            "the scenario has a [[relay]], and this version of Tidecast has no relay to run";
+        return Err(Error::Setup(problem.to_owned()));
+    }
     let hosts = match &options.place {
         Some(place) => Hosts::resolve(&place.hosts, place.index, scenario.fleet.edges)?,
         None => Hosts::alone(scenario.fleet.edges)?,

@@ -41,6 +41,7 @@ struct Membership {
 pub struct Observations {
     silences: Gaps,
     waits: Gaps,
+    pub(crate) first_block: Option<Duration>,
     pub(crate) refusals: u32,
     pub(crate) last_answer_was_refusal: bool,
     pub(crate) evictions: u32,
@@ -49,17 +50,18 @@ pub struct Observations {
 }
 
 impl ConsoleMonitor {
-    /// For a console whose process was first started at `start`.
+    /// For a console whose waits count from `start`: its first process's, or its object's release.
     pub fn new(start: Duration) -> Self {
         let (channels, seen) = Default::default();
         Self { silent_since: start, waiting_since: start, evicted: None, channels, seen }
     }
 
-    /// A block that the application did not have was verified.
+    /// A block that the console needed, coded or not, was authenticated.
     pub fn verified(&mut self, now: Duration) {
         self.end_silence(now);
         self.seen.waits.add(self.waiting_since..now);
-        self.waiting_since = now;
+        self.waiting_since = self.waiting_since.max(now);
+        self.seen.first_block.get_or_insert(now);
         self.seen.last_answer_was_refusal = false;
     }
 

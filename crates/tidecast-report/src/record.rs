@@ -15,7 +15,7 @@ use crate::monitor::Observations;
 use crate::scenario::{LinkCopy, Scenario};
 
 const MAGIC: &[u8] = b"tidecast record\n";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const MAX_UNPACKED_BYTES: usize = 1 << 30;
 
 /// One host's part of a run.
@@ -33,11 +33,17 @@ pub struct Record {
     pub consoles: Vec<ConsoleRecord>,
     /// The edges that it ran.
     pub edges: Vec<EdgeRecord>,
+    /// The relays that it ran.
+    pub relays: Vec<RelayRecord>,
+    /// Unicast that left its edges after time 0.
+    pub edge_unicast_bytes: u64,
+    /// The share of its processors that was busy, or taken by a hypervisor, in its busiest 10 s.
+    pub peak_load: f64,
     /// The events that it played, or played its part of.
     pub events: Vec<EventRecord>,
     /// Its links. Hosts' counts are added, so each byte must be counted by one host only.
     pub links: Vec<LinkRecord>,
-    /// The groups that its consoles joined or its edges sent to.
+    /// The channels that its consoles joined or its edges sent to.
     pub channels: Vec<ChannelRecord>,
     /// Packets that its part of the fabric handled.
     pub fabric_packets: u64,
@@ -89,6 +95,8 @@ pub struct ConsoleRecord {
     pub unicast_bytes: u64,
     /// Packets that it sent.
     pub upstream_packets: u64,
+    /// Those of them that it sent before its object's release.
+    pub waiting_packets: u64,
     /// Its joins and leaves.
     pub membership_changes: u64,
     /// The mean time that a small packet would have waited in its line's queue.
@@ -153,12 +161,25 @@ pub struct EdgeRecord {
     pub peak_connections: u64,
     /// Joins that it refused.
     pub joins_refused: u64,
-    /// Bytes that it sent as repair on channels.
-    pub channel_repair_bytes: u64,
-    /// Bytes that it sent as repair by unicast.
+    /// Bytes of blocks that it sent by unicast to members of channels.
     pub unicast_repair_bytes: u64,
     /// The longest that its members took to be handed an epoch's key and confirm it.
     pub key_handout_ms: u64,
+}
+
+/// One relay, over all of its processes and its head start.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RelayRecord {
+    /// Its number.
+    pub relay: u16,
+    /// What it sent to homes, as the fabric counted.
+    pub served_bytes: u64,
+    /// What its port took in by multicast.
+    pub fill_multicast_bytes: u64,
+    /// What its port took in from edges by unicast.
+    pub fill_unicast_bytes: u64,
+    /// User and kernel time.
+    pub cpu: Duration,
 }
 
 /// What a host did for one event.
@@ -211,10 +232,10 @@ pub struct Traffic {
     pub queue_drops: u64,
 }
 
-/// One multicast group, as the fabric saw it.
+/// One channel, over all of its layers, as the fabric saw it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ChannelRecord {
-    /// Its address.
+    /// Its first group.
     pub group: IpAddr,
     /// This host's consoles that were joined to it, by second.
     pub members: Vec<u32>,
@@ -256,6 +277,9 @@ impl Record {
             ended: Duration::ZERO,
             consoles: Vec::new(),
             edges: Vec::new(),
+            relays: Vec::new(),
+            edge_unicast_bytes: 0,
+            peak_load: 0.0,
             events: Vec::new(),
             links: Vec::new(),
             channels: Vec::new(),

@@ -1,4 +1,4 @@
-//! Each group's members on this host, who last sent to it, and how long it kept its members waiting.
+//! Each channel's members on this host, who last sent to it, and how long it kept its members waiting.
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
@@ -15,8 +15,10 @@ const RECENT: Nanos = 500 * MILLISECOND;
 /// Groups past this many are carried but not counted.
 const MAX_GROUPS: usize = 1 << 16;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct GroupStats {
+    groups_per_channel: u32,
+    /// By the first group of each channel.
     groups: FxHashMap<Ipv4Addr, Group>,
     sampled_second: u64,
 }
@@ -33,7 +35,16 @@ struct Group {
 }
 
 impl GroupStats {
-    /// Adds to a group's members and watched members, or takes from them.
+    pub fn new(groups_per_channel: u32) -> Self {
+        Self { groups_per_channel, groups: FxHashMap::default(), sampled_second: 0 }
+    }
+
+    /// The first group of the channel that `group` is in.
+    pub fn channel_of(&self, group: Ipv4Addr) -> Ipv4Addr {
+        (group.to_bits() & !(self.groups_per_channel - 1)).into()
+    }
+
+    /// Adds to a channel's members and watched members, or takes from them.
     pub fn change(&mut self, group: Ipv4Addr, members: i64, watched: i64, now: Nanos) {
         if self.groups.len() == MAX_GROUPS && !self.groups.contains_key(&group) {
             return;
@@ -50,7 +61,7 @@ impl GroupStats {
 
     /// Notes a packet at the time its edge handed it over, whatever the links then did with it.
     pub fn packet(&mut self, flow: Flow, stamp: Nanos) {
-        let Some(group) = self.groups.get_mut(&flow.group) else { return };
+        let Some(group) = self.groups.get_mut(&self.channel_of(flow.group)) else { return };
         // The packets of one flush share a stamp.
         if group.last_packet.is_some_and(|(_, last)| stamp <= last) {
             return;
@@ -61,7 +72,8 @@ impl GroupStats {
     }
 
     pub fn is_flowing(&self, flow: Flow, now: Nanos) -> bool {
-        let last_packet = self.groups.get(&flow.group).and_then(|group| group.last_packet);
+        let channel = self.groups.get(&self.channel_of(flow.group));
+        let last_packet = channel.and_then(|group| group.last_packet);
         last_packet.is_some_and(|(source, stamp)| source == flow.source && now < stamp + RECENT)
     }
 

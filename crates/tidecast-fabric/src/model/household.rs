@@ -34,7 +34,7 @@ impl Household {
     /// A line whose losses and reordering follow from `seed`.
     pub fn new(seed: u64, rate_bps: u64, kind: &LineKind) -> Self {
         let (line_kinds, lines) = (vec![kind.clone()], vec![Line { link: 0, kind: 0, rate_bps }]);
-        let topology = Topology { seed, edges: 0, links: Vec::new(), line_kinds, lines };
+        let topology = Topology { seed, line_kinds, lines, ..Topology::default() };
         Self {
             kind: kind.clone(),
             downlink: Downlink::new(&topology, 0),

@@ -128,6 +128,23 @@ impl LinkTree {
         }
     }
 
+    /// The same, for a route to one link's lines and a packet that starts at the lower end of link `above`. It is false
+    /// if the route does not pass there.
+    pub fn down_from_below(
+        &mut self,
+        route: &Route,
+        (above, moment): (u32, Moment),
+        payload: usize,
+        mut reached: impl FnMut(u32, Moment),
+    ) -> bool {
+        let Some(place) = route.0.iter().position(|hop| hop.link == above) else { return false };
+        match route.0.get(place + 1) {
+            Some(next) => self.down(route, (next.link, moment), payload, false, reached),
+            None => reached(above, moment),
+        }
+        true
+    }
+
     /// Sends a packet up one link, and returns when it reaches the top.
     pub fn up(&mut self, link: u32, moment: Moment, payload: usize) -> Option<Moment> {
         let link = &mut self.links[link as usize];

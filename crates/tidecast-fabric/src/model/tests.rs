@@ -27,6 +27,7 @@ fn topology(kind: LineKind) -> Topology {
         links: vec![Link::new(None, RATE)],
         line_kinds: vec![kind],
         lines,
+        ..Topology::default()
     }
 }
 
@@ -290,7 +291,7 @@ fn a_line_without_multicast_ignores_joins() {
 #[test]
 fn a_pause_counts_only_while_a_watched_member_waits() {
     let flow = Flow { group: [232, 0, 0, 1].into(), source: [198, 18, 0, 1].into() };
-    let mut group_stats = GroupStats::default();
+    let mut group_stats = GroupStats::new(1);
     let longest =
         |group_stats: &GroupStats| group_stats.counters()[&flow.group].longest_pause.as_secs();
     group_stats.change(flow.group, 1, 1, 0);

@@ -76,13 +76,13 @@ impl Consoles {
         homes.sort_by_key(|home| home.line);
         Self {
             by_line: homes.iter().enumerate().map(|(index, home)| (home.line, index)).collect(),
+            group_stats: GroupStats::new(fabric.topology.groups_per_channel),
             fabric,
             homes,
             by_session: FxHashMap::default(),
             by_socket: FxHashMap::default(),
             gateway_timers: Timers::default(),
             carriers: FxHashMap::default(),
-            group_stats: GroupStats::default(),
             orders: shares.iter().map(|_| Vec::new()).collect(),
             interest_changes: Vec::new(),
             health: Health::default(),
@@ -289,7 +289,7 @@ impl Consoles {
             self.order(index, now, Command::Prune(carried.flow));
             self.count_carrier(carried.flow, link, false);
         }
-        let (groups_before, groups_after) = (wanted_groups(&before), wanted_groups(&after));
+        let (groups_before, groups_after) = (self.channels(&before), self.channels(&after));
         for &group in groups_before.iter().filter(|group| !groups_after.contains(group)) {
             self.group_stats.change(group, -1, -i64::from(was_watched), now);
         }
@@ -303,6 +303,15 @@ impl Consoles {
             );
         }
         self.homes[index].flows = after;
+    }
+
+    /// The first group of each channel that has a wanted flow.
+    fn channels(&self, flows: &[Carried]) -> Vec<Ipv4Addr> {
+        let wanted = flows.iter().filter(|carried| carried.wanted);
+        let mut groups =
+            Vec::from_iter(wanted.map(|it| self.group_stats.channel_of(it.flow.group)));
+        groups.dedup();
+        groups
     }
 
     fn count_carrier(&mut self, flow: Flow, link: u32, added: bool) {
@@ -325,11 +334,4 @@ impl Consoles {
         let Home { line, moves, sockets, .. } = self.homes[index];
         self.fabric.directory().address(line, moves, sockets)
     }
-}
-
-fn wanted_groups(flows: &[Carried]) -> Vec<Ipv4Addr> {
-    let mut groups: Vec<_> =
-        flows.iter().filter(|carried| carried.wanted).map(|carried| carried.flow.group).collect();
-    groups.dedup();
-    groups
 }

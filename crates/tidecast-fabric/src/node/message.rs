@@ -19,8 +19,8 @@ pub(super) enum Message {
     Up { sequence: u64, packets: Vec<Upstream> },
     /// Lines on the sending host need these flows under these links, or no longer do.
     Interest { wanted: bool, flows: Vec<(Flow, u32)> },
-    /// The sending host is running, and this many of its consoles hear each edge.
-    Alive { reach: Vec<u32> },
+    /// The sending host is running, and this many of its consoles hear each edge. A slow one has lately been short of CPU.
+    Alive { reach: Vec<u32>, slow: bool },
     /// What is offered to the sending host's shards of the links.
     Demand(Demand),
 }
@@ -28,10 +28,17 @@ pub(super) enum Message {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Destination {
     pub host: u16,
-    /// Whether the origin has heard from it lately.
-    pub can_relay: bool,
+    pub fitness: Fitness,
     /// How many packets the origin sent it before, so that losses are counted end to end.
     pub sequence: u64,
+}
+
+/// How well a host would forward multicast to others, as far as the origin knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Fitness {
+    Silent,
+    Slow,
+    Quick,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,7 +101,7 @@ impl Message {
             Self::Interest { flows, .. } => {
                 flows.iter().all(|&(flow, link)| is_link(link) && is_here(edge_of(flow.source)))
             }
-            Self::Alive { reach } => reach.len() == fabric.topology.edges,
+            Self::Alive { reach, .. } => reach.len() == fabric.topology.edges,
             Self::Demand(demand) => demand.len() == fabric.topology.links.len(),
         };
         if valid { Ok(message) } else { Err(Malformed::Invalid("message")) }

@@ -102,7 +102,7 @@ impl Node {
         let switch = Switch::new(
             Arc::clone(&fabric),
             (host, Calendar { boot: nanos(unix_now).saturating_sub(nanos_now()) }),
-            Edges::new(Port::open(fabric.id, host)?, fabric.topology.edges),
+            Edges::new(Port::open(fabric.id, host)?, fabric.topology.servers()),
             Consoles::new(Arc::clone(&fabric), &shares),
             Peers::new(Arc::clone(&fabric), host, sockets[0].try_clone()?),
             Outputs { workers: inboxes, closed_sessions, taps: feeds },
@@ -211,6 +211,7 @@ impl Node {
         let switch = self.shared.lock();
         switch.consoles.add_uplinks(&mut counters.lines);
         counters.links = switch.link_tree.counters();
+        counters.unicast_sent = switch.egresses.iter().map(|port| port.unicast.clone()).collect();
         counters.groups = switch.consoles.group_stats.counters();
         for health in
             [&switch.health, switch.edges.health(), &switch.consoles.health, &switch.peers.health()]

@@ -29,6 +29,7 @@ pub fn topology(edges: usize, lines: u32) -> Topology {
         lines: (0..lines)
             .map(|line| Line { link: 1 + line % 2, kind: 0, rate_bps: 8_000_000 })
             .collect(),
+        ..Topology::default()
     }
 }
 

@@ -14,6 +14,8 @@ use super::event_log::LogEntry;
 /// An event log, as far as it has been read.
 pub(super) struct RecordBuilder {
     zero: Time,
+    /// Waits count from its object's release.
+    release: Duration,
     record: ConsoleRecord,
     monitor: Option<ConsoleMonitor>,
     /// When the download returned, or was killed and not yet started again.
@@ -25,10 +27,15 @@ pub(super) struct RecordBuilder {
 }
 
 impl RecordBuilder {
-    pub fn new(console: u32, zero: Time) -> Self {
+    pub fn new(console: u32, zero: Time, release: Option<Duration>) -> Self {
         let record = ConsoleRecord { console, ..ConsoleRecord::default() };
         let (monitor, stopped, returned, joined, epochs) = Default::default();
-        Self { zero, record, monitor, stopped, returned, joined, epochs }
+        let release = release.unwrap_or_default();
+        Self { zero, release, record, monitor, stopped, returned, joined, epochs }
+    }
+
+    pub fn waited_with(&mut self, packets: u64) {
+        self.record.waiting_packets = packets;
     }
 
     pub fn delivered_bytes(&self) -> u64 {
@@ -47,7 +54,7 @@ impl RecordBuilder {
         let (at, record) = (at - self.zero, &mut self.record);
         let monitor = self.monitor.get_or_insert_with(|| {
             record.start = at;
-            ConsoleMonitor::new(at)
+            ConsoleMonitor::new(at.max(self.release))
         });
         match note {
             LogEntry::ConsoleSetup(_) => {}
@@ -96,7 +103,9 @@ impl RecordBuilder {
             LogEntry::Ended(time) => {
                 (self.stopped, self.returned) = (Some(at), true);
                 self.joined.clear();
-                if let Some(time) = time.filter(|_| record.revocation.is_none()) {
+                if let Some(mut time) = time.filter(|_| record.revocation.is_none()) {
+                    let early = self.release.saturating_sub(record.start);
+                    time.waiting = (time.waiting - early.as_secs_f64()).max(0.0);
                     (record.outcome, record.time_spent) = (Outcome::Complete, causes(&time));
                 }
             }

@@ -88,7 +88,9 @@ impl Crowd {
         while let Some(number) =
             self.to_come.pop_if(|next| population.consoles[*next as usize].arrives <= now)
         {
-            self.arrived.insert(number, Console::new(RecordBuilder::new(number, self.clock.zero)));
+            let object = &self.launch.scenario.objects[population.consoles[number as usize].object];
+            let builder = RecordBuilder::new(number, self.clock.zero, object.release_at);
+            self.arrived.insert(number, Console::new(builder));
             self.active.insert(number);
             self.launcher.launch(number);
         }
@@ -175,6 +177,17 @@ impl Crowd {
             }
         }
         numbers.iter().try_for_each(|&number| self.settle(number))
+    }
+
+    /// Notes how many packets the consoles that want `object` sent while they waited for it.
+    pub fn released(&mut self, object: usize, packets_sent: &[(u32, u64)]) {
+        for &(number, packets) in packets_sent {
+            if let Some(console) = self.arrived.get_mut(&number)
+                && self.launch.population.consoles[number as usize].object == object
+            {
+                console.builder.waited_with(packets);
+            }
+        }
     }
 
     pub fn removal_confirmed(&mut self, number: u32, locked_out_from: u64) {

@@ -203,7 +203,6 @@ impl Edges {
                     count(&edge.said).checked_sub(count(&before)).unwrap_or(count(&edge.said))
                 };
                 record.joins_refused += added(|stats| stats.joins_refused);
-                record.channel_repair_bytes += added(|stats| stats.channel_repair_bytes);
                 record.unicast_repair_bytes += added(|stats| stats.unicast_repair_bytes);
                 record.key_handout_ms = record.key_handout_ms.max(edge.said.key_handout_ms);
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidecast_fabric::{Counters, Health, Series};
 use tidecast_report::checker::Findings;
-use tidecast_report::record::{ChannelRecord, LinkRecord, Traffic};
+use tidecast_report::record::{ChannelRecord, LinkRecord, RelayRecord, Traffic};
 use tidecast_report::{Record, Scenario};
 use tidecast_wire::catalogue::groups::is_companion_group;
 
@@ -65,6 +65,20 @@ impl Measured {
                 console.queue_delay = line.queue_delay;
                 console.rival_share = line.rival_share;
             }
+        }
+        let (edges, relays) = counters.unicast_sent.split_at(scenario.fleet.edges.into());
+        record.edge_unicast_bytes =
+            edges.iter().flat_map(|sent| seconds().map(move |second| at(sent, second))).sum();
+        let first_line: u32 = scenario.crowds.iter().map(|crowd| crowd.consoles).sum();
+        for line in counters.lines.iter().filter(|line| line.line >= first_line) {
+            let relay = (line.line - first_line) as u16;
+            record.relays.push(RelayRecord {
+                relay,
+                served_bytes: relays[usize::from(relay)].total(),
+                fill_multicast_bytes: line.multicast_bytes,
+                fill_unicast_bytes: line.unicast_bytes,
+                ..RelayRecord::default()
+            });
         }
         record.fabric_packets = counters.health.packets;
         record.unplanned_drops = counters.health.unplanned_drops;

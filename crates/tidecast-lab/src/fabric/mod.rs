@@ -52,6 +52,7 @@ enum Request {
     End { event: usize },
     BusiestSource,
     BackboneBytes,
+    PacketsSent,
     Stop,
     Finish { time_zero: Time, contested: Slots },
 }
@@ -107,6 +108,11 @@ impl FabricNode {
 
     pub fn backbone_bytes(&mut self) -> Result<u64, Error> {
         self.ask(&Request::BackboneBytes)
+    }
+
+    /// Each of this host's lines, and how many packets its console has sent so far.
+    pub fn packets_sent(&mut self) -> Result<Vec<(u32, u64)>, Error> {
+        self.ask(&Request::PacketsSent)
     }
 
     /// Stops all traffic, and says where this host's edges sent. Only `finish` may follow.

@@ -98,7 +98,7 @@ fn serve(node: &Node, scenario: &Scenario, forgeries: &Forgeries) -> io::Result<
                         let target = match scenario.events[event].target {
                             Target::Link(_) => Links(links),
                             Target::Edge(_) => Edges(edges.into_iter().map(usize::from).collect()),
-                            Target::Crowd { .. } => Lines(lines),
+                            Target::Crowd { .. } | Target::Relay(_) => Lines(lines),
                         };
                         changes.extend(
                             change_for(action).map(|change| (event, node.apply(target, change))),
@@ -114,6 +114,10 @@ fn serve(node: &Node, scenario: &Scenario, forgeries: &Forgeries) -> io::Result<
             }
             Request::BusiestSource => send(out, &node.busiest_source().map(|edge| edge as u16))?,
             Request::BackboneBytes => send(out, &node.backbone_bytes())?,
+            Request::PacketsSent => {
+                let lines = node.counters().lines.into_iter();
+                send(out, &Vec::from_iter(lines.map(|line| (line.line, line.upstream_packets))))?;
+            }
             Request::Stop | Request::Finish { .. } => return Ok(()),
         }
     }

@@ -1,6 +1,8 @@
 //! A scenario's network in the fabric's terms, where each copy of a link is a link.
 
-use tidecast_fabric::{Fabric, Line, Link, Topology};
+use std::time::Duration;
+
+use tidecast_fabric::{Fabric, Line, LineKind, Link, Topology};
 use tidecast_report::scenario::{Copies, LinkCopy};
 use tidecast_report::{Population, Scenario};
 
@@ -23,12 +25,23 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
         kind: console.crowd as u32,
         rate_bps: console.line_bps,
     });
+    // Relays' lines follow the consoles', and their kind follows the crowds'.
+    let relays = scenario.relays.iter().map(|relay| Line {
+        link: index_of(scenario, relay.under) as u32,
+        kind: scenario.crowds.len() as u32,
+        rate_bps: relay.rate_bps,
+    });
+    let port = LineKind { delay: Duration::ZERO, max_groups: usize::MAX, ..LineKind::default() };
+    let kinds = scenario.crowds.iter().map(|crowd| crowd.line_kind.clone());
     let topology = Topology {
         seed: scenario.seed,
         edges: scenario.fleet.edges.into(),
+        port_bps: scenario.fleet.port_rate.map(|rate| rate.0),
+        relays: (population.consoles.len() as u32..).take(relays.len()).collect(),
+        groups_per_channel: 1,
         links: all_copies(scenario).map(link).collect(),
-        line_kinds: scenario.crowds.iter().map(|crowd| crowd.line_kind.clone()).collect(),
-        lines: lines.collect(),
+        line_kinds: kinds.chain([port]).collect(),
+        lines: lines.chain(relays).collect(),
     };
     let mut fabric = Fabric::across(topology, hosts.fabric_addresses(), hosts.edge_hosts);
     fabric.placement.weights.clone_from(&hosts.weights);

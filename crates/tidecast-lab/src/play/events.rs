@@ -17,7 +17,7 @@ impl Player {
     pub(super) fn find_targets(&mut self, event: usize) -> Result<(), Error> {
         let is_first = self.host.record.host == 0;
         match self.host.scenario.events[event].target.clone() {
-            Target::Link(_) => self.begin(event, Vec::new(), Vec::new())?,
+            Target::Link(_) | Target::Relay(_) => self.begin(event, Vec::new(), Vec::new())?,
             Target::Edge(EdgeChoice::Listed(edges)) => self.begin(event, edges, Vec::new())?,
             Target::Edge(EdgeChoice::Sender) if is_first => {
                 let edge = self.host.node.busiest_source()?;

@@ -15,12 +15,13 @@ use tidecast_wire::network_map::NetworkMap;
 use crate::clock::Clock;
 use crate::console::{Crowd, LaunchSetup, Launched};
 use crate::edges::Edges;
-use crate::error::Error;
+use crate::error::{At, Error};
 use crate::exchange::{Exchange, Fact};
 use crate::fabric::FabricNode;
 use crate::objects::Source;
 use crate::operator::Operator;
 use crate::run::Progress;
+use crate::usage::HostLoad;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long hosts of edges wait for each other at the end.
@@ -69,6 +70,7 @@ enum Timer {
     // An event that ends as another begins ends first.
     Undo(usize),
     Publish(usize),
+    Release(usize),
     Event(usize),
     /// By now the other hosts should have said whom an event hits.
     GiveUp(usize),
@@ -85,6 +87,7 @@ struct Player {
     candidates: BTreeMap<usize, Vec<u32>>,
     /// Counts that came before this host's clock reached their event.
     event_counts: BTreeMap<usize, Vec<u32>>,
+    load: HostLoad,
     told_finished: bool,
     over: bool,
 }
@@ -100,6 +103,12 @@ impl Host {
             self.exchange.tell(Fact::Failed(format!("on host {}, {error}", self.record.host)));
         })?;
         self.record.time_zero = clock.unix_second;
+        for object in self.scenario.objects.iter().filter(|_| self.record.host == 0) {
+            if let Some(at) = object.release_at {
+                self.operator
+                    .schedule_release(object.name.clone(), clock.unix_second + at.as_secs());
+            }
+        }
         std::thread::sleep(clock.zero - tidecast_net::now());
         self.edges.measure(None);
         if self.runs_edges {
@@ -115,9 +124,13 @@ impl Host {
             .enumerate()
             .map(|(index, event)| (event.at, Timer::Event(index)));
         let objects = self.scenario.objects.iter().take(self.sources.len()).enumerate();
-        let releases =
+        let publications =
             objects.filter_map(|(index, object)| Some((object.publish_at?, Timer::Publish(index))));
-        let timers = events.chain(releases).chain([(CHECK_INTERVAL, Timer::Check)]).collect();
+        let objects = self.scenario.objects.iter().enumerate();
+        let releases =
+            objects.filter_map(|(index, object)| Some((object.release_at?, Timer::Release(index))));
+        let timers = events.chain(publications).chain(releases);
+        let timers = timers.chain([(CHECK_INTERVAL, Timer::Check)]).collect();
         let crowd = Crowd::new(launch, clock, inputs);
         let (candidates, event_counts, told_finished, over) = Default::default();
         let mut play = Player {
@@ -127,6 +140,7 @@ impl Host {
             timers,
             candidates,
             event_counts,
+            load: HostLoad::default(),
             told_finished,
             over,
         };
@@ -200,6 +214,7 @@ impl Player {
                 let Host { operator, scenario, sources, .. } = &self.host;
                 operator.publish(scenario.objects[index].clone(), sources[index].clone());
             }
+            Timer::Release(object) => self.crowd.released(object, &self.host.node.packets_sent()?),
             Timer::Check => {
                 self.check(due)?;
                 if let Some(progress) = progress {
@@ -243,6 +258,7 @@ impl Player {
             self.void(crash);
         }
         self.host.node.check()?;
+        self.load.measure(due).to("read the processors' load")?;
         self.crowd.reap_if_due();
         if !self.told_finished && self.crowd.have_all_ended() {
             self.told_finished = true;
@@ -260,9 +276,18 @@ impl Player {
     }
 
     fn finish(self) -> Result<Record, Error> {
-        let Self { crowd, mut host, clock, .. } = self;
+        let Self { mut crowd, mut host, clock, load, .. } = self;
+        for (object, _) in host
+            .scenario
+            .objects
+            .iter()
+            .enumerate()
+            .filter(|(_, object)| object.release_at.is_some_and(|at| at > clock.elapsed()))
+        {
+            crowd.released(object, &host.node.packets_sent()?);
+        }
         let mut record = host.record;
-        record.ended = clock.elapsed();
+        (record.ended, record.peak_load) = (clock.elapsed(), load.peak());
         crowd.kill_all();
         host.exchange.tell(Fact::Over);
         drop(host.operator);

@@ -5,7 +5,7 @@ use tidecast_wire::ids::ConsoleId;
 
 use super::played::PlayedEvent;
 use super::row::{Row, seconds, to_micros};
-use crate::scenario::Event;
+use crate::scenario::{Event, Target};
 
 /// An event as it was played. Times are seconds from time 0.
 #[derive(Serialize)]
@@ -17,6 +17,7 @@ pub(super) struct EventRow<'a> {
     from_s: Option<f64>,
     until_s: Option<f64>,
     edges: Vec<u16>,
+    relays: Vec<u16>,
     consoles: Vec<&'a ConsoleId>,
     confirmations: Vec<ConfirmationRow<'a>>,
 }
@@ -44,6 +45,10 @@ impl<'a> EventRow<'a> {
             from_s: hit.map(|hit| to_micros(hit.span.start)),
             until_s: hit.map(|hit| to_micros(hit.span.end)).filter(|end| end.is_finite()),
             edges: hit.iter().flat_map(|hit| &hit.edges).copied().collect(),
+            relays: match (&event.target, hit) {
+                (Target::Relay(relays), Some(_)) => relays.clone(),
+                _ => Vec::new(),
+            },
             consoles: hit.iter().flat_map(|hit| &hit.consoles).map(name).collect(),
             confirmations: Vec::from_iter(confirmations.map(|(confirmation, consoles)| {
                 ConfirmationRow {

@@ -8,8 +8,8 @@ use tidecast_wire::ids::Name;
 
 use super::breakdown::Breakdown;
 use super::merged::Merged;
-use super::row::{Row, rank, seconds, to_micros};
-use crate::record::{EdgeRecord, Outcome, Traffic};
+use super::row::{INCOMPLETE_STRETCH, Row, rank, seconds, to_micros};
+use crate::record::{EdgeRecord, Outcome, RelayRecord, Traffic};
 use crate::scenario::{LinkCopy, Scenario};
 
 /// `edges.peak_cores` is an average over this many seconds.
@@ -31,30 +31,33 @@ tables! {
     Figures {
         duration_s: f64,
         consoles: Consoles,
-        stretch: Stretch,
+        stretch: Percentiles,
         crowds: BTreeMap<Name, Crowd>,
         delivered_bytes: u64,
         unicast_share: f64,
         unicast_share_all: f64,
+        edge_unicast_share: f64,
         offload: f64,
         links: BTreeMap<Name, Link>,
         edges: Edges,
+        relays: Relays,
         channels: Channels,
         promises: Promises,
         fabric: Fabric,
+        healthy_hosts: HealthyHosts,
         breakdown: Breakdown,
     }
     /// All consoles.
     Consoles {
         total: u64, complete: u64, refused: u64, revoked: u64, killed: u64, unfinished: u64,
         refusals: u64, longest_wait_s: f64, peak_private_bytes: u64, cpu_s: f64, cpu_s_per_gb: f64,
-        upstream_pps: f64,
+        upstream_pps: f64, waiting_pps: f64, start_delay_s: Percentiles, finish_s: Percentiles,
     }
     /// Nearest-rank percentiles, over consoles not revoked or killed for good.
-    Stretch { p50: f64, p99: f64, max: f64 }
+    Percentiles { p50: f64, p99: f64, max: f64 }
     /// One crowd.
     Crowd {
-        stretch: Stretch, total: u64, complete: u64, refusals: u64, unicast_share: f64,
+        stretch: Percentiles, total: u64, complete: u64, refusals: u64, unicast_share: f64,
         longest_wait_s: f64, queue_delay_s: f64, rival_share: f64, membership_changes_per_s: f64,
     }
     /// One link, over all of its copies.
@@ -66,12 +69,19 @@ tables! {
     /// One copy of a link, and all the consoles below it.
     CopyOfLink {
         multicast_bytes: u64, unicast_bytes: u64, queue_drops: u64, peak_bps: u64, mean_fill: f64,
-        consoles: u64, stretch: Stretch, unicast_share: f64, longest_wait_s: f64,
+        consoles: u64, stretch: Percentiles, unicast_share: f64, longest_wait_s: f64,
     }
     /// All edges.
     Edges {
         cpu_s: f64, peak_cores: f64, peak_rss_bytes: u64, peak_connections: u64, joins_refused: u64,
         channel_repair_bytes: u64, unicast_repair_bytes: u64, key_handout_s: f64,
+    }
+    /// All relays.
+    Relays { served_bytes: u64, fill_multicast_bytes: u64, fill_unicast_bytes: u64, cpu_s: f64 }
+    /// The consoles of the hosts that had CPU to spare.
+    HealthyHosts {
+        hosts: u64, consoles: u64, complete: u64, incomplete: u64, stretch: Percentiles,
+        longest_silence_s: f64, longest_lockout_s: f64, members_without_key_at_switch: u64,
     }
     /// All channels.
     Channels { peak_members: u64, longest_gap_s: f64, epochs: u64, evictions: u64 }
@@ -112,14 +122,16 @@ impl Figures {
         Self {
             duration_s: seconds(merged.ended),
             consoles: Consoles::new(&all, delivered_bytes),
-            stretch: Stretch::new(&all),
+            stretch: Percentiles::of_stretch(&all),
             crowds,
             delivered_bytes,
             unicast_share: unicast_share(&with_multicast),
             unicast_share_all: unicast_share(&all),
+            edge_unicast_share: ratio(merged.edge_unicast_bytes, delivered_bytes),
             offload: ratio(delivered_bytes, backbone.multicast_bytes + backbone.unicast_bytes),
             links,
             edges: Edges::new(merged),
+            relays: Relays::new(merged),
             channels: Channels {
                 peak_members: merged.members.values().flatten().max().map_or(0, |&n| n.into()),
                 longest_gap_s: seconds(merged.longest_gap),
@@ -136,6 +148,7 @@ impl Figures {
                 unchecked_packets: merged.packets.unchecked.values().sum(),
                 missing_hosts: u64::from(merged.hosts) - merged.hosts_heard.len() as u64,
             },
+            healthy_hosts: HealthyHosts::new(merged, rows),
             breakdown: Breakdown::new(rows),
         }
     }
@@ -167,6 +180,8 @@ impl Figures {
 impl Consoles {
     fn new(rows: &[&Row], delivered_bytes: u64) -> Self {
         let cpu_s = to_micros(rows.iter().fold(0.0, |sum, row| sum + row.cpu_s));
+        let waited: f64 = rows.iter().filter(|row| row.recorded).map(|row| row.early_s).sum();
+        let waiting_packets = sum(rows, |row| row.waiting_packets) as f64;
         Self {
             total: rows.len() as u64,
             complete: count(rows, Outcome::Complete),
@@ -180,13 +195,28 @@ impl Consoles {
             cpu_s,
             cpu_s_per_gb: cpu_s * ratio(1_000_000_000, delivered_bytes),
             upstream_pps: per_second(rows, |row| row.upstream_packets),
+            waiting_pps: if waited > 0.0 { waiting_packets / waited } else { 0.0 },
+            start_delay_s: Percentiles::of_times(rows, |row| row.start_delay_s),
+            finish_s: Percentiles::of_times(rows, |row| {
+                (row.outcome == Outcome::Complete).then_some(row.end_s)
+            }),
         }
     }
 }
 
-impl Stretch {
-    fn new(rows: &[&Row]) -> Self {
-        let mut sorted: Vec<f64> = rows.iter().filter_map(|row| row.stretch).collect();
+impl Percentiles {
+    fn of_stretch(rows: &[&Row]) -> Self {
+        Self::new(rows.iter().filter_map(|row| row.stretch))
+    }
+
+    /// A time that never came counts as an incomplete console's stretch does.
+    fn of_times(rows: &[&Row], time: fn(&Row) -> Option<f64>) -> Self {
+        let counted = rows.iter().filter(|row| row.stretch.is_some());
+        Self::new(counted.map(|row| time(row).unwrap_or(INCOMPLETE_STRETCH)))
+    }
+
+    fn new(values: impl Iterator<Item = f64>) -> Self {
+        let mut sorted: Vec<f64> = values.collect();
         sorted.sort_by(f64::total_cmp);
         let at = |percent| sorted.get(rank(percent, sorted.len())).copied().unwrap_or(0.0);
         Self { p50: at(50), p99: at(99), max: at(100) }
@@ -196,7 +226,7 @@ impl Stretch {
 impl Crowd {
     fn new(rows: &[&Row]) -> Self {
         Self {
-            stretch: Stretch::new(rows),
+            stretch: Percentiles::of_stretch(rows),
             total: rows.len() as u64,
             complete: count(rows, Outcome::Complete),
             refusals: sum(rows, |row| row.refusals.into()),
@@ -251,7 +281,7 @@ impl CopyOfLink {
             peak_bps: traffic.iter().map(down).max().unwrap_or(0),
             mean_fill: to_micros(ratio(total(down), (rate_bps as f64 * in_use) as u64).min(1.0)),
             consoles: rows.len() as u64,
-            stretch: Stretch::new(rows),
+            stretch: Percentiles::of_stretch(rows),
             unicast_share: unicast_share(rows),
             longest_wait_s: longest(rows.iter().map(|row| row.longest_wait_s)),
         }
@@ -274,9 +304,40 @@ impl Edges {
             peak_rss_bytes: peak(|edge| edge.peak_rss_bytes),
             peak_connections: peak(|edge| edge.peak_connections),
             joins_refused: edges().map(|edge| edge.joins_refused).sum(),
-            channel_repair_bytes: edges().map(|edge| edge.channel_repair_bytes).sum(),
+            // Channels carry no repair, but the report's names are stable.
+            channel_repair_bytes: 0,
             unicast_repair_bytes: edges().map(|edge| edge.unicast_repair_bytes).sum(),
             key_handout_s: peak(|edge| edge.key_handout_ms) as f64 / 1e3,
+        }
+    }
+}
+
+impl Relays {
+    fn new(merged: &Merged) -> Self {
+        let total = |of: fn(&RelayRecord) -> u64| merged.relays.values().map(of).sum();
+        Self {
+            served_bytes: total(|relay| relay.served_bytes),
+            fill_multicast_bytes: total(|relay| relay.fill_multicast_bytes),
+            fill_unicast_bytes: total(|relay| relay.fill_unicast_bytes),
+            cpu_s: merged.relays.values().fold(0.0, |sum, relay| sum + seconds(relay.cpu)),
+        }
+    }
+}
+
+impl HealthyHosts {
+    fn new(merged: &Merged, population: &[Row]) -> Self {
+        let numbers = merged.healthy.values().flatten();
+        let rows: Vec<_> = numbers.map(|&number| &population[number as usize]).collect();
+        let promises = Promises::new(merged, &rows);
+        Self {
+            hosts: merged.healthy.len() as u64,
+            consoles: rows.len() as u64,
+            complete: count(&rows, Outcome::Complete),
+            incomplete: count(&rows, Outcome::Refused) + count(&rows, Outcome::Unfinished),
+            stretch: Percentiles::of_stretch(&rows),
+            longest_silence_s: promises.longest_silence_s,
+            longest_lockout_s: promises.longest_lockout_s,
+            members_without_key_at_switch: promises.members_without_key_at_switch,
         }
     }
 }

@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use super::played::PlayedEvents;
 use crate::checker::Findings;
-use crate::record::{ConsoleRecord, EdgeRecord, Record, Traffic};
+use crate::record::{ConsoleRecord, EdgeRecord, Record, RelayRecord, Traffic};
 use crate::scenario::{LinkCopy, Scenario, ScenarioError};
 
 /// The most that all of one host's counts come to. Eight times that of 8,000 hosts fits 64 bits.
 const MAX_COUNTED: u64 = 1 << 48;
 /// The most members of one channel on one host.
 const MAX_MEMBERS: u32 = 1 << 19;
+
+/// A host whose processors were ever busier than this, over 10 s, had no CPU to spare.
+const HEALTHY_LOAD: f64 = 0.9;
 
 /// Why records don't make a report.
 #[derive(Debug, thiserror::Error)]
@@ -47,6 +50,11 @@ pub(super) struct Merged {
     pub ended: Duration,
     pub consoles: BTreeMap<u32, ConsoleRecord>,
     pub edges: BTreeMap<u16, EdgeRecord>,
+    pub relays: BTreeMap<u16, RelayRecord>,
+    pub edge_unicast_bytes: u64,
+    /// The hosts with consoles that had CPU to spare, each with the numbers of its consoles.
+    pub healthy: BTreeMap<u32, Vec<u32>>,
+    pub console_hosts: u32,
     pub played: PlayedEvents,
     pub links: BTreeMap<LinkCopy, Vec<Traffic>>,
     pub members: BTreeMap<IpAddr, Vec<u32>>,
@@ -89,6 +97,12 @@ impl Merged {
             return Err(MergeError::Twice(host));
         }
         let population: u32 = scenario.crowds.iter().map(|crowd| crowd.consoles).sum();
+        if !record.consoles.is_empty() {
+            self.console_hosts += 1;
+            if record.peak_load <= HEALTHY_LOAD {
+                self.healthy.insert(host, record.consoles.iter().map(|it| it.console).collect());
+            }
+        }
         for console in record.consoles {
             let number = console.console;
             belongs(
@@ -102,6 +116,11 @@ impl Merged {
                 index < scenario.fleet.edges && self.edges.insert(index, edge).is_none(),
                 "an edge",
             )?;
+        }
+        for relay in record.relays {
+            let number = relay.relay;
+            let exists = usize::from(number) < scenario.relays.len();
+            belongs(exists && self.relays.insert(number, relay).is_none(), "a relay")?;
         }
         for event in &record.events {
             belongs(event.event < scenario.events.len(), "an event")?;
@@ -120,6 +139,7 @@ impl Merged {
             self.longest_gap = self.longest_gap.max(channel.longest_gap);
         }
         self.ended = self.ended.max(record.ended);
+        self.edge_unicast_bytes += record.edge_unicast_bytes;
         self.fabric_packets += record.fabric_packets;
         self.unplanned_drops += record.unplanned_drops;
         self.late_packets += record.late_packets;
@@ -154,11 +174,19 @@ fn is_in_range(record: &Record) -> bool {
             it.multicast_bytes,
             it.unicast_bytes,
             it.upstream_packets,
+            it.waiting_packets,
             it.membership_changes,
         ])
     });
     let edges = (record.edges.iter())
-        .flat_map(|it| [it.joins_refused, it.channel_repair_bytes, it.unicast_repair_bytes]);
+        .flat_map(|it| [it.joins_refused, it.unicast_repair_bytes])
+        .chain(
+            record
+                .relays
+                .iter()
+                .flat_map(|it| [it.served_bytes, it.fill_multicast_bytes, it.fill_unicast_bytes]),
+        )
+        .chain([record.edge_unicast_bytes]);
     let Findings { checked, unchecked, nonce_reuses, offset_conflicts, .. } = &record.packets;
     let findings = unchecked.values().chain([checked, nonce_reuses, offset_conflicts]).copied();
     let fabric = [record.fabric_packets, record.unplanned_drops, record.late_packets];

@@ -24,8 +24,9 @@ pub(super) struct PlayedEvent {
 
 impl PlayedEvents {
     pub fn add(&mut self, scenario: &Scenario, record: &EventRecord) {
-        let on_link = matches!(scenario.events[record.event].target, Target::Link(_));
-        if !on_link && record.edges.is_empty() && record.consoles.is_empty() {
+        let target = &scenario.events[record.event].target;
+        let is_fixed = matches!(target, Target::Link(_) | Target::Relay(_));
+        if !is_fixed && record.edges.is_empty() && record.consoles.is_empty() {
             return;
         }
         let from = record.from.as_secs_f64();

@@ -26,7 +26,7 @@ impl Report {
         let (scenario, mut merged) = Merged::new(records)?;
         let rows = row::rows(&scenario, &mut merged);
         let figures = Figures::new(&scenario, &merged, &rows);
-        let verdict = Verdict::new(&scenario, &merged, &figures);
+        let verdict = Verdict::new(&scenario, &merged, &figures, &rows);
         Ok(Self { scenario, rows, figures, verdict, merged })
     }
 

@@ -34,6 +34,10 @@ pub struct Row {
     pub line_bps: u64,
     /// When its process was first started, or was due to be.
     pub start_s: f64,
+    /// How long after that its object was released, if it came early.
+    pub early_s: f64,
+    /// From the later of its start and the release to its first block, if it got one.
+    pub start_delay_s: Option<f64>,
     /// When it ended.
     pub end_s: f64,
     /// How.
@@ -48,6 +52,8 @@ pub struct Row {
     pub unicast_bytes: u64,
     /// Packets that it sent.
     pub upstream_packets: u64,
+    /// Those of them that it sent before the release.
+    pub waiting_packets: u64,
     /// Its joins and leaves.
     pub membership_changes: u64,
     /// The mean time that a small packet would have waited in its line's queue.
@@ -112,8 +118,9 @@ impl Row {
     ) -> Self {
         let object = &scenario.objects[console.object];
         let (start_s, end_s) = (seconds(record.start), seconds(record.end));
+        let from_s = start_s.max(object.release_at.map_or(0.0, seconds));
         let ideal_s =
-            effects.line_needs(start_s, 8.0 * object.size as f64 / console.line_bps as f64);
+            effects.line_needs(from_s, 8.0 * object.size as f64 / console.line_bps as f64);
         let seen = &record.observations;
         let outcome = match record.outcome {
             Outcome::Unfinished if seen.last_answer_was_refusal => Outcome::Refused,
@@ -128,17 +135,20 @@ impl Row {
             under: console.under,
             line_bps: console.line_bps,
             start_s,
+            early_s: to_micros(from_s.min(end_s) - start_s).max(0.0),
+            start_delay_s: seen.first_block.map(|at| to_micros(seconds(at) - from_s)),
             end_s,
             outcome,
             wrong_bytes: record.wrong_bytes,
             stretch: match outcome {
-                Outcome::Complete => Some((end_s - start_s) / ideal_s),
+                Outcome::Complete => Some((end_s - from_s) / ideal_s),
                 Outcome::Refused | Outcome::Unfinished => Some(INCOMPLETE_STRETCH),
                 Outcome::Revoked | Outcome::Killed => None,
             },
             multicast_bytes: record.multicast_bytes,
             unicast_bytes: record.unicast_bytes,
             upstream_packets: record.upstream_packets,
+            waiting_packets: record.waiting_packets,
             membership_changes: record.membership_changes,
             queue_delay_s: seconds(record.queue_delay),
             rival_share: record.rival_share,

@@ -22,6 +22,15 @@ pub(super) fn stretch(value: f64) -> String {
     if value >= INCOMPLETE_STRETCH { "incomplete".to_owned() } else { format!("{value:.3}") }
 }
 
+/// A time that may never have come, such as `45.0 s` or `12 min 05 s`.
+pub(super) fn time(seconds: f64) -> String {
+    match seconds.round() as u64 {
+        _ if seconds >= INCOMPLETE_STRETCH => "never".to_owned(),
+        0..120 => format!("{seconds:.1} s"),
+        whole => format!("{} min {:02} s", whole / 60, whole % 60),
+    }
+}
+
 pub(super) fn percent(share: f64) -> String {
     format!("{:.2}%", 100.0 * share)
 }

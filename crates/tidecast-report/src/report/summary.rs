@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::results::Report;
-use super::spelling::{grouped, percent, scaled, stretch};
+use super::spelling::{grouped, percent, scaled, stretch, time};
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -24,6 +24,9 @@ impl fmt::Display for Report {
         }
         let [p50, p99, max] = [stretches.p50, stretches.p99, stretches.max].map(stretch);
         writeln!(f, "\n  stretch    median {p50}, p99 {p99}, worst {max}")?;
+        let finish = &consoles.finish_s;
+        let [p50, p99, max] = [finish.p50, finish.p99, finish.max].map(time);
+        writeln!(f, "  finished   median {p50}, p99 {p99}, last {max}")?;
         writeln!(
             f,
             "  backbone   carried {} to deliver {} ({:.1} times), peak {}",
@@ -47,6 +50,9 @@ impl fmt::Display for Report {
                 fabric.worst_lag_s
             )?;
         }
+        if let Some(healthy) = self.about_healthy_hosts() {
+            writeln!(f, "  hosts      {healthy}")?;
+        }
         for reason in &verdict.void {
             writeln!(f, "  void       {reason}")?;
         }
@@ -57,5 +63,26 @@ impl fmt::Display for Report {
             }
         }
         write!(f, "{}.", verdict.headline())
+    }
+}
+
+impl Report {
+    /// How the consoles fared on the hosts that had CPU to spare, if some host had none.
+    pub(super) fn about_healthy_hosts(&self) -> Option<String> {
+        let (healthy, hosts) = (&self.figures.healthy_hosts, self.merged.console_hosts);
+        match healthy.hosts {
+            all if all == u64::from(hosts) => None,
+            0 => Some("No host of consoles had CPU to spare, so times may be too long.".to_owned()),
+            some => Some(format!(
+                "{some} of {hosts} hosts of consoles had CPU to spare. On those, {} consoles \
+                 completed and {} did not, p99 stretch was {}, the longest silence was {:.1} s, \
+                 and {} members lacked a key at a switch.",
+                grouped(healthy.complete),
+                grouped(healthy.incomplete),
+                stretch(healthy.stretch.p99),
+                healthy.longest_silence_s,
+                grouped(healthy.members_without_key_at_switch),
+            )),
+        }
     }
 }

@@ -4,27 +4,75 @@ use serde::Serialize;
 
 use super::figures::Figures;
 use super::merged::Merged;
+use super::row::Row;
 use crate::scenario::{Bounds, EdgeChoice, Scenario, Target};
 
 /// Past this share of unplanned drops, a run measures its hosts and not the product.
 const MAX_UNPLANNED_DROPS: f64 = 0.001;
 
-/// Each promise, its limit, and whether an overloaded host could break it for the product.
-const PROMISES: [(&str, f64, Cause); 7] = [
-    ("promises.wrong_bytes", 0.0, Cause::Product),
-    ("promises.nonce_reuses", 0.0, Cause::Product),
-    ("promises.offset_conflicts", 0.0, Cause::Product),
-    ("promises.longest_silence_s", 10.0, Cause::ProductOrHost),
-    ("promises.longest_lockout_s", 30.0, Cause::ProductOrHost),
-    ("promises.opened_after_lockout", 0.0, Cause::Product),
-    ("promises.members_without_key_at_switch", 0.0, Cause::ProductOrHost),
-];
-
-#[derive(Clone, Copy, PartialEq)]
-enum Cause {
-    Product,
-    ProductOrHost,
+/// A limit on one of the report's `promises`.
+pub(super) struct Promise {
+    path: &'static str,
+    /// What it counts or measures, in plain words.
+    pub words: &'static str,
+    limit: f64,
+    /// Whether an overloaded host could break it for the product.
+    host_can_break: bool,
+    /// Whether the run did anything that could have broken it.
+    tested: fn(&Figures, &[Row]) -> bool,
 }
+
+pub(super) const PROMISES: [Promise; 7] = [
+    Promise {
+        path: "promises.wrong_bytes",
+        words: "Wrong bytes handed to an application",
+        limit: 0.0,
+        host_can_break: false,
+        tested: |figures, _| figures.delivered_bytes > 0,
+    },
+    Promise {
+        path: "promises.nonce_reuses",
+        words: "Times that one key and packet number sealed two different packets",
+        limit: 0.0,
+        host_can_break: false,
+        tested: |figures, _| figures.fabric.checked_packets > 0,
+    },
+    Promise {
+        path: "promises.offset_conflicts",
+        words: "Bytes sent on a channel that were not the object's",
+        limit: 0.0,
+        host_can_break: false,
+        tested: |figures, _| figures.fabric.checked_packets > 0,
+    },
+    Promise {
+        path: "promises.longest_silence_s",
+        words: "Seconds that a console went with neither data nor a refusal",
+        limit: 10.0,
+        host_can_break: true,
+        tested: |_, rows| rows.iter().any(|row| row.recorded),
+    },
+    Promise {
+        path: "promises.longest_lockout_s",
+        words: "Seconds that a removed console could still read its channel",
+        limit: 30.0,
+        host_can_break: true,
+        tested: |_, rows| rows.iter().any(|row| row.last_locked_out_s.is_some()),
+    },
+    Promise {
+        path: "promises.opened_after_lockout",
+        words: "Packets that a removed console read once it was locked out",
+        limit: 0.0,
+        host_can_break: false,
+        tested: |_, rows| rows.iter().any(|row| row.last_locked_out_s.is_some()),
+    },
+    Promise {
+        path: "promises.members_without_key_at_switch",
+        words: "Members that lacked the new key when it came into use",
+        limit: 0.0,
+        host_can_break: true,
+        tested: |figures, _| figures.channels.epochs > 0 && figures.channels.peak_members > 0,
+    },
+];
 
 /// What a run's figures come to.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -51,26 +99,36 @@ pub struct Check {
     pub bounds: Bounds,
     /// Whether it does.
     pub held: bool,
+    /// False for a promise that nothing in the run could have broken.
+    pub tested: bool,
 }
 
 impl Verdict {
-    pub(super) fn new(scenario: &Scenario, merged: &Merged, figures: &Figures) -> Self {
+    pub(super) fn new(
+        scenario: &Scenario,
+        merged: &Merged,
+        figures: &Figures,
+        rows: &[Row],
+    ) -> Self {
         let numbers = figures.numbers();
         let check = |path: &str, bounds: Bounds| {
             let value = numbers.get(path).copied();
             let range = bounds.min.unwrap_or(f64::MIN)..=bounds.max.unwrap_or(f64::MAX);
             let held = value.is_some_and(|value| range.contains(&value));
-            Check { path: path.to_owned(), value, bounds, held }
+            Check { path: path.to_owned(), value, bounds, held, tested: true }
         };
         let at_most = |path, max| check(path, Bounds { min: None, max: Some(max) });
-        let promises = Vec::from(PROMISES.map(|(path, max, _)| at_most(path, max)));
+        let promises = Vec::from(PROMISES.map(|promise| {
+            let check = at_most(promise.path, promise.limit);
+            Check { tested: !check.held || (promise.tested)(figures, rows), ..check }
+        }));
         let mut expectations =
             vec![at_most("consoles.refused", 0.0), at_most("consoles.unfinished", 0.0)];
         expectations.extend(scenario.expect.iter().map(|(path, bounds)| check(path, *bounds)));
 
         let void = why_void(scenario, merged);
-        let broke = |(check, (_, _, cause)): (&Check, (&str, f64, Cause))| {
-            !check.held && (void.is_empty() || cause == Cause::Product)
+        let broke = |(check, promise): (&Check, Promise)| {
+            !check.held && (void.is_empty() || !promise.host_can_break)
         };
         let exit_code = if promises.iter().zip(PROMISES).any(broke) {
             1
@@ -86,11 +144,13 @@ impl Verdict {
 
     /// The exit code in words.
     pub fn headline(&self) -> &'static str {
+        let all_tested = self.promises.iter().all(|promise| promise.tested);
         match self.exit_code {
-            0 => "Every promise and every expectation held",
+            0 if all_tested => "Every promise and every expectation held",
+            0 => "Every promise that was tested and every expectation held",
             1 => "A promise broke",
             2 => "The run is void",
-            _ => "The promises held, but an expectation was missed",
+            _ => "No promise broke, but an expectation was missed",
         }
     }
 }
@@ -110,9 +170,11 @@ fn why_void(scenario: &Scenario, merged: &Merged) -> Vec<String> {
         void.push(format!("no record covers edges {unrecorded:?} and their packets"));
     }
     for (index, event) in scenario.events.iter().enumerate() {
-        // A link or a listed edge is there even if the run ends before its event is due.
-        let is_fixed =
-            matches!(event.target, Target::Link(_) | Target::Edge(EdgeChoice::Listed(_)));
+        // A link, a relay or a listed edge is there even if the run ends before its event is due.
+        let is_fixed = matches!(
+            event.target,
+            Target::Link(_) | Target::Relay(_) | Target::Edge(EdgeChoice::Listed(_))
+        );
         let excused = is_fixed && event.at >= merged.ended;
         if !excused && !merged.played.0.contains_key(&index) {
             let (action, at) = (event.action.name(), event.at.as_secs_f64());

@@ -9,6 +9,7 @@ use super::link::{Copies, Link};
 /// What has been defined so far.
 pub(super) struct Names<'a> {
     pub edges: u16,
+    pub relays: u16,
     pub links: &'a [Link],
     pub crowds: &'a [Crowd],
 }

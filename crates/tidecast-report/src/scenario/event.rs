@@ -26,6 +26,8 @@ pub enum Target {
     Link(Copies),
     /// Edges.
     Edge(EdgeChoice),
+    /// These relays, in order and without repeats.
+    Relay(Vec<u16>),
     /// Some of a crowd's consoles that are downloading at that moment.
     Crowd {
         /// An index into the scenario's crowds.
@@ -74,7 +76,7 @@ pub enum Action {
     },
     /// SIGKILL, and a restart when undone.
     Kill {
-        /// What an edge comes back with.
+        /// What an edge or a relay comes back with.
         disk: Disk,
     },
     /// SIGSTOP, and SIGCONT when undone.
@@ -91,7 +93,7 @@ pub enum Action {
         /// Seconds, forward if positive.
         by_s: f64,
     },
-    /// Flips a bit in some 64 KiB pieces of an edge's stored objects.
+    /// Flips a bit in some 64 KiB pieces of an edge's or a relay's stored objects.
     Corrupt {
         /// Of the pieces.
         share: f64,
@@ -147,10 +149,9 @@ impl Action {
             Self::Loss { .. } | Self::Rate { .. } => &["link", "crowd"],
             Self::Cut | Self::BlockMulticast | Self::BlockUnicast => &["link", "crowd"],
             Self::Forge { .. } => &["link"],
-            Self::Kill { .. } | Self::Pause => &["edge", "crowd"],
-            Self::Isolate | Self::Throttle { .. } | Self::Skew { .. } | Self::Corrupt { .. } => {
-                &["edge"]
-            }
+            Self::Kill { .. } | Self::Pause => &["edge", "crowd", "relay"],
+            Self::Corrupt { .. } => &["edge", "relay"],
+            Self::Isolate | Self::Throttle { .. } | Self::Skew { .. } => &["edge"],
             Self::Revoke | Self::StallReader => &["crowd"],
             Self::ChangeAddress | Self::ExpireMembership => &["crowd"],
         }

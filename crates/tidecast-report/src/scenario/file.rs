@@ -23,6 +23,8 @@ pub(super) struct File {
     pub link: Vec<LinkTable>,
     pub crowd: Vec<CrowdTable>,
     #[serde(default)]
+    pub relay: Vec<RelayTable>,
+    #[serde(default)]
     pub event: Vec<EventTable>,
     #[serde(default)]
     pub expect: BTreeMap<String, Bounds>,
@@ -35,6 +37,7 @@ pub(super) struct ObjectTable {
     pub size: Option<Size>,
     pub file: Option<PathBuf>,
     pub publish_at: Option<Span>,
+    pub release_at: Option<Span>,
     pub channels: Option<u32>,
 }
 
@@ -48,6 +51,15 @@ pub(super) struct LinkTable {
     pub delay: Option<Span>,
     pub loss: Option<f64>,
     pub buffer: Option<Span>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct RelayTable {
+    pub under: String,
+    pub count: Option<u32>,
+    pub rate: Rate,
+    pub head_start: Option<Span>,
 }
 
 #[derive(Deserialize)]
@@ -104,7 +116,8 @@ pub(super) struct EventTable {
     #[serde(rename = "for")]
     pub lasts: Option<Span>,
     pub link: Option<String>,
-    pub edge: Option<EdgeValue>,
+    pub edge: Option<Indices>,
+    pub relay: Option<Indices>,
     pub crowd: Option<String>,
     pub share: Option<f64>,
     pub loss: Option<f64>,
@@ -137,8 +150,11 @@ pub(super) enum Verb {
 }
 
 #[derive(Deserialize)]
-#[serde(untagged, expecting = r#"`edge` is an index, a list of them, "all", "sender" or "leader""#)]
-pub(super) enum EdgeValue {
+#[serde(
+    untagged,
+    expecting = r#"`edge` is an index, a list of them, "all", "sender" or "leader", and `relay` one of the first three"#
+)]
+pub(super) enum Indices {
     One(u16),
     Many(Vec<u16>),
     Word(String),

@@ -7,6 +7,7 @@ mod event;
 mod file;
 mod link;
 mod model;
+mod relay;
 pub(crate) mod resolve;
 mod resolve_event;
 
@@ -15,3 +16,4 @@ pub use error::ScenarioError;
 pub use event::{Action, Disk, EdgeChoice, Event, Target};
 pub use link::{Copies, Link, LinkCopy};
 pub use model::{Bounds, Fleet, Object, Scenario, share_of};
+pub use relay::Relay;

@@ -12,6 +12,7 @@ use tidecast_wire::ids::Name;
 use super::crowd::Crowd;
 use super::event::Event;
 use super::link::{Link, LinkCopy};
+use super::relay::Relay;
 
 /// A network, a fleet, a crowd of consoles and what goes wrong.
 #[derive(Clone, Debug, PartialEq)]
@@ -30,6 +31,8 @@ pub struct Scenario {
     pub links: Vec<Link>,
     /// One or more.
     pub crowds: Vec<Crowd>,
+    /// Table by table, and copy by copy of their links.
+    pub relays: Vec<Relay>,
     /// In order of time, and of the file where times are equal.
     pub events: Vec<Event>,
     /// Bounds on numbers in the report, by path.
@@ -52,6 +55,8 @@ pub struct Fleet {
     pub slowest_line: Option<Rate>,
     /// The fastest line on sale, if not the fastest of any crowd.
     pub fastest_line: Option<Rate>,
+    /// Each edge's port, which its channels and its unicast share.
+    pub port_rate: Option<Rate>,
 }
 
 /// Something to publish.
@@ -65,6 +70,8 @@ pub struct Object {
     pub file: Option<PathBuf>,
     /// When it is published, if not before time 0.
     pub publish_at: Option<Duration>,
+    /// When its embargo ends, if it has one. It is a whole number of seconds.
+    pub release_at: Option<Duration>,
     /// The operator's limit on its channels.
     pub channels: Option<u32>,
 }

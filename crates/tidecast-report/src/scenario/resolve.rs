@@ -12,12 +12,14 @@ use tidecast_wire::layout::MAX_OBJECT_BYTES;
 use super::check::{Names, at, burst, ensure, share};
 use super::crowd::Crowd;
 use super::error::ScenarioError;
-use super::file::{CrowdTable, File, LinkTable, ObjectTable};
-use super::link::{Copies, Link};
+use super::file::{CrowdTable, File, LinkTable, ObjectTable, RelayTable};
+use super::link::{Copies, Link, LinkCopy};
 use super::model::{Fleet, Object, Scenario, share_of};
+use super::relay::Relay;
 use super::resolve_event;
 
 const MAX_EDGES: u16 = 250;
+const MAX_RELAYS: usize = 1000;
 const MAX_CONSOLES: u64 = 10_000_000;
 const MAX_LINK_COPIES: u32 = 10_000;
 const MAX_TIME_LIMIT: Duration = Duration::from_secs(24 * 3600);
@@ -49,7 +51,7 @@ pub(crate) fn scenario(text: &str, find_file: &FindFile<'_>) -> Result<Scenario,
     }
     let links = tree(&file.link)?;
 
-    let mut names = Names { edges: file.fleet.edges, links: &links, crowds: &[] };
+    let mut names = Names { edges: file.fleet.edges, relays: 0, links: &links, crowds: &[] };
     let crowds = file.crowd.iter().map(|table| {
         crowd(table, &names, &objects).map_err(at(format!("crowd \"{}\"", table.name)))
     });
@@ -58,7 +60,12 @@ pub(crate) fn scenario(text: &str, find_file: &FindFile<'_>) -> Result<Scenario,
     ensure(consoles <= MAX_CONSOLES, format_args!("the limit is {MAX_CONSOLES} consoles in all"))
         .map_err(at("[[crowd]]"))?;
 
-    names.crowds = &crowds;
+    let mut relays = Vec::new();
+    for (index, table) in file.relay.iter().enumerate() {
+        add_relays(table, &names, &mut relays).map_err(at(format!("[[relay]] {}", index + 1)))?;
+    }
+
+    (names.crowds, names.relays) = (&crowds, relays.len() as u16);
     let mut events = Vec::new();
     for (index, table) in file.event.into_iter().enumerate() {
         events.push(
@@ -75,6 +82,7 @@ pub(crate) fn scenario(text: &str, find_file: &FindFile<'_>) -> Result<Scenario,
         objects,
         links,
         crowds,
+        relays,
         events,
         expect: file.expect,
         text: text.to_owned(),
@@ -89,7 +97,8 @@ pub(crate) fn scenario(text: &str, find_file: &FindFile<'_>) -> Result<Scenario,
 }
 
 fn check_fleet(fleet: &Fleet) -> Result<(), String> {
-    ensure((1..=MAX_EDGES).contains(&fleet.edges), format_args!("`edges` is 1 to {MAX_EDGES}"))
+    ensure((1..=MAX_EDGES).contains(&fleet.edges), format_args!("`edges` is 1 to {MAX_EDGES}"))?;
+    ensure(fleet.port_rate.is_none_or(|rate| rate.0 > 0), "`port_rate` must be above 0")
 }
 
 fn check_names<'a>(names: impl Iterator<Item = &'a Name>) -> Result<(), String> {
@@ -113,8 +122,41 @@ fn object(table: &ObjectTable, file: Option<(u64, PathBuf)>) -> Result<Object, S
         format_args!("it has {size} bytes, and must have 1 to {MAX_OBJECT_BYTES}"),
     )?;
     ensure(table.channels != Some(0), "`channels` is 1 at least")?;
-    let publish_at = table.publish_at.map(|span| span.0);
-    Ok(Object { name: table.name.clone(), size, file, publish_at, channels: table.channels })
+    ensure(
+        table.publish_at.is_none() || table.release_at.is_none(),
+        "it takes `publish_at` or `release_at`, not both",
+    )?;
+    ensure(
+        table.release_at.is_none_or(|span| span.0 <= MAX_TIME_LIMIT),
+        "`release_at` is 24 hours at most",
+    )?;
+    // A fleet's release times are whole seconds.
+    let round_up = |span: Span| Duration::from_secs_f64(span.0.as_secs_f64().ceil());
+    Ok(Object {
+        name: table.name.clone(),
+        size,
+        file,
+        publish_at: table.publish_at.map(|span| span.0),
+        release_at: table.release_at.map(round_up),
+        channels: table.channels,
+    })
+}
+
+fn add_relays(table: &RelayTable, names: &Names<'_>, all: &mut Vec<Relay>) -> Result<(), String> {
+    let (Copies { link, copies }, count) = (names.copies(&table.under)?, table.count.unwrap_or(1));
+    let head_start = millis_unless(table.head_start, 0);
+    ensure(count > 0, "`count` is 1 at least")?;
+    ensure(table.rate.0 > 0, "`rate` must be above 0")?;
+    ensure(head_start <= MAX_TIME_LIMIT, "`head_start` is 24 hours at most")?;
+    ensure(
+        all.len() + copies.len() * count as usize <= MAX_RELAYS,
+        format_args!("the limit is {MAX_RELAYS} relays in all"),
+    )?;
+    for copy in copies {
+        let relay = Relay { under: LinkCopy { link, copy }, rate_bps: table.rate.0, head_start };
+        all.extend(std::iter::repeat_n(relay, count as usize));
+    }
+    Ok(())
 }
 
 /// Orders the links so that each follows its parent.
@@ -128,7 +170,7 @@ fn tree(tables: &[LinkTable]) -> Result<Vec<Link>, ScenarioError> {
     let mut waiting: Vec<_> = tables.iter().collect();
     let mut links = Vec::new();
     while !waiting.is_empty() {
-        let names = Names { edges: 0, links: &links, crowds: &[] };
+        let names = Names { edges: 0, relays: 0, links: &links, crowds: &[] };
         let parent = |table: &LinkTable| table.parent.as_ref().map(|name| names.copies(name));
         let ready = waiting.iter().position(|table| !matches!(parent(table), Some(Err(_))));
         let table = waiting.remove(ready.unwrap_or(0));

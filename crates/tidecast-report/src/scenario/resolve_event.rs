@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::check::{Names, burst, ensure, share};
 use super::event::{Action, EdgeChoice, Event, Target};
-use super::file::{EdgeValue, EventTable, Verb};
+use super::file::{EventTable, Indices, Verb};
 
 /// Each step takes the keys that it uses, so any that are left don't belong.
 pub(super) fn resolve(mut table: EventTable, names: &Names<'_>) -> Result<Event, String> {
@@ -48,7 +48,7 @@ fn take_action(table: &mut EventTable) -> Result<Action, String> {
         Verb::BlockUnicast => Action::BlockUnicast,
         Verb::Forge => Action::Forge { share: share("share", need(&mut table.share, "share")?)? },
         Verb::Kill => {
-            Action::Kill { disk: table.disk.take_if(|_| table.edge.is_some()).unwrap_or_default() }
+            Action::Kill { disk: table.disk.take_if(|_| table.crowd.is_none()).unwrap_or_default() }
         }
         Verb::Pause => Action::Pause,
         Verb::Isolate => Action::Isolate,
@@ -73,14 +73,21 @@ fn take_target(
     action: Action,
     names: &Names<'_>,
 ) -> Result<Target, String> {
-    let (key, target) = match (&table.link, &table.edge, &table.crowd) {
-        (Some(link), None, None) => ("link", Target::Link(names.copies(link)?)),
-        (None, Some(edge), None) => ("edge", Target::Edge(edge_choice(edge, names.edges)?)),
-        (None, None, Some(crowd)) => {
+    let (key, target) = match (&table.link, &table.edge, &table.crowd, &table.relay) {
+        (Some(link), None, None, None) => ("link", Target::Link(names.copies(link)?)),
+        (None, Some(edge), None, None) => ("edge", Target::Edge(edge_choice(edge, names.edges)?)),
+        (None, None, None, Some(relay)) => {
+            ("relay", Target::Relay(listed(relay, "relay", names.relays)?))
+        }
+        (None, None, Some(crowd), None) => {
             let share = share("share", table.share.take().unwrap_or(1.0))?;
             ("crowd", Target::Crowd { crowd: names.crowd(crowd)?, share })
         }
-        _ => return Err("an event names exactly one of `link`, `edge` and `crowd`".to_owned()),
+        _ => {
+            return Err(
+                "an event names exactly one of `link`, `edge`, `crowd` and `relay`".to_owned()
+            );
+        }
     };
     let allowed = action.target_keys();
     if !allowed.contains(&key) {
@@ -89,24 +96,33 @@ fn take_target(
     Ok(target)
 }
 
-fn edge_choice(value: &EdgeValue, edges: u16) -> Result<EdgeChoice, String> {
+fn edge_choice(value: &Indices, edges: u16) -> Result<EdgeChoice, String> {
+    match value {
+        Indices::Word(word) if word == "sender" => Ok(EdgeChoice::Sender),
+        Indices::Word(word) if word == "leader" => Ok(EdgeChoice::Leader),
+        Indices::Word(word) if word != "all" => {
+            Err(format!(r#"edge {word:?} is not "all", "sender" or "leader""#))
+        }
+        _ => listed(value, "edge", edges).map(EdgeChoice::Listed),
+    }
+}
+
+/// Some of the `count` edges or relays, in order and without repeats.
+fn listed(value: &Indices, kind: &str, count: u16) -> Result<Vec<u16>, String> {
+    ensure(count > 0, format_args!("the scenario has no {kind}"))?;
     let mut listed = match value {
-        EdgeValue::One(edge) => vec![*edge],
-        EdgeValue::Many(list) => list.clone(),
-        EdgeValue::Word(word) => match word.as_str() {
-            "all" => (0..edges).collect(),
-            "sender" => return Ok(EdgeChoice::Sender),
-            "leader" => return Ok(EdgeChoice::Leader),
-            _ => return Err(format!(r#"edge {word:?} is not "all", "sender" or "leader""#)),
-        },
+        Indices::One(index) => vec![*index],
+        Indices::Many(list) => list.clone(),
+        Indices::Word(word) if word == "all" => (0..count).collect(),
+        Indices::Word(word) => return Err(format!(r#"{kind} {word:?} is not "all""#)),
     };
     listed.sort_unstable();
     listed.dedup();
     match listed.last() {
-        None => Err("the list of edges is empty".to_owned()),
-        Some(&last) if last >= edges => {
-            Err(format!("there is no edge {last}: the fleet has edges 0 to {}", edges - 1))
+        None => Err(format!("the list of {kind}s is empty")),
+        Some(&last) if last >= count => {
+            Err(format!("there is no {kind} {last}: the fleet has {kind}s 0 to {}", count - 1))
         }
-        Some(_) => Ok(EdgeChoice::Listed(listed)),
+        Some(_) => Ok(listed),
     }
 }

@@ -50,7 +50,7 @@ fn report_json_has_every_figure_of_the_contract() {
     records[0].edges[0].cpu_ms = [[100; 10], [1500; 10], [0; 10]].concat();
     (records[0].edges[0].joins_refused, records[0].edges[1].joins_refused) = (2, 3);
     (records[0].edges[0].peak_connections, records[0].edges[1].peak_connections) = (60, 40);
-    (records[0].edges[0].channel_repair_bytes, records[0].edges[1].unicast_repair_bytes) = (7, 9);
+    records[0].edges[1].unicast_repair_bytes = 9;
     (records[0].edges[0].key_handout_ms, records[0].edges[1].key_handout_ms) = (3100, 2900);
     (records[1].worst_lag, records[2].worst_lag) = (s(0.3), s(0.1));
     let json = written(&Report::merge(records).unwrap(), "report.json");
@@ -59,7 +59,9 @@ fn report_json_has_every_figure_of_the_contract() {
     let expected = json!({
         "/consoles": { "total": 100, "complete": 100, "refused": 0, "revoked": 0, "killed": 0,
             "unfinished": 0, "refusals": 0, "longest_wait_s": 0.2, "peak_private_bytes": 0,
-            "cpu_s": 0.0, "cpu_s_per_gb": 0.0, "upstream_pps": 0.0 },
+            "cpu_s": 0.0, "cpu_s_per_gb": 0.0, "upstream_pps": 0.0, "waiting_pps": 0.0,
+            "start_delay_s": { "p50": 0.15, "p99": 0.199, "max": 0.2 },
+            "finish_s": { "p50": 30.0, "p99": 39.8, "max": 40.0 } },
         "/stretch": stretch,
         "/crowds/homes/stretch": stretch,
         "/delivered_bytes": 100_000_000,
@@ -77,7 +79,7 @@ fn report_json_has_every_figure_of_the_contract() {
         "/links/backbone/copies/0/consoles": 100,
         "/links/backbone/peak_multicast_bps": 800_000,
         "/edges": { "cpu_s": 16.0, "peak_cores": 1.5, "peak_rss_bytes": 0, "peak_connections": 60,
-            "joins_refused": 5, "channel_repair_bytes": 7, "unicast_repair_bytes": 9,
+            "joins_refused": 5, "channel_repair_bytes": 0, "unicast_repair_bytes": 9,
             "key_handout_s": 3.1 },
         "/channels": { "peak_members": 60, "longest_gap_s": 0.2, "epochs": 0, "evictions": 0 },
         "/promises": { "wrong_bytes": 0, "nonce_reuses": 0, "offset_conflicts": 0,
@@ -130,7 +132,7 @@ fn the_page_puts_the_worst_copy_of_a_link_first_and_does_not_call_a_slow_run_goo
     let page = written(&report("", |_| {}), "report.html");
     let places = ["<td>metro.1<", "<td>metro.0<"].map(|cell| page.find(cell).unwrap());
     assert!(places.is_sorted());
-    assert!(page.contains("verdict warn\">The promises held, but p99 stretch is 1.990"));
+    assert!(page.contains("verdict warn\">No promise broke, but p99 stretch is 1.990"));
     let bounded = report("[expect]\n'links.metro.copies.1.stretch.max' = { max = 2 }", |_| {});
     assert!(written(&bounded, "report.html").contains("verdict exit0"));
 }
@@ -175,13 +177,13 @@ fn events_jsonl_says_whom_each_event_hit_over_all_hosts() {
     let rows: Vec<Value> = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     let expected = [
         json!({ "event": 0, "do": "revoke", "at_s": 1.0, "from_s": 1.25, "until_s": null,
-            "edges": [], "consoles": ["homes-3", "homes-4", "homes-7"], "confirmations": [
+            "relays": [], "edges": [], "consoles": ["homes-3", "homes-4", "homes-7"], "confirmations": [
                 { "at_s": 9.0, "locked_out_from": 3, "consoles": ["homes-4"] },
                 { "at_s": 9.5, "locked_out_from": 3, "consoles": ["homes-7", "homes-3"] }] }),
         json!({ "event": 1, "do": "pause", "at_s": 2.0, "from_s": 2.25, "until_s": 3.5,
-            "edges": [1], "consoles": [], "confirmations": [] }),
+            "relays": [], "edges": [1], "consoles": [], "confirmations": [] }),
         json!({ "event": 2, "do": "kill", "at_s": 3.0, "from_s": null, "until_s": null,
-            "edges": [], "consoles": [], "confirmations": [] }),
+            "relays": [], "edges": [], "consoles": [], "confirmations": [] }),
     ];
     assert_eq!(rows, expected);
     assert!(written(&report, "report.json").contains(r#""time_zero_unix_s": 1800000000"#));

@@ -5,6 +5,7 @@ mod files;
 mod object_bytes;
 mod packets;
 mod population;
+mod releases_and_relays;
 mod run;
 mod scenarios;
 mod verdicts;

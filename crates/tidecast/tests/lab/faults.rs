@@ -72,3 +72,17 @@ fn consoles_that_come_before_the_release_are_refused_until_it() {
         assert!(row["refusals"].as_u64() > Some(0) && row["end_s"].as_f64() > Some(5.0), "{row}");
     }
 }
+
+#[test]
+fn an_embargo_holds_until_its_time_and_waiting_for_it_is_no_stretch() {
+    let scenario =
+        small_scenario(3, "2MiB", "40s").replacen("[[link]]", "release_at = '12s'\n[[link]]", 1);
+    let lab = Lab::new(&scenario);
+    lab.play();
+    for row in lab.rows_with("complete") {
+        let time = |field: &str| row[field].as_f64().unwrap();
+        assert!(time("start_delay_s") > 0.0 && time("early_s") > 10.0, "{row}");
+        assert!((time("stretch") * time("ideal_s") + 12.0 - time("end_s")).abs() < 1e-3, "{row}");
+    }
+    assert!(lab.figure("consoles.waiting_pps") > 0.0);
+}

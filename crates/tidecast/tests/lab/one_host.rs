@@ -70,3 +70,20 @@ fn a_killed_lab_leaves_no_process_behind() {
     run.wait().unwrap();
     wait_until("they all ended", || lab.children("out") == 0);
 }
+
+#[test]
+fn an_edge_sends_no_faster_than_its_port() {
+    let scenario =
+        small_scenario(1, "1MiB", "60s").replace("[[object]]", "port_rate = '20Mbit'\n[[object]]");
+    let lab = Lab::new(&scenario);
+    lab.expect(0, "run scenario.toml --out out --unicast-only");
+    assert!(lab.figure("links.backbone.peak_bps") < 20.1e6);
+    assert!((1.0..1.3).contains(&lab.figure("edge_unicast_share")));
+}
+
+#[test]
+fn a_scenario_with_relays_is_refused() {
+    let lab = Lab::new(include_str!("../../../../scenarios/relay-morning.toml"));
+    let said = lab.expect(2, "run scenario.toml --out out").stderr;
+    assert!(String::from_utf8_lossy(&said).contains("has no relay to run"));
+}

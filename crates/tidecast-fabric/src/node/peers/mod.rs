@@ -11,7 +11,7 @@ use crate::frame::{Header, Kind, Malformed, Party};
 use rustc_hash::FxHashMap;
 
 use self::split::{branches, messages};
-use super::message::{Destination, Downstream, Message, Upstream};
+use super::message::{Destination, Downstream, Fitness, Message, Upstream};
 use crate::address::Flow;
 use crate::model::link_tree::{Demand, SHARE_INTERVAL};
 use crate::model::timers::Every;
@@ -26,6 +26,9 @@ const RELAY_ALLOWANCE: Nanos = 2 * RELAY_HOLD;
 /// a second each way, however many packets they hold, until the longest hold is reached.
 const HOLD_PER_HOST: Nanos = MILLISECOND / 4;
 const LONGEST_HOLD: Nanos = 20 * MILLISECOND;
+/// A host that leaves a frame unread this long is slow, and stays so for `SLOW_FOR`.
+const SLOW_READ: Nanos = 50 * MILLISECOND;
+const SLOW_FOR: Nanos = 30 * SECOND;
 const FLOWS_PER_MESSAGE: usize = 4000;
 /// A clock offset is let grow by one part in this many, which outruns any drift between two crystals.
 const DRIFT: u64 = 2000;
@@ -45,6 +48,7 @@ pub(super) struct Peers {
     /// Unicast is given this much more delay, so that gathering it shows as no jitter.
     unicast_hold: Nanos,
     unicast_timer: Every,
+    slow_until: Nanos,
 }
 
 #[derive(Default)]
@@ -59,6 +63,7 @@ struct Peer {
     packets_received: u64,
     frames_received: u64,
     reach: Vec<u32>,
+    slow: bool,
     demand: Demand,
 }
 
@@ -78,12 +83,18 @@ impl Peers {
             waiting,
             unicast_hold,
             unicast_timer: Every::new(unicast_hold),
+            slow_until: 0,
         }
     }
 
     /// How often a host with consoles says that it is alive. An edge's host hears at most 4,000 of these a second.
     pub fn alive_interval(&self) -> Nanos {
         (self.peers.len() as u64 * MILLISECOND / 4).max(100 * MILLISECOND)
+    }
+
+    /// Whether this host should be spared forwarding multicast to others.
+    pub fn is_slow(&self, now: Nanos) -> bool {
+        now < self.slow_until
     }
 
     /// Reads a frame from host `from`, relays it onward, and returns it with its times in this host's clock.
@@ -103,6 +114,10 @@ impl Peers {
             .replace(now)
             .map(|heard| peer.offset + (now.saturating_sub(heard) / DRIFT) as i64);
         peer.offset = drifted.map_or(sample, |drifted| drifted.min(sample));
+        // This is the last hop's delay alone, so a slow host above this one does not add to it.
+        if sample.abs_diff(peer.offset) >= SLOW_READ {
+            self.slow_until = now + SLOW_FOR;
+        }
         message.rebase(|time| {
             time.saturating_add_signed(peer.offset)
                 .clamp(now.saturating_sub(FURTHEST), now + FURTHEST)
@@ -113,7 +128,9 @@ impl Peers {
                 self.relay(*origin, &hosts[1..], packets);
             }
             Message::Up { sequence, packets } => peer.count_received(*sequence, packets.len()),
-            Message::Alive { reach } => peer.reach = std::mem::take(reach),
+            Message::Alive { reach, slow } => {
+                (peer.reach, peer.slow) = (std::mem::take(reach), *slow)
+            }
             Message::Demand(demand) => peer.demand = std::mem::take(demand),
             Message::Interest { .. } => {}
         }
@@ -226,7 +243,11 @@ impl Peers {
         for packets in messages(packets, Downstream::size) {
             let destination = |&host: &usize| Destination {
                 host: host as u16,
-                can_relay: self.peers[host].heard_within(patience, now),
+                fitness: match &self.peers[host] {
+                    peer if !peer.heard_within(patience, now) => Fitness::Silent,
+                    peer if peer.slow => Fitness::Slow,
+                    _ => Fitness::Quick,
+                },
                 sequence: self.peers[host].count_sent(packets.len()),
             };
             let destinations: Vec<_> = hosts.iter().map(destination).collect();

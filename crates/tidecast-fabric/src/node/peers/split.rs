@@ -1,6 +1,6 @@
 //! Dividing hosts among relays, and packets among frames.
 
-use crate::node::message::Destination;
+use crate::node::message::{Destination, Fitness};
 
 /// How many copies of a multicast packet one host makes.
 const FAN_OUT: usize = 8;
@@ -11,7 +11,9 @@ const MESSAGE_BYTES: usize = 50_000;
 pub(super) fn branches(hosts: &[Destination]) -> Vec<Vec<Destination>> {
     let mut branches = Vec::new();
     for branch in hosts.chunks(hosts.len().div_ceil(FAN_OUT).max(1)) {
-        match branch.iter().position(|host| host.can_relay) {
+        // A slow host forwards only to hosts that are no better.
+        let first = |fitness| branch.iter().position(|host| host.fitness == fitness);
+        match first(Fitness::Quick).or_else(|| first(Fitness::Slow)) {
             Some(relay) => branches.push([&branch[relay..], &branch[..relay]].concat()),
             None => branches.extend(branch.iter().map(|&host| vec![host])),
         }

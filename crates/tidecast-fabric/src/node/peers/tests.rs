@@ -27,7 +27,7 @@ fn down(sequence: u64, at: Nanos) -> Vec<u8> {
         arrivals: vec![(0, Moment::on_time(at))],
         payload: Bytes::from_static(b"packet"),
     };
-    let hosts = vec![Destination { host: 1, can_relay: true, sequence }];
+    let hosts = vec![Destination { host: 1, fitness: Fitness::Quick, sequence }];
     postcard::to_stdvec(&Message::Down { origin: 0, hosts, packets: vec![packet] }).unwrap()
 }
 
@@ -48,6 +48,16 @@ fn spacing_survives_unrelated_clocks_drift_and_jitter() {
             assert!(packets[0].arrivals[0].1.at.abs_diff(sent_by_our_clock) < MILLISECOND / 10);
         }
     }
+}
+
+#[test]
+fn a_host_that_reads_late_is_slow_for_a_while_but_not_one_that_is_sent_old_packets() {
+    let mut peers = console_host();
+    peers.receive(0, SECOND, &down(0, SECOND), SECOND).unwrap();
+    peers.receive(0, 2 * SECOND, &down(1, SECOND), 2 * SECOND).unwrap();
+    assert!(!peers.is_slow(2 * SECOND));
+    peers.receive(0, 3 * SECOND, &down(2, 3 * SECOND), 3 * SECOND + 2 * SLOW_READ).unwrap();
+    assert_eq!([4, 40].map(|second| peers.is_slow(second * SECOND)), [true, false]);
 }
 
 #[test]
@@ -82,15 +92,23 @@ fn a_damaged_message_is_refused_or_names_only_what_exists() {
 }
 
 #[test]
-fn a_thousand_hosts_are_reached_once_each_in_four_hops_and_silent_ones_relay_nothing() {
-    let mut level = vec![
-        (0..1000).map(|host| Destination { host, can_relay: host % 7 != 0, sequence: 0 }).collect(),
-    ];
+fn a_thousand_hosts_are_reached_once_each_in_four_hops_and_slow_ones_hold_up_no_others() {
+    let fitness = |host| match (host % 7, host % 5) {
+        (0, _) => Fitness::Silent,
+        (_, 0) => Fitness::Slow,
+        _ => Fitness::Quick,
+    };
+    let hosts = (0..1000).map(|host| Destination { host, fitness: fitness(host), sequence: 0 });
+    let mut level = vec![hosts.collect()];
     let mut reached = Vec::new();
     for _ in 0..4 {
         let sent: Vec<_> = level.iter().map(|below: &Vec<_>| branches(below)).collect();
         assert!(sent.iter().all(|copies| copies.len() <= 8));
-        assert!(sent.iter().flatten().all(|branch| branch[0].can_relay || branch.len() == 1));
+        for branch in sent.iter().flatten() {
+            let has_quick = branch.iter().any(|host| host.fitness == Fitness::Quick);
+            assert!(branch[0].fitness != Fitness::Silent || branch.len() == 1);
+            assert_eq!(branch[0].fitness == Fitness::Quick, has_quick);
+        }
         reached.extend(sent.iter().flatten().map(|branch| branch[0].host));
         level = sent.iter().flatten().map(|branch| branch[1..].to_vec()).collect();
     }

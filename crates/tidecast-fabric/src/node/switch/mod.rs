@@ -20,6 +20,7 @@ use super::peers::Peers;
 use super::subscribers::Subscriptions;
 use super::worker::Work;
 use crate::address::{Flow, edge_of};
+use crate::model::egress::Egress;
 use crate::model::link_tree::{LinkTree, Route, SHARE_INTERVAL};
 use crate::model::timers::{Every, Timers};
 use crate::model::{Calendar, MILLISECOND, Moment, Nanos, SECOND};
@@ -35,6 +36,8 @@ pub(super) struct Switch {
     host: usize,
     calendar: Calendar,
     pub link_tree: LinkTree,
+    /// By edge, and then by relay.
+    pub egresses: Vec<Egress>,
     pub edges: Edges,
     pub consoles: Consoles,
     pub peers: Peers,
@@ -82,7 +85,12 @@ impl Switch {
             reach: vec![0; fabric.topology.edges],
         };
         let links = 0..fabric.topology.links.len() as u32;
+        let topology = &fabric.topology;
+        let port_bps = |edge| topology.relay(edge).map(|line| line.rate_bps).or(topology.port_bps);
         Self {
+            egresses: (0..topology.servers())
+                .map(|it| Egress::new(port_bps(it), calendar))
+                .collect(),
             unicast_routes: links.map(|link| link_tree.route([link].into_iter())).collect(),
             fabric,
             host,
@@ -141,29 +149,31 @@ impl Switch {
         order.sort_by_key(|&index| packets[index as usize].stamp);
         for index in order {
             let packet = self.batch.packets[index as usize];
-            if packet.to.ip().is_multicast() {
-                self.route_multicast(index, &packet);
-            } else if self.route_unicast(index, &packet).is_none() {
+            let (edge, multicast) = (edge_of(*packet.from.ip()), packet.to.ip().is_multicast());
+            let left = match packet.origin {
+                Origin::LocalEdge => {
+                    self.egresses[edge].send(packet.stamp, packet.len.into(), multicast)
+                }
+                _ => Some(Moment::on_time(packet.stamp)),
+            };
+            let Some(left) = left else { continue };
+            if multicast && edge < self.fabric.topology.edges {
+                self.route_multicast(index, &packet, left);
+            } else if self.route_unicast(index, &packet, left).is_none() {
                 self.health.unroutable += 1;
             }
         }
         self.batch.arrivals.sort_by_key(|arrival| (arrival.link, arrival.moment.at));
     }
 
-    fn route_multicast(&mut self, index: u32, packet: &Packet) {
+    fn route_multicast(&mut self, index: u32, packet: &Packet, left: Moment) {
         let flow = Flow::of(packet.from, packet.to);
         let Some(tree) = self.subscriptions.tree(flow, &self.link_tree) else { return };
         let first = self.batch.arrivals.len();
         let entry = if let Origin::Injected(link) = packet.origin { link.into() } else { 0 };
         let reached =
             |link, moment| self.batch.arrivals.push(Arrival { link, packet: index, moment });
-        self.link_tree.down(
-            &tree.route,
-            (entry, Moment::on_time(packet.stamp)),
-            packet.len.into(),
-            true,
-            reached,
-        );
+        self.link_tree.down(&tree.route, (entry, left), packet.len.into(), true, reached);
         let wanted_here = tree.hosts.binary_search(&self.host).is_ok();
         if tree.hosts.len() > usize::from(wanted_here) {
             self.peers.multicast(&tree.hosts, for_peers(&self.batch, packet, first));
@@ -175,19 +185,19 @@ impl Switch {
         }
     }
 
-    fn route_unicast(&mut self, index: u32, packet: &Packet) -> Option<()> {
+    fn route_unicast(&mut self, index: u32, packet: &Packet, left: Moment) -> Option<()> {
         let line = self.fabric.directory().line_at(*packet.to.ip())? as usize;
         let route = &self.unicast_routes[self.fabric.topology.lines.get(line)?.link as usize];
         let first = self.batch.arrivals.len();
         let reached =
             |link, moment| self.batch.arrivals.push(Arrival { link, packet: index, moment });
-        self.link_tree.down(
-            route,
-            (0, Moment::on_time(packet.stamp)),
-            packet.len.into(),
-            false,
-            reached,
-        );
+        let (links, len) = (&mut self.link_tree, packet.len.into());
+        match self.fabric.topology.relay(edge_of(*packet.from.ip())) {
+            Some(relay) => {
+                links.down_from_below(route, (relay.link, left), len, reached).then_some(())?
+            }
+            None => links.down(route, (0, left), len, false, reached),
+        }
         let host = self.fabric.host_of_line(line);
         if host != self.host && self.batch.arrivals.len() > first {
             self.peers.unicast_down(host, for_peers(&self.batch, packet, first));
@@ -199,11 +209,14 @@ impl Switch {
     /// Packets from many lines merge on the way up, so each waits for its time at every link.
     fn route_up(&mut self, now: Nanos) {
         while let Some((_, packet)) = self.upstream.pop_due(now) {
+            let ends_below = self.fabric.topology.relay(packet.edge).map(|relay| relay.link);
             match (self.fabric.host_of_edge(packet.edge), packet.link) {
                 (host, _) if host != self.host => self.peers.unicast_up(host, packet),
-                (_, None) => {
+                (_, link) if link == ends_below => {
                     self.edges.deliver(packet.edge, packet.from, packet.moment.at, &packet.payload)
                 }
+                // It came from a line that is not below its relay.
+                (_, None) => self.health.unroutable += 1,
                 (_, Some(link)) => {
                     if let Some(moment) =
                         self.link_tree.up(link, packet.moment, packet.payload.len())
@@ -255,7 +268,8 @@ impl Switch {
                 .interests()
                 .filter_map(|(flow, _)| self.fabric.find_edge(edge_of(flow.source)));
             let hosts = BTreeSet::from_iter(sources.chain([placement.edge_hosts.start]));
-            self.peers.tell(hosts, &Message::Alive { reach: self.periodic.reach.clone() });
+            let (reach, slow) = (self.periodic.reach.clone(), self.peers.is_slow(now));
+            self.peers.tell(hosts, &Message::Alive { reach, slow });
         }
         let sharded = placement.edge_hosts.len() > 1 && placement.edge_hosts.contains(&self.host);
         if let Some(elapsed) = self.periodic.shares.take(now).filter(|_| sharded) {

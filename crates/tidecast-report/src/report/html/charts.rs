@@ -1,7 +1,7 @@
-//! Backbone load, and stretch by line speed.
+//! Backbone load, completion, and stretch by line speed.
 
 use super::plot::{Axis, Plot, legend, peak};
-use super::series::{backbone_by_second, rows_by_second, time_axis};
+use super::series::{backbone_by_second, rows_by_second, share_by_second, time_axis};
 use crate::record::Outcome;
 use crate::report::results::Report;
 use crate::report::row::{INCOMPLETE_STRETCH, Row};
@@ -26,6 +26,17 @@ pub(super) fn backbone(report: &Report) -> String {
     let needed = format!("Unicast would have needed (peak {})", bits_per_second(peak(&needed)));
     let carried = format!("Carried (peak {})", bits_per_second(peak(&carried)));
     legend([("c1", &*needed), ("c0", &*carried)]) + &plot.finish("Backbone load over time")
+}
+
+pub(super) fn completion(report: &Report) -> String {
+    let started = share_by_second(report, |row| row.recorded.then_some(row.start_s));
+    let complete =
+        share_by_second(report, |row| (row.outcome == Outcome::Complete).then_some(row.end_s));
+    let y = Axis::linear(0.0, 1.0, |share| format!("{:.0}%", 100.0 * share));
+    let mut plot = Plot::new(time_axis(report), y, 200.0);
+    plot.series("c1", &started);
+    plot.series("c0", &complete);
+    legend([("c1", "Started"), ("c0", "Complete")]) + &plot.finish("Completion over time")
 }
 
 pub(super) fn stretch_by_line(report: &Report) -> String {

@@ -3,7 +3,7 @@
 use super::escape::escape;
 use super::{charts, tables, timeline};
 use crate::report::results::Report;
-use crate::report::spelling::{grouped, percent, scaled, stretch};
+use crate::report::spelling::{grouped, percent, scaled, stretch, time};
 
 /// The p99 stretch that Tidecast aims for.
 const STRETCH_GOAL: f64 = 1.15;
@@ -27,6 +27,7 @@ pub(crate) fn page(report: &Report) -> String {
         about += " · unicast only";
     }
     let void: String = verdict.void.iter().map(|why| format!("<li>{}</li>", escape(why))).collect();
+    let healthy = report.about_healthy_hosts().map(|text| format!("<p>{text}</p>"));
     let (colour, headline) = banner(report);
     let sections = [
         section(
@@ -40,14 +41,19 @@ pub(crate) fn page(report: &Report) -> String {
             &charts::stretch_by_line(report),
         ),
         section(
-            "Faults, repair and key epochs",
+            "Completion",
+            "The share of consoles that had started, and that had a verified copy, by each time.",
+            &charts::completion(report),
+        ),
+        section(
+            "Faults, unicast and key epochs",
             "Shaded spans are the scenario's events, as they were played.",
             &timeline::timeline(report),
         ),
         format!(
             "<div class=pair>{}{}</div>",
-            section("Promises", "", &tables::checks(&verdict.promises)),
-            section("Expectations", "", &tables::checks(&verdict.expectations)),
+            section("Promises", "", &tables::promises(&verdict.promises)),
+            section("Expectations", "", &tables::expectations(&verdict.expectations)),
         ),
         section(
             "Where the time above 1.0 goes",
@@ -76,7 +82,7 @@ pub(crate) fn page(report: &Report) -> String {
 <style>{STYLE}</style>
 <main>
 <header><div><h1>{name}</h1><p>{about}</p></div><p class="verdict {colour}">{headline}</p></header>
-<ul class=void>{void}</ul>
+<ul class=void>{void}</ul>{healthy}
 <dl class=tiles>{tiles}</dl>
 {sections}
 <details><summary>Every number</summary>{numbers}</details>
@@ -84,6 +90,7 @@ pub(crate) fn page(report: &Report) -> String {
 </main>
 </html>
 "#,
+        healthy = healthy.unwrap_or_default(),
         tiles = tiles(report),
         sections = sections.join("\n"),
         numbers = tables::numbers(report),
@@ -97,10 +104,8 @@ fn banner(report: &Report) -> (String, String) {
     let is_bounded =
         report.scenario.expect.keys().any(|path| path.split('.').any(|part| part == "stretch"));
     if verdict.exit_code == 0 && !is_bounded && p99 > STRETCH_GOAL {
-        let text = format!(
-            "The promises held, but p99 stretch is {}, and nothing bounds it",
-            stretch(p99)
-        );
+        let text =
+            format!("No promise broke, but p99 stretch is {}, and nothing bounds it", stretch(p99));
         ("warn".to_owned(), text)
     } else {
         (format!("exit{}", verdict.exit_code), verdict.headline().to_owned())
@@ -109,6 +114,7 @@ fn banner(report: &Report) -> (String, String) {
 
 fn tiles(report: &Report) -> String {
     let figures = &report.figures;
+    let finish = &figures.consoles.finish_s;
     let tiles = [
         (
             "p99 stretch",
@@ -123,6 +129,11 @@ fn tiles(report: &Report) -> String {
             "Complete",
             grouped(figures.consoles.complete),
             format!("of {} consoles", grouped(figures.consoles.total)),
+        ),
+        (
+            "99% had a copy by",
+            time(finish.p99),
+            format!("half by {}, all by {}", time(finish.p50), time(finish.max)),
         ),
         (
             "Offload",

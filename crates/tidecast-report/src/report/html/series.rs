@@ -40,3 +40,11 @@ pub(super) fn rows_by_second(report: &Report, level: impl Fn(&Row) -> f64) -> Ve
     }
     steps
 }
+
+/// For the end of each second, the share of all consoles whose `time` had come.
+pub(super) fn share_by_second(report: &Report, time: fn(&Row) -> Option<f64>) -> Vec<f64> {
+    let mut times: Vec<_> = report.rows.iter().filter_map(time).collect();
+    times.sort_by(f64::total_cmp);
+    let count_by = |second| times.partition_point(|&at| at <= second as f64);
+    (1..=seconds_shown(report)).map(|end| count_by(end) as f64 / report.rows.len() as f64).collect()
+}

@@ -6,7 +6,7 @@ use super::escape::escape;
 use crate::report::breakdown::{Breakdown, TimeAbove};
 use crate::report::results::Report;
 use crate::report::spelling::{bits_per_second, grouped, number, percent, scaled, stretch};
-use crate::report::verdict::Check;
+use crate::report::verdict::{Check, PROMISES};
 use crate::scenario::LinkCopy;
 
 /// The first cell of each row is text, and is escaped here. The others are markup.
@@ -23,13 +23,24 @@ fn table<const N: usize>(
     format!(r#"<table class="{class}"><tr><th>{}{rows}</table>"#, heads.join("<th>"))
 }
 
-pub(super) fn checks(checks: &[Check]) -> String {
-    let row = |check: &Check| {
-        let mark = if check.held { "<b class=good>held</b>" } else { "<b class=bad>failed</b>" };
-        let path = check.path.strip_prefix("promises.").unwrap_or(&check.path);
-        [path.to_owned(), check.value_text(), check.bounds_text(), mark.to_owned()]
+pub(super) fn promises(checks: &[Check]) -> String {
+    named_checks(PROMISES.map(|promise| promise.words).into_iter().zip(checks))
+}
+
+pub(super) fn expectations(checks: &[Check]) -> String {
+    named_checks(checks.iter().map(|check| (check.path.as_str(), check)))
+}
+
+fn named_checks<'a>(checks: impl Iterator<Item = (&'a str, &'a Check)>) -> String {
+    let row = |(name, check): (&str, &Check)| {
+        let (value, mark) = match (check.tested, check.held) {
+            (false, _) => (String::new(), "not tested"),
+            (true, true) => (check.value_text(), "<b class=good>held</b>"),
+            (true, false) => (check.value_text(), "<b class=bad>failed</b>"),
+        };
+        [name.to_owned(), value, check.bounds_text(), mark.to_owned()]
     };
-    table("", ["", "Measured", "Bound", ""], checks.iter().map(row))
+    table("checks", ["", "Measured", "Bound", ""], checks.map(row))
 }
 
 pub(super) fn breakdown(Breakdown { median, slowest }: &Breakdown) -> String {

@@ -20,7 +20,7 @@ pub(super) fn timeline(report: &Report) -> String {
     let count: fn(f64) -> String = |value| scaled(value, "");
     let rate: fn(f64) -> String = bits_per_second;
     let panels = [
-        ("Unicast down the backbone: repair, fallback and keys", "c1", unicast, rate),
+        ("Unicast down the backbone: fallback, hash lists and keys", "c1", unicast, rate),
         ("Packets a second up the backbone: feedback", "c4", feedback, count),
         ("Consoles downloading", "c0", downloading, count),
     ];
@@ -91,6 +91,10 @@ fn describe(scenario: &Scenario, event: &Event, hit: &PlayedEvent) -> String {
         Target::Edge(_) => match hit.edges.first() {
             Some(edge) if hit.edges.len() == 1 => format!("edge {edge}"),
             _ => format!("{} edges", hit.edges.len()),
+        },
+        Target::Relay(relays) => match relays[..] {
+            [relay] => format!("relay {relay}"),
+            _ => format!("{} relays", relays.len()),
         },
         Target::Crowd { crowd, .. } => {
             format!("{} of {}", grouped(hit.consoles.len() as u64), scenario.crowds[*crowd].name)

@@ -1,0 +1,16 @@
+//! Relays, which serve homes from below the backbone.
+
+use std::time::Duration;
+
+use super::link::LinkCopy;
+
+/// One relay. Its place in the scenario's list is its number.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Relay {
+    /// It sits at the lower end of this link, so its traffic to homes does not cross it.
+    pub under: LinkCopy,
+    /// Its port, each way.
+    pub rate_bps: u64,
+    /// How long before time 0 it may fill.
+    pub head_start: Duration,
+}
