@@ -294,11 +294,7 @@ impl Record {
 
     /// Writes it into the folder `dir`.
     pub fn save(&self, dir: &Path) -> io::Result<()> {
-        let mut record = self.clone();
-        if self.run.hosts == 1 {
-            record.packets.forget_packets();
-        }
-        let encoded = postcard::to_stdvec(&record).map_err(io::Error::other)?;
+        let encoded = postcard::to_stdvec(self).map_err(io::Error::other)?;
         let packed = deflate::compress_to_vec_zlib(&encoded, 6);
         fs::write(dir.join(Self::FILE_NAME), [MAGIC, &[VERSION], &packed].concat())
     }

@@ -52,7 +52,7 @@ impl Capture {
         }
     }
 
-    pub fn finish(&mut self, keys: &[KeyRow]) -> io::Result<()> {
+    pub fn finish<'a>(&mut self, keys: impl Iterator<Item = &'a KeyRow>) -> io::Result<()> {
         std::mem::replace(&mut self.written, Ok(()))?;
         for row in keys {
             serde_json::to_writer(&mut self.keys, row)?;

@@ -4,11 +4,19 @@ use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidecast_wire::catalogue::Plan;
+use tidecast_wire::ids::{ChannelIndex, LayerIndex};
+use tidecast_wire::layout::Layout;
+use tidecast_wire::tesla::{ChainKey, DISCLOSURE_LAG, INTERVALS};
+use xxhash_rust::xxh3::xxh3_64;
+
+const CHAIN_BYTES: usize = (DISCLOSURE_LAG + INTERVALS) as usize * size_of::<ChainKey>();
 
 /// A row of `keys.jsonl`.
-#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are the file's columns")]
 pub struct KeyRow {
     #[serde(with = "hex")]
@@ -22,24 +30,53 @@ pub struct KeyRow {
     pub from_packet_number: u64,
 }
 
+/// A row of an edge's key log: one layer's key for one epoch, and what it is to seal.
+#[derive(Deserialize)]
+pub struct LoggedKey {
+    /// The key.
+    #[serde(flatten)]
+    pub row: KeyRow,
+    pub(super) layout: Layout,
+    pub(super) plan: Plan,
+    pub(super) channel: ChannelIndex,
+    pub(super) layer: LayerIndex,
+    /// The keys that the epoch discloses from the one before, then its own, end to end.
+    #[serde(with = "hex")]
+    pub(super) chain: Vec<u8>,
+    /// A digest of the whole row, and so of all that decides its packets' bytes.
+    #[serde(skip)]
+    pub(super) digest: u64,
+}
+
+impl LoggedKey {
+    fn parse(text: &[u8]) -> Option<Self> {
+        let key = Self { digest: xxh3_64(text), ..serde_json::from_slice(text).ok()? };
+        let is_whole = key.plan.check(&key.layout).is_ok()
+            && usize::from(key.channel) < key.plan.channels.len()
+            && usize::from(key.layer) < key.plan.layers.len()
+            && key.chain.len() == CHAIN_BYTES;
+        is_whole.then_some(key)
+    }
+}
+
 /// The keys that some edges have sealed with.
 pub struct KeyLogs {
     /// Each log, and how far its whole lines have been read.
     logs: Vec<(PathBuf, u64)>,
-    rows: Vec<KeyRow>,
-    known: HashSet<KeyRow>,
+    keys: Vec<Arc<LoggedKey>>,
+    known: HashSet<u64>,
 }
 
 impl KeyLogs {
     /// The files need not exist yet.
     pub fn new(paths: Vec<PathBuf>) -> Self {
         let logs = paths.into_iter().map(|path| (path, 0)).collect();
-        Self { logs, rows: Vec::new(), known: HashSet::new() }
+        Self { logs, keys: Vec::new(), known: HashSet::new() }
     }
 
     /// Every distinct row so far. New ones go at the end.
-    pub fn rows(&self) -> &[KeyRow] {
-        &self.rows
+    pub fn keys(&self) -> &[Arc<LoggedKey>] {
+        &self.keys
     }
 
     /// A missing log or a torn row is no error here: if its key was used, those packets won't open.
@@ -48,11 +85,11 @@ impl KeyLogs {
             let lines = File::open(path).and_then(|file| new_lines(file, read_to));
             for line in lines.unwrap_or_default().split(|&byte| byte == b'\n') {
                 // A killed edge may leave half a row, which its next row then follows.
-                let start = line.iter().rposition(|&byte| byte == b'{').unwrap_or(0);
-                if let Ok(row) = serde_json::from_slice::<KeyRow>(&line[start..])
-                    && self.known.insert(row.clone())
+                let mut starts = (0..line.len()).filter(|&start| line[start] == b'{');
+                if let Some(key) = starts.find_map(|start| LoggedKey::parse(&line[start..]))
+                    && self.known.insert(key.digest)
                 {
-                    self.rows.push(row);
+                    self.keys.push(Arc::new(key));
                 }
             }
         }

@@ -13,14 +13,12 @@ use tidecast_wire::secret::Secret;
 use tidecast_wire::time::Time;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::digest_table::{KeyId, OpenedPacket};
-use super::findings::Unchecked;
-use super::key_log::KeyRow;
+use super::findings::{Findings, Unchecked};
+use super::key_log::LoggedKey;
+use super::key_use::KeyUse;
+use super::reference::Reference;
 use super::shared::{Shared, lock};
-use super::streams::Streams;
 
-/// Opened packets handed to the digest table under one lock.
-const BATCH: usize = 512;
 /// The key logs are read at most this often.
 const KEY_POLL: Duration = Duration::from_millis(5);
 /// How long a packet waits for its key to be logged, and how many may wait.
@@ -32,13 +30,11 @@ const RECENT_KEYS: usize = 2;
 /// Takes packets for a [`Checker`](super::Checker). Dropping it hands over the last of them.
 pub struct Tap {
     shared: Arc<Shared>,
-    /// Each channel's keys, the last used at the end. None is ever forgotten.
-    keys: HashMap<ChannelId, Vec<Key>>,
+    layers: HashMap<ChannelId, Layer>,
     rows_taken: usize,
     next_poll: Time,
     waiting: VecDeque<Waiting>,
-    streams: Streams,
-    opened: Vec<OpenedPacket>,
+    findings: Findings,
     scratch: Vec<u8>,
 }
 
@@ -49,10 +45,16 @@ struct Waiting {
     tried_every_key: bool,
 }
 
+struct Layer {
+    /// The last used is at the end. None is ever forgotten.
+    keys: Vec<Key>,
+    reference: Reference,
+}
+
 struct Key {
-    id: KeyId,
-    sequence: u64,
-    from: u64,
+    logged: Arc<LoggedKey>,
+    first_used: Option<Time>,
+    used: KeyUse,
     header: HeaderKey,
     packet: PacketKey,
 }
@@ -61,12 +63,11 @@ impl Tap {
     pub(super) fn new(shared: Arc<Shared>) -> Self {
         Self {
             shared,
-            keys: HashMap::new(),
+            layers: HashMap::new(),
             rows_taken: 0,
             next_poll: Time::default(),
             waiting: VecDeque::new(),
-            streams: Streams::default(),
-            opened: Vec::with_capacity(BATCH),
+            findings: Findings::default(),
             scratch: Vec::new(),
         }
     }
@@ -85,20 +86,21 @@ impl Tap {
             let overdue = self.waiting.partition_point(|packet| packet.at + KEY_PATIENCE < at);
             let crowded = if self.waiting.len() > MAX_WAITING { MAX_WAITING / 2 } else { 0 };
             let lost = self.waiting.drain(..overdue.max(crowded)).len();
-            self.shared.give_up(Unchecked::NoKey, lost as u64);
+            self.findings.give_up(Unchecked::NoKey, lost as u64);
         }
     }
 
     fn retry_waiting(&mut self) {
-        let rows: Vec<KeyRow> = {
+        let rows = {
             let mut logs = lock(&self.shared.keys);
             logs.read_new_rows();
-            logs.rows()[self.rows_taken..].to_vec()
+            logs.keys()[self.rows_taken..].to_vec()
         };
         self.rows_taken += rows.len();
-        for row in rows.iter().filter(|row| row.cipher_suite == CHANNEL_SUITE.tls_number()) {
-            let key = Key::new(row, lock(&self.shared.digest_table).key_id(&row.secret));
-            self.keys.entry(ChannelId(row.channel_id)).or_default().push(key);
+        for key in rows.iter().filter(|key| key.row.cipher_suite == CHANNEL_SUITE.tls_number()) {
+            let id = ChannelId(key.row.channel_id);
+            let new = || Layer { keys: Vec::new(), reference: Reference::new(id) };
+            self.layers.entry(id).or_insert_with(new).keys.push(Key::new(key));
         }
         let mut waiting = mem::take(&mut self.waiting);
         waiting.retain_mut(|packet| {
@@ -108,12 +110,10 @@ impl Tap {
         self.waiting = waiting;
     }
 
-    /// False if none of the channel's `depth` last used keys opens the packet.
+    /// False if none of the layer's `depth` last used keys opens the packet.
     fn check(&mut self, at: Time, bytes: &[u8], depth: usize) -> bool {
-        let Some(keys) = channel_id_of(bytes).and_then(|channel| self.keys.get_mut(&channel))
-        else {
-            return false;
-        };
+        let Some(id) = channel_id_of(bytes) else { return false };
+        let Some(Layer { keys, reference }) = self.layers.get_mut(&id) else { return false };
         let mut tries = keys.iter().enumerate().rev().take(depth);
         let opened = tries.find_map(|(place, key)| {
             bytes.clone_into(&mut self.scratch);
@@ -121,43 +121,50 @@ impl Tap {
         });
         let Some((place, (number, payload_len))) = opened else { return false };
         keys[place..].rotate_left(1);
-        let Key { id, sequence, .. } = keys[keys.len() - 1];
+        let key = keys.last_mut().expect("one opened it");
+        key.first_used = Some(key.first_used.map_or(at, |first| first.min(at)));
+        self.findings.checked += 1;
 
-        let payload = &self.scratch[HEADER_LEN..][..payload_len];
-        let conflict = |conflict| lock(&self.shared.conflicts).add(conflict);
-        if let Err(why) = self.streams.check(&self.shared.objects, payload, conflict) {
-            self.shared.give_up(why, 1);
+        let plain = &self.scratch[..HEADER_LEN + payload_len];
+        let payload = &plain[HEADER_LEN..];
+        let differing = reference.differing(&self.shared.published, &key.logged, number, payload);
+        if differing == Ok(0) {
+            // With the key's row and the number, the first byte is all that is left to vary.
+            key.used.add(number, key.logged.digest as u32 ^ u32::from(plain[0]));
+        } else if self.shared.note_fault(id, number, differing.unwrap_or(0)) {
+            key.used.add(number, xxh3_64(plain) as u32);
         }
-        let (header, payload) = (xxh3_64(&self.scratch[..NUMBER_AT]) as u32, xxh3_64(payload));
-        self.opened.push(OpenedPacket { key: id, sequence, number, header, payload, at });
-        if self.opened.len() == BATCH {
-            self.hand_over();
+        if let Err(why) = differing {
+            self.findings.give_up(why, 1);
         }
         true
-    }
-
-    fn hand_over(&mut self) {
-        let mut digest_table = lock(&self.shared.digest_table);
-        self.opened.drain(..).for_each(|opened_packet| digest_table.add(&opened_packet));
     }
 }
 
 impl Drop for Tap {
     fn drop(&mut self) {
         self.retry_waiting();
-        self.shared.give_up(Unchecked::NoKey, self.waiting.len() as u64);
-        self.hand_over();
+        let mut findings = mem::take(&mut self.findings);
+        findings.give_up(Unchecked::NoKey, self.waiting.len() as u64);
+        for key in self.layers.values().flat_map(|layer| &layer.keys) {
+            let (Some(first_used), row) = (key.first_used, &key.logged.row) else { continue };
+            let [a, b, c, d, e, f, g, h, ..] = blake3::derive_key("tidecast key name", &row.secret);
+            let fingerprint = u64::from_le_bytes([a, b, c, d, e, f, g, h]);
+            findings.keys.entry(fingerprint).or_default().merge(&key.used);
+            findings.note_epoch(row.key_sequence, first_used.0);
+        }
+        lock(&self.shared.findings).push(findings);
     }
 }
 
 impl Key {
-    fn new(row: &KeyRow, id: KeyId) -> Self {
+    fn new(logged: &Arc<LoggedKey>) -> Self {
         Self {
-            id,
-            sequence: row.key_sequence,
-            from: row.from_packet_number,
-            header: HeaderKey::new(CHANNEL_SUITE, &Secret::new(row.header_secret)),
-            packet: PacketKey::new(CHANNEL_SUITE, &Secret::new(row.secret)),
+            logged: Arc::clone(logged),
+            first_used: None,
+            used: KeyUse::default(),
+            header: HeaderKey::new(CHANNEL_SUITE, &Secret::new(logged.row.header_secret)),
+            packet: PacketKey::new(CHANNEL_SUITE, &Secret::new(logged.row.secret)),
         }
     }
 
@@ -166,8 +173,9 @@ impl Key {
     fn open(&self, packet: &mut [u8]) -> Option<(u64, usize)> {
         let header_len = self.header.unprotect(packet, NUMBER_AT)?;
         let truncated = u32::from_be_bytes(packet[NUMBER_AT..header_len].try_into().ok()?);
-        let past_first = truncated.wrapping_sub(self.from as u32).cast_signed();
-        let number = self.from.checked_add_signed(past_first.into())?;
+        let from = self.logged.row.from_packet_number;
+        let past_first = truncated.wrapping_sub(from as u32).cast_signed();
+        let number = from.checked_add_signed(past_first.into())?;
         Some((number, self.packet.open(number, packet, header_len)?.len()))
     }
 }

@@ -4,18 +4,19 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::unix::fs::PermissionsExt;
+use std::sync::{Arc, LazyLock};
 
 use serde_json::json;
 use tempfile::TempDir;
-use tidecast_report::checker::{Findings, Slots, Tap, Unchecked};
+use tidecast_report::checker::{Findings, Published, PublishedRows, Tap, Unchecked};
 use tidecast_report::{Checker, ObjectBytes, Record, Report};
-use tidecast_wire::catalogue::{Epoch, Stripe, Title};
+use tidecast_wire::catalogue::{Epoch, Plan, Title};
+use tidecast_wire::code::Precoded;
 use tidecast_wire::descriptor::Descriptor;
-use tidecast_wire::ids::ObjectId;
-use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
+use tidecast_wire::ids::{LayerIndex, ObjectId};
+use tidecast_wire::keys::{CHANNEL_SUITE, ChannelKey, HeaderKey, PacketKey, TAG_LEN};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT, Sealer};
-use tidecast_wire::proof::{ProvenBlock, prove_all};
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::{FleetTime, Time};
 
@@ -23,51 +24,74 @@ use crate::run::*;
 
 const SOURCE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 18, 0, 1), 4433);
 const GROUP: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(232, 1, 2, 3), 4434);
-/// Each block has 12 source symbols.
-const PARITY: u8 = 13;
-const SECOND_OBJECT: &str = "[[object]]\nname='demo'\nsize='1MB'\n";
+/// The packets that each layer sends in an epoch.
+const LAYERS: [u32; 2] = [20, 480];
+const PER_EPOCH: u64 = 500;
+/// Places in a packet: in its offset, its symbol, the key that a row's last discloses, and its tag.
+const IN_OFFSET: usize = HEADER_LEN + 10;
+const IN_SYMBOL: usize = 700;
+const IN_DISCLOSED_KEY: usize = HEADER_LEN + 11 + 1255;
+const IN_TAG: usize = HEADER_LEN + 11 + 1262;
 
 struct Channel {
     descriptor: Descriptor,
-    blocks: Vec<ProvenBlock>,
+    rows: Arc<Precoded>,
 }
 
+static PATCH: LazyLock<Channel> = LazyLock::new(|| Channel::new("patch"));
+static DEMO: LazyLock<Channel> = LazyLock::new(|| Channel::new("demo"));
+
 impl Channel {
-    fn new(object: usize) -> Self {
+    fn new(name: &str) -> Self {
         let mut bytes = Vec::new();
-        ObjectBytes::open(&scenario(SECOND_OBJECT), object).unwrap().write_to(&mut bytes).unwrap();
+        ObjectBytes::seeded(1, name, 1_000_000).write_to(&mut bytes).unwrap();
         let layout =
             Layout::new(ObjectId(blake3::hash(&bytes).into()), bytes.len() as u64, 14).unwrap();
-        let title = Title::new(
-            layout,
-            vec![Stripe { first_block: 0, blocks: layout.blocks(), rate_bps: 1 << 27, tier: 0 }],
-            Secret::new([1; 32]),
-        );
-        Self { descriptor: Descriptor::new(&title, 0), blocks: prove_all(&layout, &bytes).unwrap() }
+        let plan = Plan { layers: LAYERS.into(), channels: std::iter::once(0..1).collect() };
+        let title = Title::new(layout, plan, Secret::new([1; 32]));
+        Self { descriptor: Descriptor::new(&title, 0), rows: Precoded::of(&layout, &bytes).into() }
     }
 
-    fn number(&self, sequence: u64, lap: u64, block: u32, symbol: u8) -> u64 {
-        let numbering = self.descriptor.numbering();
-        numbering.number(numbering.first_lap(sequence) + lap, block, symbol)
+    /// A packet of layer 1 that ends a row.
+    fn number(&self, sequence: u64) -> u64 {
+        let schedule = self.descriptor.schedule(1);
+        schedule.numbers(sequence).skip(50).find(|&n| schedule.place(n).column == 12).unwrap()
     }
 
-    fn seal(&self, sequence: u64, number: u64) -> Vec<u8> {
+    fn seal_with(&self, sealer: &mut Sealer, layer: LayerIndex, number: u64) -> Vec<u8> {
         let mut packet = vec![0; self.descriptor.layout().packet_len()];
-        let block = &self.blocks[self.descriptor.numbering().locate(number).0 as usize];
-        Sealer::new(&self.descriptor, &epoch(sequence)).seal(number, block, &mut packet);
+        let place = self.descriptor.schedule(layer).place(number);
+        sealer.seal(
+            layer,
+            number,
+            &Precoded::row(&self.rows, place.generation, place.row),
+            &mut packet,
+        );
         packet
     }
 
-    fn lap(&self, sequence: u64, lap: u64) -> Vec<Vec<u8>> {
-        let symbols = (0..self.blocks.len() as u32).flat_map(|b| (0..=PARITY).map(move |s| (b, s)));
-        symbols.map(|(b, s)| self.seal(sequence, self.number(sequence, lap, b, s))).collect()
+    fn seal(&self, sequence: u64) -> Vec<u8> {
+        let mut sealer = Sealer::new(&self.descriptor, &epoch(sequence));
+        self.seal_with(&mut sealer, 1, self.number(sequence))
     }
 
-    /// What a faulty sender would make: packet `number` with one bit of its plain text changed.
-    fn seal_wrongly(&self, sequence: u64, number: u64, flipped: usize) -> Vec<u8> {
-        let header_key = HeaderKey::new(CHANNEL_SUITE, &self.descriptor.header_secret());
-        let key = PacketKey::new(CHANNEL_SUITE, &self.descriptor.secret(&epoch(sequence)));
-        let mut packet = self.seal(sequence, number);
+    fn whole_epoch(&self, sequence: u64) -> Vec<Vec<u8>> {
+        let mut sealer = Sealer::new(&self.descriptor, &epoch(sequence));
+        let numbers = |layer| self.descriptor.schedule(layer).numbers(sequence);
+        let packets = self.descriptor.layers().flat_map(|it| numbers(it).map(move |n| (it, n)));
+        packets.map(|(layer, number)| self.seal_with(&mut sealer, layer, number)).collect()
+    }
+
+    fn key(&self, sequence: u64, layer: LayerIndex) -> ChannelKey {
+        self.descriptor.key(&epoch(sequence)).for_layer(self.descriptor.plan(), layer)
+    }
+
+    /// What a faulty sender would make: [`Self::seal`]'s packet with one bit of plain text changed.
+    fn seal_wrongly(&self, sequence: u64, flipped: usize) -> Vec<u8> {
+        let (secrets, number) = (self.key(sequence, 1), self.number(sequence));
+        let header_key = HeaderKey::new(CHANNEL_SUITE, &secrets.header_secret);
+        let key = PacketKey::new(CHANNEL_SUITE, &secrets.secret);
+        let mut packet = self.seal(sequence);
         header_key.unprotect(&mut packet, NUMBER_AT).unwrap();
         key.open(number, &mut packet, HEADER_LEN).unwrap();
         assert!(flipped < packet.len() - TAG_LEN);
@@ -77,15 +101,33 @@ impl Channel {
         packet
     }
 
-    fn key_row(&self, sequence: u64) -> serde_json::Value {
+    fn key_row(&self, sequence: u64, layer: LayerIndex) -> serde_json::Value {
+        let key = self.key(sequence, layer);
         json!({
-            "channel_id": hex::encode(self.descriptor.channel_id().0),
-            "header_secret": hex::encode(self.descriptor.header_secret().expose()),
-            "secret": hex::encode(self.descriptor.secret(&epoch(sequence)).expose()),
+            "channel_id": hex::encode(key.channel.0),
+            "header_secret": hex::encode(key.header_secret.expose()),
+            "secret": hex::encode(key.secret.expose()),
             "cipher_suite": 0x1301,
             "key_sequence": sequence,
-            "from_packet_number": self.descriptor.numbering().first_number(sequence),
+            "from_packet_number": key.from_packet_number,
         })
+    }
+
+    /// What an edge logs before it sends an epoch.
+    fn logged(&self, sequence: u64) -> String {
+        let line = |layer| {
+            let mut row = self.key_row(sequence, layer);
+            row["layout"] = json!(self.descriptor.layout());
+            row["plan"] = json!(self.descriptor.plan());
+            row["chain"] = json!(hex::encode(self.descriptor.chain_keys(sequence).concat()));
+            (row["channel"], row["layer"]) = (json!(0), json!(layer));
+            format!("{row}\n")
+        };
+        self.descriptor.layers().map(line).collect()
+    }
+
+    fn object(&self) -> ObjectId {
+        self.descriptor.layout().object()
     }
 }
 
@@ -103,13 +145,19 @@ struct Host {
 }
 
 impl Host {
-    fn with_keys(channel: &Channel, sequences: impl IntoIterator<Item = u64>) -> Self {
+    fn with_keys(sequences: impl IntoIterator<Item = u64>) -> Self {
+        let published =
+            [&PATCH, &DEMO].map(|it| (it.object(), it.rows.clone() as Arc<dyn PublishedRows>));
+        Self::new(published.into(), sequences)
+    }
+
+    fn new(published: Published, sequences: impl IntoIterator<Item = u64>) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let logs = vec![dir.path().join("absent.log"), dir.path().join("edge.log")];
-        let checker = Checker::start(&scenario(SECOND_OBJECT), logs, Some(dir.path())).unwrap();
+        let checker = Checker::start(published, logs, Some(dir.path())).unwrap();
         let host =
             Self { dir, taps: vec![checker.tap(), checker.tap()], checker, now: Time::default() };
-        sequences.into_iter().for_each(|n| host.log(&format!("{}\n", channel.key_row(n))));
+        sequences.into_iter().for_each(|sequence| host.log(&PATCH.logged(sequence)));
         host
     }
 
@@ -126,19 +174,13 @@ impl Host {
     }
 
     fn finish(self) -> (Findings, TempDir) {
-        self.finish_with(&Slots::default())
-    }
-
-    fn finish_with(self, contested: &Slots) -> (Findings, TempDir) {
         drop(self.taps);
-        (self.checker.finish(Time::default(), 0, contested).unwrap(), self.dir)
+        (self.checker.finish(Time::default(), 0).unwrap(), self.dir)
     }
 }
 
 /// Through each host's record on disk.
-fn report_of<const N: usize>(mut hosts: [Host; N]) -> Report {
-    hosts.iter_mut().for_each(|host| host.taps.clear());
-    let contested = Slots::shared(hosts.iter().map(|host| host.checker.slots()));
+fn report_of<const N: usize>(hosts: [Host; N]) -> Report {
     let records = (0..).zip(hosts).map(|(number, host)| {
         let scenario = scenario("");
         let mut record = if number == 0 {
@@ -146,7 +188,7 @@ fn report_of<const N: usize>(mut hosts: [Host; N]) -> Report {
         } else {
             Record::new(&scenario, false, number, 0)
         };
-        let (findings, dir) = host.finish_with(&contested);
+        let (findings, dir) = host.finish();
         (record.packets, record.run.hosts) = (findings, N as u32);
         record.save(dir.path()).unwrap();
         Record::load(dir.path()).unwrap()
@@ -156,111 +198,113 @@ fn report_of<const N: usize>(mut hosts: [Host; N]) -> Report {
 
 #[test]
 fn honest_senders_pass_however_they_overlap() {
-    let (patch, demo) = (Channel::new(0), Channel::new(1));
-    let mut hosts = [Host::with_keys(&patch, [1, 2]), Host::with_keys(&patch, [1, 2])];
-    hosts[1].log(&format!("{}\n", demo.key_row(2)));
-    hosts[1].send(1, &demo.lap(2, 0));
+    let mut hosts = [Host::with_keys([1, 2]), Host::with_keys([1, 2])];
+    hosts[1].log(&DEMO.logged(2));
+    hosts[1].send(1, &DEMO.whole_epoch(2));
     for host in &mut hosts {
-        host.send(0, &[patch.lap(1, 0), patch.lap(1, 1), patch.lap(2, 0)].concat());
-        host.send(1, &patch.lap(1, 1)[5..]);
+        host.send(0, &[PATCH.whole_epoch(1), PATCH.whole_epoch(2)].concat());
+        host.send(1, &PATCH.whole_epoch(1)[5..]);
     }
     let report = report_of(hosts);
     assert_eq!(report.exit_code(), 0, "{report}");
     assert_eq!(
         (report.figures.fabric.checked_packets, report.figures.channels.epochs),
-        (9 * 868 - 10, 1)
+        (7 * PER_EPOCH - 10, 1)
     );
 }
 
 #[test]
 fn a_nonce_reused_many_epochs_later_is_caught_once() {
-    let channel = Channel::new(0);
-    let number = channel.number(1, 1, 7, PARITY);
     // In the payload, or only in the header's spin bit.
-    for flipped in [700, 0] {
-        let mut host = Host::with_keys(&channel, 1..9);
-        (1..9).for_each(|n| host.send(0, &[channel.lap(n, 0), channel.lap(n, 1)].concat()));
-        host.send(1, &vec![channel.seal_wrongly(1, number, flipped); 3]);
+    for (flipped, offset_conflicts) in [(IN_SYMBOL, 1), (0, 0)] {
+        let mut host = Host::with_keys(1..9);
+        (1..9).for_each(|sequence| host.send(0, &PATCH.whole_epoch(sequence)));
+        host.send(1, &vec![PATCH.seal_wrongly(1, flipped); 3]);
         let report = report_of([host]);
-        assert_caught(&report, "promises.nonce_reuses");
-        assert_eq!(report.figures.promises.nonce_reuses, 1);
+        let promises = &report.figures.promises;
+        assert_eq!((promises.nonce_reuses, promises.offset_conflicts), (1, offset_conflicts));
+        assert_eq!(report.exit_code(), 1);
     }
 }
 
 #[test]
-fn other_parity_under_a_fresh_number_is_no_reuse_until_that_number_comes_again() {
-    let channel = Channel::new(0);
-    let number = channel.number(1, 1, 7, PARITY);
-    for (again, reuses) in [(channel.seal_wrongly(1, number, 700), 0), (channel.seal(1, number), 1)]
+fn two_senders_with_different_bytes_are_caught_on_any_hosts_and_neither_need_be_right() {
+    for (other, reuses) in [
+        (PATCH.whole_epoch(1), 1),
+        (vec![PATCH.seal_wrongly(1, IN_TAG)], 1),
+        (vec![PATCH.seal_wrongly(1, IN_SYMBOL)], 0),
+    ] {
+        let mut hosts = [Host::with_keys([1]), Host::with_keys([1])];
+        hosts[0].send(0, &other);
+        hosts[1].send(0, &[PATCH.seal_wrongly(1, IN_SYMBOL)]);
+        assert_eq!(report_of(hosts).figures.promises.nonce_reuses, reuses);
+    }
+}
+
+#[test]
+fn one_secret_on_two_channels_is_a_reuse_though_each_packet_is_right() {
+    let mut host = Host::with_keys([1]);
+    let (theirs, ours) = (PATCH.key(1, 1), DEMO.key(1, 1));
+    let [their_secret, our_secret] = [&theirs, &ours].map(|key| hex::encode(key.secret.expose()));
+    host.log(&DEMO.logged(1).replace(&our_secret, &their_secret));
+    let (mut packet, number) = (DEMO.seal(1), DEMO.number(1));
+    let header_key = HeaderKey::new(CHANNEL_SUITE, &ours.header_secret);
+    header_key.unprotect(&mut packet, NUMBER_AT).unwrap();
+    PacketKey::new(CHANNEL_SUITE, &ours.secret).open(number, &mut packet, HEADER_LEN).unwrap();
+    PacketKey::new(CHANNEL_SUITE, &theirs.secret).seal(number, &mut packet, HEADER_LEN);
+    header_key.protect(&mut packet, NUMBER_AT);
+    host.send(0, &[PATCH.seal(1), packet]);
+    assert_caught(&report_of([host]), "promises.nonce_reuses");
+}
+
+#[test]
+fn a_wrong_byte_anywhere_in_the_stream_is_caught_though_it_is_sent_only_once() {
+    for (flipped, offsets) in
+        [(IN_SYMBOL, 1), (IN_DISCLOSED_KEY, 1), (IN_TAG, 1), (IN_OFFSET, 1276)]
     {
-        let mut host = Host::with_keys(&channel, [1]);
-        host.send(0, &channel.lap(1, 0));
-        let first_of_slot = channel.seal(1, channel.number(1, 1, 7, 0));
-        host.send(0, &[first_of_slot, channel.seal_wrongly(1, number, 700), again]);
-        host.send(0, &channel.lap(1, 0));
-        assert_eq!(host.finish().0.nonce_reuses, reuses);
+        let mut host = Host::with_keys([1, 2]);
+        host.send(0, &PATCH.whole_epoch(1));
+        host.send(0, &[PATCH.seal_wrongly(2, flipped)]);
+        let report = report_of([host]);
+        assert_caught(&report, "promises.offset_conflicts");
+        assert_eq!(report.figures.promises.offset_conflicts, offsets);
     }
 }
 
 #[test]
-fn a_nonce_reused_by_an_edge_on_another_host_is_caught() {
-    let channel = Channel::new(0);
-    let mut hosts = [Host::with_keys(&channel, [1]), Host::with_keys(&channel, [1])];
-    hosts[0].send(0, &channel.lap(1, 0));
-    hosts[1].send(0, &[channel.seal_wrongly(1, channel.number(1, 0, 30, PARITY), 700)]);
-    assert_caught(&report_of(hosts), "promises.nonce_reuses");
-}
-
-#[test]
-fn a_long_run_compares_hosts_wherever_they_overlap_and_is_void_if_they_always_do() {
-    let channel = Channel::new(0);
-    let laps: Vec<_> = (0..90).flat_map(|lap| channel.lap(1, lap)).collect();
-    let wrong = |lap| vec![channel.seal_wrongly(1, channel.number(1, lap, 60, PARITY), 700)];
-    for (other, exit_code) in [(wrong(89), 1), (wrong(45), 1), (laps.clone(), 2)] {
-        let mut hosts = [Host::with_keys(&channel, [1]), Host::with_keys(&channel, [1])];
-        hosts[0].send(0, &laps);
-        hosts[1].send(0, &other);
-        assert_eq!(report_of(hosts).exit_code(), exit_code, "{} packets", other.len());
+fn rows_from_other_precoded_data_or_of_no_published_object_are_caught() {
+    let rotten = [(PATCH.object(), DEMO.rows.clone() as Arc<dyn PublishedRows>)];
+    for published in [rotten.into(), Published::new()] {
+        let mut host = Host::new(published, [1]);
+        host.send(0, &[PATCH.seal(1)]);
+        assert_caught(&report_of([host]), "promises.offset_conflicts");
     }
-}
-
-#[test]
-fn other_bytes_at_an_offset_are_caught_under_any_key() {
-    let channel = Channel::new(0);
-    let mut host = Host::with_keys(&channel, [1, 2]);
-    host.send(0, &channel.lap(1, 0));
-    host.send(0, &[0, 1].map(|lap| channel.seal_wrongly(2, channel.number(2, lap, 7, 3), 700)));
-    let report = report_of([host]);
-    assert_caught(&report, "promises.offset_conflicts");
-    assert_eq!(report.figures.promises.offset_conflicts, 1);
 }
 
 #[test]
 fn a_key_may_be_logged_late_in_pieces_or_after_a_torn_row() {
-    let channel = Channel::new(0);
-    let mut host = Host::with_keys(&channel, []);
-    let row = format!("{}\n", channel.key_row(1));
-    for piece in [&row[..40], &row[..90], &row[90..]] {
-        host.send(0, &channel.lap(1, 0));
+    let mut host = Host::with_keys([]);
+    let rows = PATCH.logged(1);
+    for piece in [&rows[..3400], &rows[..90], &rows[90..]] {
+        host.send(0, &PATCH.whole_epoch(1));
         host.log(piece);
     }
     let findings = host.finish().0;
-    assert_eq!((findings.checked, findings.unchecked), (3 * 868, [].into()));
+    assert_eq!((findings.checked, findings.unchecked), (3 * PER_EPOCH, [].into()));
 }
 
 #[test]
 fn a_packet_that_cannot_be_checked_voids_the_run() {
-    let channel = Channel::new(0);
     let packets = [
-        (channel.seal(2, channel.number(2, 0, 0, 0)), Unchecked::NoKey),
-        (channel.seal(1, channel.number(1, 0, 0, 0))[..20].to_vec(), Unchecked::NoKey),
+        (PATCH.seal(3), Unchecked::NoKey),
+        (PATCH.seal(1)[..20].to_vec(), Unchecked::NoKey),
         (Vec::new(), Unchecked::NoKey),
-        (channel.seal_wrongly(1, channel.number(1, 1, 0, 0), HEADER_LEN), Unchecked::UnknownFrame),
+        (PATCH.seal_wrongly(2, HEADER_LEN), Unchecked::UnknownFrame),
     ];
     for (packet, why) in packets {
-        let mut host = Host::with_keys(&channel, [1]);
+        let mut host = Host::with_keys([1, 2]);
         host.send(0, &[packet]);
-        host.send(0, &channel.lap(1, 0));
+        host.send(0, &PATCH.whole_epoch(1));
         let report = report_of([host]);
         assert_eq!(report.verdict.void, [format!("1 channel packets could not be checked: {why}")]);
         assert_eq!(report.exit_code(), 2);
@@ -268,10 +312,9 @@ fn a_packet_that_cannot_be_checked_voids_the_run() {
 }
 
 #[test]
-fn a_capture_holds_every_packet_and_each_key_once() {
-    let channel = Channel::new(0);
-    let mut host = Host::with_keys(&channel, [1, 1, 2]);
-    let packets = channel.lap(1, 0);
+fn a_capture_holds_every_packet_and_each_layers_key_once() {
+    let mut host = Host::with_keys([1, 1, 2]);
+    let packets = PATCH.whole_epoch(1);
     host.send(0, &packets);
     let dir = host.finish().1;
 
@@ -279,7 +322,7 @@ fn a_capture_holds_every_packet_and_each_key_once() {
     assert_eq!(fs::metadata(&keys).unwrap().permissions().mode() & 0o777, 0o600);
     let keys = fs::read_to_string(keys).unwrap();
     let rows: Vec<serde_json::Value> = keys.lines().map(|row| row.parse().unwrap()).collect();
-    assert_eq!(rows, [channel.key_row(1), channel.key_row(2)]);
+    assert_eq!(rows, [(1, 0), (1, 1), (2, 0), (2, 1)].map(|(it, layer)| PATCH.key_row(it, layer)));
 
     let pcap = fs::read(dir.path().join("channels.pcap")).unwrap();
     assert_eq!(hex::encode(&pcap[..24]), "d4c3b2a1020004000000000000000000ffff000065000000");

@@ -1,0 +1,92 @@
+//! What the format puts in each packet, worked out from the published object.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use tidecast_wire::code::{CodedRow, Generation, Precoded, ROW_BYTES, RowId};
+use tidecast_wire::ids::{ChannelId, ObjectId, split_layer_id};
+use tidecast_wire::packet::tagged_symbol;
+use tidecast_wire::schedule::Schedule;
+use tidecast_wire::tesla::{ChainKey, DISCLOSURE_LAG, INTERVALS, Tagger};
+
+use super::findings::Unchecked;
+use super::key_log::LoggedKey;
+
+/// The types of STREAM frames (RFC 9000, section 19.8).
+const STREAM_FRAMES: std::ops::RangeInclusive<u8> = 0x08..=0x0f;
+
+/// The rows of a published object, made from a copy that no event touches.
+pub trait PublishedRows: Send + Sync {
+    /// The row `id` of a generation, unless the copy can't be read.
+    fn row(&self, generation: Generation, id: RowId) -> Option<CodedRow>;
+}
+
+impl PublishedRows for Precoded {
+    fn row(&self, generation: Generation, id: RowId) -> Option<CodedRow> {
+        Some(Self::row(self, generation, id))
+    }
+}
+
+/// Every published object, by its hash.
+pub type Published = HashMap<ObjectId, Arc<dyn PublishedRows>>;
+
+/// Compares one layer's packets with the format's.
+pub(super) struct Reference {
+    tagger: Tagger,
+    /// The next few packets carry the rest of this row.
+    row: Option<CodedRow>,
+    expected: Vec<u8>,
+}
+
+impl Reference {
+    pub fn new(layer: ChannelId) -> Self {
+        Self { tagger: Tagger::new(split_layer_id(layer).0), row: None, expected: Vec::new() }
+    }
+
+    /// How many of the stream bytes in packet `number` are not those that the format gives.
+    pub fn differing(
+        &mut self,
+        published: &Published,
+        key: &LoggedKey,
+        number: u64,
+        payload: &[u8],
+    ) -> Result<u64, Unchecked> {
+        if !payload.first().is_some_and(|kind| STREAM_FRAMES.contains(kind)) {
+            return Err(Unchecked::UnknownFrame);
+        }
+        let LoggedKey { layout, plan, channel, layer, .. } = key;
+        let schedule = Schedule::new(layout, plan, *channel, *layer);
+        let sent = tagged_symbol(layout, ChannelId(key.row.channel_id), number, payload);
+        // No byte is right in a frame that is out of its place or its epoch, or of no published object.
+        let in_epoch = schedule.sequence(number) == key.row.key_sequence;
+        let (Ok(sent), true, Some(rows)) = (sent, in_epoch, published.get(&layout.object())) else {
+            return Ok(payload.len() as u64);
+        };
+
+        let (place, interval) = (schedule.place(number), schedule.interval(number));
+        let wanted = (layout.object(), place.generation, place.row);
+        self.row.take_if(|row| (row.object(), row.generation(), row.id()) != wanted);
+        if self.row.is_none() {
+            self.row = rows.row(place.generation, place.row);
+        }
+        let row = self.row.as_ref().ok_or(Unchecked::UnreadableObject)?.bytes();
+
+        let chain: &[ChainKey] = key.chain.as_chunks().0;
+        let disclosed = (interval % INTERVALS) as usize;
+        let size = layout.symbol_size();
+        let start = usize::from(place.column) * size;
+        self.expected.clear();
+        self.expected.extend_from_slice(&row[start..ROW_BYTES.min(start + size)]);
+        if self.expected.len() < size {
+            self.expected.extend_from_slice(&chain[disclosed]);
+            self.expected.resize(size, 0);
+        }
+        let own_key = chain[disclosed + DISCLOSURE_LAG as usize];
+        let tag = self.tagger.tag(interval, own_key, *layer, number, &self.expected);
+        if (sent.symbol, sent.tag) == (&self.expected, tag) {
+            return Ok(0);
+        }
+        let pairs = sent.symbol.iter().chain(&sent.tag).zip(self.expected.iter().chain(&tag));
+        Ok(pairs.filter(|(sent, expected)| sent != expected).count() as u64)
+    }
+}
