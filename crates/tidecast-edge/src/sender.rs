@@ -9,8 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidecast_net::{Socket, now};
 use tidecast_sender::{ChannelOutput, ChannelSender, Transmitter, Unsent};
+use tidecast_wire::catalogue::Epoch;
+use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::ids::EdgeId;
-use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::time::Time;
 use tokio::sync::mpsc;
 
@@ -64,10 +65,6 @@ pub(crate) fn run_transmitter(
         let moment = view.moment();
         socket.lease_checked = moment.now;
         let due = transmitter.run(moment, &mut disk, &mut socket);
-        if socket.is_stale() {
-            socket.sockets.iter_mut().for_each(|(socket, _)| socket.discard());
-        }
-        socket.sockets.iter_mut().for_each(|(socket, _)| socket.flush());
         sleep(Transmitter::wake_time(moment.now, due) - now());
     }
 }
@@ -111,7 +108,14 @@ impl ChannelOutput for ChannelSocket {
         Err(Unsent { packets: failed as usize, cause })
     }
 
-    fn key_in_use(&mut self, key: ChannelKey) {
-        self.key_log.iter_mut().for_each(|log| log.note(&key));
+    fn flush(&mut self) {
+        if self.is_stale() {
+            self.sockets.iter_mut().for_each(|(socket, _)| socket.discard());
+        }
+        self.sockets.iter_mut().for_each(|(socket, _)| socket.flush());
+    }
+
+    fn key_in_use(&mut self, descriptor: &Descriptor, epoch: &Epoch) {
+        self.key_log.iter_mut().for_each(|log| log.note(descriptor, epoch));
     }
 }

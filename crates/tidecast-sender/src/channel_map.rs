@@ -18,7 +18,7 @@ pub(super) struct ChannelMap {
 
 impl ChannelMap {
     pub fn new(title: &Arc<Title>) -> Self {
-        let channels = 0..title.stripes.len() as ChannelIndex;
+        let channels = 0..title.plan.channels.len() as ChannelIndex;
         let descriptors = channels.map(|channel| Descriptor::new(title, channel)).collect();
         Self { title: title.clone(), descriptors }
     }
@@ -27,7 +27,7 @@ impl ChannelMap {
         &self.descriptors[usize::from(channel)]
     }
 
-    /// Where the channel goes, when it comes from an address like `source`.
+    /// Where the channel's first layer goes, when it comes from an address like `source`.
     pub fn group(&self, channel: ChannelIndex, source: IpAddr) -> SocketAddr {
         SocketAddr::new(self.title.group(channel, source), CHANNEL_PORT)
     }

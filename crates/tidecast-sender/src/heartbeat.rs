@@ -7,16 +7,14 @@ use std::net::IpAddr;
 
 use minicbor::{Decode, Encode};
 
-use crate::links::{LinkUsage, TitleUsage};
+use crate::links::LinkItem;
 use crate::reach::Reach;
-use tidecast_wire::companion::Protection;
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
-use tidecast_wire::network_map::LinkIndex;
 use tidecast_wire::tagged;
 use tidecast_wire::varint::{Reader, WireError};
 
 /// The major version, which rises only with a change that an older edge can't skip.
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// The longest heartbeat.
 pub const MAX_LEN: usize = 1100;
 
@@ -33,7 +31,7 @@ pub enum Item {
         /// The edges that it hears.
         #[n(1)]
         hears: Vec<EdgeId>,
-        /// Titles that it can't send, as it lacks the object.
+        /// Titles that it can't send, as it has not precoded the object.
         #[n(2)]
         lacks: Vec<u32>,
         /// How many consoles it has.
@@ -48,33 +46,13 @@ pub enum Item {
         /// The share of its sending time that it has missed.
         #[cbor(n(6), default)]
         missed_percent: u8,
+        /// Whether consoles have lately found its channels silent, and none has heard them.
+        #[cbor(n(7), default)]
+        unheard: bool,
     },
     /// Its consoles below a link.
     #[n(1)]
-    Link {
-        /// The digest of the map that the link is in.
-        #[n(0)]
-        map: u32,
-        /// The link.
-        #[n(1)]
-        link: LinkIndex,
-        /// What they ask of it.
-        #[n(2)]
-        usage: LinkUsage,
-    },
-    /// Its consoles of a title.
-    #[n(2)]
-    Receivers {
-        /// The title.
-        #[n(0)]
-        title: u32,
-        /// How many.
-        #[n(1)]
-        count: u32,
-        /// Member-seconds since the last heartbeat, by source symbols lost in a block.
-        #[n(2)]
-        losses: Vec<f32>,
-    },
+    Link(#[n(0)] LinkItem),
     /// Its members of a channel.
     #[n(3)]
     Members {
@@ -84,9 +62,9 @@ pub enum Item {
         /// The channel.
         #[n(1)]
         channel: ChannelIndex,
-        /// How many.
+        /// How many of its first layers any of them may use. It is 0 if there are no members.
         #[n(2)]
-        count: u32,
+        layers: u8,
     },
     /// It is sending a channel.
     #[n(4)]
@@ -100,31 +78,15 @@ pub enum Item {
         /// Rises each time that an edge starts sending the channel. The highest keeps it.
         #[n(2)]
         term: u32,
-        /// The next packet number.
+        /// How many layers it is sending.
         #[n(3)]
-        next: u64,
+        layers: u8,
         /// The edge that is to take over.
         #[n(4)]
         standby: Option<EdgeId>,
         /// Whether it has stopped, so that the standby should take over now.
         #[cbor(n(5), default)]
         released: bool,
-    },
-    /// More of its members turned out to be short of a block.
-    #[n(5)]
-    Short {
-        /// The title.
-        #[n(0)]
-        title: u32,
-        /// The channel.
-        #[n(1)]
-        channel: ChannelIndex,
-        /// The packet number up to which they need parity.
-        #[n(2)]
-        number: u64,
-        /// How many.
-        #[n(3)]
-        count: u32,
     },
     /// A member's connection ended while it was on a channel.
     #[n(6)]
@@ -136,32 +98,6 @@ pub enum Item {
         #[n(1)]
         channel: ChannelIndex,
     },
-    /// Its consoles of one title below a link.
-    #[n(7)]
-    LinkTitle {
-        /// The digest of the map that the link is in.
-        #[n(0)]
-        map: u32,
-        /// The link.
-        #[n(1)]
-        link: LinkIndex,
-        /// The title. Bit 31 is set for its consoles on the added IPv6 stack.
-        #[n(2)]
-        title: u32,
-        /// What they ask of it.
-        #[n(3)]
-        usage: TitleUsage,
-    },
-    /// Some of its members of a title want these companions of their channels.
-    #[n(8)]
-    Protected {
-        /// The title.
-        #[n(0)]
-        title: u32,
-        /// The companions.
-        #[n(1)]
-        protection: Protection,
-    },
     /// Whether an edge's channels have reached its consoles, since it last said.
     #[n(9)]
     Reach {
@@ -172,6 +108,18 @@ pub enum Item {
         #[n(1)]
         reach: Reach,
     },
+}
+
+impl Item {
+    /// The title and channel that it is about, if any.
+    pub fn subject(&self) -> Option<(u32, ChannelIndex)> {
+        match *self {
+            Self::Members { title, channel, .. }
+            | Self::Sending { title, channel, .. }
+            | Self::Abandoned { title, channel } => Some((title, channel)),
+            Self::Edge { .. } | Self::Link(_) | Self::Reach { .. } => None,
+        }
+    }
 }
 
 /// Packs items into as few heartbeats as hold them.
@@ -216,7 +164,7 @@ mod tests {
         #[cbor(map)]
         enum Later {
             #[n(3)]
-            Members(#[n(0)] u32, #[n(1)] u16, #[n(2)] u32, #[n(900)] String),
+            Members(#[n(0)] u32, #[n(1)] u16, #[n(2)] u8, #[n(900)] String),
             #[n(900)]
             Relay(#[n(0)] Vec<f64>),
         }
@@ -224,17 +172,17 @@ mod tests {
         tagged::put(&mut heartbeat, &Later::Relay(vec![0.5]));
         tagged::put(&mut heartbeat, &Later::Members(1, 2, 3, "north".into()));
         let items = decode(&heartbeat).unwrap();
-        assert!(matches!(items[..], [Item::Members { title: 1, channel: 2, count: 3, .. }]));
+        assert!(matches!(items[..], [Item::Members { title: 1, channel: 2, layers: 3 }]));
     }
 
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
         #[test]
-        fn items_survive_being_split_over_heartbeats(claims: Vec<(u32, u16, u32, u64, Option<u16>, bool)>) {
+        fn items_survive_being_split_over_heartbeats(claims: Vec<(u32, u16, u32, u8, Option<u16>, bool)>) {
             let items: Vec<_> = claims
                 .into_iter()
-                .map(|(title, channel, term, next, standby, released)| Item::Sending { title, channel, term, next, standby: standby.map(EdgeId), released })
+                .map(|(title, channel, term, layers, standby, released)| Item::Sending { title, channel, term, layers, standby: standby.map(EdgeId), released })
                 .collect();
             let heartbeats = encode(&items);
             prop_assert!(heartbeats.iter().all(|heartbeat| heartbeat.len() <= MAX_LEN));

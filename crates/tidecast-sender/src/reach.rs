@@ -1,92 +1,106 @@
 //! Finds an edge whose channel packets leave its interface and reach no console.
 //!
-//! Only consoles can show that. One that leaves a silent channel may be at fault itself, so it
-//! counts against the channel's sender only while it goes on receiving from other edges. A block
-//! that any console acknowledges clears the sender, so a liar can't accuse an edge that has members.
+//! Only consoles can show that, and one that hears nothing may be at fault itself. So an edge that
+//! some console can't hear, and none can, is at first only *unheard*: it passes its channels on,
+//! which costs nobody anything. It is to blame once those consoles hear the next sender. A packet
+//! that any console acknowledges clears it, so a liar can't accuse an edge that has members.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
+use tidecast_wire::message::{CALM_REPORTS, PROMPT_REPORTS};
 use tidecast_wire::time::Time;
 
-/// One silent channel may be a group too many for the gateway.
-const SILENT_CHANNELS: u8 = 2;
-/// A console acknowledges a block within this long.
-const ACK_LAG: Duration = Duration::from_secs(3);
-/// A console's silences are forgotten after this long, and so are consoles that miss an edge.
-const MEMORY: Duration = Duration::from_secs(30);
-/// How many consoles must miss an edge.
+/// The longest that a report takes to reach the sender through the console's edge.
+const RELAY: Duration = Duration::from_millis(600);
+/// A console that hears a channel says so within this long.
+const ACK_LAG: Duration = CALM_REPORTS.saturating_add(RELAY);
+/// So does one that has just begun to, within this long.
+const FIRST_ACK_LAG: Duration = PROMPT_REPORTS.saturating_add(RELAY);
+/// How long an edge stays unheard. Homes with no multicast can cause this, so it is short.
+const SUSPECTED: Duration = Duration::from_secs(60);
+/// How long it does once a console has heard its successor. Each new try costs a silence.
+const MISSED: Duration = Duration::from_secs(600);
+/// How many consoles must miss an edge before the operator is told.
 const CONSOLES: u32 = 3;
 
 /// What consoles have shown of one edge's channels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(map)]
 pub struct Reach {
-    /// Whether any acknowledged a block.
+    /// Whether any acknowledged a packet.
     #[cbor(n(0), default)]
     pub heard: bool,
-    /// How many found them silent, while they received from other edges.
+    /// How many found them silent, and then heard the next sender at once.
     #[cbor(n(1), default)]
     pub missed_by: u32,
+    /// Whether any found them silent.
+    #[cbor(n(2), default)]
+    pub silent: bool,
 }
 
-/// The senders whose channels one console has found silent.
+/// The sender that one console last found silent, and when.
 #[derive(Default)]
-pub(crate) struct SilentSenders(Vec<SilentSender>);
-
-struct SilentSender {
-    source: IpAddr,
-    since: Time,
-    channels: u8,
-    counted: bool,
-}
+pub(crate) struct SilentSenders(Option<(IpAddr, Time)>);
 
 /// What the fleet's consoles have shown of this edge's own channels.
 #[derive(Default)]
 pub(crate) struct OwnReach {
-    /// When the first console missed it since any heard it, and how many have.
-    missed: Option<(Time, u32)>,
+    /// Until when the last acknowledgement shows that it is heard.
+    heard_until: Time,
+    doubt: Option<Doubt>,
+}
+
+/// A run of reports of silence, with no acknowledgement among them.
+struct Doubt {
+    /// The time in which it makes the edge unheard.
+    from: Time,
+    until: Time,
+    missed_by: u32,
 }
 
 impl SilentSenders {
-    /// Notes that the console left a channel of `source` because nothing came.
-    pub fn note_silence(&mut self, now: Time, source: IpAddr) {
-        self.0.retain(|sender| now - sender.since < MEMORY);
-        match self.0.iter_mut().find(|sender| sender.source == source) {
-            Some(sender) => sender.channels = sender.channels.saturating_add(1),
-            None => self.0.push(SilentSender { source, since: now, channels: 1, counted: false }),
-        }
+    /// Notes that the console hears nothing of a channel that `source` sends.
+    pub fn note_silence(&mut self, now: Time, source: IpAddr, reach: &mut BTreeMap<IpAddr, Reach>) {
+        reach.entry(source).or_default().silent = true;
+        self.0 = Some((source, now));
     }
 
-    /// Notes that the console has a block from `source`, and adds what that shows to `reach`.
+    /// Notes that the console has acknowledged a packet of a channel that `source` sends.
     pub fn note_block(&mut self, now: Time, source: IpAddr, reach: &mut BTreeMap<IpAddr, Reach>) {
         reach.entry(source).or_default().heard = true;
-        self.0.retain(|sender| sender.source != source && now - sender.since < MEMORY);
-        for sender in &mut self.0 {
-            let is_missed = sender.channels >= SILENT_CHANNELS && now - sender.since > ACK_LAG;
-            if is_missed && !std::mem::replace(&mut sender.counted, true) {
-                reach.entry(sender.source).or_default().missed_by += 1;
-            }
+        let missed = self.0.take().filter(|(silent, at)| *silent != source && now - *at < SUSPECTED);
+        if let Some((missed, _)) = missed {
+            reach.entry(missed).or_default().missed_by += 1;
         }
     }
 }
 
 impl OwnReach {
-    pub fn hear(&mut self, now: Time, Reach { heard, missed_by }: Reach) {
-        self.missed.take_if(|(since, _)| heard || now - *since > MEMORY);
-        if !heard && missed_by > 0 {
-            let (_, consoles) = self.missed.get_or_insert((now, 0));
-            *consoles = consoles.saturating_add(missed_by);
+    pub fn hear(&mut self, now: Time, Reach { heard, missed_by, silent }: Reach) {
+        self.doubt.take_if(|doubt| heard || now >= doubt.until);
+        if heard {
+            self.heard_until = now + ACK_LAG;
+        } else if silent && self.doubt.is_none() {
+            let from = self.heard_until.max(now + FIRST_ACK_LAG);
+            self.doubt = Some(Doubt { from, until: from + SUSPECTED, missed_by: 0 });
+        }
+        if let Some(doubt) = self.doubt.as_mut().filter(|doubt| missed_by > 0 && now >= doubt.from) {
+            (doubt.until, doubt.missed_by) = (now + MISSED, doubt.missed_by.saturating_add(missed_by));
         }
     }
 
-    /// How many consoles miss this edge, once they show that it reaches none. It then counts afresh.
-    pub fn take_verdict(&mut self, now: Time) -> Option<u32> {
-        let is_shown =
-            |(since, consoles): &mut (Time, u32)| *consoles >= CONSOLES && now - *since > ACK_LAG;
-        self.missed.take_if(is_shown).map(|(_, consoles)| consoles)
+    /// Whether other edges should send its channels.
+    pub fn is_unheard(&self, now: Time) -> bool {
+        self.doubt.as_ref().is_some_and(|doubt| (doubt.from..doubt.until).contains(&now))
+    }
+
+    /// How many consoles have missed it, if they are enough to show that it reaches none.
+    pub fn missed_by(&self, now: Time) -> Option<u32> {
+        let doubt = self.doubt.as_ref().filter(|_| self.is_unheard(now))?;
+        (doubt.missed_by >= CONSOLES).then_some(doubt.missed_by)
     }
 }
 
@@ -96,40 +110,48 @@ mod tests {
 
     const SUSPECT: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1));
     const OTHER: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 2));
+    const SILENT: Reach = Reach { heard: false, missed_by: 0, silent: true };
+    const HEARD: Reach = Reach { heard: true, missed_by: 0, silent: false };
 
     fn at(seconds: u64) -> Time {
         Time(Duration::from_secs(seconds))
     }
 
-    /// How often a console counts against the suspect, after its silences and then its blocks.
-    fn missed_by(silences: u8, blocks: &[(u64, IpAddr)]) -> u32 {
+    /// How often a console counts against the suspect, after its silences and then its packets.
+    fn missed_by(silences: &[IpAddr], packets: &[IpAddr]) -> u32 {
         let (mut console, mut reach) = (SilentSenders::default(), BTreeMap::new());
-        (0..silences).for_each(|_| console.note_silence(at(0), SUSPECT));
-        blocks.iter().for_each(|(second, from)| console.note_block(at(*second), *from, &mut reach));
-        reach.get(&SUSPECT).map_or(0, |reach| reach.missed_by)
+        silences.iter().for_each(|from| console.note_silence(at(0), *from, &mut reach));
+        packets.iter().for_each(|from| console.note_block(at(2), *from, &mut reach));
+        reach[&SUSPECT].missed_by
     }
 
     #[test]
-    fn a_console_counts_once_and_only_while_it_receives_from_others() {
-        assert_eq!(missed_by(9, &[(4, OTHER), (6, OTHER)]), 1);
-        assert_eq!(missed_by(9, &[]), 0, "a home with no multicast");
-        assert_eq!(missed_by(9, &[(2, OTHER)]), 0, "a line that has just failed");
-        assert_eq!(missed_by(1, &[(4, OTHER)]), 0, "a gateway at its limit");
-        assert_eq!(missed_by(9, &[(2, SUSPECT), (4, OTHER)]), 0, "a passing fault");
+    fn a_console_counts_once_and_only_if_it_hears_the_next_sender_at_once() {
+        assert_eq!(missed_by(&[SUSPECT, SUSPECT], &[OTHER, OTHER]), 1);
+        assert_eq!(missed_by(&[SUSPECT, OTHER], &[]), 0, "a home with no multicast");
+        assert_eq!(missed_by(&[SUSPECT, OTHER], &[OTHER]), 0, "a line that was down");
+        assert_eq!(missed_by(&[SUSPECT], &[SUSPECT, OTHER]), 0, "a passing fault");
     }
 
     #[test]
     fn one_console_that_hears_an_edge_outweighs_any_that_miss_it() {
-        let verdict = |missed_by, heard| {
+        let mut own = OwnReach::default();
+        for second in 0..100 {
+            let accusers = Reach { missed_by: 900, ..SILENT };
+            own.hear(at(second), if second % 5 == 0 { HEARD } else { accusers });
+            assert_eq!((own.is_unheard(at(second)), own.missed_by(at(second))), (false, None));
+        }
+    }
+
+    #[test]
+    fn silence_alone_makes_an_edge_unheard_for_a_minute_and_only_a_successor_convicts_it() {
+        let after = |missed_by| {
             let mut own = OwnReach::default();
-            own.hear(at(0), Reach { heard: false, missed_by });
-            assert_eq!(own.take_verdict(at(2)), None);
-            own.hear(at(2), Reach { heard, missed_by: 0 });
-            own.take_verdict(at(4))
+            own.hear(at(0), SILENT);
+            assert_eq!([2, 3].map(|second| own.is_unheard(at(second))), [false, true]);
+            own.hear(at(5), Reach { missed_by, ..Reach::default() });
+            (own.is_unheard(at(70)), own.missed_by(at(6)))
         };
-        assert_eq!(
-            [verdict(3, false), verdict(2, false), verdict(900, true)],
-            [Some(3), None, None]
-        );
+        assert_eq!([0, 2, 3].map(after), [(false, None), (true, None), (true, Some(3))]);
     }
 }

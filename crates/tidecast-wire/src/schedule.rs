@@ -66,6 +66,11 @@ impl Schedule {
         number / self.packets
     }
 
+    /// How many packets each epoch has.
+    pub fn packets(&self) -> u64 {
+        self.packets
+    }
+
     /// The packets of an epoch.
     pub fn numbers(&self, sequence: u64) -> Range<u64> {
         let first = sequence.saturating_mul(self.packets);

@@ -16,6 +16,8 @@ pub(super) struct Candidate {
     pub source: IpAddr,
     /// An impaired edge ranks after all that are not.
     pub impaired: bool,
+    /// Among the rest, so does one that is [unheard](crate::reach).
+    pub unheard: bool,
 }
 
 pub(super) struct Candidates {
@@ -29,7 +31,7 @@ pub(super) struct Candidates {
 
 impl Candidates {
     pub fn new(title: &Title, all: Vec<Candidate>, absent: Vec<Candidate>) -> Self {
-        let rankings = vec![OnceLock::new(); title.stripes.len()];
+        let rankings = vec![OnceLock::new(); title.plan.channels.len()];
         Self { title: title.number, all, absent, rankings }
     }
 
@@ -44,7 +46,7 @@ impl Candidates {
     }
 
     fn rank(&self, channel: ChannelIndex, mut edges: Vec<Candidate>) -> Vec<Candidate> {
-        edges.sort_by_key(|c| (c.impaired, Reverse(weight(self.title, channel, c.edge))));
+        edges.sort_by_key(|c| (c.impaired, c.unheard, Reverse(weight(self.title, channel, c.edge))));
         edges
     }
 }

@@ -26,13 +26,15 @@ use tidecast_wire::time::Time;
 const BEAT: Duration = Duration::from_millis(100);
 /// The least time between heartbeats, and between reviews of who sends what.
 const REVIEW: Duration = Duration::from_millis(10);
-/// How often counts of members are repeated.
+/// How often an edge repeats what its members may use.
 const REFRESH: Duration = Duration::from_millis(500);
 /// An edge that is cut off and has no next key lets its members go this long before the switch,
 /// so that they can get one elsewhere.
 const LAST_CALL: Duration = Duration::from_secs(3);
 /// Titles that a heartbeat can name as lacking. An edge that lacks more is not ready.
 const MAX_LACKING: usize = 64;
+/// Titles whose reference digests are checked in one review, which must not look like a freeze.
+const CHECKS_AT_ONCE: usize = 8;
 
 /// Decides which channels this edge sends, and keeps the session tables' fleet view current.
 pub struct ChannelSender {
@@ -60,7 +62,7 @@ impl ChannelSender {
     pub fn new(me: EdgeId, sources: &[IpAddr], shared: Arc<SharedState>) -> (Self, Transmitter) {
         let mut channel_sender = Self {
             me,
-            links: LinkReview::new(me, &shared),
+            links: LinkReview::new(me, shared.fleet_view().links.clone()),
             shared,
             peers: Peers::new(me),
             transmitters: Transmitters::default(),
@@ -122,25 +124,20 @@ impl ChannelSender {
 
     fn hear_item(&mut self, now: Time, from: EdgeId, item: Item) {
         match item {
-            Item::Edge { ready, hears, lacks, connections, vouches, impaired, missed_percent } => {
+            Item::Edge { ready, hears, lacks, connections, vouches, impaired, missed_percent, unheard } => {
                 let (hears_me, standing) =
-                    (hears.contains(&self.me), Standing { impaired, missed_percent });
+                    (hears.contains(&self.me), Standing { impaired, missed_percent, unheard });
                 self.peers.hear(
                     from,
                     Peer { heard: now, hears_me, ready, standing, lacks, vouches, connections },
                 );
             }
-            Item::Link { .. } | Item::LinkTitle { .. } => self.links.hear(now, from, &item),
+            Item::Link(item) => self.links.hear(now, from, &item),
             Item::Reach { source, reach } => {
                 let own = self.sources.iter_mut().filter(|(own, _)| *own == source);
                 own.for_each(|(_, own)| own.hear(now, reach));
             }
-            Item::Receivers { title, .. }
-            | Item::Protected { title, .. }
-            | Item::Members { title, .. }
-            | Item::Abandoned { title, .. }
-            | Item::Sending { title, .. }
-            | Item::Short { title, .. } => {
+            Item::Members { title, .. } | Item::Abandoned { title, .. } | Item::Sending { title, .. } => {
                 if let Some(title_state) = self.title_states.get_mut(&title) {
                     title_state.hear(now, from, &item);
                 }
@@ -161,15 +158,15 @@ impl ChannelSender {
         }
         self.peers.review(moment);
         self.fitness.review(now, elapsed, self.transmitters.renew(now), &self.shared.stats.faults);
-        for consoles in self.sources.iter_mut().filter_map(|(_, own)| own.take_verdict(now)) {
-            self.fitness.note_unreached(now, consoles, &self.shared.stats.faults);
-        }
+        self.fitness.review_reach(now, &self.sources, &self.shared.stats.faults);
 
         let beat = now >= self.next_beat;
         if beat {
             self.next_beat = now + BEAT;
             self.follow_catalogue(moment, blocks);
         }
+        let unchecked = self.title_states.values_mut().filter(|title| title.is_unchecked());
+        unchecked.take(CHECKS_AT_ONCE).for_each(TitleState::check_reference);
         let mut demand_items = Vec::new();
         self.gather_demand(now, beat, &mut demand_items);
         let lacks = self.title_states.iter().filter(|(_, title_state)| !title_state.is_sendable());
@@ -186,7 +183,7 @@ impl ChannelSender {
         self.handovers += u64::from(moved);
         self.has_ranked |= beat && self.peers.is_certain();
         if beat {
-            let Standing { impaired, missed_percent } = self.fitness.standing();
+            let Standing { impaired, missed_percent, unheard } = self.fitness.standing();
             let (hears, vouches) = (self.peers.hears(), self.peers.vouches(now));
             let connections = self.shared.stats.connections.get();
             items.push(Item::Edge {
@@ -197,10 +194,10 @@ impl ChannelSender {
                 vouches,
                 impaired,
                 missed_percent,
+                unheard,
             });
-            let busy = self.title_states.values_mut().filter(|title| !title.is_quiet(now));
-            busy.for_each(|title| title.take_stock((now, moment.fleet_now.unwrap_or_default())));
-            self.links.run(moment, self.peers.is_certain(), &self.shared, &mut demand_items);
+            let links = self.links.run(moment, self.peers.is_certain());
+            demand_items.extend(links.into_iter().map(Item::Link));
         }
         if beat || moved {
             self.publish_fleet_view(moment);
@@ -217,7 +214,7 @@ impl ChannelSender {
             }
             let title_state = self.title_states.entry(title.number);
             let title_state = title_state.or_insert_with(|| TitleState::new(moment.now, title));
-            title_state.held = blocks.holds(&title.layout);
+            title_state.precoded = title.plan.channels.is_empty() || blocks.can_send(&title.layout);
         }
     }
 
@@ -243,7 +240,7 @@ impl ChannelSender {
         demand.titles.retain(|title, demand| {
             if let Some(title_state) = self.title_states.get_mut(title) {
                 let first = items.len();
-                title_state.tell_demand(now, demand, refresh, items);
+                title_state.tell_demand(demand, refresh, items);
                 items[first..].iter().for_each(|item| title_state.hear(now, self.me, item));
             }
             demand.receivers > 0
@@ -274,23 +271,20 @@ impl ChannelSender {
                 let (mut candidates, mut absent) = (Vec::new(), Vec::new());
                 for (&edge, address) in &moment.catalogue.edges {
                     let standing = candidacy(edge);
-                    let impaired = standing.is_some_and(|standing| standing.impaired);
+                    let Standing { impaired, unheard, .. } = standing.unwrap_or_default();
                     let list = if standing.is_some() { &mut candidates } else { &mut absent };
-                    list.push(Candidate { edge, source: address.ip(), impaired });
+                    list.push(Candidate { edge, source: address.ip(), impaired, unheard });
                 }
                 title_state.set_candidates(candidates, absent);
             }
             let review = Review {
                 now,
-                fleet_now: moment.fleet_now.unwrap_or_default(),
-                beat,
                 me,
                 can_send: can_send && sendable,
                 peers,
                 candidacy: &candidacy,
                 own_standing,
                 channel_map: &title_state.channel_map.clone(),
-                parity: title_state.parity,
                 transmitters: &self.transmitters,
             };
             let changes = title_state.review(&review);
@@ -313,7 +307,6 @@ impl ChannelSender {
         let keys_end = moment.catalogue.epochs.last().map(|epoch| epoch.end).unwrap_or_default();
         let keys_run_out = moment.fleet_now.is_none_or(|now| now + LAST_CALL >= keys_end);
         let own_load = (self.me, self.shared.stats.connections.get());
-        let titles = || self.title_states.iter();
         self.shared.publish(FleetView {
             in_touch: !cut_off && self.has_ranked,
             keeps_members: !(cut_off && (self.peers.is_left_out() || keys_run_out)),
@@ -324,10 +317,7 @@ impl ChannelSender {
                 me: Some(self.me),
                 connections: self.peers.loads().chain([own_load]).collect(),
             },
-            channel_statuses: titles()
-                .map(|(title, t)| (*title, t.channel_status.clone()))
-                .collect(),
-            sources: titles().map(|(title, t)| (*title, t.sources.clone())).collect(),
+            sources: self.title_states.iter().map(|(title, t)| (*title, t.sources.clone())).collect(),
             handovers: self.handovers,
         });
     }

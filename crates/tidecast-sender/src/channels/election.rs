@@ -5,54 +5,41 @@
 //! standby, the first of the other candidates. Members are joined for those two. The channel moves
 //! only when the sender releases it or its claims stop, and then to the standby if that is able.
 //!
-//! A sender releases a channel when it can't send, when it is impaired and the standby is better
-//! off, or when the standby outranks it, as an added or restarted edge does on its share.
+//! A sender releases a channel when it can't send, when it is impaired or unheard and the standby
+//! is better off, or when the standby outranks it, as an added or restarted edge does on its share.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
+use super::audience::Audience;
 use super::candidates::Candidate;
-use super::carousel::Carousel;
 use super::fitness::Standing;
 use super::peers::{Peers, SILENCE};
-use super::transmitter::Transmitters;
+use super::transmitter::{Transmission, Transmitters};
 use crate::channel_map::ChannelMap;
-use crate::shared::lock;
 use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
-use tidecast_wire::numbering::Numbering;
-use tidecast_wire::position;
-use tidecast_wire::time::{FleetTime, Time};
+use tidecast_wire::time::Time;
 
-/// How long a silent edge's members still count. They are finding another edge meanwhile.
-pub(super) const ORPHAN_GRACE: Duration = Duration::from_secs(8);
-/// How long a channel runs on after its last member has left.
-const LINGER: Duration = Duration::from_millis(100);
-/// How long it does when that member only lost its connection, and still has a key.
-const ABANDONED_LINGER: Duration = EPOCH_LENGTH;
 /// For this long after a claim, the channel is its standby's to take.
 const SUCCESSION: Duration = SILENCE.saturating_mul(2);
-/// A standby resumes exactly where a claim this recent left off.
-const RESUMABLE: Duration = Duration::from_secs(2);
+/// To start a channel that another edge claimed this lately counts as a takeover.
+const TAKEOVER: Duration = Duration::from_secs(2);
 /// A standby that outranks the sender waits this long. By then it has shown itself steady, and
 /// every member has learnt of it along with a key.
 const SETTLE: Duration = EPOCH_LENGTH.saturating_add(Duration::from_secs(5));
-/// The longest that a claim usually takes to be heard.
-const HEARING: Duration = Duration::from_millis(10);
 /// Another edge must look better off for this long, which is time for it to report the same trouble.
 const CONFIRM: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub(super) struct Election {
-    members: BTreeMap<EdgeId, (u32, Time)>,
-    wanted_until: Time,
+    pub audience: Audience,
     claim: Option<Claim>,
     /// Since when this edge, as the sender, has had its present standby.
     standby_since: Time,
     /// Since when that standby has been better off.
     worse_since: Option<Time>,
-    pub carousel: Option<Arc<Mutex<Carousel>>>,
+    pub transmission: Option<Arc<Transmission>>,
 }
 
 /// The latest word from whoever sends the channel, this edge included.
@@ -60,7 +47,7 @@ pub(super) struct Election {
 pub(super) struct Claim {
     pub edge: EdgeId,
     pub term: u32,
-    pub next: u64,
+    pub layers: u8,
     pub standby: Option<EdgeId>,
     /// Whether the edge has stopped, for its standby to go on.
     pub released: bool,
@@ -70,9 +57,6 @@ pub(super) struct Claim {
 /// What a title's elections are reviewed against.
 pub(super) struct Review<'a> {
     pub now: Time,
-    pub fleet_now: FleetTime,
-    /// Whether this review makes a heartbeat. The nine between two such do only what is pressing.
-    pub beat: bool,
     pub me: EdgeId,
     /// Whether this edge may go on with a channel that it has.
     pub can_send: bool,
@@ -81,7 +65,6 @@ pub(super) struct Review<'a> {
     pub candidacy: &'a dyn Fn(EdgeId) -> Option<Standing>,
     pub own_standing: Standing,
     pub channel_map: &'a Arc<ChannelMap>,
-    pub parity: u8,
     pub transmitters: &'a Transmitters,
 }
 
@@ -93,22 +76,6 @@ pub(super) enum Change {
 }
 
 impl Election {
-    pub fn note_members(&mut self, now: Time, edge: EdgeId, count: u32) {
-        match count {
-            0 => self.members.remove(&edge),
-            _ => self.members.insert(edge, (count, now)),
-        };
-    }
-
-    pub fn note_abandoned(&mut self, now: Time) {
-        self.wanted_until = self.wanted_until.max(now + ABANDONED_LINGER);
-    }
-
-    /// The channel's members, fleet-wide.
-    pub fn members(&self) -> u32 {
-        self.members.values().fold(0, |sum, (count, _)| sum.saturating_add(*count))
-    }
-
     /// Returns whether it names other edges than the last one, or comes after a silence.
     pub fn note_claim(&mut self, claim: Claim) -> bool {
         let stands = |known: &Claim| {
@@ -118,7 +85,7 @@ impl Election {
         if self.claim.as_ref().is_some_and(stands) {
             return false;
         }
-        self.carousel = None;
+        self.transmission = None;
         self.claim.replace(claim).is_none_or(|last| {
             (last.edge, last.standby) != (claim.edge, claim.standby)
                 || claim.heard - last.heard >= SILENCE
@@ -128,7 +95,7 @@ impl Election {
     /// This edge's claim, while it sends and until a successor answers its release.
     pub fn own_claim(&self, now: Time, me: EdgeId) -> Option<Claim> {
         let releasing = |claim: &Claim| claim.released && now - claim.heard < SILENCE;
-        self.claim.filter(|c| c.edge == me && (self.carousel.is_some() || releasing(c)))
+        self.claim.filter(|c| c.edge == me && (self.transmission.is_some() || releasing(c)))
     }
 
     /// The edges that members of a running channel should be joined for. The last claimant stays
@@ -146,11 +113,11 @@ impl Election {
         ranked: impl Fn() -> &'a [Candidate],
         review: &Review<'_>,
     ) -> Option<Change> {
-        let was_wanted = self.review_demand(review);
-        if review.now >= self.wanted_until {
-            self.carousel = None;
+        let was_wanted = self.review_audience(review);
+        if self.audience.layers(review.now) == 0 {
+            self.transmission = None;
             None
-        } else if self.carousel.is_some() {
+        } else if self.transmission.is_some() {
             self.keep_or_release(ranked(), review)
         } else if review.peers.is_certain()
             && !self.is_claimed(review.now, review.me)
@@ -163,64 +130,35 @@ impl Election {
         }
     }
 
-    /// Blocks into the stripe, now.
-    pub fn position(
-        &self,
-        (now, fleet_now): (Time, FleetTime),
-        channel_map: &ChannelMap,
-        channel: ChannelIndex,
-        parity: u8,
-    ) -> f64 {
-        let title = &channel_map.title;
-        let stripe = &title.stripes[usize::from(channel)];
-        let (from, elapsed) = match self.claim {
-            None => (0.0, fleet_now.0),
-            Some(claim) => {
-                let numbering = channel_map.descriptor(channel).numbering();
-                let (block, symbol) = numbering.locate(claim.next);
-                let slot = title.layout.source_symbols(block) + usize::from(parity);
-                let within = (f64::from(symbol) / slot as f64).min(1.0);
-                (f64::from(block - stripe.first_block) + within, now - claim.heard)
-            }
-        };
-        position::advance(&title.layout, stripe, parity, from, elapsed)
-    }
-
     /// Whether another edge has lately claimed it, and not released it.
     fn is_claimed(&self, now: Time, me: EdgeId) -> bool {
         self.claim.is_some_and(|c| c.edge != me && !c.released && now - c.heard < SILENCE)
     }
 
-    /// Brings `wanted_until` up to date. Returns whether the channel was wanted before now.
-    fn review_demand(&mut self, review: &Review<'_>) -> bool {
+    /// Brings the audience up to date. Returns whether the channel was wanted before now.
+    fn review_audience(&mut self, review: &Review<'_>) -> bool {
         let now = review.now;
         if review.can_send && !review.peers.is_certain() {
-            // An edge that hears too little to count members keeps its last count.
-            self.members.values_mut().for_each(|(_, heard)| *heard = now);
+            self.audience.hold(now);
         }
-        if review.beat {
-            self.members.retain(|_, (_, heard)| now - *heard < ORPHAN_GRACE);
-        }
-        // Its members may all be on edges that fell with the sender, before this one heard of them.
-        let fell = |claim: Claim| {
+        let fell = |claim: &Claim| {
             now - claim.heard < SUCCESSION
                 && claim.edge != review.me
                 && (review.candidacy)(claim.edge).is_none()
         };
-        if self.claim.is_some_and(fell) {
-            self.wanted_until = self.wanted_until.max(now + ORPHAN_GRACE);
+        if let Some(claim) = self.claim.filter(fell) {
+            self.audience.note_orphaned(now, claim.layers);
         }
-        let was_wanted = now < self.wanted_until;
-        if !self.members.is_empty() {
-            self.wanted_until = self.wanted_until.max(now + LINGER);
-        }
+        let was_wanted = self.audience.layers(now) > 0;
+        self.audience.review(now);
         was_wanted
     }
 
     fn keep_or_release(&mut self, ranked: &[Candidate], review: &Review<'_>) -> Option<Change> {
         let Review { now, me, peers, own_standing, .. } = *review;
-        let (claim, carousel) = (self.claim.as_mut()?, self.carousel.as_ref()?);
-        (claim.next, claim.heard) = (lock(carousel).next(), now);
+        let (claim, transmission) = (self.claim.as_mut()?, self.transmission.as_ref()?);
+        (claim.layers, claim.heard) = (self.audience.layers(now), now);
+        transmission.set_layers(claim.layers);
         let is_better = |edge: &EdgeId| {
             (review.candidacy)(*edge).is_some_and(|standing| standing.is_better_than(own_standing))
         };
@@ -232,12 +170,12 @@ impl Election {
         }
         self.worse_since = better.map(|_| self.worse_since.unwrap_or(now));
         let worse = self.worse_since.is_some_and(|since| now - since >= CONFIRM);
-        let outranked = ranked.first().is_some_and(|c| Some(c.edge) == standby && !c.impaired)
+        let outranked = ranked.first().is_some_and(|c| Some(c.edge) == standby && !c.impaired && !c.unheard)
             && now - self.standby_since >= SETTLE;
         if review.can_send && !(peers.is_certain() && (worse || outranked)) {
             return None;
         }
-        (claim.released, self.carousel) = (true, None);
+        (claim.released, self.transmission) = (true, None);
         Some(Change::Released)
     }
 
@@ -263,25 +201,15 @@ impl Election {
         ranked: &[Candidate],
         review: &Review<'_>,
     ) -> Option<Change> {
-        let Review { now, fleet_now, me, channel_map, parity, .. } = *review;
-        let resumed = self.claim.filter(|claim| was_wanted && now - claim.heard < RESUMABLE);
-        let next = match resumed {
-            Some(claim) => claim.next,
-            None => {
-                let position = self.position((now, fleet_now), channel_map, channel, parity);
-                Numbering::in_slot(position as u64, 0)
-            }
-        };
+        let Review { now, me, channel_map, .. } = *review;
+        let takes_over = |claim: Claim| was_wanted && claim.edge != me && now - claim.heard < TAKEOVER;
+        let change = self.claim.is_some_and(takes_over).then_some(Change::TookOver);
         let term = self.claim.map_or(0, |claim| claim.term.wrapping_add(1));
         let standby = ranked.iter().map(|candidate| candidate.edge).find(|edge| *edge != me);
-        self.claim = Some(Claim { edge: me, term, next, standby, released: false, heard: now });
+        let layers = self.audience.layers(now);
+        self.claim = Some(Claim { edge: me, term, layers, standby, released: false, heard: now });
         (self.standby_since, self.worse_since) = (now, None);
-        let mut carousel = Carousel::new(channel_map.clone(), channel, next, parity);
-        if let Some(claim) = resumed.filter(|claim| claim.released) {
-            // Members would take a step in the channel's schedule for a queue.
-            carousel.continue_from(claim.heard - HEARING);
-        }
-        self.carousel = Some(review.transmitters.start(carousel));
-        resumed.is_some_and(|claim| claim.edge != me).then_some(Change::TookOver)
+        self.transmission = Some(review.transmitters.start(channel_map, channel, layers));
+        change
     }
 }

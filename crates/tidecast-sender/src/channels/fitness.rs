@@ -5,10 +5,12 @@
 //! goes out, or after 5 s if a tenth does not. An impaired edge has little left to send, which
 //! hides whether it has recovered. So it stays impaired for a time that doubles with each relapse.
 
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::faults::{Fault, Faults};
+use crate::reach::OwnReach;
 use tidecast_wire::time::Time;
 
 /// The share of its time that a sender may miss for ever.
@@ -35,7 +37,7 @@ pub(super) struct Missed {
     pub stalled: Duration,
     /// The system refused the packets.
     pub refused: Duration,
-    /// The next block had not been read.
+    /// The next row had not been read, or was bad.
     pub starved: Duration,
     /// What the system last said when it refused.
     pub error: Option<String>,
@@ -47,6 +49,8 @@ pub(super) struct Standing {
     pub impaired: bool,
     /// The share of its sending time that it has lately missed, or the worst while it is impaired.
     pub missed_percent: u8,
+    /// See [`crate::reach`].
+    pub unheard: bool,
 }
 
 #[derive(Default)]
@@ -57,6 +61,7 @@ pub(super) struct Fitness {
     recovered: Option<(Time, Duration)>,
     error: String,
     bad_disk: bool,
+    unheard: bool,
 }
 
 /// One transmitter's record.
@@ -89,6 +94,9 @@ impl Standing {
     /// Whether a channel would gain by moving here from an edge of `other` standing. The margin
     /// keeps edges that share one trouble from passing channels to and fro.
     pub fn is_better_than(self, other: Self) -> bool {
+        if self.unheard != other.unheard {
+            return other.unheard && (other.impaired || !self.impaired);
+        }
         other.impaired && self.missed_percent < other.missed_percent.div_ceil(2)
     }
 }
@@ -118,6 +126,7 @@ impl Fitness {
         Standing {
             impaired: self.impairment.is_some() || self.bad_disk,
             missed_percent: if self.bad_disk { missed.max(BAD_DISK_PERCENT) } else { missed },
+            unheard: self.unheard,
         }
     }
 
@@ -127,15 +136,15 @@ impl Fitness {
         self.bad_disk || (slow && self.impairment.is_some())
     }
 
-    /// Takes in that so many consoles get other edges' channels, and no console gets this one's.
-    pub fn note_unreached(&mut self, now: Time, consoles: u32, faults: &Faults) {
+    /// Takes in what consoles have shown of each of the edge's sources.
+    pub fn review_reach(&mut self, now: Time, sources: &[(IpAddr, OwnReach)], faults: &Faults) {
+        self.unheard = sources.iter().any(|(_, reach)| reach.is_unheard(now));
         // A fault that the edge can see for itself is the likelier cause.
-        if self.impairment.as_ref().is_none_or(|going_on| going_on.fault == Fault::NotReaching) {
-            let cause = format!(
-                "its channels reach no console, and {consoles} that tried get those of other edges"
-            );
-            self.impair(now, 1.0, (Fault::NotReaching, cause), faults);
-        }
+        let missed_by = sources.iter().find_map(|(_, reach)| reach.missed_by(now));
+        let cause = missed_by.filter(|_| self.impairment.is_none()).map(|consoles| {
+            format!("its channels reach no console, and {consoles} that tried get those of other edges")
+        });
+        faults.set(Fault::NotReaching, cause);
     }
 
     fn fault_of(&self, meter: Meter) -> (Fault, String) {
@@ -144,7 +153,7 @@ impl Fitness {
         if meter.refused >= meter.stalled.max(meter.starved) {
             (Fault::SendsFailing, format!("the system refuses its channel packets: {}", self.error))
         } else if meter.starved >= meter.stalled {
-            (Fault::BlocksLate, format!("its channels waited for blocks {missed}% of the time"))
+            (Fault::BlocksLate, format!("its channels waited for the disk {missed}% of the time"))
         } else {
             let cause = format!("it was paused or short of CPU for {missed}% of its sending time");
             (Fault::Stuttering, cause)

@@ -1,60 +1,66 @@
-//! Keeps reads under way for the blocks that a channel will send next.
+//! Keeps reads under way for the rows that a layer will send next.
 
 use std::collections::VecDeque;
 use std::task::Poll;
 use std::time::Duration;
 
 use crate::{Blocks, Read};
-use tidecast_wire::catalogue::Stripe;
-use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::catalogue::EPOCH_LENGTH;
+use tidecast_wire::code::CodedRow;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::pacer::time_to_send;
-use tidecast_wire::packet::ReadyBlock;
+use tidecast_wire::schedule::Schedule;
 
-/// A read may take this long without holding the channel up.
-const LEAD: Duration = Duration::from_millis(50);
-const MOST_AHEAD: usize = 32;
+/// A read may take this long without holding the layer up.
+const LEAD: Duration = Duration::from_millis(200);
 
 pub(super) struct ReadAhead {
     layout: Layout,
-    stripe: Stripe,
-    depth: usize,
-    /// Consecutive blocks of the stripe's loop.
-    reads: VecDeque<(BlockIndex, Read<ReadyBlock>)>,
+    schedule: Schedule,
+    /// The packet that starts the first of the rows.
+    first: u64,
+    /// Consecutive rows of the layer.
+    rows: VecDeque<Read<CodedRow>>,
 }
 
 impl ReadAhead {
-    pub fn new(layout: Layout, stripe: Stripe) -> Self {
-        let block_time = time_to_send(8 * layout.block_size() as u64, stripe.rate_bps);
-        let depth = (LEAD.div_duration_f32(block_time).ceil() as usize).clamp(1, MOST_AHEAD);
-        Self { layout, stripe, depth, reads: VecDeque::new() }
+    pub fn new(layout: Layout, schedule: Schedule) -> Self {
+        Self { layout, schedule, first: 0, rows: VecDeque::new() }
     }
 
-    /// Takes a block, or `None` if its stored copy is bad. Asking again reads it again.
-    pub fn take(
-        &mut self,
-        index: BlockIndex,
-        parity: u8,
-        blocks: &mut dyn Blocks,
-    ) -> Poll<Option<ReadyBlock>> {
-        if self.reads.front().is_none_or(|(first, _)| *first != index) {
-            self.reads.push_front((index, blocks.read_block(&self.layout, index, parity)));
+    /// The row that packet `number` carries, or `None` if its stored copy is bad.
+    pub fn row(&mut self, number: u64, blocks: &mut dyn Blocks) -> Poll<Option<&CodedRow>> {
+        self.move_to(number);
+        if self.rows.is_empty() {
+            self.read_next(blocks);
         }
-        if self.reads.get(1).is_some_and(|(second, _)| *second != self.after(index)) {
-            self.reads.truncate(1);
-        }
-        while self.reads.len() <= self.depth {
-            let next = self.after(self.reads[self.reads.len() - 1].0);
-            self.reads.push_back((next, blocks.read_block(&self.layout, next, parity)));
-        }
-        let outcome = self.reads[0].1.poll().map(Option::<&_>::cloned);
-        if outcome.is_ready() {
-            self.reads.pop_front();
-        }
-        outcome
+        self.rows[0].poll()
     }
 
-    fn after(&self, index: BlockIndex) -> BlockIndex {
-        if index + 1 < self.stripe.range().end { index + 1 } else { self.stripe.first_block }
+    /// Starts reads for the rows from packet `number` on, but no more than the layer sends in `most`.
+    /// A read from memory is done on this thread, so filling the lead at once would hold packets up.
+    pub fn top_up(&mut self, number: u64, most: Duration, blocks: &mut dyn Blocks) {
+        self.move_to(number);
+        let lacking = (1 + self.rows_in(LEAD)).saturating_sub(self.rows.len());
+        (0..lacking.min(self.rows_in(most))).for_each(|_| self.read_next(blocks));
+    }
+
+    /// Drops the rows before that of packet `number`, or all of them if the layer has gone back.
+    fn move_to(&mut self, number: u64) {
+        let columns = self.layout.columns() as u64;
+        if !(self.first..self.first + columns).contains(&number) {
+            let passed = number.wrapping_sub(self.first) / columns;
+            self.rows.drain(..passed.min(self.rows.len() as u64) as usize);
+            self.first = number - number % columns;
+        }
+    }
+
+    fn read_next(&mut self, blocks: &mut dyn Blocks) {
+        let place = self.schedule.place(self.first + (self.rows.len() * self.layout.columns()) as u64);
+        self.rows.push_back(blocks.read_row(&self.layout, place.generation, place.row));
+    }
+
+    fn rows_in(&self, span: Duration) -> usize {
+        let packets = self.schedule.packets() as f32 * span.div_duration_f32(EPOCH_LENGTH);
+        (packets / self.layout.columns() as f32).ceil() as usize
     }
 }

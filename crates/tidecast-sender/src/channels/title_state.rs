@@ -11,179 +11,120 @@ use super::peers::Peers;
 use super::sources::{Pair, SourceTable};
 use crate::channel_map::ChannelMap;
 use crate::heartbeat::Item;
-use crate::parity::{LossRecord, repair_threshold};
-use crate::shared::{TitleDemand, lock};
+use crate::shared::TitleDemand;
 use tidecast_wire::catalogue::{Catalogue, Title};
-use tidecast_wire::companion::Protection;
 use tidecast_wire::descriptor::reference_digest;
 use tidecast_wire::ids::EdgeId;
-use tidecast_wire::message::ChannelStatus;
-use tidecast_wire::time::{FleetTime, Time};
+use tidecast_wire::time::Time;
 
-/// Shortfalls of one title in one round of heartbeats. The most widely shared go first.
-const MAX_SHORTFALLS_TOLD: usize = 256;
-/// A title with no receivers for this long costs no more work until one comes.
+/// A title with no members for this long costs no more work until one comes.
 const QUIET_AFTER: Duration = Duration::from_secs(12);
-/// A companion is sent for this long after a console last asked for it. That outlasts several reports.
-const COMPANION_LINGER: Duration = Duration::from_secs(15);
 
 pub(super) struct TitleState {
     pub channel_map: Arc<ChannelMap>,
-    /// Whether this build makes the packets that the title was published with.
-    reproducible: bool,
-    pub held: bool,
+    /// Whether this build makes the packets that the title was published with, once that is known.
+    reproducible: Option<bool>,
+    pub precoded: bool,
     elections: Vec<Election>,
     candidates: Arc<Candidates>,
     pub sources: Arc<SourceTable>,
-    pub parity: u8,
-    pub channel_status: Arc<ChannelStatus>,
-    last_taken: Time,
-    losses: LossRecord,
-    /// Until when each of [`Protection::ALL`] is wanted.
-    protected_until: [Time; Protection::ALL.len()],
-    /// Whether each channel had members here at the last heartbeat.
-    told: Vec<bool>,
+    last_wanted: Time,
+    /// How many layers of each channel this edge last said that its members may use.
+    told: Vec<u8>,
     /// Whether a channel has had another sender or standby since its sources were reviewed.
     pub has_new_claim: bool,
 }
 
 impl TitleState {
     pub fn new(now: Time, title: &Arc<Title>) -> Self {
+        let channels = title.plan.channels.len();
         let candidates = Arc::new(Candidates::new(title, Vec::new(), Vec::new()));
         Self {
             sources: SourceTable::new(
                 candidates.clone(),
-                vec![None; title.stripes.len()],
+                vec![None; channels],
                 BTreeMap::new(),
             )
             .into(),
             candidates,
             channel_map: ChannelMap::new(title).into(),
-            reproducible: reference_digest(&title.layout) == title.reference,
-            held: false,
-            elections: title.stripes.iter().map(|_| Election::default()).collect(),
-            parity: 0,
-            channel_status: Arc::default(),
-            last_taken: now,
-            losses: LossRecord::default(),
-            protected_until: Default::default(),
+            reproducible: None,
+            precoded: false,
+            elections: (0..channels).map(|_| Election::default()).collect(),
+            last_wanted: now,
             has_new_claim: false,
-            told: vec![false; title.stripes.len()],
+            told: vec![0; channels],
         }
     }
 
     pub fn is_quiet(&self, now: Time) -> bool {
-        now - self.last_taken > QUIET_AFTER
-            && !self.channel_status.positions.is_empty()
-            && self.channels_sending() == 0
+        now - self.last_wanted > QUIET_AFTER && self.channels_sending() == 0
     }
 
-    /// Whether this edge has the object, and makes the same packets of it as the others.
+    /// Whether this edge has the object's rows, and makes the same packets of them as the others.
     pub fn is_sendable(&self) -> bool {
-        self.held && self.reproducible
+        self.precoded && self.reproducible == Some(true)
+    }
+
+    pub fn is_unchecked(&self) -> bool {
+        self.reproducible.is_none()
+    }
+
+    /// Finds out whether this build may send the title, which takes some milliseconds.
+    pub fn check_reference(&mut self) {
+        let Title { layout, plan, reference, .. } = &*self.channel_map.title;
+        self.reproducible =
+            Some(plan.check(layout).is_ok() && reference_digest(layout, plan) == *reference);
     }
 
     pub fn stop_sending(&mut self) {
-        self.elections.iter_mut().for_each(|election| election.carousel = None);
+        self.elections.iter_mut().for_each(|election| election.transmission = None);
     }
 
     pub fn channels_sending(&self) -> usize {
-        self.elections.iter().filter(|election| election.carousel.is_some()).count()
+        self.elections.iter().filter(|election| election.transmission.is_some()).count()
     }
 
-    /// Takes in an item about this title, from another edge or from this one.
+    /// Takes in an item about one of this title's channels, from another edge or from this one.
     pub fn hear(&mut self, now: Time, from: EdgeId, item: &Item) {
-        let elections = &mut self.elections;
+        let election = item.subject().and_then(|(_, channel)| self.elections.get_mut(usize::from(channel)));
+        let Some(election) = election else { return };
+        self.last_wanted = now;
         match *item {
-            Item::Edge { .. } | Item::Link { .. } | Item::LinkTitle { .. } | Item::Reach { .. } => {
+            Item::Members { layers, .. } => election.audience.note_members(now, from, layers),
+            Item::Abandoned { .. } => election.audience.note_abandoned(now, from),
+            Item::Sending { term, layers, standby, released, .. } => {
+                let claim = Claim { edge: from, term, layers, standby, released, heard: now };
+                self.has_new_claim |= election.note_claim(claim);
             }
-            Item::Receivers { ref losses, .. } => {
-                self.last_taken = now;
-                self.losses.add(losses);
-            }
-            Item::Protected { protection, .. } => {
-                self.protected_until[protection.index()] = now + COMPANION_LINGER;
-            }
-            Item::Members { channel, count, .. } => {
-                if let Some(election) = elections.get_mut(usize::from(channel)) {
-                    election.note_members(now, from, count);
-                }
-            }
-            Item::Abandoned { channel, .. } => {
-                if let Some(election) = elections.get_mut(usize::from(channel)) {
-                    election.note_abandoned(now);
-                }
-            }
-            Item::Sending { channel, term, next, standby, released, .. } => {
-                if let Some(election) = elections.get_mut(usize::from(channel)) {
-                    self.has_new_claim |= election.note_claim(Claim {
-                        edge: from,
-                        term,
-                        next,
-                        standby,
-                        released,
-                        heard: now,
-                    });
-                }
-            }
-            Item::Short { channel, number, count, .. } => {
-                if let Some(election) = elections.get_mut(usize::from(channel))
-                    && let Some(carousel) = &election.carousel
-                {
-                    let threshold = repair_threshold(election.members());
-                    lock(carousel).repairs.note_shortfall(number, count, threshold);
-                }
-            }
+            Item::Edge { .. } | Item::Link(_) | Item::Reach { .. } => {}
         }
     }
 
-    /// Whether a channel has gained its first member here, and may have none elsewhere by the next
-    /// heartbeat.
+    /// Whether a member here may use a layer that this edge has not asked for.
     pub fn has_pressing_news(&self, demand: &TitleDemand) -> bool {
-        let mut channels = demand.counts().zip(&self.told).zip(&self.elections);
-        channels.any(|((count, told), election)| count > 0 && !told && election.members() < 3)
+        demand.wanted().zip(&self.told).any(|(wanted, told)| wanted.layers > *told)
     }
 
-    /// Turns what this edge's consoles have said into items. Counts of members go out when they
-    /// rise from or fall to zero, and otherwise only if `refresh` is set.
-    pub fn tell_demand(
-        &mut self,
-        now: Time,
-        demand: &mut TitleDemand,
-        refresh: bool,
-        items: &mut Vec<Item>,
-    ) {
+    /// Turns what this edge's consoles have said into items. What its members may use goes out
+    /// when it changes, and otherwise only if `refresh` is set.
+    pub fn tell_demand(&mut self, demand: &mut TitleDemand, refresh: bool, items: &mut Vec<Item>) {
         let title = self.channel_map.title.number;
-        let mut losses = mem::take(&mut demand.losses).to_vec();
-        while losses.last() == Some(&0.0) {
-            losses.pop();
-        }
-        items.push(Item::Receivers { title, count: demand.receivers, losses });
-        let protections = mem::take(&mut demand.protections).into_iter();
-        items.extend(protections.map(|protection| Item::Protected { title, protection }));
         let abandoned = mem::take(&mut demand.abandoned).into_iter();
         items.extend(abandoned.map(|channel| Item::Abandoned { title, channel }));
-        demand.tested.retain(|_, until| now < *until);
-        for ((channel, count), told) in (0..).zip(demand.counts()).zip(&mut self.told) {
-            if mem::replace(told, count > 0) != (count > 0) || (refresh && count > 0) {
-                items.push(Item::Members { title, channel, count });
+        for ((channel, wanted), told) in (0..).zip(demand.wanted()).zip(&mut self.told) {
+            let layers = wanted.layers;
+            if mem::replace(told, layers) != layers || (refresh && layers > 0) {
+                items.push(Item::Members { title, channel, layers });
             }
         }
-        let mut shortfalls: Vec<_> = mem::take(&mut demand.shortfalls).into_iter().collect();
-        shortfalls.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
-        items.extend(
-            shortfalls
-                .into_iter()
-                .take(MAX_SHORTFALLS_TOLD)
-                .map(|((channel, number), count)| Item::Short { title, channel, number, count }),
-        );
     }
 
     pub fn tell_claims(&self, now: Time, me: EdgeId, items: &mut Vec<Item>) {
         let title = self.channel_map.title.number;
         items.extend((0..).zip(&self.elections).filter_map(|(channel, election)| {
-            let Claim { term, next, standby, released, .. } = election.own_claim(now, me)?;
-            Some(Item::Sending { title, channel, term, next, standby, released })
+            let Claim { term, layers, standby, released, .. } = election.own_claim(now, me)?;
+            Some(Item::Sending { title, channel, term, layers, standby, released })
         }));
     }
 
@@ -198,12 +139,6 @@ impl TitleState {
         let mut changes = Vec::new();
         for (channel, election) in (0..).zip(&mut self.elections) {
             changes.extend(election.review(channel, || self.candidates.ranked(channel), review));
-            if let Some(carousel) = &election.carousel {
-                let mut carousel = lock(carousel);
-                carousel.parity = self.parity;
-                carousel
-                    .protect(|protection| review.now < self.protected_until[protection.index()]);
-            }
         }
         changes
     }
@@ -232,27 +167,5 @@ impl TitleState {
             self.sources = SourceTable::new(self.candidates.clone(), pairs, ipv6).into();
         }
         moved
-    }
-
-    /// Sizes the parity and draws a new channel status.
-    pub fn take_stock(&mut self, at: (Time, FleetTime)) {
-        let fleet_now = at.1;
-        self.losses.age(fleet_now - self.channel_status.at);
-        let title = &self.channel_map.title;
-        let parity = self.losses.parity(title.layout.source_symbols(0));
-        let positions =
-            (0..).zip(&self.elections).zip(&title.stripes).map(|((channel, election), stripe)| {
-                (election.position(at, &self.channel_map, channel, parity)
-                    / f64::from(stripe.blocks)
-                    * 65536.0) as u16
-            });
-        let positions = positions.collect();
-        self.channel_status = Arc::new(ChannelStatus {
-            at: fleet_now,
-            parity,
-            positions,
-            ..ChannelStatus::default()
-        });
-        self.parity = parity;
     }
 }

@@ -2,40 +2,40 @@
 
 use std::mem;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use super::carousel::{CATCH_UP, Carousel, Turn};
+use super::emitter::{Emitter, OVERDUE, Turn};
 use super::fitness::Missed;
 use super::peers::SILENCE;
+use super::slewed_clock::SlewedClock;
+use crate::channel_map::ChannelMap;
 use crate::shared::lock;
 use crate::stats::Stats;
 use crate::{Blocks, Moment};
 use tidecast_wire::catalogue::Epoch;
-use tidecast_wire::catalogue::groups::companion_group;
-use tidecast_wire::keys::ChannelKey;
-use tidecast_wire::time::Time;
+use tidecast_wire::catalogue::groups::layer_group;
+use tidecast_wire::descriptor::Descriptor;
+use tidecast_wire::ids::ChannelIndex;
+use tidecast_wire::time::{FleetTime, Time};
 
-/// How soon a transmitter notices a new channel.
+/// How soon a transmitter notices a new channel or layer.
 const IDLE: Duration = Duration::from_millis(10);
 /// The usual lateness is a mean over about this many runs, each counted up to [`IDLE`], so that
 /// one stall hardly moves it.
 const LATENESS_RUNS: u32 = 128;
-/// A transmitter of slow channels waits until its fastest has this many packets to send, but no
-/// longer than this. Waking costs far more than a packet does.
-const SLOW_BURST: (u32, Duration) = (2, Duration::from_millis(4));
-/// A send costs as much as five packets. So a transmitter of many channels allows each this long
-/// between its runs, up to this long in all.
-const CROWDED_BURST: (Duration, Duration) = (Duration::from_micros(25), Duration::from_millis(2));
-/// The most that is sealed for one channel before it is handed over.
+/// The most that is sealed for one layer before it is handed over.
 const BATCH_BYTES: usize = 192_000;
 
 /// What a [`Transmitter`] sends through.
 pub trait ChannelOutput {
     /// Sends channel packets of `packet_len` bytes each to a group.
     fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) -> Result<(), Unsent>;
-    /// Called before the first packet is sealed with a key.
-    fn key_in_use(&mut self, key: ChannelKey);
+    /// Called after the last packets of a run, so that none waits while rows are made.
+    fn flush(&mut self) {}
+    /// Called before a channel's first packet of an epoch is sealed.
+    fn key_in_use(&mut self, descriptor: &Descriptor, epoch: &Epoch);
 }
 
 /// Packets that the system would not send.
@@ -56,12 +56,13 @@ pub struct Transmitter {
     sources: Vec<IpAddr>,
     stats: Arc<Stats>,
     assignment: Arc<Mutex<Assignment>>,
+    /// The channels that it is sending.
+    emitters: Vec<(Weak<Transmission>, Emitter)>,
+    clock: SlewedClock,
     /// When it last asked to be run.
     wake_time: Option<Time>,
     /// How late it usually is. Its bursts must cover that, or its channels would lose their rates.
     lateness: Duration,
-    /// The time between its runs, while no channel is behind.
-    pause: Duration,
     buffer: Vec<u8>,
 }
 
@@ -69,11 +70,18 @@ pub struct Transmitter {
 #[derive(Default)]
 pub(super) struct Transmitters(Vec<Arc<Mutex<Assignment>>>);
 
+/// An order to send a channel. The channel stops when its election drops this.
+pub(super) struct Transmission {
+    channel_map: Arc<ChannelMap>,
+    channel: ChannelIndex,
+    /// How many of the channel's first layers to send.
+    layers: AtomicU8,
+}
+
 /// What a channel sender and one transmitter tell each other.
 #[derive(Default)]
 struct Assignment {
-    /// Each channel and its rate. A channel stops when its election drops the carousel.
-    carousels: Vec<(Weak<Mutex<Carousel>>, u64)>,
+    transmissions: Vec<Weak<Transmission>>,
     permitted_until: Time,
     last_run: Option<Time>,
     /// The mean over its channels, since the channel sender last looked.
@@ -84,8 +92,8 @@ impl Transmitter {
     /// The time between a fast channel's bursts.
     pub const BURST: Duration = Duration::from_millis(1);
 
-    /// Sends one burst of each channel that is due, and returns when the next is due. That is in
-    /// the past while a channel is behind its schedule.
+    /// Sends one burst of each channel that is due, and returns when the next is due. That is
+    /// `now` while a channel is behind its schedule.
     pub fn run(
         &mut self,
         moment: Moment<'_>,
@@ -95,29 +103,38 @@ impl Transmitter {
         let now = moment.now;
         let late = now - self.wake_time.unwrap_or(now);
         self.lateness = (self.lateness * (LATENESS_RUNS - 1) + late.min(IDLE)) / LATENESS_RUNS;
-        let carousels: Vec<_> = {
-            let assignment = lock(&self.assignment);
-            let permitted =
-                assignment.carousels.iter().filter(|_| now < assignment.permitted_until);
-            permitted.filter_map(|(carousel, _)| carousel.upgrade()).collect()
-        };
-        let interval = carousels.iter().map(|carousel| lock(carousel).interval).min();
-        self.pause = pause(carousels.len(), interval.unwrap_or_default());
+        self.follow_assignment(now);
+        let fleet_now = moment.fleet_now.map(|fleet_now| self.clock.read(now, fleet_now));
         let (mut due, mut missed) = (now + IDLE, Missed::default());
-        match moment.lease().filter(|_| !carousels.is_empty()) {
-            Some((_, epoch)) => {
-                for carousel in &carousels {
-                    let (next, its) = self.send_burst(carousel, (now, epoch), blocks, output);
-                    due = due.min(next);
-                    missed.add_part(its, carousels.len() as u32);
+        let mut emitters = mem::take(&mut self.emitters);
+        match fleet_now.filter(|_| !emitters.is_empty()) {
+            Some(fleet_now) => {
+                // A quarter more than the time between runs, so that a layer that is behind gains.
+                let longest_burst = Self::BURST.max(Self::BURST / 2 + self.lateness) * 5 / 4;
+                let (catalogue, channels) = (moment.catalogue, emitters.len() as u32);
+                let turn = &mut Turn {
+                    now: fleet_now,
+                    longest_burst,
+                    catalogue,
+                    blocks,
+                    output,
+                    missed: Missed::default(),
+                };
+                for (transmission, emitter) in &mut emitters {
+                    let Some(transmission) = transmission.upgrade() else { continue };
+                    self.send_bursts(&transmission, emitter, turn);
+                    missed.add_part(mem::take(&mut turn.missed), channels);
+                    let local = |at: FleetTime| now + (at - fleet_now);
+                    due = emitter.due(fleet_now).map_or(due, local).min(due);
                 }
+                turn.output.flush();
+                emitters.iter_mut().for_each(|(_, emitter)| emitter.read_ahead(turn));
             }
             // An edge with nothing to send still shows whether it would be on time.
-            None => missed.stalled = late.saturating_sub(CATCH_UP),
+            None if late > OVERDUE => missed.stalled = late,
+            None => {}
         }
-        if due > now {
-            due = due.max(now + self.pause);
-        }
+        self.emitters = emitters;
         self.wake_time = Some(Self::wake_time(now, due));
         let mut assignment = lock(&self.assignment);
         assignment.last_run = Some(now);
@@ -131,43 +148,38 @@ impl Transmitter {
         due.max(now + if due <= now { Self::BURST / 2 } else { Self::BURST })
     }
 
-    fn send_burst(
-        &mut self,
-        carousel: &Mutex<Carousel>,
-        (now, epoch): (Time, &Epoch),
-        blocks: &mut dyn Blocks,
-        output: &mut dyn ChannelOutput,
-    ) -> (Time, Missed) {
-        // A quarter more than the time between runs, so that a channel that is behind gains.
-        let longest_burst = self.pause.max(self.pause - Self::BURST / 2 + self.lateness) * 5 / 4;
-        let turn = &mut Turn { now, longest_burst, epoch, blocks, output };
-        // A send may block, and the channel sender must still be able to hand the channel over.
-        let mut locked = lock(carousel);
-        let mut burst = locked.seal_burst(turn, &mut self.buffer);
-        let due = locked.due(now);
-        let groups =
-            [0, 1].map(|stack| self.sources.get(stack).map(|source| locked.group(*source)));
-        let groups = groups.into_iter().flatten();
-        let (interval, packet_len) = (locked.interval, locked.packet_len());
-        let protections = locked.protections();
-        drop(locked);
-        for group in groups.clone() {
-            let mut sent = burst.packets;
-            if let Err(unsent) = self.send(group, sent, packet_len, turn.output) {
-                sent -= unsent.packets;
-                burst.missed.refused = burst.missed.refused.max(interval * unsent.packets as u32);
-                burst.missed.error = Some(unsent.cause);
-            }
-            self.stats.channel_repair_bytes.add((burst.repair.min(sent) * packet_len) as u64);
+    /// Starts and stops emitters, so that there is one for each channel that it may send.
+    fn follow_assignment(&mut self, now: Time) {
+        let assignment = lock(&self.assignment);
+        if now >= assignment.permitted_until {
+            return self.emitters.clear();
         }
-        for protection in protections {
-            let packets = lock(carousel).seal_companion(protection, turn, &mut self.buffer);
-            for group in groups.clone().map(|group| companion_group(group, protection)) {
-                // Failures are counted, and the channel's own decide whether the edge is fit to send.
-                let _ = self.send(group, packets, packet_len, turn.output);
-            }
+        self.emitters.retain(|(transmission, _)| transmission.strong_count() > 0);
+        // Both lists are in the order in which the channels started.
+        let is_known = |order: &Weak<_>| self.emitters.last().is_some_and(|(last, _)| last.ptr_eq(order));
+        let first_new = assignment.transmissions.iter().rposition(is_known).map_or(0, |at| at + 1);
+        for transmission in assignment.transmissions[first_new..].iter().filter_map(Weak::upgrade) {
+            let emitter = Emitter::new(transmission.channel_map.clone(), transmission.channel);
+            self.emitters.push((Arc::downgrade(&transmission), emitter));
         }
-        (due, burst.missed)
+    }
+
+    /// Sends one burst of each of a channel's layers.
+    fn send_bursts(&mut self, transmission: &Transmission, emitter: &mut Emitter, turn: &mut Turn<'_>) {
+        let Transmission { channel_map, channel, layers } = transmission;
+        let packet_len = channel_map.title.layout.packet_len();
+        for layer in 0..emitter.prepare(layers.load(Relaxed), turn) {
+            let packets = emitter.seal_burst(layer, turn, &mut self.buffer);
+            let mut refused = 0;
+            for source in self.sources.iter().filter(|_| packets > 0) {
+                let group = layer_group(channel_map.group(*channel, *source), layer);
+                if let Err(unsent) = self.send(group, packets, packet_len, turn.output) {
+                    refused = unsent.packets.max(refused);
+                    turn.missed.error = Some(unsent.cause);
+                }
+            }
+            turn.missed.refused += emitter.packet_time() * refused as u32;
+        }
     }
 
     /// Sends the first `packets` of the buffer.
@@ -178,9 +190,6 @@ impl Transmitter {
         packet_len: usize,
         output: &mut dyn ChannelOutput,
     ) -> Result<(), Unsent> {
-        if packets == 0 {
-            return Ok(());
-        }
         let outcome = output.send(group, &self.buffer[..packets * packet_len], packet_len);
         let outcome =
             outcome.map_err(|unsent| Unsent { packets: unsent.packets.min(packets), ..unsent });
@@ -191,10 +200,15 @@ impl Transmitter {
     }
 }
 
-/// The time between a transmitter's runs, if its fastest channel has a packet every `interval`.
-fn pause(channels: usize, interval: Duration) -> Duration {
-    let least = (CROWDED_BURST.0 * channels as u32).clamp(Transmitter::BURST, CROWDED_BURST.1);
-    (interval * SLOW_BURST.0).clamp(least, SLOW_BURST.1)
+impl Transmission {
+    pub fn set_layers(&self, layers: u8) {
+        self.layers.store(layers, Relaxed);
+    }
+
+    fn rate_bps(&self) -> u64 {
+        let title = &self.channel_map.title;
+        title.plan.prefix_bps(&title.layout, self.layers.load(Relaxed))
+    }
 }
 
 impl Transmitters {
@@ -207,7 +221,8 @@ impl Transmitters {
             assignment,
             wake_time: None,
             lateness: Duration::ZERO,
-            pause: Transmitter::BURST,
+            emitters: Vec::new(),
+            clock: SlewedClock::default(),
             buffer: vec![0; BATCH_BYTES],
         }
     }
@@ -217,7 +232,7 @@ impl Transmitters {
         let renew = |assignment: &Arc<Mutex<Assignment>>| {
             let mut assignment = lock(assignment);
             assignment.permitted_until = now + SILENCE;
-            assignment.carousels.retain(|(carousel, _)| carousel.strong_count() > 0);
+            assignment.transmissions.retain(|transmission| transmission.strong_count() > 0);
             assignment.last_run.get_or_insert(now);
             mem::take(&mut assignment.missed)
         };
@@ -231,24 +246,16 @@ impl Transmitters {
     }
 
     /// Gives a channel to the transmitter that has the least to send.
-    pub fn start(&self, carousel: Carousel) -> Arc<Mutex<Carousel>> {
-        let (rate_bps, carousel) = (carousel.rate_bps(), Arc::new(Mutex::new(carousel)));
+    pub fn start(&self, channel_map: &Arc<ChannelMap>, channel: ChannelIndex, layers: u8) -> Arc<Transmission> {
+        let (channel_map, layers) = (channel_map.clone(), layers.into());
+        let transmission = Arc::new(Transmission { channel_map, channel, layers });
         let load = |assignment: &&Arc<Mutex<Assignment>>| {
-            lock(assignment).carousels.iter().map(|(_, rate_bps)| rate_bps).sum::<u64>()
+            let assignment = lock(assignment);
+            let running = assignment.transmissions.iter().filter_map(Weak::upgrade);
+            running.map(|transmission| transmission.rate_bps()).sum::<u64>()
         };
         let least = self.0.iter().min_by_key(load).expect("a channel sender has a transmitter");
-        lock(least).carousels.push((Arc::downgrade(&carousel), rate_bps));
-        carousel
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_transmitter_of_many_channels_sends_fast_ones_in_longer_bursts() {
-        let micros = |channels| pause(channels, Duration::from_micros(30)).as_micros();
-        assert_eq!([1, 40, 60, 80, 256].map(micros), [1000, 1000, 1500, 2000, 2000]);
+        lock(least).transmissions.push(Arc::downgrade(&transmission));
+        transmission
     }
 }
