@@ -71,7 +71,8 @@ impl SilentSenders {
     /// Notes that the console has acknowledged a packet of a channel that `source` sends.
     pub fn note_block(&mut self, now: Time, source: IpAddr, reach: &mut BTreeMap<IpAddr, Reach>) {
         reach.entry(source).or_default().heard = true;
-        let missed = self.0.take().filter(|(silent, at)| *silent != source && now - *at < SUSPECTED);
+        let missed =
+            self.0.take().filter(|(silent, at)| *silent != source && now - *at < SUSPECTED);
         if let Some((missed, _)) = missed {
             reach.entry(missed).or_default().missed_by += 1;
         }
@@ -87,8 +88,10 @@ impl OwnReach {
             let from = self.heard_until.max(now + FIRST_ACK_LAG);
             self.doubt = Some(Doubt { from, until: from + SUSPECTED, missed_by: 0 });
         }
-        if let Some(doubt) = self.doubt.as_mut().filter(|doubt| missed_by > 0 && now >= doubt.from) {
-            (doubt.until, doubt.missed_by) = (now + MISSED, doubt.missed_by.saturating_add(missed_by));
+        if let Some(doubt) = self.doubt.as_mut().filter(|doubt| missed_by > 0 && now >= doubt.from)
+        {
+            (doubt.until, doubt.missed_by) =
+                (now + MISSED, doubt.missed_by.saturating_add(missed_by));
         }
     }
 

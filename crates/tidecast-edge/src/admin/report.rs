@@ -184,7 +184,7 @@ impl TitleStatus {
             name,
             object: title.layout.object().to_string(),
             bytes: title.layout.length(),
-            channels: title.stripes.len(),
+            channels: title.plan.groups(),
             release_at: title.release_at,
             withdrawn: title.withdrawn,
             held_by: Vec::new(),

@@ -153,8 +153,8 @@ impl State {
             }
             Some(_) => return Ok(()),
             None if titles.len() >= MAX_TITLES => return Err(Rejection::TooManyTitles),
-            None if title.stripes.len() > MAX_CHANNELS => {
-                return Err(Rejection::TooManyChannels(title.stripes.len()));
+            None if title.plan.channels.len() > MAX_CHANNELS => {
+                return Err(Rejection::TooManyChannels(title.plan.channels.len()));
             }
             None => Title { number: titles.len() as u32, withdrawn: false, ..title },
         };

@@ -62,7 +62,7 @@ async fn a_version_1_log_gives_the_same_catalogue_with_or_without_its_snapshot()
         ("withdrawn", 3, ObjectId([4; 32]), None, true),
     ];
     assert_eq!(titles, expected);
-    assert!(from_snapshot.titles.values().all(|title| !title.stripes.is_empty()));
+    assert!(from_snapshot.titles.values().all(|title| !title.plan.layers.is_empty()));
     // "marked" was stored with a byte order mark before it.
     assert_eq!(from_snapshot.revoked, ["cheat", "marked", "thief"].map(name).into_iter().collect());
     assert!(from_snapshot.epochs.last().unwrap().sequence > 1, "key numbers must not start again");

@@ -46,7 +46,8 @@ impl Candidates {
     }
 
     fn rank(&self, channel: ChannelIndex, mut edges: Vec<Candidate>) -> Vec<Candidate> {
-        edges.sort_by_key(|c| (c.impaired, c.unheard, Reverse(weight(self.title, channel, c.edge))));
+        edges
+            .sort_by_key(|c| (c.impaired, c.unheard, Reverse(weight(self.title, channel, c.edge))));
         edges
     }
 }

@@ -124,7 +124,16 @@ impl ChannelSender {
 
     fn hear_item(&mut self, now: Time, from: EdgeId, item: Item) {
         match item {
-            Item::Edge { ready, hears, lacks, connections, vouches, impaired, missed_percent, unheard } => {
+            Item::Edge {
+                ready,
+                hears,
+                lacks,
+                connections,
+                vouches,
+                impaired,
+                missed_percent,
+                unheard,
+            } => {
                 let (hears_me, standing) =
                     (hears.contains(&self.me), Standing { impaired, missed_percent, unheard });
                 self.peers.hear(
@@ -137,7 +146,9 @@ impl ChannelSender {
                 let own = self.sources.iter_mut().filter(|(own, _)| *own == source);
                 own.for_each(|(_, own)| own.hear(now, reach));
             }
-            Item::Members { title, .. } | Item::Abandoned { title, .. } | Item::Sending { title, .. } => {
+            Item::Members { title, .. }
+            | Item::Abandoned { title, .. }
+            | Item::Sending { title, .. } => {
                 if let Some(title_state) = self.title_states.get_mut(&title) {
                     title_state.hear(now, from, &item);
                 }
@@ -317,7 +328,11 @@ impl ChannelSender {
                 me: Some(self.me),
                 connections: self.peers.loads().chain([own_load]).collect(),
             },
-            sources: self.title_states.iter().map(|(title, t)| (*title, t.sources.clone())).collect(),
+            sources: self
+                .title_states
+                .iter()
+                .map(|(title, t)| (*title, t.sources.clone()))
+                .collect(),
             handovers: self.handovers,
         });
     }

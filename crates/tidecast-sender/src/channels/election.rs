@@ -170,8 +170,9 @@ impl Election {
         }
         self.worse_since = better.map(|_| self.worse_since.unwrap_or(now));
         let worse = self.worse_since.is_some_and(|since| now - since >= CONFIRM);
-        let outranked = ranked.first().is_some_and(|c| Some(c.edge) == standby && !c.impaired && !c.unheard)
-            && now - self.standby_since >= SETTLE;
+        let outranked =
+            ranked.first().is_some_and(|c| Some(c.edge) == standby && !c.impaired && !c.unheard)
+                && now - self.standby_since >= SETTLE;
         if review.can_send && !(peers.is_certain() && (worse || outranked)) {
             return None;
         }
@@ -202,7 +203,8 @@ impl Election {
         review: &Review<'_>,
     ) -> Option<Change> {
         let Review { now, me, channel_map, .. } = *review;
-        let takes_over = |claim: Claim| was_wanted && claim.edge != me && now - claim.heard < TAKEOVER;
+        let takes_over =
+            |claim: Claim| was_wanted && claim.edge != me && now - claim.heard < TAKEOVER;
         let change = self.claim.is_some_and(takes_over).then_some(Change::TookOver);
         let term = self.claim.map_or(0, |claim| claim.term.wrapping_add(1));
         let standby = ranked.iter().map(|candidate| candidate.edge).find(|edge| *edge != me);

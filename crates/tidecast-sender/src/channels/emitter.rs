@@ -81,8 +81,14 @@ impl Emitter {
 
     /// Seals a layer's packets that are due into `buffer`, up to the longest burst, and returns how
     /// many there are.
-    pub fn seal_burst(&mut self, index: LayerIndex, turn: &mut Turn<'_>, buffer: &mut [u8]) -> usize {
-        let (packet_time, packet_len) = (self.packet_time(), self.descriptor().layout().packet_len());
+    pub fn seal_burst(
+        &mut self,
+        index: LayerIndex,
+        turn: &mut Turn<'_>,
+        buffer: &mut [u8],
+    ) -> usize {
+        let (packet_time, packet_len) =
+            (self.packet_time(), self.descriptor().layout().packet_len());
         let Some((epoch, sealer)) = &mut self.keyed else { return 0 };
         let layer = &mut self.layers[usize::from(index)];
         let elapsed = turn.now - epoch.start;
@@ -95,7 +101,8 @@ impl Emitter {
         let mut sealed = 0;
         layer.starved = false;
         while layer.next < end {
-            let Some(packet) = buffer.get_mut(sealed * packet_len..(sealed + 1) * packet_len) else {
+            let Some(packet) = buffer.get_mut(sealed * packet_len..(sealed + 1) * packet_len)
+            else {
                 break;
             };
             match layer.read_ahead.row(layer.next, turn.blocks) {
@@ -150,7 +157,8 @@ impl Emitter {
                 return;
             }
         }
-        let (descriptor, packet_time) = (self.channel_map.descriptor(self.channel), self.packet_time());
+        let (descriptor, packet_time) =
+            (self.channel_map.descriptor(self.channel), self.packet_time());
         let last = self.keyed.take();
         let Some(epoch) = present else { return self.layers.clear() };
         match last {
@@ -174,7 +182,13 @@ impl Layer {
     }
 
     /// Gives up the packets that were due before `elapsed` into an epoch.
-    fn skip_to(&mut self, sequence: u64, elapsed: Duration, packet_time: Duration, missed: &mut Missed) {
+    fn skip_to(
+        &mut self,
+        sequence: u64,
+        elapsed: Duration,
+        packet_time: Duration,
+        missed: &mut Missed,
+    ) {
         let next = self.schedule.first_due(sequence, elapsed);
         let cause = if self.starved { &mut missed.starved } else { &mut missed.stalled };
         *cause += packet_time * (next - self.next) as u32;

@@ -142,7 +142,9 @@ impl Fitness {
         // A fault that the edge can see for itself is the likelier cause.
         let missed_by = sources.iter().find_map(|(_, reach)| reach.missed_by(now));
         let cause = missed_by.filter(|_| self.impairment.is_none()).map(|consoles| {
-            format!("its channels reach no console, and {consoles} that tried get those of other edges")
+            format!(
+                "its channels reach no console, and {consoles} that tried get those of other edges"
+            )
         });
         faults.set(Fault::NotReaching, cause);
     }

@@ -55,7 +55,8 @@ impl ReadAhead {
     }
 
     fn read_next(&mut self, blocks: &mut dyn Blocks) {
-        let place = self.schedule.place(self.first + (self.rows.len() * self.layout.columns()) as u64);
+        let place =
+            self.schedule.place(self.first + (self.rows.len() * self.layout.columns()) as u64);
         self.rows.push_back(blocks.read_row(&self.layout, place.generation, place.row));
     }
 

@@ -40,12 +40,8 @@ impl TitleState {
         let channels = title.plan.channels.len();
         let candidates = Arc::new(Candidates::new(title, Vec::new(), Vec::new()));
         Self {
-            sources: SourceTable::new(
-                candidates.clone(),
-                vec![None; channels],
-                BTreeMap::new(),
-            )
-            .into(),
+            sources: SourceTable::new(candidates.clone(), vec![None; channels], BTreeMap::new())
+                .into(),
             candidates,
             channel_map: ChannelMap::new(title).into(),
             reproducible: None,
@@ -87,7 +83,8 @@ impl TitleState {
 
     /// Takes in an item about one of this title's channels, from another edge or from this one.
     pub fn hear(&mut self, now: Time, from: EdgeId, item: &Item) {
-        let election = item.subject().and_then(|(_, channel)| self.elections.get_mut(usize::from(channel)));
+        let election =
+            item.subject().and_then(|(_, channel)| self.elections.get_mut(usize::from(channel)));
         let Some(election) = election else { return };
         self.last_wanted = now;
         match *item {

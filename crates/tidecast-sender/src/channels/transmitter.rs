@@ -156,7 +156,8 @@ impl Transmitter {
         }
         self.emitters.retain(|(transmission, _)| transmission.strong_count() > 0);
         // Both lists are in the order in which the channels started.
-        let is_known = |order: &Weak<_>| self.emitters.last().is_some_and(|(last, _)| last.ptr_eq(order));
+        let is_known =
+            |order: &Weak<_>| self.emitters.last().is_some_and(|(last, _)| last.ptr_eq(order));
         let first_new = assignment.transmissions.iter().rposition(is_known).map_or(0, |at| at + 1);
         for transmission in assignment.transmissions[first_new..].iter().filter_map(Weak::upgrade) {
             let emitter = Emitter::new(transmission.channel_map.clone(), transmission.channel);
@@ -165,7 +166,12 @@ impl Transmitter {
     }
 
     /// Sends one burst of each of a channel's layers.
-    fn send_bursts(&mut self, transmission: &Transmission, emitter: &mut Emitter, turn: &mut Turn<'_>) {
+    fn send_bursts(
+        &mut self,
+        transmission: &Transmission,
+        emitter: &mut Emitter,
+        turn: &mut Turn<'_>,
+    ) {
         let Transmission { channel_map, channel, layers } = transmission;
         let packet_len = channel_map.title.layout.packet_len();
         for layer in 0..emitter.prepare(layers.load(Relaxed), turn) {
@@ -246,7 +252,12 @@ impl Transmitters {
     }
 
     /// Gives a channel to the transmitter that has the least to send.
-    pub fn start(&self, channel_map: &Arc<ChannelMap>, channel: ChannelIndex, layers: u8) -> Arc<Transmission> {
+    pub fn start(
+        &self,
+        channel_map: &Arc<ChannelMap>,
+        channel: ChannelIndex,
+        layers: u8,
+    ) -> Arc<Transmission> {
         let (channel_map, layers) = (channel_map.clone(), layers.into());
         let transmission = Arc::new(Transmission { channel_map, channel, layers });
         let load = |assignment: &&Arc<Mutex<Assignment>>| {

@@ -1,7 +1,7 @@
 //! The multicast groups of a title's channels.
 //!
-//! A title has one run of groups, sixteen for each channel. A channel's layers take them in order,
-//! from a multiple of sixteen.
+//! A title has one run of groups, sixteen for each channel. A channel's layers take them in order.
+//! They start at a multiple of sixteen, unless the title was published with stripes.
 
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -69,7 +69,11 @@ impl GroupRange {
         taken.sort_by_key(|run| run.start);
         let first_free = |from: u128| {
             let past = |first: u128, run: &Range<u128>| {
-                if run.start < first + count { first.max(run.end) } else { first }
+                if run.start < first + count {
+                    first.max(run.end.next_multiple_of(GROUPS_PER_CHANNEL))
+                } else {
+                    first
+                }
             };
             Some(taken.iter().fold(from, past)).filter(|first| first + count <= range.end)
         };

@@ -14,7 +14,7 @@ const FINEST_SHARE: f64 = 1.0 / 64.0;
 /// The fewest packets in an epoch that are worth a layer.
 const FEWEST_PACKETS: f64 = 2.0;
 /// The share of a line that layers aim at when they are too few to adjust finely.
-const LINE_SHARE: f64 = 0.965;
+pub(super) const LINE_SHARE: f64 = 0.965;
 /// A smaller title, or one on slower lines, decodes in so small a share of its download that parts
 /// would gain nothing.
 const PARTS_FROM: (u64, u64) = (1_000_000_000, 150_000_000);

@@ -3,6 +3,7 @@
 pub mod groups;
 mod layers;
 mod plan;
+mod stored;
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
@@ -93,6 +94,7 @@ pub enum Stack {
 
 /// A published object and its channels.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "stored::StoredTitle")]
 pub struct Title {
     /// Counts titles from 0 in the order of publishing.
     pub number: u32,
@@ -105,7 +107,6 @@ pub struct Title {
     /// A digest of reference packets. A build that can't reproduce it must not send.
     pub reference: [u8; 32],
     /// The first of its [`groups`]. Without one, its number picks them.
-    #[serde(default)]
     pub first_group: Option<IpAddr>,
     /// Seconds since 1970 before which consoles are told to come back.
     pub release_at: Option<u64>,

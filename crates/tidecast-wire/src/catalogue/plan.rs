@@ -79,6 +79,11 @@ impl Plan {
         }
     }
 
+    /// How many multicast groups it takes: one for each layer of each channel.
+    pub fn groups(&self) -> usize {
+        self.channels.len() * self.layers.len()
+    }
+
     /// How many layers are not the spare, which is a last one that follows the equal trunks.
     pub fn ordinary_layers(&self) -> LayerIndex {
         let has_spare = self.layers.split_last().is_some_and(|(last, others)| {

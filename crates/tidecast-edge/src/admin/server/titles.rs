@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use quinn::{RecvStream, SendStream};
-use tidecast_sender::plan::{self, Plan};
-use tidecast_wire::catalogue::Title;
+use tidecast_sender::plan;
+use tidecast_wire::catalogue::{Provider, Title};
 use tidecast_wire::ids::{BlockIndex, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::{BLOCK_LOG2, Layout};
 use tidecast_wire::secret::Secret;
@@ -30,7 +30,7 @@ impl Server {
         let title = self.title(&name);
         let block_log2 = match &title {
             Some(title) if title.layout.length() == length => title.layout.block_log2(),
-            _ => self.plan(length, channels).await?.block_log2,
+            _ => plan::block_log2(length, &self.provider_for(length, channels)?),
         };
         let existing = title.map(|title| TitleStatus::new(name, &title));
         Ok(Prepared { block_log2, edges: self.edges(), existing })
@@ -102,7 +102,8 @@ impl Server {
     }
 
     async fn new_title(&self, layout: Layout, options: PublishOptions) -> Answer<Title> {
-        let Plan { block_log2, stripes } = self.plan(layout.length(), options.channels).await?;
+        let provider = self.provider_for(layout.length(), options.channels)?;
+        let block_log2 = plan::block_log2(layout.length(), &provider);
         if block_log2 != layout.block_log2() {
             return Err(refused(format_args!(
                 "the object is stored in blocks of 2^{} bytes, and this edge plans for 2^{block_log2}; \
@@ -110,26 +111,27 @@ impl Server {
                 layout.block_log2()
             )));
         }
+        let layout = layout.with_mtu(self.mtu);
+        let plan = plan::derive(&layout, &provider, options.channels);
         let catalogue = self.fleet.catalogue().borrow().clone();
         let others = catalogue.titles.values().map(|title| &**title);
         let first_group =
-            self.groups.place(stripes.len(), others, rand::random()).map_err(refused)?;
-        let title = Title::new(layout.with_mtu(self.mtu), stripes, Secret::new(rand::random()));
+            self.groups.place(plan.channels.len(), others, rand::random()).map_err(refused)?;
+        let title = tokio::task::spawn_blocking(move || {
+            Title::new(layout, plan, Secret::new(rand::random()))
+        });
+        let title = title.await.map_err(|error| Failure::NotNow(error.to_string()))?;
         Ok(Title { first_group: Some(first_group), release_at: options.release_at, ..title })
     }
 
-    async fn plan(&self, length: u64, channels: Option<u32>) -> Answer<Plan> {
+    /// What to plan for, if a title can have this length and this limit.
+    fn provider_for(&self, length: u64, channels: Option<u32>) -> Answer<Provider> {
         // Only the length is in question here, and the largest blocks suit every length.
         Layout::new(ObjectId::of_nothing(), length, *BLOCK_LOG2.end()).map_err(refused)?;
         if channels == Some(0) {
             return Err(refused("a title needs one channel at least"));
         }
-        if length == 0 {
-            return Ok(Plan { block_log2: *BLOCK_LOG2.start(), stripes: Vec::new() });
-        }
-        let provider = self.planned_for()?;
-        let plan = tokio::task::spawn_blocking(move || plan::derive(length, &provider, channels));
-        plan.await.map_err(|error| Failure::NotNow(error.to_string()))
+        self.planned_for()
     }
 
     fn edges(&self) -> Vec<EdgeId> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidecast_trust::console_id;
-use tidecast_wire::catalogue::{Catalogue, Epoch, Stripe, Title};
+use tidecast_wire::catalogue::{Catalogue, Epoch, Plan, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::secret::Secret;
@@ -25,24 +25,16 @@ pub fn catalogue(state: old::State) -> Result<Catalogue, Failure> {
 }
 
 pub fn title(old: old::Title) -> Result<Title, Failure> {
-    let stripe = |old::Stripe { first_block, blocks, rate_bps, tier }| Stripe {
-        first_block,
-        blocks,
-        rate_bps,
-        tier,
-    };
-    // Version 1's packets were larger. The symbol size and the reference digest both go into a
-    // descriptor's hash, so the title gets new channels, which share no key with its old ones.
+    // The packet format goes into a descriptor's hash, so the title gets new channels, which share
+    // no key with its old ones.
     let layout = Layout::new(ObjectId(old.object), old.length, old.block_log2)?;
+    let rates_bps: Vec<_> = old.stripes.iter().map(|stripe| stripe.rate_bps).collect();
+    let plan = Plan::in_place_of_stripes(&layout, &rates_bps);
     Ok(Title {
         number: old.number,
         release_at: old.release_at,
         withdrawn: old.withdrawn,
-        ..Title::new(
-            layout,
-            old.stripes.into_iter().map(stripe).collect(),
-            Secret::new(old.incarnation),
-        )
+        ..Title::new(layout, plan, Secret::new(old.incarnation))
     })
 }
 

@@ -71,10 +71,10 @@ pub struct Title {
 
 #[derive(Clone, Deserialize)]
 pub struct Stripe {
-    pub first_block: u32,
-    pub blocks: u32,
+    pub _first_block: u32,
+    pub _blocks: u32,
     pub rate_bps: u64,
-    pub tier: u8,
+    pub _tier: u8,
 }
 
 #[derive(Deserialize)]
