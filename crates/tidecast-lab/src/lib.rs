@@ -17,6 +17,7 @@ mod log;
 mod objects;
 mod operator;
 mod play;
+mod precoded;
 mod run;
 mod usage;
 

@@ -12,6 +12,7 @@ use tidecast_wire::catalogue::Provider;
 use tidecast_wire::layout::Layout;
 
 use crate::error::{At, Error, cannot};
+use crate::precoded::PrecodedCopy;
 
 /// What an operator publishes.
 #[derive(Clone, Debug)]
@@ -43,22 +44,24 @@ pub(crate) fn write_files(scenario: &Scenario, folder: &Path) -> Result<Vec<Sour
     (0..scenario.objects.len()).map(write).collect()
 }
 
-/// Generates each object straight into the edges' shared folder, so that it is on disk only once.
+/// Generates each object straight into a store's folder, precoded. Unless events touch their disks,
+/// edges share that folder, so the object is on this host only once.
 pub(crate) fn import(
     scenario: &Scenario,
     provider: &Provider,
     folder: &Path,
     interrupted: &AtomicBool,
-) -> Result<Vec<Source>, Error> {
+) -> Result<Vec<PrecodedCopy>, Error> {
     let import = |index: usize| {
-        let (object, bytes) = (&scenario.objects[index], open(scenario, index)?);
-        let plan = plan::derive(object.size, provider, object.channels);
+        let (size, bytes) = (scenario.objects[index].size, open(scenario, index)?);
         let read = |offset, buffer: &mut [u8]| match interrupted.load(Ordering::Relaxed) {
             true => Err(io::Error::other(Error::Interrupted)),
             false => bytes.fill(offset, buffer),
         };
-        let layout = tidecast_store::import(folder, object.size, plan.block_log2, &read);
-        layout.map(Source::Held).map_err(cannot("store an object"))
+        let layout = tidecast_store::import(folder, size, plan::block_log2(size, provider), &read);
+        let layout = layout.map_err(cannot("store an object"))?;
+        let copy = PrecodedCopy { layout, path: tidecast_store::precoded_path(folder, &layout) };
+        copy.check(&bytes).at(&copy.path).map(|()| copy)
     };
     (0..scenario.objects.len()).map(import).collect()
 }

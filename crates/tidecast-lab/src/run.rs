@@ -18,6 +18,7 @@ use crate::exchange::Exchange;
 use crate::fabric::{self, FabricNode, NodeSetup};
 use crate::hosts::{HostList, Hosts};
 use crate::log::Log;
+use crate::objects::Source;
 use crate::operator::Operator;
 use crate::play::{Host, Input};
 use crate::{bundle, objects};
@@ -94,7 +95,7 @@ pub struct Progress {
     pub complete: usize,
     /// What all of them want.
     pub wanted_bytes: u64,
-    /// What they have verified.
+    /// What they have received of it, decoded or not.
     pub delivered_bytes: u64,
     /// What has gone down the backbone.
     pub backbone_bytes: u64,
@@ -157,23 +158,22 @@ pub fn run(
     let fabric = Arc::new(fabric);
     let exchange = Exchange::start(runtime.handle(), &hosts, &fleet, digest, sender.clone())?;
 
-    let shared_objects =
-        (!objects::events_touch_disks(&scenario)).then(|| scratch.path().join("shared"));
+    let store = scratch.path().join("shared");
+    let precoded = objects::import(&scenario, &provider, &store, &interrupted)?;
+    let shared_objects = (!objects::events_touch_disks(&scenario)).then_some(store);
     let mut sources = Vec::new();
     if hosts.is_first() && (options.keep_files || shared_objects.is_none()) {
         let parent = if options.keep_files { &out } else { scratch.path() };
         sources = objects::write_files(&scenario, &parent.join("objects"))?;
     }
-    if let Some(shared) = shared_objects.as_ref().filter(|_| !own_edges.is_empty()) {
-        let held = objects::import(&scenario, &provider, shared, &interrupted)?;
-        sources = if hosts.is_first() { held } else { Vec::new() };
+    if hosts.is_first() && shared_objects.is_some() {
+        sources = precoded.iter().map(|copy| Source::Held(copy.layout)).collect();
     }
 
     let setup = NodeSetup {
         run: record.run.clone(),
-        object_files: scenario.objects.iter().map(|object| object.file.clone()).collect(),
+        precoded: precoded.clone(),
         fabric: fabric.clone(),
-        provider,
         host: hosts.me,
         key_logs: own_edges.iter().map(|&edge| edges::key_log(&fleet, edge)).collect(),
         capture: options.capture.then(|| out.clone()),
@@ -200,6 +200,7 @@ pub fn run(
         tokens: fleet.token_issuer()?,
         multicast: !options.unicast_only,
         own: own_consoles,
+        precoded,
         event_logs,
         copies: options.keep_files.then(|| folder("files")).transpose()?,
         own_logs: options.console_logs.then(|| folder("logs/consoles")).transpose()?,

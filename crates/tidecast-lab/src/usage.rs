@@ -17,8 +17,8 @@ pub(crate) struct Memory {
     pub private: u64,
     /// The most that it has had resident, shared pages included.
     pub peak_resident: u64,
-    /// Resident pages that belong to files.
-    file: u64,
+    /// Resident pages that belong to files, whether on a disk or in memory.
+    pub shared: u64,
 }
 
 impl Memory {
@@ -30,16 +30,10 @@ impl Memory {
             kibibytes.map(|k: u64| k << 10).ok_or(io::ErrorKind::InvalidData.into())
         };
         Ok(Self {
-            private: bytes("RssAnon:")? + bytes("RssShmem:")?,
+            private: bytes("RssAnon:")?,
             peak_resident: bytes("VmHWM:")?,
-            file: bytes("RssFile:")?,
+            shared: bytes("RssFile:")? + bytes("RssShmem:")?,
         })
-    }
-
-    /// The kernel keeps no peak of private memory, but its resident peak shows a spike that
-    /// fell between two readings.
-    pub fn peak_private(&self) -> u64 {
-        self.private.max(self.peak_resident.saturating_sub(self.file))
     }
 }
 

@@ -74,7 +74,7 @@ fn check_a_layer(object: &ObjectBytes) -> Result<(), Box<dyn Error>> {
     let (mut packet, mut spent) = (vec![0; layout.packet_len()], Duration::ZERO);
     for number in schedule.numbers(1) {
         let place = schedule.place(number);
-        sealer.seal(0, number, &Precoded::row(&rows, place.generation, place.row), &mut packet);
+        sealer.seal(0, number, &rows.row(place.generation, place.row), &mut packet);
         let start = Instant::now();
         tap.packet(address, address, Time(spent), &packet);
         spent += start.elapsed();

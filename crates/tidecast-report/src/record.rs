@@ -89,6 +89,8 @@ pub struct ConsoleRecord {
     pub delivered_bytes: u64,
     /// Bytes handed over that differ from the published object.
     pub wrong_bytes: u64,
+    /// Rows that its library took as authentic, and that were not the format's.
+    pub bad_rows: u64,
     /// What its line delivered by multicast, as the fabric counted.
     pub multicast_bytes: u64,
     /// What its line delivered by unicast, as the fabric counted.

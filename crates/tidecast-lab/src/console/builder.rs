@@ -21,6 +21,7 @@ pub(super) struct RecordBuilder {
     /// When the download returned, or was killed and not yet started again.
     stopped: Option<Duration>,
     returned: bool,
+    received_bytes: u64,
     joined: BTreeSet<[u8; 8]>,
     /// When each of its latest keys comes into use.
     epochs: BTreeMap<u64, Duration>,
@@ -29,17 +30,18 @@ pub(super) struct RecordBuilder {
 impl RecordBuilder {
     pub fn new(console: u32, zero: Time, release: Option<Duration>) -> Self {
         let record = ConsoleRecord { console, ..ConsoleRecord::default() };
-        let (monitor, stopped, returned, joined, epochs) = Default::default();
+        let (monitor, stopped, returned, received_bytes, joined, epochs) = Default::default();
         let release = release.unwrap_or_default();
-        Self { zero, release, record, monitor, stopped, returned, joined, epochs }
+        Self { zero, release, record, monitor, stopped, returned, received_bytes, joined, epochs }
     }
 
     pub fn waited_with(&mut self, packets: u64) {
         self.record.waiting_packets = packets;
     }
 
-    pub fn delivered_bytes(&self) -> u64 {
-        self.record.delivered_bytes
+    /// What it has, decoded or not.
+    pub fn received_bytes(&self) -> u64 {
+        self.received_bytes.max(self.record.delivered_bytes)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -73,13 +75,18 @@ impl RecordBuilder {
             LogEntry::Block { bytes, .. } => {
                 monitor.verified(at);
                 record.delivered_bytes += u64::from(bytes);
-                // Until its library lets go, a block on a channel stands for a packet that opened.
+            }
+            LogEntry::Received(bytes) => {
+                monitor.verified(at);
+                self.received_bytes = bytes;
+                // Until its library lets go, progress on a channel stands for a packet that opened.
                 let in_use = self.epochs.iter().rev().find(|&(_, &starts)| starts <= at);
                 if let Some((&sequence, _)) = in_use.filter(|_| !self.joined.is_empty()) {
                     self.opened(at, sequence, 1);
                 }
             }
             LogEntry::WrongBytes(bytes) => record.wrong_bytes += bytes,
+            LogEntry::BadRows(rows) => record.bad_rows += rows,
             LogEntry::Refused { retry_after } => monitor.refused(at, retry_after),
             LogEntry::Joined(join) => {
                 monitor.joined(at, ChannelId(join.channel));
@@ -94,7 +101,7 @@ impl RecordBuilder {
             LogEntry::Key { key, starts, ends } => {
                 monitor.key(at, key.channel, ends - self.zero);
                 self.epochs.insert(key.sequence, starts - self.zero);
-                self.epochs.retain(|&sequence, _| sequence + 2 >= key.sequence);
+                self.epochs.retain(|&sequence, _| sequence + 3 >= key.sequence);
             }
             LogEntry::PrivateBytes(bytes) => {
                 record.peak_private_bytes = record.peak_private_bytes.max(bytes);

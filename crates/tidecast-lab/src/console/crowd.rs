@@ -156,7 +156,7 @@ impl Crowd {
                     // All die at once, and are reaped afterwards.
                     if let ProcessState::Running(process) = &console.state {
                         let memory =
-                            Memory::of(process.pid()).map_or(0, |used| used.peak_private());
+                            Memory::of(process.pid()).map_or(0, |used| used.private);
                         process.signal(Signal::KILL);
                         self.note(number, &LogEntry::PrivateBytes(memory))?;
                     }
@@ -248,7 +248,7 @@ impl Crowd {
             }
             progress.complete += usize::from(console.builder.is_complete());
             progress.members += usize::from(console.builder.is_member());
-            progress.delivered_bytes += console.builder.delivered_bytes();
+            progress.delivered_bytes += console.builder.received_bytes();
         }
         progress
     }

@@ -1,4 +1,4 @@
-//! What a revoked console does: it stays on its channels, and tries every key that it ever had.
+//! What a revoked console does: it stays on its layers, and tries every key that it ever had.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -30,7 +30,7 @@ pub(super) fn eavesdrop(path: &Path, network: &Network, edge: SocketAddr) -> io:
     if !revoked {
         return Ok(());
     }
-    // One that was between channels goes back to its last.
+    // One that was between layers goes back to its last.
     if let Some(join) = latest.filter(|_| joined.is_empty()) {
         joined.insert(join.channel, join);
     }

@@ -6,6 +6,7 @@
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Seek, SeekFrom, Write};
 use std::net::{IpAddr, SocketAddr};
+use std::num::NonZero;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -16,6 +17,8 @@ use tidecast_trust::ConsoleProfile;
 use tidecast_wire::ids::{BlockIndex, Name};
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::time::Time;
+
+use crate::precoded::PrecodedCopy;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum LogEntry {
@@ -32,6 +35,10 @@ pub(super) enum LogEntry {
         bytes: u32,
     },
     WrongBytes(u64),
+    /// It got something that it needed, and has now received this many bytes in all.
+    Received(u64),
+    /// So many rows that the library took as authentic were not the format's.
+    BadRows(u64),
     Refused {
         retry_after: Option<Duration>,
     },
@@ -65,7 +72,9 @@ pub(super) struct ConsoleSetup {
     pub object: Name,
     pub multicast: bool,
     pub niceness: i32,
+    pub decoding_threads: NonZero<usize>,
     pub expected: ExpectedBytes,
+    pub precoded: PrecodedCopy,
     pub copy: Option<PathBuf>,
     /// The application takes no bytes while this file exists.
     pub stall_file: Option<PathBuf>,

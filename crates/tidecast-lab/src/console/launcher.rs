@@ -1,6 +1,7 @@
 //! Starts console processes from a few threads, since one can't start thousands a second.
 
 use std::io;
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::{Arc, mpsc};
@@ -17,10 +18,13 @@ use super::event_log::{ConsoleSetup, EventLog, ExpectedBytes, LogEntry};
 use crate::child::{self, Part, Process};
 use crate::log::Log;
 use crate::play::Input;
+use crate::precoded::PrecodedCopy;
 use crate::usage::cores;
 
 /// More threads only queue for the lab's memory map, which each spawn changes.
 const MAX_THREADS: usize = 4;
+/// The cores that a real console decodes on.
+const CONSOLE_CORES: usize = 4;
 /// A crowd together weighs with the scheduler as this many ordinary processes on each core.
 const CROWD_WEIGHT: f64 = 8.0;
 /// Tokens outlive any run, and any clock that an event skews.
@@ -36,6 +40,8 @@ pub(crate) struct LaunchSetup {
     pub multicast: bool,
     /// This host's consoles.
     pub own: Vec<u32>,
+    /// By object.
+    pub precoded: Vec<PrecodedCopy>,
     pub event_logs: PathBuf,
     /// Where copies go, if they are kept.
     pub copies: Option<PathBuf>,
@@ -134,6 +140,8 @@ impl LaunchSetup {
             object: object.name.clone(),
             multicast: self.multicast,
             niceness,
+            decoding_threads: decoding_threads(self.own.len()),
+            precoded: self.precoded[console.object].clone(),
             expected: match &object.file {
                 Some(file) => ExpectedBytes::File(std::path::absolute(file)?),
                 None => ExpectedBytes::Seeded { seed: self.scenario.seed, size: object.size },
@@ -149,6 +157,12 @@ impl LaunchSetup {
 fn share_addresses() {
     // Where this is not allowed, consoles only take more CPU.
     let _ = personality::get().and_then(|now| personality::set(now | Persona::ADDR_NO_RANDOMIZE));
+}
+
+/// In a large crowd some console is always decoding, so more threads would only wait for each other.
+fn decoding_threads(consoles: usize) -> NonZero<usize> {
+    let threads = if consoles <= CONSOLE_CORES * cores() { CONSOLE_CORES.min(cores()) } else { 1 };
+    NonZero::new(threads).expect("there is a core")
 }
 
 /// Real consoles take no processor time from edges or the network. Each step of niceness divides

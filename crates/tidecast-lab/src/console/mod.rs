@@ -8,6 +8,8 @@ mod crowd;
 mod eavesdrop;
 mod event_log;
 mod launcher;
+mod recorder;
+mod scratch;
 
 pub(crate) use application::main;
 pub(crate) use crowd::Crowd;

@@ -26,8 +26,8 @@ use crate::usage::{self, Memory};
 pub(crate) use disk::if_present;
 use relay::Relay;
 
-/// Where an edge keeps its objects, within its data folder.
 const KEY_LOG: &str = "keys.jsonl";
+/// Where an edge keeps its objects and their precoded rows, within its data folder.
 const OBJECTS: &str = "objects";
 
 pub(crate) struct EdgeSetup<'a> {
@@ -225,6 +225,7 @@ impl Edge {
         config.peers = fleet.edges().to_vec();
         config.max_members = scenario.fleet.max_members_per_edge;
         config.max_connections = scenario.fleet.max_connections_per_edge;
+        config.port_bps = scenario.fleet.port_rate.map(|rate| rate.0);
         config.shared_objects = setup.shared_objects.map(Path::to_owned);
         if setup.own.len() > 1 {
             let shares = setup.own.len() * if setup.has_consoles { 2 } else { 1 };

@@ -3,8 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidecast_report::checker::Slots;
-
 use super::Fact;
 use crate::clock::Clock;
 
@@ -32,8 +30,6 @@ pub(super) struct Coordinator {
     over: bool,
     /// By event. `None` once it is concluded.
     event_counts: BTreeMap<usize, Option<Counts>>,
-    /// By host. `None` once it is concluded.
-    sent: Option<BTreeMap<usize, Slots>>,
     to_pass_on: Vec<Fact>,
 }
 
@@ -47,7 +43,6 @@ impl Coordinator {
             started,
             over,
             event_counts,
-            sent: Some(BTreeMap::new()),
             to_pass_on,
         }
     }
@@ -64,7 +59,6 @@ impl Coordinator {
                     counts[host] = Some(count);
                 }
             }
-            Fact::Sent(slots) => drop(self.sent.as_mut().map(|sent| sent.insert(host, slots))),
             Fact::Failed(_) if host < self.edge_hosts => self.to_pass_on.push(fact),
             Fact::FleetUp | Fact::EdgeWas { .. } | Fact::Over if host == 0 => {
                 self.fleet_up.get_or_insert(now);
@@ -115,12 +109,6 @@ impl Coordinator {
             self.over = true;
             facts.push(Fact::Over);
         }
-        let all_told = |sent: &mut BTreeMap<_, _>| {
-            (0..self.edge_hosts)
-                .all(|host| sent.contains_key(&host) || self.hosts[host] == Host::Lost)
-        };
-        let sent = self.sent.take_if(all_told);
-        facts.extend(sent.map(|sent| Fact::Contested(Slots::shared(sent.into_values()))));
         facts
     }
 }

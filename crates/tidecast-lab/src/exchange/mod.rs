@@ -14,7 +14,6 @@ use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{Endpoint, RecvStream, SendStream, TransportConfig};
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::rpc;
-use tidecast_report::checker::Slots;
 use tidecast_trust::{EdgeConfig, FleetDir, edge_server_name};
 use tidecast_wire::ids::EdgeId;
 use tokio::runtime::Handle;
@@ -57,10 +56,6 @@ pub(crate) enum Fact {
     Finished,
     /// Every host has finished or is lost, or time is up.
     Over,
-    /// From a host of edges, at the end: the packet numbers that they sent.
-    Sent(Slots),
-    /// Those that more than one host sent, which their records must be able to compare.
-    Contested(Slots),
     /// The run can't start.
     Failed(String),
 }

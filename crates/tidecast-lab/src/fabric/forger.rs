@@ -1,27 +1,20 @@
 //! A hostile member, who has the channel's key and sends wrong bytes under it.
 //!
-//! A forgery is a real packet moved one block on: the next block's number and offset, around this
-//! block's bytes. It is well formed, and it arrives before the true packet with its number.
+//! A forgery is a real packet moved one on: the next packet's number and offset, around this one's
+//! symbol and tag. It is well formed, and it arrives just before the true packet with its number.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, RwLock};
 
-use tidecast_report::Scenario;
 use tidecast_report::checker::{KeyLogs, KeyRow};
-use tidecast_sender::plan;
-use tidecast_wire::catalogue::Provider;
-use tidecast_wire::ids::{ChannelId, ObjectId};
+use tidecast_wire::ids::ChannelId;
 use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey};
-use tidecast_wire::layout::Layout;
-use tidecast_wire::numbering::Numbering;
 use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT, Opener, channel_id_of};
 use tidecast_wire::secret::Secret;
 
-/// STREAM frames with an offset and a length, less the FIN bit.
-const STREAM_FRAME: u8 = 0x0e;
-/// The eight-byte offset follows the frame's type and its four-byte stream ID.
-const OFFSET_AT: usize = HEADER_LEN + 5;
+/// The eight-byte offset follows the frame's type and its two-byte stream ID.
+const OFFSET_AT: usize = 3;
 
 /// The `forge` events in force, oldest first: each with its links and its share.
 #[derive(Default)]
@@ -49,26 +42,13 @@ impl Forgeries {
 pub(super) struct Forger {
     forgeries: Arc<Forgeries>,
     keys: KeyLogs,
-    /// A member is told its object's block size. Here it is looked up by packet length.
-    block_sizes: BTreeMap<usize, u64>,
-    /// The fraction of a packet that is due, by channel and link.
+    /// The fraction of a packet that is due, by layer and link.
     due: BTreeMap<(ChannelId, usize), f64>,
 }
 
 impl Forger {
-    pub fn new(
-        scenario: &Scenario,
-        provider: &Provider,
-        key_logs: Vec<PathBuf>,
-        forgeries: Arc<Forgeries>,
-    ) -> Self {
-        let layouts = scenario.objects.iter().filter_map(|object| {
-            let plan = plan::derive(object.size, provider, object.channels);
-            Layout::new(ObjectId([0; 32]), object.size, plan.block_log2).ok()
-        });
-        let block_sizes =
-            layouts.map(|layout| (layout.packet_len(), layout.block_size() as u64)).collect();
-        Self { forgeries, keys: KeyLogs::new(key_logs), block_sizes, due: BTreeMap::new() }
+    pub fn new(key_logs: Vec<PathBuf>, forgeries: Arc<Forgeries>) -> Self {
+        Self { forgeries, keys: KeyLogs::new(key_logs), due: BTreeMap::new() }
     }
 
     /// Sees a real packet go by, and hands `inject` each forgery that is due with its link.
@@ -89,28 +69,24 @@ impl Forger {
     }
 
     fn forge(&self, channel: ChannelId, packet: &[u8]) -> Option<Vec<u8>> {
-        let block_size = *self.block_sizes.get(&packet.len())?;
-        let mut keys = self.keys.rows().iter().rev().filter(|key| key.channel_id == channel.0);
-        keys.find_map(|key| move_one_block_on(packet, key, block_size))
+        let keys = self.keys.keys().iter().rev().map(|key| &key.row);
+        keys.filter(|key| key.channel_id == channel.0).find_map(|key| move_one_on(packet, key))
     }
 }
 
 /// `None` if the packet is not under this key.
-fn move_one_block_on(packet: &[u8], key: &KeyRow, block_size: u64) -> Option<Vec<u8>> {
+fn move_one_on(packet: &[u8], key: &KeyRow) -> Option<Vec<u8>> {
     let (header_secret, secret) = (Secret::new(key.header_secret), Secret::new(key.secret));
     let mut opener = Opener::new(ChannelId(key.channel_id), &header_secret);
     opener.add_key(key.key_sequence, key.from_packet_number, &secret);
     let mut packet = packet.to_vec();
-    let number = opener.open(&mut packet).ok()?.number;
-    let number = Numbering::in_slot(Numbering::slot(number) + 1, Numbering::symbol(number));
+    let opened = opener.open(&mut packet).ok()?;
+    let (number, end) = (opened.number + 1, HEADER_LEN + opened.payload.len());
     packet[NUMBER_AT..HEADER_LEN].copy_from_slice(&(number as u32).to_be_bytes());
-    if packet[HEADER_LEN] & !1 == STREAM_FRAME {
-        let offset = packet.get_mut(OFFSET_AT..)?.first_chunk_mut()?;
-        *offset = u64::from_be_bytes(*offset).wrapping_add(block_size).to_be_bytes();
-    }
-    // An object's blocks may be alike, so the bytes are not yet sure to be wrong.
-    let middle = packet.len() / 2;
-    packet[middle] ^= 0xff;
+    let (offset, bytes) = packet.get_mut(HEADER_LEN + OFFSET_AT..end)?.split_first_chunk_mut()?;
+    *offset = u64::from_be_bytes(*offset).wrapping_add(bytes.len() as u64).to_be_bytes();
+    // An object's symbols may be alike, so the bytes are not yet sure to be wrong.
+    *bytes.first_mut()? ^= 0xff;
     PacketKey::new(CHANNEL_SUITE, &secret).seal(number, &mut packet, HEADER_LEN);
     HeaderKey::new(CHANNEL_SUITE, &header_secret).protect(&mut packet, NUMBER_AT);
     Some(packet)
@@ -118,45 +94,48 @@ fn move_one_block_on(packet: &[u8], key: &KeyRow, block_size: u64) -> Option<Vec
 
 #[cfg(test)]
 mod tests {
-    use tidecast_wire::catalogue::{Epoch, Stripe, Title};
+    use tidecast_wire::catalogue::{Epoch, Plan, Title};
+    use tidecast_wire::code::Precoded;
     use tidecast_wire::descriptor::Descriptor;
-    use tidecast_wire::packet::{Sealer, symbol_of};
-    use tidecast_wire::proof::prove_all;
+    use tidecast_wire::ids::ObjectId;
+    use tidecast_wire::layout::Layout;
+    use tidecast_wire::packet::{Sealer, tagged_symbol};
 
     use super::*;
 
     #[test]
-    fn a_forgery_passes_for_the_next_block_in_all_but_its_bytes() {
-        let object = vec![7; 4 << 14];
+    fn a_forgery_passes_for_the_next_packet_in_all_but_its_bytes() {
+        let object = vec![0; 4 << 14];
         let layout = Layout::new(ObjectId(*blake3::hash(&object).as_bytes()), 4 << 14, 14).unwrap();
-        let title = Title::new(
-            layout,
-            vec![Stripe { first_block: 0, blocks: 4, rate_bps: 1 << 20, tier: 0 }],
-            Secret::new([1; 32]),
-        );
+        let plan = Plan { layers: vec![30], channels: std::iter::once(0..1).collect() };
+        let descriptor = Descriptor::new(&Title::new(layout, plan, Secret::new([1; 32])), 0);
         let (start, end) = Default::default();
         let epoch = Epoch { sequence: 3, start, end, secret: Secret::new([2; 32]) };
-        let descriptor = Descriptor::new(&title, 0);
-        let (numbering, blocks) = (descriptor.numbering(), prove_all(&layout, &object).unwrap());
-        let key = KeyRow {
-            channel_id: descriptor.channel_id().0,
-            header_secret: *descriptor.header_secret().expose(),
-            secret: *descriptor.secret(&epoch).expose(),
+        let key = descriptor.key(&epoch).for_layer(descriptor.plan(), 0);
+        let logged = KeyRow {
+            channel_id: key.channel.0,
+            header_secret: *key.header_secret.expose(),
+            secret: *key.secret.expose(),
             cipher_suite: CHANNEL_SUITE.tls_number(),
             key_sequence: 3,
-            from_packet_number: numbering.first_number(3),
+            from_packet_number: key.from_packet_number,
         };
-        let mut console = Opener::new(descriptor.channel_id(), &descriptor.header_secret());
-        console.add_key(3, key.from_packet_number, &descriptor.secret(&epoch));
-        for symbol in 0..layout.source_symbols(0) as u8 {
-            let mut real = vec![0; layout.packet_len()];
-            let number = numbering.number(numbering.first_lap(3), 1, symbol);
-            Sealer::new(&descriptor, &epoch).seal(number, &blocks[1], &mut real);
-            let mut forged = move_one_block_on(&real, &key, 1 << 14).unwrap();
-            let opened = console.open(&mut forged).unwrap();
-            assert_eq!(numbering.locate(opened.number), (2, symbol));
-            let bytes = symbol_of(&layout, 2, symbol, opened.payload).unwrap();
-            assert!(!bytes.matches(blocks[2].source_symbol(symbol.into())));
+        let (rows, schedule) = (Precoded::of(&layout, &object), descriptor.schedule(0));
+        let seal = |number| {
+            let (place, mut packet) = (schedule.place(number), vec![0; layout.packet_len()]);
+            let row = rows.row(place.generation, place.row);
+            Sealer::new(&descriptor, &epoch).seal(0, number, &row, &mut packet);
+            packet
+        };
+        let read = |mut packet: Vec<u8>| {
+            let opened = Opener::with_key(&key).open(&mut packet).unwrap();
+            let sent = tagged_symbol(&layout, key.channel, opened.number, opened.payload).unwrap();
+            (opened.number, sent.symbol.to_vec())
+        };
+        for number in schedule.numbers(3).skip(1) {
+            let forged = read(move_one_on(&seal(number - 1), &logged).unwrap());
+            assert_eq!(forged.0, number);
+            assert_ne!(forged.1, read(seal(number)).1);
         }
     }
 }

@@ -7,7 +7,6 @@ use tidecast_fabric::{Counters, Health, Series};
 use tidecast_report::checker::Findings;
 use tidecast_report::record::{ChannelRecord, LinkRecord, RelayRecord, Traffic};
 use tidecast_report::{Record, Scenario};
-use tidecast_wire::catalogue::groups::is_companion_group;
 
 use super::topology::all_copies;
 use crate::clock::Clock;
@@ -42,10 +41,7 @@ impl Measured {
             };
             record.links.push(LinkRecord { copy, traffic: seconds().map(traffic).collect() });
         }
-        // A companion is sent on request and may be under a packet a second, so its pauses mean nothing.
-        let channels =
-            counters.groups.iter().filter(|(group, _)| !is_companion_group((**group).into()));
-        for (&group, channel) in channels {
+        for (&group, channel) in &counters.groups {
             let members = seconds().map(|second| at(&channel.members, second) as u32).collect();
             record.channels.push(ChannelRecord {
                 group: group.into(),

@@ -15,15 +15,14 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidecast_fabric::Fabric;
-use tidecast_report::checker::Slots;
 use tidecast_report::record::Run;
-use tidecast_wire::catalogue::Provider;
 use tidecast_wire::time::Time;
 
 use crate::child::{self, Part, Process};
 use crate::clock::Clock;
 use crate::error::{At, Error};
 use crate::log::Log;
+use crate::precoded::PrecodedCopy;
 pub(crate) use map::network_map;
 pub(crate) use measured::Measured;
 pub(crate) use node::main;
@@ -33,11 +32,8 @@ pub(crate) use topology::lay_out;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct NodeSetup {
     pub run: Run,
-    /// By object, where it has one.
-    pub object_files: Vec<Option<PathBuf>>,
+    pub precoded: Vec<PrecodedCopy>,
     pub fabric: Arc<Fabric>,
-    /// What the edges plan their channels for.
-    pub provider: Provider,
     pub host: usize,
     /// Those of this host's edges.
     pub key_logs: Vec<PathBuf>,
@@ -53,8 +49,7 @@ enum Request {
     BusiestSource,
     BackboneBytes,
     PacketsSent,
-    Stop,
-    Finish { time_zero: Time, contested: Slots },
+    Finish { time_zero: Time },
 }
 
 pub(crate) struct FabricNode {
@@ -115,13 +110,9 @@ impl FabricNode {
         self.ask(&Request::PacketsSent)
     }
 
-    /// Stops all traffic, and says where this host's edges sent. Only `finish` may follow.
-    pub fn stop(&mut self) -> Result<Slots, Error> {
-        self.ask(&Request::Stop)
-    }
-
-    pub fn finish(mut self, clock: Clock, contested: Slots) -> Result<Measured, Error> {
-        self.ask(&Request::Finish { time_zero: clock.zero, contested })
+    /// Stops all traffic, and waits for the checker to see the last of it.
+    pub fn finish(mut self, clock: Clock) -> Result<Measured, Error> {
+        self.ask(&Request::Finish { time_zero: clock.zero })
     }
 
     fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> Result<T, Error> {

@@ -8,8 +8,10 @@ use std::sync::Arc;
 use std::thread;
 
 use tidecast_fabric::{Change, Node, Options, Tap};
+use tidecast_report::checker::Published;
 use tidecast_report::scenario::{Action, Target};
 use tidecast_report::{Checker, Scenario};
+use tidecast_wire::time::Time;
 
 use super::forger::{Forger, Forgeries};
 use super::topology::indices_of;
@@ -23,16 +25,16 @@ const BPS_PER_TAP: u64 = 2_000_000_000;
 pub(crate) fn main(file: &Path) -> Result<(), Error> {
     let setup: NodeSetup =
         File::open(file).and_then(|file| receive(&mut BufReader::new(file))).at(file)?;
-    let mut scenario = Scenario::parse(&setup.run.scenario, &setup.run.object_sizes)
+    let scenario = Scenario::parse(&setup.run.scenario, &setup.run.object_sizes)
         .map_err(cannot("read the scenario"))?;
-    scenario.seed = setup.run.seed;
-    for (object, file) in scenario.objects.iter_mut().zip(setup.object_files) {
-        object.file = file;
+    let mut published = Published::new();
+    for copy in &setup.precoded {
+        published.insert(copy.layout.object(), Arc::new(copy.open().at(&copy.path)?));
     }
     let runs_edges = !setup.key_logs.is_empty();
     let capture = setup.capture.as_deref().filter(|_| runs_edges);
     let checker =
-        Checker::start(&scenario, setup.key_logs.clone(), capture).to("start the checker")?;
+        Checker::start(published, setup.key_logs.clone(), capture).to("start the checker")?;
     let taps = (scenario.links[0].rate_bps.div_ceil(BPS_PER_TAP) as usize).min(cores());
     let options = Options { workers: None, taps: if runs_edges { taps } else { 0 } };
     let (node, taps) =
@@ -42,7 +44,7 @@ pub(crate) fn main(file: &Path) -> Result<(), Error> {
     let start_tap = |tap: Tap| {
         let (mut check, node) = (checker.tap(), Arc::downgrade(&node));
         let mut forger =
-            Forger::new(&scenario, &setup.provider, setup.key_logs.clone(), forgeries.clone());
+            Forger::new(setup.key_logs.clone(), forgeries.clone());
         thread::spawn(move || {
             tap.run(|packet| {
                 check.packet(packet.source, packet.group, packet.at, packet.bytes);
@@ -56,7 +58,7 @@ pub(crate) fn main(file: &Path) -> Result<(), Error> {
     };
     let taps: Vec<_> = taps.into_iter().map(start_tap).collect();
 
-    serve(&node, &scenario, &forgeries).to("talk to the lab")?;
+    let time_zero = serve(&node, &scenario, &forgeries).to("talk to the lab")?;
     // A tap holds the node only while it injects a packet.
     let counters = loop {
         match Arc::try_unwrap(node) {
@@ -65,19 +67,13 @@ pub(crate) fn main(file: &Path) -> Result<(), Error> {
         }
     };
     taps.into_iter().for_each(|tap| tap.join().expect("a tap does not panic"));
-    let last =
-        send(&mut io::stdout(), &checker.slots()).and_then(|()| receive(&mut io::stdin().lock()));
-    let Request::Finish { time_zero, contested } = last.to("talk to the lab")? else {
-        return Ok(());
-    };
-    let findings =
-        checker.finish(time_zero, counters.health.untapped, &contested).to("finish the checks")?;
+    let findings = checker.finish(time_zero, counters.health.untapped).to("finish the checks")?;
     tracing::info!(health = ?counters.health, "the fabric has stopped");
     send(&mut io::stdout(), &Measured { counters, findings }).to("talk to the lab")
 }
 
-/// Answers the lab until it says to stop.
-fn serve(node: &Node, scenario: &Scenario, forgeries: &Forgeries) -> io::Result<()> {
+/// Answers the lab until it says to finish, and gives time 0.
+fn serve(node: &Node, scenario: &Scenario, forgeries: &Forgeries) -> io::Result<Time> {
     let (mut requests, out) = (io::stdin().lock(), &mut io::stdout());
     let mut changes = BTreeMap::new();
     loop {
@@ -118,7 +114,7 @@ fn serve(node: &Node, scenario: &Scenario, forgeries: &Forgeries) -> io::Result<
                 let lines = node.counters().lines.into_iter();
                 send(out, &Vec::from_iter(lines.map(|line| (line.line, line.upstream_packets))))?;
             }
-            Request::Stop | Request::Finish { .. } => return Ok(()),
+            Request::Finish { time_zero } => return Ok(time_zero),
         }
     }
 }

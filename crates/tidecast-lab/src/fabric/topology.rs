@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidecast_fabric::{Fabric, Line, LineKind, Link, Topology};
 use tidecast_report::scenario::{Copies, LinkCopy};
 use tidecast_report::{Population, Scenario};
+use tidecast_wire::catalogue::MAX_LAYERS;
 
 use crate::hosts::Hosts;
 
@@ -38,7 +39,7 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
         edges: scenario.fleet.edges.into(),
         port_bps: scenario.fleet.port_rate.map(|rate| rate.0),
         relays: (population.consoles.len() as u32..).take(relays.len()).collect(),
-        groups_per_channel: 1,
+        groups_per_channel: MAX_LAYERS as u32,
         links: all_copies(scenario).map(link).collect(),
         line_kinds: kinds.chain([port]).collect(),
         lines: lines.chain(relays).collect(),

@@ -4,10 +4,9 @@ mod events;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidecast_edge::admin::Status;
-use tidecast_report::checker::Slots;
 use tidecast_report::scenario::{Action, Disk};
 use tidecast_report::{Population, Record, Scenario};
 use tidecast_wire::network_map::NetworkMap;
@@ -24,8 +23,6 @@ use crate::run::Progress;
 use crate::usage::HostLoad;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// How long hosts of edges wait for each other at the end.
-const WAIT_FOR_SLOTS: Duration = Duration::from_secs(30);
 /// One edge that keeps crashing must not fill the record.
 const MAX_VOID_REASONS: usize = 16;
 
@@ -292,13 +289,8 @@ impl Player {
         host.exchange.tell(Fact::Over);
         drop(host.operator);
         host.edges.measure(Some(record.ended.as_secs() as usize));
-        let sent = host.node.stop();
+        let measured = host.node.finish(clock);
         record.edges = host.edges.finish();
-        let measured = sent.and_then(|sent| {
-            let contested =
-                host.runs_edges.then(|| find_contested(&host.exchange, &host.inputs, sent));
-            host.node.finish(clock, contested.flatten().unwrap_or_default())
-        });
         // A console whose start was under way is killed with its message.
         drop(host.inputs);
         record.consoles = crowd.finish(record.ended)?;
@@ -307,22 +299,5 @@ impl Player {
             Err(error) => record.void.push(error.to_string()),
         }
         Ok(record)
-    }
-}
-
-/// With no answer, the merge makes the run void if hosts did send the same numbers.
-fn find_contested(
-    exchange: &Exchange,
-    inputs: &mpsc::Receiver<Input>,
-    sent: Slots,
-) -> Option<Slots> {
-    exchange.tell(Fact::Sent(sent));
-    let deadline = Instant::now() + WAIT_FOR_SLOTS;
-    loop {
-        if let Input::Heard(Fact::Contested(slots)) =
-            inputs.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()?
-        {
-            return Some(slots);
-        }
     }
 }

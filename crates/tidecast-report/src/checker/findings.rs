@@ -38,9 +38,6 @@ pub enum Unchecked {
     /// It opened, but its frames made no sense.
     #[error("they have frames that channels don't carry")]
     UnknownFrame,
-    /// There was nothing to compare it with.
-    #[error("the lab's copy of a published object can't be read")]
-    UnreadableObject,
 }
 
 impl Findings {

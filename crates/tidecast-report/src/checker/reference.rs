@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use tidecast_wire::code::{CodedRow, Generation, Precoded, ROW_BYTES, RowId};
+use tidecast_wire::code::{Generation, Precoded, ROW_BYTES, Row, RowId};
 use tidecast_wire::ids::{ChannelId, ObjectId, split_layer_id};
 use tidecast_wire::packet::tagged_symbol;
 use tidecast_wire::schedule::Schedule;
@@ -17,13 +17,13 @@ const STREAM_FRAMES: std::ops::RangeInclusive<u8> = 0x08..=0x0f;
 
 /// The rows of a published object, made from a copy that no event touches.
 pub trait PublishedRows: Send + Sync {
-    /// The row `id` of a generation, unless the copy can't be read.
-    fn row(&self, generation: Generation, id: RowId) -> Option<CodedRow>;
+    /// Writes the row `id` of a generation into `row`.
+    fn make(&self, generation: Generation, id: RowId, row: &mut Row);
 }
 
 impl PublishedRows for Precoded {
-    fn row(&self, generation: Generation, id: RowId) -> Option<CodedRow> {
-        Some(Self::row(self, generation, id))
+    fn make(&self, generation: Generation, id: RowId, row: &mut Row) {
+        *row = *self.row(generation, id).bytes();
     }
 }
 
@@ -34,13 +34,15 @@ pub type Published = HashMap<ObjectId, Arc<dyn PublishedRows>>;
 pub(super) struct Reference {
     tagger: Tagger,
     /// The next few packets carry the rest of this row.
-    row: Option<CodedRow>,
+    row: Box<Row>,
+    row_is: Option<(ObjectId, Generation, RowId)>,
     expected: Vec<u8>,
 }
 
 impl Reference {
     pub fn new(layer: ChannelId) -> Self {
-        Self { tagger: Tagger::new(split_layer_id(layer).0), row: None, expected: Vec::new() }
+        let (tagger, row) = (Tagger::new(split_layer_id(layer).0), Box::new([0; ROW_BYTES]));
+        Self { tagger, row, row_is: None, expected: Vec::new() }
     }
 
     /// How many of the stream bytes in packet `number` are not those that the format gives.
@@ -65,18 +67,16 @@ impl Reference {
 
         let (place, interval) = (schedule.place(number), schedule.interval(number));
         let wanted = (layout.object(), place.generation, place.row);
-        self.row.take_if(|row| (row.object(), row.generation(), row.id()) != wanted);
-        if self.row.is_none() {
-            self.row = rows.row(place.generation, place.row);
+        if self.row_is.replace(wanted) != Some(wanted) {
+            rows.make(place.generation, place.row, &mut self.row);
         }
-        let row = self.row.as_ref().ok_or(Unchecked::UnreadableObject)?.bytes();
 
         let chain: &[ChainKey] = key.chain.as_chunks().0;
         let disclosed = (interval % INTERVALS) as usize;
         let size = layout.symbol_size();
         let start = usize::from(place.column) * size;
         self.expected.clear();
-        self.expected.extend_from_slice(&row[start..ROW_BYTES.min(start + size)]);
+        self.expected.extend_from_slice(&self.row[start..ROW_BYTES.min(start + size)]);
         if self.expected.len() < size {
             self.expected.extend_from_slice(&chain[disclosed]);
             self.expected.resize(size, 0);

@@ -52,6 +52,7 @@ tables! {
         total: u64, complete: u64, refused: u64, revoked: u64, killed: u64, unfinished: u64,
         refusals: u64, longest_wait_s: f64, peak_private_bytes: u64, cpu_s: f64, cpu_s_per_gb: f64,
         upstream_pps: f64, waiting_pps: f64, start_delay_s: Percentiles, finish_s: Percentiles,
+        bad_rows: u64,
     }
     /// Nearest-rank percentiles, over consoles not revoked or killed for good.
     Percentiles { p50: f64, p99: f64, max: f64 }
@@ -195,6 +196,7 @@ impl Consoles {
             cpu_s,
             cpu_s_per_gb: cpu_s * ratio(1_000_000_000, delivered_bytes),
             upstream_pps: per_second(rows, |row| row.upstream_packets),
+            bad_rows: sum(rows, |row| row.bad_rows),
             waiting_pps: if waited > 0.0 { waiting_packets / waited } else { 0.0 },
             start_delay_s: Percentiles::of_times(rows, |row| row.start_delay_s),
             finish_s: Percentiles::of_times(rows, |row| {

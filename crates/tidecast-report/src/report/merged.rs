@@ -171,6 +171,7 @@ fn is_in_range(record: &Record) -> bool {
         opened.chain([
             it.delivered_bytes,
             it.wrong_bytes,
+            it.bad_rows,
             it.multicast_bytes,
             it.unicast_bytes,
             it.upstream_packets,

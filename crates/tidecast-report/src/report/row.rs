@@ -44,6 +44,8 @@ pub struct Row {
     pub outcome: Outcome,
     /// Bytes handed over that differ from the published object.
     pub wrong_bytes: u64,
+    /// Rows that it took as authentic, and that were not the format's.
+    pub bad_rows: u64,
     /// Its time over its line's. None if it was revoked or killed for good.
     pub stretch: Option<f64>,
     /// What its line delivered by multicast.
@@ -140,6 +142,7 @@ impl Row {
             end_s,
             outcome,
             wrong_bytes: record.wrong_bytes,
+            bad_rows: record.bad_rows,
             stretch: match outcome {
                 Outcome::Complete => Some((end_s - from_s) / ideal_s),
                 Outcome::Refused | Outcome::Unfinished => Some(INCOMPLETE_STRETCH),

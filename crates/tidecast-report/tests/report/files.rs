@@ -59,7 +59,7 @@ fn report_json_has_every_figure_of_the_contract() {
     let expected = json!({
         "/consoles": { "total": 100, "complete": 100, "refused": 0, "revoked": 0, "killed": 0,
             "unfinished": 0, "refusals": 0, "longest_wait_s": 0.2, "peak_private_bytes": 0,
-            "cpu_s": 0.0, "cpu_s_per_gb": 0.0, "upstream_pps": 0.0, "waiting_pps": 0.0,
+            "cpu_s": 0.0, "cpu_s_per_gb": 0.0, "upstream_pps": 0.0, "waiting_pps": 0.0, "bad_rows": 0,
             "start_delay_s": { "p50": 0.15, "p99": 0.199, "max": 0.2 },
             "finish_s": { "p50": 30.0, "p99": 39.8, "max": 40.0 } },
         "/stretch": stretch,

@@ -64,7 +64,7 @@ impl Channel {
         sealer.seal(
             layer,
             number,
-            &Precoded::row(&self.rows, place.generation, place.row),
+            &self.rows.row(place.generation, place.row),
             &mut packet,
         );
         packet
