@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_console::{
-    BlockReader, BlockSet, Download, Generation, Layout, Options, ProvenBlock, ReceivedRow, Scratch,
-    Sink, SinkError, SymbolCounts,
+    BlockReader, BlockSet, Download, Generation, Layout, Options, ProvenBlock, ReceivedRow,
+    Scratch, Sink, SinkError, SymbolCounts,
 };
 use tidecast_fabric::FabricSockets;
 use tidecast_report::ObjectBytes;

@@ -155,8 +155,7 @@ impl Crowd {
                     console.killed_for_good |= event.lasts.is_none();
                     // All die at once, and are reaped afterwards.
                     if let ProcessState::Running(process) = &console.state {
-                        let memory =
-                            Memory::of(process.pid()).map_or(0, |used| used.private);
+                        let memory = Memory::of(process.pid()).map_or(0, |used| used.private);
                         process.signal(Signal::KILL);
                         self.note(number, &LogEntry::PrivateBytes(memory))?;
                     }

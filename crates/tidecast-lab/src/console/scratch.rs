@@ -37,7 +37,8 @@ pub(super) struct DigestScratch {
 impl DigestScratch {
     /// Takes up what an earlier process left in `path`, of symbols of this size.
     pub fn open(path: &Path, copy: PrecodedCopy, symbol_size: usize) -> io::Result<Self> {
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         let generations = Coding::new(&copy.layout).generations();
         let mut entries = vec![0; generations as usize];
         let mut symbols_at_start = vec![SymbolCounts::default(); generations as usize];
@@ -129,7 +130,8 @@ fn pack(row: &ReceivedRow) -> Entry {
 /// A row with no bytes, and their digest.
 fn unpack(generation: Generation, entry: &Entry) -> (ReceivedRow, u32) {
     let bits = u128::from_le_bytes(*entry);
-    let (id, columns, symbol_size) = ((bits >> 64) as u64, (bits >> 48) as u16, (bits >> 32) as u16);
+    let (id, columns, symbol_size) =
+        ((bits >> 64) as u64, (bits >> 48) as u16, (bits >> 32) as u16);
     (ReceivedRow { generation, id, symbol_size, columns, bytes: Vec::new() }, bits as u32)
 }
 

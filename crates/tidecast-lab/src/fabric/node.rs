@@ -43,8 +43,7 @@ pub(crate) fn main(file: &Path) -> Result<(), Error> {
     let (mut node, forgeries) = (Arc::new(node), Arc::new(Forgeries::default()));
     let start_tap = |tap: Tap| {
         let (mut check, node) = (checker.tap(), Arc::downgrade(&node));
-        let mut forger =
-            Forger::new(setup.key_logs.clone(), forgeries.clone());
+        let mut forger = Forger::new(setup.key_logs.clone(), forgeries.clone());
         thread::spawn(move || {
             tap.run(|packet| {
                 check.packet(packet.source, packet.group, packet.at, packet.bytes);

@@ -61,12 +61,7 @@ impl Channel {
     fn seal_with(&self, sealer: &mut Sealer, layer: LayerIndex, number: u64) -> Vec<u8> {
         let mut packet = vec![0; self.descriptor.layout().packet_len()];
         let place = self.descriptor.schedule(layer).place(number);
-        sealer.seal(
-            layer,
-            number,
-            &self.rows.row(place.generation, place.row),
-            &mut packet,
-        );
+        sealer.seal(layer, number, &self.rows.row(place.generation, place.row), &mut packet);
         packet
     }
 
