@@ -1,15 +1,15 @@
 //! Reads blocks from the store, and keeps those that were proven lately.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use lru::LruCache;
-use tidecast_store::{Store, Wait};
+use tidecast_store::{Store, StoredObject};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::prefetch::prefetch;
 use tidecast_wire::proof::ProvenBlock;
 
-use crate::fingerprints::{Fingerprints, hash};
+use crate::fingerprints::{Fingerprints, PART_BYTES, hash};
 
 /// The blocks that have been read and proven lately. Clones share them.
 #[derive(Clone)]
@@ -33,9 +33,9 @@ impl BlockCache {
         Self { store, fingerprints, recent: Arc::new(recent.into()) }
     }
 
-    /// Whether the store has the whole object.
-    pub fn holds(&self, layout: &Layout) -> bool {
-        self.store.object(&layout.stored()).is_some()
+    /// The store's copy of an object, if it is whole.
+    pub fn object(&self, layout: &Layout) -> Option<Arc<StoredObject>> {
+        self.store.object(&layout.stored())
     }
 
     /// A block that is in memory.
@@ -50,59 +50,36 @@ impl BlockCache {
         }
         let buffer = self.recent().make_room();
         // The store logs a bad block and heals it.
-        let block = self.store.object(&layout.stored())?.read(index, buffer).ok()?;
+        let block = self.object(layout)?.read(index, buffer).ok()?;
         let block = Arc::new(block.with_mtu(layout.mtu()));
+        self.fingerprints.of(layout).learn(&block);
         let mut recent = self.recent();
         if recent.blocks.put((*layout, index), block.clone()).is_none() {
-            recent.bytes += block.coded().len();
+            recent.bytes += block.bytes().len();
         }
         Some(block)
     }
 
-    /// These source symbols of a block, end to end. It may wait for the disk.
-    pub fn symbols(&self, layout: &Layout, index: BlockIndex, symbols: &[u8]) -> Option<Vec<u8>> {
-        let mut bytes = vec![0; symbols.len() * layout.symbol_size()];
-        if self.read_proven_before(layout, (index, symbols), &mut bytes, Wait::ForDisk).is_some() {
-            return Some(bytes);
-        }
-        // After a mismatch, this is how the store learns of the damage.
-        let block = self.block(layout, index)?;
-        self.fingerprints.of(layout).learn(&block);
-        Some(block.copy_of(symbols))
-    }
-
-    /// The same symbols in `buffer`, if their block was proven before and the kernel has them in
-    /// its page cache. It never waits for the disk.
-    pub fn cached_symbols<'a>(
+    /// A piece of a block and its proof, in `buffer`, if the block was proven before and the kernel
+    /// has it in its page cache. It never waits for the disk.
+    pub fn cached_piece<'a>(
         &self,
         layout: &Layout,
-        (index, symbols): (BlockIndex, &[u8]),
+        (index, piece): (BlockIndex, Range<usize>),
         buffer: &'a mut Vec<u8>,
     ) -> Option<&'a [u8]> {
-        let length = symbols.len() * layout.symbol_size();
+        let prints = self.fingerprints.of(layout);
+        let hashes = prints
+            .of_block(index)?
+            .get(piece.start / PART_BYTES..piece.end.div_ceil(PART_BYTES))?;
+        let start = piece.start / PART_BYTES * PART_BYTES;
+        let length = (hashes.len() * PART_BYTES).min(layout.proven_len(index).checked_sub(start)?);
         buffer.resize(length.max(buffer.len()), 0);
-        self.read_proven_before(layout, (index, symbols), &mut buffer[..length], Wait::Never)?;
-        Some(&buffer[..length])
-    }
-
-    /// Reads symbols without the rest of their block, and checks each against its hash.
-    fn read_proven_before(
-        &self,
-        layout: &Layout,
-        (index, symbols): (BlockIndex, &[u8]),
-        out: &mut [u8],
-        wait: Wait,
-    ) -> Option<()> {
-        let (prints, size) = (self.fingerprints.of(layout), layout.symbol_size());
-        let (hashes, object) = (prints.of_block(index)?, self.store.object(&layout.stored())?);
-        prefetch(hashes.get(usize::from(*symbols.first()?))?);
-        let mut rest = &mut *out;
-        for run in symbols.chunk_by(|a, b| a.checked_add(1) == Some(*b)) {
-            let place = rest.split_off_mut(..run.len() * size)?;
-            object.read_unchecked(index, usize::from(run[0]) * size, place, wait).ok()?;
-        }
-        let mut pairs = symbols.iter().zip(out.chunks_exact(size));
-        pairs.all(|(&at, symbol)| hashes.get(usize::from(at)) == Some(&hash(symbol))).then_some(())
+        let parts = &mut buffer[..length];
+        self.object(layout)?.read_cached(index, start, parts).ok()?;
+        // After a mismatch the caller reads the whole block, which is how the store learns of it.
+        let is_sound = parts.chunks(PART_BYTES).map(hash).eq(hashes.iter().copied());
+        parts.get(piece.start - start..piece.end - start).filter(|_| is_sound)
     }
 
     fn recent(&self) -> MutexGuard<'_, Recent> {
@@ -117,7 +94,7 @@ impl Recent {
         while self.bytes > self.limit
             && let Some((_, oldest)) = self.blocks.pop_lru()
         {
-            self.bytes -= oldest.coded().len();
+            self.bytes -= oldest.bytes().len();
             buffer = Arc::into_inner(oldest).map_or(buffer, ProvenBlock::into_buffer);
         }
         buffer

@@ -1,13 +1,17 @@
-//! Threads that read blocks, so that those which serve consoles and send channels never wait for
+//! Threads that read blocks and rows, so that those which serve consoles and send channels never wait for
 //! the disk.
 
+use std::ops::Range;
+use std::sync::Arc;
 use std::{io, thread};
 
 use crossbeam_channel::Sender;
 use tidecast_sender::{Blocks, Read};
+use tidecast_store::Wait;
+use tidecast_wire::code::{CodedRow, Generation, HashList, RowId};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::packet::ReadyBlock;
+use tidecast_wire::proof::ProvenBlock;
 
 use crate::BlockCache;
 
@@ -21,7 +25,7 @@ type Job = Box<dyn FnOnce(&BlockCache) + Send>;
 pub(crate) struct Disk {
     cache: BlockCache,
     jobs: Sender<Job>,
-    /// For symbols that are read without a thread.
+    /// For pieces that are read without a thread.
     buffer: Vec<u8>,
 }
 
@@ -49,23 +53,43 @@ impl Disk {
 
 impl Blocks for Disk {
     fn holds(&mut self, layout: &Layout) -> bool {
-        self.cache.holds(layout)
+        self.cache.object(layout).is_some()
     }
 
-    fn read_block(&mut self, &layout: &Layout, index: BlockIndex, parity: u8) -> Read<ReadyBlock> {
-        let ready = move |block| ReadyBlock::new(block, parity);
-        match self.cache.cached(&layout, index) {
-            Some(block) => Read::ready(Some(ready(block))),
-            None => self.request(move |cache| cache.block(&layout, index).map(ready)),
+    fn can_send(&mut self, layout: &Layout) -> bool {
+        self.cache.object(layout).is_some_and(|object| object.is_precoded())
+    }
+
+    fn read_row(&mut self, layout: &Layout, generation: Generation, id: RowId) -> Read<CodedRow> {
+        let Some(object) = self.cache.object(layout) else { return Read::ready(None) };
+        // Handing the work to a thread would cost about as much as doing it.
+        match object.read_row(generation, id, Wait::Never) {
+            Ok(row) => Read::ready(Some(row)),
+            Err(_) => self.request(move |_| object.read_row(generation, id, Wait::ForDisk).ok()),
         }
     }
 
-    fn read_symbols(&mut self, &layout: &Layout, index: BlockIndex, list: &[u8]) -> Read<Vec<u8>> {
-        let list = list.to_vec();
-        self.request(move |cache| cache.symbols(&layout, index, &list))
+    fn read_hashes(&mut self, layout: &Layout) -> Read<Arc<HashList>> {
+        let Some(object) = self.cache.object(layout) else { return Read::ready(None) };
+        match object.cached_hashes() {
+            Some(hashes) => Read::ready(Some(hashes)),
+            None => self.request(move |_| object.read_hashes().ok()),
+        }
     }
 
-    fn cached_symbols(&mut self, layout: &Layout, index: BlockIndex, list: &[u8]) -> Option<&[u8]> {
-        self.cache.cached_symbols(layout, (index, list), &mut self.buffer)
+    fn read_block(&mut self, &layout: &Layout, index: BlockIndex) -> Read<Arc<ProvenBlock>> {
+        match self.cache.cached(&layout, index) {
+            Some(block) => Read::ready(Some(block)),
+            None => self.request(move |cache| cache.block(&layout, index)),
+        }
+    }
+
+    fn cached_piece(
+        &mut self,
+        layout: &Layout,
+        index: BlockIndex,
+        piece: Range<usize>,
+    ) -> Option<&[u8]> {
+        self.cache.cached_piece(layout, (index, piece), &mut self.buffer)
     }
 }

@@ -1,11 +1,8 @@
 //! What an edge remembers of the blocks that it has proven for unicast.
 //!
-//! With a short hash of each symbol, one symbol can be read from disk and checked alone. These
-//! catch rot since the proof. They are never enough for a channel, and a console still proves
-//! every block for itself.
-//!
-//! A crowd's repairs range over the whole object within a minute, so all of an object's hashes are
-//! kept. They take 0.3% of its size.
+//! With a short hash of each part of a block, a piece can be read from disk and checked alone, so a
+//! console holds no block in memory. These hashes catch rot since the proof, and a console still
+//! proves every block for itself. They take a thousandth of the blocks' size.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
@@ -16,6 +13,8 @@ use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
 use twox_hash::XxHash3_64;
 
+/// Bytes of a block and its proof that each hash covers.
+pub(crate) const PART_BYTES: usize = 4096;
 /// An object that has had no unicast for this long loses its hashes when another needs some.
 const IDLE: Duration = Duration::from_secs(600);
 
@@ -23,7 +22,7 @@ const IDLE: Duration = Duration::from_secs(600);
 #[derive(Clone, Default)]
 pub struct Fingerprints(Arc<Mutex<HashMap<Layout, (Prints, Instant)>>>);
 
-/// The hash of each source symbol of one object's proven blocks.
+/// The hash of each part of one object's proven blocks.
 #[derive(Clone)]
 pub(crate) struct Prints(Arc<[OnceLock<Box<[u32]>>]>);
 
@@ -44,16 +43,16 @@ impl Fingerprints {
 
 impl Prints {
     pub fn learn(&self, block: &ProvenBlock) {
-        let symbols = block.coded().chunks_exact(block.layout().symbol_size());
-        self.0[block.index() as usize].get_or_init(|| symbols.map(hash).collect());
+        let parts = block.bytes().chunks(PART_BYTES);
+        self.0[block.index() as usize].get_or_init(|| parts.map(hash).collect());
     }
 
-    /// The hash of each of a block's symbols, if it has been proven.
+    /// The hash of each of a block's parts, if it has been proven.
     pub fn of_block(&self, block: BlockIndex) -> Option<&[u32]> {
         self.0.get(block as usize)?.get().map(|hashes| &hashes[..])
     }
 }
 
-pub(crate) fn hash(symbol: &[u8]) -> u32 {
-    XxHash3_64::oneshot(symbol) as u32
+pub(crate) fn hash(part: &[u8]) -> u32 {
+    XxHash3_64::oneshot(part) as u32
 }

@@ -174,6 +174,12 @@ fn figures(report: &EdgeReport) -> Vec<(&'static str, &'static str, Kind, u64)> 
         ("stored_bytes", "Disk that objects take.", Gauge, store.stored_bytes),
         ("damaged_blocks", "Blocks known to be bad.", Gauge, store.damaged_blocks),
         ("healed_blocks", "Bad blocks mended from peers.", Counter, store.healed_blocks),
+        (
+            "mended_generations",
+            "Generations precoded again after rot.",
+            Counter,
+            store.mended_generations,
+        ),
     ]);
     figures
 }

@@ -1,4 +1,5 @@
-//! The blocks of one copy that are known to be bad, in the order in which to mend them.
+//! The blocks of one copy that are known to be bad, in the order in which to mend them. The same
+//! serves for its precoded generations.
 
 use std::ops::Range;
 use std::sync::Mutex;
@@ -47,6 +48,11 @@ impl Damage {
     pub fn found_by_scrub(&self, block: BlockIndex) {
         lock(&self.blocks).bad.insert(block);
         self.to_heal.notify_one();
+    }
+
+    /// Moves the round of the blocks that no reader wants.
+    pub fn start_from(&self, block: BlockIndex) {
+        lock(&self.blocks).cursor = block;
     }
 
     /// Says whether the block had been known to be bad.

@@ -89,7 +89,10 @@ async fn find_deleted(store: &Store) {
             whole.choose_multiple(&mut rand::rng(), LOOKED_FOR)
         };
         blocking(move || {
-            let gone = objects.iter().filter(|one| !one.disk.folder.has_whole(&one.layout()));
+            let gone = objects.iter().filter(|one| {
+                let (folder, layout) = (&one.disk.folder, one.layout());
+                !folder.has_whole(&layout) || (one.is_precoded() && !folder.has_precoded(&layout))
+            });
             gone.for_each(|object| object.reopen());
         })
         .await;

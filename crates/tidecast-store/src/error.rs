@@ -14,7 +14,7 @@ pub enum Error {
     DiskFull {
         /// Where the object was to go.
         path: PathBuf,
-        /// Its size, with proofs.
+        /// Its size, with its proofs and precoded rows.
         needed: u64,
     },
     /// A file or folder could not be used.

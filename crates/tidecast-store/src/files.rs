@@ -1,4 +1,5 @@
-//! The two files of a copy: the object's plain bytes, and every block's whole proof in turn.
+//! The files of a copy: the object's plain bytes, every block's whole proof in turn, and its
+//! precoded rows.
 
 use std::fs::File;
 use std::io::{self, IoSliceMut};
@@ -7,17 +8,26 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use rustix::buffer::spare_capacity;
-use rustix::fs::Advice;
+use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::{ReadWriteFlags, preadv2};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
 
 use crate::ReadError;
+use crate::folder::{KEEP_FREE, free_bytes};
+use crate::precoded_file::{PrecodedFile, precoded_len};
 
-/// An open copy. It may have holes or rot: only what [`prove`] returns is known to be right.
+/// An open copy.
 #[derive(Debug)]
 pub(crate) struct Files {
+    pub source: BlockFiles,
+    pub precoded: PrecodedFile,
+}
+
+/// An object's blocks. They may have holes or rot: only what [`prove`] returns is known to be right.
+#[derive(Debug)]
+pub(crate) struct BlockFiles {
     pub layout: Layout,
     pub data: File,
     pub proofs: File,
@@ -33,7 +43,7 @@ pub enum Wait {
 }
 
 impl Wait {
-    fn read(self, file: &File, out: &mut [u8], offset: u64) -> io::Result<()> {
+    pub(crate) fn read(self, file: &File, out: &mut [u8], offset: u64) -> io::Result<()> {
         if matches!(self, Self::ForDisk) || out.is_empty() {
             return file.read_exact_at(out, offset);
         }
@@ -43,23 +53,36 @@ impl Wait {
 }
 
 impl Files {
-    /// Reads a block's coded form straight into `buffer`, with one system call for each file.
-    pub fn read_coded(&self, block: BlockIndex, mut buffer: Vec<u8>) -> io::Result<Vec<u8>> {
+    /// Frees a deleted copy's room now. Otherwise that slow work falls to whichever thread lets go
+    /// of the copy last, which may be one that sends channels.
+    pub fn release_if_deleted(&self) -> io::Result<()> {
+        for file in [&self.source.data, &self.precoded.file] {
+            if file.metadata()?.nlink() == 0 {
+                file.set_len(0)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl BlockFiles {
+    /// Reads a block and its proof straight into `buffer`, with one system call for each file.
+    pub fn read_block(&self, block: BlockIndex, mut buffer: Vec<u8>) -> io::Result<Vec<u8>> {
         let layout = &self.layout;
-        let coded_len = layout.coded_len(block);
+        let proven_len = layout.proven_len(block);
         buffer.clear();
-        buffer.shrink_to(coded_len);
-        buffer.reserve_exact(coded_len);
+        buffer.shrink_to(proven_len);
+        buffer.reserve_exact(proven_len);
         // This spares zeroing the buffer. Whatever it fails to read is tried again below.
         let start = layout.block_range(block).start;
         let read = rustix::io::pread(&self.data, spare_capacity(&mut buffer), start);
         let read = read.unwrap_or(0).min(layout.block_len(block));
-        buffer.resize(coded_len, 0);
+        buffer.resize(proven_len, 0);
         self.read_part(block, read, &mut buffer[read..], Wait::ForDisk)?;
         Ok(buffer)
     }
 
-    /// Reads a block's coded form from byte `at`, with no check.
+    /// Reads a block and its proof from byte `at`, with no check.
     pub fn read_part(
         &self,
         block: BlockIndex,
@@ -68,11 +91,8 @@ impl Files {
         wait: Wait,
     ) -> io::Result<()> {
         let (layout, data_len) = (&self.layout, self.layout.block_len(block));
-        let (data, rest) = out.split_at_mut(data_len.saturating_sub(at).min(out.len()));
+        let (data, proof) = out.split_at_mut(data_len.saturating_sub(at).min(out.len()));
         let in_proof = at.saturating_sub(data_len);
-        let (proof, padding) =
-            rest.split_at_mut(layout.proof_len().saturating_sub(in_proof).min(rest.len()));
-        padding.fill(0);
         wait.read(&self.data, data, layout.block_range(block).start + at as u64)?;
         wait.read(&self.proofs, proof, proof_offset(layout, block) + in_proof as u64)
     }
@@ -80,18 +100,8 @@ impl Files {
     /// Only proven bytes are ever written, so writers need no lock, even in different processes.
     pub fn write(&self, block: &ProvenBlock) -> io::Result<()> {
         let (layout, index) = (&self.layout, block.index());
-        let proof = &block.coded()[block.data().len()..][..layout.proof_len()];
         self.data.write_all_at(block.data(), layout.block_range(index).start)?;
-        self.proofs.write_all_at(proof, proof_offset(layout, index))
-    }
-
-    /// Frees a deleted copy's room now. Otherwise that slow work falls to whichever thread lets go
-    /// of the copy last, which may be one that sends channels.
-    pub fn release_if_deleted(&self) -> io::Result<()> {
-        if self.data.metadata()?.nlink() == 0 {
-            self.data.set_len(0)?;
-        }
-        Ok(())
+        self.proofs.write_all_at(block.proof().as_flattened(), proof_offset(layout, index))
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -109,8 +119,8 @@ pub(crate) fn prove(
     if block >= layout.blocks() {
         return Err(ReadError::NoSuchBlock(block));
     }
-    let coded = read().map_err(|cause| ReadError::Disk(block, cause))?;
-    ProvenBlock::prove(layout, block, coded).map_err(|_| ReadError::Damaged(block))
+    let bytes = read().map_err(|cause| ReadError::Disk(block, cause))?;
+    ProvenBlock::prove(layout, block, bytes).map_err(|_| ReadError::Damaged(block))
 }
 
 /// Where a block's proof starts. For the block past the last, the length of the file.
@@ -120,7 +130,23 @@ pub(crate) fn proof_offset(layout: &Layout, block: BlockIndex) -> u64 {
 
 /// What a copy takes on disk.
 pub(crate) fn stored_bytes(layout: &Layout) -> u64 {
-    layout.length() + proof_offset(layout, layout.blocks())
+    layout.length() + proof_offset(layout, layout.blocks()) + precoded_len(layout)
+}
+
+/// Gives a file its room, if it is shorter than `length`.
+pub(crate) fn reserve(file: &File, length: u64) -> io::Result<()> {
+    let missing = length.saturating_sub(file.metadata()?.len());
+    if missing == 0 {
+        return Ok(());
+    }
+    // A failing `fallocate` takes all that is free first, which would starve the log.
+    if free_bytes(&rustix::fs::fstatvfs(file)?) < missing + KEEP_FREE {
+        return Err(io::ErrorKind::StorageFull.into());
+    }
+    match rustix::fs::fallocate(file, FallocateFlags::empty(), 0, length) {
+        Err(rustix::io::Errno::OPNOTSUPP) => file.set_len(length),
+        reserved => Ok(reserved?),
+    }
 }
 
 /// Asks the kernel to drop bytes from the page cache. Bytes just written stay, but start on their way

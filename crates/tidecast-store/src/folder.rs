@@ -1,5 +1,5 @@
-//! Where copies live: `v1/HASH-LENGTH-BLOCKLOG2/{data,proofs}`, with `.partial` after the folder's name
-//! until every block is proven and synced.
+//! Where copies live: `v1/HASH-LENGTH-BLOCKLOG2/{data,proofs,precoded-1}`, with `.partial` after the
+//! folder's name until every block is proven and synced.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -7,11 +7,13 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{FallocateFlags, StatVfs};
+use rustix::fs::StatVfs;
+use tidecast_wire::code::Coding;
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::Layout;
 
-use crate::files::{Files, proof_offset, stored_bytes, uncache};
+use crate::files::{BlockFiles, Files, proof_offset, prove, reserve, stored_bytes, uncache};
+use crate::precoded_file::{NotPrecoded, PrecodedFile};
 use crate::{Error, index};
 
 /// The format's version is in the path, where a flipped bit in a file can't reach it.
@@ -19,12 +21,14 @@ const VERSION: &str = "v1";
 const PARTIAL: &str = ".partial";
 const DATA: &str = "data";
 const PROOFS: &str = "proofs";
+/// It has a version of its own. A copy that lacks it is whole, and gets it.
+const PRECODED: &str = "precoded-1";
 /// Room that objects leave for the fleet's log.
 pub(crate) const KEEP_FREE: u64 = 32 << 20;
 /// How much an import writes between nudges to the disk.
 const IMPORT_WRITEBACK: u64 = 2 << 20;
 
-/// Puts an object into a store's folder with no fleet involved, and returns its layout.
+/// Puts an object into a store's folder, precoded, with no fleet involved, and returns its layout.
 ///
 /// `read` fills a buffer from an offset, and is called from several threads, once for each block.
 /// The folder is an edge's `shared_objects`; `block_log2` is what the plan for the title will have.
@@ -39,20 +43,35 @@ pub fn import(
     let failed = Error::writing(&folder.path, stored_bytes(&shape));
     let scratch = tempfile::Builder::new().prefix("import").tempdir_in(&folder.path);
     let scratch = scratch.map_err(&failed)?;
-    let files = allocate(scratch.path(), &shape).map_err(&failed)?;
+    let Files { source: files, precoded } = allocate(scratch.path(), &shape).map_err(&failed)?;
     let copy = |offset: u64, bytes: &mut [u8]| {
         read(offset, bytes)?;
         files.data.write_all_at(bytes, offset)?;
         let end = offset + bytes.len() as u64;
-        if end.is_multiple_of(IMPORT_WRITEBACK) {
+        if end > 0 && end.is_multiple_of(IMPORT_WRITEBACK) {
             uncache(&files.data, end - IMPORT_WRITEBACK..end);
         }
         Ok(())
     };
     let object = index::build(&shape, &copy, &files.proofs).map_err(&failed)?;
     let layout = Layout::new(object, length, block_log2)?;
-    folder.commit(scratch.path(), &files, &layout).map_err(&failed)?;
+    let (files, precoded) =
+        (BlockFiles { layout, ..files }, PrecodedFile::new(&layout, precoded.file));
+    let read = |block, buffer| prove(&layout, block, || files.read_block(block, buffer));
+    let precode = |generation| {
+        precoded.precode(generation, read).map_err(|error| match error {
+            NotPrecoded::Source(error) => io::Error::other(error),
+            NotPrecoded::Disk(cause) => cause,
+        })
+    };
+    index::in_parallel(Coding::new(&layout).generations(), precode).map_err(&failed)?;
+    precoded.seal().and_then(|()| folder.commit(scratch.path(), &files)).map_err(&failed)?;
     Ok(layout)
+}
+
+/// The file of a whole copy's precoded rows, in the store whose folder is `root`.
+pub fn precoded_path(root: &Path, layout: &Layout) -> PathBuf {
+    Folder { path: root.join(VERSION) }.whole(layout).join(PRECODED)
 }
 
 /// A folder of copies. Several processes may use one at once.
@@ -87,7 +106,7 @@ impl Folder {
         let open = || {
             if whole.is_dir() {
                 if has_full_length(&whole, layout) {
-                    return Ok((allocate(&whole, layout)?, true));
+                    return Ok((open_files(&whole, layout, true)?, true));
                 }
                 remove(&partial)?;
                 fs::rename(&whole, &partial)?;
@@ -95,7 +114,7 @@ impl Folder {
             fs::create_dir_all(&partial)?;
             let files = allocate(&partial, layout).inspect_err(|_| drop(remove(&partial)))?;
             // Tells the other edges that share the folder that this partial copy is in use.
-            files.data.lock_shared()?;
+            files.source.data.lock_shared()?;
             Ok((files, false))
         };
         open().map_err(Error::writing(&self.path, stored_bytes(layout)))
@@ -106,30 +125,34 @@ impl Folder {
         has_full_length(&self.whole(layout), layout)
     }
 
+    /// Whether a whole copy's precoded file is here, and is not empty.
+    pub fn has_precoded(&self, layout: &Layout) -> bool {
+        fs::metadata(self.whole(layout).join(PRECODED)).is_ok_and(|found| found.len() > 0)
+    }
+
     /// Opens the files of a copy that has been open before.
     pub fn reopen(&self, layout: &Layout) -> io::Result<Files> {
-        let open = |folder: PathBuf| -> io::Result<Files> {
-            let open = |name| File::options().read(true).write(true).open(folder.join(name));
-            Ok(Files { layout: *layout, data: open(DATA)?, proofs: open(PROOFS)? })
-        };
+        let open = |folder: PathBuf| open_files(&folder, layout, false);
         // A copy only ever moves from the first name to the second, so this order can't miss it.
         match open(self.partial(layout)) {
-            Ok(files) if !self.whole(layout).is_dir() => files.data.lock_shared().map(|()| files),
+            Ok(files) if !self.whole(layout).is_dir() => {
+                files.source.data.lock_shared().map(|()| files)
+            }
             Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(cause),
             _ => open(self.whole(layout)),
         }
     }
 
     /// Makes a partial copy, all of whose blocks are proven, whole and durable.
-    pub fn complete(&self, files: &Files) -> io::Result<()> {
+    pub fn complete(&self, files: &BlockFiles) -> io::Result<()> {
         let partial = self.partial(&files.layout);
-        self.commit(&partial, files, &files.layout)?;
+        self.commit(&partial, files)?;
         remove(&partial)
     }
 
-    fn commit(&self, from: &Path, files: &Files, layout: &Layout) -> io::Result<()> {
+    fn commit(&self, from: &Path, files: &BlockFiles) -> io::Result<()> {
         files.sync()?;
-        let whole = self.whole(layout);
+        let whole = self.whole(&files.layout);
         match sync_folder(from).and_then(|()| fs::rename(from, &whole)) {
             // Unless another process that shares the folder got there first.
             Err(cause) if !whole.is_dir() => Err(cause),
@@ -174,28 +197,28 @@ fn has_full_length(folder: &Path, layout: &Layout) -> bool {
     length(DATA) >= layout.length() && length(PROOFS) >= proof_offset(layout, layout.blocks())
 }
 
-/// Opens both files, creating them and reserving their room if they are short.
+/// Opens a copy's files, creating them and reserving their room if they are short.
 fn allocate(folder: &Path, layout: &Layout) -> io::Result<Files> {
-    let open = |name, length: u64| -> io::Result<File> {
-        let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(false);
-        let file = options.open(folder.join(name))?;
-        let missing = length.saturating_sub(file.metadata()?.len());
-        if missing > 0 {
-            // A failing `fallocate` takes all that is free first, which would starve the log.
-            if free_bytes(&rustix::fs::fstatvfs(&file)?) < missing + KEEP_FREE {
-                return Err(io::ErrorKind::StorageFull.into());
-            }
-            match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, length) {
-                Err(rustix::io::Errno::OPNOTSUPP) => file.set_len(length)?,
-                reserved => reserved?,
-            }
-        }
-        Ok(file)
+    let files = open_files(folder, layout, true)?;
+    reserve(&files.source.data, layout.length())?;
+    reserve(&files.source.proofs, proof_offset(layout, layout.blocks()))?;
+    files.precoded.reserve()?;
+    Ok(files)
+}
+
+/// The precoded file is created even without `create`, since it can be made again from the others.
+fn open_files(folder: &Path, layout: &Layout, create: bool) -> io::Result<Files> {
+    let open = |name, create| {
+        File::options()
+            .read(true)
+            .write(true)
+            .create(create)
+            .truncate(false)
+            .open(folder.join(name))
     };
-    let data = open(DATA, layout.length())?;
-    let proofs = open(PROOFS, proof_offset(layout, layout.blocks()))?;
-    Ok(Files { layout: *layout, data, proofs })
+    let (data, proofs) = (open(DATA, create)?, open(PROOFS, create)?);
+    let precoded = PrecodedFile::new(layout, open(PRECODED, true)?);
+    Ok(Files { source: BlockFiles { layout: *layout, data, proofs }, precoded })
 }
 
 pub(crate) fn free_bytes(disk: &StatVfs) -> u64 {

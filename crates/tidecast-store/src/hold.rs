@@ -6,11 +6,13 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use quinn::RecvStream;
 use serde::{Deserialize, Serialize};
+use tidecast_wire::code::{Coding, Generation};
 use tidecast_wire::ids::BlockIndex;
 use tokio::time::Instant;
 
 use crate::object::Holding;
-use crate::{Error, ReadError, Store, StoredObject, scrub, transfer};
+use crate::precode::Precoding;
+use crate::{Error, ReadError, Store, StoredObject, lock, scrub, transfer};
 
 /// Runs of bad blocks that one [`CopyState`] names.
 const MAX_DAMAGED_RUNS: usize = 1024;
@@ -48,7 +50,12 @@ pub enum CopyState {
         /// The first of them.
         runs: Vec<Range<BlockIndex>>,
     },
-    /// It has every block, proven and synced.
+    /// It has every block, and is precoding them.
+    Precoding {
+        /// How many generations it has done.
+        generations: Generation,
+    },
+    /// It has every block, proven, precoded and synced.
     Sound,
     /// Its disk would not take the object.
     Failed {
@@ -111,7 +118,16 @@ impl CopyCheck {
             Holding::Whole if blocks < self.object.layout().blocks() => {
                 CopyState::Checking { blocks }
             }
-            Holding::Whole => CopyState::Sound,
+            Holding::Whole => match lock(&self.object.precoding).clone() {
+                Precoding::Unfinished => {
+                    let all = Coding::new(&self.object.layout()).generations();
+                    CopyState::Precoding {
+                        generations: all - self.object.rot.count() as Generation,
+                    }
+                }
+                Precoding::Failed(cause) => CopyState::Failed { cause },
+                Precoding::Sealed => CopyState::Sound,
+            },
         }
     }
 }

@@ -76,29 +76,29 @@ fn hash_group(shape: &Layout, group: u32, read: ReadAt<'_>, proofs: &File) -> io
     Ok(tree)
 }
 
-/// Each group's result, in order. The first failure stops all threads.
-fn in_parallel(
-    groups: u32,
-    work: impl Fn(u32) -> io::Result<Node> + Sync,
-) -> io::Result<Vec<Node>> {
+/// The result of each job below `jobs`, in order. The first failure stops all threads.
+pub(crate) fn in_parallel<T: Clone + Default + Send>(
+    jobs: u32,
+    work: impl Fn(u32) -> io::Result<T> + Sync,
+) -> io::Result<Vec<T>> {
     let next = AtomicU32::new(0);
     let worker = || {
         std::iter::repeat_with(|| next.fetch_add(1, Relaxed))
-            .take_while(|&group| group < groups)
-            .map(|group| Ok((group, work(group)?)))
+            .take_while(|&job| job < jobs)
+            .map(|job| Ok((job, work(job)?)))
             .collect::<io::Result<Vec<_>>>()
-            .inspect_err(|_| next.store(groups, Relaxed))
+            .inspect_err(|_| next.store(jobs, Relaxed))
     };
-    let threads = thread::available_parallelism()?.get().min(MAX_THREADS);
+    let threads = thread::available_parallelism()?.get().min(MAX_THREADS).min(jobs as usize);
     thread::scope(|scope| {
-        let mut roots = vec![Node::default(); groups as usize];
+        let mut results = vec![T::default(); jobs as usize];
         let workers: Vec<_> = (0..threads).map(|_| scope.spawn(worker)).collect();
         for worker in workers {
-            for (group, root) in worker.join().expect("hashing does not panic")? {
-                roots[group as usize] = root;
+            for (job, result) in worker.join().expect("no job panics")? {
+                results[job as usize] = result;
             }
         }
-        Ok(roots)
+        Ok(results)
     })
 }
 

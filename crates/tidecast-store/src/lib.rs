@@ -2,6 +2,7 @@
 //!
 //! Nothing on disk or from a peer is trusted: a block is proven against the object's hash each
 //! time it is read or received. That one rule is also how a fill resumes and how rot is found.
+//! Each whole copy is also precoded for channels, and each row made from that is checked.
 
 mod damage;
 mod disk_health;
@@ -9,6 +10,7 @@ mod error;
 mod files;
 mod fill;
 mod folder;
+mod hashes;
 mod heal;
 mod hold;
 mod index;
@@ -16,6 +18,8 @@ mod lost;
 mod object;
 mod open_files;
 mod peers;
+mod precode;
+mod precoded_file;
 mod read_times;
 mod scrub;
 mod source;
@@ -28,9 +32,10 @@ use std::sync::{Mutex, MutexGuard};
 pub use disk_health::DiskHealth;
 pub use error::{Error, ReadError};
 pub use files::Wait;
-pub use folder::import;
+pub use folder::{import, precoded_path};
 pub use hold::{CopyCheck, CopyState, Hold};
 pub use object::StoredObject;
+pub use precoded_file::precoded_offset;
 pub use source::SourceFile;
 pub use store::{Store, StoreStatus};
 

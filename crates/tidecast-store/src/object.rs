@@ -1,9 +1,10 @@
 //! One edge's copy of one object.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, OnceLock};
 
+use tidecast_wire::code::{CodedRow, Coding, Generation, HashList, RowId};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
@@ -12,16 +13,24 @@ use tokio::sync::watch;
 use crate::damage::Damage;
 use crate::files::{self, Files, Wait, stored_bytes, uncache};
 use crate::open_files::Handle;
+use crate::precode::Precoding;
 use crate::store::Disk;
-use crate::{Error, ReadError};
+use crate::{Error, ReadError, hashes, lock};
 
 /// An edge's copy of an object.
 #[derive(Debug)]
 pub struct StoredObject {
     layout: Layout,
+    coding: Coding,
     handle: Handle,
     pub(crate) holding: watch::Sender<Holding>,
     pub(crate) damage: Damage,
+    pub(crate) precoding: Mutex<Precoding>,
+    /// The precoded generations that are known to be bad, or not yet written.
+    pub(crate) rot: Damage,
+    /// Locked while the list is gathered, so that a crowd's first requests gather it once.
+    gathering: Mutex<()>,
+    hashes: OnceLock<Arc<HashList>>,
     pub(crate) disk: Arc<Disk>,
 }
 
@@ -52,24 +61,48 @@ impl StoredObject {
     ///
     /// A bad block is fetched again from a peer in the background, and is an error until then.
     pub fn read(&self, block: BlockIndex, buffer: Vec<u8>) -> Result<ProvenBlock, ReadError> {
-        let read = || self.disk.read_times.time(|| self.files()?.read_coded(block, buffer));
+        let read = || self.disk.read_times.time(|| self.files()?.source.read_block(block, buffer));
         files::prove(&self.layout, block, read).inspect_err(|error| self.note_bad(block, error))
     }
 
-    /// Reads the coded form of a block that exists, from byte `at`. It may be wrong: the caller
-    /// must check it.
-    pub fn read_unchecked(
-        &self,
-        block: BlockIndex,
-        at: usize,
-        out: &mut [u8],
-        wait: Wait,
-    ) -> io::Result<()> {
-        let read = |files: Arc<Files>, out| files.read_part(block, at, out, wait);
-        match wait {
-            Wait::ForDisk => self.disk.read_times.time(|| read(self.files()?, out)),
-            Wait::Never => read(self.handle.files().ok_or(io::ErrorKind::WouldBlock)?, out),
+    /// Reads part of a block that exists and its proof, from byte `at`, if the page cache has it.
+    /// It may be wrong: the caller must check it.
+    pub fn read_cached(&self, block: BlockIndex, at: usize, out: &mut [u8]) -> io::Result<()> {
+        let files = self.handle.files().ok_or(io::ErrorKind::WouldBlock)?;
+        files.source.read_part(block, at, out, Wait::Never)
+    }
+
+    /// Makes a row for a channel, from checked precoded rows. Any thread may call this.
+    ///
+    /// A generation that has rotted is precoded again in the background. Until then, those of its
+    /// rows that meet the rot are errors.
+    pub fn read_row(&self, generation: Generation, id: RowId, wait: Wait) -> io::Result<CodedRow> {
+        if generation >= self.coding.generations() || !self.is_precoded() {
+            return Err(io::ErrorKind::NotFound.into());
         }
+        let read = |files: Arc<Files>| files.precoded.row(generation, id, wait);
+        match wait {
+            Wait::ForDisk => (self.disk.read_times.time(|| read(self.files()?)))
+                .inspect_err(|_| self.rot.found_by_reader(generation)),
+            Wait::Never => read(self.handle.files().ok_or(io::ErrorKind::WouldBlock)?),
+        }
+    }
+
+    /// The object's hash list. The first call reads the disk.
+    pub fn read_hashes(&self) -> Result<Arc<HashList>, ReadError> {
+        let _gathering = lock(&self.gathering);
+        let hashes = self.cached_hashes().map_or_else(|| hashes::gather(self).map(Arc::new), Ok)?;
+        Ok(self.hashes.get_or_init(|| hashes).clone())
+    }
+
+    /// The object's hash list, if it has been read.
+    pub fn cached_hashes(&self) -> Option<Arc<HashList>> {
+        self.hashes.get().cloned()
+    }
+
+    /// Whether the copy has been precoded, so that its channels can be sent.
+    pub fn is_precoded(&self) -> bool {
+        *lock(&self.precoding) == Precoding::Sealed
     }
 
     /// The object's identity and shape.
@@ -84,9 +117,24 @@ impl StoredObject {
 
     pub(crate) fn open(disk: Arc<Disk>, layout: &Layout) -> Result<Self, Error> {
         let ((files, whole), handle) = (disk.folder.open_copy(layout)?, Handle::default());
+        let sealed = whole && files.precoded.is_sealed();
         disk.open_files.keep(&handle, files);
+        let coding = Coding::new(layout);
+        let rot = Damage::new(coding.generations());
+        (0..coding.generations()).filter(|_| !sealed).for_each(|bad| rot.found_by_scrub(bad));
         let holding = watch::Sender::new(if whole { Holding::Whole } else { Holding::Partial(0) });
-        Ok(Self { layout: *layout, handle, holding, damage: Damage::new(layout.blocks()), disk })
+        Ok(Self {
+            layout: *layout,
+            coding,
+            handle,
+            holding,
+            damage: Damage::new(layout.blocks()),
+            precoding: Mutex::new(if sealed { Precoding::Sealed } else { Precoding::Unfinished }),
+            rot,
+            gathering: Mutex::default(),
+            hashes: OnceLock::new(),
+            disk,
+        })
     }
 
     pub(crate) fn holding(&self) -> Holding {
@@ -101,14 +149,18 @@ impl StoredObject {
         self.holding.borrow().blocks(&self.layout)
     }
 
-    /// As [`Self::read`], for a peer. A fill reads as fast as the disk goes, so it is not timed.
-    pub(crate) fn read_for_peer(&self, block: BlockIndex) -> Result<ProvenBlock, ReadError> {
-        self.read_untimed(block).inspect_err(|error| self.note_bad(block, error))
+    /// As [`Self::read`], for work that reads as fast as the disk goes, and so is not timed.
+    pub(crate) fn read_in_bulk(
+        &self,
+        block: BlockIndex,
+        buffer: Vec<u8>,
+    ) -> Result<ProvenBlock, ReadError> {
+        self.read_untimed(block, buffer).inspect_err(|error| self.note_bad(block, error))
     }
 
     /// Whether a block on disk matches the object's hash.
     pub(crate) fn proves(&self, block: BlockIndex) -> bool {
-        self.read_untimed(block).is_ok()
+        self.read_untimed(block, Vec::new()).is_ok()
     }
 
     /// Times the read of one block from the disk itself, past the page cache.
@@ -116,8 +168,8 @@ impl StoredObject {
         let block = rand::random_range(0..self.layout.blocks());
         let _ = self.disk.read_times.time(|| {
             let files = self.files()?;
-            uncache(&files.data, self.layout.block_range(block));
-            files.read_coded(block, Vec::new())
+            uncache(&files.source.data, self.layout.block_range(block));
+            files.source.read_block(block, Vec::new())
         });
     }
 
@@ -125,24 +177,26 @@ impl StoredObject {
     pub(crate) fn reopen(&self) {
         self.disk.open_files.close(&self.handle);
         let _ = self.files();
+        // The precoded file may have lost its seal.
+        self.rot.to_heal.notify_one();
     }
 
     /// Proves and writes consecutive blocks from `first`.
-    pub(crate) fn store(&self, first: BlockIndex, coded: &mut [Vec<u8>]) -> Result<(), Error> {
+    pub(crate) fn store(&self, first: BlockIndex, blocks: &mut [Vec<u8>]) -> Result<(), Error> {
         let layout = self.layout;
-        let Some(last) = (first..).take(coded.len()).last() else { return Ok(()) };
+        let Some(last) = (first..).take(blocks.len()).last() else { return Ok(()) };
         let files = self.files().map_err(|cause| self.fail(cause))?;
-        for (index, coded) in (first..).zip(coded) {
-            let block = ProvenBlock::prove(&layout, index, std::mem::take(coded))
+        for (index, bytes) in (first..).zip(blocks) {
+            let block = ProvenBlock::prove(&layout, index, std::mem::take(bytes))
                 .map_err(|_| Error::WrongBlock(index))?;
-            files.write(&block).map_err(|cause| self.fail(cause))?;
-            *coded = block.into_buffer();
+            files.source.write(&block).map_err(|cause| self.fail(cause))?;
+            *bytes = block.into_buffer();
         }
         // A whole copy gets no later sync.
         if self.is_whole() {
-            files.sync().map_err(|cause| self.fail(cause))?;
+            files.source.sync().map_err(|cause| self.fail(cause))?;
         }
-        uncache(&files.data, layout.block_range(first).start..layout.block_range(last).end);
+        uncache(&files.source.data, layout.block_range(first).start..layout.block_range(last).end);
         (first..=last).for_each(|block| _ = self.is_mended(block));
         self.extend(first, last + 1);
         self.disk.searches.end(&layout);
@@ -168,7 +222,7 @@ impl StoredObject {
 
     /// Syncs a copy that has all its blocks, and makes it whole.
     pub(crate) fn complete(&self) -> Result<(), Error> {
-        let completed = self.files().and_then(|files| self.disk.folder.complete(&files));
+        let completed = self.files().and_then(|files| self.disk.folder.complete(&files.source));
         completed.map_err(|cause| self.fail(cause))?;
         self.holding.send_replace(Holding::Whole);
         Ok(())
@@ -178,7 +232,7 @@ impl StoredObject {
     pub(crate) fn delete(&self, whole_too: bool) -> io::Result<()> {
         self.disk.searches.end(&self.layout);
         let open = self.disk.open_files.close(&self.handle);
-        open.iter().try_for_each(|files| files.data.unlock())?;
+        open.iter().try_for_each(|files| files.source.data.unlock())?;
         self.disk.folder.remove_partial(&self.layout)?;
         if whole_too {
             self.disk.folder.remove_whole(&self.layout)?;
@@ -187,7 +241,7 @@ impl StoredObject {
     }
 
     /// A copy whose files are gone is given up, to be filled afresh.
-    fn files(&self) -> io::Result<Arc<Files>> {
+    pub(crate) fn files(&self) -> io::Result<Arc<Files>> {
         let Disk { folder, open_files, .. } = &*self.disk;
         open_files.get(&self.handle, || folder.reopen(&self.layout)).inspect_err(|cause| {
             if cause.kind() == io::ErrorKind::NotFound {
@@ -197,8 +251,8 @@ impl StoredObject {
         })
     }
 
-    fn read_untimed(&self, block: BlockIndex) -> Result<ProvenBlock, ReadError> {
-        files::prove(&self.layout, block, || self.files()?.read_coded(block, Vec::new()))
+    fn read_untimed(&self, block: BlockIndex, buffer: Vec<u8>) -> Result<ProvenBlock, ReadError> {
+        files::prove(&self.layout, block, || self.files()?.source.read_block(block, buffer))
     }
 
     fn note_bad(&self, block: BlockIndex, error: &ReadError) {

@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex, Weak};
 use crate::files::Files;
 use crate::lock;
 
-/// Copies kept open, at two files each. That is a quarter of the usual limit of 1,024.
-const OPEN_COPIES: usize = 128;
+/// Copies kept open, at three files each. That is a quarter of the usual limit of 1,024.
+const OPEN_COPIES: usize = 85;
 
 /// The copies that are open, oldest first. One that is still in use is simply opened again.
 #[derive(Debug, Default)]
@@ -50,7 +50,7 @@ impl OpenFiles {
     /// Takes a handle's files, which close with their last user.
     pub fn close(&self, handle: &Handle) -> Option<Arc<Files>> {
         let files = std::mem::take(&mut *lock(&handle.0)).upgrade()?;
-        lock(&self.0).retain(|open| open.layout != files.layout);
+        lock(&self.0).retain(|open| open.source.layout != files.source.layout);
         Some(files)
     }
 }

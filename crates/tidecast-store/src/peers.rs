@@ -140,7 +140,7 @@ pub(crate) async fn serve(store: &Store, mut send: SendStream, mut receive: Recv
         return decline(Answer::Busy, &mut send).await;
     };
     let copy = object.clone();
-    let Ok(first) = blocking(move || copy.read_for_peer(blocks.start)).await else {
+    let Ok(first) = blocking(move || copy.read_in_bulk(blocks.start, Vec::new())).await else {
         return decline(Answer::Lacks, &mut send).await;
     };
     if rpc::send(&mut send, &Answer::Sending).await.is_ok()
@@ -158,7 +158,7 @@ async fn decline(answer: Answer, send: &mut SendStream) {
 /// Sends blocks as this edge gets them. The asker takes an early end as a sign to ask another.
 async fn pass_on(object: Arc<StoredObject>, mut blocks: Range<BlockIndex>, send: &mut SendStream) {
     let (layout, mut holding) = (object.layout(), object.holding.subscribe());
-    let read = move |block| object.read_for_peer(block);
+    let read = move |block| object.read_in_bulk(block, Vec::new());
     while !blocks.is_empty() {
         let more = holding.wait_for(|holding| holding.blocks(&layout) > blocks.start);
         let held = match timeout(PATIENCE, more).await {

@@ -1,6 +1,7 @@
 //! Times the reads that consoles wait for, and judges from them whether the disk keeps up.
 
 use std::io;
+use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -55,9 +56,9 @@ impl ReadTimes {
         let mut totals = lock(&self.0);
         totals.catch_up().in_progress -= 1;
         totals.sample.finished += 1;
-        // A file that is short or gone is one copy's damage, and no fault of the disk.
+        // A file that is short, gone or rotten is one copy's damage, and no fault of the disk.
         if let Err(error) = &result
-            && !matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound)
+            && !matches!(error.kind(), UnexpectedEof | NotFound | InvalidData)
         {
             totals.sample.failed += 1;
             totals.sample.last_error = error.to_string();

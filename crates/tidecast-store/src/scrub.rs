@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidecast_wire::code::Coding;
 use tidecast_wire::ids::BlockIndex;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
@@ -45,11 +46,14 @@ impl Routine {
     }
 }
 
-/// Checks every block each time a reader finds a new bad one, for ever.
+/// Checks the whole copy each time a reader finds new rot, for ever.
 pub(crate) async fn follow_readers(object: &Arc<StoredObject>, turns: &Semaphore) {
     loop {
-        object.damage.to_scrub.notified().await;
-        tracing::warn!(object = %object.layout().object(), "found a bad block, so checking them all");
+        tokio::select! {
+            () = object.damage.to_scrub.notified() => {}
+            () = object.rot.to_scrub.notified() => {}
+        }
+        tracing::warn!(object = %object.layout().object(), "found rot, so checking the whole copy");
         let turn = turns.acquire().await;
         check_all(object, drop).await;
         drop(turn);
@@ -57,25 +61,43 @@ pub(crate) async fn follow_readers(object: &Arc<StoredObject>, turns: &Semaphore
     }
 }
 
-/// Marks every bad block, and tells `progress` how many blocks it has been through.
+/// Marks every bad block and generation, and tells `progress` how many blocks it has been through.
 pub(crate) async fn check_all(object: &Arc<StoredObject>, progress: impl Fn(BlockIndex)) {
     let (layout, copy) = (object.layout(), object.clone());
     blocking(move || copy.reopen()).await;
-    let (mut owed, mut found) = (Duration::ZERO, 0);
+    let (mut owed, mut blocks, mut generations) = (Duration::ZERO, 0, 0);
     for batch in transfer::batches(&layout, 0..object.held_blocks()) {
-        let (copy, started, end) = (object.clone(), Instant::now(), batch.end);
-        found += blocking(move || {
+        let (copy, end) = (object.clone(), batch.end);
+        blocks += paced(&mut owed, move || {
             let bad = batch.filter(|&block| !copy.proves(block));
             bad.inspect(|&block| copy.damage.found_by_scrub(block)).count()
         })
         .await;
         progress(end);
-        owed += REST * started.elapsed();
-        if owed >= SHORTEST_REST {
-            sleep(std::mem::take(&mut owed)).await;
+    }
+    for generation in (0..Coding::new(&layout).generations()).take_while(|_| object.is_precoded()) {
+        let copy = object.clone();
+        let is_sound = move || copy.files().is_ok_and(|files| files.precoded.is_sound(generation));
+        if !paced(&mut owed, is_sound).await {
+            object.rot.found_by_scrub(generation);
+            generations += 1;
         }
     }
-    if found > 0 {
-        tracing::warn!(object = %layout.object(), blocks = found, "a scrub found rot");
+    if blocks + generations > 0 {
+        tracing::warn!(object = %layout.object(), blocks, generations, "a scrub found rot");
     }
+}
+
+/// Does one step of a scrub, and takes the rest that is `owed` for it.
+async fn paced<T: Send + 'static>(
+    owed: &mut Duration,
+    step: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let started = Instant::now();
+    let result = blocking(step).await;
+    *owed += REST * started.elapsed();
+    if *owed >= SHORTEST_REST {
+        sleep(std::mem::take(owed)).await;
+    }
+    result
 }

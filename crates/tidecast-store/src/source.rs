@@ -11,14 +11,14 @@ use quinn::SendStream;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 
-use crate::files::{Files, prove};
+use crate::files::{BlockFiles, prove};
 use crate::{Error, ReadError, index, transfer};
 
 /// A hashed file, whose proofs are in an unnamed temporary file.
 #[derive(Debug)]
 pub struct SourceFile {
     path: PathBuf,
-    files: Arc<Files>,
+    files: Arc<BlockFiles>,
     stamp: Stamp,
 }
 
@@ -56,8 +56,11 @@ impl SourceFile {
             _ => Error::at(path)(cause),
         })?;
         let layout = Layout::new(object, length, block_log2)?;
-        let source =
-            Self { path: path.to_owned(), files: Arc::new(Files { layout, data, proofs }), stamp };
+        let source = Self {
+            path: path.to_owned(),
+            files: Arc::new(BlockFiles { layout, data, proofs }),
+            stamp,
+        };
         source.check_unchanged()?;
         Ok(source)
     }
@@ -79,7 +82,7 @@ impl SourceFile {
     /// Sends a run of blocks to a [`Hold::receive`](crate::Hold::receive).
     pub async fn send(&self, run: Range<BlockIndex>, stream: &mut SendStream) -> Result<(), Error> {
         let (files, layout) = (self.files.clone(), self.layout());
-        let read = move |block| prove(&layout, block, || files.read_coded(block, Vec::new()));
+        let read = move |block| prove(&layout, block, || files.read_block(block, Vec::new()));
         transfer::send(&layout, run, read, stream).await.map_err(|error| match error {
             Error::Read(ReadError::Disk(_, cause))
                 if cause.kind() != io::ErrorKind::UnexpectedEof =>

@@ -1,7 +1,7 @@
 //! The set of copies that an edge has.
 
 use std::collections::{HashMap, HashSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -54,6 +54,20 @@ pub(crate) struct Disk {
     pub read_times: ReadTimes,
     pub searches: Searches,
     pub healed_blocks: AtomicU64,
+    pub mended_generations: AtomicU64,
+}
+
+impl Disk {
+    pub fn open(root: &Path) -> Result<Self, Error> {
+        Ok(Self {
+            folder: Folder::open(root)?,
+            open_files: OpenFiles::default(),
+            read_times: ReadTimes::new(),
+            searches: Searches::default(),
+            healed_blocks: AtomicU64::new(0),
+            mended_generations: AtomicU64::new(0),
+        })
+    }
 }
 
 #[derive(Debug)]
@@ -79,6 +93,8 @@ pub struct StoreStatus {
     pub damaged_blocks: u64,
     /// Blocks mended since the edge started.
     pub healed_blocks: u64,
+    /// Generations that had rotted and were precoded again, since the edge started.
+    pub mended_generations: u64,
 }
 
 impl Store {
@@ -87,13 +103,7 @@ impl Store {
         let root = config.shared_objects.clone().unwrap_or_else(|| config.data_dir.join("objects"));
         let store = Self(Arc::new(Shared {
             edge: config.id,
-            disk: Arc::new(Disk {
-                folder: Folder::open(&root)?,
-                open_files: OpenFiles::default(),
-                read_times: ReadTimes::new(),
-                searches: Searches::default(),
-                healed_blocks: AtomicU64::new(0),
-            }),
+            disk: Arc::new(Disk::open(&root)?),
             disk_health: Mutex::default(),
             data_dir: config.data_dir.clone(),
             folder_is_shared: config.shared_objects.is_some(),
@@ -119,8 +129,8 @@ impl Store {
         self.copy(layout).filter(|object| object.is_whole())
     }
 
-    /// Fills missing objects, heals bad blocks, frees what is not published and watches the disk.
-    /// It never returns.
+    /// Fills missing objects, precodes them, heals rot, frees what is not published and watches
+    /// the disk. It never returns.
     pub async fn keep_filled(self, fleet: Fleet) {
         tokio::join!(upkeep::run(self.clone(), fleet), disk_health::watch(&self));
     }
@@ -150,7 +160,9 @@ impl Store {
     /// Counts what the store has.
     pub fn status(&self) -> StoreStatus {
         let healed_blocks = self.0.disk.healed_blocks.load(Relaxed);
-        let mut status = StoreStatus { healed_blocks, ..StoreStatus::default() };
+        let mended_generations = self.0.disk.mended_generations.load(Relaxed);
+        let mut status =
+            StoreStatus { healed_blocks, mended_generations, ..StoreStatus::default() };
         for (layout, Entry { object, .. }) in self.entries().iter() {
             status.whole_objects += u64::from(object.is_whole());
             status.partial_objects += u64::from(!object.is_whole());

@@ -1,4 +1,4 @@
-//! Moves a run of blocks over a stream, each with its proof, as they are coded for a channel.
+//! Moves a run of blocks over a stream, each with its proof.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -60,7 +60,7 @@ pub(crate) async fn receive(
     let layout = object.layout();
     let store = |mut batch: Batch| {
         let object = object.clone();
-        blocking(move || object.store(batch.first, &mut batch.coded).map(|()| batch))
+        blocking(move || object.store(batch.first, &mut batch.blocks).map(|()| batch))
     };
     // Two batches take turns: one goes to the disk while the other comes off the network.
     let (mut full, mut filling) = (Batch::default(), Batch::default());
@@ -78,7 +78,7 @@ pub(crate) async fn receive(
 #[derive(Default)]
 struct Batch {
     first: BlockIndex,
-    coded: Vec<Vec<u8>>,
+    blocks: Vec<Vec<u8>>,
 }
 
 impl Batch {
@@ -90,12 +90,12 @@ impl Batch {
         stream: &mut RecvStream,
     ) -> Result<(), Error> {
         self.first = blocks.start;
-        let mut spare = std::mem::take(&mut self.coded);
+        let mut spare = std::mem::take(&mut self.blocks);
         for block in blocks {
             let mut buffer = spare.pop().unwrap_or_default();
-            buffer.resize(layout.coded_len(block), 0);
+            buffer.resize(layout.proven_len(block), 0);
             match timeout(STALL, stream.read_exact(&mut buffer)).await {
-                Ok(Ok(())) => self.coded.push(buffer),
+                Ok(Ok(())) => self.blocks.push(buffer),
                 _ => return Err(Error::BrokenOff(block)),
             }
         }

@@ -13,8 +13,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::object::Holding;
 use crate::peers::Peers;
+use crate::precode::Precoding;
 use crate::store::Entry;
-use crate::{Store, StoredObject, blocking, fill, heal, lock, scrub};
+use crate::{Store, StoredObject, blocking, fill, heal, lock, precode, scrub};
 
 const TICK: Duration = Duration::from_millis(500);
 /// How long a disk that would not take an object is left alone.
@@ -32,7 +33,7 @@ const AT_ONCE: usize = 16;
 pub(crate) async fn run(store: Store, fleet: Fleet) {
     let mut catalogues = fleet.catalogue();
     let peers = Peers { fleet: fleet.clone(), this_edge: store.0.edge };
-    let turns = Arc::new([(); 3].map(|()| Semaphore::new(AT_ONCE)));
+    let turns = Arc::new([AT_ONCE, AT_ONCE, AT_ONCE, precode::at_once()].map(Semaphore::new));
     let mut upkeep = Upkeep { store, peers, turns, tasks: HashMap::new(), failed: HashMap::new() };
     loop {
         // In this order, so that the catalogue is no older than the lease.
@@ -50,8 +51,8 @@ pub(crate) async fn run(store: Store, fleet: Fleet) {
 struct Upkeep {
     store: Store,
     peers: Peers,
-    /// For filling, healing and scrubbing.
-    turns: Arc<[Semaphore; 3]>,
+    /// For filling, healing, scrubbing and precoding.
+    turns: Arc<[Semaphore; 4]>,
     tasks: HashMap<Layout, (Arc<StoredObject>, AbortOnDropHandle<()>)>,
     /// The objects that the disk would not take: why, and when to try again.
     failed: HashMap<Layout, (String, Instant)>,
@@ -97,7 +98,12 @@ impl Upkeep {
 
         let is_growing = |layout| self.store.copy(&layout).is_some_and(|c| c.held_blocks() > 0);
         self.failed.retain(|layout, _| listed.contains(layout) && !is_growing(*layout));
-        let cause = self.failed.values().map(|(cause, _)| cause).min();
+        let not_precoded =
+            self.tasks.values().filter_map(|(object, _)| match &*lock(&object.precoding) {
+                Precoding::Failed(cause) => Some(cause.clone()),
+                _ => None,
+            });
+        let cause = self.failed.values().map(|(cause, _)| cause.clone()).chain(not_precoded).min();
         lock(&self.store.0.disk_health).not_storing =
             cause.map(|cause| format!("it can't store a title: {cause}"));
     }
@@ -144,12 +150,13 @@ fn is_spent(entry: &Entry, unlisted: bool) -> bool {
     unlisted && entry.unlisted_since.is_none_or(|since| since.elapsed() >= grace)
 }
 
-async fn tend(store: Store, object: Arc<StoredObject>, peers: Peers, turns: Arc<[Semaphore; 3]>) {
-    let [fills, heals, scrubs] = &*turns;
+async fn tend(store: Store, object: Arc<StoredObject>, peers: Peers, turns: Arc<[Semaphore; 4]>) {
+    let [fills, heals, scrubs, precodes] = &*turns;
     // Healing starts with the fill, because blocks can rot before the last one arrives.
     tokio::join!(
         fill::fill(&object, &peers, fills),
         heal::heal(&object, &peers, heals),
+        precode::keep_precoded(&object, precodes),
         scrub::follow_readers(&object, scrubs),
         store.0.scrubs.keep_checking(&object),
     );

@@ -12,6 +12,7 @@ use tidecast_net::Network;
 use tidecast_store::{Error, ReadError, SourceFile, Store, import};
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::Provider;
+use tidecast_wire::code::HashList;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::layout::{Layout, LayoutError, MAX_OBJECT_BYTES};
 
@@ -115,6 +116,18 @@ fn a_flipped_bit_in_either_file_costs_exactly_one_block() {
     let bad = |&block: &u32| object.read(block, Vec::new()).is_err();
     assert_eq!((0..layout.blocks()).filter(bad).collect::<Vec<_>>(), [7, 20]);
     assert_eq!(store.status().damaged_blocks, 2);
+}
+
+#[test]
+fn the_hash_list_comes_from_the_proofs_despite_rot_in_one_of_them() {
+    for length in [0, 9, 16 * BLOCK, 16 * BLOCK + 1, 37 * BLOCK, 64 * BLOCK, 100 * BLOCK - 1] {
+        let (disk, bytes) = (Disk::new(), random(length));
+        let layout = disk.import(&bytes);
+        let read = || disk.store().object(&layout).unwrap().read_hashes().unwrap();
+        assert_eq!(*read(), HashList::of(&layout, &bytes).unwrap(), "{length} bytes");
+        disk.file("proofs").write_all_at(&vec![1; layout.proof_len()], 0).unwrap();
+        assert_eq!(*read(), HashList::of(&layout, &bytes).unwrap(), "{length} bytes");
+    }
 }
 
 #[test]

@@ -56,6 +56,17 @@ impl ProvenBlock {
         }
     }
 
+    /// As [`Self::prove`], for a block whose [`leaf_hash`] is known to be `leaf`.
+    pub(crate) fn with_leaf(
+        layout: &Layout,
+        index: BlockIndex,
+        bytes: Vec<u8>,
+        leaf: Node,
+    ) -> Option<Self> {
+        let block = Self { layout: *layout, index, bytes };
+        check_leaf(layout, index, leaf, block.proof()).is_ok().then_some(block)
+    }
+
     /// The same block, as one of the layout with another MTU.
     pub fn with_mtu(self, mtu: Mtu) -> Self {
         Self { layout: self.layout.with_mtu(mtu), ..self }
@@ -172,22 +183,21 @@ pub fn check_leaf(
     leaf: Node,
     proof: &[Node],
 ) -> Result<(), ProofError> {
-    if climb(layout, index, leaf, proof)? == layout.object() {
+    if climb(index, layout.blocks() - 1, leaf, proof)? == layout.object() {
         Ok(())
     } else {
         Err(ProofError::Mismatch)
     }
 }
 
-/// The root that a leaf and its proof lead to.
-fn climb(
-    layout: &Layout,
-    index: BlockIndex,
+/// The root that a node and its proof lead to, in a level whose last node is at `last`.
+pub(crate) fn climb(
+    mut position: u32,
+    mut last: u32,
     mut node: Node,
     proof: &[Node],
 ) -> Result<ObjectId, ProofError> {
     let Some((top_sibling, siblings)) = proof.split_last() else { return Ok(ObjectId(node)) };
-    let (mut position, mut last) = (index, layout.blocks() - 1);
     for sibling in siblings {
         if position % 2 == 1 {
             node = parent_hash(sibling, &node);

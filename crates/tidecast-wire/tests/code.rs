@@ -180,7 +180,7 @@ fn a_precoded_row_that_changed_or_moved_makes_no_row() {
     let Object { layout, .. } = Object::new(40 * ROW_BYTES, 14, 1400);
     let precoder = Precoder::new(&layout);
     let mut rows = noise(40 * ROW_BYTES).as_chunks().0.to_vec();
-    let checks = precoder.precode(0, &mut rows);
+    let checks = precoder.precode(0, &mut rows).unwrap();
     let stored = |place: u16| (&rows[usize::from(place)], checks[usize::from(place)]);
     for id in FIRST_CODED_ROW..FIRST_CODED_ROW + 50 {
         let sum = precoder.sum(0, id);

@@ -117,6 +117,7 @@ impl Publish {
                 let stage = match step.stage {
                     Stage::Hashing => "hashing",
                     Stage::Storing => "storing on the edges",
+                    Stage::Precoding => "precoding on the edges",
                 };
                 meter.show(step.done_bytes, step.total_bytes, stage.into());
             });

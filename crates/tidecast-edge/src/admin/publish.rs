@@ -41,6 +41,8 @@ pub enum Stage {
     Hashing,
     /// Getting it on to a majority of edges.
     Storing,
+    /// Waiting for a majority of edges to precode it for its channels.
+    Precoding,
 }
 
 /// A confirmed publish.

@@ -95,8 +95,10 @@ impl EdgeReport {
         // In this order, since the catalogue is empty until the edge has caught up.
         let (status, catalogue) = (fleet.status(), fleet.catalogue().borrow().clone());
         let live = catalogue.titles.values().filter(|title| !title.withdrawn);
-        let titles_lacking =
-            live.filter(|title| store.object(&title.layout.stored()).is_none()).count();
+        let titles_lacking = live
+            .map(|title| store.object(&title.layout.stored()))
+            .filter(|copy| !copy.as_ref().is_some_and(|copy| copy.is_precoded()))
+            .count();
         let faults = stats.faults.causes();
         let health = match () {
             () if draining => Health::Draining,

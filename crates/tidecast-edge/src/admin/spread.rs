@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tidecast_store::{CopyState, SourceFile};
 use tidecast_trust::FleetDir;
+use tidecast_wire::code::Coding;
 use tidecast_wire::ids::{BlockIndex, EdgeId, Name};
 use tidecast_wire::layout::Layout;
 use tokio::sync::watch;
@@ -44,7 +45,7 @@ impl<'a> Spread<'a> {
         Self { fleet, _holds: holds.collect(), copies }
     }
 
-    /// Returns the edges that have synced the object, once they are a majority.
+    /// Returns the edges that have synced and precoded the object, once they are a majority.
     pub async fn to_majority(
         &self,
         source: Option<&SourceFile>,
@@ -167,7 +168,7 @@ impl Copies {
             let blocks = match state {
                 CopyState::Filling { blocks } | CopyState::Checking { blocks } => *blocks,
                 CopyState::Damaged { runs } => runs.first()?.start,
-                CopyState::Sound => self.layout.blocks(),
+                CopyState::Precoding { .. } | CopyState::Sound => self.layout.blocks(),
                 CopyState::Failed { .. } => return None,
             };
             Some((edge, state, blocks))
@@ -199,12 +200,23 @@ impl Copies {
 
     /// As far as a majority have got.
     fn progress(&self) -> Progress {
-        let mut held: Vec<_> = self.able().map(|(.., held)| held).collect();
-        held.sort_unstable_by(|a, b| b.cmp(a));
-        let blocks = held.get(self.needed() - 1).copied().unwrap_or(0);
-        let total_bytes = self.layout.length();
-        let done_bytes = total_bytes.min(self.layout.block_range(blocks).start);
-        Progress { stage: Stage::Storing, done_bytes, total_bytes }
+        let of_majority = |mut counts: Vec<u32>| {
+            counts.sort_unstable_by(|a, b| b.cmp(a));
+            counts.get(self.needed() - 1).copied().unwrap_or(0)
+        };
+        let blocks = of_majority(self.able().map(|(.., held)| held).collect());
+        let (total_bytes, all) = (self.layout.length(), Coding::new(&self.layout).generations());
+        if blocks < self.layout.blocks() || all == 0 {
+            let done_bytes = self.layout.block_range(blocks).start;
+            return Progress { stage: Stage::Storing, done_bytes, total_bytes };
+        }
+        let precoded = self.able().filter_map(|(_, state, _)| match state {
+            CopyState::Precoding { generations } => Some(*generations),
+            CopyState::Sound => Some(all),
+            _ => None,
+        });
+        let done_bytes = total_bytes * u64::from(of_majority(precoded.collect())) / u64::from(all);
+        Progress { stage: Stage::Precoding, done_bytes, total_bytes }
     }
 
     fn outcome(&self) -> Option<Result<Vec<EdgeId>, Error>> {
@@ -221,6 +233,7 @@ impl Copies {
         let edges = self.edges.iter().map(|(edge, copy)| match copy {
             Ok(CopyState::Checking { .. }) => format!("edge {edge} is checking its copy"),
             Ok(CopyState::Damaged { .. }) => format!("edge {edge} can't mend its copy"),
+            Ok(CopyState::Precoding { .. }) => format!("edge {edge} is precoding its copy"),
             Ok(CopyState::Sound) => format!("edge {edge} has it"),
             Ok(CopyState::Filling { blocks: held }) => {
                 format!("edge {edge} has {held} of {} blocks", self.layout.blocks())

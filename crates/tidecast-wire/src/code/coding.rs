@@ -55,6 +55,11 @@ impl Coding {
         spans.len() as u32 * self.rows_per_span() + rows_for(self.span_range(last))
     }
 
+    /// How many precoded rows a generation has.
+    pub fn precoded_rows(&self, generation: Generation) -> u32 {
+        super::equations::precoded_rows(self.rows(generation) as usize) as u32
+    }
+
     /// How many symbols past [`Self::rows`] a column needs for a decode to work nearly always.
     pub fn surplus(&self, _generation: Generation) -> u32 {
         8

@@ -47,8 +47,8 @@ impl Equations {
     }
 
     fn salted(source_rows: usize, salt: u64) -> Self {
-        let sparse_checks = source_rows / 100 + source_rows.isqrt() + 8;
-        let precoded_rows = source_rows + sparse_checks + DENSE_CHECKS;
+        let (sparse_checks, precoded_rows) =
+            (sparse_checks(source_rows), precoded_rows(source_rows));
         let mut sparse = vec![Vec::new(); sparse_checks];
         let (mut random, mut checks) = (Random::new(salt, Purpose::SparseChecks, 0), Vec::new());
         for unknown in 0..precoded_rows as Unknown {
@@ -85,10 +85,36 @@ impl Equations {
         random.distinct(degree.min(self.precoded_rows / 2), self.precoded_rows, terms);
     }
 
+    /// Whether precoded rows satisfy every check and give the source rows, judged by a linear
+    /// function of each row. Only one set of precoded rows does.
+    pub(super) fn hold(&self, source: &[u64], precoded: &[u64]) -> bool {
+        let sum = |terms: &[Unknown]| {
+            terms.iter().fold(0, |sum, &term| sum ^ precoded[usize::from(term)])
+        };
+        let dense = |check: usize| {
+            let covered = precoded
+                .chunks(self.run_len())
+                .zip(&self.dense)
+                .filter(|(_, bits)| *bits >> check & 1 == 1);
+            covered.flat_map(|(run, _)| run).fold(0, |sum, term| sum ^ term)
+        };
+        source.iter().zip(0..).all(|(&row, id)| sum(&self.terms(id)) == row)
+            && self.sparse.iter().all(|check| sum(check) == 0)
+            && (0..DENSE_CHECKS).all(|check| dense(check) == 0)
+    }
+
     /// How many precoded rows are in each run but the last.
     pub(super) fn run_len(&self) -> usize {
         self.precoded_rows.div_ceil(MOST_RUNS)
     }
+}
+
+fn sparse_checks(source_rows: usize) -> usize {
+    source_rows / 100 + source_rows.isqrt() + 8
+}
+
+pub(super) fn precoded_rows(source_rows: usize) -> usize {
+    source_rows + sparse_checks(source_rows) + DENSE_CHECKS
 }
 
 static DEGREE_BY_DRAW: [u8; 1024] = {

@@ -55,6 +55,23 @@ impl HashList {
         Self::prove(layout, (0..Self::len_of(layout)).map(node).collect::<Result<_, _>>()?)
     }
 
+    /// Whether `node` is in an object's list at `span`, given its siblings from there to the root.
+    pub fn has(layout: &Layout, span: u32, node: Node, siblings: &[Node]) -> bool {
+        proof::climb(span, Coding::new(layout).spans() - 1, node, siblings) == Ok(layout.object())
+    }
+
+    /// The list's node for the span that a block is in. The object must have several spans.
+    pub fn node_above(block: &ProvenBlock) -> Node {
+        let (layout, index) = (block.layout(), block.index());
+        let siblings = block.proof().iter().zip(0..Coding::new(layout).span_height());
+        let leaf = proof::leaf_hash(layout, index, block.data());
+        siblings.fold(leaf, |node, (sibling, height)| match index >> height & 1 {
+            1 => proof::parent_hash(sibling, &node),
+            _ if *sibling == NO_SIBLING => node,
+            _ => proof::parent_hash(&node, sibling),
+        })
+    }
+
     /// The object that it belongs to.
     pub fn layout(&self) -> &Layout {
         &self.layout
@@ -86,7 +103,7 @@ impl HashList {
             bytes.extend_from_slice(
                 path.take(layout.proof_len() / 32).collect::<Vec<_>>().as_flattened(),
             );
-            ProvenBlock::prove(layout, block, bytes).ok()
+            ProvenBlock::with_leaf(layout, block, bytes, within[0][place])
         };
         indexes.clone().zip(blocks).map(prove).collect()
     }

@@ -21,7 +21,7 @@ pub use equations::Equations;
 pub(crate) use fingerprint::fingerprint;
 pub use hash_list::{HashList, WrongHashList};
 pub use precoder::{Precoded, Precoder};
-pub use row::{CodedRow, ReceivedRow, Rotten, RowCheck, RowSum};
+pub use row::{CodedRow, ReceivedRow, Rotten, RowCheck, RowSum, push_rows};
 
 /// Bytes in a row, the unit that is coded.
 pub const ROW_BYTES: usize = 16 << 10;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::program::{CELL_BYTES, Cell};
+use super::row::{Rotten, crc, push_rows};
 use super::solver::Solver;
 use super::{CodedRow, Coding, Equations, Generation, ROW_BYTES, Row, RowCheck, RowId, RowSum};
 use crate::ids::ObjectId;
@@ -42,9 +43,16 @@ impl Precoder {
     }
 
     /// Replaces a generation's source rows by its precoded rows, and returns their checks.
-    pub fn precode(&self, generation: Generation, rows: &mut Vec<Row>) -> Vec<RowCheck> {
+    ///
+    /// The result is checked against the source rows. It fails only if this machine got it wrong.
+    pub fn precode(
+        &self,
+        generation: Generation,
+        rows: &mut Vec<Row>,
+    ) -> Result<Vec<RowCheck>, Rotten> {
         let (equations, solver) = &self.codes[&self.coding.rows(generation)];
         assert_eq!(rows.len(), equations.source_rows(), "the generation has another size");
+        let source: Vec<_> = rows.iter().map(crc).collect();
         let (mut symbols, mut slots) = (vec![Cell::ZERO; rows.len()], Vec::new());
         rows.reserve_exact(equations.precoded_rows() - rows.len());
         rows.resize(equations.precoded_rows(), [0; ROW_BYTES]);
@@ -57,8 +65,12 @@ impl Precoder {
                 row.as_chunks_mut().0[slice] = cell.0;
             }
         }
-        let check = |(row, place)| RowCheck::of(self.object, generation, place, row);
-        rows.iter().zip(0..).map(check).collect()
+        let precoded: Vec<_> = rows.iter().map(crc).collect();
+        if !equations.hold(&source, &precoded) {
+            return Err(Rotten);
+        }
+        let check = |(crc, place)| RowCheck::with_crc(self.object, generation, place, crc);
+        Ok(precoded.into_iter().zip(0..).map(check).collect())
     }
 }
 
@@ -75,14 +87,11 @@ impl Precoded {
         let precoder = Precoder::new(layout);
         let coding = precoder.coding;
         let precode = |generation| {
-            let mut rows = vec![[0; ROW_BYTES]; coding.rows(generation) as usize];
-            let spans = coding.spans_of(generation).map(|span| coding.span_range(span));
-            let source = spans
-                .flat_map(|span| object[span.start as usize..span.end as usize].chunks(ROW_BYTES));
-            rows.iter_mut()
-                .zip(source)
-                .for_each(|(row, bytes)| row[..bytes.len()].copy_from_slice(bytes));
-            let checks = precoder.precode(generation, &mut rows);
+            let mut rows = Vec::with_capacity(coding.precoded_rows(generation) as usize);
+            for span in coding.spans_of(generation).map(|span| coding.span_range(span)) {
+                push_rows(&mut rows, &object[span.start as usize..span.end as usize]);
+            }
+            let checks = precoder.precode(generation, &mut rows).expect("XORs work");
             (rows, checks)
         };
         Self { generations: (0..coding.generations()).map(precode).collect(), precoder }

@@ -104,7 +104,11 @@ pub struct RowCheck(pub u64);
 impl RowCheck {
     /// The check of the precoded row at `place` in a generation.
     pub fn of(object: ObjectId, generation: Generation, place: u16, row: &Row) -> Self {
-        Self(crc(row) ^ place_hash(object, generation, place))
+        Self::with_crc(object, generation, place, crc(row))
+    }
+
+    pub(super) fn with_crc(object: ObjectId, generation: Generation, place: u16, crc: u64) -> Self {
+        Self(crc ^ place_hash(object, generation, place))
     }
 }
 
@@ -137,28 +141,62 @@ impl RowSum {
         &self,
         mut precoded: impl FnMut(u16) -> (&'a Row, RowCheck),
     ) -> Result<CodedRow, Rotten> {
-        let Self { object, generation, id, .. } = *self;
-        let mut bytes: Box<Row> = vec![0; ROW_BYTES].try_into().expect("it has a row's length");
-        let mut expected = 0;
+        let (mut sum, mut checks) = (zeros(), 0);
         for &place in &self.terms {
             let (row, check) = precoded(place);
-            expected ^= check.0 ^ place_hash(object, generation, place);
-            vectorised(
-                #[inline(always)]
-                || bytes.iter_mut().zip(row).for_each(|(sum, byte)| *sum ^= byte),
-            );
+            add(&mut sum, row);
+            checks ^= check.0;
         }
-        // The sum is checked, not its terms, so bytes that change while they are read are caught.
-        if crc(&bytes) == expected {
-            Ok(CodedRow { object, generation, id, bytes })
-        } else {
-            Err(Rotten)
+        self.check(sum, checks)
+    }
+
+    /// As [`Self::make`], where `read` copies a precoded row into a buffer, or fails.
+    pub fn read<E>(
+        &self,
+        mut read: impl FnMut(u16, &mut Row) -> Result<RowCheck, E>,
+    ) -> Result<Result<CodedRow, Rotten>, E> {
+        let (mut sum, mut term) = (zeros(), [0; ROW_BYTES]);
+        let mut checks = read(self.terms[0], &mut sum)?.0;
+        for &place in &self.terms[1..] {
+            checks ^= read(place, &mut term)?.0;
+            add(&mut sum, &term);
         }
+        Ok(self.check(sum, checks))
+    }
+
+    /// The sum is checked, not its terms, so bytes that change while they are read are caught too.
+    fn check(&self, bytes: Box<Row>, checks: u64) -> Result<CodedRow, Rotten> {
+        let Self { object, generation, id, .. } = *self;
+        let places = self.terms.iter().map(|&place| place_hash(object, generation, place));
+        if crc(&bytes) != places.fold(checks, |sum, place| sum ^ place) {
+            return Err(Rotten);
+        }
+        Ok(CodedRow { object, generation, id, bytes })
     }
 }
 
+/// Appends a block or span to `rows`. The object's last row is filled up with zeros.
+pub fn push_rows(rows: &mut Vec<Row>, bytes: &[u8]) {
+    let (whole, rest) = bytes.as_chunks();
+    rows.extend_from_slice(whole);
+    if !rest.is_empty() {
+        rows.push_mut([0; ROW_BYTES])[..rest.len()].copy_from_slice(rest);
+    }
+}
+
+fn zeros() -> Box<Row> {
+    vec![0; ROW_BYTES].try_into().expect("it has a row's length")
+}
+
+fn add(sum: &mut Row, row: &Row) {
+    vectorised(
+        #[inline(always)]
+        || sum.iter_mut().zip(row).for_each(|(sum, byte)| *sum ^= byte),
+    );
+}
+
 /// CRC-64/ECMA-182 starts from zero and inverts nothing, so it is linear.
-fn crc(row: &Row) -> u64 {
+pub(super) fn crc(row: &Row) -> u64 {
     crc_fast::checksum(CrcAlgorithm::Crc64Ecma182, row)
 }
 
