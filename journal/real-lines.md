@@ -7,7 +7,7 @@ and beside BBR it did not finish. The fabric's lines were plain wires, on which 
 nobody else used them. A new rate control could not be judged there until the old one failed there too.
 
 So the old product was built on the new fabric, and run through the cases that had been measured on the kernel.
-[The tables](../docs/internals/fabric-accuracy.md) have the result. No setting of the model was fitted to those downloads.
+[The tables](#downloads-on-linux-and-on-the-fabric) have the result. No setting of the model was fitted to those downloads.
 
 ## The rival is run when the line is next used
 
@@ -63,3 +63,38 @@ bridge. The scenarios lift the gateway's limit of 16 groups, which the bridge do
 A 5 ms bucket gives 1.52 on the fabric and 1.17 on the kernel. Three more kernel runs, on two busy cores, gave 1.13 to 1.81 with 19 to
 31% unicast, so the kernel's own spread covers much of the gap. A plain wire gives 1.07 against 1.14, and one more kernel run gave 1.26
 and 1.29. The fabric's bucket has a perfect timer, and `tbf` with room for one packet does not. That was left alone.
+
+## Downloads on Linux and on the fabric
+
+The lines are as in [the comparison of rivals](../docs/internals/fabric-accuracy.md). These downloads use version 0.1.0, whose rate control fails in a different way on each kind of line. That makes it a sensitive test of the
+fabric, but **the figures are not those of today's consoles**, which are in [Performance](../docs/performance.md).
+
+Two homes fetch
+192 MiB from three edges, which are told that lines go up to 200 Mbit/s. Each row was a file in `scenarios/extra/kernel/`, last in f63eeb4. Cells give
+the median and range of the consoles of three runs. On Linux, `top1000-slow-leave` had two runs of four homes.
+
+| Scenario | Stretch: Linux | Fabric | Unicast, %: Linux | Fabric |
+|---|---|---|---|---|
+| `top50-bucket20`: no faster line is on sale | 1.08 (1.08 to 1.09) | 1.08 (1.08 to 1.08) | 0 | 0 |
+| `wire`: no bucket | 1.14 (1.12 to 1.21) | 1.07 (1.07 to 1.07) | 0 (0 to 5) | 0 |
+| `bucket5` | 1.17 (1.13 to 1.32) | 1.52 (1.24 to 1.84) | 16 (8 to 23) | 26 (10 to 52) |
+| `bucket20` | 1.52 (1.18 to 2.34) | 1.55 (1.47 to 1.82) | 25 (24 to 42) | 33 (20 to 51) |
+| `bucket100` | 1.52 (1.15 to 1.81) | 1.54 (1.42 to 1.71) | 45 (45 to 53) | 35 (18 to 52) |
+| `deep`: a 250 ms queue | 1.25 (1.14 to 1.51) | 1.15 (1.12 to 1.22) | 14 (8 to 22) | 13 (4 to 39) |
+| `policer` | 1.27 (1.24 to 1.51) | 1.29 (1.24 to 1.35) | 17 (17 to 18) | 22 (12 to 26) |
+| `mtu1400` | 1.11 | 1.10 (1.10 to 1.12) | 105 | 105 |
+| `top1000-bucket20`: 1 Gbit/s is on sale | 1.99 (1.50 to 2.36) | 1.90 (1.72 to 1.98) | 66 (45 to 80) | 64 (41 to 70) |
+| `top50-slow-leave`: leaves take 2 s | 1.28 (1.28 to 1.36) | 1.27 (1.27 to 1.27) | 2 (2 to 17) | 2 |
+| `slow-leave` | 1.92 (1.76 to 2.21) | 1.90 (1.79 to 2.06) | 44 (43 to 65) | 51 (28 to 75) |
+| `top1000-slow-leave` | 2.31 (2.09 to 2.54) | 1.81 (1.62 to 2.10) | 57 (51 to 64) | 53 (48 to 65) |
+
+| Scenario | Stretch: Linux | Fabric | TCP's share, %: Linux | Fabric |
+|---|---|---|---|---|
+| `bbr` | unfinished at 200 s | unfinished at 200 s | 77 (75 to 79) | 76 (74 to 77) |
+| `top50-bbr` | unfinished at 200 s | unfinished at 200 s | 78 (77 to 79) | 77 (75 to 78) |
+| `bbr-deep` | 1.45 (1.42 to 1.58) | 1.43 (1.33 to 1.73) | 16 (8 to 26) | 18 (15 to 30) |
+| `reno` | 1.23 (1.14 to 1.68) | 1.12 (1.11 to 1.41) | 7 (3 to 24) | 3 (3 to 19) |
+| `reno-deep` | 1.34 (1.23 to 1.66) | 1.38 (1.25 to 1.50) | 11 (6 to 24) | 17 (8 to 25) |
+
+The fabric is kinder to a plain wire, where nginx also takes 1.11 behind `tbf` with a bucket of one packet. It is harsher on a
+5 ms bucket, for a reason that is not known.

@@ -49,7 +49,7 @@ pub struct RunOptions {
     pub out: PathBuf,
     /// Keeps every console off the channels.
     pub unicast_only: bool,
-    /// Keeps the channel packets and their keys.
+    /// Keeps the channel packets, their keys and the objects.
     pub capture: bool,
     /// Keeps the objects and every console's copy.
     pub keep_files: bool,
@@ -162,8 +162,10 @@ pub fn run(
     let precoded = objects::import(&scenario, &provider, &store, &interrupted)?;
     let shared_objects = (!objects::events_touch_disks(&scenario)).then_some(store);
     let mut sources = Vec::new();
-    if hosts.is_first() && (options.keep_files || shared_objects.is_none()) {
-        let parent = if options.keep_files { &out } else { scratch.path() };
+    // A capture can be checked only against the objects.
+    let keeps_objects = options.keep_files || options.capture;
+    if hosts.is_first() && (keeps_objects || shared_objects.is_none()) {
+        let parent = if keeps_objects { &out } else { scratch.path() };
         sources = objects::write_files(&scenario, &parent.join("objects"))?;
     }
     if hosts.is_first() && shared_objects.is_some() {

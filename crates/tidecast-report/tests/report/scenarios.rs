@@ -18,7 +18,7 @@ fn assert_refused(text: &str, cause: &str) {
 #[test]
 fn every_scenario_in_the_repository_is_valid() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let entries = [root.join("extra/kernel"), root.join("extra"), root]
+    let entries = [root.join("extra"), root]
         .into_iter()
         .flat_map(|dir| fs::read_dir(dir).unwrap());
     let files: Vec<_> =
