@@ -102,12 +102,12 @@ groups:
             Otherwise give it more cores, or run `tidecast add-edge`.
       - alert: TidecastKeysLate
         expr: >-
-          increase(tidecast_evictions_total[5m]) > 100
-          and increase(tidecast_evictions_total[5m]) > 0.1 * tidecast_members
+          increase(tidecast_late_keys_total[5m]) > 100
+          and increase(tidecast_late_keys_total[5m]) > 0.1 * tidecast_members
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: Many consoles of {{ $labels.instance }} lose their channels for want of a new key.
+          summary: Many consoles of {{ $labels.instance }} do not confirm new keys in time.
           action: Check its host's CPU, and loss on the way between it and its consoles.
       - alert: TidecastCopyMissing
         expr: tidecast_titles_lacking > 0
@@ -152,16 +152,19 @@ groups:
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: Most consoles below {{ $labels.link }} get no multicast.
+          summary: Most consoles below {{ $labels.link }} get most of their bytes by unicast.
           action: >-
             On that link's routers, check IGMPv3 or MLDv2, PIM, filters on the fleet's groups, and the
             MTU. Its consoles go on by unicast meanwhile.
       - alert: TidecastLinkSlowerThanMap
-        expr: min by (job, link) (tidecast_link_estimate_bps / tidecast_link_rate_bps) < 0.8
+        expr: >-
+          max by (job, link) (tidecast_link_consoles_slowed)
+          > 0.5 * max by (job, link) (tidecast_link_consoles)
+          and max by (job, link) (tidecast_link_consoles) >= 10
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: '{{ $labels.link }} carries {{ $value | humanizePercentage }} of its rate in the map.'
+          summary: Most consoles below {{ $labels.link }} get under half of their best rate.
           action: >-
             Look for a fault or other traffic on that link. If the map is wrong, correct it with
             `tidecast network set`.

@@ -14,7 +14,7 @@ tests:
       - { series: 'tidecast_fault{job="tidecast",instance="a",fault="disk_slow"}', values: 0x90 }
       - { series: 'tidecast_connections{job="tidecast",instance="a"}', values: 100000x90 }
       - { series: 'tidecast_members{job="tidecast",instance="a"}', values: 100000x90 }
-      - { series: 'tidecast_evictions_total{job="tidecast",instance="a"}', values: 0+200x90 }
+      - { series: 'tidecast_late_keys_total{job="tidecast",instance="a"}', values: 0+200x90 }
       - { series: 'tidecast_refusals_total{job="tidecast",instance="a",reason="TokenExpired"}', values: 0+300x90 }
       - { series: 'tidecast_refusals_total{job="tidecast",instance="a",reason="NotReleased"}', values: 0+900000x90 }
       - { series: 'tidecast_unicast_bytes_total{job="tidecast",instance="a"}', values: 0+9x90 }
@@ -94,7 +94,7 @@ tests:
     input_series:
       - { series: 'tidecast_connections{job="tidecast",instance="a"}', values: 5000x20 }
       - { series: 'tidecast_members{job="tidecast",instance="a"}', values: 4000x20 }
-      - { series: 'tidecast_evictions_total{job="tidecast",instance="a"}', values: 0+200x20 }
+      - { series: 'tidecast_late_keys_total{job="tidecast",instance="a"}', values: 0+200x20 }
       - { series: 'tidecast_refusals_total{job="tidecast",instance="a",reason="BadToken"}', values: 0+300x20 }
       - { series: 'tidecast_unicast_bytes_total{job="tidecast",instance="a"}', values: 0+11x20 }
       - { series: 'tidecast_delivered_bytes_total{job="tidecast",instance="a"}', values: 0+100x20 }
@@ -115,7 +115,7 @@ tests:
     input_series:
       - { series: 'tidecast_connections{job="tidecast",instance="a"}', values: 5x20 }
       - { series: 'tidecast_members{job="tidecast",instance="a"}', values: 4x20 }
-      - { series: 'tidecast_evictions_total{job="tidecast",instance="a"}', values: 0+1x20 }
+      - { series: 'tidecast_late_keys_total{job="tidecast",instance="a"}', values: 0+1x20 }
       - { series: 'tidecast_refusals_total{job="tidecast",instance="a",reason="BadToken"}', values: 0+3x20 }
       - { series: 'tidecast_unicast_bytes_total{job="tidecast",instance="a"}', values: 0+100x20 }
       - { series: 'tidecast_delivered_bytes_total{job="tidecast",instance="a"}', values: 0+100x20 }
@@ -167,10 +167,8 @@ tests:
       - { series: 'tidecast_link_consoles_missing_multicast{job="tidecast",instance="a",link="north"}', values: 60x10 }
       - { series: 'tidecast_link_consoles_missing_multicast{job="tidecast",instance="b",link="north"}', values: 60x10 }
       - { series: 'tidecast_link_consoles_missing_multicast{job="tidecast",instance="a",link="south"}', values: 40x10 }
-      - { series: 'tidecast_link_rate_bps{job="tidecast",instance="a",link="north"}', values: 1000x10 }
-      - { series: 'tidecast_link_rate_bps{job="tidecast",instance="a",link="south"}', values: 1000x10 }
-      - { series: 'tidecast_link_estimate_bps{job="tidecast",instance="a",link="north"}', values: 500x10 }
-      - { series: 'tidecast_link_estimate_bps{job="tidecast",instance="a",link="south"}', values: 900x10 }
+      - { series: 'tidecast_link_consoles_slowed{job="tidecast",instance="a",link="north"}', values: 60x10 }
+      - { series: 'tidecast_link_consoles_slowed{job="tidecast",instance="a",link="south"}', values: 40x10 }
     promql_expr_test:
       - expr: *firing
         eval_time: 10m
@@ -183,5 +181,5 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, job: tidecast, link: north }
             exp_annotations:
-              summary: north carries 50% of its rate in the map.
+              summary: Most consoles below north get under half of their best rate.
               action: Look for a fault or other traffic on that link. If the map is wrong, correct it with `tidecast network set`.

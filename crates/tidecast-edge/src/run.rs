@@ -104,6 +104,7 @@ async fn serve(
     let connections = config.max_connections.unwrap_or(MAX_CONNECTIONS).into();
     let limits = Limits { connections, members: config.max_members.map_or(connections, u64::from) };
     let shared = SharedState::new(stats.clone(), limits, config.provider);
+    config.port_rate.inspect(|rate| shared.set_port_rate(rate.0));
     let (drain, draining) = watch::channel(false);
     let (fingerprints, stop) = Default::default();
     let context = Context { fleet, store, fingerprints, shared, stats, draining, stop };

@@ -85,6 +85,11 @@ impl Socket {
         self.transport.flush();
     }
 
+    /// Whether packets that it has sent are still in this machine, waiting for the port.
+    pub fn is_queueing(&self) -> bool {
+        self.transport.is_queueing()
+    }
+
     /// Drops whatever is waiting.
     pub fn discard(&mut self) {
         self.transport.discard();

@@ -32,6 +32,10 @@ pub trait Transport: Send {
     fn send(&mut self, to: SocketAddr, packets: &[u8], segment_size: usize);
     /// See [`Socket::flush`].
     fn flush(&mut self) {}
+    /// See [`Socket::is_queueing`].
+    fn is_queueing(&self) -> bool {
+        false
+    }
     /// See [`Socket::discard`].
     fn discard(&mut self) {}
     /// See [`Socket::join`].

@@ -22,14 +22,12 @@ use crate::{ConnectionEvent, Transmit, clock};
 const CONTROL_BACKLOG: usize = 128 << 10;
 /// Headers of a packet that has only control messages.
 const PACKET_BYTES: usize = 64;
-/// A symbol's message is no more than this much longer, even with `AckLater` behind it.
-const SYMBOL_HEADER: usize = 12;
+/// What the headers of a turn's messages take at most, even with `AckLater` behind them.
+const TURN_HEADERS: usize = 72;
 /// Data that is buffered beyond two congestion windows.
 const DATA_BACKLOG: u64 = 64 << 10;
 /// While the peer holds off, its acknowledgements come this late, so nothing is repeated sooner.
 const HELD_RETRANSMIT: Duration = Duration::from_millis(2500);
-/// A packet that was held back has this long to be acknowledged.
-const DELAYED_RETRANSMIT: Duration = Duration::from_millis(200);
 
 /// A connection to or from a console.
 pub struct Connection {
@@ -46,8 +44,6 @@ pub struct Connection {
     last_flight: LastFlight,
     /// When the edge next asks for an acknowledgement of its data, unless a packet comes first.
     ping_at: Option<Time>,
-    /// The last address at which the peer was shown to receive. The handshake shows the first.
-    validated_address: SocketAddr,
     pacing: Pacing,
     control: Stream,
     data: Stream,
@@ -57,15 +53,11 @@ pub struct Connection {
     data_next: Vec<u8>,
     /// Whether too much of `control_out` was left at the last transmit.
     blocked: bool,
-    /// Packets sent and lost when the loss was last taken.
-    counted: (u64, u64),
-    /// Bytes of IP packets that have been sent since they were last taken.
+    /// Bytes of IP packets that have been sent.
     sent_bytes: u64,
     last_sent: Time,
     /// Until when the peer has been told to hold off.
     held_until: Time,
-    /// Nothing is repeated before this.
-    patient_until: Time,
 }
 
 impl Connection {
@@ -73,7 +65,6 @@ impl Connection {
         let (last_flight, control, data, control_out, data_out) = Default::default();
         Self {
             handle,
-            validated_address: quic.remote_address(),
             quic,
             dirty: true,
             deadline: None,
@@ -89,11 +80,9 @@ impl Connection {
             ping_at: None,
             pacing: Pacing::default(),
             blocked: false,
-            counted: (0, 0),
             sent_bytes: 0,
             last_sent: Time::default(),
             held_until: Time::default(),
-            patient_until: Time::default(),
         }
     }
 
@@ -134,38 +123,14 @@ impl Connection {
         self.quic.remote_address()
     }
 
-    /// Where the peer is now, once it has shown that it receives there (RFC 9000, section 8.2).
-    pub fn validated_address(&self) -> Option<SocketAddr> {
-        Some(self.validated_address).filter(|address| *address == self.remote_address())
-    }
-
-    /// The percentage of the packets sent since the last call that were lost.
-    pub fn take_loss(&mut self) -> u8 {
-        let path = self.quic.stats().path;
-        let (sent, lost) =
-            std::mem::replace(&mut self.counted, (path.sent_packets, path.lost_packets));
-        (100 * (path.lost_packets - lost) / (path.sent_packets - sent).max(1)).min(100) as u8
-    }
-
-    /// The bits of the IP packets sent since the last call, whatever they carried.
-    pub fn take_sent_bits(&mut self) -> u64 {
-        8 * std::mem::take(&mut self.sent_bytes)
+    /// The bits of all the IP packets that it has sent, whatever they carried.
+    pub fn sent_bits(&self) -> u64 {
+        8 * self.sent_bytes
     }
 
     /// Notes that the peer has been told to hold off until then, so its silence is no sign of loss.
     pub fn expect_silence(&mut self, until: Time) {
         self.held_until = until;
-    }
-
-    /// Notes that the last transmit leaves this much late, so that it is not taken for lost.
-    pub fn note_delay(&mut self, delay: Duration) {
-        self.patient_until = self.last_sent + delay + DELAYED_RETRANSMIT;
-        self.deadline = self.deadline.map(|deadline| deadline.max(self.patient_until));
-    }
-
-    /// Whether the peer has been told to hold off.
-    pub fn is_held(&self, now: Time) -> bool {
-        now < self.held_until
     }
 
     /// Says whether the console can wait until its next report for a lost packet of data. While it
@@ -292,10 +257,10 @@ impl Connection {
         self.data_out.is_empty() && self.data_next.is_empty()
     }
 
-    /// Makes room for the symbols that are about to be queued. The buffer is held until they are
+    /// Makes room for the data that is about to be queued. The buffer is held until that is
     /// acknowledged, and one that grew by doubling would be copied often and be half empty.
-    pub fn expect_symbols(&mut self, count: usize, size: usize) {
-        self.data_next.reserve_exact(count * (size + SYMBOL_HEADER));
+    pub fn expect_data(&mut self, bytes: usize) {
+        self.data_next.reserve_exact(bytes + TURN_HEADERS);
     }
 
     /// Queues a message on the data stream.
@@ -366,18 +331,15 @@ impl Connection {
         // A console's budget for retries admits one packet at a time, and QUIC repeats in pairs.
         let most = if self.quic.side() == Side::Client { 1 } else { MAX_BATCH };
         let batch = rate_bps.map_or(Ok(most), |rate_bps| self.pacing.batch(now, rate_bps, mtu));
-        let unvalidated = self.validated_address().is_none().then(|| self.quic.stats().frame_tx);
         let time = clock::instant(self.ack_wait.clock(now));
         let poll = |batch| self.quic.poll_transmit(time, batch, buffer);
         let Some(sent) = batch.ok().and_then(poll) else {
             let timer = self.quic.poll_timeout().map(|timer| {
                 self.ack_wait.timer(clock::time(timer), self.quic.rtt()).max(self.ack_hold.until())
             });
-            if self.is_held(now) {
-                self.patient_until = self.patient_until.max(self.last_sent + HELD_RETRANSMIT);
-            }
-            if now < self.patient_until {
-                let timer = timer.map(|at| at.max(self.patient_until));
+            let patient_until = self.last_sent + HELD_RETRANSMIT;
+            if now < self.held_until.min(patient_until) {
+                let timer = timer.map(|at| at.max(patient_until));
                 let deadline = timer.into_iter().chain(batch.err()).min();
                 (self.dirty, self.deadline, self.ping_at) = (false, deadline, None);
                 return None;
@@ -399,14 +361,6 @@ impl Connection {
             self.pacing.on_sent(now, rate_bps, sent.size);
         }
         let (to, segment_size) = (sent.destination, sent.segment_size.unwrap_or(sent.size));
-        if let Some(before) = unvalidated {
-            // quinn does not say when a path is validated. Until then it adds a challenge to every
-            // packet that has an acknowledgement.
-            let after = self.quic.stats().frame_tx;
-            if after.acks > before.acks && after.path_challenge == before.path_challenge {
-                self.validated_address = to;
-            }
-        }
         let transmit = Transmit { to, segment_size };
         self.sent_bytes += transmit.wire_bytes(sent.size);
         self.last_sent = now;

@@ -2,45 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 use tidecast_wire::refusal::Refusal;
 
-use crate::faults::Faults;
+pub use crate::base::count::Count;
+use crate::base::faults::Faults;
+use crate::base::lock::lock;
 use crate::links::LiveLinks;
-use crate::shared::lock;
-
-/// A number that any thread can change.
-#[derive(Debug, Default)]
-pub struct Count(AtomicU64);
-
-impl Count {
-    /// Its value.
-    pub fn get(&self) -> u64 {
-        self.0.load(Relaxed)
-    }
-
-    /// Replaces it.
-    pub fn set(&self, value: u64) {
-        self.0.store(value, Relaxed);
-    }
-
-    /// Adds to it.
-    pub fn add(&self, amount: u64) {
-        self.0.fetch_add(amount, Relaxed);
-    }
-
-    /// Adds one, unless that would take it past `limit`.
-    pub fn take_one_of(&self, limit: u64) -> bool {
-        self.0.fetch_update(Relaxed, Relaxed, |taken| (taken < limit).then_some(taken + 1)).is_ok()
-    }
-
-    /// Undoes [`Self::take_one_of`].
-    pub fn give_one_back(&self) {
-        self.0.fetch_sub(1, Relaxed);
-    }
-}
 
 /// Whether a figure only rises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,7 +72,7 @@ stats! {
     Gauge members,
     /// Channels that this edge is sending.
     Gauge channels_sending,
-    /// Milliseconds from the last epoch's first key handed out to its last scheduled confirmation.
+    /// Milliseconds from the commit of a key to its latest confirmation by a member.
     Gauge key_handout_ms,
     /// Join requests that were refused and sent to unicast.
     Counter joins_refused,
@@ -111,29 +80,27 @@ stats! {
     Counter refusals,
     /// Connections refused before the handshake.
     Counter bare_refusals,
-    /// Members taken off their channels for not confirming a key.
-    Counter evictions,
+    /// Times that a member had not confirmed a key when its epoch began.
+    Counter late_keys,
     /// Channels taken over from another edge that stopped sending them.
     Counter takeovers,
     /// Reports from consoles.
     Counter reports,
     /// Bytes of channel packets sent.
     Counter multicast_bytes,
-    /// Bytes of those that were repair.
-    Counter channel_repair_bytes,
     /// Channel packets that the system refused to send.
     Counter channel_send_failures,
-    /// Bytes of symbols sent by unicast.
+    /// Bytes of blocks and hash lists sent by unicast.
     Counter unicast_bytes,
-    /// Bytes of those that completed a block begun on a channel.
+    /// Bytes of those that were blocks for members of a channel.
     Counter unicast_repair_bytes,
     /// Bytes of keys, channel statuses and other messages to consoles.
     Counter control_bytes,
     /// Consoles that were invited to move to their links' home edges.
     Counter invitations,
-    /// Bytes that this edge's consoles received, by their acknowledgements and its own unicast.
+    /// Bytes that this edge's consoles received, by their reports and its own unicast.
     Counter delivered_bytes,
-    /// Bytes of channel packets and symbols that it sent before it last started.
+    /// Bytes of channel packets and unicast that it sent before it last started.
     Gauge earlier_sent_bytes,
     /// Bytes that its consoles received before it last started.
     Gauge earlier_delivered_bytes,
@@ -146,7 +113,7 @@ stats! {
 }
 
 impl StatsSnapshot {
-    /// Bytes of channel packets and symbols sent, through restarts.
+    /// Bytes of channel packets and unicast sent, through restarts.
     pub fn total_sent_bytes(&self) -> u64 {
         self.earlier_sent_bytes.saturating_add(self.multicast_bytes + self.unicast_bytes)
     }

@@ -13,7 +13,7 @@ use tidecast_wire::token::{PublicKey, TokenKeys};
 
 use crate::files::{folder_of, read_toml, write_toml};
 use crate::tls::Identity;
-use crate::units::Span;
+use crate::units::{Rate, Span};
 use crate::{Authority, ChannelSettings, Credentials, Error, Role, Version, provider, token};
 
 /// One edge's `edge.toml`. Paths in the file are relative to it, and here they are absolute.
@@ -38,6 +38,8 @@ pub struct EdgeConfig {
     pub max_members: Option<u32>,
     /// Past this many connections, consoles are refused.
     pub max_connections: Option<u32>,
+    /// What its network port carries. Its unicast takes only what its channels leave of that.
+    pub port_rate: Option<Rate>,
     /// Threads that serve consoles.
     pub threads: Option<usize>,
     /// How often every stored object is checked for rot, read or not. A day, if not given.
@@ -149,6 +151,9 @@ impl EdgeConfig {
         self.channels.check(self.console_address.ip())?;
         if !self.peers.iter().any(|peer| peer.id == self.id) {
             return Err(format!("`peers` must list this edge, {}, too", self.id));
+        }
+        if self.port_rate == Some(Rate(0)) {
+            return Err("`port_rate` must be above 0".into());
         }
         if self.threads == Some(0) {
             return Err("`threads` must be 1 or more".into());

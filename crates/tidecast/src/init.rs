@@ -11,6 +11,7 @@ use tidecast_trust::units::Rate;
 use tidecast_trust::{ChannelSettings, EdgeAddress, EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::catalogue::groups::GroupRange;
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::mtu::Mtu;
 
 use crate::say;
@@ -35,6 +36,9 @@ pub struct Init {
     /// The slowest link that many consoles share [default: the backbone]
     #[arg(long, value_name = "RATE")]
     narrowest_link: Option<Rate>,
+    /// What each edge's network port carries, such as 25Gbit [default: until packets queue there]
+    #[arg(long, value_name = "RATE")]
+    port_rate: Option<Rate>,
     /// The slowest line on sale
     #[arg(long, value_name = "RATE", default_value = "25Mbit")]
     slowest_line: Rate,
@@ -95,7 +99,11 @@ impl Init {
             [0, spec.edges.len()].contains(&with_ipv6),
             "give every edge an IPv6 address too, or none"
         );
+        ensure!(self.port_rate != Some(Rate(0)), "--port-rate must be above 0");
         let mut fleet = FleetDir::create_with(&self.dir, &spec, channels)?;
+        for edge in fleet.edges() {
+            set_port_rate(&fleet, edge.id, self.port_rate)?;
+        }
         fleet.set_profile_edges(self.profile_edges)?;
         say!("Made a fleet in {}. Keep its *.key files secret.", fleet.path().display())?;
         for edge in fleet.edges() {
@@ -139,6 +147,17 @@ impl Ports {
             metrics_listen: Some(metrics),
         })
     }
+}
+
+/// Writes a port's rate, if one is known, into an edge's new config.
+pub fn set_port_rate(fleet: &FleetDir, id: EdgeId, port_rate: Option<Rate>) -> Result<()> {
+    if port_rate.is_some() {
+        let path = fleet.edge_config_path(id);
+        let mut config = EdgeConfig::load(&path)?;
+        config.port_rate = port_rate;
+        config.save(&path)?;
+    }
+    Ok(())
 }
 
 /// An edge's address, and any IPv6 one beside it. An SSM join names its source, so an edge can't have

@@ -130,10 +130,7 @@ impl OneEdge {
 
 impl NewHost {
     fn spec(&self, fleet: &FleetDir) -> Result<EdgeSpec> {
-        // An edge's folder may have been moved to its host.
-        let configs = fleet.edges().iter().rev().map(|edge| fleet.edge_config_path(edge.id));
-        let sibling = configs.filter_map(|path| EdgeConfig::load(path).ok()).next();
-        let spec = self.ports.on(&self.host, sibling.as_ref())?;
+        let spec = self.ports.on(&self.host, sibling(fleet).as_ref())?;
         ensure!(
             spec.ipv6_address.is_some()
                 || fleet.edges().iter().any(|edge| edge.ipv6_address.is_none()),
@@ -143,10 +140,18 @@ impl NewHost {
     }
 }
 
+/// The newest edge whose folder has not been moved to its host. A new edge is set up like it.
+fn sibling(fleet: &FleetDir) -> Option<EdgeConfig> {
+    let mut configs = fleet.edges().iter().rev().map(|edge| fleet.edge_config_path(edge.id));
+    configs.find_map(|path| EdgeConfig::load(path).ok())
+}
+
 fn write_folder(fleet: &mut FleetDir, id: EdgeId, spec: &EdgeSpec) -> Result<()> {
     let on_real_hosts = matches!(fleet.console_profile().network, Network::Kernel { .. });
     ensure!(on_real_hosts, "a fleet from `up` can't take another host: make one with `init`");
-    Ok(fleet.put_edge(id, spec)?)
+    let port_rate = sibling(fleet).and_then(|sibling| sibling.port_rate);
+    fleet.put_edge(id, spec)?;
+    crate::init::set_port_rate(fleet, id, port_rate)
 }
 
 /// Run again after a failure, it finishes adding the same edge.

@@ -225,7 +225,7 @@ impl Edge {
         config.peers = fleet.edges().to_vec();
         config.max_members = scenario.fleet.max_members_per_edge;
         config.max_connections = scenario.fleet.max_connections_per_edge;
-        config.port_bps = scenario.fleet.port_rate.map(|rate| rate.0);
+        config.port_rate = scenario.fleet.port_rate;
         config.shared_objects = setup.shared_objects.map(Path::to_owned);
         if setup.own.len() > 1 {
             let shares = setup.own.len() * if setup.has_consoles { 2 } else { 1 };

@@ -224,6 +224,10 @@ impl Transport for KernelSocket {
         Ok(behind)
     }
 
+    fn is_queueing(&self) -> bool {
+        [&self.unicast].into_iter().chain(&self.other_family).any(options::has_unsent)
+    }
+
     fn set_dscp(&self, dscp: u8) -> io::Result<()> {
         // The two bits below it are for ECN.
         let (socket, class) = (socket2::SockRef::from(&self.unicast), u32::from(dscp) << 2);

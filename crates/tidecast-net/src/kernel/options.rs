@@ -116,6 +116,15 @@ pub(super) fn forbid_fragments(socket: &impl AsFd, family: IpAddr) -> io::Result
     }
 }
 
+/// Whether the system still holds any packet that the socket has sent.
+#[allow(unsafe_code)]
+pub(super) fn has_unsent(socket: &impl AsFd) -> bool {
+    let mut bytes: c_int = 0;
+    // SAFETY: the descriptor is open, and the kernel writes one `int` to `bytes`, during the call.
+    let outcome = unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &mut bytes) };
+    outcome == 0 && bytes > 0
+}
+
 fn level(family: IpAddr) -> c_int {
     if family.is_ipv4() { libc::IPPROTO_IP } else { libc::IPPROTO_IPV6 }
 }

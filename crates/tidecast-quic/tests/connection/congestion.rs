@@ -64,7 +64,7 @@ impl Transfer {
         }
         let connection = self.edge.connection.as_mut().unwrap();
         while connection.has_room() {
-            connection.send_data(&ToConsole::Symbols { block: 0, first: 0, bytes: &[0; 2600] });
+            connection.send_data(&ToConsole::Block { block: 0, offset: 0, bytes: &[0; 2600] });
         }
         for datagram in self.edge.send(self.now).0 {
             self.sent += 1;

@@ -42,7 +42,7 @@ impl Pair {
 
     fn repair(&mut self, symbols: usize) {
         let bytes = &vec![0; symbols * SYMBOL];
-        self.connection().send_data(&ToConsole::Symbols { block: 0, first: 0, bytes });
+        self.connection().send_data(&ToConsole::Block { block: 0, offset: 0, bytes });
     }
 
     /// Returns the packets that the console and the edge sent meanwhile.

@@ -92,31 +92,3 @@ fn a_console_learns_that_its_edge_speaks_another_version() {
     endpoint.deliver(&mut connection, event);
     assert!(matches!(connection.poll(), Some(ConnectionEvent::Incompatible)));
 }
-
-#[test]
-fn a_new_address_counts_only_once_the_console_has_answered_there() {
-    let (mut console, mut edge, mut now) = half_connected(Duration::from_millis(20));
-    let moved = ([127, 0, 0, 2], 9).into();
-    let mut exchange = |from, console_hears| {
-        now += Duration::from_millis(10);
-        console.tell(COMPLAINT);
-        for datagram in console.send(now).0 {
-            let Arrival::ForConnection(_, event) = edge.endpoint.handle(now, from, &datagram)
-            else {
-                panic!("the connection is known");
-            };
-            edge.endpoint.deliver(edge.connection.as_mut().unwrap(), event);
-        }
-        edge.take::<Request>(now, Flight(Vec::new())).unwrap();
-        edge.tell(busy());
-        let flight = edge.send(now);
-        if console_hears {
-            console.take::<Notice>(now, flight).unwrap();
-        }
-        edge.connection.as_ref().unwrap().validated_address()
-    };
-    assert_eq!([(); 5].map(|()| exchange(ADDRESS, true)), [Some(ADDRESS); 5]);
-    assert_eq!([(); 5].map(|()| exchange(moved, false)), [None; 5]);
-    // The edge repeats its challenge once it has had a third as many bytes from there.
-    assert_eq!((0..50).find_map(|_| exchange(moved, true)), Some(moved));
-}

@@ -61,7 +61,7 @@ impl End {
             if matches!(event, ConnectionEvent::Readable) {
                 let mut keep = |message: Message<'_, Own>| match message {
                     Message::Own(own) => heard.push(own),
-                    Message::Symbols { bytes, .. } => self.symbol_bytes += bytes.len(),
+                    Message::Block { bytes, .. } => self.symbol_bytes += bytes.len(),
                     _ => {}
                 };
                 connection.receive(&mut keep)?;

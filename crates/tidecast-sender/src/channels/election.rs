@@ -13,10 +13,10 @@ use std::time::Duration;
 
 use super::audience::Audience;
 use super::candidates::Candidate;
+use super::channel_map::ChannelMap;
 use super::fitness::Standing;
 use super::peers::{Peers, SILENCE};
 use super::transmitter::{Transmission, Transmitters};
-use crate::channel_map::ChannelMap;
 use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
 use tidecast_wire::time::Time;

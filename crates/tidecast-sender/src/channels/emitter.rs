@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use super::channel_map::ChannelMap;
 use super::fitness::Missed;
 use super::read_ahead::ReadAhead;
 use super::transmitter::{ChannelOutput, Transmitter};
-use crate::Blocks;
-use crate::channel_map::ChannelMap;
+use crate::base::blocks::Blocks;
 use tidecast_wire::catalogue::{Catalogue, EPOCH_LENGTH, Epoch};
 use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::ids::{ChannelIndex, LayerIndex};

@@ -9,8 +9,8 @@ use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::faults::{Fault, Faults};
-use crate::reach::OwnReach;
+use super::reach::OwnReach;
+use crate::base::faults::{Fault, Faults};
 use tidecast_wire::time::Time;
 
 /// The share of its time that a sender may miss for ever.

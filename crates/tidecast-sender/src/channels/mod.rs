@@ -8,12 +8,16 @@
 
 mod audience;
 mod candidates;
+pub(crate) mod channel_map;
 mod channel_sender;
 mod election;
 mod emitter;
 mod fitness;
+pub mod heartbeat;
 mod peers;
+pub(crate) mod reach;
 mod read_ahead;
+pub(crate) mod shared;
 mod slewed_clock;
 mod sources;
 mod title_state;

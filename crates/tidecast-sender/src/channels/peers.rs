@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::fitness::Standing;
-use crate::Moment;
+use crate::base::moment::Moment;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 

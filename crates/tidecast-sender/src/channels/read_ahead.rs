@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::task::Poll;
 use std::time::Duration;
 
-use crate::{Blocks, Read};
+use crate::base::blocks::{Blocks, Read};
 use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::code::CodedRow;
 use tidecast_wire::layout::Layout;

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::candidates::{Candidate, Candidates};
+use super::channel_map::ChannelMap;
 use super::election::{Change, Claim, Election, Review};
+use super::heartbeat::Item;
 use super::peers::Peers;
+use super::shared::TitleDemand;
 use super::sources::{Pair, SourceTable};
-use crate::channel_map::ChannelMap;
-use crate::heartbeat::Item;
-use crate::shared::TitleDemand;
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::descriptor::reference_digest;
 use tidecast_wire::ids::EdgeId;

@@ -6,14 +6,15 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
+use super::channel_map::ChannelMap;
 use super::emitter::{Emitter, OVERDUE, Turn};
 use super::fitness::Missed;
 use super::peers::SILENCE;
 use super::slewed_clock::SlewedClock;
-use crate::channel_map::ChannelMap;
-use crate::shared::lock;
+use crate::base::blocks::Blocks;
+use crate::base::lock::lock;
+use crate::base::moment::Moment;
 use crate::stats::Stats;
-use crate::{Blocks, Moment};
 use tidecast_wire::catalogue::Epoch;
 use tidecast_wire::catalogue::groups::layer_group;
 use tidecast_wire::descriptor::Descriptor;

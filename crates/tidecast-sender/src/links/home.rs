@@ -52,13 +52,17 @@ impl Homes {
     pub(super) fn better_edge(&self, link: LinkIndex, loads: &EdgeLoads) -> Option<EdgeId> {
         let (me, loads) = (loads.me?, &loads.connections);
         let edges = loads.len() as f64;
+        let count = (self.0[usize::from(link)].1 * edges / LARGEST_PIECE).ceil() as usize;
+        // This is asked at every report, and nearly every console is at home already.
+        let mine = self.rank(link, me);
+        loads.keys().filter(|edge| self.rank(link, **edge) < mine).nth(count.checked_sub(1)?)?;
         let mut homes: Vec<_> = loads.keys().copied().collect();
         homes.sort_by_cached_key(|edge| self.rank(link, *edge));
-        homes.truncate((self.0[usize::from(link)].1 * edges / LARGEST_PIECE).ceil() as usize);
+        homes.truncate(count);
         let mean = loads.values().map(|load| *load as f64).sum::<f64>() / edges;
         let emptiest = homes.iter().copied().min_by_key(|edge| loads[edge])?;
         let has_room = loads[&emptiest] as f64 <= mean * FULLEST.0 + FULLEST.1;
-        (has_room && !homes.contains(&me)).then_some(emptiest)
+        has_room.then_some(emptiest)
     }
 
     fn rank(&self, link: LinkIndex, edge: EdgeId) -> Reverse<u64> {

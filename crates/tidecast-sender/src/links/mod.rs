@@ -1,31 +1,29 @@
 //! Shares each link of the provider's network among the consoles below it.
 //!
-//! A console's attachment counts it on every link between it and the edges. Edges tell each
-//! other those counts, and each works out the same allocation for a link from
-//! their sum and from the link's estimated capacity. A console may do what all its links allow.
+//! A console's `attachment` counts it on every link between it and the edges. Edges tell each other
+//! those counts, and each works out the same `division` of a link from their sum: how many layers
+//! of each title are open, and what is left for unicast. Unicast then waits in a `queue` on each
+//! link, and at the edge's own `port`. Only the map says what a link carries.
 
-mod allocator;
-#[cfg(test)]
-mod allocator_tests;
 mod attachment;
-mod capacity;
-mod channel_set;
-mod console_links;
+mod division;
 mod home;
 mod link_state;
+mod port;
+mod queue;
 mod review;
-mod samples;
 mod status;
 mod table;
-mod title_cost;
-mod unicast_share;
 mod usage;
 
-pub use channel_set::ChannelSet;
-pub(crate) use console_links::ConsoleLinks;
+pub(crate) use attachment::{Attachment, Needs, Reception};
+pub(crate) use division::Opening;
 pub(crate) use home::EdgeLoads;
+pub(crate) use port::Port;
+pub(crate) use queue::Class;
+pub use review::LinkItem;
 pub(crate) use review::LinkReview;
-pub use samples::Samples;
-pub use status::{LinkStatus, LiveLinks};
+pub use status::LinkStatus;
 pub(crate) use table::LinkTable;
-pub use usage::{Crowd, LinkUsage, TitleUsage};
+pub use table::LiveLinks;
+pub use usage::{LinkUsage, TitleUsage};

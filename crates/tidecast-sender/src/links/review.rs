@@ -6,21 +6,36 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use minicbor::{Decode, Encode};
 use tidecast_wire::catalogue::{Catalogue, Stack, Title};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::network_map::LinkIndex;
 use tidecast_wire::time::Time;
 
-use super::link_state::Word;
 use super::table::{ADDED_IPV6, LinkTable};
-use crate::Moment;
-use crate::grants::is_handout;
-use crate::heartbeat::Item;
-use crate::shared::SharedState;
+use super::usage::{LinkUsage, TitleUsage};
+use crate::base::moment::Moment;
 
 /// The most links that an edge speaks of in one round of heartbeats, so that they can't crowd out
 /// the fleet's own items. The rest wait for the next round.
 const LINKS_AT_ONCE: usize = 500;
+
+/// What an edge tells the others of its consoles below a link.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(map)]
+pub struct LinkItem {
+    /// The digest of the map that the link is in.
+    #[n(0)]
+    map: u32,
+    #[n(1)]
+    link: LinkIndex,
+    /// What they all ask of it.
+    #[n(2)]
+    usage: Option<LinkUsage>,
+    /// What those of one title ask. Bit 31 of its number is set for the added IPv6 stack.
+    #[n(3)]
+    title: Option<(u32, TitleUsage)>,
+}
 
 pub(crate) struct LinkReview {
     me: EdgeId,
@@ -32,10 +47,8 @@ pub(crate) struct LinkReview {
 }
 
 impl LinkReview {
-    /// Starts on the simplest map of this edge's config, until the log has a map.
-    pub fn new(me: EdgeId, shared: &SharedState) -> Self {
-        let table = shared.fleet_view().links.clone();
-        shared.stats.links.set(&table);
+    /// Starts on `table`, until the log has a map.
+    pub fn new(me: EdgeId, table: Arc<LinkTable>) -> Self {
         Self { me, table, next: 0, titles: BTreeMap::new() }
     }
 
@@ -44,72 +57,61 @@ impl LinkReview {
     }
 
     /// Takes in another edge's item. One about another map is ignored: the log will soon agree.
-    pub fn hear(&mut self, now: Time, from: EdgeId, item: &Item) {
-        let known = |map, link| map == self.table.map.digest() && self.table.has(link);
-        match *item {
-            Item::Link { map, link, usage } if known(map, link) => {
-                self.table.state(link).hear_link(now, from, usage);
-            }
-            Item::LinkTitle { map, link, title, usage } if known(map, link) => {
-                let stack = if title & ADDED_IPV6 == 0 { Stack::Main } else { Stack::AddedIpv6 };
-                if let Some(title) = self.titles.get(&(title & !ADDED_IPV6)) {
-                    let cost = self.table.cost_of(title, stack);
-                    self.table.state(link).title(&cost).hear(now, from, usage);
-                }
-            }
-            _ => {}
+    pub fn hear(&mut self, now: Time, from: EdgeId, item: &LinkItem) {
+        if item.map != self.table.map.digest() || !self.table.has(item.link) {
+            return;
+        }
+        if let Some(usage) = item.usage {
+            self.table.state(item.link).hear_link(now, from, usage);
+        }
+        if let Some((number, usage)) = item.title
+            && let Some(title) = self.titles.get(&(number & !ADDED_IPV6))
+        {
+            let stack = if number & ADDED_IPV6 == 0 { Stack::Main } else { Stack::AddedIpv6 };
+            let cost = self.table.cost_of(title, stack);
+            self.table.state(item.link).hear_title(now, from, &cost, usage);
         }
     }
 
-    /// Reviews the links that are due, and adds items for those that other edges need to know of.
+    /// Reviews the links that are due, and returns items for those that other edges need to know of.
     /// An edge that is not `in_touch` can't tell what has become of the others, so it forgets none.
     pub fn run(
         &mut self,
-        moment: Moment<'_>,
+        Moment { now, catalogue, .. }: Moment<'_>,
         in_touch: bool,
-        shared: &SharedState,
-        items: &mut Vec<Item>,
-    ) {
-        let (Moment { now, catalogue, .. }, is_handout) = (moment, is_handout(moment));
-        self.follow(catalogue, shared);
+    ) -> Vec<LinkItem> {
+        self.follow(catalogue);
         let Self { table, me, next, .. } = self;
-        let map = table.map.digest();
-        let (end, mut told) = (table.map.indices().end, 0);
+        let (map, end) = (table.map.digest(), table.map.indices().end);
+        let (mut items, mut told) = (Vec::new(), 0);
         for link in (*next..end).chain(0..end.min(*next)) {
             if told == LINKS_AT_ONCE {
                 *next = link;
                 break;
             }
             let mut state = table.state(link);
-            state.is_handout = is_handout;
-            let was_bps = state.own.estimate_bps;
             let word = state.review(now, in_touch);
             if state.take_news() {
                 table.note_news(link);
             }
-            let Some(Word { link: usage, titles }) = word else { continue };
-            if let Some(bps) = usage.estimate_bps.filter(|bps| was_bps.is_none_or(|was| *bps < was))
-            {
-                let link = table.map.link(link).name.as_str();
-                tracing::info!(link, estimate_bps = bps, "a link carries less than the map says");
-            }
+            let Some((usage, titles)) = word else { continue };
             tracing::debug!(?now, edge = me.0, status = ?state.status(&table.map.link(link).name), "reviewed a link");
             let edges = catalogue.edges.keys().copied();
             if state.is_shared() || table.homes.first(link, edges) != Some(*me) {
                 told += 1;
-                items.push(Item::Link { map, link, usage });
-                let item = |(title, usage)| Item::LinkTitle { map, link, title, usage };
+                items.push(LinkItem { map, link, usage: Some(usage), title: None });
+                let item = |title| LinkItem { map, link, usage: None, title: Some(title) };
                 items.extend(titles.into_iter().map(item));
             }
         }
         table.drop_unused_costs();
+        items
     }
 
-    fn follow(&mut self, catalogue: &Catalogue, shared: &SharedState) {
+    fn follow(&mut self, catalogue: &Catalogue) {
         let current = self.table.map.digest();
         if let Some(map) = catalogue.network.as_ref().filter(|map| map.digest() != current) {
             self.table = Arc::new(LinkTable::new(map.clone()));
-            shared.stats.links.set(&self.table);
         }
         if self.titles.len() != catalogue.titles.len() {
             let titles = catalogue.titles.values();

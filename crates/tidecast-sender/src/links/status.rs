@@ -1,31 +1,10 @@
 //! How a link fares, for an operator to see.
 
-use std::sync::{Arc, Mutex, Weak};
-
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::Name;
 
-use super::table::LinkTable;
-use crate::shared::lock;
-
 /// A link with this many consoles, all missing multicast, ranks as half as bad as a large one.
 const FEW_CONSOLES: f64 = 2.0;
-
-/// Leads to the links of the map that an edge is using.
-#[derive(Debug, Default)]
-pub struct LiveLinks(Mutex<Weak<LinkTable>>);
-
-impl LiveLinks {
-    /// Every link that has had consoles on this edge, worst first.
-    pub fn statuses(&self) -> Vec<LinkStatus> {
-        let table = lock(&self.0).upgrade();
-        table.map(|table| table.statuses()).unwrap_or_default()
-    }
-
-    pub(super) fn set(&self, table: &Arc<LinkTable>) {
-        *lock(&self.0) = Arc::downgrade(table);
-    }
-}
 
 /// One link. All but the last two fields count the consoles of every edge.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,20 +13,19 @@ pub struct LinkStatus {
     pub name: Name,
     /// Its rate in the map.
     pub rate_bps: u64,
-    /// What it is taken to carry now.
-    pub estimate_bps: u64,
     /// Consoles below it.
     pub consoles: u32,
-    /// Those that got channel packets between their last two reports.
+    /// Those that got most of their bytes from channels between their last two reports.
     pub receiving_multicast: u32,
-    /// Those that got only unicast, though channels were open to them.
+    /// Those that got most by unicast, though channels were open to them.
     pub missing_multicast: u32,
+    /// Those on channels at under half of the best rate that they have seen, with more open.
+    #[serde(default)]
+    pub slowed: u32,
     /// The rate of the channels that have members below it.
     pub multicast_bps: u64,
     /// The rate of the unicast sent down it.
     pub unicast_bps: u64,
-    /// The share of packets that consoles below it lose, in their homes too.
-    pub loss: f32,
     /// Downloads that finished on this edge since the map was set.
     pub completed: u64,
     /// Downloads that left this edge unfinished.
@@ -71,9 +49,9 @@ impl LinkStatus {
         all
     }
 
-    /// The share of its estimated capacity that is in use.
+    /// The share of its rate that is in use.
     pub fn fill(&self) -> f64 {
-        (self.multicast_bps as f64 + self.unicast_bps as f64) / self.estimate_bps.max(1) as f64
+        (self.multicast_bps as f64 + self.unicast_bps as f64) / self.rate_bps.max(1) as f64
     }
 
     /// A link with no consoles below it.
@@ -81,13 +59,12 @@ impl LinkStatus {
         Self {
             name,
             rate_bps,
-            estimate_bps: rate_bps,
             consoles: 0,
             receiving_multicast: 0,
             missing_multicast: 0,
+            slowed: 0,
             multicast_bps: 0,
             unicast_bps: 0,
-            loss: 0.0,
             completed,
             failed,
         }
@@ -99,10 +76,9 @@ impl LinkStatus {
         statuses.sort_by(|a, b| key(b).total_cmp(&key(a)));
     }
 
-    /// The largest of its shares of consoles missing multicast, of packets lost and of rate lacking.
+    /// The share of its consoles that miss multicast or are slowed.
     fn trouble(&self) -> f64 {
-        let missing = f64::from(self.missing_multicast) / (f64::from(self.consoles) + FEW_CONSOLES);
-        let lacking = 1.0 - self.estimate_bps as f64 / self.rate_bps.max(1) as f64;
-        missing.max(lacking).max(self.loss.into())
+        let troubled = f64::from(self.missing_multicast) + f64::from(self.slowed);
+        troubled / (f64::from(self.consoles) + FEW_CONSOLES)
     }
 }

@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use tidecast_wire::catalogue::{Stack, Title};
 use tidecast_wire::network_map::{LinkIndex, NetworkMap};
 use tidecast_wire::time::Time;
 
+use super::division::TitleCost;
 use super::home::Homes;
 use super::link_state::LinkState;
 use super::status::LinkStatus;
-use super::title_cost::TitleCost;
-use crate::shared::lock;
+use crate::base::lock::lock;
 
 /// A channel with members on both stacks crosses a link twice. So to a link, a title on the added
 /// stack is another title, whose number has this bit set.
@@ -32,11 +32,31 @@ pub(crate) struct LinkTable {
     costs: Mutex<BTreeMap<u32, Arc<TitleCost>>>,
 }
 
+/// Leads to the links of the map that an edge is using.
+#[derive(Debug, Default)]
+pub struct LiveLinks(Mutex<Weak<LinkTable>>);
+
+impl LiveLinks {
+    /// Every link that has had consoles on this edge, worst first.
+    pub fn statuses(&self) -> Vec<LinkStatus> {
+        let table = lock(&self.0).upgrade();
+        table.map(|table| table.statuses()).unwrap_or_default()
+    }
+
+    pub(crate) fn set(&self, table: &Arc<LinkTable>) {
+        *lock(&self.0) = Arc::downgrade(table);
+    }
+}
+
 impl LinkTable {
     pub fn new(map: Arc<NetworkMap>) -> Self {
         let states = map.indices().map(|index| {
             let multicast = map.path(index).all(|above| map.link(above).multicast);
-            Mutex::new(LinkState::new(map.link(index).rate_bps, multicast))
+            Mutex::new(LinkState::new(
+                map.link(index).rate_bps,
+                multicast,
+                map.description().slowest_line_bps,
+            ))
         });
         let versions = map.indices().map(|_| AtomicU32::new(0)).collect();
         Self {
@@ -56,21 +76,15 @@ impl LinkTable {
         statuses
     }
 
-    /// Whether one of the links to an address takes no newcomer.
-    pub fn is_closed(&self, address: IpAddr) -> bool {
-        self.map.path(self.map.link_of(address)).any(|link| self.state(link).is_closed())
+    /// Whether the links to an address have room for a handshake.
+    pub fn has_room_for_handshake(&self, now: Time, address: IpAddr) -> bool {
+        let mut path = self.map.path(self.map.link_of(address));
+        path.all(|link| self.state(link).has_room_for_handshake(now))
     }
 
-    /// Whether the links to an address have room for a handshake. If so, it is charged to them.
-    pub fn afford_handshake(&self, now: Time, address: IpAddr) -> bool {
-        let path = || self.map.path(self.map.link_of(address));
-        let has_room = path()
-            .map(|link| self.state(link))
-            .all(|state| !state.is_closed() && state.unicast.has_room_for_handshake(now));
-        for link in path().filter(|_| has_room) {
-            self.state(link).unicast.charge_handshake(now, self.map.link(link).rate_bps);
-        }
-        has_room
+    pub fn charge_handshake(&self, now: Time, address: IpAddr) {
+        let path = self.map.path(self.map.link_of(address));
+        path.for_each(|link| self.state(link).charge_handshake(now));
     }
 
     pub(super) fn state(&self, index: LinkIndex) -> MutexGuard<'_, LinkState> {
@@ -92,7 +106,7 @@ impl LinkTable {
     pub(super) fn cost_of(&self, title: &Title, stack: Stack) -> Arc<TitleCost> {
         let number = title.number | if stack == Stack::AddedIpv6 { ADDED_IPV6 } else { 0 };
         let mut costs = lock(&self.costs);
-        costs.entry(number).or_insert_with(|| TitleCost::new(number, &title.stripes).into()).clone()
+        costs.entry(number).or_insert_with(|| TitleCost::new(number, title).into()).clone()
     }
 
     /// Forgets the titles that no link has any more.

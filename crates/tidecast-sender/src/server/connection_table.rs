@@ -9,13 +9,13 @@ use tidecast_quic::Connection;
 use tidecast_wire::prefetch::prefetch;
 use tidecast_wire::time::Time;
 
-use super::trains::TrainAllowance;
-use crate::SessionId;
+use crate::sessions::SessionId;
 
 #[derive(Default)]
 pub(super) struct ConnectionTable {
     entries: Vec<Option<Box<Entry>>>,
-    summaries: Vec<Summary>,
+    /// The session table asks for each twice a second, and most connections are out of cache.
+    addresses: Vec<Option<SocketAddr>>,
     /// Connections that may have something to read, or have ended.
     unread: Vec<SessionId>,
     /// Connections that may have something to send.
@@ -24,32 +24,12 @@ pub(super) struct ConnectionTable {
     timers: BinaryHeap<Reverse<(Time, SessionId)>>,
 }
 
-/// What the session table asks about every connection twice a second. It is kept apart, since most
-/// connections are idle and out of cache.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Summary {
-    pub address: Option<SocketAddr>,
-    /// The bits of the IP packets sent since they were last taken.
-    pub sent_bits: u64,
-}
-
-impl Summary {
-    fn update(&mut self, connection: &mut Connection) {
-        self.address = Some(connection.remote_address());
-        self.sent_bits += connection.take_sent_bits();
-    }
-}
-
 pub(super) struct Entry {
     pub connection: Connection,
     pub handshaking: bool,
     pub closing: bool,
     /// When the last packet came.
     pub heard: Time,
-    /// Whether its links are so tight that each packet must wait for room.
-    pub is_shaped: bool,
-    /// Set once the console has been offered a title.
-    pub trains: Option<Box<TrainAllowance>>,
     unread: bool,
     unsent: bool,
     timer: Option<Time>,
@@ -63,17 +43,15 @@ impl ConnectionTable {
         let session_id = connection.handle().0;
         if self.entries.len() <= session_id {
             self.entries.resize_with(session_id + 1, || None);
-            self.summaries.resize(session_id + 1, Summary::default());
+            self.addresses.resize(session_id + 1, None);
         }
-        self.summaries[session_id].address = Some(connection.remote_address());
-        let (closing, trains, unread, unsent, timer, later_timer) = Default::default();
+        self.addresses[session_id] = Some(connection.remote_address());
+        let (closing, unread, unsent, timer, later_timer) = Default::default();
         let entry = Entry {
             connection,
             handshaking: true,
             heard: Time::default(),
-            is_shaped: false,
             closing,
-            trains,
             unread,
             unsent,
             timer,
@@ -85,17 +63,13 @@ impl ConnectionTable {
     }
 
     pub fn remove(&mut self, session_id: SessionId) -> Option<Box<Entry>> {
-        *self.summaries.get_mut(session_id)? = Summary::default();
+        *self.addresses.get_mut(session_id)? = None;
         self.entries[session_id].take()
     }
 
-    /// A connection as it was when it last had its turn to send.
-    pub fn summary(&self, session_id: SessionId) -> Summary {
-        self.summaries.get(session_id).copied().unwrap_or_default()
-    }
-
-    pub fn take_sent_bits(&mut self, session_id: SessionId) -> u64 {
-        self.summaries.get_mut(session_id).map_or(0, |summary| mem::take(&mut summary.sent_bits))
+    /// Where a console was when it last had its turn to send.
+    pub fn address(&self, session_id: SessionId) -> Option<SocketAddr> {
+        *self.addresses.get(session_id)?
     }
 
     pub fn get_mut(&mut self, session_id: SessionId) -> Option<&mut Entry> {
@@ -140,26 +114,16 @@ impl ConnectionTable {
 
     /// Notes that this connection has sent all that it can.
     pub fn pop_unsent(&mut self) {
-        let Some((session_id, entry)) = self.take_unsent() else { return };
+        let Some(session_id) = self.unsent.pop() else { return };
+        let Some(entry) = &mut self.entries[session_id] else { return };
+        entry.unsent = false;
+        self.addresses[session_id] = Some(entry.connection.remote_address());
         // Its timers have now run, and may have ended it.
         if entry.connection.is_over() {
             self.mark_unread(session_id);
         } else {
             self.set_timer(session_id);
         }
-    }
-
-    /// Passes over this connection. Its timers don't run until it is marked as unsent again.
-    pub fn skip_unsent(&mut self) {
-        self.take_unsent();
-    }
-
-    fn take_unsent(&mut self) -> Option<(SessionId, &mut Entry)> {
-        let session_id = self.unsent.pop()?;
-        let entry = self.entries[session_id].as_mut()?;
-        entry.unsent = false;
-        self.summaries[session_id].update(&mut entry.connection);
-        Some((session_id, entry))
     }
 
     /// Marks the connections whose timers have run out as unsent.

@@ -4,13 +4,12 @@
 use std::net::SocketAddr;
 
 use tidecast_wire::catalogue::Catalogue;
-use tidecast_wire::message::{Notice, ToConsole, ToEdge};
+use tidecast_wire::message::{ToConsole, ToEdge};
 use tidecast_wire::time::Time;
 use tidecast_wire::token::Claims;
 
 use super::connection_table::ConnectionTable;
-use super::trains::TrainAllowance;
-use crate::{Connections, SessionId};
+use crate::sessions::{Connections, SessionId};
 
 /// The program that runs a [`super::Server`].
 pub trait Host {
@@ -37,7 +36,7 @@ pub enum Activity<'a> {
 pub(super) struct Hosted<'a> {
     pub table: &'a mut ConnectionTable,
     pub host: &'a mut dyn Host,
-    /// Bytes of control messages that the session table has not yet been charged for.
+    /// Bytes of control messages that have not been counted yet.
     pub control_bytes: &'a mut usize,
 }
 
@@ -46,10 +45,6 @@ impl Connections for Hosted<'_> {
         if let Some(entry) = self.table.mark_unsent(session_id) {
             self.host.observe(session_id, Activity::Sent(message));
             *self.control_bytes += entry.connection.send(message);
-            if let ToConsole::Own(Notice::Offer(offer)) = message {
-                entry.trains =
-                    Some(TrainAllowance::new(offer.layout, offer.fastest_line_bps).into());
-            }
         }
     }
 
@@ -57,9 +52,9 @@ impl Connections for Hosted<'_> {
         self.table.mark_unsent(session_id).is_some_and(|entry| entry.connection.has_room())
     }
 
-    fn expect_symbols(&mut self, session_id: SessionId, count: usize, size: usize) {
+    fn expect_data(&mut self, session_id: SessionId, bytes: usize) {
         if let Some(entry) = self.table.get_mut(session_id) {
-            entry.connection.expect_symbols(count, size);
+            entry.connection.expect_data(bytes);
         }
     }
 
@@ -70,12 +65,8 @@ impl Connections for Hosted<'_> {
         }
     }
 
-    fn take_loss(&mut self, session_id: SessionId) -> u8 {
-        self.table.get_mut(session_id).map_or(0, |entry| entry.connection.take_loss())
-    }
-
-    fn take_sent_bits(&mut self, session_id: SessionId) -> u64 {
-        self.table.take_sent_bits(session_id)
+    fn sent_bits(&mut self, session_id: SessionId) -> u64 {
+        self.table.get_mut(session_id).map_or(0, |entry| entry.connection.sent_bits())
     }
 
     fn expect_silence(&mut self, session_id: SessionId, until: Time) {
@@ -88,14 +79,8 @@ impl Connections for Hosted<'_> {
         self.table.get_mut(session_id).map_or(Time::default(), |entry| entry.heard)
     }
 
-    fn shape(&mut self, session_id: SessionId, is_shaped: bool) {
-        if let Some(entry) = self.table.get_mut(session_id) {
-            entry.is_shaped = is_shaped;
-        }
-    }
-
     fn address(&self, session_id: SessionId) -> Option<SocketAddr> {
-        self.table.summary(session_id).address
+        self.table.address(session_id)
     }
 
     fn close(&mut self, session_id: SessionId) {

@@ -8,7 +8,6 @@ mod pacing;
 mod session_table;
 mod test_shard;
 mod tokens;
-mod trains;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

@@ -331,6 +331,7 @@ impl FleetDir {
             metrics_listen: edge.metrics_listen,
             max_members: None,
             max_connections: None,
+            port_rate: None,
             threads: None,
             key_log: None,
             wall_clock_offset_file: None,

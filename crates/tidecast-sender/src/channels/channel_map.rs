@@ -11,7 +11,7 @@ use tidecast_wire::ids::ChannelIndex;
 pub const CHANNEL_PORT: u16 = 4434;
 
 /// What every edge derives from a title.
-pub(super) struct ChannelMap {
+pub(crate) struct ChannelMap {
     pub title: Arc<Title>,
     descriptors: Vec<Descriptor>,
 }

@@ -12,47 +12,18 @@ use tidecast_wire::message::{CALM_REPORTS, Notice, PROMPT_REPORTS};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
-use crate::SessionId;
-
-/// A report may come this many times its interval after the last. A console is silent this much later.
-const OVERDUE: (f32, Duration) = (1.2, Duration::from_millis(1100));
-/// How long a console keeps its place after a report was due, and how long while many are silent.
-const PATIENCE: Duration = Duration::from_secs(10);
-const PATIENCE_IN_OUTAGE: Duration = Duration::from_secs(80);
-/// An outage takes this many silent consoles, and one in so many of all. If they are a half,
-/// the rest will soon be silent too.
-const FEWEST_FOR_OUTAGE: usize = 16;
-const OUTAGE_ONE_IN: usize = 8;
-/// An outage is over once it has not shown for this long, so that stragglers can come back.
-const OUTAGE_LINGERS: Duration = Duration::from_secs(10);
-/// Those that are heard need not hold off for so long.
-const TOTAL_LINGERS: Duration = Duration::from_secs(3);
-/// How long consoles are told to hold off. They are told twice in that time, as one may be lost.
-pub(super) const HOLD: Duration = Duration::from_secs(6);
-const REMINDER: Duration = Duration::from_millis(2500);
-/// A swamped edge lets a newcomer measure its line for this long before it holds it off. That takes
-/// a few packets, and a console that has to guess overfills its line and needs hundreds of repairs.
-const STARTING: Duration = Duration::from_secs(3);
-/// A line can lose a hundred packets in a row, so calls come this often. Their answers are load,
-/// so each round goes to one console in 200, and the silent ones take turns. While they are few, it
-/// goes to this many.
-const CALL_INTERVAL: Duration = Duration::from_millis(25);
-const CALLS_AT_ONCE: usize = 3;
-const FEW_TO_CALL: usize = 6;
-/// When more than those few are late at once, and as large a share as in an outage, one is likely
-/// to begin. Calls then wait this long for it to show.
-const CALLS_WAIT: Duration = Duration::from_millis(1500);
+use super::connections::SessionId;
+use crate::base::tuning::{
+    CALL_INTERVAL, CALLS_WAIT, FEW_TO_CALL, FEWEST_FOR_OUTAGE, HOLD, OUTAGE_LINGERS, OUTAGE_ONE_IN,
+    OVERDUE, PATIENCE, PATIENCE_IN_OUTAGE, REMINDER,
+};
 
 /// One console's part of it.
 pub(super) struct Contact {
     pub heard: Time,
-    began: Time,
-    /// Whether one of its links is overloaded, which is an outage for those below it.
-    pub link_overloaded: bool,
     /// Whether it has sent something since the last look, at a time when the edge was swamped.
     pub sent_in_flood: bool,
-    /// The interval between reports that it has been told, and the one that it says it keeps.
-    named: Duration,
+    /// The interval between reports that it says it keeps.
     expected: Duration,
     told: Time,
     /// Until when it has been told to hold off.
@@ -63,25 +34,8 @@ pub(super) struct Contact {
 impl Contact {
     pub fn new(now: Time) -> Self {
         let (told, held_until) = Default::default();
-        let (named, expected) = (PROMPT_REPORTS, PROMPT_REPORTS);
-        Self {
-            heard: now,
-            began: now,
-            link_overloaded: false,
-            sent_in_flood: false,
-            named,
-            expected,
-            told,
-            held_until,
-            is_called: false,
-        }
-    }
-
-    /// What to tell it if its interval should change. A link's estimate needs prompt reports.
-    pub fn name_interval(&mut self, link_congested: bool) -> Option<Notice> {
-        let interval = if link_congested { PROMPT_REPORTS } else { CALM_REPORTS };
-        let is_news = std::mem::replace(&mut self.named, interval) != interval;
-        is_news.then_some(Notice::ReportInterval(interval))
+        let (sent_in_flood, is_called) = Default::default();
+        Self { heard: now, sent_in_flood, expected: CALM_REPORTS, told, held_until, is_called }
     }
 
     /// Takes in how far apart it says its reports will be.
@@ -94,7 +48,7 @@ impl Contact {
     }
 
     /// Whether it was holding off for some of the time that its next report covers.
-    pub fn was_held_lately(&self, now: Time) -> bool {
+    fn was_held_lately(&self, now: Time) -> bool {
         now < self.held_until + REMINDER
     }
 
@@ -142,11 +96,9 @@ impl Silence {
     pub fn review(&mut self, now: Time, session_id: SessionId, contact: &mut Contact) -> Verdict {
         let silent = contact.is_silent(now);
         let held = now < contact.held_until;
-        let is_starting = now - contact.began < STARTING;
-        let outage = (!is_starting && std::mem::take(&mut contact.sent_in_flood))
+        let outage = std::mem::take(&mut contact.sent_in_flood)
             || (silent && now < self.outage_until)
-            || self.is_total_outage(now)
-            || contact.link_overloaded;
+            || self.is_total_outage(now);
         self.counted = (self.counted.0 + 1, self.counted.1 + usize::from(silent));
         self.late.0 += usize::from(!contact.lateness(now).is_zero());
         // A console that an edge has slept through is first called, like any other.
@@ -182,9 +134,9 @@ impl Silence {
         let fewest =
             if now < self.outage_until { FEWEST_FOR_OUTAGE / 4 } else { FEWEST_FOR_OUTAGE };
         if silent >= fewest && silent * OUTAGE_ONE_IN >= all {
-            self.outage_until = now + OUTAGE_LINGERS;
+            self.outage_until = now + OUTAGE_LINGERS.0;
             if 2 * silent >= all {
-                self.total_until = now + TOTAL_LINGERS;
+                self.total_until = now + OUTAGE_LINGERS.1;
             }
         }
     }
@@ -195,7 +147,7 @@ impl Silence {
             return Vec::new();
         }
         self.next_calls = now + CALL_INTERVAL;
-        let least = if self.to_call.len() <= FEW_TO_CALL { CALLS_AT_ONCE } else { 1 };
+        let least = if self.to_call.len() <= FEW_TO_CALL { FEW_TO_CALL / 2 } else { 1 };
         let most = (consoles / 200).max(least);
         self.to_call.drain(..self.to_call.len().min(most)).collect()
     }
@@ -248,6 +200,7 @@ mod tests {
         let at = |millis| Time(Duration::from_millis(100_000 + millis));
         let (mut silence, mut fates) = (Silence::default(), vec![Fate::default(); 100]);
         let mut contacts: Vec<_> = (0..100).map(|_| Contact::new(at(0))).collect();
+        contacts.iter_mut().for_each(|contact| contact.expect_reports(PROMPT_REPORTS));
         for millis in (0..100_000).step_by(25) {
             for id in silence.take_turns(at(millis), 100) {
                 if fates[id].closed.is_none()
@@ -274,15 +227,6 @@ mod tests {
             silence.end_sweep(at(millis));
         }
         fates
-    }
-
-    #[test]
-    fn a_swamped_edge_holds_a_newcomer_off_only_once_it_has_started() {
-        let at = |second: u64| Time(Duration::from_secs(100 + second));
-        let (mut silence, mut contact) = (Silence::default(), Contact::new(at(0)));
-        contact.sent_in_flood = true;
-        let verdicts = [1, 2, 3].map(|second| silence.review(at(second), 0, &mut contact));
-        assert_eq!(verdicts, [Verdict::Nothing, Verdict::Nothing, Verdict::Hold]);
     }
 
     #[test]

@@ -9,8 +9,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
-use super::shared::lock;
-use super::stats::Count;
+use super::count::Count;
+use super::lock::lock;
 use tidecast_wire::ids::ConsoleId;
 
 /// The most connections that one identity may have to one edge. Each download takes one.
@@ -18,13 +18,11 @@ pub const CONNECTIONS_PER_IDENTITY: usize = 8;
 
 /// Each identity's places, oldest first.
 #[derive(Default)]
-pub(super) struct Places(Mutex<BTreeMap<ConsoleId, Vec<Arc<Place>>>>);
+pub struct Places(Mutex<BTreeMap<ConsoleId, Vec<Arc<Place>>>>);
 
 /// One connection's place. Any session table may change it, so its own session table looks before it serves.
-pub(super) struct Place {
-    title: u32,
+pub struct Place {
     lost: AtomicBool,
-    speaks: AtomicBool,
 }
 
 impl Place {
@@ -32,30 +30,18 @@ impl Place {
     pub fn is_lost(&self) -> bool {
         self.lost.load(Relaxed)
     }
-
-    /// Whether its reports count. Only an identity's newest connection for a title has a say.
-    pub fn speaks(&self) -> bool {
-        self.speaks.load(Relaxed)
-    }
 }
 
 impl Places {
     /// Takes one of the edge's `limit` places, or the identity's oldest if it has all that it may.
-    pub fn take(
-        &self,
-        console: &ConsoleId,
-        title: u32,
-        (taken, limit): (&Count, u64),
-    ) -> Option<Arc<Place>> {
+    pub fn take(&self, console: &ConsoleId, (taken, limit): (&Count, u64)) -> Option<Arc<Place>> {
         let mut identities = lock(&self.0);
         match identities.get_mut(console).filter(|held| held.len() >= CONNECTIONS_PER_IDENTITY) {
             Some(held) => held.remove(0).lost.store(true, Relaxed),
             None => taken.take_one_of(limit).then_some(())?,
         }
-        let place = Arc::new(Place { title, lost: false.into(), speaks: true.into() });
-        let held = identities.entry(console.clone()).or_default();
-        held.push(place.clone());
-        choose_speakers(held);
+        let place = Arc::new(Place { lost: false.into() });
+        identities.entry(console.clone()).or_default().push(place.clone());
         Some(place)
     }
 
@@ -64,16 +50,9 @@ impl Places {
         if let (false, Entry::Occupied(mut held)) = (place.is_lost(), identities.entry(console)) {
             taken.give_one_back();
             held.get_mut().retain(|other| !Arc::ptr_eq(other, place));
-            choose_speakers(held.get());
             if held.get().is_empty() {
                 held.remove();
             }
         }
-    }
-}
-
-fn choose_speakers(held: &[Arc<Place>]) {
-    for (age, place) in held.iter().enumerate() {
-        place.speaks.store(held[age + 1..].iter().all(|newer| newer.title != place.title), Relaxed);
     }
 }

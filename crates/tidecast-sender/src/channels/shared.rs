@@ -4,26 +4,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use super::channels::SourceTable;
-use super::links::{EdgeLoads, LinkTable};
-use super::places::Places;
-use super::reach::Reach;
-use super::stats::Stats;
-use tidecast_wire::catalogue::{Provider, Title};
-use tidecast_wire::companion::Protection;
+use tidecast_wire::catalogue::{LayerIndex, Provider, Title};
 use tidecast_wire::ids::ChannelIndex;
-use tidecast_wire::message::{ChannelStatus, LOSS_BUCKETS};
 use tidecast_wire::network_map::NetworkMap;
-use tidecast_wire::time::Time;
 
-/// Distinct shortfalls of one title that wait for the next heartbeat.
-const MAX_TALLIED_SHORTFALLS: usize = 4096;
+use super::reach::Reach;
+use super::sources::SourceTable;
+use crate::base::lock::lock;
+use crate::base::places::Places;
+use crate::base::tally::Tally;
+use crate::links::{EdgeLoads, LinkTable, Port};
+use crate::stats::Stats;
 
 /// One edge's common ground.
 pub struct SharedState {
-    pub(super) stats: Arc<Stats>,
-    pub(super) limits: Limits,
-    pub(super) places: Places,
+    pub(crate) stats: Arc<Stats>,
+    pub(crate) limits: Limits,
+    pub(crate) places: Places,
+    pub(crate) port: Port,
     demand: Mutex<Demand>,
     fleet_view: Mutex<Arc<FleetView>>,
 }
@@ -39,32 +37,33 @@ pub struct Limits {
 
 /// What this edge's consoles want, by title number. Session tables write it and the channel sender reads it.
 #[derive(Default)]
-pub(super) struct Demand {
+pub(crate) struct Demand {
     pub titles: BTreeMap<u32, TitleDemand>,
-    /// Set when a channel gains its first member here, so that its sender hears at once.
+    /// Set when a channel gains its first member or another layer here, so that its sender hears at once.
     pub news: bool,
     /// What they have shown of each sender, since the other edges were last told.
     pub reach: BTreeMap<IpAddr, Reach>,
 }
 
 #[derive(Default)]
-pub(super) struct TitleDemand {
+pub(crate) struct TitleDemand {
     pub receivers: u32,
-    pub members: Vec<u32>,
+    /// Each channel's members.
+    members: Vec<Tally>,
     /// Channels that a member was on when its connection ended, since the last heartbeat.
     pub abandoned: BTreeSet<ChannelIndex>,
-    /// Channels whose leaves a train may be testing, and when the last such train ends.
-    pub tested: BTreeMap<ChannelIndex, Time>,
-    /// Member-seconds since the last heartbeat, by source symbols lost in a block.
-    pub losses: [f32; LOSS_BUCKETS],
-    /// The companions that members have asked for since the last heartbeat.
-    pub protections: BTreeSet<Protection>,
-    /// Members short since the last heartbeat, by channel and the packet number that they need.
-    pub shortfalls: BTreeMap<(ChannelIndex, u64), u32>,
+}
+
+/// What this edge's consoles want of one channel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Wanted {
+    pub members: u32,
+    /// How many of its first layers any of them may use.
+    pub layers: LayerIndex,
 }
 
 /// What the channel sender has made of the fleet's heartbeats. Session tables read it.
-pub(super) struct FleetView {
+pub(crate) struct FleetView {
     /// Whether a majority of the fleet has been in touch lately.
     pub in_touch: bool,
     /// Whether its consoles stay, as they may after it has lost touch.
@@ -74,8 +73,6 @@ pub(super) struct FleetView {
     pub unfit: bool,
     pub links: Arc<LinkTable>,
     pub loads: EdgeLoads,
-    /// Each title's parity and positions. What is open depends on a console's links.
-    pub channel_statuses: BTreeMap<u32, Arc<ChannelStatus>>,
     pub sources: BTreeMap<u32, Arc<SourceTable>>,
     /// Rises when a running channel gets another sender.
     pub handovers: u64,
@@ -96,12 +93,29 @@ impl SharedState {
             unfit: false,
             links: Arc::new(LinkTable::new(map.into())),
             loads: EdgeLoads::default(),
-            channel_statuses: BTreeMap::new(),
             sources: BTreeMap::new(),
             handovers: 0,
         };
-        let (places, demand) = Default::default();
-        Arc::new(Self { stats, limits, places, demand, fleet_view: Arc::new(fleet_view).into() })
+        stats.links.set(&fleet_view.links);
+        let (places, port, demand) = Default::default();
+        Arc::new(Self {
+            stats,
+            limits,
+            places,
+            port,
+            demand,
+            fleet_view: Arc::new(fleet_view).into(),
+        })
+    }
+
+    /// Says what the edge's port carries. Its unicast then takes only what its channels leave.
+    pub fn set_port_rate(&self, rate_bps: u64) {
+        self.port.set_rate(rate_bps);
+    }
+
+    /// Says that packets are queueing in this machine for its port, which slows its unicast.
+    pub fn note_port_queue(&self) {
+        self.port.note_queue();
     }
 
     /// Whether the edge is in touch with its fleet and not draining.
@@ -110,15 +124,16 @@ impl SharedState {
         fleet_view.in_touch && !fleet_view.draining
     }
 
-    pub(super) fn demand(&self) -> MutexGuard<'_, Demand> {
+    pub(crate) fn demand(&self) -> MutexGuard<'_, Demand> {
         lock(&self.demand)
     }
 
-    pub(super) fn fleet_view(&self) -> Arc<FleetView> {
+    pub(crate) fn fleet_view(&self) -> Arc<FleetView> {
         lock(&self.fleet_view).clone()
     }
 
-    pub(super) fn publish(&self, fleet_view: FleetView) {
+    pub(crate) fn publish(&self, fleet_view: FleetView) {
+        self.stats.links.set(&fleet_view.links);
         *lock(&self.fleet_view) = Arc::new(fleet_view);
     }
 }
@@ -126,28 +141,29 @@ impl SharedState {
 impl Demand {
     pub fn title(&mut self, title: &Title) -> &mut TitleDemand {
         self.titles.entry(title.number).or_insert_with(|| TitleDemand {
-            members: vec![0; title.stripes.len()],
+            members: vec![Tally::default(); title.plan.channels.len()],
             ..TitleDemand::default()
         })
+    }
+
+    /// Notes a change in the layers that a console may use of a channel. `None` is no member.
+    pub fn move_member(
+        &mut self,
+        (title, channel): (&Title, ChannelIndex),
+        from: Option<LayerIndex>,
+        to: Option<LayerIndex>,
+    ) {
+        let members = &mut self.title(title).members[usize::from(channel)];
+        let before = (members.consoles() > 0, members.most());
+        from.inspect(|layers| members.remove(*layers));
+        to.inspect(|layers| members.add(*layers));
+        self.news |= (members.consoles() > 0, members.most()) > before;
     }
 }
 
 impl TitleDemand {
-    /// Each channel's members. One whose leave is being tested has at least one.
-    pub fn counts(&self) -> impl Iterator<Item = u32> {
-        let channels = (0..).zip(&self.members);
-        channels.map(|(channel, count)| u32::from(self.tested.contains_key(&channel)).max(*count))
+    /// One for each channel.
+    pub fn wanted(&self) -> impl Iterator<Item = Wanted> {
+        self.members.iter().map(|tally| Wanted { members: tally.consoles(), layers: tally.most() })
     }
-
-    pub fn count_shortfall(&mut self, channel: ChannelIndex, number: u64) {
-        if let Some(count) = self.shortfalls.get_mut(&(channel, number)) {
-            *count += 1;
-        } else if self.shortfalls.len() < MAX_TALLIED_SHORTFALLS {
-            self.shortfalls.insert((channel, number), 1);
-        }
-    }
-}
-
-pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a panic stops the whole program")
 }

@@ -7,8 +7,8 @@ use std::net::IpAddr;
 
 use minicbor::{Decode, Encode};
 
+use super::reach::Reach;
 use crate::links::LinkItem;
-use crate::reach::Reach;
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
 use tidecast_wire::tagged;
 use tidecast_wire::varint::{Reader, WireError};

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use tidecast_wire::ids::Name;
 
-use crate::shared::lock;
+use super::lock::lock;
 
 macro_rules! faults {
     ($($(#[$doc:meta])* $fault:ident = $name:literal,)*) => {

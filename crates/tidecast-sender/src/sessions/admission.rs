@@ -1,12 +1,14 @@
 //! Whether a console may be served a title now.
 
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use super::Moment;
-use super::shared::FleetView;
 use tidecast_wire::catalogue::Title;
-use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::refusal::Refusal;
+
+use super::identity::Identity;
+use crate::base::moment::Moment;
+use crate::channels::shared::FleetView;
 
 /// Whether the edge takes new consoles. One that is out of touch only keeps those that it has.
 pub(super) fn in_service(moment: Moment<'_>, fleet_view: &FleetView) -> Result<(), Refusal> {
@@ -30,8 +32,7 @@ fn keeps_members(moment: Moment<'_>, fleet_view: &FleetView) -> Result<(), Refus
 pub(super) fn standing<'a>(
     moment: Moment<'a>,
     fleet_view: &FleetView,
-    console: &ConsoleId,
-    name: &Name,
+    Identity { console, name, .. }: &Identity,
 ) -> Result<&'a Arc<Title>, Refusal> {
     if moment.catalogue.revoked.contains(console) {
         return Err(Refusal::Revoked);
@@ -48,4 +49,9 @@ pub(super) fn released(title: &Title, wall_clock: u64) -> Result<(), Refusal> {
     } else {
         Ok(())
     }
+}
+
+/// The edges' addresses in a console's family.
+pub(super) fn edges(Moment { catalogue, .. }: Moment<'_>, console: IpAddr) -> Vec<SocketAddr> {
+    catalogue.edges_on(catalogue.stack_of(console)).values().copied().collect()
 }

@@ -1,0 +1,10 @@
+//! What every other part builds on.
+
+pub mod blocks;
+pub mod count;
+pub mod faults;
+pub mod lock;
+pub mod moment;
+pub mod places;
+pub mod tally;
+pub mod tuning;

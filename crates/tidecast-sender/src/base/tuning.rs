@@ -1,0 +1,122 @@
+//! The numbers that steer an edge's dealings with its consoles, each with its reason.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+const fn millis(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+// Dividing a link.
+
+/// Channels are opened for at most this share of a link. What is left below [`LINK_FILL`] keeps
+/// hash lists moving.
+pub const CHANNEL_FILL: f64 = 0.95;
+/// Channels and unicast together take this share. The rest drains the queues that bursts leave.
+pub const LINK_FILL: f64 = 0.97;
+/// Kept for each console's keys, refusals and acknowledgements, which never wait for a link. They
+/// usually take a third of this, and a console that holds off takes about half.
+pub const CONTROL_BPS: f64 = 1000.0;
+/// Consoles that have only unicast keep their even share of a link against channels, up to this
+/// much of it. More would slow the many that a channel serves at once for the sake of a few.
+pub const MOST_KEPT_FOR_UNICAST: f64 = 0.25;
+/// On a full link, a title's rate goes with its crowd to this power. At 0 every console would get
+/// one speed, and at 0.5 the mean time would be least.
+pub const CROWD_WEIGHT: f64 = 0.25;
+/// How often a link is divided afresh while it is over half full, and otherwise.
+pub const BUSY_REVIEW: Duration = millis(200);
+pub const IDLE_REVIEW: Duration = millis(1000);
+/// What another edge said of a link is believed for this long, which outlasts two lost reviews.
+pub const LINK_MEMORY: Duration = millis(3500);
+/// Edges divide a link's unicast by their demand, but for this much, which they divide evenly.
+/// An edge whose demand the others have yet to hear of can then start.
+pub const EVEN_SHARE: f64 = 0.1;
+/// Handshakes may take this share of a link, so that a crowd's arrival leaves room for those who
+/// have arrived. They may run [`BURST`] ahead of that.
+pub const HANDSHAKE_SHARE: f64 = 0.25;
+
+// Rationing unicast.
+
+/// A console is sent this much of its rate at a time, and a queue saves up as much in a lull.
+/// Any home's buffer takes it.
+pub const QUANTUM: Duration = millis(10);
+/// Hash lists and small fetches get this share of a queue ahead of bulk, which so never stops.
+pub const PROMPT_SHARE: f64 = 0.75;
+/// Fetches are small while this many blocks are waiting at most,
+pub const SMALL_FETCH_BLOCKS: usize = 8;
+/// and the console has had less than so many bytes and this share of the title.
+pub const SMALL_FETCH_BYTES: (u64, f64) = (1 << 20, 0.01);
+/// Whatever unicast waits for, it looks again within these bounds. The upper one is how long a
+/// link can idle after it has gained room.
+pub const RECHECK: RangeInclusive<Duration> = millis(1)..=millis(250);
+/// Reads from disk start this long before they are needed, at the pace that the console has been
+/// served. So the memory that they hold follows the edge's rate, whatever consoles ask for.
+pub const READ_AHEAD: Duration = millis(30);
+/// A console that has had so many copies of the title gets this share of the rate that it asks for.
+pub const ENOUGH_COPIES: (f64, f64) = (1.1, 0.25);
+/// None needs this many, so it then gets one block in this long, which keeps it from stalling.
+pub const MOST_COPIES: (f64, Duration) = (2.0, millis(2000));
+/// A swamped shard gives one turn of unicast this often. Each packet of blocks draws one back.
+pub const SWAMPED_TURN: Duration = millis(100);
+
+// The edge's own port.
+
+/// The share of the port's rate that is used. Frames have more headers than are counted, and
+/// channels must meet no queue of the edge's own making.
+pub const PORT_FILL: f64 = 0.9;
+/// How often the port's room for unicast is worked out.
+pub const PORT_REVIEW: Duration = millis(100);
+/// While packets queue at the port, unicast is cut to this share of what it was at each review.
+/// Otherwise it grows by the second factor, which doubles it in 7 s.
+pub const PORT_STEPS: (f64, f64) = (0.85, 1.01);
+
+// Keys and statuses.
+
+/// A member gets each new key with the answer to its next report, which saves two packets. If none
+/// has come, it is sent the key between these two times before the key's epoch.
+pub const UNASKED_KEY_LEAD: RangeInclusive<Duration> = millis(6500)..=millis(8500);
+/// The least time between the channel statuses that a console is sent unasked.
+pub const STATUS_INTERVAL: Duration = millis(500);
+
+// Limits on one console.
+
+/// It may ask for ten channels a second,
+pub const JOIN_COST: Duration = millis(100);
+/// and run this far ahead of that rate.
+pub const BURST: Duration = millis(2000);
+/// It may send 2,000 messages a second, and at once all that a stalled connection could hold.
+pub const MESSAGE_COST: (Duration, Duration) = (Duration::from_micros(500), millis(20_000));
+/// Each new token costs a signature check, so it may show one a second, and five at once.
+pub const RENEWAL_COST: (Duration, Duration) = (millis(1000), millis(4000));
+/// When a console that was refused a channel for want of room should ask again.
+pub const JOIN_RETRY: Duration = millis(3000);
+/// A stalled console is told to wait a third of its stall so far, within these bounds, so a starved
+/// crowd asks ever less.
+pub const BUSY_RETRY: RangeInclusive<Duration> = millis(2000)..=millis(6000);
+/// How long a console has to shake hands and say hello, and to read a refusal.
+pub const HELLO_PATIENCE: Duration = millis(8000);
+
+// Consoles that are not heard.
+
+/// A report may come this many times its interval after the last. A console is silent this much later.
+pub const OVERDUE: (f32, Duration) = (1.2, millis(1100));
+/// How long a console keeps its place after a report was due, and how long while many are silent.
+/// Rebuilding a crowd's connections would cost a handshake each.
+pub const PATIENCE: Duration = millis(10_000);
+pub const PATIENCE_IN_OUTAGE: Duration = millis(80_000);
+/// An outage takes this many silent consoles, and one in so many of all. If they are a half,
+/// the rest will soon be silent too.
+pub const FEWEST_FOR_OUTAGE: usize = 16;
+pub const OUTAGE_ONE_IN: usize = 8;
+/// An outage is over once it has not shown for this long, so that stragglers can come back.
+/// Consoles that are heard hold off only for the second time.
+pub const OUTAGE_LINGERS: (Duration, Duration) = (millis(10_000), millis(3000));
+/// How long consoles are told to hold off, and how often. They are told twice, as one may be lost.
+pub const HOLD: Duration = millis(6000);
+pub const REMINDER: Duration = millis(2500);
+/// A line can lose a hundred packets in a row, so a silent console is called this often.
+pub const CALL_INTERVAL: Duration = millis(25);
+/// Answers are load, so the silent take turns. While they are this few, half go in each round.
+pub const FEW_TO_CALL: usize = 6;
+/// When many are late at once, an outage is likely to begin. Calls wait this long for it to show.
+pub const CALLS_WAIT: Duration = millis(1500);

@@ -1,0 +1,229 @@
+//! Divides one link between titles' channels and unicast.
+//!
+//! A link carries a layer once, however many consoles below it join. So a channel is never dearer
+//! than unicast, even for one console, and every title is on channels wherever there is multicast.
+//! Nothing here keeps state: edges that know the same usage decide the same, and a division ends
+//! with its cause.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS, Title};
+
+use super::usage::{LinkUsage, TitleUsage};
+use crate::base::tuning::{
+    CHANNEL_FILL, CONTROL_BPS, CROWD_WEIGHT, LINK_FILL, MOST_KEPT_FOR_UNICAST,
+};
+
+/// For each of a title's channels, how many of its first layers are open.
+pub(crate) type Opening = [LayerIndex; MAX_CHANNELS];
+
+/// What a title's layers cost a link.
+pub(super) struct TitleCost {
+    pub number: u32,
+    /// Element `n` is the rate of the first `n` layers of a channel.
+    first_bps: Vec<f64>,
+    /// How many layers there are but for the spare.
+    ordinary: LayerIndex,
+    channels: usize,
+}
+
+pub(super) struct Division {
+    /// One for each title.
+    pub openings: Vec<Opening>,
+    /// What the layers that may have members take.
+    pub multicast_bps: u64,
+    /// What they leave for unicast.
+    pub unicast_bps: u64,
+}
+
+impl TitleCost {
+    pub fn new(number: u32, Title { plan, layout, .. }: &Title) -> Self {
+        let rates = (0..plan.layers.len() as LayerIndex).map(|layer| plan.rate_bps(layout, layer));
+        Self::of_rates(number, rates, plan.ordinary_layers(), plan.channels.len())
+    }
+
+    fn of_rates(
+        number: u32,
+        rates: impl Iterator<Item = u64>,
+        ordinary: LayerIndex,
+        channels: usize,
+    ) -> Self {
+        let mut first_bps = vec![0.0];
+        rates.for_each(|bps| first_bps.push(first_bps[first_bps.len() - 1] + bps as f64));
+        Self { number, first_bps, ordinary, channels }
+    }
+
+    pub fn layers(&self) -> LayerIndex {
+        (self.first_bps.len() - 1) as LayerIndex
+    }
+
+    /// The rate of so many of a channel's first layers.
+    pub fn bps(&self, layers: LayerIndex) -> f64 {
+        self.first_bps[usize::from(layers.min(self.layers()))]
+    }
+}
+
+pub(super) fn divide(
+    (rate_bps, has_multicast): (u64, bool),
+    usage: &LinkUsage,
+    titles: &[(Arc<TitleCost>, TitleUsage)],
+) -> Division {
+    let (rate, consoles) = (rate_bps as f64, f64::from(usage.consoles.max(1)));
+    let control = (consoles * CONTROL_BPS).min(rate / 2.0);
+    let relying = f64::from(usage.relying);
+    let relying_demand = usage.demand_bps as f64 * relying / f64::from(usage.fetching.max(1));
+    let kept = relying_demand.min(rate * (relying / consoles).min(MOST_KEPT_FOR_UNICAST));
+
+    let mut openings = vec![Opening::default(); titles.len()];
+    if has_multicast {
+        let mut room = rate * CHANNEL_FILL - control - kept;
+        open_wanted(titles, &mut openings, &mut room);
+        open_extras(titles, &mut openings, room, relying_demand - kept);
+    }
+    let load = |((cost, usage), opening): (&(Arc<TitleCost>, TitleUsage), &Opening)| {
+        let channels = usage.flowing.iter().zip(opening);
+        let layers: f64 = channels.map(|(flowing, open)| cost.bps(*flowing.min(open))).sum();
+        layers.min(usage.lines_bps as f64)
+    };
+    let multicast: f64 = titles.iter().zip(&openings).map(load).sum();
+    let unicast = (rate * LINK_FILL - control - multicast).max(rate * (LINK_FILL - CHANNEL_FILL));
+    Division { openings, multicast_bps: multicast as u64, unicast_bps: unicast as u64 }
+}
+
+/// Opens the ordinary layers that consoles want, one at a time, always for the title that would
+/// then have least for its crowd.
+fn open_wanted(titles: &[(Arc<TitleCost>, TitleUsage)], openings: &mut [Opening], room: &mut f64) {
+    let mut steps = Vec::new();
+    for (place, (cost, usage)) in titles.iter().enumerate() {
+        // Crowds are rounded, or two like ones would pass a layer back and forth.
+        let weight = f64::from(usage.crowd.max(1).ilog2()).exp2().powf(CROWD_WEIGHT);
+        let layers = 1..=usage.wanted.min(cost.ordinary);
+        steps.extend(layers.map(|layers| (cost.bps(layers) / weight, place, layers)));
+    }
+    steps.sort_by(|a, b| a.0.total_cmp(&b.0));
+    for (_, place, layers) in steps {
+        let (cost, open) = (&titles[place].0, &mut openings[place][0]);
+        let step_bps = cost.bps(layers) - cost.bps(*open);
+        if *open + 1 == layers && step_bps <= *room {
+            (*open, *room) = (layers, *room - step_bps);
+        }
+    }
+}
+
+/// Opens what else there is room for: the layers that no console wants yet, then the spare, and
+/// then the parts. Unless parts are in use already, they leave `unmet_bps` for unicast.
+fn open_extras(
+    titles: &[(Arc<TitleCost>, TitleUsage)],
+    openings: &mut [Opening],
+    mut room: f64,
+    unmet_bps: f64,
+) {
+    let uses_parts = |usage: &TitleUsage| usage.flowing[1..].iter().any(|layers| *layers > 0);
+    let mut order: Vec<_> = titles.iter().zip(openings).collect();
+    order.sort_by_key(|((_, usage), _)| Reverse((uses_parts(usage), usage.crowd.max(1).ilog2())));
+    for ((cost, usage), opening) in order {
+        let paid_bps = cost.bps(opening[0]);
+        let fits = |layers: &LayerIndex| cost.bps(*layers) - paid_bps <= room;
+        opening[0] = (opening[0]..=cost.layers()).take_while(fits).last().unwrap_or(opening[0]);
+        let load = |layers: LayerIndex| cost.bps(layers.min(usage.wanted));
+        room -= load(opening[0]) - paid_bps;
+
+        let parts = cost.channels.saturating_sub(1) as f64;
+        let for_parts = room - if uses_parts(usage) { 0.0 } else { unmet_bps };
+        let fits = |layers: &LayerIndex| parts * cost.bps(*layers) <= for_parts;
+        if let Some(layers) = (cost.ordinary..=opening[0]).rev().find(fits) {
+            opening.iter_mut().take(cost.channels).skip(1).for_each(|part| *part = layers);
+            room -= parts * load(layers);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    /// The fastest line. Layers are a millionth of it times these.
+    const LINE: u64 = 1_023_000_000;
+    const RATES: [u64; 12] = [1, 2, 4, 8, 16, 32, 64, 128, 256, 256, 256, 512];
+
+    fn title(crowd: u32, wanted: LayerIndex, channels: usize) -> (Arc<TitleCost>, TitleUsage) {
+        let cost = TitleCost::of_rates(0, RATES.iter().map(|rate| rate * 1_000_000), 11, channels);
+        let (flowing, lines_bps) = ([wanted, 0, 0], u64::from(crowd) * 2 * LINE);
+        (cost.into(), TitleUsage { crowd, wanted, flowing, lines_bps })
+    }
+
+    /// Divides a link of so many lines. `relying` more consoles would each take a line by unicast.
+    fn on(lines: f64, relying: u32, titles: &[(Arc<TitleCost>, TitleUsage)]) -> Division {
+        let usage = LinkUsage {
+            consoles: relying + titles.iter().map(|(_, usage)| usage.crowd).sum::<u32>(),
+            fetching: relying,
+            relying,
+            demand_bps: u64::from(relying) * LINE,
+            ..LinkUsage::default()
+        };
+        divide(((lines * LINE as f64) as u64, true), &usage, titles)
+    }
+
+    #[test]
+    fn a_wider_link_opens_the_trunks_and_then_the_spare_and_the_parts() {
+        let opening = |lines| on(lines, 0, &[title(500, 12, 3)]).openings[0];
+        let expected = [[9, 0, 0], [11, 0, 0], [12, 0, 0], [12, 11, 11], [12, 12, 12]];
+        assert_eq!([0.6, 1.1, 2.5, 4.0, 5.0].map(opening), expected);
+    }
+
+    #[test]
+    fn a_lone_console_beside_a_crowd_gets_a_useful_share_of_a_full_link() {
+        let division = on(1.0, 0, &[title(10_000, 11, 1), title(1, 11, 1)]);
+        assert_eq!(division.openings, [[10, 0, 0], [7, 0, 0]]);
+    }
+
+    #[test]
+    fn layers_that_nobody_wants_cost_other_titles_nothing() {
+        let mut titles = vec![title(50, 5, 1); 9];
+        titles.push(title(1, 11, 1));
+        assert_eq!(on(1.4, 0, &titles).openings[9][0], 11);
+    }
+
+    #[test]
+    fn homes_without_multicast_keep_their_share_and_never_most_of_a_link() {
+        let few = on(1.1, 100, &[title(400, 11, 1)]);
+        assert!(few.unicast_bps > LINE / 5, "{}", few.unicast_bps);
+        assert_eq!(on(1.5, 60_000, &[title(10, 11, 1)]).openings[0][0], 11);
+    }
+
+    #[test]
+    fn parts_give_way_to_unicast_only_until_they_have_members() {
+        let mut crowd = [title(5000, 11, 3)];
+        assert_eq!(on(5.0, 100, &crowd).openings[0][1], 0);
+        crowd[0].1.flowing = [0, 11, 0];
+        assert_eq!(on(5.0, 100, &crowd).openings[0][1], 12);
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn what_may_flow_fits_and_like_titles_are_within_a_layer(
+            lines in 0.2..20.0,
+            relying in 0..500u32,
+            wishes in prop::collection::vec((1..40u32, 1..=12u8, prop_oneof![Just(1), Just(3)]), 1..30),
+        ) {
+            let titles = Vec::from_iter(wishes.iter().map(|&(crowd, wanted, channels)| {
+                let (cost, usage) = title(crowd, wanted, channels);
+                (cost, TitleUsage { flowing: [wanted; 3], ..usage })
+            }));
+            let Division { openings, multicast_bps, unicast_bps } = on(lines, relying, &titles);
+            prop_assert!((multicast_bps + unicast_bps) as f64 <= LINK_FILL * lines * LINE as f64);
+            for (one, open) in wishes.iter().zip(&openings) {
+                for (other, other_open) in wishes.iter().zip(&openings) {
+                    let least = one.1.min(other.1).min(other_open[0]).min(11);
+                    prop_assert!(one.0 < other.0 || open[0] + 1 >= least);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! The edge's own port, which its unicast shares with the channels that it sends.
+//!
+//! Unicast gets what the channels leave of the rate in the edge's config. With or without that, it
+//! is also cut while packets are seen to queue in the machine.
+
+use std::sync::Mutex;
+
+use tidecast_wire::time::Time;
+
+use super::queue::{Class, Ticket, UnicastQueue};
+use crate::base::lock::lock;
+use crate::base::tuning::{PORT_FILL, PORT_REVIEW, PORT_STEPS};
+
+/// More than any port carries.
+const UNLIMITED_BPS: f64 = 1e13;
+/// Unicast is never held to less, so that hash lists and small fetches go on.
+const LEAST_BPS: f64 = 500e3;
+
+pub(crate) struct Port(Mutex<State>);
+
+struct State {
+    rate_bps: f64,
+    queue: UnicastQueue,
+    /// What unicast is held to because packets have queued, and whether they have since the review.
+    limit_bps: f64,
+    has_queued: bool,
+    /// When it was reviewed, and how many bytes channels had sent by then.
+    reviewed: (Time, u64),
+}
+
+impl Default for Port {
+    fn default() -> Self {
+        let mut queue = UnicastQueue::default();
+        queue.set_rate(Time::default(), UNLIMITED_BPS as u64);
+        Self(Mutex::new(State {
+            rate_bps: UNLIMITED_BPS,
+            queue,
+            limit_bps: UNLIMITED_BPS,
+            has_queued: false,
+            reviewed: Default::default(),
+        }))
+    }
+}
+
+impl Port {
+    pub fn set_rate(&self, rate_bps: u64) {
+        lock(&self.0).rate_bps = rate_bps as f64;
+    }
+
+    pub fn note_queue(&self) {
+        lock(&self.0).has_queued = true;
+    }
+
+    /// Works out the room for unicast, if that is due. `channel_bytes` is all that the edge's
+    /// channels have sent.
+    pub fn review(&self, now: Time, channel_bytes: u64) {
+        let state = &mut *lock(&self.0);
+        let elapsed = now - state.reviewed.0;
+        if elapsed >= PORT_REVIEW {
+            let (_, before) = std::mem::replace(&mut state.reviewed, (now, channel_bytes));
+            let channels_bps =
+                8.0 * channel_bytes.saturating_sub(before) as f64 / elapsed.as_secs_f64();
+            let sent_bps = state.queue.take_rate_bps(now, elapsed) as f64;
+            state.limit_bps = match std::mem::take(&mut state.has_queued) {
+                true => sent_bps.min(state.limit_bps) * PORT_STEPS.0,
+                false => state.limit_bps * PORT_STEPS.1,
+            }
+            .clamp(LEAST_BPS, UNLIMITED_BPS);
+            let room_bps = (state.rate_bps * PORT_FILL - channels_bps).max(LEAST_BPS);
+            state.queue.set_rate(now, room_bps.min(state.limit_bps) as u64);
+        }
+    }
+
+    pub(super) fn book(&self, now: Time, class: Class, bits: u64) -> Ticket {
+        lock(&self.0).queue.book(now, class, bits)
+    }
+
+    pub(super) fn turn(&self, now: Time, class: Class, ticket: Ticket) -> Time {
+        lock(&self.0).queue.turn(now, class, ticket)
+    }
+}

@@ -1,0 +1,296 @@
+//! Takes a shard's datagrams through QUIC to its sessions, and back.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tidecast_quic::{Arrival, Availability, ConnectionEvent, Endpoint, Incoming, Transmit};
+use tidecast_wire::message::{Message, Request};
+use tidecast_wire::pacer::Pacer;
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
+
+use super::connection_table::{ConnectionTable, Entry};
+use super::host::{Activity, Host, Hosted};
+use super::ramp::Ramp;
+use super::waiting_list::WaitingList;
+use crate::base::blocks::Blocks;
+use crate::base::moment::Moment;
+use crate::channels::shared::SharedState;
+use crate::sessions::{SessionId, SessionTable, Strain};
+
+/// A full shard spends a handshake on 200 reasoned refusals a second, unless it is out of CPU.
+/// The rest are bare.
+const REASONED_REFUSAL: Duration = Duration::from_millis(5);
+const REFUSAL_BURST: Duration = Duration::from_secs(1);
+/// Past this many handshakes under way, a console must first prove its address.
+const RETRY_PAST: usize = 1024;
+/// Past this many, it is refused.
+const MAX_HANDSHAKES: usize = 4096;
+/// The least that a handshake's first datagram may have (RFC 9000, section 14.1).
+const HANDSHAKE_BYTES: usize = 1200;
+
+/// What sets one [`Server`] of an edge apart.
+pub struct ServerConfig {
+    /// The edge's certificate and key.
+    pub tls: rustls::ServerConfig,
+    /// Which of the edge's servers this is. See [`crate::shard_of`].
+    pub shard: usize,
+    /// How many the edge has.
+    pub shards: usize,
+    /// The source of every random choice but TLS's. Outside tests it must be unpredictable.
+    pub seed: [u8; 32],
+}
+
+/// Serves some of an edge's consoles, from handshake to close. It has no socket, clock or disk.
+/// Its caller repeats these steps:
+///
+/// 1. Call [`Self::handle_timeout`].
+/// 2. Send every [`Self::poll_transmit`].
+/// 3. Wait for datagrams until [`Self::poll_timeout`], and pass each to [`Self::handle_datagram`].
+pub struct Server {
+    shared: Arc<SharedState>,
+    endpoint: Endpoint,
+    connections: ConnectionTable,
+    sessions: SessionTable,
+    sessions_due: Time,
+    control_bytes: usize,
+    handshakes: usize,
+    refusals: Pacer,
+    ramp: Ramp,
+    waiting_list: WaitingList,
+    /// When the last datagram arrived, and whether later ones are waiting to be read.
+    last_arrival: Time,
+    has_backlog: bool,
+}
+
+impl Server {
+    /// A server with no connections.
+    pub fn new(shared: Arc<SharedState>, config: ServerConfig) -> Self {
+        let ServerConfig { tls, shard, shards, seed } = config;
+        let mut rng = StdRng::from_seed(seed);
+        Self {
+            endpoint: Endpoint::edge(tls, shard, shards, rng.random()),
+            connections: ConnectionTable::default(),
+            sessions: SessionTable::new(shared.clone(), rng.random()),
+            sessions_due: Time::default(),
+            shared,
+            control_bytes: 0,
+            handshakes: 0,
+            refusals: Pacer::default(),
+            ramp: Ramp::default(),
+            waiting_list: WaitingList::default(),
+            last_arrival: Time::default(),
+            has_backlog: false,
+        }
+    }
+
+    /// Says how short of CPU its thread is.
+    pub fn set_strain(&mut self, strain: Strain) {
+        self.sessions.set_strain(strain);
+    }
+
+    /// Says whether datagrams are waiting to be read. While they are, connections' timers run only
+    /// up to the last one that was. An acknowledgement that waits in the socket would otherwise be
+    /// asked for again and again, and a server that fell behind would never catch up.
+    pub fn set_backlog(&mut self, has_backlog: bool) {
+        self.has_backlog = has_backlog;
+    }
+
+    /// Takes in a datagram. `arrived` is when it came off the wire, which may be well before it
+    /// was read.
+    pub fn handle_datagram(
+        &mut self,
+        arrived: Time,
+        from: SocketAddr,
+        datagram: &[u8],
+        host: &mut dyn Host,
+    ) {
+        self.last_arrival = self.last_arrival.max(arrived);
+        let used = match self.endpoint.handle(arrived, from, datagram) {
+            Arrival::ForConnection(handle, event) => {
+                self.sessions.prefetch(handle.0);
+                let entry = self.connections.mark_unread(handle.0);
+                let deliver = |entry: &mut Entry| {
+                    entry.heard = arrived;
+                    self.endpoint.deliver(&mut entry.connection, event)
+                };
+                entry.map(deliver).is_some()
+            }
+            Arrival::Incoming(incoming) => self.answer(arrived, *incoming, host),
+            Arrival::Probe => {
+                let availability = match self.sessions.availability(arrived, from.ip()) {
+                    open @ (Availability::Open | Availability::Congested)
+                        if self.ramp.invite(arrived) =>
+                    {
+                        open
+                    }
+                    _ => self.waiting_list.turn_away(arrived),
+                };
+                self.endpoint.answer_probe(from, availability);
+                true
+            }
+            Arrival::ProbeAnswer(_) | Arrival::Dropped => false,
+        };
+        if !used {
+            self.shared.stats.dropped_datagrams.add(1);
+        }
+    }
+
+    /// Takes in a datagram that has waited too long to be worth reading. Its console would try
+    /// again if it heard nothing, so it is told to hold off, or that there is no room.
+    pub fn shed_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
+        self.last_arrival = self.last_arrival.max(arrived);
+        self.shared.stats.dropped_datagrams.add(1);
+        // Even to refuse a handshake takes its keys, and the console also sends probes.
+        if datagram.len() >= HANDSHAKE_BYTES {
+            return;
+        }
+        match self.endpoint.handle(arrived, from, datagram) {
+            Arrival::ForConnection(handle, _) => self.sessions.note_flood(handle.0),
+            Arrival::Incoming(incoming) => self.endpoint.refuse(*incoming),
+            Arrival::Probe => {
+                self.endpoint.answer_probe(from, self.waiting_list.turn_away(arrived))
+            }
+            Arrival::ProbeAnswer(_) | Arrival::Dropped => {}
+        }
+    }
+
+    /// Acts on what has arrived, and does what is due.
+    pub fn handle_timeout(
+        &mut self,
+        moment: Moment<'_>,
+        blocks: &mut dyn Blocks,
+        host: &mut dyn Host,
+    ) {
+        self.connections.expire_timers(if self.has_backlog {
+            self.last_arrival
+        } else {
+            moment.now
+        });
+        self.ramp.update(moment.now, self.sessions.is_strained());
+        while let Some(session_id) = self.connections.pop_unread() {
+            if !self.read(moment, session_id, blocks, host) {
+                self.close(moment.now, session_id, host);
+            }
+        }
+        self.shared.stats.control_bytes.add(std::mem::take(&mut self.control_bytes) as u64);
+        let Self { connections: table, sessions, control_bytes, .. } = self;
+        self.sessions_due =
+            sessions.run(moment, blocks, &mut Hosted { table, host, control_bytes });
+    }
+
+    /// Puts the next datagrams to send in `buffer`.
+    pub fn poll_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        while let Some(session_id) = self.connections.peek_unsent() {
+            if let Some(entry) = self.connections.get_mut(session_id)
+                && let Some(transmit) = self.endpoint.transmit(now, &mut entry.connection, buffer)
+            {
+                return Some(transmit);
+            }
+            self.connections.pop_unsent();
+        }
+        self.endpoint.poll_transmit(buffer)
+    }
+
+    /// When [`Self::handle_timeout`] is due if nothing arrives first.
+    pub fn poll_timeout(&self) -> Time {
+        let unread = self.connections.has_unread().then(Time::default);
+        [unread, self.connections.next_timer()]
+            .into_iter()
+            .flatten()
+            .fold(self.sessions_due, Time::min)
+    }
+
+    /// Whether it had more unicast to send than one [`Self::handle_timeout`] at `now` could queue.
+    pub fn is_behind(&self, now: Time) -> bool {
+        self.sessions_due <= now
+    }
+
+    /// Answers every console, since one that is ignored waits in silence. Returns false if its
+    /// packet was no good.
+    fn answer(&mut self, now: Time, incoming: Incoming, host: &mut dyn Host) -> bool {
+        let too_costly = self.sessions.is_strained()
+            || (self.sessions.is_full()
+                && !self.refusals.try_spend(now, REASONED_REFUSAL, REFUSAL_BURST));
+        let is_busy = too_costly || self.handshakes >= MAX_HANDSHAKES;
+        if !is_busy && self.handshakes >= RETRY_PAST && !incoming.remote_address_validated() {
+            self.endpoint.retry(incoming);
+        } else if is_busy
+            || !self.ramp.admit(now)
+            || !self.sessions.afford_handshake(now, incoming.remote_address().ip())
+        {
+            self.shared.stats.bare_refusals.add(1);
+            self.endpoint.refuse(incoming);
+        } else {
+            let Some(connection) = self.endpoint.accept(now, incoming) else { return false };
+            let address = connection.remote_address();
+            let session_id = self.connections.insert(connection);
+            host.observe(session_id, Activity::Opened(address));
+            self.sessions.connect(now, session_id);
+            self.handshakes += 1;
+        }
+        true
+    }
+
+    /// Passes a connection's messages to its session. Returns false if the connection is over.
+    fn read(
+        &mut self,
+        moment: Moment<'_>,
+        session_id: SessionId,
+        blocks: &mut dyn Blocks,
+        host: &mut dyn Host,
+    ) -> bool {
+        let Self { connections: table, sessions, control_bytes, handshakes, .. } = self;
+        let mut hosted = Hosted { table, host, control_bytes };
+        while let Some(entry) = hosted.table.get_mut(session_id).filter(|entry| !entry.closing) {
+            match entry.connection.poll() {
+                None => return !entry.connection.is_over(),
+                Some(ConnectionEvent::Connected) => {
+                    *handshakes -= usize::from(std::mem::take(&mut entry.handshaking));
+                }
+                Some(ConnectionEvent::Readable) => {
+                    let (mut messages, mut proper) = (Vec::new(), true);
+                    let read = entry.connection.receive::<Request>(&mut |message| match message {
+                        Message::Draft(frame) => messages.push(Message::Draft(frame)),
+                        Message::Own(request) => messages.push(Message::Own(request)),
+                        _ => proper = false,
+                    });
+                    // It may be waiting for a packet that was lost, which only the acknowledgement
+                    // of a later one can show before QUIC's timer does.
+                    if messages.iter().any(|m| matches!(m, Message::Own(Request::Stalled(_)))) {
+                        entry.connection.ping();
+                    }
+                    for message in messages {
+                        hosted.host.observe(session_id, Activity::Received(&message));
+                        if let Message::Own(Request::CanWait(can_wait)) = message {
+                            if let Some(entry) = hosted.table.get_mut(session_id) {
+                                entry.connection.set_can_wait(can_wait);
+                            }
+                        } else {
+                            sessions.hear(moment, session_id, message, blocks, &mut hosted);
+                        }
+                    }
+                    if read.is_err() || !proper {
+                        sessions.refuse(moment, session_id, Refusal::Misbehaved, &mut hosted);
+                    }
+                }
+                Some(_) => break,
+            }
+        }
+        false
+    }
+
+    fn close(&mut self, now: Time, session_id: SessionId, host: &mut dyn Host) {
+        if let Some(entry) = self.connections.remove(session_id) {
+            self.handshakes -= usize::from(entry.handshaking);
+            self.sessions.disconnect(session_id);
+            self.endpoint.close(now, entry.connection);
+            if !entry.closing {
+                host.observe(session_id, Activity::Closed);
+            }
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! The hash list and the blocks that one console is waiting for by unicast.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use tidecast_wire::code::HashList;
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::message::{MAX_FETCHES, Notice, ToConsole};
+use tidecast_wire::pacer::{Pacer, time_to_send};
+use tidecast_wire::proof::{Node, ProvenBlock};
+use tidecast_wire::time::Time;
+
+use super::connections::Tell;
+use crate::base::blocks::{Blocks, Read};
+use crate::base::tuning::{
+    ENOUGH_COPIES, MOST_COPIES, QUANTUM, READ_AHEAD, SMALL_FETCH_BLOCKS, SMALL_FETCH_BYTES,
+};
+use crate::links::Class;
+
+/// A turn's bytes: what fills two packets, and what fills one batched send.
+const TURN_BYTES: RangeInclusive<usize> = 2560..=57_344;
+/// However little a console allows, this much keeps its queue from hanging for ever.
+const LEAST_ALLOWANCE_BPS: u64 = 16_000;
+
+pub(super) struct Fetches {
+    layout: Layout,
+    /// The next span of the hash list to send, and the read of that list once it has begun.
+    hashes: Option<(usize, Option<Read<Arc<HashList>>>)>,
+    /// Each block, and its read if it was not in memory.
+    blocks: VecDeque<(BlockIndex, Option<Read<Arc<ProvenBlock>>>)>,
+    /// How many bytes of the first block have gone.
+    offset: usize,
+    /// The rate that the console has asked for, and the least at which the hash list goes.
+    allowed_bps: u64,
+    slowest_line_bps: u64,
+    /// Bytes sent on this connection, and in about the last [`READ_AHEAD`], as of when.
+    sent: u64,
+    recent: (f64, Time),
+    pacer: Pacer,
+}
+
+/// What one turn sent.
+#[derive(Default)]
+pub(super) struct Served {
+    pub hash_bytes: usize,
+    pub block_bytes: usize,
+    /// Whether it stopped at a read that has not finished.
+    pub is_waiting: bool,
+}
+
+/// What so many bytes of a stream take as IP packets.
+pub(super) fn wire_bits(bytes: usize) -> u64 {
+    bytes as u64 * 8 * 21 / 20
+}
+
+impl Fetches {
+    pub fn new(layout: Layout, slowest_line_bps: u64) -> Self {
+        let (hashes, blocks, offset, sent, recent, pacer) = Default::default();
+        let allowed_bps = slowest_line_bps;
+        Self { layout, hashes, blocks, offset, allowed_bps, slowest_line_bps, sent, recent, pacer }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.hashes.is_none() && self.blocks.is_empty()
+    }
+
+    /// When the console's own rate allows its next turn.
+    pub fn due(&self) -> Time {
+        self.pacer.free_at()
+    }
+
+    pub fn class(&self) -> Class {
+        let (bytes, share) = SMALL_FETCH_BYTES;
+        let is_small = (self.hashes.is_some() || self.blocks.len() <= SMALL_FETCH_BLOCKS)
+            && self.sent < bytes + (share * self.layout.length() as f64) as u64;
+        if is_small { Class::Prompt } else { Class::Bulk }
+    }
+
+    /// The rate at which it is served, if its links have room.
+    pub fn rate_bps(&self) -> u64 {
+        let floor_bps = if self.hashes.is_some() { self.slowest_line_bps } else { 0 };
+        let (rate_bps, block) = (self.allowed_bps.max(floor_bps), self.layout.proven_len(0));
+        let trickle_bps = rate_bps.min(wire_bits(block) / MOST_COPIES.1.as_secs());
+        match self.sent as f64 / (block as f64 * f64::from(self.layout.blocks() + 1)) {
+            copies if copies < ENOUGH_COPIES.0 => rate_bps,
+            copies if copies < MOST_COPIES.0 => {
+                trickle_bps.max((rate_bps as f64 * ENOUGH_COPIES.1) as u64)
+            }
+            _ => trickle_bps,
+        }
+    }
+
+    /// Sets the rate that the console asks for. A higher one also shortens the wait for its next turn.
+    pub fn allow(&mut self, now: Time, bps: u64) {
+        let before_bps = self.rate_bps();
+        self.allowed_bps = bps.max(LEAST_ALLOWANCE_BPS);
+        if self.pacer.free_at() > now {
+            let wait = std::mem::take(&mut self.pacer).free_at() - now;
+            let share = before_bps as f64 / self.rate_bps().max(before_bps).max(1) as f64;
+            self.pacer.spend(now, wait.mul_f64(share), Duration::ZERO);
+        }
+    }
+
+    /// Queues the hash list from a span on, in place of any earlier request for it.
+    pub fn push_hashes(&mut self, from: u32) {
+        let from = Some(from as usize).filter(|from| *from < HashList::len_of(&self.layout));
+        self.hashes = from.map(|from| (from, None));
+    }
+
+    /// Queues a block of the title, unless it is one too many.
+    pub fn push(&mut self, block: BlockIndex) -> bool {
+        let has_room = self.blocks.len() < MAX_FETCHES;
+        self.blocks.extend(has_room.then_some((block, None)));
+        has_room
+    }
+
+    pub fn cancel(&mut self) {
+        (self.blocks, self.offset) = Default::default();
+    }
+
+    /// The bytes that it is sent at once, if its links give each console no more than `fair_bps`.
+    pub fn quantum(&self, fair_bps: u64) -> usize {
+        let bytes = self.rate_bps().min(fair_bps) as f64 * QUANTUM.as_secs_f64() / 8.0;
+        let spans = |(next, _): &(usize, _)| HashList::len_of(&self.layout) - next;
+        let blocks = self.blocks.iter().take(TURN_BYTES.end() / self.layout.block_size() + 2);
+        let waiting = self.hashes.as_ref().map_or(0, spans) * size_of::<Node>()
+            + blocks.map(|(block, _)| self.layout.proven_len(*block)).sum::<usize>();
+        (bytes as usize).clamp(*TURN_BYTES.start(), *TURN_BYTES.end()).min(waiting - self.offset)
+    }
+
+    /// Sends up to so many bytes, as far as they have been read.
+    pub fn serve(
+        &mut self,
+        now: Time,
+        bytes: usize,
+        store: &mut dyn Blocks,
+        send: Tell<'_>,
+    ) -> Served {
+        let (rate_bps, mut served) = (self.rate_bps(), Served::default());
+        let age = (now - self.recent.1).div_duration_f64(READ_AHEAD);
+        self.recent = (self.recent.0 * (-age).exp(), now);
+        self.serve_hashes(bytes, store, &mut served, send);
+        let left = bytes.saturating_sub(served.hash_bytes);
+        let unavailable = match self.hashes {
+            None => self.serve_blocks(left, store, &mut served, send),
+            Some(_) => false,
+        };
+        let sent = served.hash_bytes + served.block_bytes;
+        self.sent += sent as u64;
+        self.recent.0 += sent as f64;
+        // Word of an unreadable block is paced as a turn is, but brings the console no nearer a copy.
+        let paced = if unavailable { bytes } else { sent };
+        self.pacer.spend(now, time_to_send(wire_bits(paced), rate_bps), QUANTUM);
+        if self.blocks.is_empty() {
+            self.blocks.shrink_to_fit();
+        }
+        served
+    }
+
+    fn serve_hashes(
+        &mut self,
+        bytes: usize,
+        store: &mut dyn Blocks,
+        served: &mut Served,
+        send: Tell<'_>,
+    ) {
+        let Some((next, read)) = &mut self.hashes else { return };
+        match read.get_or_insert_with(|| store.read_hashes(&self.layout)).poll() {
+            Poll::Ready(Some(list)) => {
+                let rest = &list.nodes()[*next..];
+                let piece = &rest[..rest.len().min(bytes.div_ceil(size_of::<Node>()))];
+                send(ToConsole::Hashes { first: *next as u32, bytes: piece.as_flattened() });
+                served.hash_bytes = size_of_val(piece);
+                *next += piece.len();
+                if piece.len() == rest.len() {
+                    self.hashes = None;
+                }
+            }
+            // The store is mending it, and a later read will work.
+            Poll::Ready(None) => (*read, served.is_waiting) = (None, true),
+            Poll::Pending => served.is_waiting = true,
+        }
+    }
+
+    /// Returns whether it stopped at a block that can't be read.
+    fn serve_blocks(
+        &mut self,
+        bytes: usize,
+        store: &mut dyn Blocks,
+        served: &mut Served,
+        send: Tell<'_>,
+    ) -> bool {
+        let mut has_read_ahead = false;
+        while served.block_bytes < bytes
+            && let Some(&(block, ref read)) = self.blocks.front()
+        {
+            let length = self.layout.proven_len(block);
+            let range = self.offset..length.min(self.offset + bytes - served.block_bytes);
+            let piece = match read.as_ref().map(Read::poll) {
+                None => store.cached_piece(&self.layout, block, range.clone()),
+                Some(_) if !has_read_ahead => None,
+                Some(Poll::Ready(Some(proven))) => Some(&proven.bytes()[range.clone()]),
+                Some(Poll::Ready(None)) => {
+                    send(ToConsole::Own(Notice::Unavailable(block)));
+                    self.blocks.pop_front();
+                    self.offset = 0;
+                    return true;
+                }
+                Some(Poll::Pending) => {
+                    served.is_waiting = true;
+                    break;
+                }
+            };
+            let Some(piece) = piece else {
+                self.start_reads(bytes + self.recent.0 as usize, store);
+                has_read_ahead = true;
+                continue;
+            };
+            send(ToConsole::Block { block, offset: range.start as u32, bytes: piece });
+            served.block_bytes += range.len();
+            self.offset = range.end % length;
+            if self.offset == 0 {
+                self.blocks.pop_front();
+            }
+        }
+        false
+    }
+
+    /// Starts to read the first block, and those others of the next `bytes` that are not in memory.
+    fn start_reads(&mut self, bytes: usize, store: &mut dyn Blocks) {
+        let count = (self.offset + bytes).div_ceil(self.layout.block_size());
+        for (place, (block, read)) in self.blocks.iter_mut().enumerate().take(count) {
+            if read.is_none()
+                && (place == 0 || store.cached_piece(&self.layout, *block, 0..1).is_none())
+            {
+                *read = Some(store.read_block(&self.layout, *block));
+            }
+        }
+    }
+}

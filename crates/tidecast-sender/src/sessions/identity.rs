@@ -1,0 +1,79 @@
+//! Who a console is and which title it wants, by its token. A connection has one title, so a
+//! token's limit on titles is checked when it is shown, and then covers every key and every block.
+
+use std::time::Duration;
+
+use tidecast_wire::catalogue::Catalogue;
+use tidecast_wire::ids::{ConsoleId, Name};
+use tidecast_wire::message::Notice;
+use tidecast_wire::pacer::Pacer;
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::token::{Claims, Fingerprint};
+
+use super::connections::Connections;
+use crate::base::moment::Moment;
+use crate::base::tuning::RENEWAL_COST;
+
+/// A console is warned this many seconds before its token expires.
+const WARNING_SECONDS: u64 = 60;
+
+pub(super) struct Identity {
+    pub console: ConsoleId,
+    pub name: Name,
+    key: Fingerprint,
+    expires: u64,
+    is_warned: bool,
+    renewals: Pacer,
+}
+
+impl Identity {
+    /// Checks a hello's token.
+    pub fn accept(
+        (token, name): (&str, Name),
+        catalogue: &Catalogue,
+        connections: &dyn Connections,
+    ) -> Result<Self, Refusal> {
+        let claims = connections.verify(token, catalogue).ok_or(Refusal::BadToken)?;
+        claims.check_time(connections.wall_clock())?;
+        claims.check_title(&name)?;
+        let Claims { console, key, expires, .. } = claims;
+        Ok(Self { console, name, key, expires, is_warned: false, renewals: Pacer::default() })
+    }
+
+    /// Replaces its token. A console that shows another identity, or too many tokens, is refused,
+    /// and connects again with its latest.
+    pub fn renew(
+        &mut self,
+        token: &str,
+        Moment { now, catalogue, .. }: Moment<'_>,
+        connections: &dyn Connections,
+    ) -> Result<(), Refusal> {
+        if !self.renewals.try_spend(now, RENEWAL_COST.0, RENEWAL_COST.1) {
+            return Err(Refusal::Overloaded);
+        }
+        let renewed = Self::accept((token, self.name.clone()), catalogue, connections)?;
+        if renewed.console != self.console {
+            return Err(Refusal::BadToken);
+        }
+        *self = Self { renewals: self.renewals, ..renewed };
+        Ok(())
+    }
+
+    /// Whether its token is still good, at this many seconds since 1970.
+    pub fn check(&self, catalogue: &Catalogue, wall_clock: u64) -> Result<(), Refusal> {
+        if catalogue.token_keys.as_ref().is_some_and(|keys| !keys.contains_key(&self.key)) {
+            Err(Refusal::BadToken)
+        } else if wall_clock >= self.expires {
+            Err(Refusal::TokenExpired)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The warning of its token's expiry, once, when that is due.
+    pub fn take_warning(&mut self, wall_clock: u64) -> Option<Notice> {
+        let left = self.expires.saturating_sub(wall_clock);
+        (left <= WARNING_SECONDS && !std::mem::replace(&mut self.is_warned, true))
+            .then(|| Notice::TokenExpiring(Duration::from_secs(left)))
+    }
+}

@@ -1,0 +1,81 @@
+//! The messages that describe a title's channels and give their keys.
+
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tidecast_wire::catalogue::{Epoch, LayerIndex, MAX_CHANNELS, Title};
+use tidecast_wire::frame::{self, Frame};
+use tidecast_wire::ids::{ChannelId, ChannelIndex};
+use tidecast_wire::keys::CHANNEL_SUITE;
+use tidecast_wire::message::{CALM_REPORTS, Notice, ToConsole};
+use tidecast_wire::tesla::{Anchor, DISCLOSURE_LAG, INTERVAL};
+
+use super::connections::Tell;
+use crate::base::lock::lock;
+use crate::base::tuning::OVERDUE;
+use crate::channels::channel_map::ChannelMap;
+
+/// More epochs than are ever handed out at once.
+const EPOCHS: usize = 4;
+
+/// A channel's latest anchors, with their sequence numbers.
+type Anchors = [Option<(u64, Anchor)>; EPOCHS];
+
+/// One session table's sessions of a title share it.
+pub(super) struct Keyring {
+    channel_map: ChannelMap,
+    /// An anchor takes 200 hashes to make.
+    anchors: Mutex<[Anchors; MAX_CHANNELS]>,
+}
+
+impl Keyring {
+    pub fn new(title: &Arc<Title>) -> Self {
+        Self { channel_map: ChannelMap::new(title), anchors: Mutex::default() }
+    }
+
+    pub fn title(&self) -> &Title {
+        &self.channel_map.title
+    }
+
+    pub fn channel_id(&self, channel: ChannelIndex) -> ChannelId {
+        self.channel_map.descriptor(channel).channel_id()
+    }
+
+    pub fn announce(&self, channel: ChannelIndex, sources: &[IpAddr], tell: Tell<'_>) {
+        let (descriptor, Title { plan, layout, .. }) =
+            (self.channel_map.descriptor(channel), self.title());
+        let id = descriptor.channel_id();
+        tell(ToConsole::Draft(Frame::Announce(frame::Announce {
+            channel: id,
+            source: sources[0],
+            group: self.channel_map.group(channel, sources[0]),
+            cipher_suite: CHANNEL_SUITE.tls_number(),
+            header_secret: descriptor.header_secret(),
+            max_rate_kibps: plan.prefix_bps(layout, plan.layers.len() as LayerIndex).div_ceil(1024),
+            max_authentication_delay: INTERVAL * (DISCLOSURE_LAG as u32 + 1),
+            // Acknowledgements ride with reports, and only time brings one forward.
+            max_ack_delay: Duration::mul_f32(CALM_REPORTS, OVERDUE.0),
+            ack_eliciting_threshold: u32::MAX.into(),
+            reordering_threshold: 0,
+        })));
+        tell(ToConsole::Own(Notice::Announced { id, channel, standbys: sources[1..].into() }));
+    }
+
+    /// Every key that leaves an edge leaves here.
+    pub fn send_key(&self, channel: ChannelIndex, epoch: &Epoch, tell: Tell<'_>) {
+        let (descriptor, sequence) = (self.channel_map.descriptor(channel), epoch.sequence);
+        let anchor = {
+            let kept = &mut lock(&self.anchors)[usize::from(channel)][sequence as usize % EPOCHS];
+            kept.take_if(|(of, _)| *of != sequence);
+            kept.get_or_insert_with(|| (sequence, descriptor.anchor(sequence))).1
+        };
+        tell(ToConsole::Own(Notice::Anchor { channel, sequence, anchor }));
+        tell(ToConsole::Draft(Frame::Key(frame::Key {
+            channel: descriptor.channel_id(),
+            sequence,
+            from_packet_number: 0,
+            secret: descriptor.secret(epoch),
+        })));
+    }
+}

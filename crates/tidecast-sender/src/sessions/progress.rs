@@ -1,0 +1,84 @@
+//! What a console's reports say of its download.
+
+use std::time::Duration;
+
+use tidecast_wire::catalogue::LayerIndex;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::message::{Measurements, PROMPT_REPORTS};
+use tidecast_wire::time::Time;
+
+use crate::links::Reception;
+
+/// A move can cost half a second, so a download with less than this to go stays where it is.
+const WORTH_MOVING: Duration = Duration::from_secs(60);
+
+pub(super) struct Progress {
+    /// The latest report, and when it came or the console did.
+    latest: Option<Measurements>,
+    at: Time,
+    pub reception: Reception,
+}
+
+impl Progress {
+    pub fn new(now: Time) -> Self {
+        Self { latest: None, at: now, reception: Reception::Unknown }
+    }
+
+    /// Takes in a report of a console that has had layers of `open_bps` open to it. Returns the bytes
+    /// that channels have brought since the last.
+    pub fn report(&mut self, now: Time, new: Measurements, layout: &Layout, open_bps: u64) -> u64 {
+        let elapsed = now - std::mem::replace(&mut self.at, now);
+        // Totals that go back to an earlier connection were counted there.
+        let is_first_stay = Duration::from_millis(new.elapsed_ms) < elapsed + PROMPT_REPORTS;
+        let Some(old) = self.latest.replace(new).or(is_first_stay.then(Measurements::default))
+        else {
+            return 0;
+        };
+        let packets = new.channel_packets.saturating_sub(old.channel_packets);
+        let by_channels = packets.saturating_mul(layout.symbol_size() as u64);
+        let by_unicast = new.unicast_bytes.saturating_sub(old.unicast_bytes);
+        // A console that takes only its first or last few blocks by unicast has no fault.
+        let relies_on_unicast = by_unicast > by_channels.max(layout.block_size() as u64)
+            && (new.channel_bps > 0
+                || new.unicast_bytes / layout.symbol_size() as u64 > new.channel_packets);
+        self.reception = match by_channels {
+            _ if relies_on_unicast && open_bps > 0 => Reception::Unreached,
+            0 => Reception::Unknown,
+            _ if new.channel_bps < new.line_bps.min(open_bps) / 2 => Reception::Slowed,
+            _ => Reception::Channels,
+        };
+        // A false report can only flatter this figure.
+        by_channels.min(layout.length())
+    }
+
+    /// How many of a channel's first layers it would use.
+    pub fn layers(&self) -> LayerIndex {
+        self.latest.map_or(LayerIndex::MAX, |latest| latest.layers)
+    }
+
+    /// What it takes its line to carry, if it has said.
+    pub fn line_bps(&self) -> Option<u64> {
+        self.latest.map(|latest| latest.line_bps.max(latest.channel_bps)).filter(|bps| *bps > 0)
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.latest.is_some_and(|latest| latest.silent)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.latest.is_some_and(|latest| latest.missing_blocks == 0)
+    }
+
+    /// Whether enough of the download is left to pay for a move to another edge.
+    pub fn is_worth_moving(&self, layout: &Layout) -> bool {
+        self.latest.is_some_and(|latest| {
+            let bits = 8.0 * f64::from(latest.missing_blocks) * layout.block_size() as f64;
+            bits > WORTH_MOVING.as_secs_f64() * latest.line_bps as f64 && latest.line_bps > 0
+        })
+    }
+
+    /// The latest report, and when it came.
+    pub fn latest(&self) -> (Measurements, Time) {
+        (self.latest.unwrap_or_default(), self.at)
+    }
+}

@@ -1,0 +1,428 @@
+//! One admitted console: its requests, and the limits on them.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_wire::catalogue::{EPOCH_LENGTH, Stack};
+use tidecast_wire::frame::Frame;
+use tidecast_wire::ids::{BlockIndex, ChannelIndex};
+use tidecast_wire::message::{
+    ChannelStatus, Measurements, Message, Notice, Offer, Request, TOO_LONG, ToConsole, ToEdge,
+};
+use tidecast_wire::pacer::Pacer;
+use tidecast_wire::prefetch::prefetch;
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
+
+use super::admission::{edges, released, standing};
+use super::connections::{Connections, SessionId, Tell};
+use super::fetches::{Fetches, wire_bits};
+use super::grants::Grants;
+use super::identity::Identity;
+use super::keyring::Keyring;
+use super::progress::Progress;
+use super::silence::Contact;
+use crate::base::blocks::Blocks;
+use crate::base::moment::Moment;
+use crate::base::places::Place;
+use crate::base::tuning::{
+    BURST, BUSY_RETRY, JOIN_COST, JOIN_RETRY, MESSAGE_COST, PATIENCE, RECHECK, STATUS_INTERVAL,
+    UNASKED_KEY_LEAD,
+};
+use crate::channels::Urgency;
+use crate::channels::shared::{FleetView, SharedState};
+use crate::links::{Attachment, Class, Needs, Opening};
+
+pub(super) struct Session {
+    pub identity: Identity,
+    /// The release time that is known to have come.
+    release_at: Option<u64>,
+    place: Arc<Place>,
+    address: IpAddr,
+    /// The addresses and groups by which it is served.
+    stack: Stack,
+    pub grants: Grants,
+    fetches: Fetches,
+    progress: Progress,
+    attachment: Attachment,
+    turn: Turn,
+    pub contact: Contact,
+    /// What its last channel status said, and when.
+    told: (Opening, bool, Time),
+    /// When it was invited to another edge.
+    invited: Option<Time>,
+    joins: Pacer,
+    messages: Pacer,
+}
+
+/// A session's next turn of unicast.
+#[derive(Default)]
+struct Turn {
+    /// The bytes that its links have been booked for.
+    bytes: usize,
+    /// How many of the bits that its connection sends have been booked.
+    paid_bits: u64,
+    /// When it was last served, or began to wait.
+    since: Time,
+}
+
+/// What a session acts on, besides its own state.
+#[derive(Clone, Copy)]
+pub(super) struct Context<'a> {
+    pub moment: Moment<'a>,
+    pub shared: &'a SharedState,
+    pub fleet_view: &'a FleetView,
+}
+
+/// Tells a console that has waited too long when to ask again.
+pub(super) fn answer_complaint(waited: Duration, shared: &SharedState, tell: Tell<'_>) {
+    if waited >= TOO_LONG {
+        shared.stats.count_refusal(Refusal::Busy);
+        let (reason, retry_after) =
+            (Refusal::Busy, (waited / 3).clamp(*BUSY_RETRY.start(), *BUSY_RETRY.end()));
+        tell(ToConsole::Own(Notice::Refused { reason, retry_after, edges: Vec::new() }));
+    }
+}
+
+impl Session {
+    /// Begins a session, and offers the title.
+    pub fn new(
+        (identity, place, address): (Identity, Arc<Place>, IpAddr),
+        keyring: Arc<Keyring>,
+        context: Context<'_>,
+        tell: Tell<'_>,
+    ) -> Self {
+        let Context { moment, shared, fleet_view } = context;
+        let (title, links, now) = (keyring.title(), fleet_view.links.clone(), moment.now);
+        shared.demand().title(title).receivers += 1;
+        let (stack, progress) = (moment.catalogue.stack_of(address), Progress::new(now));
+        let needs = Needs { layers: progress.layers(), ..Needs::default() };
+        let lines = fleet_view.links.map.description();
+        let mut session = Self {
+            identity,
+            release_at: None,
+            place,
+            address,
+            stack,
+            fetches: Fetches::new(title.layout, lines.slowest_line_bps),
+            progress,
+            attachment: Attachment::new(now, links, (address, stack), title, needs),
+            grants: Grants::new(keyring),
+            turn: Turn::default(),
+            contact: Contact::new(now),
+            told: Default::default(),
+            invited: None,
+            joins: Pacer::default(),
+            messages: Pacer::default(),
+        };
+        let channel_status = session.channel_status(moment);
+        tell(ToConsole::Own(Notice::Offer(Box::new(Offer {
+            layout: session.grants.title().layout,
+            plan: session.grants.title().plan.clone(),
+            slowest_line_bps: lines.slowest_line_bps,
+            fastest_line_bps: lines.fastest_line_bps,
+            edges: edges(moment, address),
+            now: channel_status.at,
+            channel_status,
+        }))));
+        session
+    }
+
+    /// Gives back all that the console counted for, and logs how its download ended here.
+    pub fn depart(mut self, shared: &SharedState, refusal: Option<Refusal>) {
+        self.log_outcome(refusal);
+        self.grants.abandon(shared);
+        shared.demand().title(self.grants.title()).receivers -= 1;
+        shared.places.give_back(self.identity.console, &self.place, &shared.stats.connections);
+    }
+
+    /// Starts to load what it keeps elsewhere in memory.
+    pub fn prefetch_parts(&self) {
+        prefetch(self.identity.name.as_str());
+        prefetch(&*self.place);
+        self.grants.prefetch();
+        self.attachment.prefetch();
+    }
+
+    /// Whether the console may still be served on this connection. Check this before anything that
+    /// can send a key.
+    pub fn standing(&mut self, context: Context<'_>, wall_clock: u64) -> Result<(), Refusal> {
+        let title = standing(context.moment, context.fleet_view, &self.identity)?;
+        self.identity.check(context.moment.catalogue, wall_clock)?;
+        if title.release_at != self.release_at {
+            released(title, wall_clock)?;
+            self.release_at = title.release_at;
+        }
+        if self.place.is_lost() { Err(Refusal::Superseded) } else { Ok(()) }
+    }
+
+    pub fn hear(
+        &mut self,
+        message: ToEdge<'_>,
+        context: Context<'_>,
+        tell: Tell<'_>,
+    ) -> Result<(), Refusal> {
+        let Context { moment: moment @ Moment { now, .. }, shared, fleet_view } = context;
+        self.contact.heard = now;
+        if !self.messages.try_spend(now, MESSAGE_COST.0, MESSAGE_COST.1) {
+            return Err(Refusal::Misbehaved);
+        }
+        if self.fetches.is_empty() {
+            self.turn.since = now;
+        }
+        match message {
+            Message::Draft(Frame::State(state)) => self.grants.note_state(&state, shared),
+            Message::Draft(Frame::Limits(limits)) => self.grants.note_limits(&limits),
+            Message::Draft(Frame::Ack(ack)) => self.grants.note_heard(now, ack.channel, shared),
+            Message::Own(Request::Join(channel)) => self.join(channel, context, tell)?,
+            Message::Own(Request::HasKeys(last)) => {
+                self.grants.note_confirmed(last, moment, shared)
+            }
+            Message::Own(Request::Report(measured)) => self.report(measured, context, tell),
+            Message::Own(Request::ReportInterval(interval)) => {
+                self.contact.expect_reports(interval)
+            }
+            Message::Own(Request::Hashes { from }) => self.fetches.push_hashes(from),
+            Message::Own(Request::Fetch(blocks)) => self.fetch(blocks, tell)?,
+            Message::Own(Request::Allow(bps)) => self
+                .fetches
+                .allow(now, bps.min(fleet_view.links.map.description().fastest_line_bps)),
+            Message::Own(Request::CancelFetches) => self.fetches.cancel(),
+            // A console that is stalled may need the block that no edge has.
+            Message::Own(Request::Stalled(_))
+                if shared.stats.faults.is_lost(&self.identity.name) =>
+            {
+                return Err(Refusal::Lost);
+            }
+            Message::Own(Request::Stalled(waited)) => answer_complaint(waited, shared, tell),
+            _ => return Err(Refusal::Misbehaved),
+        }
+        self.follow_links(context, tell);
+        Ok(())
+    }
+
+    /// Sends the console whatever has come due unasked. `turn` is its place among all, from 0 to 1.
+    pub fn review(&mut self, (address, turn): (IpAddr, f32), context: Context<'_>, tell: Tell<'_>) {
+        let Context { moment, shared, fleet_view } = context;
+        if !Arc::ptr_eq(&fleet_view.links, self.attachment.table()) || address != self.address {
+            let (links, title) = (fleet_view.links.clone(), self.grants.title());
+            self.attachment =
+                Attachment::new(moment.now, links, (address, self.stack), title, self.needs());
+            (self.address, self.turn.bytes) = (address, 0);
+        }
+        self.follow_links(context, tell);
+        self.grants.count_lateness(moment, shared);
+        let (latest, earliest) = UNASKED_KEY_LEAD.into_inner();
+        self.rotate(latest + (earliest - latest).mul_f32(turn), context, tell);
+        self.follow_sources(fleet_view, Urgency::Soon, tell);
+    }
+
+    /// Tells the console of changes in its channels' sources that are this urgent at least.
+    pub fn follow_sources(&mut self, fleet_view: &FleetView, least: Urgency, tell: Tell<'_>) {
+        if let Some(sources) = fleet_view.sources.get(&self.grants.title().number) {
+            self.grants.follow_sources((sources, self.stack), least, tell);
+        }
+    }
+
+    /// When its own rate allows its next turn of unicast, if it has fetches waiting.
+    pub fn due(&self) -> Option<Time> {
+        (!self.fetches.is_empty()).then(|| self.fetches.due())
+    }
+
+    /// Books a turn of unicast, and takes it if it has come. Returns when to call again at the soonest.
+    pub fn serve(
+        &mut self,
+        (now, session_id): (Time, SessionId),
+        shared: &SharedState,
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) -> Time {
+        // The longer that a stream has been full or a read has taken, the longer it is likely to.
+        let later = now + ((now - self.turn.since) / 4).clamp(*RECHECK.start(), *RECHECK.end());
+        if self.fetches.is_empty() || !connections.has_room(session_id) {
+            return later;
+        }
+        if self.turn.bytes == 0 {
+            self.book(now, shared, connections.sent_bits(session_id));
+        }
+        let turn = self.attachment.turn(now, &shared.port);
+        if turn > now {
+            self.turn.since = turn;
+            return turn;
+        }
+        connections.expect_data(session_id, self.turn.bytes);
+        let send: Tell<'_> = &mut |data| connections.send_data(session_id, &data);
+        let served = self.fetches.serve(now, self.turn.bytes, blocks, send);
+        let bytes = served.hash_bytes + served.block_bytes;
+        shared.stats.unicast_bytes.add(bytes as u64);
+        shared.stats.delivered_bytes.add(bytes as u64);
+        if self.grants.is_member() {
+            shared.stats.unicast_repair_bytes.add(served.block_bytes as u64);
+        }
+        if self.fetches.is_empty() {
+            self.attachment.update(now, self.needs());
+        }
+        self.turn.bytes = if served.is_waiting { self.turn.bytes.saturating_sub(bytes) } else { 0 };
+        if served.is_waiting && bytes == 0 {
+            return later;
+        }
+        self.turn.since = now;
+        now
+    }
+
+    /// What the connection has sent beyond its bookings is mostly repeats, and is booked with the
+    /// next turn.
+    fn book(&mut self, now: Time, shared: &SharedState, sent_bits: u64) {
+        self.turn.bytes = self.fetches.quantum(self.attachment.fair_rate_bps());
+        let bits = wire_bits(self.turn.bytes);
+        let unpaid_bits = sent_bits.saturating_sub(self.turn.paid_bits);
+        self.turn.paid_bits += bits + unpaid_bits;
+        self.attachment.book(now, &shared.port, self.fetches.class(), bits + unpaid_bits.min(bits));
+    }
+
+    fn fetch(&mut self, blocks: Vec<BlockIndex>, tell: Tell<'_>) -> Result<(), Refusal> {
+        for block in blocks {
+            if block >= self.grants.title().layout.blocks() {
+                return Err(Refusal::Misbehaved);
+            } else if !self.fetches.push(block) {
+                tell(ToConsole::Own(Notice::Unavailable(block)));
+            }
+        }
+        Ok(())
+    }
+
+    fn join(
+        &mut self,
+        channel: ChannelIndex,
+        Context { moment, shared, fleet_view }: Context<'_>,
+        tell: Tell<'_>,
+    ) -> Result<(), Refusal> {
+        let title = self.grants.title();
+        if usize::from(channel) >= title.plan.channels.len() {
+            return Err(Refusal::Misbehaved);
+        }
+        let is_open = self.attachment.opening()[usize::from(channel)] > 0;
+        let granted = is_open
+            && self.joins.try_spend(moment.now, JOIN_COST, BURST)
+            && fleet_view.sources.get(&title.number).is_some_and(|sources| {
+                self.grants.grant((channel, sources.of(channel, self.stack)), moment, shared, tell)
+            });
+        if !granted {
+            shared.stats.joins_refused.add(1);
+            if !is_open {
+                self.send_channel_status(moment, tell);
+            }
+            let retry_after = if is_open { JOIN_RETRY } else { Duration::ZERO };
+            tell(ToConsole::Own(Notice::JoinRefused { channel, retry_after }));
+        }
+        Ok(())
+    }
+
+    fn report(&mut self, measured: Measurements, context: Context<'_>, tell: Tell<'_>) {
+        let Context { moment, shared, fleet_view } = context;
+        let (layout, open_bps) = (self.grants.title().layout, self.attachment.open_bps());
+        shared.stats.reports.add(1);
+        shared
+            .stats
+            .delivered_bytes
+            .add(self.progress.report(moment.now, measured, &layout, open_bps));
+        if measured.silent {
+            self.grants.note_silence(moment.now, shared);
+        }
+        if !self.progress.is_complete() {
+            self.rotate(Duration::MAX, context, tell);
+        }
+        if self.invited.is_none()
+            && self.progress.is_worth_moving(&layout)
+            && let Some(home) = self.attachment.better_edge(&fleet_view.loads)
+            && let Some(address) = moment.catalogue.edges_on(self.stack).get(&home)
+        {
+            self.invited = Some(moment.now);
+            shared.stats.invitations.add(1);
+            tell(ToConsole::Own(Notice::HomeEdge(*address)));
+        }
+    }
+
+    /// Sends the keys of the epochs that start within `lead`, with what can share their packet.
+    fn rotate(&mut self, lead: Duration, context: Context<'_>, tell: Tell<'_>) {
+        if self.grants.rotate(context.moment, lead, tell) {
+            self.follow_sources(context.fleet_view, Urgency::WithNextKey, tell);
+            self.send_channel_status(context.moment, tell);
+        }
+    }
+
+    fn needs(&self) -> Needs {
+        let lines = self.attachment.table().map.description();
+        let line_bps = self.progress.line_bps().unwrap_or(lines.fastest_line_bps);
+        let line_bps = line_bps.clamp(lines.slowest_line_bps, lines.fastest_line_bps);
+        let is_fetching = !self.fetches.is_empty();
+        Needs {
+            layers: self.progress.layers(),
+            channels: self.grants.channels(),
+            line_bps,
+            // A console on unicast may allow any rate, and leave the rest to congestion control.
+            demand_bps: if is_fetching { self.fetches.rate_bps().min(2 * line_bps) } else { 0 },
+            relies_on_unicast: is_fetching
+                && self.fetches.class() == Class::Bulk
+                && (!self.grants.is_member() || self.progress.is_silent()),
+            reception: self.progress.reception,
+        }
+    }
+
+    /// Brings its links up to date, and tells the console of any change that it would act on. The
+    /// rest can wait for its next keys.
+    fn follow_links(&mut self, Context { moment, shared, .. }: Context<'_>, tell: Tell<'_>) {
+        self.attachment.update(moment.now, self.needs());
+        let (layers, opening) = (self.progress.layers(), self.attachment.opening());
+        self.grants.allow(layers, opening, shared);
+        let (told, told_spare, then) = self.told;
+        let usable = |opening: Opening| opening.map(|open| open.min(layers.max(1)));
+        let wait = match (opening, self.attachment.has_spare_unicast()) {
+            _ if usable(opening) != usable(told) => STATUS_INTERVAL,
+            news if news != (told, told_spare) => EPOCH_LENGTH,
+            _ => return,
+        };
+        if moment.now - then >= wait {
+            self.send_channel_status(moment, tell);
+        }
+    }
+
+    fn send_channel_status(&mut self, moment: Moment<'_>, tell: Tell<'_>) {
+        tell(ToConsole::Own(Notice::ChannelStatus(self.channel_status(moment))));
+    }
+
+    fn channel_status(&mut self, moment: Moment<'_>) -> ChannelStatus {
+        let (opening, spare_unicast) =
+            (self.attachment.opening(), self.attachment.has_spare_unicast());
+        self.told = (opening, spare_unicast, moment.now);
+        let open_layers = opening[..self.grants.title().plan.channels.len()].to_vec();
+        ChannelStatus { at: moment.fleet_now.unwrap_or_default(), open_layers, spare_unicast }
+    }
+
+    fn log_outcome(&self, refusal: Option<Refusal>) {
+        let ((measured, reported), completed) =
+            (self.progress.latest(), self.progress.is_complete());
+        let outcome = match refusal {
+            _ if completed => "completed",
+            Some(_) => "refused",
+            // It has moved, and its download goes on.
+            None if self.invited.is_some_and(|at| reported - at < PATIENCE) => return,
+            None => "disconnected",
+        };
+        self.attachment.count_outcome(completed);
+        let symbol_size = self.grants.title().layout.symbol_size() as u64;
+        tracing::info!(
+            outcome,
+            reason = refusal.filter(|_| !completed).map(|reason| reason.to_string()),
+            console = self.identity.console.as_str(),
+            address = %self.address,
+            title = self.identity.name.as_str(),
+            link = self.attachment.link_name().as_str(),
+            seconds = measured.elapsed_ms as f64 / 1000.0,
+            multicast_bytes = measured.channel_packets.saturating_mul(symbol_size),
+            unicast_bytes = measured.unicast_bytes,
+            "a download ended"
+        );
+    }
+}

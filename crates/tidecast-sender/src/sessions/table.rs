@@ -1,0 +1,422 @@
+//! Serves a share of an edge's consoles: admits or refuses them, and takes them in turn.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv6Addr};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tidecast_quic::Availability;
+use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge};
+use tidecast_wire::prefetch::prefetch;
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
+
+use super::admission::{edges, in_service, released, standing};
+use super::connections::{Connections, SessionId, Tell};
+use super::identity::Identity;
+use super::keyring::Keyring;
+use super::session::{Context, Session, answer_complaint};
+use super::silence::{Silence, Verdict, hold_off};
+use super::strain::Strain;
+use super::turns::Turns;
+use crate::base::blocks::Blocks;
+use crate::base::moment::Moment;
+use crate::base::tuning::{HELLO_PATIENCE, HOLD, SWAMPED_TURN};
+use crate::channels::Urgency;
+use crate::channels::shared::{FleetView, SharedState};
+
+/// Every console is looked at this often, a few of them at each tick.
+const SWEEP: Duration = Duration::from_millis(500);
+/// The time between ticks. After a handover, members that are not joined for the new sender are
+/// told within the longer.
+const TICK: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_millis(100);
+/// Turns of unicast in one call, so that a busy session table still hears its consoles.
+const TURNS_AT_ONCE: usize = 128;
+
+/// The consoles of one thread.
+pub struct SessionTable {
+    shared: Arc<SharedState>,
+    fleet_view: Arc<FleetView>,
+    entries: Vec<Option<Entry>>,
+    /// By title number.
+    keyrings: BTreeMap<u32, Arc<Keyring>>,
+    turns: Turns,
+    sweep_from: SessionId,
+    last_sweep: Time,
+    /// The last handover that it knows of, and how many consoles it has yet to check since.
+    handover: (u64, usize),
+    silence: Silence,
+    strain: Strain,
+    /// When the next turn of unicast may be, while it is swamped.
+    swamped_turn: Time,
+    rng: SmallRng,
+}
+
+enum Entry {
+    /// Not admitted, or no longer, and closed at this time.
+    Unadmitted {
+        until: Time,
+        refused: bool,
+    },
+    Admitted(Box<Session>),
+}
+
+impl SessionTable {
+    /// An empty session table. The seed only spreads retry times.
+    pub fn new(shared: Arc<SharedState>, seed: u64) -> Self {
+        Self {
+            fleet_view: shared.fleet_view(),
+            shared,
+            entries: Vec::new(),
+            keyrings: BTreeMap::new(),
+            turns: Turns::default(),
+            sweep_from: 0,
+            last_sweep: Time::default(),
+            handover: (0, 0),
+            silence: Silence::default(),
+            strain: Strain::None,
+            swamped_turn: Time::default(),
+            rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    /// Says how short of CPU this session table's thread is.
+    pub fn set_strain(&mut self, strain: Strain) {
+        self.strain = strain;
+    }
+
+    /// Notes that a console sent something that the thread had no time for. It is told to hold off.
+    pub fn note_flood(&mut self, session_id: SessionId) {
+        if let Some(Some(Entry::Admitted(session))) = self.entries.get_mut(session_id) {
+            session.contact.sent_in_flood = true;
+        }
+    }
+
+    /// How it would receive a console at this address.
+    pub fn availability(&self, now: Time, address: IpAddr) -> Availability {
+        let has_room = self.fleet_view.links.has_room_for_handshake(now, address.to_canonical());
+        if self.is_full() || !has_room {
+            Availability::Full(Duration::ZERO)
+        } else if self.silence.is_total_outage(now) {
+            Availability::Congested
+        } else {
+            Availability::Open
+        }
+    }
+
+    /// Whether its thread is out of CPU.
+    pub fn is_strained(&self) -> bool {
+        self.strain != Strain::None
+    }
+
+    /// Whether a new console would be refused for want of room.
+    pub fn is_full(&self) -> bool {
+        self.is_strained() || self.shared.stats.connections.get() >= self.shared.limits.connections
+    }
+
+    /// Whether the links to an address have room for a handshake. If so, it is charged to them.
+    pub fn afford_handshake(&self, now: Time, address: IpAddr) -> bool {
+        let (links, address) = (&self.fleet_view.links, address.to_canonical());
+        let has_room = links.has_room_for_handshake(now, address);
+        if has_room {
+            links.charge_handshake(now, address);
+        }
+        has_room
+    }
+
+    /// Notes a new connection.
+    pub fn connect(&mut self, now: Time, session_id: SessionId) {
+        self.disconnect(session_id);
+        if self.entries.len() <= session_id {
+            self.entries.resize_with(session_id + 1, || None);
+        }
+        self.entries[session_id] =
+            Some(Entry::Unadmitted { until: now + HELLO_PATIENCE, refused: false });
+    }
+
+    /// Forgets a connection.
+    pub fn disconnect(&mut self, session_id: SessionId) {
+        self.remove(session_id, None);
+    }
+
+    /// Starts to load a session that is about to get a message.
+    pub fn prefetch(&self, session_id: SessionId) {
+        if let Some(Some(Entry::Admitted(session))) = self.entries.get(session_id) {
+            prefetch(&**session);
+        }
+    }
+
+    /// Takes in a console's message.
+    pub fn hear(
+        &mut self,
+        moment: Moment<'_>,
+        session_id: SessionId,
+        message: ToEdge<'_>,
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) {
+        if self.strain == Strain::Swamped {
+            self.note_flood(session_id);
+        }
+        let context = Context { moment, shared: &self.shared, fleet_view: &self.fleet_view };
+        let outcome = match (self.entries.get_mut(session_id).and_then(Option::as_mut), message) {
+            (None | Some(Entry::Unadmitted { refused: true, .. }), _) => return,
+            (Some(Entry::Unadmitted { .. }), Message::Own(Request::Hello { token, name })) => {
+                self.fleet_view = self.shared.fleet_view();
+                // An edge that is alone has only its own wall clock, so it passes no final judgement.
+                in_service(moment, &self.fleet_view)
+                    .and_then(|()| Identity::accept((&token, name), moment.catalogue, connections))
+                    .and_then(|who| self.admit(moment, (session_id, who), blocks, connections))
+            }
+            // A complaint overtakes a hello that was lost.
+            (Some(Entry::Unadmitted { .. }), Message::Own(Request::Stalled(waited))) => {
+                let tell: Tell<'_> = &mut |busy| connections.tell(session_id, &busy);
+                return answer_complaint(waited, &self.shared, tell);
+            }
+            (Some(Entry::Unadmitted { .. }), _) => Err(Refusal::Misbehaved),
+            (Some(Entry::Admitted(session)), Message::Own(Request::RenewToken(token))) => {
+                session.identity.renew(&token, moment, connections)
+            }
+            (Some(Entry::Admitted(session)), message) => {
+                session.standing(context, connections.wall_clock()).and_then(|()| {
+                    session
+                        .hear(message, context, &mut |reply| connections.tell(session_id, &reply))
+                })
+            }
+        };
+        match outcome {
+            Ok(()) => self.queue(moment.now, session_id),
+            Err(reason) => self.refuse(moment, session_id, reason, connections),
+        }
+    }
+
+    /// Turns a console away, and closes its connection once it has had time to read why.
+    pub fn refuse(
+        &mut self,
+        moment: Moment<'_>,
+        session_id: SessionId,
+        reason: Refusal,
+        connections: &mut dyn Connections,
+    ) {
+        match self.entries.get_mut(session_id) {
+            None | Some(None | Some(Entry::Unadmitted { refused: true, .. })) => return,
+            Some(Some(Entry::Admitted(session)))
+                if matches!(reason, Refusal::Withdrawn | Refusal::NotReleased) =>
+            {
+                let tell: Tell<'_> = &mut |retire| connections.tell(session_id, &retire);
+                session.grants.retire_all(&self.shared, tell);
+            }
+            _ => {}
+        }
+        self.remove(session_id, Some(reason));
+        self.entries[session_id] =
+            Some(Entry::Unadmitted { until: moment.now + HELLO_PATIENCE, refused: true });
+        self.shared.stats.count_refusal(reason);
+        self.shared.stats.dropped_messages.add((reason == Refusal::Misbehaved).into());
+        let millis = match reason {
+            // Another edge can probably serve at once.
+            Refusal::Draining | Refusal::Filling | Refusal::NoQuorum => 20..300,
+            Refusal::UnknownTitle | Refusal::NotReleased | Refusal::TokenNotYetValid => 500..2500,
+            _ => 2000..6000,
+        };
+        let retry_after = Duration::from_millis(self.rng.random_range(millis));
+        let address = address_of(session_id, connections);
+        let edges = if reason.is_final() { Vec::new() } else { edges(moment, address) };
+        connections
+            .tell(session_id, &ToConsole::Own(Notice::Refused { reason, retry_after, edges }));
+    }
+
+    /// Does what is due, and returns when it next has something to do.
+    pub fn run(
+        &mut self,
+        moment: Moment<'_>,
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) -> Time {
+        let tick = (SWEEP / self.entries.len().max(1) as u32).clamp(*TICK.start(), *TICK.end());
+        if moment.now >= self.last_sweep + tick {
+            self.fleet_view = self.shared.fleet_view();
+            self.shared.port.review(moment.now, self.shared.stats.multicast_bytes.get());
+            self.sweep_sources(moment.now - self.last_sweep, connections);
+            self.sweep(moment, connections);
+        }
+        self.call_silent(moment.now, connections);
+        self.serve_fetches(moment.now, blocks, connections);
+        let next_turn = self.turns.next().map(|turn| turn.max(self.swamped_turn));
+        next_turn.into_iter().chain(self.silence.deadline()).fold(self.last_sweep + tick, Time::min)
+    }
+
+    fn remove(&mut self, session_id: SessionId, refusal: Option<Refusal>) {
+        if let Some(Entry::Admitted(session)) =
+            self.entries.get_mut(session_id).and_then(Option::take)
+        {
+            session.depart(&self.shared, refusal);
+        }
+    }
+
+    fn admit(
+        &mut self,
+        moment: Moment<'_>,
+        (session_id, identity): (SessionId, Identity),
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) -> Result<(), Refusal> {
+        let (shared, fleet_view) = (&*self.shared, &*self.fleet_view);
+        let title = standing(moment, fleet_view, &identity)?;
+        released(title, connections.wall_clock())?;
+        if !fleet_view.sources.contains_key(&title.number) || !blocks.holds(&title.layout) {
+            let is_lost = shared.stats.faults.is_lost(&identity.name);
+            return Err(if is_lost { Refusal::Lost } else { Refusal::Filling });
+        }
+        let room = (&shared.stats.connections, shared.limits.connections);
+        let place = shared.places.take(&identity.console, room).ok_or(Refusal::Overloaded)?;
+        let keyring = self.keyrings.entry(title.number);
+        let keyring = keyring.or_insert_with(|| Keyring::new(title).into()).clone();
+        let session = Session::new(
+            (identity, place, address_of(session_id, connections)),
+            keyring,
+            Context { moment, shared, fleet_view },
+            &mut |offer| connections.tell(session_id, &offer),
+        );
+        self.entries[session_id] = Some(Entry::Admitted(Box::new(session)));
+        Ok(())
+    }
+
+    fn sweep_sources(&mut self, elapsed: Duration, connections: &mut dyn Connections) {
+        let (handover, left) = &mut self.handover;
+        if std::mem::replace(handover, self.fleet_view.handovers) != *handover {
+            *left = self.entries.len();
+        }
+        let share = (self.entries.len() as f64 * elapsed.div_duration_f64(*TICK.end())).ceil();
+        let end = std::mem::replace(left, left.saturating_sub(share as usize));
+        for session_id in *left..end {
+            if let Some(Entry::Admitted(session)) = &mut self.entries[session_id] {
+                let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
+                session.follow_sources(&self.fleet_view, Urgency::AtOnce, tell);
+            }
+        }
+    }
+
+    fn sweep(&mut self, moment: Moment<'_>, connections: &mut dyn Connections) {
+        let elapsed = moment.now - std::mem::replace(&mut self.last_sweep, moment.now);
+        let share = elapsed.div_duration_f64(SWEEP).min(1.0);
+        for _ in 0..(self.entries.len() as f64 * share).ceil() as usize {
+            let session_id = self.sweep_from % self.entries.len();
+            self.sweep_from = session_id + 1;
+            if session_id == 0 {
+                self.silence.end_sweep(moment.now);
+            }
+            // Few sessions are in cache, so those that come next start to load.
+            self.prefetch(session_id + 4);
+            if let Some(Some(Entry::Admitted(session))) = self.entries.get(session_id + 2) {
+                session.prefetch_parts();
+            }
+            self.review_contact(moment.now, session_id, connections);
+            if let Err(reason) = self.review(moment, session_id, connections) {
+                self.refuse(moment, session_id, reason, connections);
+            }
+        }
+    }
+
+    fn review(
+        &mut self,
+        moment: Moment<'_>,
+        session_id: SessionId,
+        connections: &mut dyn Connections,
+    ) -> Result<(), Refusal> {
+        match &mut self.entries[session_id] {
+            Some(Entry::Unadmitted { until, .. }) if *until <= moment.now => {
+                self.disconnect(session_id);
+                connections.close(session_id);
+            }
+            Some(Entry::Admitted(session)) => {
+                let context =
+                    Context { moment, shared: &self.shared, fleet_view: &self.fleet_view };
+                let (address, wall_clock) =
+                    (address_of(session_id, connections), connections.wall_clock());
+                session.standing(context, wall_clock)?;
+                let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
+                if let Some(warning) = session.identity.take_warning(wall_clock) {
+                    tell(ToConsole::Own(warning));
+                }
+                // Multiples of the golden ratio spread evenly, however many there are.
+                let turn = (session_id as f64 * 0.618_033_988_749_895).fract() as f32;
+                session.review((address, turn), context, tell);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn review_contact(
+        &mut self,
+        now: Time,
+        session_id: SessionId,
+        connections: &mut dyn Connections,
+    ) {
+        let Some(Entry::Admitted(session)) = &mut self.entries[session_id] else { return };
+        if session.contact.is_held(now) {
+            // Its few packets may be bare acknowledgements.
+            session.contact.heard = session.contact.heard.max(connections.last_heard(session_id));
+        }
+        match self.silence.review(now, session_id, &mut session.contact) {
+            Verdict::Nothing => {}
+            Verdict::Hold => {
+                connections.expect_silence(session_id, now + HOLD);
+                connections.tell(session_id, &ToConsole::Own(hold_off()));
+            }
+            Verdict::Tell(notice) => connections.tell(session_id, &ToConsole::Own(notice)),
+            Verdict::Close => {
+                self.disconnect(session_id);
+                connections.close(session_id);
+            }
+        }
+    }
+
+    fn call_silent(&mut self, now: Time, connections: &mut dyn Connections) {
+        for session_id in self.silence.take_turns(now, self.entries.len()) {
+            if let Some(Entry::Admitted(session)) = &mut self.entries[session_id]
+                && let Some(notice) = self.silence.call(now, session_id, &mut session.contact)
+            {
+                connections.tell(session_id, &ToConsole::Own(notice));
+            }
+        }
+    }
+
+    /// Gives a console a turn, if it has fetches.
+    fn queue(&mut self, earliest: Time, session_id: SessionId) {
+        if let Some(Entry::Admitted(session)) = &self.entries[session_id]
+            && let Some(due) = session.due()
+        {
+            self.turns.push(session_id, due.max(earliest));
+        }
+    }
+
+    /// Serves consoles in turn as their links allow. A console that wants little is
+    /// never kept waiting for more than a round by those that want much.
+    fn serve_fetches(
+        &mut self,
+        now: Time,
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) {
+        for _ in 0..TURNS_AT_ONCE {
+            let next = (self.swamped_turn <= now).then(|| self.turns.pop(now));
+            let Some(session_id) = next.flatten() else { return };
+            let Some(Entry::Admitted(session)) = &mut self.entries[session_id] else { continue };
+            let again = session.serve((now, session_id), &self.shared, blocks, connections);
+            self.queue(again, session_id);
+            if self.strain == Strain::Swamped && again == now {
+                self.swamped_turn = now + SWAMPED_TURN;
+            }
+        }
+    }
+}
+
+fn address_of(session_id: SessionId, connections: &dyn Connections) -> IpAddr {
+    let address = connections.address(session_id);
+    address.map_or(Ipv6Addr::UNSPECIFIED.into(), |address| address.ip().to_canonical())
+}
