@@ -1,6 +1,7 @@
 //! Accounts for a download's time.
 
-use super::TimeSpent;
+use crate::event::TimeSpent;
+use tidecast_wire::code::ROW_BYTES;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::time::Time;
 
@@ -13,15 +14,11 @@ pub(super) struct Account {
     /// Bits of all packets that have come down the line.
     pub bits: u64,
     pub channel_packets: u64,
-    pub unicast_symbols: u64,
-    pub spare_parity: u64,
-    pub companion_packets: u64,
-    /// Source symbols that their parity rebuilt.
-    pub rebuilt: u64,
     pub lost: u64,
-    /// Bytes, and source symbols, of the blocks proven.
-    pub bare_bytes: u64,
-    pub source_symbols: u64,
+    pub unicast_bytes: u64,
+    /// Bytes that were held when the download began.
+    pub resumed_bytes: u64,
+    pub decoding: f64,
     pub waiting: f64,
     /// Unused time before the line was first full, in between, and since it was last full.
     unused: [f64; 3],
@@ -42,22 +39,28 @@ impl Account {
         }
     }
 
-    pub fn time_spent(&self, layout: &Layout, line_bps: f64) -> TimeSpent {
-        let seconds = |packets: u64| (packets * layout.packet_bits()) as f64 / line_bps;
-        let bare_bytes = 8.0 * self.bare_bytes as f64 / line_bps;
-        let arrived = self.channel_packets + self.unicast_symbols + self.rebuilt;
+    /// Leaves the time until the next review out.
+    pub fn pause(&mut self) {
+        self.last = None;
+    }
+
+    pub fn time_spent(&self, layout: &Layout, received_bytes: u64, line_bps: f64) -> TimeSpent {
+        let seconds = |bytes: f64| 8.0 * bytes / line_bps;
+        let bare_bytes = seconds(received_bytes.saturating_sub(self.resumed_bytes) as f64);
+        let channel_bytes =
+            self.channel_packets as f64 * ROW_BYTES as f64 / layout.columns() as f64;
+        let carried = seconds(channel_bytes + self.unicast_bytes as f64);
+        let lost = self.lost as f64 * layout.packet_bits() as f64 / line_bps;
         TimeSpent {
             waiting: self.waiting,
             bare_bytes,
-            headers: seconds(self.source_symbols) - bare_bytes,
-            parity: seconds(
-                self.spare_parity + self.companion_packets.saturating_sub(self.rebuilt),
-            ),
-            duplicates: seconds(arrived.saturating_sub(self.source_symbols + self.spare_parity)),
-            lost: seconds(self.lost),
+            headers: self.bits as f64 / line_bps - carried,
+            decoding: self.decoding,
+            duplicates: carried - bare_bytes,
+            lost,
             unused_at_start: self.unused[0],
             // A lost packet leaves a gap on the line, which was first counted as unused.
-            unused_in_the_middle: self.unused[1] - seconds(self.lost),
+            unused_in_the_middle: self.unused[1] - lost,
             unused_at_the_end: self.unused[2],
         }
     }

@@ -8,12 +8,17 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tidecast_quic::{Endpoint, Transmit};
 use tidecast_wire::block_set::BlockSet;
+use tidecast_wire::code::{Decoded, Generation, ReceivedRow};
 use tidecast_wire::ids::Name;
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
 
+use crate::blocks::Holdings;
 use crate::connections::Connections;
-use crate::{DownloadState, Event, LineUse, Output, Progress, Settings, TimeSpent, Turn};
+use crate::download::{DownloadState, Settings};
+use crate::event::{Event, Progress, TimeSpent};
+use crate::outbox::Output;
+use crate::policy::{LineUse, Turn};
 
 /// What a [`Client`] downloads, from where, and as whom.
 pub struct Config {
@@ -29,6 +34,8 @@ pub struct Config {
     pub name: Name,
     /// Whether it may join channels.
     pub multicast: bool,
+    /// Whether the application gets [`Output::Hashes`] even if no channel is joined.
+    pub hashes: bool,
     /// Whether the application gets [`Event::Key`], which has channels' secrets.
     pub reveal_channel_keys: bool,
     /// The source of every random choice but TLS's. Outside tests it must be unpredictable.
@@ -54,11 +61,21 @@ pub struct Client {
 impl Client {
     /// A client that starts its first handshake at the first [`Self::handle_timeout`].
     pub fn new(now: Time, config: Config) -> Self {
-        let Config { edges, tls, server_name, token, name, multicast, reveal_channel_keys, seed } =
-            config;
+        let Config {
+            edges,
+            tls,
+            server_name,
+            token,
+            name,
+            multicast,
+            hashes,
+            reveal_channel_keys,
+            seed,
+        } = config;
         let mut rng = StdRng::from_seed(seed);
         let endpoint = Endpoint::console(tls, &server_name, rng.random());
-        let settings = Settings { token, name, multicast, reveal_channel_keys, seed: rng.random() };
+        let settings =
+            Settings { token, name, multicast, hashes, reveal_channel_keys, seed: rng.random() };
         Self {
             download: DownloadState::new(now, settings),
             connections: Connections::new(now, endpoint, &edges, &mut rng),
@@ -77,9 +94,8 @@ impl Client {
     /// Takes in a datagram that was sent to the console's own address. `arrived` is when it came
     /// off the line, which may be well before it was read.
     pub fn handle_unicast(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
-        if !self.download.hear_unicast(arrived, datagram) {
-            self.connections.handle_datagram(arrived, from, datagram);
-        }
+        self.download.count_unicast(datagram);
+        self.connections.handle_datagram(arrived, from, datagram);
     }
 
     /// Takes in a datagram from a joined group, and overwrites it.
@@ -122,10 +138,27 @@ impl Client {
         self.connections.deadline().map_or(self.due, |deadline| deadline.min(self.due))
     }
 
-    /// Answers [`Output::Opened`] with the blocks that the application already holds.
-    pub fn resume(&mut self, have: BlockSet) {
-        self.download.resume(have);
+    /// Answers [`Output::Opened`] with what the application already holds.
+    pub fn resume(&mut self, holdings: Holdings) {
+        self.download.resume(holdings);
         self.due = Time::default();
+    }
+
+    /// Adds blocks that the application has found by itself since then.
+    pub fn have(&mut self, now: Time, blocks: &BlockSet) {
+        self.download.have(now, blocks);
+        self.due = Time::default();
+    }
+
+    /// Answers [`Output::Decode`], once the generation's missing blocks have been stored.
+    pub fn decoded(&mut self, now: Time, generation: Generation, outcome: Decoded) {
+        self.download.decoded(now, generation, outcome);
+        self.due = Time::default();
+    }
+
+    /// Takes back the buffer of an [`Output::Row`], for another row to use.
+    pub fn recycle_row(&mut self, row: ReceivedRow) {
+        self.download.recycle_row(row);
     }
 
     /// Takes back the buffer of an [`Output::Block`], for another block to use.
@@ -155,7 +188,7 @@ impl Client {
 
     /// What other titles on its line have to know.
     pub fn line_use(&self) -> LineUse {
-        self.download.wanted.line_use()
+        self.download.line_use()
     }
 
     /// Ends its connection, as one that waits for its turn needs none. It makes another at the next

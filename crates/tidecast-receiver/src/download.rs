@@ -9,15 +9,17 @@ mod offers;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::edge_fault::{EdgeFault, check_channel_status};
-use super::outbox::{Command, Failure, Outbox, Output};
-use super::reporter::Reporter;
-use super::stall::{STALL, StallTimer};
-use super::token::Token;
-use super::transfer::{Allowed, Transfer};
-use super::wanted::Wanted;
-use super::{Event, Progress, TimeSpent, Wait};
+use crate::blocks::Holdings;
+use crate::edge_fault::{EdgeFault, check_channel_status};
+use crate::event::{Event, Progress, TimeSpent, Wait};
+use crate::outbox::{Command, Failure, Outbox, Output};
+use crate::policy::{LineUse, Wanted};
+use crate::reporter::Reporter;
+use crate::stall::{STALL, StallTimer};
+use crate::token::Token;
+use crate::transfer::{Allowed, Transfer};
 use tidecast_wire::block_set::BlockSet;
+use tidecast_wire::code::{Decoded, Generation, ReceivedRow};
 use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::Name;
 use tidecast_wire::keys::CHANNEL_SUITE;
@@ -27,9 +29,7 @@ use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
-/// Channels, keys and the line are looked over this often.
-const WATCH_INTERVAL: Duration = Duration::from_millis(100);
-/// Waking costs more than the work, so the watch waits this long for a packet to wake the console.
+/// Waking costs more than the work, so it waits this long for a packet to wake it.
 const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 /// A console that has not run for this long was paused, and blames no one for that time.
 const ASLEEP: Duration = Duration::from_millis(1000);
@@ -53,9 +53,11 @@ pub struct Settings {
     pub name: Name,
     /// Whether it may join channels.
     pub multicast: bool,
+    /// Whether it puts out [`Output::Hashes`] even if it joins none.
+    pub hashes: bool,
     /// Whether it puts out [`Event::Key`].
     pub reveal_channel_keys: bool,
-    /// Spreads reports, and marks probes. It must be hard to guess.
+    /// Spreads reports.
     pub seed: u64,
 }
 
@@ -70,6 +72,8 @@ pub struct DownloadState {
     outbox: Outbox,
     /// The first offer, until the application has said what it holds.
     offer: Option<(Time, Box<Offer>)>,
+    /// The layout that the application was told.
+    opened: Option<Layout>,
     transfer: Option<Transfer>,
     /// When the present connection was made, and whether its edge has made an offer.
     connection: Option<(Time, bool)>,
@@ -85,11 +89,10 @@ pub struct DownloadState {
     awake_since: Time,
     /// No wait began before this. A pause puts it off, so the waits before and after add up.
     counted_from: Time,
-    next_watch: Time,
     reporter: Reporter,
     stall: StallTimer,
     /// Until when no fetch is sent, because the whole way to the fleet seems to be down.
-    suspended_until: Option<Time>,
+    suspended_until: Time,
     /// When its edge last said that it is congested, which is no reason to try another.
     congested_at: Time,
     /// What the application was last told of its wait, and when it last had a block or a refusal then.
@@ -112,6 +115,7 @@ impl DownloadState {
             finished: false,
             outbox,
             offer: None,
+            opened: None,
             transfer: None,
             connection: None,
             announce: None,
@@ -122,9 +126,8 @@ impl DownloadState {
             batch_began: None,
             awake_since: now,
             counted_from: now,
-            next_watch: now,
             stall: StallTimer::new(now),
-            suspended_until: None,
+            suspended_until: now,
             congested_at: now,
             told: None,
             dropped_packets: 0,
@@ -149,7 +152,7 @@ impl DownloadState {
     /// Finishes if every block is proven.
     pub fn finish_if_complete(&mut self, now: Time) {
         if let Some(layout) =
-            self.transfer.as_ref().filter(|t| t.blocks.have.is_full()).map(|t| t.layout)
+            self.transfer.as_ref().filter(|t| t.ledger.is_complete()).map(|t| t.layout)
         {
             self.leave_channels(now);
             self.finish(Ok(layout));
@@ -160,8 +163,8 @@ impl DownloadState {
     /// console that only disconnects, in case it is moving.
     pub(crate) fn leave_channels(&mut self, now: Time) {
         if let Some(transfer) = self.transfer.as_mut().filter(|_| !self.finished) {
-            transfer.subscriptions.release_all(now, &mut self.outbox);
-            self.outbox.send(Request::Measured(transfer.measurements(now)));
+            transfer.membership.choose(now, None, &mut self.outbox);
+            self.outbox.send(Request::Report(transfer.measurements(now)));
         }
     }
 
@@ -187,8 +190,7 @@ impl DownloadState {
 
     /// Where its time has gone.
     pub fn time_spent(&self) -> TimeSpent {
-        let transfer = self.transfer.as_ref();
-        transfer.map(|t| t.account.time_spent(&t.layout, t.rate.line_bps())).unwrap_or_default()
+        self.transfer.as_ref().map(Transfer::time_spent).unwrap_or_default()
     }
 
     /// Multicast packets that were malformed, or of a channel or key that it does not hold.
@@ -211,16 +213,48 @@ impl DownloadState {
     /// Takes back a block's buffer.
     pub fn recycle(&mut self, block: ProvenBlock) {
         if let Some(transfer) = &mut self.transfer {
-            transfer.blocks.assembler.recycle(block);
+            transfer.fetches.recycle(block);
         }
     }
 
-    /// Answers [`Output::Opened`] with the blocks that the application already holds.
-    pub fn resume(&mut self, have: BlockSet) {
-        let (now, offer) = self.offer.take().expect("resume answers Output::Opened");
-        assert_eq!(have.capacity(), offer.layout.blocks(), "the blocks are another object's");
-        let transfer = self.transfer.insert(Transfer::new(now, &offer, have, self.settings.seed));
-        transfer.last_proven = self.stall.waiting_since.min(now);
+    /// Takes back a row's buffer.
+    pub fn recycle_row(&mut self, row: ReceivedRow) {
+        if let Some(transfer) = &mut self.transfer {
+            transfer.recycle_row(row);
+        }
+    }
+
+    /// Adds blocks that the application has found by itself.
+    pub fn have(&mut self, now: Time, blocks: &BlockSet) {
+        if let Some(transfer) = &mut self.transfer {
+            assert_eq!(blocks.capacity(), transfer.layout.blocks(), "they are another object's");
+            blocks.iter().for_each(|block| transfer.ledger.add_block(block));
+            transfer.note_progress(now, &mut self.outbox);
+        }
+    }
+
+    /// Answers [`Output::Decode`].
+    pub fn decoded(&mut self, now: Time, generation: Generation, outcome: Decoded) {
+        if let Some(transfer) = &mut self.transfer
+            && transfer.ledger.decoded(generation, outcome)
+        {
+            transfer.note_progress(now, &mut self.outbox);
+        }
+    }
+
+    /// What other titles on its line have to know.
+    pub fn line_use(&self) -> LineUse {
+        let idle = LineUse { lacks_wanted: self.wanted.lacks_any(), ..LineUse::default() };
+        self.transfer.as_ref().map_or(idle, |transfer| transfer.line_use(&self.wanted))
+    }
+
+    /// Answers [`Output::Opened`] with what the application already holds.
+    pub fn resume(&mut self, holdings: Holdings) {
+        let ((now, offer), layout) =
+            self.offer.take().zip(self.opened).expect("resume answers Output::Opened");
+        assert_eq!(holdings.blocks.capacity(), layout.blocks(), "the blocks are another object's");
+        let transfer = self.transfer.insert(Transfer::new(now, layout, &offer, holdings));
+        transfer.last_progress = self.stall.waiting_since.min(now);
         transfer.account.waiting = (now - self.started).as_secs_f64();
         transfer.started = self.started;
         self.outbox.event(Event::Progress(transfer.progress()));
@@ -245,25 +279,18 @@ impl DownloadState {
 
     /// The connection has ended.
     pub fn disconnected(&mut self) {
-        (self.connection, self.announce, self.suspended_until) = (None, None, None);
+        (self.connection, self.announce, self.suspended_until) = (None, None, Time::default());
         self.reporter.disconnected();
         self.stall.disconnected();
         self.outbox.disconnect();
         if let Some(transfer) = &mut self.transfer {
-            transfer.blocks.recall_orders();
-            transfer.allowed_bps = None;
+            transfer.fetches.disconnected();
         }
     }
 
-    /// Takes in a unicast datagram, and returns whether it was a probe's rather than QUIC's.
-    pub fn hear_unicast(&mut self, arrived: Time, datagram: &[u8]) -> bool {
-        let is_probe =
-            self.transfer.as_mut().is_some_and(|transfer| transfer.hear_unicast(arrived, datagram));
-        // A train answers a request, though a full queue may have dropped the acknowledgement.
-        if is_probe && !matches!(self.outbox.commands.back(), Some(Command::Answer)) {
-            self.outbox.commands.push_back(Command::Answer);
-        }
-        is_probe
+    /// Counts a unicast datagram against the line.
+    pub fn count_unicast(&mut self, datagram: &[u8]) {
+        self.transfer.iter_mut().for_each(|transfer| transfer.count(datagram));
     }
 
     /// Takes in a multicast datagram, which it overwrites.
@@ -284,37 +311,42 @@ impl DownloadState {
             (Message::Own(Notice::TokenExpiring(left)), _) => {
                 outbox.event(Event::TokenExpiring { left })
             }
-            (Message::Own(Notice::ReportInterval(interval)), _) => {
-                self.reporter.set_interval(interval)
-            }
+            (Message::Own(Notice::ReportInterval(_)), _) => {}
             (Message::Own(Notice::Refused { reason, retry_after, edges }), _) => {
                 outbox.commands.push_back(Command::LearnEdges(edges));
                 self.refused(now, reason, retry_after.min(LONGEST_RETRY));
             }
             (Message::Own(Notice::Offer(offer)), None) => return self.offered(now, offer),
-            (Message::Symbols { block, first, bytes }, Some(transfer)) => {
-                if !transfer.hear_edge(now, (block, first), bytes, outbox) {
-                    return Err(EdgeFault("sent symbols that the object does not have"));
-                }
+            (Message::Block { block, offset, bytes }, Some(transfer)) => {
+                transfer.hear_block(now, (block, offset), bytes, outbox)?;
+            }
+            (Message::Hashes { first, bytes }, Some(transfer)) => {
+                transfer.hear_hashes(first, bytes, outbox)?;
             }
             (Message::Own(Notice::Unavailable(block)), Some(transfer)) => {
-                transfer.blocks.cancel(block)
+                transfer.fetches.unavailable(now, block, &transfer.ledger);
             }
-            (Message::Own(Notice::ChannelStatus(channel_status)), Some(transfer)) => {
-                check_channel_status(&channel_status, transfer.subscriptions.stripes().len())?;
-                transfer.subscriptions.channels.keyring.refine(now, channel_status.at);
-                transfer.take_channel_status(now, channel_status);
-                self.reporter.last_channel_status = now;
+            (Message::Own(Notice::ChannelStatus(status)), Some(transfer)) => {
+                check_channel_status(&status, transfer.status.open_layers.len())?;
+                transfer.membership.keyring.refine(now, status.at);
+                transfer.take_status(status);
             }
             // A channel status may follow the offer before the application has answered that.
-            (Message::Own(Notice::ChannelStatus(_)), None) if self.offer.is_some() => {}
+            (Message::Own(Notice::ChannelStatus(status)), None)
+                if let Some((_, offer)) = &mut self.offer =>
+            {
+                check_channel_status(&status, offer.plan.channels.len())?;
+                offer.channel_status = status;
+            }
             (Message::Own(Notice::Epoch { sequence, start, end }), Some(transfer)) => {
-                let starts =
-                    transfer.subscriptions.channels.keyring.note_epoch(sequence, start, end);
-                self.reporter.note_epoch(sequence, starts - now);
+                transfer.membership.keyring.note_epoch(sequence, start, end);
+            }
+            (Message::Own(Notice::Anchor { channel, sequence, anchor }), Some(transfer)) => {
+                let channel = transfer.membership.channel_at(channel);
+                channel.into_iter().for_each(|channel| channel.anchor(sequence, anchor));
             }
             (Message::Own(Notice::JoinRefused { channel, retry_after }), Some(transfer)) => {
-                transfer.subscriptions.refused(now, channel, retry_after.min(LONGEST_RETRY));
+                transfer.membership.refused(now, channel, retry_after.min(LONGEST_RETRY), outbox);
             }
             (Message::Draft(Frame::Announce(announce)), Some(_)) => {
                 if announce.cipher_suite != CHANNEL_SUITE.tls_number() {
@@ -326,23 +358,29 @@ impl DownloadState {
                 let announce = self.announce.take().filter(|announce| announce.channel == id);
                 let announce =
                     announce.ok_or(EdgeFault("named a channel that it had not announced"))?;
-                transfer.subscriptions.channels.announced(channel, announce, &standbys, outbox);
+                if transfer.membership.announced(channel, announce, &standbys, outbox) {
+                    transfer.monitor.forget();
+                }
             }
             (Message::Own(Notice::Sources { channel, sender, standbys }), Some(transfer)) => {
-                transfer.subscriptions.channels.set_sources(channel, sender, &standbys, outbox);
+                if transfer.membership.set_sources(channel, sender, &standbys, outbox) {
+                    transfer.monitor.forget();
+                }
             }
             (Message::Draft(Frame::Key(key)), Some(transfer)) => {
-                transfer.subscriptions.channels.keyed(now, key, outbox)
+                transfer.membership.keyed(key, outbox);
             }
             (Message::Draft(Frame::Join(join)), Some(transfer)) => {
-                transfer.subscriptions.invited(now, &join, outbox)
+                transfer.membership.invited(now, &join, outbox);
+                transfer.hurry();
             }
-            (Message::Draft(Frame::Leave(leave)), Some(transfer)) => {
-                transfer.subscriptions.dismissed(now, leave.channel, outbox);
-            }
-            (Message::Draft(Frame::Retire(retire)), Some(transfer)) => {
-                transfer.subscriptions.retired(now, retire.channel, outbox);
-            }
+            (
+                Message::Draft(
+                    Frame::Leave(frame::Leave { channel, .. })
+                    | Frame::Retire(frame::Retire { channel }),
+                ),
+                Some(transfer),
+            ) => transfer.membership.dismissed(now, channel, outbox),
             _ => return Err(EdgeFault("sent a message out of turn")),
         }
         Ok(())
@@ -355,17 +393,11 @@ impl DownloadState {
         }
         let last_run = std::mem::replace(&mut self.last_run, now);
         // Until an edge has made an offer, it waits for the fleet and not for its turn.
-        let is_idle = self.wanted.is_idle() && self.transfer.is_some();
+        let is_idle = self.transfer.as_ref().is_some_and(|it| it.is_idle(&self.wanted));
         if now - last_run > ASLEEP || self.paused || is_idle {
             (self.awake_since, self.counted_from) = (now, now - self.waited(last_run));
         }
-        let deadline =
-            self.transfer.as_ref().and_then(|transfer| transfer.subscriptions.deadline());
-        let watch = now >= self.next_watch || deadline.is_some_and(|deadline| now >= deadline);
-        if watch {
-            self.next_watch = now + WATCH_INTERVAL;
-        }
-        let due = self.run_transfer(now, watch).unwrap_or(now + LONGEST_SLEEP);
+        let due = self.run_transfer(now).unwrap_or(now + LONGEST_SLEEP);
         if let Some(left) = self.stall.take_hold(now, now - self.last_news()) {
             self.refused(now, Refusal::Congested, left);
         }
@@ -389,22 +421,22 @@ impl DownloadState {
 
     /// Whether it can do without its edge for now: blocks are coming, and its keys will last.
     pub(crate) fn is_served_by_channels(&self, now: Time) -> bool {
-        let keys_end = self.transfer.as_ref().and_then(|t| t.subscriptions.channels.keys_end());
+        let keys_end = self.transfer.as_ref().and_then(|t| t.membership.keys_end());
         self.waited(now) < WORTH_TELLING && keys_end.is_some_and(|end| now + TIME_TO_MOVE <= end)
     }
 
     /// Whether the next keys should have come by now.
     pub(crate) fn is_key_overdue(&self, now: Time) -> bool {
-        let keys_end = self.transfer.as_ref().and_then(|t| t.subscriptions.channels.keys_end());
-        keys_end.is_some_and(|end| now + self.reporter.key_overdue > end)
+        self.transfer.as_ref().is_some_and(|transfer| self.reporter.is_key_overdue(now, transfer))
     }
 
-    pub(crate) fn rate(&self) -> Option<&crate::rate::RateController> {
-        self.transfer.as_ref().map(|transfer| &transfer.rate)
+    /// Its line's rate, and the queue on it.
+    pub(crate) fn line(&self) -> Option<(f64, Duration)> {
+        self.transfer.as_ref().map(|transfer| (transfer.line_bps(), transfer.queue()))
     }
 
     pub(crate) fn is_fetching_blocks(&self) -> bool {
-        self.transfer.as_ref().is_some_and(|t| t.blocks.whole_orders().next().is_some())
+        self.transfer.as_ref().is_some_and(|transfer| transfer.fetches.on_order() > 0)
     }
 
     pub(crate) fn is_stalled(&self, now: Time) -> bool {
@@ -428,21 +460,22 @@ impl DownloadState {
 
     /// When the application last had a block, woke, or came to the end of a refusal's retry time.
     fn last_news(&self) -> Time {
-        let last_proven = self.transfer.as_ref().map_or(self.started, |t| t.last_proven);
-        last_proven.max(self.stall.waiting_since).max(self.counted_from)
+        let last_progress = self.transfer.as_ref().map_or(self.started, |t| t.last_progress);
+        last_progress.max(self.stall.waiting_since).max(self.counted_from)
     }
 
     /// Takes back its fetches, and sends none until a moment after the last such call. Channels
     /// that fell silent with unicast come back with it, and a crowd's fetches would only crowd them.
     pub(crate) fn suspend_fetches(&mut self, now: Time) {
-        if self.channel_packets().0 > 0 && self.suspended_until.replace(now + RECOVERY).is_none() {
-            self.outbox.send(Request::CancelFetches);
+        if let Some(transfer) = self.transfer.as_mut().filter(|t| t.account.channel_packets > 0) {
+            self.suspended_until = now + RECOVERY;
+            transfer.fetches.cancel(&mut self.outbox);
         }
     }
 
     /// An edge has said, without a handshake, that it has no room. The next is asked after `rest`.
     pub(crate) fn turned_away(&mut self, now: Time, rest: Duration) {
-        let last_block = self.transfer.as_ref().map_or(self.started, |t| t.last_proven);
+        let last_block = self.transfer.as_ref().map_or(self.started, |t| t.last_progress);
         // The slow probes that follow a rest take most of the time that a silence may last.
         if !rest.is_zero() || now - last_block >= 2 * WORTH_TELLING {
             let reason = Some(Refusal::Overloaded);
@@ -451,74 +484,43 @@ impl DownloadState {
         }
     }
 
-    /// The fleet has been heard from. If channels fell silent with it, they are taken to be back too.
-    pub(crate) fn end_outage(&mut self, now: Time) {
-        if let Some(transfer) = self.transfer.as_mut().filter(|_| self.suspended_until.is_some())
-            && transfer.subscriptions.down_since.take().is_some()
-        {
-            transfer.blocks.recall_orders();
-            transfer.blocks.resolve_shorts(now, false);
-            transfer.subscriptions.plan_at = now;
-        }
-    }
-
     /// How long it has been awake with no new block.
     fn waited(&self, now: Time) -> Duration {
-        let since = self.transfer.as_ref().map_or(self.stall.waiting_since, |t| t.last_proven);
+        let since = self.transfer.as_ref().map_or(self.stall.waiting_since, |t| t.last_progress);
         now - since.max(self.counted_from)
     }
 
-    fn run_transfer(&mut self, now: Time, watch: bool) -> Option<Time> {
-        let allowed = Allowed { multicast: self.settings.multicast, cap_bps: self.cap_bps };
+    fn run_transfer(&mut self, now: Time) -> Option<Time> {
+        let allowed = Allowed {
+            multicast: self.settings.multicast,
+            hashes: self.settings.hashes,
+            cap_bps: self.cap_bps,
+            paused: self.paused,
+            fetches: self.outbox.connected && now >= self.suspended_until,
+        };
         let waited = self.waited(now);
-        let transfer = self.transfer.as_mut()?;
-        let outbox = &mut self.outbox;
-        if self.suspended_until.take_if(|until| now >= *until).is_some() {
-            transfer.blocks.recall_orders();
-        }
+        let (transfer, outbox) = (self.transfer.as_mut()?, &mut self.outbox);
         if let Some(began) = self.batch_began.take() {
-            transfer.subscriptions.read_delay.note_batch(now - began, transfer.rate.line_bps());
+            transfer.membership.read_delay.note_batch(now - began);
         }
-        transfer.subscriptions.end_trails(now, &mut transfer.blocks);
-        if watch {
-            transfer.subscriptions.watch(now, self.awake_since, outbox);
-        }
-        self.wanted.review(now, transfer, self.cap_bps, (outbox.connected, self.paused));
-        let has_line = self.wanted.has_line();
-        if has_line {
-            transfer.measure(now, allowed, outbox);
-        }
-        let mut due = now + LONGEST_SLEEP;
-        if self.paused || !has_line || self.wanted.goes_first() {
-            transfer.subscriptions.release_all(now, outbox);
-        } else {
-            transfer.steer(now, allowed, outbox);
-            due = due.min(transfer.subscriptions.plan_at);
-        }
-        due = [transfer.subscriptions.deadline(), transfer.rate.deadline().filter(|_| has_line)]
-            .into_iter()
-            .flatten()
-            .fold(due, Time::min);
+        let due = transfer.run(now, (self.awake_since, waited), allowed, &mut self.wanted, outbox);
         if outbox.connected {
             self.reporter.run(now, transfer, outbox);
-            if has_line && self.stall.is_due(now, waited) {
-                transfer.order_anything(now);
-            }
-            if self.suspended_until.is_none() {
-                transfer.send_orders(now, waited >= STALL, outbox);
-            }
             if outbox.flush_at.is_some_and(|at| now >= at) {
                 outbox.flush();
             }
         }
-        Some(due)
+        Some(
+            due.into_iter()
+                .chain(outbox.flush_at.filter(|at| *at > now))
+                .fold(now + LONGEST_SLEEP, Time::min),
+        )
     }
 
     /// Chases the edge for a late block, or a new edge for its offer and keys, and returns when it may have to again.
     fn complain(&mut self, now: Time) -> Option<Time> {
         let ((since, offered), waited) = (self.connection?, self.waited(now));
-        let is_moving =
-            self.transfer.as_ref().is_some_and(|t| t.subscriptions.channels.is_moving());
+        let is_moving = self.transfer.as_ref().is_some_and(|t| t.membership.is_moving());
         let (stall, is_new) = (&mut self.stall, !offered || is_moving);
         if stall.complain(now, waited) || (is_new && stall.insist(now, since, waited)) {
             self.outbox.commands.push_back(Command::Send(Message::Own(Request::Stalled(waited))));

@@ -14,7 +14,7 @@ use tidecast_wire::time::Time;
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub enum Event {
-    /// The object became known, or another block was proven.
+    /// The object became known, or more of it was received or proven.
     Progress(Progress),
     /// An edge turned the console away.
     Refused {
@@ -38,23 +38,23 @@ pub enum Event {
     EdgeMisbehaved(String),
     /// The console changed its mind about its line or its gateway.
     Adapted(PathEstimate),
-    /// The console joined a channel.
+    /// The console joined a layer of a channel.
     Joined {
-        /// The channel.
+        /// The layer's ID.
         channel: ChannelId,
         /// Its multicast group.
         group: SocketAddr,
         /// Its sender and standbys.
         sources: Vec<IpAddr>,
     },
-    /// The console left a channel.
+    /// The console left a layer.
     Left {
-        /// The channel.
+        /// The layer's ID.
         channel: ChannelId,
         /// Whether it left because it had no key for the next epoch.
         for_want_of_key: bool,
     },
-    /// The console was given a channel's key. This is for audits, and only an application that
+    /// The console was given the key of a layer that it joins. This is for audits, and only an application that
     /// asks for it gets it.
     Key {
         /// The key.
@@ -164,13 +164,16 @@ pub struct PathEstimate {
 pub struct Progress {
     /// Bytes proven, those from before a resume included.
     pub proven_bytes: u64,
+    /// Those, and the bytes that it holds in coded form. This is what a progress bar should show,
+    /// since what a channel brings is proven only once nearly all of it has come.
+    pub received_bytes: u64,
     /// The object's length, or 0 until an edge has told it.
     pub total_bytes: u64,
     /// Bytes of symbols received on channels since this download started.
     pub multicast_bytes: u64,
-    /// Bytes of symbols received from an edge since this download started.
+    /// Bytes of blocks received by unicast since this download started.
     pub unicast_bytes: u64,
-    /// Channels now joined that have brought something.
+    /// Layers now joined that have brought something.
     pub channels: usize,
 }
 
@@ -183,9 +186,9 @@ pub struct TimeSpent {
     pub bare_bytes: f64,
     /// On packet headers and proofs.
     pub headers: f64,
-    /// On parity that was not needed.
-    pub parity: f64,
-    /// On symbols that the console already had, or had to throw away.
+    /// On decoding, after the last packet.
+    pub decoding: f64,
+    /// On symbols past the fewest that could rebuild the object.
     pub duplicates: f64,
     /// On channel packets that were lost.
     pub lost: f64,

@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
-use super::Event;
+use crate::event::Event;
+use tidecast_wire::code::{Generation, HashList, ReceivedRow};
 use tidecast_wire::frame::Frame;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{Request, ToEdge};
@@ -23,10 +25,20 @@ pub enum Output {
     Join(SocketAddr, Vec<IpAddr>),
     /// Leave a group.
     Leave(SocketAddr),
-    /// The object is known. Call [`super::Client::resume`] before anything else.
+    /// The object is known. Call [`crate::Client::resume`] before anything else.
     Opened(Layout),
     /// Hand this block to the application.
     Block(ProvenBlock),
+    /// Keep these coded symbols until their generation is decoded. They are an edge's, but only
+    /// the decode proves them.
+    Row(ReceivedRow),
+    /// Keep the list that proves decoded blocks. It comes once, and before any [`Self::Decode`].
+    Hashes(Arc<HashList>),
+    /// What has been put out so far should rebuild this generation. Decode it on another thread,
+    /// hand its missing blocks to the application, and call [`crate::Client::decoded`].
+    Decode(Generation),
+    /// All of this generation's blocks came otherwise, so its rows can go.
+    Discard(Generation),
     /// Tell the application.
     Event(Event),
     /// The download has ended. If it is complete, every block came before this.
@@ -44,7 +56,7 @@ pub enum Failure {
     Incompatible,
 }
 
-/// One thing that a [`super::DownloadState`] wants of its connection.
+/// One thing that a [`crate::DownloadState`] wants of its connection.
 #[derive(Debug)]
 pub enum Command {
     /// Send this to the edge, in order.
@@ -65,15 +77,11 @@ pub enum Command {
 
 /// Outputs, commands, and messages that wait to share a packet.
 #[derive(Default)]
-pub(super) struct Outbox {
+pub(crate) struct Outbox {
     outputs: VecDeque<Output>,
     pub commands: VecDeque<Command>,
     waiting: Vec<ToEdge<'static>>,
     pub flush_at: Option<Time>,
-    /// The rate of the channels whose leaves are waiting. While the edge takes the console to hold
-    /// no more than `most_held_bps` with them, they can wait for the next report.
-    pub left_bps: u64,
-    pub most_held_bps: u64,
     pub connected: bool,
     pub reveal_channel_keys: bool,
 }
@@ -108,24 +116,14 @@ impl Outbox {
         self.hold(ToEdge::Draft(frame));
     }
 
-    /// Whether a packet is about to go anyway. A probe's does not count, as any other answer would
-    /// disturb its train.
-    pub fn is_sending(&self) -> bool {
-        let sent = self.commands.iter().filter_map(|command| match command {
-            Command::Send(message) => Some(matches!(message, ToEdge::Own(Request::Probe(_)))),
-            _ => None,
-        });
-        sent.max() == Some(false)
-    }
-
     pub fn flush(&mut self) {
-        (self.flush_at, self.left_bps) = (None, 0);
+        self.flush_at = None;
         self.commands.extend(self.waiting.drain(..).map(Command::Send));
     }
 
     /// Drops the messages that were meant for a connection that has ended.
     pub fn disconnect(&mut self) {
-        (self.connected, self.most_held_bps) = (false, 0);
+        self.connected = false;
         self.waiting.clear();
         self.commands.retain(|command| !matches!(command, Command::Send(_)));
     }

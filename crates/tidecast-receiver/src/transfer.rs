@@ -1,480 +1,486 @@
-//! A download once its object is known: shares the line between channels and unicast.
+//! A download once its object is known. At each turn it measures, decides, and acts.
 
 use std::time::Duration;
 
-use super::account::Account;
-use super::circuit_breaker::CircuitBreaker;
-use super::congestion_breaker::CongestionBreaker;
-use super::outbox::{Outbox, Output};
-use super::recent_loss::{RecentLoss, Totals};
-use super::subscriptions::Subscriptions;
-use super::{Event, PathEstimate, Progress};
-use crate::blocks::BlockTracker;
-use crate::rate::{Arrival, Lines, RateController};
-use tidecast_wire::assembler::Added;
-use tidecast_wire::block_set::BlockSet;
-use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::catalogue::Plan;
+use tidecast_wire::code::{ROW_BYTES, ReceivedRow};
+use tidecast_wire::ids::{BlockIndex, ChannelIndex};
 use tidecast_wire::layout::{IP_UDP_OVERHEAD, Layout};
-use tidecast_wire::message::{
-    ChannelStatus, LOSS_BUCKETS, MAX_FETCHES, Measurements, Offer, Report, Request,
-};
-use tidecast_wire::packet::{channel_id_of, symbol_of};
-use tidecast_wire::probe::ProbePacket;
+use tidecast_wire::message::{ChannelStatus, MAX_FETCHES, Measurements, Offer};
 use tidecast_wire::time::Time;
 
-/// While joins are refused, unicast fills the line if channels are held to less than this share of it.
-const STARVED: f64 = 0.5;
-/// Whole blocks are on order for this much of the line.
-const ORDER_AHEAD: Duration = Duration::from_millis(300);
-/// The longer that unicast has filled the line, the further ahead it orders, up to this long and
-/// this many bytes. A slow line then stays busy while a burst of loss holds up its next order.
-const FURTHEST_AHEAD: Duration = Duration::from_secs(2);
-const FURTHEST_AHEAD_BYTES: f64 = 2e6;
-const FEWEST_ON_ORDER: usize = 3;
-/// Multicast has this long to come back before unicast takes over.
-const FALLBACK_WAIT: Duration = Duration::from_millis(250);
-/// With this little of the download left, repair no longer waits for a report.
-const LAST_STRETCH: Duration = Duration::from_secs(3);
-/// With this little, it no longer waits for parity on a channel either.
-const LAST_MOMENT: Duration = Duration::from_millis(500);
-/// Each stall orders twice as many blocks as the last, up to this many, so that a console whose
-/// channels keep missing its last blocks does not crawl at one block a stall.
-const LARGEST_RESCUE: usize = 32;
+use crate::account::Account;
+use crate::blocks::{Fetches, Holdings, Ledger};
+use crate::edge_fault::EdgeFault;
+use crate::event::{Event, PathEstimate, Progress, TimeSpent};
+use crate::membership::{Channel, Heard, Listener, Membership};
+use crate::outbox::{Outbox, Output};
+use crate::path::{Gateway, Monitor};
+use crate::policy::{
+    Conditions, LineUse, Menu, RateController, Turn, Wanted, choose_channel, is_small, is_top_up,
+};
+use crate::stall::STALL;
+use crate::tuning::{COMMON_TEST, MARGIN, SAMPLE, SILENCE};
 
-pub(super) struct Transfer {
+/// Rows whose buffers are kept for later ones. A fast line's come some hundreds at a time.
+const SPARE_ROWS: usize = 512;
+
+pub(crate) struct Transfer {
     pub layout: Layout,
-    pub blocks: BlockTracker,
-    pub subscriptions: Subscriptions,
+    /// The slowest and the fastest line on sale.
+    lines: (f64, f64),
+    pub status: ChannelStatus,
+    pub ledger: Ledger,
+    pub fetches: Fetches,
+    pub membership: Membership,
+    pub monitor: Monitor,
+    gateway: Gateway,
+    rate: RateController,
     pub account: Account,
-    pub rate: RateController,
-    pub fastest_line_bps: u64,
-    pub falling_back: bool,
-    fell_back_at: Time,
-    /// What the present edge has been told it may send.
-    pub allowed_bps: Option<f64>,
-    /// Symbols that had been ordered as repair at the last report.
-    repair_reported: u64,
-    losses: [u32; LOSS_BUCKETS],
-    breaker: CircuitBreaker,
-    congestion_breaker: CongestionBreaker,
-    recent_loss: RecentLoss,
-    /// Blocks to order at the next stall.
-    rescue: usize,
+    spare_rows: Vec<Vec<u8>>,
+    /// What was decided at the last turn, and when the next is.
+    is_by_unicast: bool,
+    pub layers_in_reach: u8,
+    lent_bps: f64,
     estimate: PathEstimate,
+    next_turn: Time,
     pub started: Time,
-    pub last_proven: Time,
+    pub last_progress: Time,
+    /// When it last needed any packet.
+    last_needed: Time,
 }
 
-/// What the application allows.
+/// What the application and the connection allow.
 #[derive(Clone, Copy)]
-pub(super) struct Allowed {
+pub(crate) struct Allowed {
     pub multicast: bool,
+    pub hashes: bool,
     pub cap_bps: Option<u64>,
+    pub paused: bool,
+    pub fetches: bool,
 }
 
 impl Transfer {
-    pub fn new(now: Time, offer: &Offer, have: BlockSet, probe_token: u64) -> Self {
-        let missing = f64::from(offer.layout.blocks() - have.len());
-        let lines = Lines {
-            slowest_bps: offer.slowest_line_bps.max(1) as f64,
-            fastest_bps: offer.fastest_line_bps.max(offer.slowest_line_bps).max(1) as f64,
-            least_channel_bps: offer.stripes.iter().map(|s| s.rate_bps).min().unwrap_or(0) as f64,
-            packet_bits: offer.layout.packet_bits() as f64,
-            object_bits: missing * 8.0 * offer.layout.block_size() as f64,
-        };
+    /// `layout` is the one that the application was told.
+    pub fn new(now: Time, layout: Layout, offer: &Offer, holdings: Holdings) -> Self {
+        let slowest = offer.slowest_line_bps.max(1) as f64;
+        let ledger = Ledger::new(layout, holdings);
+        let mut account = Account::default();
+        account.resumed_bytes = ledger.received_bytes();
         Self {
-            layout: offer.layout,
-            blocks: BlockTracker::new(offer.layout, have),
-            subscriptions: Subscriptions::new(
-                offer.layout,
-                offer.stripes.clone(),
-                offer.channel_status.clone(),
-            ),
-            account: Account::default(),
-            rate: RateController::new(lines, probe_token),
-            fastest_line_bps: offer.fastest_line_bps,
-            falling_back: false,
-            fell_back_at: now,
-            allowed_bps: None,
-            repair_reported: 0,
-            losses: [0; LOSS_BUCKETS],
-            breaker: CircuitBreaker::default(),
-            congestion_breaker: CongestionBreaker::default(),
-            recent_loss: RecentLoss::default(),
-            rescue: 1,
+            layout,
+            lines: (slowest, slowest.max(offer.fastest_line_bps as f64)),
+            status: offer.channel_status.clone(),
+            fetches: Fetches::new(layout, ledger.coding.generations()),
+            ledger,
+            membership: Membership::new(layout, usable_plan(&layout, offer)),
+            monitor: Monitor::default(),
+            gateway: Gateway::default(),
+            rate: RateController::new(now, slowest, layout.packet_bits() as f64),
+            account,
+            spare_rows: Vec::new(),
+            is_by_unicast: false,
+            layers_in_reach: 0,
+            lent_bps: 0.0,
             estimate: PathEstimate::default(),
+            next_turn: now,
             started: now,
-            last_proven: now,
+            last_progress: now,
+            last_needed: now,
         }
     }
 
+    /// Follows a later edge's offer. A fleet that was restored may have published the same object
+    /// on other channels.
+    pub fn follow(&mut self, now: Time, offer: &Offer, is_same_path: bool, outbox: &mut Outbox) {
+        let plan = usable_plan(&self.layout, offer);
+        if !is_same_path || *self.membership.plan() != plan {
+            self.membership.choose(now, None, outbox);
+            self.membership = Membership::new(self.layout, plan);
+            self.rate = RateController::new(now, self.lines.0, self.layout.packet_bits() as f64);
+            self.monitor.forget();
+        }
+    }
+
+    pub fn take_status(&mut self, status: ChannelStatus) {
+        self.status = status;
+        self.hurry();
+    }
+
+    /// Has the next run take a turn.
+    pub fn hurry(&mut self) {
+        self.next_turn = Time::default();
+    }
+
+    /// Counts a datagram against the line.
+    pub fn count(&mut self, datagram: &[u8]) {
+        self.account.bits += 8 * (datagram.len() + IP_UDP_OVERHEAD) as u64;
+    }
+
+    /// Takes in a channel packet, and returns whether it could be read.
+    pub fn hear_channel(&mut self, at: Time, packet: &mut [u8], outbox: &mut Outbox) -> Option<()> {
+        self.count(packet);
+        self.membership.read_delay.latest = at;
+        self.listen(at, outbox, |channel, mut listener| channel.hear(at, packet, &mut listener))??;
+        self.account.channel_packets += 1;
+        Some(())
+    }
+
+    pub fn hear_block(
+        &mut self,
+        now: Time,
+        place: (BlockIndex, u32),
+        piece: &[u8],
+        outbox: &mut Outbox,
+    ) -> Result<(), EdgeFault> {
+        self.account.unicast_bytes += piece.len() as u64;
+        let block = self.fetches.hear_block(now, place, piece, &self.ledger)?;
+        if let Some(block) = block.filter(|block| self.ledger.needs(block.index())) {
+            self.ledger.add_block(block.index());
+            outbox.push(Output::Block(block));
+            self.note_progress(now, outbox);
+            self.hurry();
+        }
+        Ok(())
+    }
+
+    pub fn hear_hashes(
+        &mut self,
+        first: u32,
+        piece: &[u8],
+        outbox: &mut Outbox,
+    ) -> Result<(), EdgeFault> {
+        if let Some(list) = self.fetches.hear_hashes(first, piece)? {
+            outbox.push(Output::Hashes(list));
+            self.hurry();
+        }
+        Ok(())
+    }
+
+    pub fn recycle_row(&mut self, row: ReceivedRow) {
+        if self.spare_rows.len() < SPARE_ROWS {
+            self.spare_rows.push(row.bytes);
+        }
+    }
+
+    pub fn note_progress(&mut self, now: Time, outbox: &mut Outbox) {
+        self.last_progress = self.last_progress.max(now);
+        outbox.event(Event::Progress(self.progress()));
+    }
+
+    /// Takes a turn if one is due, and returns when the next is if no packet comes first. The
+    /// console has been listening since `awake_since`, and has `waited` so long for a block.
+    pub fn run(
+        &mut self,
+        now: Time,
+        (awake_since, waited): (Time, Duration),
+        allowed: Allowed,
+        wanted: &mut Wanted,
+        outbox: &mut Outbox,
+    ) -> Option<Time> {
+        self.membership.watch_keys(now, outbox);
+        if now >= self.next_turn || !self.ledger.ready.is_empty() && self.fetches.has_hashes() {
+            self.next_turn = now + SAMPLE.0 / 2;
+            if waited > 2 * SILENCE {
+                self.listen(now, outbox, |channel, mut listener| channel.flush(&mut listener));
+            }
+            self.hand_over(allowed, outbox);
+            let blocks = self.find_wanted(now, allowed, wanted);
+            self.steer(now, awake_since, allowed, wanted, outbox);
+            if allowed.fetches {
+                self.fetch(now, (&blocks, waited), allowed, wanted, outbox);
+            }
+            self.account_for(now, outbox);
+        }
+        let watch = self.membership.granted().map(|_| now + SILENCE / 4);
+        let retry = Some(self.membership.refused_until).filter(|until| *until > now);
+        [watch, retry, self.membership.deadline()].into_iter().flatten().min()
+    }
+
+    /// Whether it is owed no block, as it is decoding or waiting for its turn.
+    pub fn is_idle(&self, wanted: &Wanted) -> bool {
+        let is_decoding = self.ledger.needed_rows() == 0 && self.ledger.ready.is_empty();
+        is_decoding || (!wanted.has_line() && self.fetches.on_order() == 0)
+    }
+
     pub fn progress(&self) -> Progress {
-        let symbol = self.layout.symbol_size() as u64;
         Progress {
-            proven_bytes: self.blocks.proven_bytes(),
+            proven_bytes: self.ledger.proven_bytes(),
+            received_bytes: self.ledger.received_bytes(),
             total_bytes: self.layout.length(),
-            multicast_bytes: (self.account.channel_packets + self.account.companion_packets)
-                * symbol,
-            unicast_bytes: self.account.unicast_symbols * symbol,
-            channels: self.subscriptions.flowing().count(),
+            multicast_bytes: self.account.channel_packets * self.layout.symbol_size() as u64,
+            unicast_bytes: self.account.unicast_bytes,
+            channels: self.membership.granted().map_or(0, Channel::delivering),
         }
     }
 
     pub fn measurements(&self, now: Time) -> Measurements {
+        let channel = self.membership.granted();
+        let missing = (self.ledger.needed_rows() * ROW_BYTES as u64) >> self.layout.block_log2();
+        let heard_until = self.membership.read_delay.heard_until(now);
         Measurements {
             elapsed_ms: (now - self.started).as_millis() as u64,
-            missing_blocks: self.layout.blocks() - self.blocks.have.len(),
+            missing_blocks: (missing as u32).max(u32::from(!self.ledger.is_complete())),
             channel_packets: self.account.channel_packets,
-            // The fleet would take a busy console's own drops for a link's, and cut the link.
-            loss_permille: match self.subscriptions.read_delay.is_overrun(now) {
-                true => 0,
-                false => self.recent_loss.permille(self.channel_totals(now)),
-            },
-            unicast_symbols: self.account.unicast_symbols,
-            queue_delay_ms: self.rate.queue().as_millis().min(u16::MAX.into()) as u16,
-            line_bps: self.rate.line_bps() as u64,
-            backoffs: self.rate.backoffs(),
+            unicast_bytes: self.account.unicast_bytes,
+            line_bps: self.rate.line_bps().unwrap_or(0.0) as u64,
+            channel_bps: channel.map_or(0.0, Channel::joined_bps) as u64,
+            layers: self.layers_in_reach,
+            silent: channel.is_some_and(|channel| channel.silence(heard_until) > 2 * SILENCE),
         }
     }
 
-    /// Takes in a channel packet, and returns whether it could be read.
-    pub fn hear_channel(
-        &mut self,
-        arrived: Time,
-        packet: &mut [u8],
-        outbox: &mut Outbox,
-    ) -> Option<()> {
-        self.account.bits += wire_bits(packet);
-        self.subscriptions.read_delay.latest = arrived;
-        let id = channel_id_of(packet)?;
-        let Some((channel, grant)) = self.subscriptions.channels.reader(id, arrived) else {
-            let (channel, companion) = self.subscriptions.channels.companion(id)?;
-            self.blocks.add_parity(channel, companion.open(packet)?);
-            self.account.companion_packets += 1;
-            self.deliver_rebuilt(arrived, outbox);
-            return Some(());
-        };
-        let receiver = grant.receiver.as_mut()?;
-        let opened = grant.opener.open(packet).ok()?;
-        let (block, number) = receiver.numbering.locate(opened.number);
-        let symbol = symbol_of(&self.layout, block, number, opened.payload).ok()?;
-
-        let first = receiver.last_heard.is_none();
-        let step = receiver.note(arrived, opened.number, &self.layout);
-        if let Some(sent) = step.sent() {
-            let (at, spacing) = (arrived.0.as_secs_f64(), receiver.packet_interval().as_secs_f64());
-            self.rate.on_channel_packet(Arrival { channel, at, spacing, sent });
+    pub fn line_use(&self, wanted: &Wanted) -> LineUse {
+        let is_on = self.membership.granted().is_some() || self.membership.released_at.is_some();
+        let is_clear = self.rate.is_steady() && self.gateway.leaves_fast == Some(true);
+        let carried_bps = self.rate.line_bps().filter(|_| wanted.has_line());
+        LineUse {
+            lacks_wanted: wanted.lacks_any(),
+            wanted_bps: wanted.asked_bps() as u64,
+            lent_bps: self.lent_bps as u64,
+            clears_in: if is_on { self.known_leave_delay() } else { Duration::ZERO },
+            carried_bps: carried_bps.map(|bps| if is_clear { bps as u64 } else { 0 }),
         }
-        (self.blocks.loss, self.blocks.loss_cause) =
-            (self.rate.loss, self.rate.loss_cause(arrived));
-        if step.expected > 0 {
-            self.blocks.note_packet(
-                arrived,
-                step.expected - 1,
-                self.subscriptions.channel_status.parity,
-            );
-        }
-        self.breaker.note_packet(arrived);
-        self.breaker.note_loss(step.expected.saturating_sub(1), self.rate.loss);
-        self.congestion_breaker.note_packet(self.layout.packet_bits());
-        self.account.channel_packets += 1;
-        self.account.lost += step.missed;
-        let added = self.blocks.add_from_channel((block, number), symbol, step.in_place);
-
-        self.rate.on_surplus(step.surplus || added == Added::Contested);
-
-        let needed_before = self.blocks.needed.len();
-        if let Some((first_slot, count)) = step.passed {
-            for slot in first_slot..first_slot + count {
-                self.blocks.passed(receiver.numbering.block_in(slot), channel, slot);
-            }
-        }
-        if let Some((block, slot)) = receiver.take_finished_entry() {
-            self.blocks.passed(block, channel, slot);
-        }
-        // Parity on the channel itself is for those who have no companion.
-        if let Some(lost) = step.lost_in_first.filter(|_| !self.blocks.is_protected(channel)) {
-            self.losses[(lost as usize).min(LOSS_BUCKETS - 1)] += 1;
-        }
-        let proven = matches!(added, Added::Proven(_));
-        match added {
-            Added::Proven(_) => receiver.acknowledge(opened.number),
-            Added::Contested | Added::Spoiled => self.breaker.note_forgery(),
-            Added::Duplicate if usize::from(number) >= self.layout.source_symbols(block) => {
-                self.account.spare_parity += 1;
-            }
-            _ => {}
-        }
-        if first {
-            self.subscriptions.first_packet(arrived, channel);
-        }
-        if proven || self.blocks.needed.len() < needed_before {
-            let stripe = self.subscriptions.stripe(channel).range();
-            let needed = &self.blocks.needed;
-            if needed.next_in(block..stripe.end).or_else(|| needed.next_in(stripe)).is_none() {
-                self.subscriptions.plan_at = Time::default();
-            }
-        }
-        self.deliver(arrived, added, outbox);
-        self.deliver_rebuilt(arrived, outbox);
-        Some(())
     }
 
-    /// Takes in a unicast datagram, and returns whether it was a probe's rather than QUIC's.
-    pub fn hear_unicast(&mut self, arrived: Time, datagram: &[u8]) -> bool {
-        self.account.bits += wire_bits(datagram);
-        let packet = ProbePacket::decode(datagram);
-        let is_probe = packet.is_some_and(|packet| self.rate.on_probe_packet(arrived, &packet));
-        if !is_probe {
-            self.rate.on_unicast(arrived, wire_bits(datagram) as f64);
-        }
-        is_probe
+    /// The rate of its line, or its best guess at that.
+    pub fn line_bps(&self) -> f64 {
+        self.rate.line_bps().unwrap_or(0.0).max(self.rate.available_bps())
     }
 
-    /// Takes in symbols from the edge, and returns whether they were well formed.
-    pub fn hear_edge(
+    pub fn queue(&self) -> Duration {
+        Duration::from_secs_f64(self.monitor.queue().clamp(0.0, 60.0))
+    }
+
+    pub fn time_spent(&self) -> TimeSpent {
+        self.account.time_spent(&self.layout, self.ledger.received_bytes(), self.line_bps())
+    }
+
+    /// Lets `read` have the channel, and takes in what it hears.
+    fn listen<T>(
         &mut self,
         now: Time,
-        at: (BlockIndex, u8),
-        bytes: &[u8],
         outbox: &mut Outbox,
-    ) -> bool {
-        let (block, first) = at;
-        let symbols = bytes.chunks_exact(self.layout.symbol_size());
-        if block >= self.layout.blocks()
-            || !symbols.remainder().is_empty()
-            || usize::from(first) + symbols.len() > self.layout.source_symbols(block)
+        read: impl FnOnce(&mut Channel, &mut dyn Listener) -> T,
+    ) -> Option<T> {
+        let (channel, mut has_gained) = (self.membership.granted_mut()?, false);
+        let result = read(channel, &mut |heard: Heard<'_>| match heard {
+            Heard::Arrival(arrival) => {
+                self.account.lost = (self.account.lost + arrival.advance).saturating_sub(1);
+                self.monitor.note(arrival);
+            }
+            Heard::Row(row) if self.ledger.add_row(row) => {
+                has_gained = true;
+                let spare = self.spare_rows.pop().unwrap_or_default();
+                let bytes = std::mem::replace(&mut row.bytes, spare);
+                outbox.push(Output::Row(ReceivedRow { bytes, ..*row }));
+            }
+            Heard::Row(_) => {}
+            Heard::Forgery => self.monitor.forget(),
+        });
+        if has_gained {
+            self.note_progress(now, outbox);
+        }
+        Some(result)
+    }
+
+    /// Tells the application which generations to decode, and gets the list that proves them.
+    fn hand_over(&mut self, allowed: Allowed, outbox: &mut Outbox) {
+        let has_rows = self.ledger.received_bytes() > self.ledger.proven_bytes();
+        if outbox.connected && (allowed.hashes || has_rows || !self.ledger.ready.is_empty()) {
+            let list = self.fetches.ask_for_hashes(outbox);
+            list.into_iter().for_each(|list| outbox.push(Output::Hashes(list)));
+        }
+        if self.fetches.has_hashes() {
+            self.ledger.ready.drain(..).for_each(|it| outbox.push(Output::Decode(it)));
+        }
+        self.ledger.obsolete.drain(..).for_each(|it| outbox.push(Output::Discard(it)));
+    }
+
+    /// The wanted blocks that come next. It asks for the room to hurry them.
+    fn find_wanted(&mut self, now: Time, allowed: Allowed, wanted: &mut Wanted) -> Vec<BlockIndex> {
+        let blocks = wanted.next_blocks(&self.layout, &self.ledger, MAX_FETCHES / 2);
+        let is_hurried = allowed.fetches
+            && !allowed.paused
+            && wanted.has_budget(&self.layout, self.status.spare_unicast);
+        let bytes = if is_hurried { blocks.len() * self.layout.block_size() } else { 0 };
+        wanted.ask_for_room(now, bytes);
+        blocks
+    }
+
+    /// Decides on a channel and its layers, and on whether unicast is to fill the line instead.
+    fn steer(
+        &mut self,
+        now: Time,
+        awake_since: Time,
+        allowed: Allowed,
+        wanted: &Wanted,
+        outbox: &mut Outbox,
+    ) {
+        if let Turn::Own { carried_bps: carried_bps @ 1.., .. } = wanted.turn
+            && self.account.channel_packets == 0
+            && self.rate.line_bps().is_none()
         {
-            return false;
+            self.gateway.leaves_fast = Some(true);
+            self.rate.start_from(now, carried_bps as f64);
         }
-        for (number, symbol) in (first..).zip(symbols) {
-            self.account.unicast_symbols += 1;
-            self.breaker.note_gain(-1);
-            let added = self.blocks.add_from_edge(block, number, symbol);
-            self.deliver(now, added, outbox);
+        let (room_bps, others_share) = wanted.room(self.rate.available_bps().min(cap(allowed)));
+        let room_bps = if self.rate.line_bps().is_some() { room_bps } else { 0.0 };
+        let most_bps = if room_bps > 0.0 { self.rate.available_bps() } else { f64::MAX };
+        let menu = self.menu(now, most_bps.min(cap(allowed)) - room_bps);
+
+        let is_active = wanted.has_line() && !allowed.paused;
+        let unproven = self.layout.length() - self.ledger.proven_bytes();
+        let is_small = self.status.spare_unicast
+            && self.account.channel_packets == 0
+            && is_small(unproven, self.lines.0);
+        let has_use = allowed.multicast && !is_small && menu.has_any();
+        let index = self.best_channel().filter(|_| has_use);
+        // Wanted blocks take the whole line for as long as no channel has been joined.
+        let goes_first = wanted.has_pending_hurry() && self.account.channel_packets == 0;
+        self.membership.choose(now, index.filter(|_| is_active && !goes_first), outbox);
+        let is_refused = now < self.membership.refused_until;
+        let was_by_unicast = self.is_by_unicast;
+        self.hold_layers(now, awake_since, menu, outbox);
+        self.is_by_unicast =
+            is_active && (index.is_none() || is_refused || self.rate.has_given_up());
+        if was_by_unicast && !self.is_by_unicast {
+            self.fetches.cancel(outbox);
         }
-        self.deliver_rebuilt(now, outbox);
-        true
+        let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);
+        self.lent_bps =
+            (self.rate.available_bps() - joined_bps).clamp(0.0, room_bps) * others_share;
+        let reach_bps = self.rate.reach_bps().min(cap(allowed));
+        self.layers_in_reach = if has_use { menu.layers_for(reach_bps) as u8 } else { 0 };
     }
 
-    pub fn take_channel_status(&mut self, now: Time, channel_status: ChannelStatus) {
-        self.rate.set_link_congested(now, channel_status.link_congested);
-        self.rate.set_link_tight(channel_status.link_tight);
-        self.blocks.set_link_tight(channel_status.link_tight);
-        self.subscriptions.was_link_narrow |= channel_status.link_narrow;
-        let old = std::mem::replace(&mut self.subscriptions.channel_status, channel_status);
-        let new = &self.subscriptions.channel_status;
-        if (old.open_tier, &old.shed) != (new.open_tier, &new.shed) {
-            self.subscriptions.plan_at = now;
+    /// The channel that brings most of what is needed. It leaves a last trifle to unicast.
+    fn best_channel(&mut self) -> Option<ChannelIndex> {
+        let (current, channels) = (self.membership.index(), &self.membership.plan().channels);
+        if let Some(range) = current.map(|index| &channels[usize::from(index)])
+            && self.status.spare_unicast
+            && is_top_up(self.ledger.needed_from(range), range.len(), self.layout.length())
+        {
+            self.ledger.leave_to_unicast(range);
         }
+        let needed = channels.iter().map(|range| self.ledger.needed_from(range).0);
+        let choices: Vec<_> = self.status.open_layers.iter().copied().zip(needed).collect();
+        choose_channel(&choices, current)
     }
 
-    /// Brings the rate up to date, and asks for the probes that it needs.
-    pub fn measure(&mut self, now: Time, allowed: Allowed, outbox: &mut Outbox) {
-        let load = self.subscriptions.load(now);
-        if self.congestion_breaker.trips(now, load.joined_bps, self.last_proven) {
-            self.subscriptions.release_all(now, outbox);
-        }
-        self.recent_loss.review(now, self.channel_totals(now));
-        self.rate.cap_bps = allowed.cap_bps;
-        if !self.falling_back {
-            self.fell_back_at = now;
-        }
-        self.falling_back = self.is_falling_back(now, allowed);
-        if self.falling_back && !self.rate.is_multicast_capped() {
-            self.rate.stand_by(now);
-        }
-        if self.rate.update(now, load) {
-            self.subscriptions.plan_at = now;
-        }
-        if let Some(probe) = self.rate.poll_probe().filter(|_| outbox.connected) {
-            outbox.send(Request::Probe(probe));
-        }
-        let is_filled = self.falling_back && !self.blocks.needed.is_empty();
-        let line_bps = self.rate.line_bps();
-        self.account.review(now, line_bps, if is_filled { line_bps } else { load.flowing_bps });
+    /// Every layer that it could use, if its links had them all open.
+    fn menu(&self, now: Time, limit_bps: f64) -> Menu {
+        let plan = self.membership.plan();
+        let rate = |layer: usize| plan.rate_bps(&self.layout, layer as u8).max(1) as f64;
+        let rates: Vec<_> = (0..plan.layers.len()).map(rate).collect();
+        let mut menu = Menu::new(&rates, self.gateway.max_groups(now));
+        (menu.limit_bps, menu.leave_delay) = (limit_bps, self.gateway.leave_delay().as_secs_f64());
+        // The spare costs a shared link its whole rate, so it is only for a gateway that needs it.
+        if self.gateway.is_small() { menu } else { menu.first(plan.ordinary_layers()) }
     }
 
-    /// Joins and leaves channels, and orders what they won't bring.
-    pub fn steer(&mut self, now: Time, allowed: Allowed, outbox: &mut Outbox) {
-        self.breaker.review(now, self.last_proven, || self.blocks.symbols_awaiting_repair());
-        let falling_back = self.falling_back;
-        self.deliver_rebuilt(now, outbox);
-        let left_bits = 8.0 * f64::from(self.blocks.needed.len()) * self.layout.block_size() as f64;
-        let seconds_left = left_bits / self.rate.line_bps();
-        self.subscriptions.want_protection(now, self.blocks.protection());
+    fn hold_layers(&mut self, now: Time, awake_since: Time, menu: Menu, outbox: &mut Outbox) {
+        let heard_until = self.membership.read_delay.heard_until(now);
+        let fleet_time = self.membership.keyring.fleet_time(now);
+        let is_clear =
+            self.membership.released_at.is_none_or(|at| now - at >= self.known_leave_delay());
+        let Some(channel) = self.membership.granted_mut().filter(|_| is_clear) else { return };
+        channel.watch(now, (heard_until, awake_since), &mut self.gateway, outbox);
+        let held = self.rate.layers();
+        let layers = self.rate.decide(Conditions {
+            now,
+            menu: menu.first(self.status.open_layers[usize::from(channel.index)]),
+            monitor: &mut self.monitor,
+            gateway: &mut self.gateway,
+            settled: channel.settled(|layer| held.contains(layer)),
+            silence: channel.silence(heard_until),
+            common_test: fleet_time.0.as_secs() / COMMON_TEST.as_secs(),
+        });
+        let limits = (&self.gateway, self.rate.is_draining());
+        channel.hold(now, |layer| layers.contains(layer), limits, outbox);
+    }
+
+    /// Orders wanted blocks, then those that channels are not to bring.
+    fn fetch(
+        &mut self,
+        now: Time,
+        (blocks, waited): (&[BlockIndex], Duration),
+        allowed: Allowed,
+        wanted: &mut Wanted,
+        outbox: &mut Outbox,
+    ) {
+        if allowed.paused {
+            return self.fetches.cancel(outbox);
+        }
+        let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);
+        let available_bps = self.rate.available_bps();
+        let allowance_bps = match wanted.turn {
+            Turn::Waiting { borrowed_bps } => (borrowed_bps as f64).max(MARGIN * self.lines.0),
+            // The connection's own congestion control finds what the line takes.
+            _ if self.is_by_unicast || joined_bps == 0.0 => self.lines.1,
+            _ if waited >= STALL => available_bps / 2.0,
+            _ => (available_bps - joined_bps - self.lent_bps).max(MARGIN * available_bps),
+        };
+        let allowance_bps = allowance_bps.min(cap(allowed));
+        let goal =
+            self.fetches.on_order() + self.fetches.room(now, allowance_bps.min(self.lines.0));
+        for block in blocks {
+            if self.fetches.on_order() < goal && !self.fetches.is_on_order(*block) {
+                self.fetches.order(*block, &self.ledger);
+                wanted.spend(if self.is_by_unicast { 0 } else { self.layout.block_size() });
+            }
+        }
+        let room = goal - self.fetches.on_order();
+        if self.is_by_unicast && room > 0 {
+            self.fetches.order_any(room, &self.ledger);
+        } else if wanted.has_line() && room > 0 {
+            self.fetches.order_leftovers(room, &self.ledger);
+            // The edge then owes it a block or a refusal.
+            if waited >= STALL && self.fetches.on_order() == 0 {
+                self.fetches.order_any(1, &self.ledger);
+            }
+        }
+        self.fetches.send(allowance_bps, outbox);
+    }
+
+    fn account_for(&mut self, now: Time, outbox: &mut Outbox) {
+        let (line_bps, channel) = (self.line_bps(), self.membership.granted());
+        if self.ledger.needed_rows() == 0 {
+            self.account.pause();
+            self.account.decoding = (now - self.last_needed).as_secs_f64();
+        } else {
+            self.last_needed = now;
+            let joined_bps = channel.map_or(0.0, Channel::joined_bps);
+            let taken_bps = if self.is_by_unicast { line_bps } else { joined_bps };
+            // Startup's figure for the line is not yet the line's.
+            if self.rate.line_bps().is_some() {
+                self.account.review(now, line_bps, taken_bps);
+            }
+        }
         let estimate = PathEstimate {
-            line_bps: self.rate.line_bps() as u64,
-            budget_bps: self.rate.channels_bps() as u64,
-            max_groups: self.subscriptions.gateway.max_groups,
-            leave_delay: self.rate.leave_delay(),
-            falling_back,
+            line_bps: line_bps as u64,
+            budget_bps: self.rate.available_bps() as u64,
+            max_groups: self.gateway.max_groups(now),
+            leave_delay: self.gateway.leave_delay(),
+            falling_back: self.is_by_unicast && self.ledger.needed_rows() > 0,
         };
         if std::mem::replace(&mut self.estimate, estimate) != estimate {
             outbox.event(Event::Adapted(estimate));
         }
-        if !allowed.multicast || !self.rate.is_ready() || self.breaker.is_resting(now) {
-            self.subscriptions.release_all(now, outbox);
-            self.subscriptions.plan_at = now + Duration::from_secs(1);
-        } else if now >= self.subscriptions.plan_at {
-            let unicast = self.subscriptions.plan(now, &self.rate, &mut self.blocks, outbox);
-            self.rate.note_plan(self.subscriptions.load(now));
-            if outbox.connected && !falling_back {
-                // Orders can't be taken back, and shed channels will return.
-                let room = FEWEST_ON_ORDER.saturating_sub(self.blocks.on_order());
-                let most = if self.subscriptions.channel_status.shed.is_empty() {
-                    usize::MAX
-                } else {
-                    room
-                };
-                unicast.into_iter().take(most).for_each(|block| self.blocks.order(block));
-            }
-        }
-        if !outbox.connected {
-            return;
-        }
-        self.blocks.order_gaps();
-        if seconds_left < LAST_STRETCH.as_secs_f64() {
-            self.blocks.resolve_shorts(now, seconds_left < LAST_MOMENT.as_secs_f64());
-        }
-        if falling_back {
-            self.order_ahead(now);
-        }
     }
 
-    /// Orders whatever would prove a block soonest.
-    pub fn order_anything(&mut self, now: Time) {
-        self.blocks.abandon_windows();
-        self.blocks.resolve_shorts(now, true);
-        if self.blocks.on_order() == 0 {
-            let blocks: Vec<_> = self.blocks.needed.iter().take(self.rescue).collect();
-            blocks.into_iter().for_each(|block| self.blocks.order_afresh(block));
-            self.rescue = (self.rescue * 2).min(LARGEST_RESCUE);
-        }
-    }
-
-    /// What channels take of the line, with those that are still leaving.
-    pub fn taken_bps(&self) -> f64 {
-        self.subscriptions.planned_bps.max(self.subscriptions.flowing_bps()) as f64
-    }
-
-    /// Sends the orders that have built up, and the pace at which to answer them.
-    pub fn send_orders(&mut self, now: Time, stalled: bool, outbox: &mut Outbox) {
-        let (taken_bps, usable) = (self.taken_bps(), self.rate.total_bps());
-        let allowance = match self.rate.unicast_bps(taken_bps) {
-            // The connection's own congestion control finds what the line takes.
-            _ if self.falling_back && taken_bps == 0.0 => {
-                let most = self.rate.cap_bps.unwrap_or(u64::MAX).min(self.fastest_line_bps);
-                most as f64 - self.rate.lent_bps
-            }
-            spare if stalled => spare.max(usable / 2.0),
-            spare => spare,
-        };
-        let bits = self.account.unicast_symbols * self.layout.packet_bits();
-        let awaited =
-            self.allowed_bps.filter(|_| self.blocks.on_order() > 0).map(|bps| bps.min(usable));
-        self.blocks.lag.review(now, bits, awaited);
-        let moved = self.allowed_bps.is_none_or(|told| (allowance - told).abs() > usable * 0.01);
-        if moved && self.blocks.on_order() > 0 {
-            self.allowed_bps = Some(allowance);
-            outbox.send(Request::Allow(allowance as u64));
-        }
-        // Each message stays well inside the edge's limit on length.
-        for orders in self.blocks.take_orders().chunks(48) {
-            outbox.send(Request::Fetch(orders.to_vec()));
-        }
-    }
-
-    /// Makes the report of the last `elapsed`, and orders the repairs that are due with it.
-    pub fn report(&mut self, now: Time, elapsed: Duration, outbox: &mut Outbox) -> Report {
-        self.blocks.resolve_shorts(now, false);
-        let ordered = self.blocks.repair_symbols - self.repair_reported;
-        self.repair_reported = self.blocks.repair_symbols;
-        self.rate.on_repair(ordered * self.layout.packet_bits(), elapsed);
-
-        let in_use: Vec<_> = self
-            .subscriptions
-            .channels
-            .receivers()
-            .flat_map(|r| [r.current(), r.entry.map(|e| e.0)])
-            .collect();
-        self.blocks.tidy(|block| in_use.contains(&Some(block)));
-        self.subscriptions.channels.acknowledge(now, outbox);
-        let mut losses = std::mem::take(&mut self.losses).to_vec();
-        while losses.last() == Some(&0) {
-            losses.pop();
-        }
-        let shortfalls = self.blocks.take_shortfalls(now, self.subscriptions.channel_status.parity);
-        Report {
-            losses,
-            shortfalls,
-            wants_channel_status: false,
-            protection: self.subscriptions.protection,
-        }
-    }
-
-    fn channel_totals(&self, now: Time) -> Totals {
-        let received = self.account.channel_packets;
-        Totals { due: received + self.account.lost + self.subscriptions.overdue(now), received }
-    }
-
-    fn deliver_rebuilt(&mut self, now: Time, outbox: &mut Outbox) {
-        for block in self.blocks.rebuild() {
-            self.deliver(now, Added::Proven(block), outbox);
-        }
-        self.account.rebuilt = self.blocks.rebuilt_symbols;
-    }
-
-    fn deliver(&mut self, now: Time, added: Added, outbox: &mut Outbox) {
-        if let Added::Proven(block) = added {
-            self.last_proven = self.last_proven.max(now);
-            self.account.bare_bytes += block.data().len() as u64;
-            let symbols = self.layout.source_symbols(block.index());
-            self.account.source_symbols += symbols as u64;
-            self.breaker.note_gain(symbols as i64);
-            outbox.push(Output::Block(block.with_mtu(self.layout.stored().mtu())));
-            outbox.event(Event::Progress(self.progress()));
-        }
-    }
-
-    /// Whether unicast should fill the line, because channels can't.
-    fn is_falling_back(&self, now: Time, allowed: Allowed) -> bool {
-        let starved = self.rate.total_bps() * STARVED;
-        let never_heard = self.account.channel_packets == 0;
-        !allowed.multicast
-            || self.breaker.is_resting(now)
-            || self
-                .subscriptions
-                .down_since
-                .is_some_and(|since| never_heard || now - since > FALLBACK_WAIT)
-            || self.subscriptions.is_shut_out()
-            || self.rate.is_multicast_capped()
-            || (now < self.subscriptions.refused_until
-                && (self.subscriptions.planned_bps as f64) < starved)
-    }
-
-    /// Keeps whole blocks on order, those that no joined channel is bringing first.
-    fn order_ahead(&mut self, now: Time) {
-        let rate = self.rate.line_bps().min(self.allowed_bps.unwrap_or(f64::MAX)) / 8.0;
-        let further = ((now - self.fell_back_at) / 2).min(FURTHEST_AHEAD).as_secs_f64();
-        let bytes =
-            (rate * further).min(FURTHEST_AHEAD_BYTES).max(rate * ORDER_AHEAD.as_secs_f64());
-        let window =
-            (bytes as usize / self.layout.block_size()).clamp(FEWEST_ON_ORDER, MAX_FETCHES / 2);
-        if self.blocks.on_order() > window * 2 / 3 {
-            return;
-        }
-        let coming: Vec<_> = self.subscriptions.flowing().map(|stripe| stripe.range()).collect();
-        let needed = &self.blocks.needed;
-        let is_coming = |block: &BlockIndex| coming.iter().any(|stripe| stripe.contains(block));
-        let blocks = needed.iter().filter(|b| !is_coming(b)).chain(needed.iter().filter(is_coming));
-        for block in blocks.take(window - self.blocks.on_order()).collect::<Vec<_>>() {
-            self.blocks.order(block);
-        }
+    /// How long a leave takes, if it has been seen to be slow.
+    fn known_leave_delay(&self) -> Duration {
+        self.gateway.leaves_fast.map_or(Duration::ZERO, |_| self.gateway.leave_delay())
     }
 }
 
-/// What a datagram takes of a line.
-fn wire_bits(datagram: &[u8]) -> u64 {
-    8 * (datagram.len() + IP_UDP_OVERHEAD) as u64
+fn cap(allowed: Allowed) -> f64 {
+    allowed.cap_bps.map_or(f64::MAX, |cap| cap as f64)
+}
+
+/// Symbols of another size than the application keeps are no use to it.
+fn usable_plan(layout: &Layout, offer: &Offer) -> Plan {
+    let fits = layout.symbol_size() == offer.layout.symbol_size();
+    if fits { offer.plan.clone() } else { Plan::default() }
 }

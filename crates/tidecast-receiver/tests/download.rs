@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidecast_receiver::{Command, DownloadState, Failure, Output, Settings};
 use tidecast_wire::block_set::BlockSet;
-use tidecast_wire::catalogue::Stripe;
+use tidecast_wire::catalogue::Plan;
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{ChannelStatus, Message, Notice, Offer, Request};
@@ -15,15 +15,19 @@ fn at(millis: u64) -> Time {
     Time(Duration::from_millis(100_000 + millis))
 }
 
+fn plan(layers: &[u32]) -> Plan {
+    Plan { layers: layers.to_vec(), channels: std::iter::once(0..1).collect() }
+}
+
 fn offer() -> Offer {
     Offer {
         layout: Layout::new(ObjectId([0; 32]), 256 << 14, 14).unwrap(),
-        stripes: vec![Stripe { first_block: 0, blocks: 256, rate_bps: 900_000, tier: 0 }],
+        plan: plan(&[800]),
         slowest_line_bps: 1_000_000,
         fastest_line_bps: 1_000_000,
         edges: Vec::new(),
         now: Default::default(),
-        channel_status: ChannelStatus { positions: vec![0], ..ChannelStatus::default() },
+        channel_status: ChannelStatus { open_layers: vec![1], ..ChannelStatus::default() },
     }
 }
 
@@ -32,7 +36,14 @@ fn offered(millis: u64) -> DownloadState {
     let name = "patch".parse().unwrap();
     let mut download = DownloadState::new(
         at(0),
-        Settings { token: "a".into(), name, multicast: true, reveal_channel_keys: false, seed: 1 },
+        Settings {
+            token: "a".into(),
+            name,
+            multicast: true,
+            hashes: false,
+            reveal_channel_keys: false,
+            seed: 1,
+        },
     );
     (0..=millis).step_by(100).for_each(|millis| _ = download.run(at(millis)));
     download.connected(at(millis));
@@ -52,7 +63,7 @@ fn first(download: &mut DownloadState, from: u64, awaited: fn(&Command) -> bool)
         let mut found = false;
         while let Some(output) = download.poll() {
             if let Output::Opened(layout) = output {
-                download.resume(BlockSet::empty(layout.blocks()));
+                download.resume(BlockSet::empty(layout.blocks()).into());
             }
         }
         while let Some(command) = download.poll_command() {
@@ -102,21 +113,20 @@ fn a_busy_edge_is_not_left() {
 }
 
 #[test]
-fn each_stall_orders_twice_as_many_blocks() {
+fn a_stalled_console_orders_a_block_and_another_if_that_is_unavailable() {
     let (mut download, mut orders) = (offered(0), Vec::new());
     first(&mut download, 0, |output| matches!(output, Command::LearnEdges(_)));
-    for millis in (200..7000).step_by(100) {
+    for millis in (200..5700).step_by(100) {
         download.run(at(millis));
         while let Some(output) = download.poll_command() {
-            let Command::Send(Message::Own(Request::Fetch(fetches))) = output else { continue };
-            orders.push(fetches.len());
-            for fetch in fetches {
-                let unavailable = Message::Own(Notice::Unavailable(fetch.block));
-                download.hear_edge(at(millis), unavailable).unwrap();
+            let Command::Send(Message::Own(Request::Fetch(blocks))) = output else { continue };
+            for block in blocks {
+                orders.push((millis, block));
+                download.hear_edge(at(millis), Message::Own(Notice::Unavailable(block))).unwrap();
             }
         }
     }
-    assert_eq!(orders, [1, 2, 4]);
+    assert_eq!(orders, [(4500, 0), (5000, 1), (5500, 2)]);
 }
 
 #[test]
@@ -130,7 +140,14 @@ fn a_console_that_has_had_no_offer_asks_ever_faster_until_its_time_is_up() {
     let name = "patch".parse().unwrap();
     let mut download = DownloadState::new(
         at(0),
-        Settings { token: "a".into(), name, multicast: true, reveal_channel_keys: false, seed: 1 },
+        Settings {
+            token: "a".into(),
+            name,
+            multicast: true,
+            hashes: false,
+            reveal_channel_keys: false,
+            seed: 1,
+        },
     );
     let (mut now, mut each_second) = (at(0), [0; 12]);
     while now < at(12_000) {
@@ -152,7 +169,7 @@ fn a_console_that_has_had_no_offer_asks_ever_faster_until_its_time_is_up() {
 fn offered_again(again: Offer) -> DownloadState {
     let (mut download, mut have) = (offered(0), BlockSet::empty(256));
     have.insert(7);
-    download.resume(have);
+    download.resume(have.into());
     download.connected(at(100));
     while download.poll().is_some() || download.poll_command().is_some() {}
     download.hear_edge(at(100), Message::Own(Notice::Offer(again.into()))).unwrap();
@@ -161,13 +178,10 @@ fn offered_again(again: Offer) -> DownloadState {
 
 #[test]
 fn the_same_object_on_other_channels_is_taken_up_with_the_blocks_so_far() {
-    let half = |first_block| Stripe { first_block, blocks: 128, rate_bps: 400_000, tier: 0 };
-    let channel_status = ChannelStatus { positions: vec![0, 0], ..ChannelStatus::default() };
-    let mut download =
-        offered_again(Offer { stripes: vec![half(0), half(128)], channel_status, ..offer() });
+    let mut download = offered_again(Offer { plan: plan(&[400, 400]), ..offer() });
     assert_eq!(download.progress().proven_bytes, 1 << 14);
     let joins_the_new_one =
-        |command: &Command| matches!(command, Command::Send(Message::Own(Request::Join(1))));
+        |command: &Command| matches!(command, Command::Send(Message::Own(Request::Join(0))));
     assert!(first(&mut download, 100, joins_the_new_one).is_some());
 }
 
@@ -204,7 +218,7 @@ fn a_refused_token_ends_a_download_under_way_unless_another_comes_in_time() {
         [Refusal::TokenExpired, Refusal::BadToken].into_iter().flat_map(|r| [(r, false), (r, true)])
     {
         let mut download = offered(0);
-        download.resume(BlockSet::empty(256));
+        download.resume(BlockSet::empty(256).into());
         refuse(&mut download, 0, reason);
         download.run(at(29_000));
         assert_eq!(ended(&mut download), None);

@@ -1,10 +1,8 @@
-//! Turns symbols into proven blocks, and decides what to do about those that are lost.
+//! What a console holds of its object, and what it has asked its edge for.
 
-mod channel_receiver;
-mod gaps;
-mod protection_choice;
-mod tracker;
-mod windows;
+mod fetches;
+mod ledger;
 
-pub(crate) use channel_receiver::ChannelReceiver;
-pub(crate) use tracker::BlockTracker;
+pub(crate) use fetches::Fetches;
+pub use ledger::Holdings;
+pub(crate) use ledger::Ledger;

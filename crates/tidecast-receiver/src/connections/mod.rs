@@ -14,8 +14,9 @@ use tidecast_wire::time::Time;
 
 use self::dialer::{Call, Dialer, Need, OVERLOADED_GRACE, Pace};
 use self::retries::Retries;
-use crate::rate::RateController;
-use crate::{Command, DownloadState, Event, Failure, Wait};
+use crate::download::DownloadState;
+use crate::event::{Event, Wait};
+use crate::outbox::{Command, Failure};
 
 /// How long one handshake may take before it is abandoned.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(6);
@@ -66,9 +67,7 @@ pub(crate) struct Connections {
     fruitless: u32,
     /// Whether channels were bringing blocks at the last turn.
     is_served: bool,
-    /// Whether any edge has been heard since then.
-    heard: bool,
-    /// If one has said since then that it has no room, how long until the next is asked.
+    /// If an edge has said since then that it has no room, how long until the next is asked.
     turned_away: Option<Duration>,
 }
 
@@ -106,14 +105,13 @@ impl Connections {
             patience_ends,
             fruitless: 0,
             is_served: false,
-            heard: false,
             turned_away: None,
             last_turn: now,
         }
     }
 
     pub fn handle_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
-        (self.heard, self.retries.new_since) = (true, None);
+        self.retries.new_since = None;
         let (handle, event) = match self.endpoint.handle(arrived, from, datagram) {
             Arrival::ForConnection(handle, event) => (handle, event),
             Arrival::ProbeAnswer(said) => return self.on_probe_answer(arrived, from, said),
@@ -147,9 +145,6 @@ impl Connections {
         {
             self.moving = Some((home, now));
             self.shake_hands(now, home);
-        }
-        if std::mem::take(&mut self.heard) {
-            download.end_outage(now);
         }
         if let Some(rest) = self.turned_away.take() {
             download.turned_away(now, rest);
@@ -213,7 +208,7 @@ impl Connections {
     /// Decides whether another edge is needed, and starts the handshakes and probes that are due.
     pub fn dial(&mut self, now: Time, download: &mut DownloadState) {
         self.retries.note_channels(download.channel_packets());
-        self.line_delay = download.rate().map_or(Duration::ZERO, handshake_delay);
+        self.line_delay = download.line().map_or(Duration::ZERO, handshake_delay);
         let pressed = download.is_pressed(now);
         self.is_served = download.is_served_by_channels(now);
         let patience = match pressed || download.is_key_overdue(now) {
@@ -409,9 +404,9 @@ impl Connections {
 
 /// The time for a handshake's packet to go up a line, and for its answer to get through the queue
 /// on the way down. An uplink is often a tenth as fast as its line, and this allows for a fifteenth.
-fn handshake_delay(rate: &RateController) -> Duration {
-    let sending = Duration::from_secs_f64(15.0 * 8.0 * 1200.0 / rate.line_bps().max(1.0));
-    (sending + rate.queue()).min(HANDSHAKE_REPEAT)
+fn handshake_delay((line_bps, queue): (f64, Duration)) -> Duration {
+    let sending = Duration::from_secs_f64(15.0 * 8.0 * 1200.0 / line_bps.max(1.0));
+    (sending + queue).min(HANDSHAKE_REPEAT)
 }
 
 /// Hands the download its edge's messages, and returns why the connection is over, if it is.

@@ -11,14 +11,14 @@ use tidecast_wire::time::Time;
 use super::DownloadState;
 use crate::edge_fault::{EdgeFault, check_offer};
 use crate::outbox::{Command, Output};
-use crate::transfer::Transfer;
 
 impl DownloadState {
     pub(super) fn offered(&mut self, now: Time, offer: Box<Offer>) -> Result<(), EdgeFault> {
         check_offer(&offer)?;
         match &mut self.transfer {
             None if self.offer.is_none() => {
-                self.outbox.push(Output::Opened(offer.layout.stored()));
+                self.outbox.push(Output::Opened(offer.layout));
+                self.opened = Some(offer.layout);
                 self.offer = Some((now, offer));
             }
             None if self
@@ -33,22 +33,9 @@ impl DownloadState {
                 self.refused(now, Refusal::Replaced, Duration::ZERO);
             }
             Some(transfer) => {
-                // A fleet that was restored may have published the same object on other channels.
                 // The other address family has other groups, and may take another path.
-                if transfer.layout != offer.layout
-                    || self.is_ipv6 != offer.is_ipv6()
-                    || transfer.subscriptions.stripes() != offer.stripes
-                {
-                    transfer.subscriptions.release_all(now, &mut self.outbox);
-                    let fresh = Transfer::new(
-                        now,
-                        &offer,
-                        transfer.blocks.have.clone(),
-                        self.settings.seed,
-                    );
-                    let old = std::mem::replace(transfer, fresh);
-                    (transfer.account, transfer.last_proven) = (old.account, old.last_proven);
-                }
+                let is_same = self.is_ipv6 == offer.is_ipv6();
+                transfer.follow(now, &offer, is_same, &mut self.outbox);
                 self.take_up(now, *offer);
             }
         }
@@ -71,9 +58,9 @@ impl DownloadState {
             max_channel_ids: MAX_CHANNELS as u64,
             max_joined_count: MAX_GRANTS as u64,
         }));
-        transfer.subscriptions.channels.keyring.anchor(now, offer.now);
-        transfer.take_channel_status(now, offer.channel_status);
-        transfer.subscriptions.reconnected(now, &mut self.outbox);
+        transfer.membership.keyring.anchor(now, offer.now);
+        transfer.take_status(offer.channel_status);
+        transfer.membership.reconnected(now, &mut self.outbox);
         self.reporter.start(now);
         self.stall.start(now);
     }

@@ -1,0 +1,254 @@
+//! Blocks and the hash list, as they are ordered from an edge and come back in pieces.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_wire::code::{Generation, HashList};
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::message::{MAX_FETCHES, Request};
+use tidecast_wire::proof::{Node, ProvenBlock};
+use tidecast_wire::time::Time;
+
+use super::ledger::Ledger;
+use crate::edge_fault::EdgeFault;
+use crate::outbox::Outbox;
+
+/// Blocks are on order for as many bytes as came in about this long, so the window grows as fast
+/// as the edge's, and outlasts a burst of loss.
+const WINDOW: Duration = Duration::from_secs(1);
+const FEWEST_ON_ORDER: usize = 3;
+/// Once an edge can't read a block, it is asked for no more for this long.
+const UNAVAILABLE: Duration = Duration::from_millis(500);
+
+pub(crate) struct Fetches {
+    layout: Layout,
+    on_order: BTreeSet<BlockIndex>,
+    /// Their rows, by generation.
+    ordered_rows: Vec<u32>,
+    unsent: Vec<BlockIndex>,
+    /// Where the search for blocks to order goes on.
+    cursor: BlockIndex,
+    resting_until: Time,
+    /// The block that is arriving, and its bytes so far.
+    partial: (Option<BlockIndex>, Vec<u8>),
+    spare: Vec<u8>,
+    /// Bytes that came lately, as of a time.
+    recent: (f64, Time),
+    /// What the present edge has been told it may send.
+    allowed_bps: Option<f64>,
+    hashes: Hashes,
+}
+
+enum Hashes {
+    /// Its bytes so far, and whether the present edge has been asked for the rest.
+    Partial(Vec<u8>, bool),
+    Whole,
+}
+
+impl Fetches {
+    pub fn new(layout: Layout, generations: Generation) -> Self {
+        Self {
+            layout,
+            on_order: BTreeSet::new(),
+            ordered_rows: vec![0; generations as usize],
+            unsent: Vec::new(),
+            cursor: 0,
+            resting_until: Time::default(),
+            partial: Default::default(),
+            spare: Vec::new(),
+            recent: Default::default(),
+            allowed_bps: None,
+            hashes: Hashes::Partial(Vec::new(), false),
+        }
+    }
+
+    pub fn on_order(&self) -> usize {
+        self.on_order.len()
+    }
+
+    pub fn is_on_order(&self, block: BlockIndex) -> bool {
+        self.on_order.contains(&block)
+    }
+
+    pub fn has_hashes(&self) -> bool {
+        matches!(self.hashes, Hashes::Whole)
+    }
+
+    /// How many more blocks to order now, on a line of at least `least_bps`. They go in batches.
+    pub fn room(&self, now: Time, least_bps: f64) -> usize {
+        let bytes = self.recent_bytes(now).max(least_bps / 8.0 * WINDOW.as_secs_f64() / 2.0);
+        let blocks = bytes as usize / self.layout.block_size();
+        let window = blocks.clamp(FEWEST_ON_ORDER, MAX_FETCHES / 2);
+        let is_due = self.on_order() <= window * 2 / 3 && now >= self.resting_until;
+        if is_due { window - self.on_order() } else { 0 }
+    }
+
+    pub fn order(&mut self, block: BlockIndex, ledger: &Ledger) {
+        if self.on_order.insert(block) {
+            *self.rows_of(block, ledger) += ledger.coding.rows_in(block);
+            self.unsent.push(block);
+        }
+    }
+
+    /// Orders up to `most` of the blocks that are needed, in the object's order.
+    pub fn order_any(&mut self, most: usize, ledger: &Ledger) {
+        let (start, goal) = (self.cursor, self.on_order() + most);
+        if (0..ledger.coding.generations()).all(|generation| !self.lacks(generation, ledger)) {
+            return;
+        }
+        for mut range in [start..self.layout.blocks(), 0..start] {
+            while self.on_order() < goal
+                && let Some(block) = ledger.have().next_absent_in(range.clone())
+            {
+                if self.lacks(ledger.coding.generation_of(block), ledger) {
+                    self.order(block, ledger);
+                }
+                (range.start, self.cursor) = (block + 1, block + 1);
+            }
+        }
+    }
+
+    /// Orders up to `most` blocks of the generations that channels are not to finish.
+    pub fn order_leftovers(&mut self, most: usize, ledger: &Ledger) {
+        let goal = self.on_order() + most;
+        for generation in ledger.left_to_unicast() {
+            let mut blocks = ledger.coding.blocks(generation).filter(|it| ledger.needs(*it));
+            while self.on_order() < goal
+                && self.lacks(generation, ledger)
+                && let Some(block) = blocks.next()
+            {
+                self.order(block, ledger);
+            }
+        }
+    }
+
+    /// Sends the orders that have built up, and the pace at which to answer them.
+    pub fn send(&mut self, allowance_bps: f64, outbox: &mut Outbox) {
+        let has_moved = |told: f64| (allowance_bps - told).abs() > 0.05 * told;
+        if self.on_order() > 0 && self.allowed_bps.is_none_or(has_moved) {
+            self.allowed_bps = Some(allowance_bps);
+            outbox.send(Request::Allow(allowance_bps as u64));
+        }
+        if !self.unsent.is_empty() {
+            outbox.send(Request::Fetch(std::mem::take(&mut self.unsent)));
+        }
+    }
+
+    /// Asks for what it lacks of the hash list, and returns the list if it has no entries.
+    pub fn ask_for_hashes(&mut self, outbox: &mut Outbox) -> Option<Arc<HashList>> {
+        let Hashes::Partial(bytes, is_asked @ false) = &mut self.hashes else { return None };
+        *is_asked = true;
+        if HashList::len_of(&self.layout) == 0 {
+            return self.hear_hashes(0, &[]).ok().flatten();
+        }
+        outbox.send(Request::Hashes { from: (bytes.len() / size_of::<Node>()) as u32 });
+        None
+    }
+
+    /// Takes its orders back.
+    pub fn cancel(&mut self, outbox: &mut Outbox) {
+        if self.on_order() > self.unsent.len() {
+            outbox.send(Request::CancelFetches);
+        }
+        self.forget_orders();
+    }
+
+    /// Forgets what the last edge was asked.
+    pub fn disconnected(&mut self) {
+        self.forget_orders();
+        (self.allowed_bps, self.partial.0) = (None, None);
+        if let Hashes::Partial(bytes, is_asked) = &mut self.hashes {
+            bytes.truncate(bytes.len() - bytes.len() % size_of::<Node>());
+            *is_asked = false;
+        }
+    }
+
+    pub fn unavailable(&mut self, now: Time, block: BlockIndex, ledger: &Ledger) {
+        self.close(block, ledger);
+        self.resting_until = now + UNAVAILABLE;
+    }
+
+    /// Takes in a piece of a block, and returns the block if that ends it.
+    pub fn hear_block(
+        &mut self,
+        now: Time,
+        (block, offset): (BlockIndex, u32),
+        piece: &[u8],
+        ledger: &Ledger,
+    ) -> Result<Option<ProvenBlock>, EdgeFault> {
+        let end = offset as usize + piece.len();
+        if block >= self.layout.blocks() || end > self.layout.proven_len(block) {
+            return Err(EdgeFault("sent bytes that the object does not have"));
+        }
+        self.recent = (self.recent_bytes(now) + piece.len() as f64, now);
+        let (arriving, bytes) = &mut self.partial;
+        if offset == 0 {
+            *arriving = Some(block);
+            bytes.clear();
+            bytes.reserve_exact(self.layout.proven_len(block));
+        }
+        if *arriving != Some(block) || bytes.len() != offset as usize {
+            return Err(EdgeFault("sent a block's pieces out of order"));
+        }
+        bytes.extend_from_slice(piece);
+        if end < self.layout.proven_len(block) {
+            return Ok(None);
+        }
+        let bytes = std::mem::replace(bytes, std::mem::take(&mut self.spare));
+        *arriving = None;
+        self.close(block, ledger);
+        let proven = ProvenBlock::prove(&self.layout.stored(), block, bytes);
+        proven.map(Some).map_err(|_| EdgeFault("sent a block that is not the object's"))
+    }
+
+    /// Takes in a piece of the hash list, and returns the list if that ends it.
+    pub fn hear_hashes(
+        &mut self,
+        first: u32,
+        piece: &[u8],
+    ) -> Result<Option<Arc<HashList>>, EdgeFault> {
+        let Hashes::Partial(bytes, _) = &mut self.hashes else { return Ok(None) };
+        if first as usize * size_of::<Node>() != bytes.len() {
+            return Err(EdgeFault("sent the hash list out of order"));
+        }
+        bytes.extend_from_slice(piece);
+        if bytes.len() < HashList::len_of(&self.layout) * size_of::<Node>() {
+            return Ok(None);
+        }
+        let nodes = std::mem::take(bytes).as_chunks().0.to_vec();
+        let list = HashList::prove(&self.layout, nodes)
+            .map_err(|_| EdgeFault("sent a hash list that is not the object's"))?;
+        self.hashes = Hashes::Whole;
+        Ok(Some(Arc::new(list)))
+    }
+
+    pub fn recycle(&mut self, block: ProvenBlock) {
+        self.spare = block.into_buffer();
+    }
+
+    fn lacks(&self, generation: Generation, ledger: &Ledger) -> bool {
+        ledger.needed(generation) > self.ordered_rows[generation as usize]
+    }
+
+    fn recent_bytes(&self, now: Time) -> f64 {
+        self.recent.0 * (-(now - self.recent.1).div_duration_f64(WINDOW)).exp()
+    }
+
+    fn close(&mut self, block: BlockIndex, ledger: &Ledger) {
+        if self.on_order.remove(&block) {
+            *self.rows_of(block, ledger) -= ledger.coding.rows_in(block);
+        }
+    }
+
+    fn rows_of(&mut self, block: BlockIndex, ledger: &Ledger) -> &mut u32 {
+        &mut self.ordered_rows[ledger.coding.generation_of(block) as usize]
+    }
+
+    fn forget_orders(&mut self) {
+        self.on_order.clear();
+        self.unsent.clear();
+        self.ordered_rows.fill(0);
+    }
+}

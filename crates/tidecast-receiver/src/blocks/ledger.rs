@@ -1,0 +1,210 @@
+//! Counts what the application holds of each generation, and says when one can be decoded.
+
+use std::ops::Range;
+
+use tidecast_wire::block_set::BlockSet;
+use tidecast_wire::code::{Coding, Decoded, Generation, ROW_BYTES, ReceivedRow};
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
+
+/// A decode that falls short by no more than this many rows was unlucky, and has lost nothing.
+const FEW_ROWS: u32 = 32;
+
+/// What an application holds of an object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holdings {
+    /// Its proven blocks.
+    pub blocks: BlockSet,
+    /// How many coded symbols it has kept, by generation and column. It may be empty.
+    pub symbols: Vec<[u32; 16]>,
+}
+
+impl From<BlockSet> for Holdings {
+    fn from(blocks: BlockSet) -> Self {
+        Self { blocks, symbols: Vec::new() }
+    }
+}
+
+pub(crate) struct Ledger {
+    layout: Layout,
+    pub coding: Coding,
+    have: BlockSet,
+    generations: Vec<Count>,
+    /// Generations that can be decoded, or whose rows can go, until the caller is told.
+    pub ready: Vec<Generation>,
+    pub obsolete: Vec<Generation>,
+    /// Sums over all generations.
+    needed_rows: u64,
+    received_bytes: u64,
+}
+
+#[derive(Clone, Default)]
+struct Count {
+    /// Source rows that no proven block has brought yet.
+    missing: u32,
+    /// Symbols past those that each column should have.
+    surplus: u32,
+    symbols: [u32; 16],
+    is_decoding: bool,
+    /// Whether channels are no longer expected to bring the rest.
+    is_left_to_unicast: bool,
+    /// Rows that its emptiest column lacks, and the bytes that it has to show.
+    needed: u32,
+    received: u64,
+}
+
+impl Ledger {
+    pub fn new(layout: Layout, holdings: Holdings) -> Self {
+        let coding = Coding::new(&layout);
+        let count = |generation: Generation| Count {
+            missing: coding.rows(generation),
+            surplus: coding.surplus(generation),
+            symbols: holdings.symbols.get(generation as usize).copied().unwrap_or_default(),
+            ..Count::default()
+        };
+        let mut generations: Vec<_> = (0..coding.generations()).map(count).collect();
+        for block in holdings.blocks.iter() {
+            generations[coding.generation_of(block) as usize].missing -= coding.rows_in(block);
+        }
+        let (ready, obsolete, needed_rows, received_bytes) = Default::default();
+        let have = holdings.blocks;
+        let mut ledger = Self {
+            layout,
+            coding,
+            have,
+            generations,
+            ready,
+            obsolete,
+            needed_rows,
+            received_bytes,
+        };
+        (0..coding.generations()).for_each(|generation| ledger.review(generation));
+        ledger
+    }
+
+    pub fn have(&self) -> &BlockSet {
+        &self.have
+    }
+
+    /// Whether every block is proven, and no decode is under way.
+    pub fn is_complete(&self) -> bool {
+        self.have.is_full() && self.generations.iter().all(|count| !count.is_decoding)
+    }
+
+    /// Rows still to be received.
+    pub fn needed_rows(&self) -> u64 {
+        self.needed_rows
+    }
+
+    /// Rows that one generation still needs.
+    pub fn needed(&self, generation: Generation) -> u32 {
+        self.generations[generation as usize].needed
+    }
+
+    /// The bytes that a channel over these generations is to bring, and how many of them need any.
+    pub fn needed_from(&self, generations: &Range<Generation>) -> (u64, usize) {
+        let counts = &self.generations[generations.start as usize..generations.end as usize];
+        let needy = counts.iter().filter(|count| count.needed > 0 && !count.is_left_to_unicast);
+        needy.fold((0, 0), |(bytes, count), it| {
+            (bytes + u64::from(it.needed) * ROW_BYTES as u64, count + 1)
+        })
+    }
+
+    pub fn leave_to_unicast(&mut self, generations: &Range<Generation>) {
+        for count in &mut self.generations[generations.start as usize..generations.end as usize] {
+            count.is_left_to_unicast |= count.needed > 0;
+        }
+    }
+
+    pub fn left_to_unicast(&self) -> impl Iterator<Item = Generation> {
+        let counts = (0..).zip(&self.generations);
+        counts.filter(|(_, count)| count.is_left_to_unicast).map(|(generation, _)| generation)
+    }
+
+    pub fn proven_bytes(&self) -> u64 {
+        let Some(last) = self.layout.blocks().checked_sub(1) else { return 0 };
+        let short = self.layout.block_size() - self.layout.block_len(last);
+        (u64::from(self.have.len()) << self.layout.block_log2())
+            - if self.have.contains(last) { short as u64 } else { 0 }
+    }
+
+    pub fn received_bytes(&self) -> u64 {
+        self.received_bytes.clamp(self.proven_bytes(), self.layout.length())
+    }
+
+    /// Counts a row in, if any of its symbols is needed.
+    pub fn add_row(&mut self, row: &ReceivedRow) -> bool {
+        let count = &mut self.generations[row.generation as usize];
+        let (enough, columns) = (count.missing + count.surplus, 0..self.layout.columns());
+        let columns = columns.filter(|column| row.columns >> column & 1 == 1);
+        let is_needed = count.needed > 0 && columns.clone().any(|at| count.symbols[at] < enough);
+        if is_needed {
+            columns.for_each(|at| count.symbols[at] = count.symbols[at].saturating_add(1));
+            self.review(row.generation);
+        }
+        is_needed
+    }
+
+    /// Whether a block would be of any use.
+    pub fn needs(&self, block: BlockIndex) -> bool {
+        !self.have.contains(block) && self.needed(self.coding.generation_of(block)) > 0
+    }
+
+    pub fn add_block(&mut self, block: BlockIndex) {
+        if self.have.insert(block) {
+            let generation = self.coding.generation_of(block);
+            self.generations[generation as usize].missing -= self.coding.rows_in(block);
+            self.review(generation);
+        }
+    }
+
+    /// Takes the outcome of a decode, and returns whether one was under way.
+    pub fn decoded(&mut self, generation: Generation, outcome: Decoded) -> bool {
+        let count = self.generations.get_mut(generation as usize);
+        let Some(count) = count.filter(|count| count.is_decoding) else { return false };
+        count.is_decoding = false;
+        match outcome {
+            Decoded::Proven => {
+                self.coding.blocks(generation).for_each(|block| _ = self.have.insert(block));
+                (count.missing, count.symbols) = Default::default();
+            }
+            Decoded::Short(rows) => {
+                // It is not known which columns are short, so each is taken to be.
+                let held = count.missing.saturating_sub(rows.max(1)) + count.surplus / 2;
+                count.symbols.iter_mut().for_each(|symbols| *symbols = held.min(*symbols));
+                count.is_left_to_unicast = rows <= FEW_ROWS;
+            }
+            Decoded::Spoiled => {
+                // Whoever spoiled it once could do so again.
+                (count.symbols, count.is_left_to_unicast) = (Default::default(), true);
+            }
+        }
+        self.review(generation);
+        true
+    }
+
+    fn review(&mut self, generation: Generation) {
+        let count = &mut self.generations[generation as usize];
+        let symbols = &count.symbols[..self.layout.columns()];
+        let enough = count.missing + count.surplus;
+        let least = symbols.iter().copied().min().unwrap_or(0);
+        let held: u64 = symbols.iter().map(|symbols| u64::from(enough.min(*symbols))).sum();
+        let coded_bytes = held * u64::from(count.missing) * ROW_BYTES as u64
+            / (u64::from(enough) * symbols.len() as u64).max(1);
+        let proven_rows = self.coding.rows(generation) - count.missing;
+        let received = u64::from(proven_rows) * ROW_BYTES as u64 + coded_bytes;
+        let is_waiting = count.missing > 0 && !count.is_decoding;
+        let needed = if is_waiting { enough.saturating_sub(least) } else { 0 };
+        if is_waiting && needed == 0 {
+            count.is_decoding = true;
+            self.ready.push(generation);
+        } else if count.missing == 0 && !count.is_decoding && held > 0 {
+            count.symbols = Default::default();
+            self.obsolete.push(generation);
+        }
+        count.is_left_to_unicast &= needed > 0;
+        self.needed_rows = self.needed_rows + u64::from(needed) - u64::from(count.needed);
+        self.received_bytes = self.received_bytes + received - count.received;
+        (count.needed, count.received) = (needed, received);
+    }
+}

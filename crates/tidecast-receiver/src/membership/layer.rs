@@ -1,0 +1,73 @@
+//! One layer that a console is on, or has just left.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidecast_wire::code::{ROW_BYTES, ReceivedRow};
+use tidecast_wire::ids::ChannelId;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::packet::Opener;
+use tidecast_wire::schedule::{Place, Schedule};
+use tidecast_wire::time::Time;
+
+use super::numbers::Numbers;
+
+pub(super) struct Layer {
+    pub id: ChannelId,
+    pub group: SocketAddr,
+    pub rate_bps: f64,
+    pub packet_interval: Duration,
+    pub schedule: Schedule,
+    pub opener: Opener,
+    pub joined: Time,
+    /// How many groups the gateway would have had with it, and whether one had just been left.
+    pub joined_as: (usize, bool),
+    /// When its first and its latest packet came.
+    pub heard: Option<(Time, Time)>,
+    pub left: Option<Time>,
+    /// The numbers of the packets that opened, and of those that proved true.
+    pub opened: Numbers,
+    pub authenticated: Numbers,
+    pub row: RowBuffer,
+}
+
+/// Gathers a layer's true symbols into rows.
+#[derive(Default)]
+pub(super) struct RowBuffer(ReceivedRow);
+
+impl RowBuffer {
+    /// Adds a symbol, and hands `each` any row that can get no more.
+    pub fn add(
+        &mut self,
+        layout: &Layout,
+        place: Place,
+        symbol: &[u8],
+        each: &mut impl FnMut(&mut ReceivedRow),
+    ) {
+        let row = &self.0;
+        let follows = (row.generation, row.id) == (place.generation, place.row)
+            && row.columns >> place.column == 0;
+        if !follows {
+            self.flush(each);
+        }
+        let row = &mut self.0;
+        (row.generation, row.id, row.symbol_size) =
+            (place.generation, place.row, symbol.len() as u16);
+        row.columns |= 1 << place.column;
+        let left = ROW_BYTES.saturating_sub(usize::from(place.column) * symbol.len());
+        row.bytes.reserve_exact(ROW_BYTES - row.bytes.len());
+        row.bytes.extend_from_slice(&symbol[..symbol.len().min(left)]);
+        if usize::from(place.column) + 1 == layout.columns() {
+            self.flush(each);
+        }
+    }
+
+    /// Hands over what it has. `each` may exchange the row's buffer for another.
+    pub fn flush(&mut self, each: &mut impl FnMut(&mut ReceivedRow)) {
+        if self.0.columns != 0 {
+            each(&mut self.0);
+            self.0.columns = 0;
+            self.0.bytes.clear();
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! What a console has learnt of its home gateway, which tells it nothing.
+
+use std::time::Duration;
+
+use tidecast_wire::time::Time;
+
+use crate::tuning::{DOUBT, GROUPS, SILENCE, SLOW_LEAVE};
+
+/// A join's message is repeated within a second (RFC 3376, section 8.11), so it may take three
+/// tries to tell a very small gateway from a lossy one.
+const SMALL_GATEWAY_TRIES: u32 = 3;
+
+#[derive(Default)]
+pub(crate) struct Gateway {
+    /// Whether leaves take effect at once, if that has shown.
+    pub leaves_fast: Option<bool>,
+    /// How long the last join took.
+    join_delay: Duration,
+    /// The most groups that have delivered at once.
+    proven_groups: usize,
+    /// The groups that it seems to have room for, and when that is doubted.
+    limit: Option<(usize, Time)>,
+    failures: u32,
+}
+
+impl Gateway {
+    pub fn max_groups(&self, now: Time) -> usize {
+        self.limit.filter(|(_, until)| now < *until).map_or(GROUPS.0, |(groups, _)| groups)
+    }
+
+    /// Whether it has ever refused a group.
+    pub fn is_small(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    /// How long a group goes on loading the line after a leave. The mistake of waiting is the cheaper.
+    pub fn leave_delay(&self) -> Duration {
+        if self.leaves_fast == Some(true) { Duration::ZERO } else { SLOW_LEAVE }
+    }
+
+    /// How long a join may bring nothing.
+    pub fn patience(&self) -> Duration {
+        SILENCE.max(self.join_delay * 2)
+    }
+
+    /// A join took `delay`, and so `delivering` groups now deliver.
+    pub fn join_worked(&mut self, delay: Duration, delivering: usize) {
+        self.join_delay = delay.min(SLOW_LEAVE);
+        if delivering > self.proven_groups {
+            (self.proven_groups, self.failures) = (delivering, 0);
+        }
+    }
+
+    /// A join that would have made `groups` groups brought nothing, while others delivered.
+    pub fn join_failed(&mut self, now: Time, groups: usize, followed_a_leave: bool) {
+        if groups <= self.proven_groups {
+            // The group that was left must have kept its place.
+            self.leaves_fast = self.leaves_fast.filter(|_| !followed_a_leave);
+            return;
+        }
+        self.failures += 1;
+        let least = if self.failures < SMALL_GATEWAY_TRIES { GROUPS.1 } else { 1 };
+        self.limit =
+            Some((self.proven_groups.max(least), now + DOUBT * (1 << self.failures.min(6))));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_join_past_what_has_worked_lowers_the_limit_and_not_for_ever() {
+        let (mut gateway, now) = (Gateway::default(), Time::default());
+        gateway.join_worked(Duration::from_millis(20), 5);
+        gateway.join_failed(now, 5, false);
+        assert_eq!(gateway.max_groups(now), GROUPS.0);
+        gateway.join_failed(now, 6, false);
+        assert_eq!(gateway.max_groups(now), 5);
+        assert_eq!(gateway.max_groups(now + DOUBT * 2), GROUPS.0);
+    }
+
+    #[test]
+    fn one_lost_join_does_not_make_a_gateway_tiny_but_three_do() {
+        let (mut gateway, now) = (Gateway::default(), Time::default());
+        gateway.join_worked(Duration::from_millis(20), 2);
+        let limits = [(); 3].map(|()| {
+            gateway.join_failed(now, 3, false);
+            gateway.max_groups(now)
+        });
+        assert_eq!(limits, [4, 4, 2]);
+    }
+}

@@ -1,0 +1,9 @@
+//! What a console measures of its way to the fleet.
+
+mod gateway;
+mod monitor;
+mod window;
+
+pub(crate) use gateway::Gateway;
+pub(crate) use monitor::{Arrival, Monitor};
+pub(crate) use window::Window;

@@ -1,0 +1,97 @@
+//! Turns channel packets into samples of delay and loss.
+//!
+//! A packet's number says when it was due, so its lateness is the path's fixed delay, the offset
+//! between two clocks, and the time that it spent in queues. Only the last of those varies quickly.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidecast_wire::time::Time;
+
+use super::window::{Sample, Window};
+use crate::tuning::{BASE_MEMORY, CLOCK_DRIFT, SAMPLE, SILENCE};
+
+/// A channel packet, as rate control sees it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Arrival {
+    pub at: Time,
+    /// Seconds from when it was due by the fleet's clock to when it came by the console's.
+    pub lateness: f64,
+    /// How far it moved its layer's number on: 1 with no loss, and 0 if it came out of order.
+    pub advance: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Monitor {
+    /// Oldest first, for as long as [`BASE_MEMORY`].
+    samples: VecDeque<Sample>,
+    open: Option<Sample>,
+    /// The lateness of a packet that meets no queue.
+    base: Option<f64>,
+    last_arrival: Time,
+}
+
+impl Monitor {
+    pub fn note(&mut self, Arrival { at, lateness, advance }: Arrival) {
+        // Any queue of the console's own has drained, and another sender may have taken over.
+        if at - self.last_arrival > SILENCE / 2 && self.is_dense() {
+            self.forget();
+        }
+        self.last_arrival = self.last_arrival.max(at);
+        let is_full = |open: &mut Sample| {
+            let age = at - open.began;
+            age >= SAMPLE.0 && (open.received >= SAMPLE.1 || age >= SILENCE)
+        };
+        if let Some(sample) = self.open.take_if(is_full) {
+            self.close(sample);
+        }
+        let open =
+            self.open.get_or_insert(Sample { began: at, at, lateness, sent: 0, received: 0 });
+        if lateness < open.lateness {
+            (open.at, open.lateness) = (at, lateness);
+        }
+        open.sent = open.sent.saturating_add(advance.try_into().unwrap_or(u32::MAX));
+        open.received += 1;
+    }
+
+    /// Starts afresh, as the packets now come from another sender or by another path.
+    pub fn forget(&mut self) {
+        *self = Self::default();
+    }
+
+    /// Takes the least lateness of late for the path's own, once the console can't be its cause.
+    pub fn accept_standing_delay(&mut self) {
+        let (Some(first), Some(last)) = (self.samples.front(), self.samples.back()) else { return };
+        if last.began - first.began >= BASE_MEMORY - Duration::from_secs(1) {
+            self.base = self.samples.iter().map(|sample| sample.lateness).reduce(f64::min);
+        }
+    }
+
+    /// The samples that began at `time` or later.
+    pub fn since(&mut self, time: Time) -> Window<'_> {
+        let samples = &*self.samples.make_contiguous();
+        let first = samples.partition_point(|sample| sample.began < time);
+        Window::new(&samples[first..], self.base.unwrap_or_default())
+    }
+
+    /// Seconds of queue in the latest sample.
+    pub fn queue(&self) -> f64 {
+        self.samples.back().zip(self.base).map_or(0.0, |(last, base)| last.lateness - base)
+    }
+
+    /// Whether packets have been coming so often that a pause in them means something.
+    fn is_dense(&self) -> bool {
+        let mut latest = self.samples.iter().rev();
+        latest.next().zip(latest.next()).is_some_and(|(b, a)| b.began - a.began < SILENCE / 2)
+    }
+
+    fn close(&mut self, sample: Sample) {
+        let elapsed = self.samples.back().map_or(Duration::ZERO, |last| sample.began - last.began);
+        let drifted = self.base.map(|base| base + CLOCK_DRIFT * elapsed.as_secs_f64());
+        self.base = Some(drifted.map_or(sample.lateness, |base| base.min(sample.lateness)));
+        while self.samples.front().is_some_and(|first| sample.began - first.began > BASE_MEMORY) {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(sample);
+    }
+}

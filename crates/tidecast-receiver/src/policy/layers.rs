@@ -1,0 +1,205 @@
+//! Picks a channel, and the layers of it that add up to a rate.
+
+use tidecast_wire::catalogue::{LayerIndex, MAX_LAYERS};
+use tidecast_wire::ids::ChannelIndex;
+
+use crate::tuning::{CHANGE_COST, HORIZON};
+
+/// With less than this left, the decode is shorter than a change of part may be.
+const WORTH_PARTS: u64 = 2 << 30;
+
+/// Some of a channel's layers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct LayerSet(u16);
+
+impl LayerSet {
+    pub fn contains(self, layer: LayerIndex) -> bool {
+        self.0 >> layer & 1 == 1
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    /// Lowest first.
+    pub fn iter(self) -> impl DoubleEndedIterator<Item = LayerIndex> {
+        (0..MAX_LAYERS as LayerIndex).filter(move |layer| self.contains(*layer))
+    }
+
+    fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    fn with(self, layer: LayerIndex) -> Self {
+        Self(self.0 | 1 << layer)
+    }
+
+    fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+}
+
+/// The layers that a console may choose from, and what limits the choice.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Menu {
+    rates: [f64; MAX_LAYERS],
+    layers: usize,
+    max_groups: usize,
+    /// The most that it may take in all.
+    pub limit_bps: f64,
+    /// Seconds for which a layer still loads the line after it is left.
+    pub leave_delay: f64,
+}
+
+impl Menu {
+    /// A menu of the layers that have these rates.
+    pub fn new(rates: &[f64], max_groups: usize) -> Self {
+        let mut menu =
+            Self { layers: rates.len(), max_groups, limit_bps: f64::MAX, ..Self::default() };
+        menu.rates[..rates.len()].copy_from_slice(rates);
+        menu
+    }
+
+    /// The same with only the first `layers` to choose from.
+    pub fn first(self, layers: u8) -> Self {
+        Self { layers: self.layers.min(layers.into()), ..self }
+    }
+
+    /// Whether any layer is within the limit.
+    pub fn has_any(&self) -> bool {
+        self.layers > 0 && self.rates[0] <= self.limit_bps
+    }
+
+    pub fn rate(&self, set: LayerSet) -> f64 {
+        set.iter().map(|layer| self.rates[usize::from(layer)]).sum()
+    }
+
+    /// How many of the first layers a console of up to this rate may need.
+    pub fn layers_for(&self, rate_bps: f64) -> usize {
+        let rates = &self.rates[..self.layers];
+        let least = |at: usize| rates[..=at].iter().filter(|it| **it == rates[at]).sum::<f64>();
+        (0..self.layers).rfind(|at| least(*at) <= rate_bps).map_or(1, |at| at + 1)
+    }
+
+    /// The layers to hold for a while, within `rate_bps`.
+    pub fn settle(&self, rate_bps: f64, held: LayerSet) -> LayerSet {
+        self.best(rate_bps, held, CHANGE_COST * rate_bps)
+    }
+
+    /// The layers for a trial of up to `rate_bps`, which is soon undone if it fails.
+    pub fn step_up(&self, rate_bps: f64, held: LayerSet) -> LayerSet {
+        let step = rate_bps.min(self.limit_bps) - self.rate(held);
+        self.best(rate_bps, held, (step / 6.0).max(CHANGE_COST * rate_bps))
+    }
+
+    /// Most of `set`, with at least `less_bps` off its rate, such that one join restores it.
+    pub fn ease(&self, set: LayerSet, less_bps: f64) -> LayerSet {
+        let rate = |layer: LayerIndex| self.rates[usize::from(layer)];
+        let is_enough = |layer: &LayerIndex| rate(*layer) >= less_bps;
+        let is_top_of_its_rate = |layer: &LayerIndex| {
+            !set.iter().any(|other| other > *layer && rate(other) == rate(*layer))
+        };
+        match set.iter().filter(is_top_of_its_rate).find(is_enough) {
+            Some(layer) if rate(layer) < self.rate(set) / 3.0 => {
+                set.without(LayerSet::default().with(layer))
+            }
+            _ => self.best(self.rate(set) - less_bps, set, less_bps / 2.0),
+        }
+    }
+
+    /// The set within `rate_bps` that brings most, when each join and leave costs `change_bps`.
+    /// It is empty only if the limit leaves no room for any layer.
+    fn best(&self, rate_bps: f64, held: LayerSet, change_bps: f64) -> LayerSet {
+        let rate_bps = rate_bps.max(self.rates[0]).min(self.limit_bps);
+        let mut sets = vec![(LayerSet::default(), 0.0)];
+        for (layer, rate) in (0..).zip(&self.rates[..self.layers]) {
+            if !held.contains(layer) && *rate < change_bps {
+                continue;
+            }
+            // Equal layers are taken lowest first, so a link carries no more of them than its
+            // fastest console takes.
+            let below = layer.checked_sub(1).filter(|it| self.rates[usize::from(*it)] == *rate);
+            for at in 0..sets.len() {
+                let (set, sum) = sets[at];
+                if sum + rate <= rate_bps
+                    && set.len() < self.max_groups
+                    && below.is_none_or(|below| set.contains(below))
+                {
+                    sets.push((set.with(layer), sum + rate));
+                }
+            }
+        }
+        let worth = |(set, sum): (LayerSet, f64)| {
+            let (left, joined) = (held.without(set), set.without(held));
+            let wasted = self.rate(left) * self.leave_delay / HORIZON;
+            (set, sum - wasted - change_bps * (left.len() + joined.len()) as f64)
+        };
+        let best = sets.into_iter().skip(1).map(worth).max_by(|a, b| a.1.total_cmp(&b.1));
+        best.map(|(set, _)| set).unwrap_or_default()
+    }
+}
+
+/// The channel to be on, given each one's open layers and the bytes that it can still bring.
+pub(crate) fn choose_channel(
+    channels: &[(u8, u64)],
+    current: Option<ChannelIndex>,
+) -> Option<ChannelIndex> {
+    let &(whole_open, needed) = channels.first()?;
+    let mut parts =
+        (1..).zip(&channels[1..]).filter(|(_, (open, needed))| *open > 0 && *needed > 0);
+    let part = parts.find(|(index, (open, its_needed))| {
+        // The whole title's channel would mostly bring what the console has.
+        let is_last = *its_needed == needed;
+        let is_worth = needed >= WORTH_PARTS || current == Some(*index);
+        is_last || (*open >= whole_open && is_worth)
+    });
+    part.map(|(index, _)| index).or((whole_open > 0 && needed > 0).then_some(0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RATES: [f64; 12] = [1., 2., 4., 8., 16., 32., 64., 128., 256., 256., 256., 512.];
+
+    fn rates(set: LayerSet) -> Vec<f64> {
+        set.iter().map(|layer| RATES[usize::from(layer)]).collect()
+    }
+
+    #[test]
+    fn any_rate_is_met_closely_with_the_lowest_trunks() {
+        let menu = Menu::new(&RATES, 8).first(11);
+        for rate in (100..1024).map(f64::from) {
+            let set = menu.settle(rate, LayerSet::default());
+            assert!((0.985 * rate..=rate).contains(&menu.rate(set)), "{rate}: {:?}", rates(set));
+            let trunks: Vec<_> = set.iter().filter(|layer| *layer >= 8).collect();
+            assert_eq!(trunks, (8..8 + (rate / 256.0) as u8).collect::<Vec<_>>());
+        }
+    }
+
+    #[test]
+    fn a_small_gateway_takes_the_spare_if_it_is_open() {
+        let settle = |open| rates(Menu::new(&RATES, 4).first(open).settle(970.0, LayerSet(0)));
+        assert_eq!(settle(12), [64., 128., 256., 512.]);
+        assert_eq!(settle(11), [128., 256., 256., 256.]);
+    }
+
+    #[test]
+    fn a_slow_leave_is_not_paid_for_a_small_gain() {
+        let fast = Menu::new(&RATES, 8).first(11);
+        let held = fast.settle(248.0, LayerSet::default());
+        assert_eq!(rates(fast.settle(257.0, held)), [1., 256.]);
+        assert!(Menu { leave_delay: 2.0, ..fast }.settle(257.0, held).contains(7));
+    }
+
+    #[test]
+    fn parts_are_for_large_titles_on_wide_links_and_for_finishing_one() {
+        let large = 10 * WORTH_PARTS;
+        assert_eq!(choose_channel(&[(11, large), (11, large - 9), (11, 9)], None), Some(1));
+        assert_eq!(choose_channel(&[(11, large), (0, large - 9), (0, 9)], Some(1)), Some(0));
+        assert_eq!(choose_channel(&[(11, 100), (11, 91), (11, 9)], None), Some(0));
+        assert_eq!(choose_channel(&[(11, 100), (11, 91), (11, 9)], Some(1)), Some(1));
+        assert_eq!(choose_channel(&[(11, 9), (9, 0), (9, 9)], Some(1)), Some(2));
+        assert_eq!(choose_channel(&[(0, 9)], None), None);
+    }
+}

@@ -1,0 +1,161 @@
+//! The ranges that the application wants first, and the room that they get on the line.
+//!
+//! A channel brings no block before it has brought them all, so wanted ones come by unicast. Within a
+//! budget they are *hurried*: channels give up part of the line for them, or start later if none is
+//! joined yet. Past the budget they take only what channels leave.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::time::Time;
+
+use crate::blocks::Ledger;
+
+/// Channels give up enough to bring what is wanted in this long, and at most this share of the line.
+const HURRY: Duration = Duration::from_secs(1);
+const MOST_ROOM: f64 = 0.5;
+/// Each change of room is a change of layers, so room is kept this long after it was last needed.
+const LINGER: Duration = Duration::from_millis(1500);
+
+/// Whether a download has the line, which it may share with other titles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Turn {
+    /// It measures the line and joins channels, and leaves room for what waiting titles want.
+    Own {
+        /// The sum of their [`LineUse::wanted_bps`].
+        others_want_bps: u64,
+        /// The last title's [`LineUse::carried_bps`], or 0.
+        carried_bps: u64,
+    },
+    /// It fetches only its wanted ranges.
+    Waiting {
+        /// Its part of the other title's [`LineUse::lent_bps`].
+        borrowed_bps: u64,
+    },
+}
+
+impl Default for Turn {
+    fn default() -> Self {
+        Self::Own { others_want_bps: 0, carried_bps: 0 }
+    }
+}
+
+/// What the titles on one line have to know of each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LineUse {
+    /// Whether it lacks any of its wanted ranges.
+    pub lacks_wanted: bool,
+    /// The room that it asks for them.
+    pub wanted_bps: u64,
+    /// The room that it has made for waiting titles.
+    pub lent_bps: u64,
+    /// How long its packets would go on loading the line if it stopped now.
+    pub clears_in: Duration,
+    /// The line's rate, if it has the line and knows that. It is 0 unless the line is calm and its
+    /// leaves are fast.
+    pub carried_bps: Option<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Wanted {
+    pub turn: Turn,
+    /// Most urgent first. Each loses its start as that is proven.
+    ranges: Vec<Range<u64>>,
+    hurried_bytes: u64,
+    is_hurrying: bool,
+    /// The room that it asks for, and until when.
+    room: (f64, Time),
+}
+
+impl Wanted {
+    pub fn replace(&mut self, ranges: Vec<Range<u64>>) {
+        self.ranges = ranges;
+    }
+
+    pub fn has_line(&self) -> bool {
+        matches!(self.turn, Turn::Own { .. })
+    }
+
+    pub fn lacks_any(&self) -> bool {
+        !self.ranges.is_empty()
+    }
+
+    /// Whether any block was to be hurried at the last turn.
+    pub fn has_pending_hurry(&self) -> bool {
+        self.is_hurrying
+    }
+
+    pub fn asked_bps(&self) -> f64 {
+        self.room.0
+    }
+
+    /// The first `most` wanted blocks that no decode is about to bring.
+    pub fn next_blocks(
+        &mut self,
+        layout: &Layout,
+        ledger: &Ledger,
+        most: usize,
+    ) -> Vec<BlockIndex> {
+        let have = ledger.have();
+        self.ranges.retain_mut(|range| {
+            let missing = have.next_absent_in(blocks_of(layout, range));
+            missing.inspect(|block| range.start = layout.block_range(*block).start).is_some()
+        });
+        if ledger.needed_rows() == 0 {
+            return Vec::new();
+        }
+        let of_range = |range| {
+            let Range { start, end } = blocks_of(layout, range);
+            let first = have.next_absent_in(start..end);
+            std::iter::successors(first, move |at| have.next_absent_in(at + 1..end))
+        };
+        let mut seen = BTreeSet::new();
+        let blocks = self.ranges.iter().flat_map(of_range).filter(|at| ledger.needs(*at));
+        blocks.filter(|at| seen.insert(*at)).take(most).collect()
+    }
+
+    /// Whether wanted blocks may still be hurried.
+    pub fn has_budget(&self, layout: &Layout, spare_unicast: bool) -> bool {
+        let budget = match spare_unicast {
+            true => (layout.length() / 8).max(16 << 20),
+            false => (layout.length() / 1000).max(4 << 20),
+        };
+        self.hurried_bytes < budget
+    }
+
+    pub fn spend(&mut self, bytes: usize) {
+        self.hurried_bytes += bytes as u64;
+    }
+
+    /// Asks for the room to hurry so many bytes.
+    pub fn ask_for_room(&mut self, now: Time, bytes: usize) {
+        let ((asked_bps, until), needed_bps) =
+            (self.room, 8.0 * bytes as f64 / HURRY.as_secs_f64());
+        self.is_hurrying = bytes > 0;
+        if needed_bps > asked_bps || now >= until {
+            self.room = (needed_bps, now + LINGER);
+        } else if needed_bps > asked_bps / 4.0 {
+            self.room.1 = now + LINGER;
+        }
+    }
+
+    /// What channels are to leave of `available_bps`, and the share of that which is other titles'.
+    pub fn room(&self, available_bps: f64) -> (f64, f64) {
+        let Turn::Own { others_want_bps, .. } = self.turn else { return (0.0, 0.0) };
+        let asked_bps = self.room.0 + others_want_bps as f64;
+        (asked_bps.min(available_bps * MOST_ROOM), others_want_bps as f64 / asked_bps.max(1.0))
+    }
+}
+
+/// The blocks that hold any of these bytes.
+fn blocks_of(layout: &Layout, bytes: &Range<u64>) -> Range<BlockIndex> {
+    let end = bytes.end.min(layout.length());
+    if bytes.start >= end {
+        return 0..0;
+    }
+    let block = |offset: u64| (offset >> layout.block_log2()) as BlockIndex;
+    block(bytes.start)..block(end - 1) + 1
+}

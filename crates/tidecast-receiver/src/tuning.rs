@@ -1,0 +1,84 @@
+//! Every number by which a console measures its path and decides what to take of it.
+//!
+//! `journal/rate-control.md` says what each rule gains. Shares are of the rate that the console takes.
+
+use std::time::Duration;
+
+const fn millis(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+// Measuring.
+
+/// A sample lasts this long and has this many packets, so that its quickest packet met no burst.
+pub const SAMPLE: (Duration, u32) = (millis(40), 6);
+/// A delay of this long, and of this many packets' time, is a queue and not jitter.
+pub const QUEUE: (f64, f64) = (0.006, 2.5);
+/// Two quartz clocks drift apart by less than this, so the path's least delay may rise as fast.
+pub const CLOCK_DRIFT: f64 = 2e-4;
+/// A delay that the console does not cause, and that has not fallen for this long, is the path's.
+/// It outlasts the 10 s between two of BBR's pauses.
+pub const BASE_MEMORY: Duration = millis(12_000);
+/// Loss counts as congestion once it is this far above the line's own, besides chance.
+pub const LOSS: f64 = 0.02;
+
+// Finding the rate.
+
+/// Each step of startup multiplies the rate by up to this. Few steps need few groups.
+pub const STARTUP_GAIN: f64 = 3.2;
+/// The share of a measured capacity that is left free, so that a queue drains by itself.
+pub const MARGIN: f64 = 0.005;
+/// Congestion must last this long before a console that did not cause it gives way. The line is
+/// full meanwhile, and a neighbour's failed probe is over sooner.
+pub const PATIENCE: Duration = millis(1000);
+/// A queue of up to this many seconds may drain by the margin alone.
+pub const TOLERATED_QUEUE: f64 = 0.03;
+/// A longer one is drained in this many seconds.
+pub const DRAIN_TIME: f64 = 1.5;
+/// The first step of a probe, on a line that is at its best or leaves slowly, and on one that has slowed.
+pub const PROBE_STEP: (f64, f64) = (0.04, 0.1);
+/// Each step that is carried makes the next this many times as large.
+pub const PROBE_GAIN: f64 = 4.0;
+/// A step is carried once it would have emptied a token bucket of this many seconds. A mistake
+/// costs more where leaves are slow, so the second figure is for those.
+pub const PROBE_BUCKET: (f64, f64) = (0.03, 0.12);
+/// The pause between probes, at least and at most.
+pub const PROBE_PAUSE: (Duration, Duration) = (millis(2500), millis(120_000));
+/// Probes that fail may waste this share of the line.
+pub const PROBE_BUDGET: f64 = 0.01;
+
+// Sharing.
+
+/// What a console keeps of its line beside another download.
+pub const FAIR_SHARE: f64 = 0.57;
+/// Past this loss it gives way even so.
+pub const HEAVY_LOSS: f64 = 0.25;
+/// While they lose packets, all consoles test this often, and together, whether they are the cause.
+pub const COMMON_TEST: Duration = millis(10_000);
+/// What a console has found out by one test, it doubts after this long, and later each time.
+pub const DOUBT: Duration = millis(15_000);
+
+// Layers and gateways.
+
+/// A change of layers must pay for itself within this many seconds.
+pub const HORIZON: f64 = 30.0;
+/// Each join or leave must gain this share.
+pub const CHANGE_COST: f64 = 0.002;
+/// Groups to use until a join fails, and the fewest that a single failure is taken to show.
+pub const GROUPS: (usize, usize) = (8, 4);
+/// Plain IGMP forwards a group for 2 s after a leave (RFC 3376, section 8.8).
+pub const SLOW_LEAVE: Duration = millis(2100);
+/// A layer that brings nothing for this long has failed. It outlasts a failover and a brief cut,
+/// after which a whole crowd would otherwise join again at once.
+pub const SILENCE: Duration = millis(600);
+/// With no packet at all for this long, unicast takes over.
+pub const OUTAGE: Duration = millis(1600);
+/// While it does, the console tries its channel again this often.
+pub const RETRY: Duration = millis(5000);
+
+// Unicast.
+
+/// The last of a title may go by unicast, up to this share, when few of a channel's packets bring it.
+pub const TOP_UP: f64 = 2e-4;
+/// A title that the slowest line carries in this many seconds is not worth a channel's startup.
+pub const SMALL_TITLE: f64 = 1.0;
