@@ -1,15 +1,15 @@
 //! The wire formats, from varints to proven blocks.
 
-mod assembler;
 mod block_set;
-mod companions;
-mod erasure;
 mod frames;
 mod groups;
-mod numbering;
 mod other_builds;
 mod packets;
+mod plans;
 mod proofs;
+mod sample;
+mod schedule;
+mod tesla;
 mod vectors;
 
 use proptest::test_runner::{Config, RngSeed};
@@ -32,12 +32,6 @@ fn object(length: usize, block_log2: u8) -> (Layout, Vec<ProvenBlock>) {
     let layout = Layout::new(lone_block_hash(&bytes), length as u64, block_log2).unwrap();
     let layout = layout.with_mtu(1500.try_into().unwrap());
     (layout, prove_all(&layout, &bytes).unwrap())
-}
-
-fn symbol(block: &ProvenBlock, number: u8) -> Vec<u8> {
-    let mut bytes = vec![0; block.layout().symbol_size()];
-    tidecast_wire::erasure::encode(block.coded(), number, &mut bytes);
-    bytes
 }
 
 fn unhex(text: &str) -> Vec<u8> {

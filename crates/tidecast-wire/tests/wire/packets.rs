@@ -1,190 +1,172 @@
 use std::collections::BTreeSet;
 use std::fmt::Write;
-use std::sync::Arc;
+use std::time::Duration;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tidecast_wire::catalogue::{Epoch, Stripe, Title};
-use tidecast_wire::descriptor::{Descriptor, reference_digest};
-use tidecast_wire::ids::ObjectId;
+use tidecast_wire::catalogue::{Epoch, Plan, Title};
+use tidecast_wire::code::ROW_BYTES;
+use tidecast_wire::descriptor::Descriptor;
+use tidecast_wire::ids::{ObjectId, layer_id, split_layer_id};
 use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey};
 use tidecast_wire::layout::Layout;
-use tidecast_wire::numbering::USABLE_SYMBOLS;
 use tidecast_wire::packet::*;
-use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::secret::Secret;
+use tidecast_wire::time::FleetTime;
 use tidecast_wire::varint::Reader;
 
-use crate::{object, symbol};
-
-fn title(layout: Layout) -> Title {
-    Title::new(
-        layout,
-        vec![Stripe { first_block: 0, blocks: layout.blocks(), rate_bps: 8_000_000, tier: 0 }],
-        Secret::new([1; 32]),
-    )
-}
-
-fn epoch(sequence: u64) -> Epoch {
-    Epoch {
-        sequence,
-        start: Default::default(),
-        end: Default::default(),
-        secret: Secret::new([2; 32]),
-    }
-}
-
-struct Channel {
-    descriptor: Descriptor,
-    blocks: Vec<ProvenBlock>,
-}
-
-impl Channel {
-    fn new(length: usize) -> Self {
-        let (layout, blocks) = object(length, 14);
-        Self { descriptor: Descriptor::new(&title(layout), 0), blocks }
-    }
-
-    fn number(&self, sequence: u64, block: u32, symbol: u8) -> u64 {
-        let numbering = self.descriptor.numbering();
-        numbering.number(numbering.first_lap(sequence), block, symbol)
-    }
-
-    fn seal_with(&self, sequence: u64, number: u64, block: &ProvenBlock, leftover: u8) -> Vec<u8> {
-        let mut packet = vec![leftover; self.descriptor.layout().packet_len()];
-        Sealer::new(&self.descriptor, &epoch(sequence)).seal(number, block, &mut packet);
-        packet
-    }
-
-    fn seal(&self, sequence: u64, block: u32, symbol: u8) -> Vec<u8> {
-        self.seal_with(
-            sequence,
-            self.number(sequence, block, symbol),
-            &self.blocks[block as usize],
-            0,
-        )
-    }
-
-    fn opener(&self, sequences: &[u64]) -> Opener {
-        let mut opener =
-            Opener::new(self.descriptor.channel_id(), &self.descriptor.header_secret());
-        for &sequence in sequences {
-            let secret = self.descriptor.secret(&epoch(sequence));
-            opener.add_key(sequence, self.number(sequence, 0, 0), &secret);
-        }
-        opener
-    }
-}
+use crate::sample::{Channel, epoch, title};
 
 /// If this fails, packets have changed, and `FORMAT_VERSION` and docs/internals/packets.md must change too.
 #[test]
 fn packet_bytes_are_as_recorded() {
-    let channel = Channel::new(40_000);
+    let channel = Channel::new(40_000, 1400);
     let descriptor = &channel.descriptor;
     let mut record = format!(
-        "object {}\nreference {}\nheader secret {}\nsecret {}\n",
+        "object {}\nreference {}\nheader secret {}\nsecret {}\nanchor {}\n",
         descriptor.layout().object(),
-        hex::encode(reference_digest(descriptor.layout())),
+        hex::encode(reference_digest(descriptor.layout(), descriptor.plan())),
         hex::encode(descriptor.header_secret().expose()),
         hex::encode(descriptor.secret(&epoch(3)).expose()),
+        hex::encode(descriptor.anchor(3)),
     );
-    for (block, symbol) in [(0, 0), (0, 11), (0, 12), (0, 13), (2, 5), (2, 239)] {
-        let packet = channel.seal(3, block, symbol);
+    for (layer, number) in [(0, 30), (0, 38), (1, 2400), (1, 2404), (1, 3199)] {
+        let packet = channel.seal(layer, number);
         let (start, tag) = (hex::encode(&packet[..16]), hex::encode(&packet[packet.len() - 16..]));
-        writeln!(record, "packet {}: {start} .. {tag}", channel.number(3, block, symbol)).unwrap();
+        writeln!(record, "layer {layer} packet {number}: {start} .. {tag}").unwrap();
     }
     assert!(record.lines().eq(include_str!("packets.snapshot").lines()), "now:\n{record}");
 }
 
 #[test]
-fn parity_made_ahead_gives_the_same_packets() {
-    let channel = Channel::new(40_000);
-    let sealer = Sealer::new(&channel.descriptor, &epoch(1));
-    let mut packet = vec![0; channel.descriptor.layout().packet_len()];
-    for (block, parity) in channel.blocks.iter().zip([0, 3, u8::MAX]) {
-        let ready = ReadyBlock::new(Arc::new(block.clone()), parity);
-        for symbol in 0..USABLE_SYMBOLS as u8 {
-            sealer.seal_ready(channel.number(1, block.index(), symbol), &ready, &mut packet);
-            assert_eq!(packet, channel.seal(1, block.index(), symbol));
-        }
+fn a_packet_does_not_depend_on_what_its_sealer_sealed_before_or_on_its_epochs_times() {
+    let channel = Channel::new(40_000, 1400);
+    let (start, end) = (FleetTime(Duration::from_secs(77)), FleetTime(Duration::from_secs(87)));
+    let mut sealer = Sealer::new(&channel.descriptor, &Epoch { start, end, ..epoch(1) });
+    let mut packet = vec![0xff; channel.descriptor.layout().packet_len()];
+    for (layer, number) in [(1, 1599), (0, 12), (1, 805), (1, 800), (0, 19), (1, 1598), (1, 805)] {
+        let place = channel.descriptor.schedule(layer).place(number);
+        sealer.seal(layer, number, &channel.precoded.row(place.generation, place.row), &mut packet);
+        assert!(packet == channel.seal(layer, number));
+    }
+}
+
+/// A restored fleet draws other secrets for sequence numbers that were used before.
+#[test]
+fn a_stream_has_the_same_bytes_under_any_epoch_secret() {
+    let channel = Channel::new(40_000, 1400);
+    let restored = Epoch { secret: Secret::new([9; 32]), ..epoch(2) };
+    let key = channel.descriptor.key(&restored).for_layer(channel.descriptor.plan(), 1);
+    for number in 1600..1626 {
+        let mut packet = channel.seal_in(&restored, 1, number, 0);
+        assert!(packet != channel.seal(1, number));
+        assert!(Opener::with_key(&key).open(&mut packet).unwrap().payload == channel.payload(1, number));
     }
 }
 
 #[test]
 fn whatever_decides_a_packets_bytes_changes_every_key() {
-    let (layout, _) = object(400_000, 14);
+    let layout = Layout::new(ObjectId([1; 32]), 1 << 28, 14).unwrap();
     let changes: [fn(&mut Title); _] = [
         |_| {},
         |title| title.incarnation = Secret::new([9; 32]),
         |title| title.reference[0] ^= 1,
-        |title| title.layout = Layout::new(ObjectId([9; 32]), 400_000, 14).unwrap(),
-        |title| title.layout = Layout::new(title.layout.object(), 400_001, 14).unwrap(),
-        |title| title.layout = Layout::new(title.layout.object(), 400_000, 15).unwrap(),
+        |title| title.layout = Layout::new(ObjectId([9; 32]), 1 << 28, 14).unwrap(),
+        |title| title.layout = Layout::new(title.layout.object(), (1 << 28) + 1, 14).unwrap(),
         |title| title.layout = title.layout.with_mtu(1280.try_into().unwrap()),
-        |title| title.stripes[0].first_block += 1,
-        |title| title.stripes[0].blocks += 1,
-        |title| title.stripes[0].rate_bps += 1,
+        |title| title.plan.layers[1] += 1,
+        |title| title.plan.layers.push(800),
+        |title| title.plan.channels = vec![0..6, 0..4, 4..6],
     ];
     let mut seen = BTreeSet::new();
     for change in changes {
-        let mut title = title(layout);
-        title.stripes[0].blocks = 2;
+        let plan = Plan { layers: vec![800, 800], channels: vec![0..6, 0..5, 5..6] };
+        let mut title = Title { plan, ..Title::new(layout, Plan::default(), Secret::new([1; 32])) };
         change(&mut title);
-        title.stripes.push(title.stripes[0]);
-        for descriptor in [0, 1].map(|channel| Descriptor::new(&title, channel)) {
+        let mut streams = BTreeSet::new();
+        for descriptor in [0, 1, 2].map(|channel| Descriptor::new(&title, channel)) {
+            assert!((1..3).all(|sequence| seen.insert(descriptor.anchor(sequence).to_vec())));
             let other_secret = Epoch { secret: Secret::new([9; 32]), ..epoch(1) };
-            assert!(seen.insert(descriptor.channel_id().0.to_vec()));
-            assert!(seen.insert(descriptor.header_secret().expose().to_vec()));
-            for epoch in [epoch(1), epoch(2), other_secret] {
-                assert!(seen.insert(descriptor.secret(&epoch).expose().to_vec()));
+            for layer in descriptor.layers() {
+                let keys = [&epoch(1), &epoch(2), &other_secret]
+                    .map(|epoch| descriptor.key(epoch).for_layer(&title.plan, layer));
+                assert_eq!(split_layer_id(keys[0].channel), (descriptor.channel_id(), layer));
+                assert!(streams.insert(stream_id(keys[0].channel)));
+                assert!(seen.insert(keys[0].channel.0.to_vec()));
+                assert!(seen.insert(keys[0].header_secret.expose().to_vec()));
+                assert!(keys.iter().all(|key| seen.insert(key.secret.expose().to_vec())));
             }
         }
     }
 }
 
+/// These were recorded from format 1 for the same object, incarnation and epoch.
 #[test]
-#[should_panic(expected = "is not of ProvenBlock(1")]
-fn a_number_seals_no_other_block() {
-    let channel = Channel::new(40_000);
-    channel.seal_with(1, channel.number(1, 0, 0), &channel.blocks[1], 0);
+fn a_title_from_format_1_shares_no_secret_with_its_old_channel() {
+    let reference = "9f74513de137e3ed340f2ce80acbdc56e54259f7f1868016c059dc6b783ce5e3";
+    let old_secrets = [
+        "3df9a03fcb84b408b3412403099301eb5e3a48f30de075a1a19ac334b90fe10d",
+        "dc9f123650f376b4eae702f04926fb4612206d5be61875d025cacf5f820f8a6e",
+    ];
+    let reference = crate::unhex(reference).try_into().unwrap();
+    let title = Title { reference, ..title(crate::object(40_000, 14).0) };
+    let key = Descriptor::new(&title, 0).key(&epoch(3));
+    for key in [key.for_layer(&title.plan, 0), key] {
+        let secrets = [key.header_secret, key.secret].map(|secret| hex::encode(secret.expose()));
+        assert!(secrets.iter().all(|secret| !old_secrets.contains(&secret.as_str())));
+    }
+}
+
+/// Seals packet `number` of layer 1 in epoch 1, with the row that `other` has for `row_of`.
+fn seal_with_row(number: u64, other: usize, row_of: u64) {
+    let channel = Channel::new(40_000, 1400);
+    let place = channel.descriptor.schedule(1).place(row_of);
+    let row = Channel::new(other, 1400).precoded.row(place.generation, place.row);
+    let mut packet = vec![0; channel.descriptor.layout().packet_len()];
+    Sealer::new(&channel.descriptor, &epoch(1)).seal(1, number, &row, &mut packet);
 }
 
 #[test]
-#[should_panic(expected = "is not of ProvenBlock(0")]
+#[should_panic(expected = "carries another row")]
+fn a_number_seals_no_other_row() {
+    seal_with_row(805, 40_000, 806);
+}
+
+#[test]
+#[should_panic(expected = "carries another row")]
 fn a_number_seals_no_other_object() {
-    let channel = Channel::new(40_000);
-    channel.seal_with(1, channel.number(1, 0, 0), &object(40_001, 14).1[0], 0);
+    seal_with_row(805, 40_001, 805);
 }
 
 #[test]
 #[should_panic(expected = "another epoch")]
 fn a_key_seals_no_other_epochs_number() {
-    let channel = Channel::new(40_000);
-    channel.seal_with(1, channel.number(2, 0, 0), &channel.blocks[0], 0);
+    seal_with_row(1600, 40_000, 1600);
 }
 
 #[test]
-fn only_the_epochs_own_key_opens_a_packet() {
-    let channel = Channel::new(40_000);
-    let mut opener = channel.opener(&[4, 2, 3, 1, 5]);
+fn only_the_layers_own_key_for_the_epoch_opens_a_packet() {
+    let channel = Channel::new(40_000, 1400);
+    let mut opener = channel.opener(1, &[4, 2, 3, 1, 5]);
+    let seal = |sequence: u64| channel.seal(1, sequence * 800 + 9);
     let opens = |opener: &Opener| {
-        let open = |sequence| opener.open(&mut channel.seal(sequence, 1, 1)).map(|it| it.sequence);
+        let open = |sequence| opener.open(&mut seal(sequence)).map(|it| it.sequence);
         (1..=7).flat_map(open).collect::<Vec<_>>()
     };
     assert_eq!(opens(&opener), [2, 3, 4, 5]);
     opener.drop_keys_before(5);
     assert_eq!(opens(&opener), [5]);
-    assert_eq!(opener.open(&mut channel.seal(6, 1, 1)), Err(OpenError::NoKey));
-    assert_eq!(opener.open(&mut channel.seal(7, 1, 1)), Err(OpenError::Unauthentic));
-    assert_eq!(opener.open(&mut Channel::new(9).seal(5, 0, 0)), Err(OpenError::OtherChannel));
+    assert_eq!(opener.open(&mut seal(6)), Err(OpenError::NoKey));
+    assert_eq!(opener.open(&mut seal(7)), Err(OpenError::Unauthentic));
+    assert_eq!(opener.open(&mut channel.seal(0, 50)), Err(OpenError::OtherChannel));
 }
 
-/// Epochs of the greatest size, past 2^32, opened in an order that would mislead the draft's rule.
+/// Very large epochs, past 2^32, opened in an order that would mislead the draft's rule.
 #[test]
 fn numbers_are_rebuilt_from_the_key_alone() {
     let secret = |sequence: u64| Secret::new([sequence as u8; 32]);
-    let id = Channel::new(1).descriptor.channel_id();
+    let id = Channel::new(1, 1400).descriptor.channel_id();
     let mut opener = Opener::new(id, &secret(0));
     (7..=10).for_each(|sequence| opener.add_key(sequence, sequence << 30, &secret(sequence)));
     for (sequence, offset) in
@@ -199,70 +181,37 @@ fn numbers_are_rebuilt_from_the_key_alone() {
     }
 }
 
-/// What a reader that knows only RFC 9000 and RFC 9221 finds in a payload.
-#[derive(Default)]
-struct Frames<'a> {
-    stream_id: u64,
-    offset: u64,
-    stream: &'a [u8],
-    fin: bool,
-    datagram: &'a [u8],
-}
-
-fn read_as_quic(payload: &[u8]) -> Frames<'_> {
-    let (mut reader, mut frames) = (Reader::new(payload), Frames::default());
-    while !reader.is_empty() {
-        let is_first = reader.len() == payload.len();
-        match reader.varint().unwrap() {
-            0x00 => {}
-            kind @ 0x0e..=0x0f if is_first => {
-                frames.stream_id = reader.varint().unwrap();
-                frames.offset = reader.varint().unwrap();
-                frames.stream = reader.prefixed().unwrap();
-                frames.fin = kind & 1 == 1;
-            }
-            0x30 => frames.datagram = reader.rest(),
-            0x31 => frames.datagram = reader.prefixed().unwrap(),
-            kind => panic!("frame type {kind}"),
-        }
-    }
-    frames
-}
-
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 48, ..crate::seeded() })]
+    #![proptest_config(ProptestConfig { cases: 24, ..crate::seeded() })]
 
+    /// It reads as RFC 9000 alone would, across the end of an epoch.
     #[test]
-    fn a_lap_is_one_quic_stream_with_its_symbols(length in prop_oneof![1..50_000usize, Just(1366), Just(32_768)]) {
-        let channel = Channel::new(length);
-        let (layout, opener) = (channel.descriptor.layout(), channel.opener(&[1]));
-        let (mut stream, mut fins) = (Vec::<u8>::new(), Vec::new());
-        for block in &channel.blocks {
-            for number in (0..16).chain([USABLE_SYMBOLS as u8 - 1]) {
-                let mut packet = channel.seal(1, block.index(), number);
-                let again = channel.seal_with(1, channel.number(1, block.index(), number), block, 0xff);
-                prop_assert!(packet == again, "what was in the buffer shows");
-
-                let payload = opener.open(&mut packet).unwrap().payload;
-                let frames = read_as_quic(payload);
-                let expected = symbol(block, number);
-                prop_assert!([frames.stream, frames.datagram].concat() == expected);
-                prop_assert!(symbol_of(layout, block.index(), number, payload).unwrap().matches(&expected));
-                if !frames.stream.is_empty() {
-                    prop_assert_eq!((frames.stream_id % 4, frames.offset), (3, stream.len() as u64));
-                    stream.extend(frames.stream);
-                }
-                fins.extend(frames.fin.then_some(stream.len()));
+    fn a_layer_is_one_quic_stream_of_rows(length in 1..50_000usize, mtu in prop_oneof![1280..=1500_i64, 1280..=9000_i64]) {
+        let channel = Channel::new(length, mtu);
+        let (layout, schedule) = (channel.descriptor.layout(), channel.descriptor.schedule(1));
+        let (columns, size) = (layout.columns() as u64, layout.symbol_size());
+        for first in [1599 / columns * columns, 1599 / columns * columns + columns] {
+            let mut symbols = Vec::<u8>::new();
+            for number in first..first + columns {
+                let again = channel.seal_in(&epoch(schedule.sequence(number)), 1, number, 0xff);
+                prop_assert!(channel.seal(1, number) == again, "what was in the buffer shows");
+                let payload = channel.payload(1, number);
+                let mut reader = Reader::new(&payload);
+                let [kind, stream, offset] = [(); 3].map(|()| reader.varint().unwrap());
+                prop_assert_eq!((kind, stream % 4, offset), (0x0c, 3, number * reader.len() as u64));
+                prop_assert_eq!(reader.len(), size + 4);
+                symbols.extend(&reader.rest()[..size]);
             }
+            let place = schedule.place(first);
+            prop_assert!(symbols[..ROW_BYTES] == *channel.precoded.row(place.generation, place.row).bytes());
+            prop_assert!(symbols[ROW_BYTES + 8..].iter().all(|byte| *byte == 0));
         }
-        prop_assert!(stream == crate::noise(length));
-        prop_assert_eq!(fins, [length]);
     }
 
     #[test]
     fn a_damaged_packet_never_opens(flips in vec((any::<Index>(), 0..8), 32), cuts in vec(any::<Index>(), 8)) {
-        let channel = Channel::new(20_000);
-        let (packet, opener) = (channel.seal(1, 0, 0), channel.opener(&[1, 2]));
+        let channel = Channel::new(20_000, 1400);
+        let (packet, opener) = (channel.seal(0, 10), channel.opener(0, &[1, 2]));
         for (nth, (at, bit)) in flips.into_iter().enumerate() {
             let mut damaged = packet.clone();
             let reach = if nth % 2 == 0 { HEADER_LEN } else { packet.len() };
@@ -275,15 +224,15 @@ proptest! {
     }
 
     #[test]
-    fn frames_that_are_not_the_numbers_are_refused(number in 0..14u8, at in 0..3usize, other in 0..12u8) {
-        let channel = Channel::new(20_000);
-        let layout = channel.descriptor.layout();
-        let mut payload = channel.opener(&[1]).open(&mut channel.seal(1, 0, number)).unwrap().payload.to_vec();
-        prop_assert_eq!(symbol_of(layout, 0, other, &payload).is_ok(), other == number);
-        prop_assert!(symbol_of(layout, 2, number, &payload).is_err());
-        prop_assert!(symbol_of(layout, 0, USABLE_SYMBOLS as u8, &payload).is_err());
-        prop_assert!(symbol_of(layout, 0, number, &payload[..payload.len() - 1]).is_err());
+    fn a_frame_that_is_not_the_numbers_is_refused(number in 800..814u64, at in 0..11usize, other in 800..814u64) {
+        let channel = Channel::new(20_000, 1400);
+        let (layout, id) = (channel.descriptor.layout(), layer_id(channel.descriptor.channel_id(), 1));
+        let mut payload = channel.payload(1, number);
+        prop_assert_eq!(tagged_symbol(layout, id, other, &payload).is_ok(), other == number);
+        prop_assert!(tagged_symbol(layout, layer_id(id, 0), number, &payload).is_err());
+        prop_assert!(tagged_symbol(layout, id, u64::MAX, &payload).is_err());
+        prop_assert!(tagged_symbol(layout, id, number, &payload[..payload.len() - 1]).is_err());
         payload[at] ^= 1;
-        prop_assert!(symbol_of(layout, 0, number, &payload).is_err());
+        prop_assert!(tagged_symbol(layout, id, number, &payload).is_err());
     }
 }

@@ -18,27 +18,26 @@ fn blocks_prove_against_the_plain_hash_for_every_shape_of_tree() {
     }
 }
 
-/// Even a bit that no hash covers: it would be sealed, and make a second packet for one nonce.
 #[test]
-fn every_byte_of_a_coded_block_is_checked() {
+fn every_byte_of_a_block_and_its_proof_is_checked() {
     let (layout, mut blocks) = object(4 * BLOCK + 100, 14);
-    let mut coded = blocks.remove(4).into_buffer();
-    for at in 0..coded.len() {
-        coded[at] ^= 0x10;
+    let mut bytes = blocks.remove(4).into_buffer();
+    for at in 0..bytes.len() {
+        bytes[at] ^= 0x10;
         let error;
-        (error, coded) = ProvenBlock::prove(&layout, 4, coded).unwrap_err();
+        (error, bytes) = ProvenBlock::prove(&layout, 4, bytes).unwrap_err();
         let is_hashed = (0..100).contains(&at) || (164..196).contains(&at);
         assert_eq!(error, if is_hashed { ProofError::Mismatch } else { ProofError::Padding });
-        coded[at] ^= 0x10;
+        bytes[at] ^= 0x10;
     }
-    assert!(ProvenBlock::prove(&layout, 4, coded).is_ok());
+    assert!(ProvenBlock::prove(&layout, 4, bytes).is_ok());
 }
 
 #[test]
 fn a_block_proves_only_in_its_own_place() {
     let (layout, blocks) = object(3 * BLOCK + 9, 14);
     let error =
-        |index| ProvenBlock::prove(&layout, index, blocks[0].coded().to_vec()).unwrap_err().0;
+        |index| ProvenBlock::prove(&layout, index, blocks[0].bytes().to_vec()).unwrap_err().0;
     assert_eq!(error(1), ProofError::Mismatch);
     assert_eq!(error(3), ProofError::Length);
     assert_eq!(error(4), ProofError::NoSuchBlock);
@@ -51,8 +50,8 @@ proptest! {
     fn any_flipped_bit_fails(length in 1..9 * BLOCK, block: Index, at: Index, bit in 0..8) {
         let (layout, blocks) = object(length, 14);
         let block = block.get(&blocks);
-        let mut coded = block.coded().to_vec();
-        *at.get_mut(&mut coded) ^= 1u8 << bit;
-        prop_assert!(ProvenBlock::prove(&layout, block.index(), coded).is_err());
+        let mut bytes = block.bytes().to_vec();
+        *at.get_mut(&mut bytes) ^= 1u8 << bit;
+        prop_assert!(ProvenBlock::prove(&layout, block.index(), bytes).is_err());
     }
 }

@@ -1,0 +1,77 @@
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use proptest::prelude::*;
+use tidecast_wire::catalogue::{EPOCH_LENGTH, MAX_LAYERS, Plan};
+use tidecast_wire::code::{FIRST_CODED_ROW, MAX_COLUMNS, ROW_BYTES};
+use tidecast_wire::ids::ObjectId;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::mtu::Mtu;
+use tidecast_wire::schedule::{Place, Schedule};
+use tidecast_wire::tesla::{INTERVAL, INTERVALS};
+
+use crate::sample::plan;
+
+fn layout() -> Layout {
+    Layout::new(ObjectId([0; 32]), 1 << 28, 18).unwrap()
+}
+
+#[test]
+fn a_row_and_its_key_fill_the_fewest_packets_that_fit_any_mtu() {
+    for mtu in Mtu::RANGE.map(|bytes| Mtu::try_from(i64::from(bytes)).unwrap()) {
+        let layout = layout().with_mtu(mtu);
+        let (columns, size) = (layout.columns(), layout.symbol_size());
+        assert!(layout.packet_len() <= mtu.udp_payload() && columns <= MAX_COLUMNS);
+        assert!((columns - 1) * size < ROW_BYTES && columns * size >= ROW_BYTES + 8);
+        assert!((columns - 1) * (mtu.udp_payload() - 44) < ROW_BYTES + 8);
+    }
+    assert_eq!((layout().columns(), layout().symbol_size()), (13, 1261));
+}
+
+#[test]
+fn a_layer_takes_its_channels_generations_in_turn_and_shares_no_symbol_with_another() {
+    let plan = Plan { layers: vec![100; MAX_LAYERS], channels: vec![0..6, 0..5, 5..6] };
+    let mut seen = BTreeSet::new();
+    for (channel, generations) in (0..).zip(&plan.channels) {
+        for layer in 0..MAX_LAYERS as u8 {
+            let schedule = Schedule::new(&layout(), &plan, channel, layer);
+            let places: Vec<_> = (0..390).map(|number| schedule.place(number)).collect();
+            let in_turn = generations.clone().cycle().take(30);
+            assert!(places.iter().step_by(13).map(|place| place.generation).eq(in_turn));
+            for Place { generation, row, column } in places {
+                assert!(row >= FIRST_CODED_ROW && seen.insert((generation, row, column)));
+            }
+        }
+    }
+    let documented = Place { generation: 1, row: 65_536 + 15 * 64 + 16 + 2, column: 12 };
+    assert_eq!(Schedule::new(&layout(), &plan, 1, 2).place(1000), documented);
+}
+
+proptest! {
+    #![proptest_config(crate::seeded())]
+
+    #[test]
+    fn packets_are_due_evenly_and_in_their_intervals(
+        packets in prop_oneof![1..500_u32, 1..=1_u32 << 26], sequence in 1..1_u64 << 32, at: prop::sample::Index,
+    ) {
+        let schedule = Schedule::new(&layout(), &plan(&[packets], 1), 0, 0);
+        let index = at.index(packets as usize);
+        let number = schedule.numbers(sequence).start + index as u64;
+        let due = schedule.due(number);
+        let exact = EPOCH_LENGTH.mul_f64((index as f64 + 0.5) / f64::from(packets));
+        prop_assert!(due.abs_diff(exact) <= Duration::from_nanos(1));
+        prop_assert_eq!(schedule.sequence(number), sequence);
+        prop_assert_eq!(schedule.interval(number), sequence * INTERVALS + (due.as_nanos() / INTERVAL.as_nanos()) as u64);
+        prop_assert_eq!(schedule.first_due(sequence, due), number);
+        prop_assert_eq!(schedule.first_due(sequence, due + Duration::from_nanos(1)), number + 1);
+        prop_assert_eq!(schedule.first_due(sequence, Duration::MAX), schedule.numbers(sequence + 1).start);
+    }
+
+    /// A member can seal any number.
+    #[test]
+    fn no_number_overflows(packets in 1..4_u32, number in prop_oneof![any::<u64>(), Just(u64::MAX)]) {
+        let schedule = Schedule::new(&layout(), &plan(&[packets], 1), 0, 0);
+        prop_assert!(schedule.place(number).row >= FIRST_CODED_ROW && schedule.due(number) < EPOCH_LENGTH);
+        prop_assert!(schedule.interval(number) >= schedule.sequence(number));
+    }
+}
