@@ -2,9 +2,7 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr};
 
 use proptest::prelude::*;
-use tidecast_wire::catalogue::groups::{
-    GroupError, GroupRange, channel_group, layer_group,
-};
+use tidecast_wire::catalogue::groups::{GroupError, GroupRange, channel_group, layer_group};
 use tidecast_wire::catalogue::{MAX_LAYERS, Plan, Title};
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::Layout;
@@ -13,7 +11,10 @@ use tidecast_wire::secret::Secret;
 const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
 fn title(channels: usize, first_group: Option<IpAddr>) -> Title {
-    let plan = Plan { layers: vec![1; MAX_LAYERS], channels: std::iter::repeat_n(0..1, channels).collect() };
+    let plan = Plan {
+        layers: vec![1; MAX_LAYERS],
+        channels: std::iter::repeat_n(0..1, channels).collect(),
+    };
     let layout = Layout::new(ObjectId([0; 32]), 1, 14).unwrap();
     Title { first_group, plan, ..Title::new(layout, Plan::default(), Secret::new([1; 32])) }
 }
@@ -21,7 +22,8 @@ fn title(channels: usize, first_group: Option<IpAddr>) -> Title {
 fn groups(title: &Title) -> impl Iterator<Item = IpAddr> {
     let own = (0..title.plan.channels.len() as u16).map(|channel| title.group(channel, SOURCE));
     own.flat_map(|own| {
-        let layers = (0..MAX_LAYERS as u8).map(move |layer| layer_group((own, 1).into(), layer).ip());
+        let layers =
+            (0..MAX_LAYERS as u8).map(move |layer| layer_group((own, 1).into(), layer).ip());
         layers.inspect(move |group| assert_eq!(channel_group(*group), own))
     })
 }

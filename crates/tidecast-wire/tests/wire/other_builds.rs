@@ -4,9 +4,7 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use tidecast_wire::message::{
-    Addition, MAX_NOTICE_LEN, Message, Notice, Request, ToConsole,
-};
+use tidecast_wire::message::{Addition, MAX_NOTICE_LEN, Message, Notice, Request, ToConsole};
 use tidecast_wire::refusal::Refusal;
 
 use crate::unhex;
@@ -71,7 +69,8 @@ fn this_build_skips_a_later_builds_kinds_and_fields() {
 #[test]
 fn a_later_build_does_without_its_new_fields() {
     let stream = stream_of([Request::Fetch(vec![7]), Request::Allow(5)]);
-    let expected = [LaterRequest::Fetch(vec![7], Vec::new()), LaterRequest::Allow(5, String::new())];
+    let expected =
+        [LaterRequest::Fetch(vec![7], Vec::new()), LaterRequest::Allow(5, String::new())];
     assert_eq!(read_all::<LaterRequest>(&stream), expected);
 }
 

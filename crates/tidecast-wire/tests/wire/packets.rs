@@ -61,7 +61,9 @@ fn a_stream_has_the_same_bytes_under_any_epoch_secret() {
     for number in 1600..1626 {
         let mut packet = channel.seal_in(&restored, 1, number, 0);
         assert!(packet != channel.seal(1, number));
-        assert!(Opener::with_key(&key).open(&mut packet).unwrap().payload == channel.payload(1, number));
+        assert!(
+            Opener::with_key(&key).open(&mut packet).unwrap().payload == channel.payload(1, number)
+        );
     }
 }
 

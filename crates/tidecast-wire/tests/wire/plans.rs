@@ -25,7 +25,10 @@ fn a_large_title_on_fast_lines_has_trunks_a_spare_and_two_parts() {
     let plan = Plan::for_lines(&layout, 25 * MBIT..=1000 * MBIT, None);
     let trunk = plan.layers[9];
     assert!((0..9).all(|layer| plan.layers[layer] == trunk >> (9 - layer)));
-    assert_eq!((&plan.layers[9..], plan.ordinary_layers()), (&[trunk, trunk, trunk, 2 * trunk][..], 12));
+    assert_eq!(
+        (&plan.layers[9..], plan.ordinary_layers()),
+        (&[trunk, trunk, trunk, 2 * trunk][..], 12)
+    );
     let generations = Coding::new(&layout).generations();
     let split = generations * 85 / 100;
     assert_eq!(plan.channels, [0..generations, 0..split, split..generations]);
@@ -73,9 +76,12 @@ fn a_plan_that_cannot_be_followed_is_refused() {
 fn titles_that_had_stripes_keep_the_plans_that_they_were_given() {
     let given = |length, rates_bps: &[u64]| Plan::in_place_of_stripes(&layout(length), rates_bps);
     assert_eq!(given(1 << 20, &[579_000]), plan(&[542], 1));
-    assert_eq!(given(1 << 20, &[2 * MBIT, 10 * MBIT]), plan(&[0], 1));
+    assert_eq!(given(1 << 20, &[2 * MBIT, 10 * MBIT]), plan(&[1875, 5005], 1));
     let rates_bps: Vec<_> = (1..=200).map(|step| 2 * MBIT * step).collect();
-    assert_eq!(given(48_000_000_000, &rates_bps), plan(&[0], 1));
+    let Plan { layers, channels } = given(48_000_000_000, &rates_bps);
+    let doubling = (1..=12).rev().map(|halvings| 388_721 >> halvings);
+    assert!(layers.into_iter().eq(doubling.chain([388_721, 388_721, 388_721, 777_442])));
+    assert_eq!(channels, [0..954, 0..810, 810..954]);
 }
 
 proptest! {

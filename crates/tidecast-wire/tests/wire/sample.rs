@@ -52,8 +52,9 @@ impl Channel {
     }
 
     pub fn opener(&self, layer: LayerIndex, sequences: &[u64]) -> Opener {
-        let key =
-            |sequence| self.descriptor.key(&epoch(sequence)).for_layer(self.descriptor.plan(), layer);
+        let key = |sequence| {
+            self.descriptor.key(&epoch(sequence)).for_layer(self.descriptor.plan(), layer)
+        };
         let mut opener = Opener::with_key(&key(sequences[0]));
         for key in sequences.iter().copied().map(key) {
             opener.add_key(key.sequence, key.from_packet_number, &key.secret);

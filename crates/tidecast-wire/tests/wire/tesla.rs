@@ -38,7 +38,8 @@ impl Member {
             let key = disclosed(descriptor.layout(), column, &self.channel.symbol(layer, number).0);
             assert_eq!(key.is_some(), usize::from(column) + 1 == descriptor.layout().columns());
             let interval = self.interval(layer, number) - DISCLOSURE_LAG;
-            learnt.extend(key.filter(|key| self.verifier.disclose(interval, *key)).map(|_| interval));
+            learnt
+                .extend(key.filter(|key| self.verifier.disclose(interval, *key)).map(|_| interval));
         }
         learnt
     }
@@ -56,7 +57,10 @@ fn a_packet_is_verified_once_a_later_one_discloses_its_key_and_no_sooner() {
     assert_eq!(member.hear(1, 800..818), [0; 0]);
     assert_eq!(member.verify(1, 800), None);
     assert_eq!(member.hear(1, 818..832), [201, 204]);
-    assert_eq!([800, 819, 820].map(|number| member.verify(1, number)), [Some(true), Some(true), None]);
+    assert_eq!(
+        [800, 819, 820].map(|number| member.verify(1, number)),
+        [Some(true), Some(true), None]
+    );
     assert_eq!(member.hear(1, 818..832), [0; 0], "a copy brings nothing new");
 }
 
@@ -87,7 +91,9 @@ fn a_forged_key_is_refused_and_spoils_nothing() {
     let mut member = Member::new();
     assert!(member.verifier.disclose(210, member.key(210)));
     let other_channel = Channel::new(9, 1400).descriptor.chain_keys(1)[53];
-    for forged in [[0; 8], member.key(210), member.key(249), member.key(251), member.key(450), other_channel] {
+    for forged in
+        [[0; 8], member.key(210), member.key(249), member.key(251), member.key(450), other_channel]
+    {
         assert!(!member.verifier.disclose(250, forged));
         assert_eq!(member.verify(1, 850), None);
     }
