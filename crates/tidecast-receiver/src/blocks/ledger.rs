@@ -208,3 +208,65 @@ impl Ledger {
         (count.needed, count.received) = (needed, received);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidecast_wire::ids::ObjectId;
+
+    use super::*;
+
+    /// One generation of 64 rows, in blocks of one row.
+    fn ledger() -> Ledger {
+        let layout = Layout::new(ObjectId([0; 32]), 64 << 14, 14).unwrap();
+        Ledger::new(layout, BlockSet::empty(64).into())
+    }
+
+    /// Adds rows with these columns for as long as they are needed, and returns how many were.
+    fn fill(ledger: &mut Ledger, columns: u16) -> u32 {
+        let row = ReceivedRow { columns, ..ReceivedRow::default() };
+        let is_gain = |_: &u32| {
+            let before = ledger.received_bytes();
+            let is_needed = ledger.add_row(&row);
+            assert_eq!(ledger.received_bytes() > before, is_needed);
+            is_needed
+        };
+        (0..).take_while(is_gain).count() as u32
+    }
+
+    #[test]
+    fn a_generation_is_decoded_once_its_emptiest_column_has_enough_with_its_blocks() {
+        let mut ledger = ledger();
+        (0..10).for_each(|block| ledger.add_block(block));
+        let enough = 54 + ledger.coding.surplus(0);
+        assert_eq!((fill(&mut ledger, !1), ledger.ready.len()), (enough, 0));
+        assert_eq!((fill(&mut ledger, 1), &ledger.ready[..]), (enough, &[0][..]));
+        assert!(
+            !ledger.is_complete() && ledger.decoded(0, Decoded::Proven) && ledger.is_complete()
+        );
+        assert!(!ledger.decoded(0, Decoded::Spoiled) && ledger.is_complete());
+    }
+
+    #[test]
+    fn a_failed_decode_needs_more_and_only_lost_rows_come_by_channel_again() {
+        for (outcome, least, by_channel) in [
+            (Decoded::Short(1), 1, false),
+            (Decoded::Short(40), 40, true),
+            (Decoded::Spoiled, 64, false),
+        ] {
+            let mut ledger = ledger();
+            fill(&mut ledger, !0);
+            ledger.decoded(0, outcome);
+            assert!(ledger.needed(0) >= least, "{outcome:?}");
+            assert_eq!(ledger.needed_from(&(0..1)).1 > 0, by_channel, "{outcome:?}");
+        }
+    }
+
+    #[test]
+    fn rows_are_discarded_when_every_block_is_found_otherwise() {
+        let mut ledger = ledger();
+        ledger.add_row(&ReceivedRow { columns: 1, ..ReceivedRow::default() });
+        (0..64).for_each(|block| ledger.add_block(block));
+        assert!(ledger.is_complete() && ledger.ready.is_empty());
+        assert_eq!(ledger.obsolete, [0]);
+    }
+}

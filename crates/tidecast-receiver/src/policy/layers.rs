@@ -188,8 +188,8 @@ mod tests {
     fn a_slow_leave_is_not_paid_for_a_small_gain() {
         let fast = Menu::new(&RATES, 8).first(11);
         let held = fast.settle(248.0, LayerSet::default());
-        assert_eq!(rates(fast.settle(257.0, held)), [1., 256.]);
-        assert!(Menu { leave_delay: 2.0, ..fast }.settle(257.0, held).contains(7));
+        assert_eq!(rates(fast.settle(264.0, held)), [8., 256.]);
+        assert!(Menu { leave_delay: 2.0, ..fast }.settle(264.0, held).contains(7));
     }
 
     #[test]

@@ -159,3 +159,48 @@ fn blocks_of(layout: &Layout, bytes: &Range<u64>) -> Range<BlockIndex> {
     let block = |offset: u64| (offset >> layout.block_log2()) as BlockIndex;
     block(bytes.start)..block(end - 1) + 1
 }
+
+#[cfg(test)]
+mod tests {
+    use tidecast_wire::block_set::BlockSet;
+    use tidecast_wire::ids::ObjectId;
+
+    use super::*;
+
+    const BLOCK: u64 = 1 << 18;
+    const BLOCKS: u32 = 1024;
+
+    fn layout() -> Layout {
+        Layout::new(ObjectId([0; 32]), u64::from(BLOCKS) * BLOCK, 18).unwrap()
+    }
+
+    #[test]
+    fn ranges_come_once_and_most_urgent_first_until_they_are_proven() {
+        let mut ledger = Ledger::new(layout(), BlockSet::empty(BLOCKS).into());
+        let (last, mut wanted) = (layout().length() - 1, Wanted::default());
+        wanted.replace(vec![
+            last..u64::MAX,
+            5..5,
+            BLOCK - 1..BLOCK + 1,
+            0..3 * BLOCK,
+            last + 1..last + 9,
+        ]);
+        let blocks = wanted.next_blocks(&layout(), &ledger, 9);
+        assert_eq!(blocks, [BLOCKS - 1, 0, 1, 2]);
+        blocks.into_iter().for_each(|block| ledger.add_block(block));
+        assert!(wanted.next_blocks(&layout(), &ledger, 9).is_empty() && !wanted.lacks_any());
+    }
+
+    #[test]
+    fn fewer_blocks_are_hurried_while_unicast_is_scarce() {
+        for (spare_unicast, budget) in [(true, 128), (false, 16)] {
+            let mut wanted = Wanted::default();
+            let hurried = (0..BLOCKS).take_while(|_| {
+                let has_budget = wanted.has_budget(&layout(), spare_unicast);
+                wanted.spend(BLOCK as usize);
+                has_budget
+            });
+            assert_eq!(hurried.count(), budget);
+        }
+    }
+}
