@@ -1,43 +1,57 @@
 //! Fetching a URL into a spool, through broken connections and changes of the source.
 //!
 //! A title's bytes never change, so a short or mixed copy must never pass for a whole one. The server
-//! has to say where the body ends, and that a resumed part is of the same version. An expected hash
-//! stands in for both, and for TLS.
+//! has to say where the body ends, that a resumed part is of the same version, and after the last
+//! byte that it still has that version. Where it can't, two whole copies in a row must be the same.
+//! An expected hash stands in for all of this, and for TLS.
 
 use std::fs;
 use std::io::Read;
-use std::path::Path;
 use std::thread::sleep;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Error, Result, anyhow, ensure};
-use headers::{ContentRange, Date, HeaderMapExt, LastModified};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use indicatif::DecimalBytes;
 use reqwest::blocking::{Client, Response};
-use reqwest::header::{self, HeaderName};
-use reqwest::{Certificate, StatusCode, Url};
-use tidecast_wire::ids::ObjectId;
+use reqwest::{Certificate, StatusCode, Url, header};
 
+use super::response::Head;
 use super::spool::{Spool, Version};
-use super::{CHUNK, check_length};
+use super::{CHUNK, Source, VOUCH, check_length, page};
 use crate::meter::Meter;
 
 /// A server that sends nothing for this long is asked again.
 const SILENCE: Duration = Duration::from_secs(20);
-/// Attempts in a row that may get no further than earlier ones.
-const ATTEMPTS: u32 = 5;
-/// The pause between those doubles from this.
-const FIRST_PAUSE: Duration = Duration::from_millis(250);
+/// The pause between attempts that get no further doubles from the first to the second.
+const PAUSE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(4));
+/// The longest `Retry-After` that is waited for.
+const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(3600);
+/// Long enough for the date of a file that has just been written to be of use.
+const SETTLING: Duration = Duration::from_secs(2);
+/// A request for the rest repeats this many bytes, which must be those that are held.
+const OVERLAP: u64 = 64 << 10;
+/// Whole copies that may be fetched of a source that keeps changing.
+const MAX_COPIES: usize = 3;
 
 pub struct Download<'a> {
     client: Client,
     url: &'a Url,
-    expected: Option<ObjectId>,
+    source: &'a Source,
+    has_let_it_settle: bool,
+}
+
+/// How an attempt ended well.
+#[derive(PartialEq)]
+enum Ending {
+    /// The last byte has just come.
+    Fetched,
+    /// The copy was whole before, and the server still has its version.
+    Confirmed,
 }
 
 enum Failure {
-    /// Another attempt may do better.
-    Passing(Error),
+    /// Another attempt may do better, after at least this long.
+    Passing(Error, Duration),
     Lasting(Error),
 }
 
@@ -48,98 +62,233 @@ impl From<Error> for Failure {
 }
 
 impl<'a> Download<'a> {
-    pub fn new(url: &'a Url, expected: Option<ObjectId>, ca_file: Option<&Path>) -> Result<Self> {
+    pub fn new(url: &'a Url, source: &'a Source) -> Result<Self> {
+        let has_hash = source.expect_hash.is_some();
         ensure!(
-            url.scheme() == "https" || expected.is_some(),
+            url.scheme() == "https" || has_hash,
             "anyone on the path can change what http:// gives: use https://, or give --expect-hash"
         );
         let mut client = Client::builder()
             .user_agent(concat!("tidecast/", env!("CARGO_PKG_VERSION")))
-            .https_only(expected.is_none())
+            .https_only(!has_hash)
             .referer(false)
             .timeout(SILENCE);
-        if let Some(path) = ca_file {
-            let read = || -> Result<_> { Ok(Certificate::from_pem_bundle(&fs::read(path)?)?) };
-            let authorities = read().with_context(|| format!("can't read {}", path.display()))?;
+        if let Some(path) = &source.ca_file {
+            let pem = tidecast_trust::read_text(path)?;
+            let authorities = Certificate::from_pem_bundle(pem.as_bytes())
+                .with_context(|| format!("can't read {}", path.display()))?;
             ensure!(!authorities.is_empty(), "{} holds no PEM certificate", path.display());
             client = client.tls_certs_only(authorities);
         }
-        Ok(Self { client: client.build()?, url, expected })
+        Ok(Self { client: client.build()?, url, source, has_let_it_settle: false })
     }
 
-    /// Names its spool. With a hash, a signed URL that has been renewed resumes too.
+    /// Names its spool. With a hash, a mirror or a signed URL that has been renewed resumes too.
     pub fn key(&self) -> String {
         let of_url = || format!("url-{}", blake3::hash(self.url.as_str().as_bytes()));
-        self.expected.map_or_else(of_url, |hash| hash.to_string())
+        self.source.expect_hash.map_or_else(of_url, |hash| hash.to_string())
     }
 
-    pub fn fill(&self, spool: &mut Spool, meter: &mut Meter) -> Result<()> {
-        let (mut furthest, mut fruitless) = (spool.held(), 0);
+    pub fn fill(&mut self, spool: &mut Spool, meter: &mut Meter) -> Result<()> {
+        let Err(error) = self.fetch_one_version(spool, meter) else { return Ok(()) };
+        if self.resumable_from(spool).is_none() {
+            spool.start(Version::default())?;
+            return Err(error);
+        }
+        Err(error.context(format!(
+            "gave up with {} kept in {}, from which the same command resumes",
+            DecimalBytes(spool.held()),
+            spool.path().display()
+        )))
+    }
+
+    fn fetch_one_version(&mut self, spool: &mut Spool, meter: &mut Meter) -> Result<()> {
+        let needs_no_second_look = self.source.expect_hash.is_some() || self.source.unchecked;
+        if needs_no_second_look && spool.is_whole() {
+            return Ok(());
+        }
+        let mut copies = Vec::new();
         loop {
-            let error = match self.attempt(spool, meter) {
-                Ok(()) => return Ok(()),
-                Err(Failure::Lasting(error)) => return Err(error),
-                Err(Failure::Passing(error)) => error,
-            };
-            fruitless = if spool.held() > furthest { 0 } else { fruitless + 1 };
-            furthest = furthest.max(spool.held());
-            if fruitless == ATTEMPTS {
-                return Err(match self.resumable_from(spool) {
-                    Some(_) => error.context(format!(
-                        "gave up with {} kept in {}, from which the same command resumes",
-                        DecimalBytes(spool.held()),
-                        spool.path().display()
-                    )),
-                    None => spool.start(Version::default()).err().unwrap_or(error),
-                });
+            let ending = self.persist(spool, meter);
+            let ending = ending.map_err(|error| match spool.is_whole() {
+                true => error.context(
+                    "it all came, but the server does not confirm that it had not changed \
+                     meanwhile: give --expect-hash, or --unchecked to take that risk",
+                ),
+                false => error,
+            })?;
+            if needs_no_second_look
+                || ending == Ending::Confirmed
+                || copies.last() == Some(&spool.checksum())
+            {
+                return Ok(());
             }
-            meter.say(&format!("Trying again: {error:#}"));
-            sleep(FIRST_PAUSE * ((1 << fruitless) - 1));
+            copies.push(spool.checksum());
+            if copies.len() > MAX_COPIES {
+                spool.start(Version::default())?;
+                bail!("the source keeps changing: wait until it is finished");
+            }
+            if spool.version().validator.is_none() {
+                meter.say("Fetching it again to compare, as the server names no version. --expect-hash saves this");
+                spool.start(Version::default())?;
+            }
         }
     }
 
-    /// Where a request for the rest starts. It repeats the last byte held, so that it is never
-    /// empty, and the server vouches for a copy that is whole too.
-    fn resumable_from(&self, spool: &Spool) -> Option<u64> {
-        let is_checked = spool.version().validator.is_some() || self.expected.is_some();
-        spool.held().checked_sub(1).filter(|_| is_checked)
+    /// Makes attempts until one ends well, or they have got no further for too long.
+    fn persist(&mut self, spool: &mut Spool, meter: &mut Meter) -> Result<Ending> {
+        let mut furthest = if spool.is_whole() { 0 } else { spool.held() };
+        let (mut pause, mut stuck_since) = (Duration::ZERO, None);
+        loop {
+            let (error, least_pause) = match self.attempt(spool, meter) {
+                Ok(ending) => return Ok(ending),
+                Err(Failure::Lasting(error)) => return Err(error),
+                Err(Failure::Passing(error, least_pause)) => (error, least_pause),
+            };
+            if spool.held() > furthest {
+                (furthest, pause, stuck_since) = (spool.held(), Duration::ZERO, None);
+            }
+            let is_stuck =
+                stuck_since.is_some_and(|at: Instant| at.elapsed() >= self.source.timeout.0);
+            if is_stuck || least_pause > LONGEST_RETRY_AFTER {
+                return Err(error);
+            }
+            meter.say(&format!("Trying again: {error:#}"));
+            stuck_since.get_or_insert_with(Instant::now);
+            sleep(pause.max(least_pause));
+            pause = (2 * pause).clamp(PAUSE.0, PAUSE.1);
+        }
     }
 
-    fn attempt(&self, spool: &mut Spool, meter: &mut Meter) -> Result<(), Failure> {
-        let from = self.resumable_from(spool);
+    /// Where a request for the rest starts, if a wrong join would be noticed.
+    fn resumable_from(&self, spool: &Spool) -> Option<u64> {
+        let is_checked = spool.version().validator.is_some() || self.source.expect_hash.is_some();
+        (is_checked && spool.held() > 0).then(|| spool.held().saturating_sub(OVERLAP))
+    }
+
+    fn attempt(&mut self, spool: &mut Spool, meter: &mut Meter) -> Result<Ending, Failure> {
+        let (from, was_whole) = (self.resumable_from(spool), spool.is_whole());
+        let mut response = self.ask(from, spool.version().validator.as_deref())?;
+        let head = Head::of(&response);
+        match (response.status(), from) {
+            (StatusCode::OK, Some(_))
+                if was_whole && head.is_whole() && self.version(&head) == *spool.version() =>
+            {
+                return Ok(Ending::Confirmed);
+            }
+            // Some servers send only the rest, and still say 200. Its length gives that away.
+            (StatusCode::OK, _)
+                if head.is_whole()
+                    && (from.is_none_or(|from| from == 0)
+                        || head.length.is_some() && head.length == spool.version().length) =>
+            {
+                self.check(&head, meter)?;
+                if spool.held() > 0 {
+                    meter.say("Starting again, as the source has changed or can't be resumed");
+                }
+                spool.start(self.version(&head))?;
+            }
+            (StatusCode::OK | StatusCode::PARTIAL_CONTENT, Some(from))
+                if self.continues(&head, spool, from) && repeats(&mut response, spool, from)? =>
+            {
+                if was_whole {
+                    return Ok(Ending::Confirmed);
+                }
+                spool.set_length(head.length.or(spool.version().length));
+                meter.say(&format!("Resuming with {} already fetched", DecimalBytes(spool.held())));
+            }
+            (
+                StatusCode::OK | StatusCode::PARTIAL_CONTENT | StatusCode::RANGE_NOT_SATISFIABLE,
+                Some(_),
+            ) => {
+                spool.start(Version::default())?;
+                let error = anyhow!("the source has changed, or can't be resumed");
+                return Err(Failure::Passing(error, Duration::ZERO));
+            }
+            (StatusCode::OK, None) => {
+                return Err(anyhow!("the server sends only a part of it").into());
+            }
+            (status, _) => return Err(refused(status, head.retry_after)),
+        }
+        match self.receive(&mut response, spool, meter) {
+            // A body of no stated length may be whole, though its connection did not end cleanly.
+            Err(Failure::Passing(..))
+                if spool.version().length.is_none() && self.is_expected(spool) => {}
+            outcome => outcome?,
+        }
+        spool.set_length(Some(spool.held()));
+        if !self.source.is_vouched_for()
+            && let Some(doubt) = page::doubt(self.url, &head, &spool.read(0, page::START_BYTES)?)
+        {
+            spool.start(Version::default())?;
+            return Err(anyhow!("{doubt}. If that is the title, {VOUCH}").into());
+        }
+        Ok(Ending::Fetched)
+    }
+
+    fn ask(&self, from: Option<u64>, validator: Option<&str>) -> Result<Response, Failure> {
         let mut request =
             self.client.get(self.url.clone()).header(header::ACCEPT_ENCODING, "identity");
         if let Some(from) = from {
             request = request.header(header::RANGE, format!("bytes={from}-"));
-            if let Some(validator) = &spool.version().validator {
+            // With a hash, any mirror's bytes will do, whatever it calls their version.
+            if let Some(validator) = validator.filter(|_| self.source.expect_hash.is_none()) {
                 request = request.header(header::IF_RANGE, validator);
             }
         }
-        let mut response = request.send().map_err(unanswered)?;
-        match (response.status(), from) {
-            (StatusCode::OK, _) => {
-                self.check_framing(&response)?;
-                if spool.held() > 0 {
-                    meter.say("Starting again, as the source has changed or can't be resumed");
-                }
-                spool.start(version(&response, response.content_length()))?;
+        request.send().map_err(unanswered)
+    }
+
+    fn version(&self, head: &Head) -> Version {
+        let validator = head.validator().filter(|_| head.is_settled).map(String::from);
+        Version { resource: head.resource.clone(), validator, length: head.length }
+    }
+
+    /// Whether a body can be relied on from its first byte.
+    fn check(&mut self, head: &Head, meter: &mut Meter) -> Result<(), Failure> {
+        let has_hash = self.source.expect_hash.is_some();
+        if let Some(coding) = &head.coding {
+            let doubt =
+                format!("the server sends it in the encoding {coding:?}, which is not undone");
+            if !self.source.is_vouched_for() {
+                return Err(anyhow!("{doubt}. Download and decode it first, or if the encoded bytes are the title, {VOUCH}").into());
             }
-            (StatusCode::PARTIAL_CONTENT, Some(from)) if continues(&response, spool, from) => {
-                response.read_exact(&mut [0]).map_err(broken_off)?;
-                meter.say(&format!("Resuming with {} already fetched", DecimalBytes(spool.held())));
-            }
-            (StatusCode::PARTIAL_CONTENT | StatusCode::RANGE_NOT_SATISFIABLE, Some(_)) => {
-                spool.start(Version::default())?;
-                return Err(Failure::Passing(anyhow!("the source has changed")));
-            }
-            (status, _) => {
-                let passes = status.is_server_error() || matches!(status.as_u16(), 408 | 429);
-                let error = anyhow!("the server answered {status}");
-                return Err(if passes { Failure::Passing(error) } else { error.into() });
-            }
+            meter.say(&format!("Warning: {doubt}"));
         }
+        if !head.is_framed && !self.source.is_vouched_for() {
+            let doubt =
+                "the server does not say how long it is, so it could be cut short unnoticed";
+            return Err(anyhow!("{doubt}: {VOUCH}").into());
+        }
+        if !head.is_settled && !has_hash && !std::mem::replace(&mut self.has_let_it_settle, true) {
+            return Err(Failure::Passing(anyhow!("the file has only just been written"), SETTLING));
+        }
+        Ok(())
+    }
+
+    /// Whether a response says that it is more of what the spool holds. Some servers ignore
+    /// `If-Range`, and those that obey it need not name the version again (RFC 9110, section 15.3.7).
+    fn continues(&self, head: &Head, spool: &Spool, from: u64) -> bool {
+        let held = spool.version();
+        let is_same_version =
+            held.resource == head.resource && head.agrees_with(held.validator.as_deref());
+        let is_same_length = match (held.length, head.length) {
+            (Some(held), Some(length)) => held == length,
+            // With no length at all, a server could end its part early unnoticed.
+            (held, length) => held.or(length).is_some(),
+        };
+        head.first_byte == Some(from)
+            && (self.source.expect_hash.is_some() || is_same_version && is_same_length)
+    }
+
+    fn receive(
+        &self,
+        body: &mut Response,
+        spool: &mut Spool,
+        meter: &mut Meter,
+    ) -> Result<(), Failure> {
         let (mut buffer, length) = (vec![0; CHUNK], spool.version().length);
-        while let read @ 1.. = response.read(&mut buffer).map_err(broken_off)? {
+        while let read @ 1.. = body.read(&mut buffer).map_err(broken_off)? {
             check_length(length.unwrap_or(0).max(spool.held() + read as u64))?;
             spool.append(&buffer[..read])?;
             match length {
@@ -153,61 +302,34 @@ impl<'a> Download<'a> {
         }
     }
 
-    /// A body that ends only when its connection closes looks the same when it is cut short.
-    fn check_framing(&self, response: &Response) -> Result<()> {
-        let is_chunked = text(response, header::TRANSFER_ENCODING)
-            .is_some_and(|coding| coding.eq_ignore_ascii_case("chunked"));
-        let coding =
-            text(response, header::CONTENT_ENCODING).filter(|coding| *coding != "identity");
-        let doubt = match coding {
-            Some(coding) => {
-                format!("the server sends it in the encoding {coding:?}, which is not undone")
-            }
-            None if is_chunked || response.content_length().is_some() => return Ok(()),
-            None => {
-                "the server does not say how long it is, so it could be cut short unnoticed".into()
-            }
+    fn is_expected(&self, spool: &Spool) -> bool {
+        let hash = || {
+            let file = fs::File::open(spool.path()).ok()?;
+            Some(blake3::Hasher::new().update_reader(file).ok()?.finalize().to_string())
         };
-        ensure!(self.expected.is_some(), "{doubt}: give --expect-hash");
-        Ok(())
+        self.source.expect_hash.is_some_and(|expected| hash() == Some(expected.to_string()))
     }
 }
 
-/// Whether a partial response is more of what the spool holds. Some servers ignore `If-Range`.
-fn continues(response: &Response, spool: &mut Spool, from: u64) -> bool {
-    let Some(range) = response.headers().typed_get::<ContentRange>() else { return false };
-    let (held, length) = (spool.version(), range.bytes_len());
-    let is_same = |validator: &String| {
-        [header::ETAG, header::LAST_MODIFIED]
-            .map(|name| text(response, name))
-            .contains(&Some(validator))
+/// Whether a body that starts at `from` has the bytes that the spool holds from there.
+fn repeats(body: &mut Response, spool: &Spool, from: u64) -> Result<bool, Failure> {
+    let held = spool.read(from, OVERLAP)?;
+    let mut repeated = vec![0; held.len()];
+    body.read_exact(&mut repeated).map_err(broken_off)?;
+    Ok(repeated == held)
+}
+
+fn refused(status: StatusCode, retry_after: Option<Duration>) -> Failure {
+    let error = match retry_after {
+        Some(delay) => {
+            anyhow!("the server answered {status}, and to come back in {} s", delay.as_secs())
+        }
+        None => anyhow!("the server answered {status}"),
     };
-    let fits = range.bytes_range().is_some_and(|(first, _)| first == from)
-        && length.is_some()
-        && held.length.is_none_or(|known| Some(known) == length)
-        && held.validator.as_ref().is_none_or(is_same);
-    if fits {
-        spool.set_length(length);
+    match status.is_server_error() || matches!(status.as_u16(), 408 | 429) {
+        true => Failure::Passing(error, retry_after.unwrap_or_default()),
+        false => error.into(),
     }
-    fits
-}
-
-fn version(response: &Response, length: Option<u64>) -> Version {
-    let headers = response.headers();
-    // A file can change twice in the second that its date names (RFC 9110, section 8.8.2.2).
-    let is_settled = |(modified, now): (LastModified, Date)| {
-        SystemTime::from(modified) + Duration::from_secs(1) < SystemTime::from(now)
-    };
-    let validator = match text(response, header::ETAG) {
-        Some(tag) => Some(tag).filter(|tag| tag.starts_with('"')),
-        None => text(response, header::LAST_MODIFIED)
-            .filter(|_| headers.typed_get().zip(headers.typed_get()).is_some_and(is_settled)),
-    };
-    Version { validator: validator.map(String::from), length }
-}
-
-fn text(response: &Response, name: HeaderName) -> Option<&str> {
-    response.headers().get(name)?.to_str().ok()
 }
 
 fn unanswered(error: reqwest::Error) -> Failure {
@@ -221,10 +343,11 @@ fn unanswered(error: reqwest::Error) -> Failure {
         false if is_misdirected => {
             error.context("it redirects over 10 times, or to a URL that is not https://").into()
         }
-        false => Failure::Passing(error),
+        false => Failure::Passing(error, Duration::ZERO),
     }
 }
 
 fn broken_off(error: impl Into<Error>) -> Failure {
-    Failure::Passing(anyhow!("the transfer broke off: {}", error.into().root_cause()))
+    let error = anyhow!("the transfer broke off: {}", error.into().root_cause());
+    Failure::Passing(error, Duration::ZERO)
 }

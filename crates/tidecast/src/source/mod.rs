@@ -4,7 +4,10 @@
 //! sent. What is not a regular file is therefore copied to the spool folder first.
 
 mod http;
+mod page;
+mod response;
 mod spool;
+mod writers;
 
 use std::fs::{self, File};
 use std::io::{self, IsTerminal, Read, Seek, Write};
@@ -12,9 +15,10 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::path::{Path, PathBuf};
 use std::{env, fmt};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use reqwest::Url;
+use tidecast_trust::units::Span;
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::MAX_OBJECT_BYTES;
 
@@ -22,6 +26,8 @@ use self::spool::Spool;
 use crate::meter::Meter;
 
 const CHUNK: usize = 1 << 20;
+/// What to do about a source that may not be whole.
+const VOUCH: &str = "give --expect-hash or --expect-size, or --unchecked to take that risk";
 
 #[derive(Args)]
 pub struct Source {
@@ -31,6 +37,15 @@ pub struct Source {
     /// Publish nothing unless the bytes have this BLAKE3 hash, as b3sum prints it
     #[arg(long, value_name = "HASH")]
     pub expect_hash: Option<ObjectId>,
+    /// Publish nothing unless there are exactly this many bytes
+    #[arg(long, value_name = "BYTES")]
+    expect_size: Option<u64>,
+    /// Publish though nothing shows that the bytes are whole, as from a pipe. If they aren't, the name is spent
+    #[arg(long)]
+    unchecked: bool,
+    /// For a URL, give up after this long with no new byte
+    #[arg(long, value_name = "TIME", default_value = "60s")]
+    timeout: Span,
     /// For a URL, trust the authorities in this PEM file instead of the system's
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
@@ -60,20 +75,37 @@ impl Source {
     }
 
     pub fn open(&self, meter: &mut Meter) -> Result<Local> {
+        let local = self.fetch(meter)?;
+        if let Some(expected) = self.expect_size {
+            let length = fs::metadata(local.path())?.len();
+            if length != expected {
+                local.discard();
+                bail!("it has {length} bytes, and {expected} were expected");
+            }
+        }
+        Ok(local)
+    }
+
+    /// Whether the operator has said what the bytes must be, or has taken the risk.
+    fn is_vouched_for(&self) -> bool {
+        self.expect_hash.is_some() || self.expect_size.is_some() || self.unchecked
+    }
+
+    fn fetch(&self, meter: &mut Meter) -> Result<Local> {
         match &self.place {
-            Place::Path(path) if !self.is_spooled() => Ok(Local::InPlace(path.clone())),
+            Place::Path(path) if !self.is_spooled() => {
+                self.check_finished(&File::open(path)?)?;
+                Ok(Local::InPlace(path.clone()))
+            }
             Place::Path(path) => {
-                ensure!(
-                    !path.is_dir(),
-                    "a title is one file: pipe a folder through tar to `publish -`"
-                );
+                ensure!(!path.is_dir(), "a title is one file: make one of the folder with tar");
                 self.read_stream(File::open(path)?, meter)
             }
             Place::StandardInput => {
                 self.read_stream(io::stdin().as_fd().try_clone_to_owned()?.into(), meter)
             }
             Place::Url(url) => {
-                let download = http::Download::new(url, self.expect_hash, self.ca_file.as_deref())?;
+                let mut download = http::Download::new(url, self)?;
                 let mut spool = Spool::open(&self.spool_folder()?, &download.key())?;
                 download.fill(&mut spool, meter)?;
                 Ok(Local::Fetched(spool.into()))
@@ -83,8 +115,17 @@ impl Source {
 
     fn read_stream(&self, mut stream: File, meter: &mut Meter) -> Result<Local> {
         ensure!(!stream.is_terminal(), "it is a terminal, and should be a pipe or a file");
-        if stream.metadata()?.is_file() && stream.stream_position()? == 0 {
-            return Ok(Local::Unnamed(stream));
+        if !stream.metadata()?.is_file() {
+            ensure!(
+                self.is_vouched_for(),
+                "a pipe ends in the same way when the program before it fails halfway. \
+                 Write it to a file and publish that, or {VOUCH}"
+            );
+        } else {
+            self.check_finished(&stream)?;
+            if stream.stream_position()? == 0 {
+                return Ok(Local::Unnamed(stream));
+            }
         }
         // A larger pipe saves most of the switches between the two programs. It may not be a pipe.
         _ = rustix::pipe::fcntl_setpipe_size(&stream, CHUNK);
@@ -98,10 +139,18 @@ impl Source {
             meter.show(0, 0, format!("read {}", indicatif::DecimalBytes(length)));
         }
         ensure!(
-            length > 0 || self.expect_hash.is_some(),
+            length > 0 || self.expect_hash.is_some() || self.expect_size.is_some(),
             "nothing came, as when the program before it in a pipe fails. For an empty title, publish an empty file"
         );
         Ok(Local::Unnamed(copy))
+    }
+
+    fn check_finished(&self, file: &File) -> Result<()> {
+        ensure!(
+            self.is_vouched_for() || !writers::is_being_written(file),
+            "a program has it open for writing, so it may not be whole. Wait for that to end, or {VOUCH}"
+        );
+        Ok(())
     }
 
     fn spool_folder(&self) -> Result<PathBuf> {

@@ -20,6 +20,9 @@ const CHECKPOINT_EVERY: u64 = 4 << 20;
 /// What the server said of the bytes. Those of another version are never joined to them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Version {
+    /// The URL that gave them, without its query.
+    #[serde(default)]
+    pub resource: String,
     /// A strong validator (RFC 9110, section 8.8.1): an entity tag, or else a date.
     pub validator: Option<String>,
     pub length: Option<u64>,
@@ -74,6 +77,21 @@ impl Spool {
         self.held
     }
 
+    pub fn is_whole(&self) -> bool {
+        self.version.length == Some(self.held)
+    }
+
+    pub fn checksum(&self) -> u64 {
+        self.checksum.digest()
+    }
+
+    /// Up to `most` of the bytes that it holds from `offset`.
+    pub fn read(&self, offset: u64, most: u64) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; most.min(self.held - offset) as usize];
+        self.file.read_exact_at(&mut bytes, offset).context("can't read the copy in the spool")?;
+        Ok(bytes)
+    }
+
     /// Drops what it holds, to take `version` from its first byte.
     pub fn start(&mut self, version: Version) -> Result<()> {
         (self.version, self.held, self.checksum) = (version, 0, Xxh3::new());
@@ -117,7 +135,7 @@ impl Spool {
             .create(true)
             .truncate(false)
             .open(self.checkpoint_path())?;
-        file.write_all_at(format!("{text:1024}").as_bytes(), 0)
+        file.write_all_at(format!("{text:4096}").as_bytes(), 0)
     }
 
     fn checkpoint_path(&self) -> PathBuf {

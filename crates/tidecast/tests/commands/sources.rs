@@ -6,6 +6,7 @@ use std::net::TcpListener;
 use std::process::Stdio;
 use std::sync::{Arc, mpsc};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustix::process::Signal;
@@ -15,6 +16,10 @@ use rustls::{ServerConfig, ServerConnection, StreamOwned};
 use crate::harness::{PATIENCE, Workdir, wait_for};
 
 const LENGTH: usize = 12_000_000;
+/// Where a transfer breaks off, and where the requests to resume it and to confirm its end start.
+const CUT: usize = 500_000;
+const RESUME: usize = CUT - (64 << 10);
+const TAIL: usize = LENGTH - (64 << 10);
 
 /// An HTTPS server with a private authority, which gives each request the next of the answers sent to it.
 struct Server {
@@ -118,28 +123,78 @@ fn a_url_is_followed_and_resumed_and_two_versions_are_never_joined() {
 
     server.answer("503 Busy\r\nContent-Length: 0", b"");
     server.answer("302 Found\r\nLocation: /mirror\r\nContent-Length: 0", b"");
-    server.answer(&whole(first), &one[..5000]);
-    server.answer(&rest(4999, first), &one[4999..]);
+    server.answer(&whole(first), &one[..CUT]);
+    server.answer("302 Found\r\nLocation: /mirror?signed=again\r\nContent-Length: 0", b"");
+    server.answer(&rest(RESUME, first), &one[RESUME..]);
+    server.answer("302 Found\r\nLocation: /mirror\r\nContent-Length: 0", b"");
+    server.answer(&rest(TAIL, first), &one[TAIL..]);
     assert_eq!(work.run(&server.publish("resumed")), format!("{old}  resumed\n"));
     let request = server.last_request();
-    assert!(
-        request.contains("range: bytes=4999-") && request.contains("if-range: \"1\""),
-        "{request}"
-    );
+    let range = format!("range: bytes={TAIL}-");
+    assert!(request.contains(&range) && request.contains("if-range: \"1\""), "{request}");
     work.run("get --fleet fleet resumed -o copy");
     assert_eq!(work.hash("copy"), old);
 
-    // The server honours If-Range, ignores it, or has no strong validator to go by.
-    let weak = "ETag: W/\"1\"";
-    for (name, tag, partial) in [("a", first, None), ("b", first, Some(second)), ("c", weak, None)]
-    {
-        server.answer(&whole(tag), &one[..5000]);
-        partial.iter().for_each(|tag| server.answer(&rest(4999, tag), &two[4999..]));
+    let (weak, moved) = ("ETag: W/\"1\"", "302 Found\r\nLocation: /v2\r\nContent-Length: 0");
+    let mixed = [&one[..CUT], &two[CUT..]].concat();
+    let bare_tail = format!("200 OK\r\nContent-Length: {}\r\n{first}", LENGTH - RESUME);
+    let stories: [&[(&str, &[u8])]; _] = [
+        // The server obeys If-Range, ignores it, or has no strong validator to go by.
+        &[(&whole(first), &one[..CUT])],
+        &[(&whole(first), &one[..CUT]), (&rest(RESUME, second), &mixed[RESUME..])],
+        &[(&whole(weak), &one[..CUT])],
+        // Two versions have one tag, at one URL or at two.
+        &[(&whole(first), &one[..CUT]), (&rest(RESUME, first), &two[RESUME..])],
+        &[(&whole(first), &one[..CUT]), (moved, b""), (&rest(RESUME, first), &mixed[RESUME..])],
+        // The rest comes as if it were the whole.
+        &[(&whole(first), &one[..CUT]), (&bare_tail, &one[RESUME..])],
+        // The file is overwritten during one transfer.
+        &[(&whole(first), &mixed)],
+        &[(&whole(first), &mixed), (&rest(TAIL, second), &two[TAIL..])],
+        &[(&whole(weak), &mixed)],
+    ];
+    for (number, story) in stories.into_iter().enumerate() {
+        story.iter().for_each(|(head, body)| server.answer(head, body));
         server.answer(&whole(second), &two);
-        assert_eq!(work.run(&server.publish(name)), format!("{new}  {name}\n"));
-        assert_eq!(server.last_request().contains("range"), name == "a");
+        server.answer(&rest(TAIL, second), &two[TAIL..]);
+        assert_eq!(work.run(&server.publish(&number.to_string())), format!("{new}  {number}\n"));
     }
+    (0..2).for_each(|_| server.answer(&whole(weak), &two));
+    assert_eq!(work.run(&server.publish("twice")), format!("{new}  twice\n"));
     assert!(spooled(&work).is_empty());
+}
+
+#[test]
+fn a_url_resumes_from_servers_with_their_own_ways() {
+    let (work, _up) = Workdir::with_fleet();
+    let (server, (object, bytes)) = (Server::start(&work), version(&work, "1"));
+    let tag = "ETag: \"1\"";
+    let resumptions = [
+        rest(RESUME, tag).replace("206 Partial Content", "200 OK"),
+        rest(RESUME, tag).replace(&format!("/{LENGTH}"), "/*"),
+        rest(RESUME, "Server: which names no version again"),
+    ];
+    for (number, head) in resumptions.iter().enumerate() {
+        server.answer(&whole(tag), &bytes[..CUT]);
+        server.answer(head, &bytes[RESUME..]);
+        // A server that ignores the range has confirmed the version before its first byte.
+        server.answer(&whole(tag), b"");
+        assert_eq!(work.run(&server.publish(&number.to_string())), format!("{object}  {number}\n"));
+    }
+
+    // More failures than a quick command would wait for, and then a mirror with a tag of its own.
+    server.answer(&whole(tag), &bytes[..CUT]);
+    server.answer("503 Busy\r\nRetry-After: 3\r\nContent-Length: 0", b"");
+    (0..5).for_each(|_| server.answer("502 Restarting\r\nContent-Length: 0", b""));
+    server.answer(&rest(RESUME, "ETag: \"mirror\""), &bytes[RESUME..]);
+    server.last_request();
+    let began = Instant::now();
+    let mut publish = work.start(&format!("{} --expect-hash {object}", server.publish("mirror")));
+    (0..3).for_each(|_| drop(server.requests.recv_timeout(PATIENCE).unwrap()));
+    assert!(began.elapsed() >= Duration::from_secs(3));
+    publish.succeed();
+    let request = server.last_request();
+    assert!(request.contains("range: bytes=") && !request.contains("if-range"), "{request}");
 }
 
 #[test]
@@ -166,7 +221,9 @@ fn a_command_that_is_killed_resumes_unless_what_it_kept_is_damaged() {
             Some(from) => server.answer(&rest(from, tag), &bytes[from..]),
             None => server.answer(&whole(tag), &bytes),
         }
+        server.answer(&rest(TAIL, tag), &bytes[TAIL..]);
         again.succeed();
+        server.last_request();
         assert!(again.printed().contains(&object));
     }
 }
@@ -187,13 +244,22 @@ fn a_url_that_cannot_be_relied_on_leaves_no_title() {
         ("200 OK", "does not say how long"),
         ("200 OK\r\nContent-Length: 5\r\nContent-Encoding: gzip", "encoding"),
         ("200 OK\r\nContent-Length: 999999999999999", "the limit"),
+        ("200 OK\r\nContent-Length: 5\r\nContent-Range: bytes 5-9/10", "only a part"),
+        ("200 OK\r\nContent-Length: 5\r\nContent-Type: text/HTML; charset=utf-8", "a web page"),
+        ("200 OK\r\nContent-Length: 5\r\nContent-Type: application/json", "JSON"),
+        ("200 OK\r\nContent-Length: 0", "no bytes"),
+        ("503 Busy\r\nRetry-After: Fri, 01 Jan 2900 00:00:00 GMT", "come back in"),
     ];
     for (head, cause) in lasting {
         server.answer(head, b"start");
         work.refuse(&publish, cause);
     }
-    (0..6).for_each(|_| server.answer("200 OK\r\nTransfer-Encoding: chunked", b"5\r\nstart\r\n"));
-    work.refuse(&publish, "broke off");
+    server.answer("200 OK\r\nContent-Length: 16", b"\n<!DOCTYPE html>");
+    work.refuse(&publish, "a web page");
+    (0..2).for_each(|_| server.answer("200 OK\r\nTransfer-Encoding: chunked", b"5\r\nstart\r\n"));
+    work.refuse(&format!("{publish} --timeout 0s"), "broke off");
+    (0..4).for_each(|byte| server.answer("200 OK\r\nContent-Length: 1", &[byte]));
+    work.refuse(&publish, "keeps changing");
     server.answer("200 OK", &bytes[..5000]);
     work.refuse(&(publish.clone() + &pinned), "its 5000 bytes have the BLAKE3 hash");
     assert_eq!(work.run("list --fleet fleet --json"), "[]\n");
@@ -201,6 +267,12 @@ fn a_url_that_cannot_be_relied_on_leaves_no_title() {
 
     server.answer("200 OK", &bytes);
     work.run(&(publish + &pinned));
+
+    // A link that expires during the transfer can't confirm it, and its copy is kept.
+    server.answer(&whole("ETag: \"1\""), &bytes);
+    server.answer("403 Expired\r\nContent-Length: 0", b"");
+    work.refuse(&server.publish("expired"), "does not confirm");
+    work.run(&format!("{} --unchecked", server.publish("expired")));
 }
 
 #[test]
@@ -211,17 +283,32 @@ fn a_pipe_is_published_unless_it_falls_short() {
         let (reader, mut writer) = std::io::pipe().unwrap();
         let arguments = format!("publish --fleet fleet - --name patch {options}");
         let mut publish = work.spawn(work.command(&arguments).stdin(Stdio::from(reader)));
-        writer.write_all(bytes).unwrap();
+        // A command that refuses a pipe does so before it reads.
+        _ = writer.write_all(bytes);
         drop(writer);
         (publish.end().success(), publish.printed())
     };
-    let pinned = format!("--expect-hash {object}");
-    for (bytes, options, cause) in [(&bytes[1..], &*pinned, "expected"), (&[], "", "nothing came")]
-    {
+    let (pinned, sized) = (format!("--expect-hash {object}"), format!("--expect-size {LENGTH}"));
+    for (bytes, options, cause) in [
+        (&bytes[1..], &*pinned, "expected"),
+        (&bytes[1..], &sized, "expected"),
+        (&bytes, "", "give --expect-hash or --expect-size"),
+        (&[], "--unchecked", "nothing came"),
+    ] {
         let (published, printed) = pipe(bytes, options);
         assert!(!published && printed.contains(cause), "{printed}");
     }
-    assert!(pipe(&bytes, "").0 && pipe(&bytes, &pinned).0);
+    assert!([&sized, &pinned, "--unchecked"].iter().all(|options| pipe(&bytes, options).0));
     work.run("get --fleet fleet patch -o copy");
     assert_eq!(work.hash("copy"), object);
+}
+
+#[test]
+fn a_file_is_not_published_while_a_program_is_writing_it() {
+    let (work, _up) = Workdir::with_fleet();
+    let mut upload = fs::File::create(work.path("patch")).unwrap();
+    upload.write_all(b"the first half").unwrap();
+    work.refuse("publish --fleet fleet patch --name patch", "open for writing");
+    drop(upload);
+    work.run("publish --fleet fleet patch --name patch");
 }

@@ -1,0 +1,28 @@
+//! Notices what servers send with the status 200 in place of a file.
+
+use reqwest::Url;
+
+use super::response::Head;
+
+/// How much of a body is looked at.
+pub const START_BYTES: u64 = 1024;
+
+/// Why a body that starts with `start` is probably not the file that `url` names.
+pub fn doubt(url: &Url, head: &Head, start: &[u8]) -> Option<String> {
+    let text = String::from_utf8_lossy(start).to_ascii_lowercase();
+    let text = text.trim_start_matches('\u{feff}').trim_start();
+    let is_page = head.media_type.contains("html")
+        || (text.starts_with('<')
+            && ["<!doctype html", "<html"].iter().any(|tag| text.contains(tag)));
+    let is_unasked = |kind: &&str| {
+        head.media_type.ends_with(kind) && !url.path().to_ascii_lowercase().ends_with(kind)
+    };
+    let what = match ["json", "xml"].into_iter().find(is_unasked) {
+        _ if start.is_empty() => "no bytes".to_owned(),
+        _ if is_page => "a web page, such as one that asks to sign in".to_owned(),
+        _ if text.starts_with("version https://git-lfs") => "a Git LFS pointer".to_owned(),
+        Some(kind) => format!("{}, such as an API's error or a listing", kind.to_uppercase()),
+        None => return None,
+    };
+    Some(format!("{} sent {what}", head.resource))
+}
