@@ -27,7 +27,7 @@ pub unsafe extern "C" fn tidecast_client_new(
         // SAFETY: the header's rules.
         let bytes = unsafe { array(profile.cast::<u8>(), length, "profile") }?;
         let bad = |why: String| Status::BadProfile.because(format!("the profile is bad: {why}"));
-        let text = str::from_utf8(bytes).map_err(|why| bad(why.to_string()))?;
+        let text = tidecast_profile::decode_text(bytes).map_err(|why| bad(why.to_string()))?;
         let profile = text.parse::<ConsoleProfile>().map_err(|why| bad(why.to_string()))?;
         if let Network::Fabric(_) = profile.network {
             return Err(bad(

@@ -4,6 +4,7 @@
 mod authority;
 mod edge_address;
 mod network;
+mod text;
 pub mod tls;
 mod version;
 
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use authority::Authority;
 pub use edge_address::{EdgeAddress, InvalidEdgeAddress};
 pub use network::{Attachment, Network};
+pub use text::decode_text;
 pub use version::Version;
 
 /// The name in every edge's certificate, which consoles verify. Short, as each handshake has it.
@@ -59,7 +61,7 @@ impl ConsoleProfile {
         let parse = |text: String| {
             text.parse().map_err(|cause| io::Error::new(io::ErrorKind::InvalidData, cause))
         };
-        let profile = fs::read_to_string(&path).and_then(parse);
+        let profile = fs::read(&path).and_then(|bytes| decode_text(&bytes)).and_then(parse);
         profile.map_err(|cause| LoadError { path: path.as_ref().to_owned(), cause })
     }
 

@@ -12,7 +12,8 @@ impl Scenario {
     /// Reads and checks a scenario. An object's `file` is relative to the scenario's folder.
     pub fn load(path: &Path) -> Result<Self, ScenarioError> {
         let unreadable = |path: &Path, cause| ScenarioError::Read { path: path.to_owned(), cause };
-        let text = fs::read_to_string(path).map_err(|cause| unreadable(path, cause))?;
+        let text = fs::read(path).and_then(|bytes| tidecast_trust::decode_text(&bytes));
+        let text = text.map_err(|cause| unreadable(path, cause))?;
         let folder = path.parent().unwrap_or(Path::new(""));
         checked(&text, &|_, file| {
             let file = folder.join(file);

@@ -6,16 +6,16 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidecast_profile::decode_text;
+use zeroize::Zeroizing;
 
 use crate::Error;
 
-/// Reads a UTF-8 file, without its byte order mark if it has one.
+/// Reads a file in UTF-8, or in UTF-16 with a byte order mark.
 pub fn read_text(path: &Path) -> Result<String, Error> {
-    let mut text = fs::read_to_string(path).map_err(|cause| Error::io(path, cause))?;
-    if text.starts_with('\u{feff}') {
-        text.remove(0);
-    }
-    Ok(text)
+    // Some of these files hold keys.
+    let bytes = fs::read(path).map(Zeroizing::new);
+    bytes.and_then(|bytes| decode_text(&bytes)).map_err(|cause| Error::io(path, cause))
 }
 
 /// Reads a TOML file. An error names the file, the line and the cause.

@@ -37,7 +37,7 @@ pub use public_keys::{PublicKeys, parse_public_keys};
 pub use revocations::{ForeignList, Revocations};
 pub use role::{Role, edge_server_name, role_of};
 pub use tidecast_profile::{
-    Authority, ConsoleProfile, EdgeAddress, FLEET_SERVER_NAME, Network, Version,
+    Authority, ConsoleProfile, EdgeAddress, FLEET_SERVER_NAME, Network, Version, decode_text,
 };
 pub use tls::KeyAndCertificate;
 pub use token::{DEFAULT_AUDIENCE, TokenError, TokenIssuer, algorithm, verify_token};

@@ -1,73 +1,103 @@
-//! Reading the public keys that a login service publishes: PEM, a JWK or a JWK set (RFC 7517).
+//! Reading public keys, in the forms that login services publish them.
 
 use std::path::Path;
 
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED, ED25519, ParsedPublicKey};
-use jsonwebtoken::jwk::{AlgorithmParameters, Jwk, PublicKeyUse};
-use jsonwebtoken::{DecodingKey, DecodingKeyKind};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD_NO_PAD;
 use serde_json::Value;
+use tidecast_profile::decode_text;
 use tidecast_wire::token::{PublicKey, TokenKey};
 use x509_parser::oid_registry::OID_SIG_ED25519;
-use x509_parser::pem::Pem;
-use x509_parser::prelude::{FromDer, SubjectPublicKeyInfo};
-use x509_parser::public_key::PublicKey as Parsed;
+use x509_parser::prelude::{FromDer, SubjectPublicKeyInfo, X509Certificate};
+use x509_parser::public_key::{PublicKey as Parsed, RSAPublicKey};
 
 use crate::Error;
-use crate::token::algorithm;
+use crate::token::{ALGORITHMS, algorithm, algorithm_named};
 
 const KINDS: &str = "a token key must be Ed25519, P-256, or RSA of 2,048 to 4,096 bits";
 const PRIVATE: &str =
     "this is a private key. Give its public half, such as from `openssl pkey -pubout`";
+const NO_KEY: &str =
+    "it holds no public key or certificate in PEM, DER, base64, a JWK or a JWK set";
 
 /// What a file of public keys holds.
 #[derive(Debug, Default)]
 pub struct PublicKeys {
-    /// The keys that can sign tokens, each with its `kid` if the file has one.
+    /// The keys that can sign tokens, each with its `kid` if the file has exactly one for it.
     pub usable: Vec<TokenKey>,
     /// Why each other key in it can't.
     pub skipped: Vec<String>,
 }
 
-/// Reads the text of the file at `path`. It fails unless one key at least can be used.
-pub fn parse_public_keys(path: &Path, text: &str) -> Result<PublicKeys, Error> {
-    let found = if text.trim_start().starts_with('{') { from_json(text) } else { from_pem(text) };
+/// Reads the bytes of the file at `path`. It fails unless one key at least can be used.
+pub fn parse_public_keys(path: &Path, bytes: &[u8]) -> Result<PublicKeys, Error> {
+    let found = match from_der(bytes) {
+        Some(key) => Ok(vec![key]),
+        None => {
+            decode_text(bytes).map_err(|_| NO_KEY.into()).and_then(|text| from_text(text.trim()))
+        }
+    };
     let mut keys = PublicKeys::default();
     for key in found.map_err(|cause| Error::invalid(path, cause))? {
         match key {
-            Ok(key) => keys.usable.push(key),
+            Ok(key) => match keys.usable.iter_mut().find(|known| known.public == key.public) {
+                // A key with no `kid` is tried whichever a token names.
+                Some(known) => _ = known.kid.take_if(|kid| Some(&*kid) != key.kid.as_ref()),
+                None => keys.usable.push(key),
+            },
             Err(cause) => keys.skipped.push(cause),
         }
     }
     match (keys.usable.is_empty(), keys.skipped.first()) {
         (false, _) => Ok(keys),
         (true, Some(cause)) => Err(Error::invalid(path, cause)),
-        (true, None) => Err(Error::invalid(path, "no public key in PEM, JWK or JWK set")),
+        (true, None) => Err(Error::invalid(path, NO_KEY)),
     }
 }
 
 type Found = Vec<Result<TokenKey, String>>;
 
+fn from_text(text: &str) -> Result<Found, String> {
+    match () {
+        () if text.starts_with(['{', '[']) => from_json(text),
+        () if text.contains("-----BEGIN") => from_pem(text),
+        () if text.starts_with("ssh-") || text.starts_with("ecdsa-sha2-") => {
+            Err("this is in OpenSSH's form. Give it in PEM, as from `ssh-keygen -e -m PKCS8`"
+                .into())
+        }
+        () => Ok(Vec::from_iter(base64(text).and_then(|der| from_der(&der)))),
+    }
+}
+
 fn from_pem(text: &str) -> Result<Found, String> {
-    let blocks = Pem::iter_from_buffer(text.as_bytes()).collect::<Result<Vec<_>, _>>();
-    let blocks = blocks.map_err(|cause| format!("not PEM: {cause}"))?;
-    if blocks.iter().any(|block| block.label.contains("PRIVATE")) {
+    let blocks = pem::parse_many(text).map_err(|cause| format!("not PEM: {cause}"))?;
+    if blocks.iter().any(|block| block.tag().contains("PRIVATE")) {
         return Err(PRIVATE.into());
     }
-    let read = |block: &Pem| match block.label.as_str() {
-        "PUBLIC KEY" => from_key_info(&SubjectPublicKeyInfo::from_der(&block.contents).ok()?.1),
-        "CERTIFICATE" => from_key_info(block.parse_x509().ok()?.public_key()),
-        _ => None,
-    };
     // The later certificates of a chain are its issuers, whose keys must not sign tokens.
-    let is_chain = blocks.iter().filter(|block| block.label == "CERTIFICATE").count() > 1;
-    if is_chain {
+    if blocks.iter().filter(|block| block.tag() == "CERTIFICATE").count() > 1 {
         return Err("this is a chain of certificates. Give only the one that signs tokens".into());
     }
-    let key = |block: &Pem| {
-        let unusable = || format!("{KINDS}, as a PUBLIC KEY or a CERTIFICATE");
-        read(block).filter(is_sound).map(TokenKey::from).ok_or_else(unusable)
+    let key = |block: &pem::Pem| {
+        let other = || Err(format!("its {} holds no public key that can be read", block.tag()));
+        from_der(block.contents()).unwrap_or_else(other)
     };
     Ok(blocks.iter().map(key).collect())
+}
+
+/// The key in a SubjectPublicKeyInfo, a certificate, or PKCS #1. It is `None` for other bytes.
+fn from_der(der: &[u8]) -> Option<Result<TokenKey, String>> {
+    let public = if let Ok((_, info)) = SubjectPublicKeyInfo::from_der(der) {
+        from_key_info(&info)
+    } else if let Ok((_, certificate)) = X509Certificate::from_der(der) {
+        from_key_info(certificate.public_key())
+    } else {
+        // A private key in PKCS #1 starts with two numbers too, of which the first is its version.
+        let (_, key) = RSAPublicKey::from_der(der).ok().filter(|(_, key)| key.modulus.len() > 1)?;
+        Some(rsa(key.modulus, key.exponent))
+    };
+    Some(public.filter(is_sound).map(TokenKey::from).ok_or(KINDS.into()))
 }
 
 fn from_key_info(info: &SubjectPublicKeyInfo<'_>) -> Option<PublicKey> {
@@ -81,7 +111,14 @@ fn from_key_info(info: &SubjectPublicKeyInfo<'_>) -> Option<PublicKey> {
 
 fn from_json(text: &str) -> Result<Found, String> {
     let file: Value = serde_json::from_str(text).map_err(|cause| format!("not JSON: {cause}"))?;
-    let keys = file["keys"].as_array().map_or(std::slice::from_ref(&file), Vec::as_slice);
+    if let Some(address) = file["jwks_uri"].as_str() {
+        return Err(format!("this describes a login service. Its keys are at {address:?}"));
+    }
+    let set = file["keys"].as_array().or(file.as_array());
+    if set.is_none() && file.get("kty").is_none() {
+        return from_pem_by_kid(&file);
+    }
+    let keys = set.map_or(std::slice::from_ref(&file), Vec::as_slice);
     if keys.iter().any(|key| key.get("d").is_some()) {
         return Err(PRIVATE.into());
     }
@@ -92,29 +129,50 @@ fn from_json(text: &str) -> Result<Found, String> {
     Ok(keys.iter().map(key).collect())
 }
 
-fn from_jwk(json: &Value) -> Result<TokenKey, String> {
-    let jwk: Jwk = serde_json::from_value(json.clone()).map_err(|_| KINDS)?;
-    if jwk.common.public_key_use.as_ref().is_some_and(|of| *of != PublicKeyUse::Signature) {
+/// An object whose members are named by `kid`, and each hold a certificate or a key.
+fn from_pem_by_kid(file: &Value) -> Result<Found, String> {
+    let mut found = Found::new();
+    for (kid, text) in file.as_object().into_iter().flatten() {
+        let named = |key| TokenKey { kid: Some(kid.clone()), ..key };
+        found.extend(
+            from_pem(text.as_str().unwrap_or_default())?.into_iter().map(|key| key.map(named)),
+        );
+    }
+    Ok(found)
+}
+
+/// RFC 7517. Many services pad their numbers, or use the other alphabet, which the RFC forbids.
+fn from_jwk(jwk: &Value) -> Result<TokenKey, String> {
+    let verifies = |operations: &Vec<Value>| operations.contains(&"verify".into());
+    if jwk.get("use").is_some_and(|purpose| purpose != "sig")
+        || !jwk["key_ops"].as_array().is_none_or(verifies)
+    {
         return Err("it is not for signatures".into());
     }
-    let decoded = DecodingKey::from_jwk(&jwk).map_err(|_| KINDS)?;
-    let public = match (&jwk.algorithm, decoded.kind()) {
-        (_, DecodingKeyKind::RsaModulusExponent { n, e }) => Some(rsa(n, e)),
-        (AlgorithmParameters::EllipticCurve(_), DecodingKeyKind::SecretOrDer(point)) => {
-            Some(PublicKey::ES256(point.clone()))
-        }
-        (AlgorithmParameters::OctetKeyPair(_), DecodingKeyKind::SecretOrDer(bytes)) => {
-            Some(PublicKey::EdDSA(bytes.clone()))
-        }
-        _ => None,
+    let member = |name| {
+        jwk[name].as_str().and_then(base64).ok_or(format!("its `{name}` is missing, or not base64"))
     };
-    let public = public.filter(is_sound).ok_or(KINDS)?;
-    match json["alg"].as_str() {
-        Some(alg) if alg.parse().ok() != Some(algorithm(&public)) => {
-            Err(format!("it is for {alg}, and tokens must use EdDSA, ES256 or RS256"))
+    let public = match (jwk["kty"].as_str(), jwk["crv"].as_str()) {
+        (Some("RSA"), _) => rsa(&member("n")?, &member("e")?),
+        (Some("EC"), Some("P-256")) => {
+            PublicKey::ES256([vec![4], member("x")?, member("y")?].concat())
         }
-        _ => Ok(TokenKey { kid: jwk.common.key_id, ..public.into() }),
+        (Some("OKP"), Some("Ed25519")) => PublicKey::EdDSA(member("x")?),
+        _ => return Err(KINDS.into()),
+    };
+    match jwk["alg"].as_str() {
+        _ if !is_sound(&public) => Err(KINDS.into()),
+        Some(alg) if algorithm_named(alg) != Some(algorithm(&public)) => {
+            Err(format!("it is for {alg}, and tokens must use {ALGORITHMS}"))
+        }
+        _ => Ok(TokenKey { kid: jwk["kid"].as_str().map(String::from), ..public.into() }),
     }
+}
+
+/// Decodes either alphabet, with or without padding and line breaks.
+fn base64(text: &str) -> Option<Vec<u8>> {
+    let text = String::from_iter(text.split_whitespace()).replace('-', "+").replace('_', "/");
+    STANDARD_NO_PAD.decode(text.trim_end_matches('=')).ok()
 }
 
 fn rsa(modulus: &[u8], exponent: &[u8]) -> PublicKey {
@@ -125,8 +183,11 @@ fn rsa(modulus: &[u8], exponent: &[u8]) -> PublicKey {
 /// RFC 7518 section 3.3 sets the least size for RSA. The most bounds what a token can cost an edge.
 fn is_sound(key: &PublicKey) -> bool {
     match key {
+        // A blank key, such as a placeholder, is a point of small order, for which anyone can sign.
         PublicKey::EdDSA(bytes) => {
-            bytes.len() == 32 && ParsedPublicKey::new(&ED25519, bytes).is_ok()
+            bytes.len() == 32
+                && bytes[1..31] != [0; 30]
+                && ParsedPublicKey::new(&ED25519, bytes).is_ok()
         }
         PublicKey::ES256(point) => {
             point.len() == 65 && ParsedPublicKey::new(&ECDSA_P256_SHA256_FIXED, point).is_ok()

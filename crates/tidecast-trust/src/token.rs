@@ -6,8 +6,10 @@
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header};
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize};
 use tidecast_wire::ids::{ConsoleId, Name, NameError};
 use tidecast_wire::message::MAX_TOKEN_LEN;
@@ -19,6 +21,7 @@ use crate::key_file::load_key;
 
 /// The `aud` that names a fleet, unless a key is trusted with another.
 pub const DEFAULT_AUDIENCE: &str = "tidecast";
+pub(crate) const ALGORITHMS: &str = "EdDSA, ES256 or RS256";
 
 /// Why a token was not accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +32,9 @@ pub enum TokenError {
     /// It is no JWT, or lacks a claim.
     #[error("the token is malformed: {0}")]
     Malformed(String),
+    /// No key could be trusted for its `alg`.
+    #[error("the token's `alg` is {0:?}, and must be {ALGORITHMS}")]
+    Algorithm(String),
     /// It was altered, or is another fleet's.
     #[error("no key that the fleet trusts has signed the token")]
     Signature,
@@ -36,11 +42,26 @@ pub enum TokenError {
     #[error("the token's `aud` must include {0:?}")]
     Audience(String),
     /// Another user of the same key made it.
-    #[error("the token's `iss` must be {0:?}")]
-    Issuer(String),
+    #[error("the token's `iss` must be one of {0:?}")]
+    Issuer(Vec<String>),
     /// Its subject is no identity.
     #[error("the token's `sub` can't be an identity: {0}")]
     Subject(String),
+}
+
+/// What Tidecast reads of a header. The library's own type lacks the name `Ed25519` (RFC 9864).
+#[derive(Deserialize)]
+struct ShownHeader {
+    alg: String,
+    kid: Option<String>,
+    crit: Option<IgnoredAny>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "`aud` must be a text or a list of texts")]
+enum Audience {
+    One(String),
+    Several(Vec<String>),
 }
 
 /// The claims that Tidecast reads. Times may have fractions (RFC 7519 section 2).
@@ -49,6 +70,8 @@ struct Payload {
     sub: String,
     exp: f64,
     nbf: Option<f64>,
+    aud: Option<Audience>,
+    iss: Option<String>,
     #[serde(default, deserialize_with = "null_as_empty")]
     titles: Option<Vec<String>>,
 }
@@ -63,11 +86,16 @@ pub fn verify_token(token: &str, keys: &TokenKeys) -> Result<Claims, TokenError>
     if token.len() > MAX_TOKEN_LEN {
         return Err(TokenError::TooLong(token.len()));
     }
-    let Header { alg, kid, .. } = jsonwebtoken::decode_header(token).map_err(|cause| {
-        TokenError::Malformed(format!(
-            "it is not a JWT signed with EdDSA, ES256 or RS256 ({cause})"
-        ))
-    })?;
+    let not_a_jwt = || TokenError::Malformed("it is not a JWT, which has three parts".into());
+    let (signed, signature) = token.rsplit_once('.').ok_or_else(not_a_jwt)?;
+    let (header, payload) = signed.split_once('.').ok_or_else(not_a_jwt)?;
+    let ShownHeader { alg, kid, crit } = decode_part("header", header)?;
+    let alg = algorithm_named(&alg).ok_or(TokenError::Algorithm(alg))?;
+    if crit.is_some() {
+        return Err(TokenError::Malformed(
+            "its header has `crit`, and no extension is known".into(),
+        ));
+    }
     let fingerprint = kid.as_ref().and_then(|kid| kid.parse().ok());
     let is_named = |(id, key): &(&Fingerprint, &TokenKey)| {
         kid.is_some() && (key.kid == kid || fingerprint == Some(**id))
@@ -75,33 +103,45 @@ pub fn verify_token(token: &str, keys: &TokenKeys) -> Result<Claims, TokenError>
     let of_algorithm = || keys.iter().filter(|(_, key)| algorithm(&key.public) == alg);
     let unnamed =
         of_algorithm().filter(|entry| !is_named(entry) && (kid.is_none() || entry.1.kid.is_none()));
-    let mut verdicts = of_algorithm().filter(is_named).chain(unnamed).map(|key| check(token, key));
-    let signed = verdicts.find(|verdict| *verdict != Err(TokenError::Signature));
-    signed.unwrap_or(Err(TokenError::Signature))
+    let mut candidates = of_algorithm().filter(is_named).chain(unnamed).map(|(_, key)| &key.public);
+    let has_signed = |public: &&PublicKey| {
+        jsonwebtoken::crypto::verify(signature, signed.as_bytes(), &decoding_key(public), alg)
+            .unwrap_or(false)
+    };
+    let signer = candidates.find(has_signed).ok_or(TokenError::Signature)?;
+    let payload: Payload = decode_part("claims", payload)?;
+    // One login service may sign for several platforms, which its tokens' issuers tell apart.
+    let entries = || keys.iter().filter(|(_, key)| key.public == *signer);
+    match entries().find(|(_, key)| key.issuer.is_none() || key.issuer == payload.iss) {
+        Some(entry) => claims(payload, entry),
+        None => {
+            Err(TokenError::Issuer(entries().filter_map(|(_, key)| key.issuer.clone()).collect()))
+        }
+    }
 }
 
-fn check(token: &str, (id, key): (&Fingerprint, &TokenKey)) -> Result<Claims, TokenError> {
-    let audience = key.audience.as_deref().unwrap_or(DEFAULT_AUDIENCE);
-    let mut rules = Validation::new(algorithm(&key.public));
-    // The library would go by this machine's clock.
-    rules.validate_exp = false;
-    rules.set_audience(&[audience]);
-    rules.required_spec_claims.extend(key.audience.as_ref().map(|_| "aud".to_owned()));
-    if let Some(issuer) = &key.issuer {
-        rules.set_issuer(&[issuer]);
-        rules.required_spec_claims.insert("iss".to_owned());
+fn decode_part<T: DeserializeOwned>(name: &str, part: &str) -> Result<T, TokenError> {
+    let malformed =
+        |cause: &dyn std::fmt::Display| TokenError::Malformed(format!("in its {name}: {cause}"));
+    let json = URL_SAFE_NO_PAD.decode(part).map_err(|cause| malformed(&cause))?;
+    // A list would fill the fields in order.
+    if !json.trim_ascii_start().starts_with(b"{") {
+        return Err(malformed(&"it is not a JSON object"));
     }
-    let explain = |error: jsonwebtoken::errors::Error| match error.kind() {
-        ErrorKind::InvalidSignature => TokenError::Signature,
-        ErrorKind::InvalidAudience => TokenError::Audience(audience.to_owned()),
-        ErrorKind::MissingRequiredClaim(claim) if claim == "aud" => {
-            TokenError::Audience(audience.to_owned())
-        }
-        ErrorKind::InvalidIssuer => TokenError::Issuer(key.issuer.clone().unwrap_or_default()),
-        _ => TokenError::Malformed(error.to_string()),
+    serde_json::from_slice(&json).map_err(|cause| malformed(&cause))
+}
+
+fn claims(payload: Payload, (id, key): (&Fingerprint, &TokenKey)) -> Result<Claims, TokenError> {
+    let Payload { sub, exp, nbf, aud, titles, .. } = payload;
+    let audience = key.audience.as_deref().unwrap_or(DEFAULT_AUDIENCE);
+    let is_for_fleet = match aud {
+        Some(Audience::One(one)) => one == audience,
+        Some(Audience::Several(all)) => all.iter().any(|one| one == audience),
+        None => key.audience.is_none(),
     };
-    let decoded = jsonwebtoken::decode(token, &decoding_key(&key.public), &rules);
-    let Payload { sub, exp, nbf, titles } = decoded.map_err(explain)?.claims;
+    if !is_for_fleet {
+        return Err(TokenError::Audience(audience.to_owned()));
+    }
     // In milliseconds, as JavaScript and Java give the time, it would never expire.
     if exp > LATEST as f64 {
         return Err(TokenError::Malformed(format!(
@@ -133,6 +173,16 @@ pub fn algorithm(key: &PublicKey) -> Algorithm {
         PublicKey::EdDSA(_) => Algorithm::EdDSA,
         PublicKey::ES256(_) => Algorithm::ES256,
         PublicKey::RS256 { .. } => Algorithm::RS256,
+    }
+}
+
+/// The algorithm that a header or a JWK means by `name`, if a key can have it.
+pub(crate) fn algorithm_named(name: &str) -> Option<Algorithm> {
+    match name {
+        "EdDSA" | "Ed25519" => Some(Algorithm::EdDSA),
+        "ES256" => Some(Algorithm::ES256),
+        "RS256" => Some(Algorithm::RS256),
+        _ => None,
     }
 }
 

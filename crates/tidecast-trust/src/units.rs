@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 #[serde(try_from = "String", into = "String")]
 pub struct Size(pub u64);
 
-/// Bits a second: `800kbit`, `25Mbit`, `1.5Gbit`.
+/// Bits a second: `800kbit`, `25Mbit`, `1.5Gbit`, or as in `10Gbps` and `10 Gbit/s`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Rate(pub u64);
@@ -54,8 +54,15 @@ const BYTES: Scale = Scale(&[
     ("MiB", 1 << 20),
     ("GB", 1_000_000_000),
     ("GiB", 1 << 30),
+    ("TB", 1_000_000_000_000),
+    ("TiB", 1 << 40),
 ]);
-const BITS: Scale = Scale(&[("kbit", 1_000), ("Mbit", 1_000_000), ("Gbit", 1_000_000_000)]);
+const BITS: Scale = Scale(&[
+    ("kbit", 1_000),
+    ("Mbit", 1_000_000),
+    ("Gbit", 1_000_000_000),
+    ("Tbit", 1_000_000_000_000),
+]);
 const NANOSECONDS: Scale = Scale(&[
     ("ms", SECOND / 1000),
     ("s", SECOND),
@@ -71,8 +78,8 @@ impl Scale {
             text: text.to_owned(),
             units: self.0.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(", "),
         };
-        let number = text.trim().trim_end_matches(|c: char| c.is_ascii_alphabetic());
-        let unit = &text.trim()[number.len()..];
+        let number = text.trim().trim_end_matches(|c: char| c.is_ascii_alphabetic() || c == '/');
+        let unit = usual_spelling(&text.trim()[number.len()..]);
         let &(_, factor) = self.0.iter().find(|(name, _)| *name == unit).ok_or_else(misspelt)?;
         let (whole, fraction) =
             number.trim_end().split_once('.').unwrap_or((number.trim_end(), ""));
@@ -95,6 +102,20 @@ impl Scale {
         let &(unit, factor) = self.0.iter().rfind(divides).unwrap_or(&self.0[0]);
         let fraction = format!(".{:0width$}", value % factor, width = factor.ilog10() as usize);
         format!("{}{}{unit}", value / factor, fraction.trim_end_matches('0').trim_end_matches('.'))
+    }
+}
+
+/// A capital B always means bytes, so `MBps` and `MB/s` are no rates, and `Mb` is no size.
+fn usual_spelling(unit: &str) -> String {
+    let (prefix, rest) = unit.split_at(unit.len().min(1));
+    let is_bits = matches!(rest, "bps" | "b/s")
+        || matches!(&*rest.to_ascii_lowercase(), "bit" | "bits" | "bit/s" | "bits/s");
+    match unit {
+        _ if is_bits => format!("{}bit", prefix.to_ascii_uppercase().replace('K', "k")),
+        "KB" => "kB".into(),
+        "sec" => "s".into(),
+        "min" => "m".into(),
+        _ => unit.into(),
     }
 }
 

@@ -67,7 +67,7 @@ fn a_wrong_config_names_the_cause() {
         ("ttl", "hops = 3\nttl", "hops, available keys: interface, ttl"),
         ("version = 1", "version = 2", "has version 2"),
         ("version = 1", "version = 1\nthreads = 0", "`threads` must be 1 or more"),
-        ("25Mbit", "25Mbps", "one of kbit, Mbit, Gbit"),
+        ("25Mbit", "25MBps", "one of kbit, Mbit, Gbit"),
         ("25Mbit", "25Gbit", "slowest line is faster"),
         ("id = 1", "id = 0", "edge 0 is listed twice"),
         ("127.0.0.2:4433", "0.0.0.0:4433", "0.0.0.0:4433 is not an address"),

@@ -65,6 +65,22 @@ fn units_mean_what_they_say() {
     assert_eq!("256MiB".parse(), Ok(Size(256 << 20)));
     assert_eq!("48 GB".parse(), Ok(Size(48_000_000_000)));
     assert_eq!("1.5Gbit".parse(), Ok(Rate(1_500_000_000)));
+    for text in [
+        "10Gbps",
+        "10 Gbit/s",
+        "10Gb/s",
+        "10gbit",
+        "10000 Mbits",
+        "10GBit/s",
+        "0.01Tbps",
+        "10000000Kbps",
+    ] {
+        assert_eq!(text.parse(), Ok(Rate(10_000_000_000)), "{text}");
+    }
+    for text in ["10GBps", "10GB/s", "10G", "10Gb", "10bps", "10/s"] {
+        assert!(matches!(text.parse::<Rate>(), Err(UnitError::Spelling { .. })), "{text}");
+    }
+    assert_eq!("2TB".parse(), Ok(Size(2_000_000_000_000)));
     assert_eq!("0.1s".parse(), Ok(Span(Duration::from_millis(100))));
     assert_eq!("10m".parse(), Ok(Span(Duration::from_secs(600))));
     assert_eq!("-90s".parse(), Ok(Shift(-90.0)));

@@ -12,7 +12,7 @@ use crate::refusal::Refusal;
 /// The most token keys in a fleet. A token that names none is tried against each of its algorithm.
 pub const MAX_TOKEN_KEYS: usize = 16;
 
-/// The keys that a fleet trusts.
+/// The keys that a fleet trusts, each by its [`TokenKey::id`].
 pub type TokenKeys = BTreeMap<Fingerprint, TokenKey>;
 
 /// A public key, and what the tokens that it signs must say and may do.
@@ -30,11 +30,26 @@ pub struct TokenKey {
     pub issuer: Option<String>,
     /// Its tokens are good only for titles whose names start with this.
     pub title_prefix: Option<Name>,
+    /// Whether the fleet trusted the same public key for another issuer when this was added.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_shared: bool,
+}
+
+impl TokenKey {
+    /// Its name in the fleet: its public key's fingerprint, unless another issuer's entry has that.
+    pub fn id(&self) -> Fingerprint {
+        let own = self.public.fingerprint();
+        match self.issuer.as_ref().filter(|_| self.is_shared) {
+            Some(issuer) => Fingerprint::of(&[&own.0, issuer.as_bytes()].concat()),
+            None => own,
+        }
+    }
 }
 
 impl From<PublicKey> for TokenKey {
     fn from(public: PublicKey) -> Self {
-        Self { public, kid: None, platform: None, audience: None, issuer: None, title_prefix: None }
+        let (kid, platform, audience, issuer, title_prefix, is_shared) = Default::default();
+        Self { public, kid, platform, audience, issuer, title_prefix, is_shared }
     }
 }
 
@@ -60,7 +75,7 @@ impl PublicKey {
     /// The same for a key however it was spelt.
     pub fn fingerprint(&self) -> Fingerprint {
         let (Self::EdDSA(bytes) | Self::ES256(bytes) | Self::RS256 { n: bytes, .. }) = self;
-        Fingerprint(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+        Fingerprint::of(bytes)
     }
 }
 
@@ -68,6 +83,12 @@ impl PublicKey {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Fingerprint(#[serde(with = "hex")] [u8; 8]);
+
+impl Fingerprint {
+    fn of(bytes: &[u8]) -> Self {
+        Self(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
 
 impl fmt::Display for Fingerprint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -5,6 +5,7 @@
 mod certificates;
 mod check;
 mod children;
+mod console_list;
 mod demo;
 mod edge;
 mod gateway;

@@ -1,22 +1,18 @@
 //! `revoke`, `unrevoke` and `revocations`.
 
 use std::collections::BTreeSet;
-use std::fs;
-use std::io::{self, BufWriter, Read, Write};
-use std::path::{Path, PathBuf};
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tidecast_edge::admin::{Client, MAX_REVOKED};
 use tidecast_trust::console_id;
-use tidecast_wire::ids::{ConsoleId, NameError};
+use tidecast_wire::ids::ConsoleId;
 
 use crate::output::counted;
 use crate::record::Change;
-use crate::{FleetOption, print_json, restore, say};
-
-/// What a spreadsheet puts between columns or around a cell.
-const TABLE_MARKS: [char; 4] = [',', ';', '\t', '"'];
+use crate::{FleetOption, console_list, print_json, restore, say};
 
 #[derive(Args)]
 pub struct Consoles {
@@ -28,8 +24,8 @@ pub struct Consoles {
     /// A text file with an identity on each line, or - for standard input
     #[arg(long, conflicts_with = "consoles")]
     file: Option<PathBuf>,
-    /// Take commas, semicolons and quotes in the file as parts of identities, and not as a table's
-    #[arg(long, requires = "file")]
+    /// Take each identity as it stands, though it has spaces, commas or quotes, or looks like a rounded number
+    #[arg(long)]
     literal: bool,
 }
 
@@ -44,6 +40,9 @@ pub struct Revocations {
 
 impl Consoles {
     pub fn revoke(self) -> Result<()> {
+        if !self.literal {
+            console_list::check_arguments(&self.consoles)?;
+        }
         let (consoles, client) = (Vec::from_iter(self.named()?), self.fleet.client()?);
         let count = counted(consoles.len() as u64, "console");
         ensure!(
@@ -87,7 +86,7 @@ impl Consoles {
 
     fn named(&self) -> Result<BTreeSet<ConsoleId>> {
         let Some(path) = &self.file else { return Ok(self.consoles.iter().cloned().collect()) };
-        let list = read(path).and_then(|bytes| parse_list(&bytes, self.literal));
+        let list = console_list::read(path, self.literal);
         list.with_context(|| format!("can't read the identities in {}", path.display()))
     }
 }
@@ -121,82 +120,4 @@ fn warn_of_missing_platform(client: &Client, consoles: &[ConsoleId]) {
         "Warning: {which} no platform, so no platform's console is locked out by that. \
          Those are named as in \"{example}{first}\""
     );
-}
-
-fn read(path: &Path) -> Result<Vec<u8>> {
-    if path != Path::new("-") {
-        return Ok(fs::read(path)?);
-    }
-    let mut bytes = Vec::new();
-    io::stdin().read_to_end(&mut bytes)?;
-    Ok(bytes)
-}
-
-/// Any text would pass for an identity, and revoking the wrong one leaves the right one in. So a
-/// line that may be a row of a table is an error.
-fn parse_list(bytes: &[u8], literal: bool) -> Result<BTreeSet<ConsoleId>> {
-    let (text, _, malformed) = encoding_rs::UTF_8.decode(bytes);
-    ensure!(!malformed, "it is not UTF-8, or UTF-16 with a byte order mark: save it as UTF-8");
-    let mut consoles = BTreeSet::new();
-    for (number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
-        let cell = if literal { line } else { only_cell(line) };
-        if let Some(mark) = cell.chars().find(|c| TABLE_MARKS.contains(c) && !literal) {
-            bail!(
-                "line {number}, {line:?}, has a {mark:?}, like a row of a table. Save one plain column, \
-                 or add --literal if it is part of the identity"
-            );
-        }
-        match console_id(cell) {
-            Err(NameError::Length(0)) => {}
-            console => _ = consoles.insert(console.with_context(|| format!("line {number}"))?),
-        }
-    }
-    ensure!(!consoles.is_empty(), "it names no console");
-    Ok(consoles)
-}
-
-/// A line without the quotes and empty columns that a spreadsheet puts around one cell.
-fn only_cell(line: &str) -> &str {
-    let cell = line.trim().trim_end_matches([',', ';']);
-    cell.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(cell)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn parsed(bytes: &[u8], literal: bool) -> Result<String, String> {
-        let list = parse_list(bytes, literal).map_err(|error| format!("{error:#}"))?;
-        Ok(Vec::from_iter(list.iter().map(ConsoleId::as_str)).join("|"))
-    }
-
-    #[test]
-    fn a_list_reads_the_same_however_it_was_saved() {
-        let utf_16 = "\u{feff}a 1\r\nzoé".encode_utf16().flat_map(u16::to_le_bytes).collect();
-        let texts = [
-            "a 1\nzoé",
-            "\"a 1\"\nzoé;;",
-            "\u{feff}zoé\r\n\r\n a\u{a0}1\t\r\n",
-            "a 1\rzoe\u{301}\ra 1\r",
-        ];
-        for bytes in texts.map(Vec::from).into_iter().chain([utf_16]) {
-            assert_eq!(parsed(&bytes, false).unwrap(), "a 1|zoé");
-        }
-        assert_eq!(parsed(b"CN=a,O=b", true).unwrap(), "CN=a,O=b");
-    }
-
-    #[test]
-    fn what_may_name_the_wrong_console_is_an_error() {
-        let cases: [(&[u8], _); _] = [
-            (b"a\r\nb,stolen\r\n", "line 2"),
-            (b"\"a\",\"b\"", "row of a table"),
-            (b"a\n\nb\0", "line 3: a name can't contain"),
-            (b"zo\xe9", "not UTF-8"),
-            (b"\r\n", "no console"),
-        ];
-        for (bytes, cause) in cases {
-            let error = parsed(bytes, false).unwrap_err();
-            assert!(error.contains(cause), "{error}");
-        }
-    }
 }

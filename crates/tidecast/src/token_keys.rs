@@ -1,13 +1,14 @@
 //! `tidecast token-key`.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
 use jiff::Timestamp;
-use tidecast_trust::{DEFAULT_AUDIENCE, algorithm, parse_public_keys, read_text, verify_token};
+use tidecast_trust::{DEFAULT_AUDIENCE, algorithm, parse_public_keys, verify_token};
 use tidecast_wire::ids::Name;
-use tidecast_wire::token::{Fingerprint, TokenKey};
+use tidecast_wire::token::{Fingerprint, PublicKey, TokenKey};
 
 use crate::record::Change;
 use crate::token_file::TokenFile;
@@ -47,7 +48,7 @@ pub enum TokenKeys {
 pub struct Add {
     #[command(flatten)]
     fleet: FleetOption,
-    /// Public keys for EdDSA, ES256 or RS256: PEM, a JWK or a JWK set
+    /// Public keys for EdDSA, ES256 or RS256: a key or a certificate in PEM or DER, a JWK, or a JWK set
     file: PathBuf,
     /// The platform that they sign for. Its consoles' identities are PLATFORM/SUBJECT
     #[arg(long, value_parser = plain_name, required_unless_present = "no_platform")]
@@ -58,6 +59,9 @@ pub struct Add {
     /// The `aud` that their tokens must have
     #[arg(long, default_value = DEFAULT_AUDIENCE)]
     audience: String,
+    /// Take tokens that have no `aud`, from a service that can't add one
+    #[arg(long, conflicts_with = "audience", requires = "issuer")]
+    no_audience: bool,
     /// The `iss` that their tokens must have. Give it if others use the same keys
     #[arg(long)]
     issuer: Option<String>,
@@ -80,24 +84,47 @@ impl TokenKeys {
 
 impl Add {
     fn run(self) -> Result<()> {
-        let found = parse_public_keys(&self.file, &read_text(&self.file)?)?;
+        let bytes = fs::read(&self.file).with_context(|| self.file.display().to_string())?;
+        let found = parse_public_keys(&self.file, &bytes)?;
         found.skipped.iter().for_each(|cause| eprintln!("Skipped: {cause}"));
         let platform = self.platform.map(Name::try_from).transpose()?;
+        let client = self.fleet.client()?;
+        let trusted = client.token_keys()?;
         let keys = Vec::from_iter(found.usable.into_iter().map(|key| TokenKey {
             platform: platform.clone(),
-            audience: Some(self.audience.clone()),
+            audience: Some(self.audience.clone()).filter(|_| !self.no_audience),
+            is_shared: is_shared(&key.public, self.issuer.as_ref(), trusted.values()),
             issuer: self.issuer.clone(),
             title_prefix: self.title_prefix.clone(),
             ..key
         }));
-        let client = self.fleet.client()?;
+        let is_overlapped = |key: &&TokenKey| {
+            key.issuer.is_none()
+                && trusted.values().any(|it| it.public == key.public && it.is_shared)
+        };
+        if let Some(key) = keys.iter().find(is_overlapped) {
+            bail!("the key {} is trusted for one issuer's tokens, so give --issuer", key.id());
+        }
         client.add_token_keys(keys.clone())?;
-        let added = keys.iter().map(|key| key.public.fingerprint()).collect();
+        let added = keys.iter().map(TokenKey::id).collect();
         self.fleet.record().add(&client, Change::TokenKeysAdded(added));
-        for TokenKey { public, .. } in &keys {
-            say!("The fleet trusts the {:?} key {}", algorithm(public), public.fingerprint())?;
+        for key in &keys {
+            say!("The fleet trusts the {:?} key {}", algorithm(&key.public), key.id())?;
         }
         Ok(())
+    }
+}
+
+/// Whether a key for `issuer` needs a name of its own, beside the same key for another issuer.
+fn is_shared<'a>(
+    public: &PublicKey,
+    issuer: Option<&String>,
+    trusted: impl Iterator<Item = &'a TokenKey>,
+) -> bool {
+    let same = Vec::from_iter(trusted.filter(|key| key.public == *public));
+    match same.iter().find(|key| key.issuer.as_ref() == issuer) {
+        Some(known) => known.is_shared,
+        None => issuer.is_some() && !same.is_empty() && same.iter().all(|key| key.issuer.is_some()),
     }
 }
 
@@ -121,10 +148,21 @@ fn rotate(option: &FleetOption) -> Result<()> {
 
 fn remove(fleet: &FleetOption, key: Fingerprint) -> Result<()> {
     let client = fleet.client()?;
-    ensure!(client.token_keys()?.contains_key(&key), "the fleet has no token key {key}");
+    let mut others = client.token_keys()?;
+    let removed =
+        others.remove(&key).with_context(|| format!("the fleet has no token key {key}"))?;
     client.remove_token_key(key)?;
     fleet.record().add(&client, Change::TokenKeyRemoved(key));
-    Ok(say!("The fleet refuses every token that the key {key} signed")?)
+    others.retain(|_, other| other.public == removed.public);
+    for (id, other) in &others {
+        let issuer = other.issuer.as_deref().unwrap_or_default();
+        eprintln!(
+            "Warning: the same key is still trusted for {issuer:?}. If it was stolen, remove {id} too"
+        );
+    }
+    let whose = removed.issuer.filter(|_| !others.is_empty());
+    let whose = whose.map(|issuer| format!(" for {issuer:?}")).unwrap_or_default();
+    Ok(say!("The fleet refuses every token that the key {key} signed{whose}")?)
 }
 
 fn list(fleet: &FleetOption, json: bool) -> Result<()> {

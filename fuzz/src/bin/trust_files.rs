@@ -28,6 +28,9 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit<'_>>| {
         assert!(!revoked.merge(&heard));
     }
     for valid in [KEY_SET.into(), fs::read(fleet.path().join("admin.pem")).unwrap()] {
-        assert!(parse_public_keys(Path::new("key"), &edit(&valid)).is_ok() || !edits.is_empty());
+        assert!(
+            parse_public_keys(Path::new("key"), edit(&valid).as_bytes()).is_ok()
+                || !edits.is_empty()
+        );
     }
 });

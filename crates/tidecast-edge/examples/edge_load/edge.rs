@@ -88,7 +88,7 @@ impl Edge {
     /// Has the fleet trust a login service, and prints what checking one of its tokens takes.
     pub fn take_tokens_from(&mut self, folder: &Path) -> Outcome<()> {
         let (path, client) = (folder.join("key"), Client::new(&self.fleet)?);
-        client.add_token_keys(parse_public_keys(&path, &fs::read_to_string(&path)?)?.usable)?;
+        client.add_token_keys(parse_public_keys(&path, &fs::read(&path)?)?.usable)?;
         self.tokens = fs::read_to_string(folder.join("tokens"))?.lines().map(From::from).collect();
         let (keys, began) = (client.token_keys()?, tidecast_net::now());
         self.tokens.iter().try_for_each(|token| verify_token(token, &keys).map(drop))?;

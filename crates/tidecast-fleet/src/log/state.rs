@@ -171,7 +171,7 @@ impl State {
     fn add_token_keys(&mut self, added: Vec<TokenKey>) -> Result<(), Rejection> {
         let mut keys = self.catalogue.token_keys.as_deref().cloned().unwrap_or_default();
         for key in added {
-            let fingerprint = key.public.fingerprint();
+            let fingerprint = key.id();
             if *keys.entry(fingerprint).or_insert_with(|| key.clone()) != key {
                 return Err(Rejection::TokenKeyDiffers(fingerprint));
             }

@@ -9,7 +9,9 @@ use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 use tidecast_console::{ConsoleProfile, Download, Event, FileSink, Options, Refusal};
 use tidecast_fabric::FabricSockets;
+use tidecast_trust::parse_public_keys;
 use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
+use tidecast_wire::token::TokenKey;
 
 use crate::harness::{Running, Workdir, wait_for};
 
@@ -79,6 +81,8 @@ fn pyjwt_and_the_fleets_own_key_understand_each_other() {
         (json!({"sub": "absent"}), "sub"),
         (json!({"sub": " "}), "can't be an identity"),
         (json!({"aud": "store"}), "must include \"tidecast\""),
+        (json!({"aud": []}), "must include \"tidecast\""),
+        (json!({"aud": 7}), "`aud` must be"),
         (json!({"titles": "patch"}), "malformed"),
         (json!({"padding": "x".repeat(20_000)}), "the limit is 8192"),
     ] {
@@ -144,12 +148,109 @@ fn two_platforms_have_their_own_keys_identities_and_titles() {
     // The key fixes the algorithm, whatever the token says.
     let good = || json!({"aud": "cdn", "iss": "login"});
     issue(&work, "blue.key", "RS512", good(), json!({"kid": "k1"}));
-    assert_refused(&work, "no key that the fleet trusts");
+    assert_refused(&work, "`alg` is \"RS512\"");
     issue(&work, "", "none", good(), json!({"kid": "k1"}));
-    assert_refused(&work, "not a JWT signed with");
+    assert_refused(&work, "`alg` is \"none\"");
     fs::write(work.path("secret"), "a secret that is shared with no fleet").unwrap();
     issue(&work, "secret", "HS256", good(), json!({"kid": "k1"}));
-    assert_refused(&work, "no key that the fleet trusts");
+    assert_refused(&work, "`alg` is \"HS256\"");
+    issue(&work, "blue.key", "RS256", good(), json!({"crit": ["new"], "new": 1}));
+    assert_refused(&work, "`crit`");
+}
+
+#[test]
+fn two_platforms_share_one_login_service() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 50_000);
+    openssl(&work, "genpkey -algorithm ed25519 -out login.key");
+    openssl(&work, "pkey -in login.key -pubout -out login.pub");
+    let add = |options| format!("token-key add --fleet fleet login.pub {options}");
+    let id = |options| work.run(&add(options)).split(' ').next_back().unwrap().trim().to_owned();
+    let blues = "--platform blue --issuer b --no-audience";
+    let (red, blue) = (id("--platform red --issuer r"), id(blues));
+    assert!(red != blue && id(blues) == blue);
+    work.refuse(&add("--platform green --issuer b"), "with other settings");
+    let sign = |claims: Value| {
+        let script = format!(
+            "jwt.register_algorithm('Ed25519', jwt.algorithms.OKPAlgorithm())\n\
+             claims = {{'sub': '7', 'exp': time.time() + 3600, **{claims}}}\n\
+             print(jwt.encode(claims, open('login.key').read(), 'Ed25519'))"
+        );
+        fs::write(work.path("token"), python(&work, &script)).unwrap();
+    };
+    let console =
+        || work.run("token-key verify --fleet fleet token").lines().next().unwrap().to_owned();
+    sign(json!({"iss": "g"}));
+    assert_refused(&work, "`iss` must be");
+    sign(json!({"iss": "r", "aud": "tidecast"}));
+    assert_eq!(console(), "Console: red/7");
+
+    let mut remove = work.start(&format!("token-key remove --fleet fleet {red}"));
+    remove.succeed();
+    assert!(remove.printed().contains(&format!("remove {blue} too")), "{}", remove.printed());
+    assert_refused(&work, "`iss` must be");
+    work.refuse(&add("--platform green"), "give --issuer");
+    sign(json!({"iss": "b"}));
+    assert_eq!(console(), "Console: blue/7");
+    download(&work, "patch");
+}
+
+#[test]
+fn a_key_is_the_same_in_every_form() {
+    let work = Workdir::new();
+    openssl(&work, "genpkey -algorithm RSA -out key");
+    openssl(&work, "pkey -in key -pubout -out spki.pem");
+    openssl(&work, "pkey -in key -pubout -outform DER -out spki.der");
+    openssl(&work, "rsa -in key -RSAPublicKey_out -out pkcs1.pem");
+    openssl(&work, "req -x509 -key key -subj /CN=login -out certificate.pem");
+    openssl(&work, "x509 -in certificate.pem -outform DER -out certificate.der");
+    openssl(&work, "base64 -in spki.der -out bare");
+    let forms = "import base64\n\
+        kind = jwt.algorithms.RSAAlgorithm\n\
+        key = json.loads(kind.to_jwk(kind(kind.SHA256).prepare_key(open('spki.pem').read())))\n\
+        padded = {**key, 'n': base64.b64encode(jwt.utils.base64url_decode(key['n'])).decode()}\n\
+        json.dump([padded], open('padded.json', 'w', encoding='utf-16'))\n\
+        json.dump({'keys': [{**key, 'kid': kid} for kid in 'ab']}, open('two-kids.json', 'w'))\n\
+        json.dump({'a': open('certificate.pem').read()}, open('by-kid.json', 'w'))\n\
+        json.dump({**key, 'key_ops': ['encrypt']}, open('encrypts.json', 'w'))\n\
+        json.dump({'kty': 'OKP', 'crv': 'Ed25519', 'x': 'AQ' + 41 * 'A'}, open('blank.json', 'w'))";
+    python(&work, forms);
+    let read = |name: &str| parse_public_keys(name.as_ref(), &fs::read(work.path(name)).unwrap());
+    let key = read("spki.pem").unwrap().usable.remove(0);
+    for name in [
+        "spki.der",
+        "pkcs1.pem",
+        "certificate.pem",
+        "certificate.der",
+        "bare",
+        "padded.json",
+        "two-kids.json",
+    ] {
+        assert_eq!(read(name).unwrap().usable, std::slice::from_ref(&key), "{name}");
+    }
+    assert_eq!(read("by-kid.json").unwrap().usable, [TokenKey { kid: Some("a".into()), ..key }]);
+    for (name, cause) in
+        [("encrypts.json", "not for signatures"), ("blank.json", "must be Ed25519")]
+    {
+        assert!(read(name).unwrap_err().to_string().contains(cause), "{name}");
+    }
+}
+
+#[test]
+fn files_may_be_in_utf_16() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 50_000);
+    let save = |name, text: String| {
+        let text = format!("\u{feff}{}", text.replace('\n', "\r\n"));
+        fs::write(work.path(name), Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes)))
+            .unwrap();
+    };
+    save("map.toml", work.run("network show --fleet fleet"));
+    save("token", work.run("token --fleet fleet den"));
+    save("fleet/console.toml", fs::read_to_string(work.path("fleet/console.toml")).unwrap());
+    work.run("network set --fleet fleet map.toml");
+    work.run("check fleet/console.toml");
+    download(&work, "patch");
 }
 
 #[test]
