@@ -4,18 +4,23 @@
 //! silent server within a minute. Fetching in order would send everything by unicast. So a response
 //! that is about to reach a missing block holds back what it has left, and *drips* that out. It asks
 //! for a block by unicast only when it is running dry.
+//!
+//! A cache in front asks for one *slice* of a title at a time, and its other clients hear nothing
+//! until that is whole. So a slice that has waited for some seconds is fetched too.
 
 use std::ops::Range;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::body::Frame;
-use tidecast_console::ProvenReader;
+use tidecast_console::{Name, ProvenReader};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use crate::Gateway;
 use crate::object::{Lease, State};
 use crate::problem::Problem;
 
@@ -30,6 +35,10 @@ const RESERVE: u64 = 1 << 20;
 const LOW: u64 = 16 << 10;
 /// Channels first have this long to bring it, so that short downloads and ranges need no unicast.
 const CHANNELS_FIRST: Duration = Duration::from_secs(4);
+/// The largest range that counts as a slice, and how long one waits. One slice of a title is fetched
+/// in each such time, which bounds the unicast at about 3 Mbit/s.
+const SLICE_BYTES: u64 = 2 << 20;
+const SLICE_WAIT: Duration = Duration::from_secs(5);
 /// A response ends when it has had nothing to send for this long, and the download knows why.
 const GIVE_UP: Duration = Duration::from_secs(60);
 
@@ -72,10 +81,12 @@ impl hyper::body::Body for Body {
 
 /// Fills one response's [`Body`].
 pub(crate) struct Writer {
+    gateway: Arc<Gateway>,
+    name: Name,
     lease: Lease,
     chunks: mpsc::Sender<Bytes>,
-    /// Whether all its ranges are wanted, so that it has no cause to hold any bytes back.
-    is_hurried: bool,
+    /// Its ranges, if they are all wanted, so that it has no cause to hold any bytes back.
+    hurried: Option<Vec<Range<u64>>>,
     last_sent: Instant,
 }
 
@@ -86,38 +97,62 @@ pub(crate) enum Cut {
 }
 
 impl Writer {
-    pub fn new(lease: Lease, is_hurried: bool) -> (Self, Body) {
+    pub fn new(
+        gateway: Arc<Gateway>,
+        name: Name,
+        lease: Lease,
+        hurried: Option<Vec<Range<u64>>>,
+    ) -> (Self, Body) {
         let (chunks, body) = mpsc::channel(1);
-        (Self { lease, chunks, is_hurried, last_sent: Instant::now() }, Body::Stream(body))
+        lease.want(hurried.clone().unwrap_or_default());
+        (
+            Self { gateway, name, lease, chunks, hurried, last_sent: Instant::now() },
+            Body::Stream(body),
+        )
     }
 
     pub async fn write(mut self, pieces: Vec<Piece>) -> Result<(), Cut> {
+        let length = self.lease.object().layout.length();
+        let is_slice =
+            matches!(&pieces[..], [one] if one.len() <= SLICE_BYTES && one.len() < length);
         for piece in pieces {
             match piece {
                 Piece::Text(text) => self.send(text.into()).await?,
-                Piece::Object(range) => self.write_range(range).await?,
+                Piece::Object(range) => self.write_range(range, is_slice).await?,
             }
         }
         Ok(())
     }
 
-    async fn write_range(&mut self, mut rest: Range<u64>) -> Result<(), Cut> {
+    async fn write_range(&mut self, mut rest: Range<u64>, is_slice: bool) -> Result<(), Cut> {
+        let began = Instant::now();
         let is_cheap = self.lease.object().is_large_and_starting();
-        let wanted_from = Instant::now() + if is_cheap { Duration::ZERO } else { CHANNELS_FIRST };
+        let wanted_from = began + if is_cheap { Duration::ZERO } else { CHANNELS_FIRST };
         while !rest.is_empty() {
             let State { reader, hindrance, failure, .. } =
                 self.lease.state.borrow_and_update().clone();
             let proven_to = reader.as_ref().map_or(rest.start, |it| it.proven_until(rest.start));
             let ahead = proven_to.min(rest.end) - rest.start;
             let (now, next_drip) = (Instant::now(), self.last_sent + DRIP_INTERVAL);
+            let problem = failure.as_ref().or(hindrance.as_ref());
+            let is_twins = problem
+                .filter(|it| it.is_about_the_name() && self.lease.object().name != self.name);
+            if let Some(problem) = is_twins.filter(|_| proven_to < rest.end) {
+                self.take_over(problem.clone()).await?;
+                continue;
+            }
+            let is_overdue = is_slice && proven_to < rest.end && now - began >= SLICE_WAIT;
+            if is_overdue && self.hurried.is_none() && self.lease.may_hurry_slice(SLICE_WAIT) {
+                self.lease.want(self.hurried.insert(Vec::from([rest.clone()])).clone());
+            }
             let length = match () {
                 () if proven_to >= rest.end || failure.is_some() => ahead,
-                () if self.is_hurried && ahead > LOW => ahead - LOW,
+                () if self.hurried.is_some() && ahead > LOW => ahead - LOW,
                 () if ahead > RESERVE => ahead - RESERVE,
                 () if now >= next_drip => ahead.min(DRIP),
                 () => 0,
             };
-            if !self.is_hurried {
+            if self.hurried.is_none() {
                 let is_dry = proven_to < rest.end && ahead < LOW && now >= wanted_from;
                 self.lease.want(Vec::from_iter(is_dry.then(|| proven_to..proven_to + 1)));
             }
@@ -125,6 +160,7 @@ impl Writer {
                 // A read that ends at a block's end checks no block twice.
                 let end = (rest.start + length).min((rest.start / CHUNK + 1) * CHUNK);
                 let bytes = self.read(reader, rest.start..end).await?;
+                self.gateway.metrics.sent_bytes.inc_by(bytes.len() as u64);
                 rest.start += bytes.len() as u64;
                 self.send(bytes).await?;
             } else if let Some(why) = failure.or(hindrance.filter(|_| now > next_drip + GIVE_UP)) {
@@ -137,6 +173,17 @@ impl Writer {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// Ends a download under another name of the same bytes, which the fleet has stopped serving, and
+    /// starts one under this response's own.
+    async fn take_over(&mut self, problem: Problem) -> Result<(), Cut> {
+        let object = self.lease.object();
+        self.gateway.note(&object.name, &problem);
+        object.fail(problem);
+        self.lease = self.gateway.lease(&self.name, object.layout).await.map_err(Cut::Problem)?;
+        self.lease.want(self.hurried.clone().unwrap_or_default());
         Ok(())
     }
 

@@ -6,12 +6,14 @@
 
 mod body;
 mod fleet;
+mod hosts;
 mod names;
 mod object;
 mod problem;
 mod response;
 mod selection;
 mod server;
+mod status;
 mod store;
 
 pub use fleet::Fleet;

@@ -1,10 +1,11 @@
 //! Finds out which object a name stands for, and whether the fleet would serve it.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use tidecast_console::{Control, Error, Layout, Name, Refusal, Wait};
+use tidecast_console::{Control, Error, Event, Layout, Name, Refusal, Wait};
 use tokio::sync::{Mutex as AsyncMutex, Semaphore};
 use tokio::time::{sleep, timeout};
 
@@ -29,6 +30,8 @@ pub(crate) struct Names {
     /// Requests for one name wait at its lock, and share one answer.
     known: Mutex<HashMap<Name, Arc<AsyncMutex<Option<Answer>>>>>,
     questions: Semaphore,
+    /// When the fleet last answered a question.
+    answered: Mutex<Instant>,
 }
 
 #[derive(Clone)]
@@ -54,7 +57,12 @@ impl Drop for CancelOnDrop {
 
 impl Names {
     pub fn new(fleet: Arc<Fleet>) -> Self {
-        Self { fleet, known: Mutex::default(), questions: Semaphore::new(AT_ONCE) }
+        Self {
+            fleet,
+            known: Mutex::default(),
+            questions: Semaphore::new(AT_ONCE),
+            answered: Instant::now().into(),
+        }
     }
 
     pub async fn resolve(&self, name: &Name) -> Result<Found, Problem> {
@@ -105,16 +113,30 @@ impl Names {
 
     async fn ask(&self, name: &Name, patience: Duration) -> Result<Layout, Problem> {
         let hindrance = Arc::new(Mutex::new(Problem::Unreachable(Wait::NoAnswer { foreign: 0 })));
-        let permit = timeout(patience, self.questions.acquire()).await;
-        let _permit = permit.map_err(|_| Problem::TooManyTitles)?;
+        // A queue that moves is worth waiting in, however long it is.
+        let mut turn = pin!(self.questions.acquire());
+        let _permit = loop {
+            match timeout(patience, &mut turn).await {
+                Ok(permit) => break permit,
+                Err(_) if lock(&self.answered).elapsed() < patience => {}
+                Err(_) => return Err(Problem::TooManyTitles),
+            }
+        };
         let question = async {
             let download = self.fleet.download(name).on_one_thread();
             let (control, hindrance) = (download.control(), hindrance.clone());
+            let fleet = self.fleet.clone();
             let _guard = CancelOnDrop(control.clone());
             let look_up = move || {
                 download.look_up(&mut |event| {
-                    if let Some(problem) = Problem::of_event(&event) {
-                        if !problem.is_outage() {
+                    if let Event::Refused { reason: Some(why), retry_after: Some(Duration::ZERO) } =
+                        event
+                    {
+                        fleet.note_refused_renewal(why);
+                    } else if let Some(problem) = Problem::of_event(&event) {
+                        // A login service's clock is often a few seconds ahead.
+                        let is_early = problem == Problem::Refused(Refusal::TokenNotYetValid);
+                        if !problem.is_outage() && !is_early {
                             control.cancel();
                         }
                         *lock(&hindrance) = problem;
@@ -123,7 +145,11 @@ impl Names {
             };
             tokio::task::spawn_blocking(look_up).await
         };
-        match timeout(patience, question).await {
+        let outcome = timeout(patience, question).await;
+        if outcome.is_ok() {
+            *lock(&self.answered) = Instant::now();
+        }
+        match outcome {
             Err(_) | Ok(Ok(Err(Error::Cancelled))) => Err(lock(&hindrance).clone()),
             Ok(Ok(outcome)) => Ok(outcome?),
             Ok(Err(failed)) => Err(Problem::Local(failed.to_string())),

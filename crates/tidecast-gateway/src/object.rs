@@ -16,6 +16,7 @@ use tokio::sync::watch;
 
 use crate::lock;
 use crate::problem::Problem;
+use crate::status::Metrics;
 
 /// How long to wait for another thread to let go of files, or of the room that they took.
 const LET_GO: Duration = Duration::from_millis(200);
@@ -59,6 +60,8 @@ struct Readers {
     next_id: u64,
     last_left: Instant,
     short_ranges_left: u64,
+    /// When a slice was last fetched for having waited long.
+    slice_hurried: Instant,
 }
 
 /// One response's use of an object, which keeps it in the store and its download running.
@@ -74,7 +77,7 @@ impl Object {
     pub fn start(
         (name, layout): (&Name, Layout),
         folder: PathBuf,
-        download: Download,
+        (download, metrics): (Download, Arc<Metrics>),
         make_room: impl Fn(u64) -> bool + Send + 'static,
     ) -> io::Result<Arc<Self>> {
         let short_ranges_left = (layout.length() / SHORT_RANGES_SHARE).max(SHORT_RANGES_BYTES);
@@ -84,13 +87,21 @@ impl Object {
             layout,
             control: download.control(),
             state: watch::Sender::default(),
-            readers: Readers { wants, next_id: 0, last_left, short_ranges_left }.into(),
+            readers: Readers {
+                wants,
+                next_id: 0,
+                last_left,
+                short_ranges_left,
+                slice_hurried: last_left,
+            }
+            .into(),
             is_running: true.into(),
             is_stopped: false.into(),
         });
         let this = object.clone();
         thread::Builder::new().name("download".into()).spawn(move || {
-            let filled = this.open(&folder, make_room).and_then(|sink| this.fill(sink, download));
+            let filled =
+                this.open(&folder, make_room).and_then(|sink| this.fill(sink, download, &metrics));
             if let Err(problem) = filled.map_err(Problem::from) {
                 tracing::info!(title = this.name.as_str(), %problem, "a download ended early");
                 this.fail(problem);
@@ -130,6 +141,10 @@ impl Object {
         !self.has_failed() && self.state.borrow().advanced.is_some_and(|at| at.elapsed() < time)
     }
 
+    pub fn state(&self) -> State {
+        self.state.borrow().clone()
+    }
+
     pub fn has_failed(&self) -> bool {
         self.state.borrow().failure.is_some()
     }
@@ -163,7 +178,7 @@ impl Object {
         Err(Error::Cancelled)
     }
 
-    fn fill(&self, mut sink: FileSink, download: Download) -> Result<(), Error> {
+    fn fill(&self, mut sink: FileSink, download: Download, metrics: &Metrics) -> Result<(), Error> {
         let (reader, title) = (sink.reader(), self.name.as_str());
         let missing_bytes = self.layout.length() - reader.proven_bytes();
         self.state.send_modify(|state| {
@@ -174,8 +189,10 @@ impl Object {
         }
         tracing::info!(title, hash = %self.layout.object(), missing_bytes, "downloading");
         let download = download.expect_hash(self.layout.object());
+        let mut counted = Default::default();
         let summary = download.run(&mut sink, &mut |event| match event {
-            Event::Progress(_) => self.state.send_modify(|state| {
+            Event::Progress(progress) => self.state.send_modify(|state| {
+                metrics.advance(std::mem::replace(&mut counted, progress), progress);
                 (state.hindrance, state.advanced) = (None, Some(Instant::now()));
             }),
             Event::Waiting(Wait::Turn) => self.state.send_modify(|state| state.hindrance = None),
@@ -187,6 +204,7 @@ impl Object {
                 }
             }
         })?;
+        metrics.advance(counted, summary.progress);
         self.state.send_modify(|state| state.hindrance = None);
         let (multicast_bytes, unicast_bytes) =
             (summary.progress.multicast_bytes, summary.progress.unicast_bytes);
@@ -209,6 +227,12 @@ impl Lease {
     pub fn spend_on_short_ranges(&self, bytes: u64) -> bool {
         let left = &mut lock(&self.object.readers).short_ranges_left;
         left.checked_sub(bytes).map(|rest| *left = rest).is_some()
+    }
+
+    /// Whether a slice may be fetched now, which one may in each `interval`.
+    pub fn may_hurry_slice(&self, interval: Duration) -> bool {
+        let last = &mut lock(&self.object.readers).slice_hurried;
+        (last.elapsed() >= interval).then(|| *last = Instant::now()).is_some()
     }
 
     fn change(&self, is_changed: impl FnOnce(&mut Readers) -> bool) {

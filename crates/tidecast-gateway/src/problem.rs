@@ -12,6 +12,14 @@ const RETRY: Duration = Duration::from_secs(5);
 pub(crate) enum Problem {
     #[error("{0}")]
     BadName(String),
+    #[error("the request must have one valid Host")]
+    NoHost,
+    #[error(
+        "this gateway does not answer as {0:?}: use its address, or start it with --allow-host"
+    )]
+    ForeignHost(String),
+    #[error("this gateway does not serve web pages of other hosts")]
+    WebPage,
     #[error("only GET and HEAD are served")]
     Method,
     #[error("the title is not the one that If-Match names")]
@@ -43,6 +51,8 @@ impl Problem {
     /// What holds a download up, if the event tells of that.
     pub fn of_event(event: &Event) -> Option<Self> {
         match event {
+            // The download has another token to try.
+            Event::Refused { retry_after: Some(Duration::ZERO), .. } => None,
             Event::Refused { reason, .. } => {
                 Some(Self::Refused(reason.unwrap_or(Refusal::Overloaded)))
             }
@@ -53,7 +63,8 @@ impl Problem {
 
     pub fn status(&self) -> StatusCode {
         match self {
-            Self::BadName(_) => StatusCode::BAD_REQUEST,
+            Self::BadName(_) | Self::NoHost => StatusCode::BAD_REQUEST,
+            Self::ForeignHost(_) | Self::WebPage => StatusCode::FORBIDDEN,
             Self::Method => StatusCode::METHOD_NOT_ALLOWED,
             Self::Precondition => StatusCode::PRECONDITION_FAILED,
             Self::Range { .. } => StatusCode::RANGE_NOT_SATISFIABLE,
@@ -74,10 +85,21 @@ impl Problem {
         (self.status() == StatusCode::SERVICE_UNAVAILABLE).then_some(RETRY)
     }
 
+    /// Whether it holds for one name only, and need not for another name of the same bytes.
+    pub fn is_about_the_name(&self) -> bool {
+        use Refusal::{NotEntitled, NotReleased, Replaced, UnknownTitle, Withdrawn};
+        matches!(
+            self,
+            Self::Refused(NotEntitled | NotReleased | Replaced | UnknownTitle | Withdrawn)
+        )
+    }
+
     /// Whether it says only that the fleet can't answer now, and nothing of the title or the token.
     pub fn is_outage(&self) -> bool {
         match self {
-            Self::Refused(Refusal::NotReleased | Refusal::Replaced) => false,
+            Self::Refused(Refusal::NotReleased | Refusal::Replaced | Refusal::TokenNotYetValid) => {
+                false
+            }
             Self::Refused(_) => self.status() == StatusCode::SERVICE_UNAVAILABLE,
             other => matches!(other, Self::Unreachable(_) | Self::TooManyTitles),
         }
@@ -85,7 +107,7 @@ impl Problem {
 }
 
 fn is_about_the_console(reason: Refusal) -> bool {
-    reason.needs_another_token() || matches!(reason, Refusal::Revoked | Refusal::TokenNotYetValid)
+    reason.needs_another_token() || reason == Refusal::Revoked
 }
 
 impl From<Error> for Problem {

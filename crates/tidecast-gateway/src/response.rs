@@ -12,6 +12,7 @@ use crate::problem::Problem;
 use crate::selection::Selection;
 
 const BYTES: &str = "application/octet-stream";
+pub(crate) const PLAIN: &str = "text/plain; charset=utf-8";
 
 pub(crate) fn etag(layout: &Layout) -> ETag {
     format!("\"{}\"", layout.object()).parse().expect("hex is a valid tag")
@@ -54,14 +55,19 @@ pub(crate) fn selected(layout: &Layout, selection: &Selection) -> (Response<Body
     (response, pieces)
 }
 
-/// A response that gives the problem in one line of text.
-pub(crate) fn refusal(problem: &Problem) -> Response<Body> {
-    let text = format!("{problem}\n");
+/// A text of the gateway's own, which no cache may keep.
+pub(crate) fn text(text: String, kind: &str) -> Response<Body> {
     let length = text.len() as u64;
     let mut response = Response::new(Body::Whole(Some(text.into())));
-    *response.status_mut() = problem.status();
-    describe(&mut response, "text/plain; charset=utf-8", length);
+    describe(&mut response, kind, length);
     response.headers_mut().typed_insert(CacheControl::new().with_no_store());
+    response
+}
+
+/// A response that gives the problem in one line of text.
+pub(crate) fn refusal(problem: &Problem) -> Response<Body> {
+    let mut response = text(format!("{problem}\n"), PLAIN);
+    *response.status_mut() = problem.status();
     if let Some(delay) = problem.retry_after() {
         response.headers_mut().typed_insert(RetryAfter::delay(delay));
     }

@@ -16,10 +16,12 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::body::{Body, Cut, Piece, Writer};
+use crate::hosts::Hosts;
 use crate::names::{Found, Names};
 use crate::object::{Lease, State};
 use crate::problem::Problem;
 use crate::selection::{self, Selection};
+use crate::status::Metrics;
 use crate::{Fleet, Store, response};
 
 /// Connections served at once. More wait in the kernel's backlog.
@@ -43,13 +45,22 @@ pub struct Gateway {
     fleet: Arc<Fleet>,
     names: Names,
     store: Arc<Store>,
+    hosts: Hosts,
+    pub(crate) metrics: Arc<Metrics>,
 }
 
 impl Gateway {
-    /// A gateway that keeps what it downloads in `store`.
-    pub fn new(fleet: Fleet, store: Store) -> Arc<Self> {
-        let fleet = Arc::new(fleet);
-        Arc::new(Self { names: Names::new(fleet.clone()), fleet, store: store.into() })
+    /// A gateway that keeps what it downloads in `store`. It answers to IP addresses, `localhost`
+    /// and the names in `hosts`.
+    pub fn new(fleet: Fleet, store: Store, hosts: Vec<String>) -> Arc<Self> {
+        let (fleet, hosts, metrics) = (Arc::new(fleet), Hosts(hosts), Metrics::new().into());
+        Arc::new(Self {
+            names: Names::new(fleet.clone()),
+            fleet,
+            store: store.into(),
+            hosts,
+            metrics,
+        })
     }
 
     /// Answers requests until the future is dropped.
@@ -64,6 +75,7 @@ impl Gateway {
                 },
                 Some(_) = connections.join_next() => {}
             }
+            self.metrics.connections.set(connections.len() as i64);
         }
     }
 
@@ -108,6 +120,9 @@ impl Gateway {
                 tracing::info!(method, path, status = problem.status().as_u16(), %problem);
                 response::refusal(&problem)
             });
+            if own_page(path).is_none() {
+                self.metrics.responses.with_label_values(&[response.status().as_str()]).inc();
+            }
             let range = head.headers.get(hyper::header::RANGE);
             tracing::debug!(method, path, ?range, status = response.status().as_u16());
             Ok::<_, Infallible>(response)
@@ -115,14 +130,24 @@ impl Gateway {
         http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE)
+            .half_close(true)
             .max_buf_size(BUFFER_BYTES)
             .serve_connection(TokioIo::new(stream), service)
             .await
     }
 
     async fn answer(self: &Arc<Self>, head: &Parts) -> Result<Response<Body>, Problem> {
+        self.hosts.check(head)?;
         if head.method != Method::GET && head.method != Method::HEAD {
             return Err(Problem::Method);
+        }
+        if let Some((write, kind)) = own_page(head.uri.path()) {
+            let gateway = self.clone();
+            let page = spawn_blocking(move || write(&gateway.metrics, &gateway.store)).await;
+            return Ok(response::text(
+                page.map_err(|failed| Problem::Local(failed.to_string()))?,
+                kind,
+            ));
         }
         let name = selection::name(head.uri.path())?;
         let Found { layout, outage } = self.names.resolve(&name).await?;
@@ -149,7 +174,10 @@ impl Gateway {
         let is_down =
             |problem: &Problem| cannot_begin && matches!(problem, Problem::Unreachable(_));
         let hindrance = hindrance.or(outage).filter(is_down);
-        if let Some(problem) = failure.filter(|_| lacking > 0).or(hindrance) {
+        // The writer takes over from a download under another name.
+        let is_own =
+            |problem: &Problem| lease.object().name == name || !problem.is_about_the_name();
+        if let Some(problem) = failure.filter(|it| lacking > 0 && is_own(it)).or(hindrance) {
             self.note(&name, &problem);
             return Err(problem);
         }
@@ -158,15 +186,14 @@ impl Gateway {
             && ranges.iter().all(|range| *range != (0..layout.length()));
         let is_hurried = is_part
             && (selection::is_urgent(&head.headers) || lease.spend_on_short_ranges(lacking));
-        if is_hurried && lacking > 0 {
-            lease.want(ranges);
-        }
-        let (writer, body) = Writer::new(lease, is_hurried);
+        let hurried = (is_hurried && lacking > 0).then_some(ranges);
+        let (writer, body) = Writer::new(self.clone(), name.clone(), lease, hurried);
         *response.body_mut() = body;
         let gateway = self.clone();
         tokio::spawn(async move {
             if let Err(Cut::Problem(problem)) = writer.write(pieces).await {
                 tracing::warn!(title = name.as_str(), %problem, "a response was cut short");
+                gateway.metrics.cut_responses.inc();
                 gateway.note(&name, &problem);
             }
         });
@@ -174,11 +201,17 @@ impl Gateway {
     }
 
     /// Small titles soon make way for others, so a burst of them is not turned away at once.
-    async fn lease(self: &Arc<Self>, name: &Name, layout: Layout) -> Result<Lease, Problem> {
+    pub(crate) async fn lease(
+        self: &Arc<Self>,
+        name: &Name,
+        layout: Layout,
+    ) -> Result<Lease, Problem> {
         let began = Instant::now();
         loop {
             let (gateway, name) = (self.clone(), name.clone());
-            let lease = spawn_blocking(move || gateway.store.lease(&gateway.fleet, &name, layout));
+            let lease = spawn_blocking(move || {
+                gateway.store.lease((&gateway.fleet, &gateway.metrics), &name, layout)
+            });
             match lease.await.map_err(|failed| Problem::Local(failed.to_string()))? {
                 Err(Problem::TooManyTitles) if began.elapsed() < QUEUEING => sleep(RETRY).await,
                 outcome => return outcome,
@@ -187,10 +220,23 @@ impl Gateway {
     }
 
     /// A download may learn something of a name before the last answer about it has gone stale.
-    fn note(&self, name: &Name, problem: &Problem) {
-        if matches!(problem, Problem::Refused(reason) if Refusal::is_final(*reason)) {
+    pub(crate) fn note(&self, name: &Name, problem: &Problem) {
+        let is_final = matches!(problem, Problem::Refused(reason) if Refusal::is_final(*reason));
+        if is_final || problem.is_about_the_name() {
             self.names.forget(name);
         }
+    }
+}
+
+type Page = fn(&Metrics, &Store) -> String;
+
+/// What writes one of the gateway's own pages, and its media type. A title that is named `-/metrics`
+/// can still be had as `/%2D/metrics`.
+fn own_page(path: &str) -> Option<(Page, &'static str)> {
+    match path {
+        "/" => Some((Metrics::page, response::PLAIN)),
+        "/-/metrics" => Some((Metrics::exposition, prometheus::TEXT_FORMAT)),
+        _ => None,
     }
 }
 

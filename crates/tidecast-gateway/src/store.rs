@@ -16,16 +16,16 @@ use tidecast_console::{Layout, Name};
 
 use crate::object::{Lease, Object};
 use crate::problem::Problem;
+use crate::status::Metrics;
 use crate::{Fleet, lock};
 
 /// Marks a folder as a store, from which the gateway may delete.
 const LOCK_FILE: &str = "tidecast-gateway.lock";
 /// What an object's folder and the ends of its files may take.
 const OVERHEAD_BYTES: u64 = 16 << 10;
-/// Objects that are open. Each takes a file descriptor, and is proven again if it is opened again.
+/// Objects that are open. Each takes a file descriptor, and three threads while it downloads. It is
+/// proven again if it is opened again.
 const MAX_OPEN: usize = 256;
-/// Those of them that are downloading. Each takes three threads.
-const MAX_DOWNLOADS: usize = 32;
 /// A download that nobody reads lets others go first after this long, and later stops. It does not
 /// stop at once, as many clients read a title with one request after another.
 const IDLE_GIVES_WAY: Duration = Duration::from_secs(3);
@@ -71,7 +71,7 @@ impl Store {
     /// Starts a use of an object, and its download if need be. It may wait for the disk.
     pub(crate) fn lease(
         self: &Arc<Self>,
-        fleet: &Fleet,
+        (fleet, metrics): (&Fleet, &Arc<Metrics>),
         name: &Name,
         layout: Layout,
     ) -> Result<Lease, Problem> {
@@ -85,9 +85,7 @@ impl Store {
             return Err(Problem::TooLarge { needed: bytes, limit });
         }
         let earlier = entries.remove(&hash);
-        let room = close_some(&mut entries, MAX_DOWNLOADS, Object::is_running)
-            .and_then(|()| close_some(&mut entries, MAX_OPEN, |_| true))
-            .and_then(|()| self.make_room(&mut entries, bytes));
+        let room = close_one(&mut entries).and_then(|()| self.make_room(&mut entries, bytes));
         if let Err(problem) = room {
             entries.extend(earlier.map(|entry| (hash, entry)));
             return Err(problem);
@@ -97,7 +95,14 @@ impl Store {
         let entry = entries.entry(hash).or_insert(entry);
         let make_room = move |needed| store.upgrade().is_some_and(|store| store.free_disk(needed));
         let object = fs::create_dir_all(&folder)
-            .and_then(|()| Object::start((name, layout), folder, fleet.download(name), make_room))
+            .and_then(|()| {
+                Object::start(
+                    (name, layout),
+                    folder,
+                    (fleet.download(name), metrics.clone()),
+                    make_room,
+                )
+            })
             .map_err(|error| Problem::Local(format!("the store can't be used: {error}")))?;
         Ok(entry.open.insert(object).lease())
     }
@@ -117,6 +122,11 @@ impl Store {
                 object.control.set_priority(-1);
             }
         }
+    }
+
+    /// The bytes that its objects are charged, and its limit.
+    pub(crate) fn usage(&self) -> (u64, u64) {
+        (lock(&self.entries).values().map(|entry| entry.bytes).sum(), self.limit)
     }
 
     pub(crate) fn open_objects(&self) -> Vec<Arc<Object>> {
@@ -184,15 +194,11 @@ fn least_used(
     idle.min_by_key(|(_, entry)| entry.last_used()).map(|(hash, entry)| (hash.clone(), entry))
 }
 
-/// Closes an unread object of one kind, if `most` of them are open.
-fn close_some(
-    entries: &mut Entries,
-    most: usize,
-    kind: fn(&Object) -> bool,
-) -> Result<(), Problem> {
-    let is_of_kind = |entry: &Entry| entry.open.as_deref().is_some_and(kind);
-    if entries.values().filter(|entry| is_of_kind(entry)).count() >= most {
-        least_used(entries, is_of_kind).ok_or(Problem::TooManyTitles)?.1.close();
+/// Closes an unread object, if no more may be open.
+fn close_one(entries: &mut Entries) -> Result<(), Problem> {
+    let is_open = |entry: &Entry| entry.open.is_some();
+    if entries.values().filter(|entry| is_open(entry)).count() >= MAX_OPEN {
+        least_used(entries, is_open).ok_or(Problem::TooManyTitles)?.1.close();
     }
     Ok(())
 }

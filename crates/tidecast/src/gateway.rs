@@ -39,6 +39,9 @@ pub struct Gateway {
     /// Where to serve HTTP. Whoever can reach it gets every title that the token allows
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:4480")]
     listen: SocketAddr,
+    /// A host name by which clients may reach it, beside IP addresses and localhost. Repeat it for several
+    #[arg(long, value_name = "NAME", value_parser = host_name)]
+    allow_host: Vec<String>,
     /// The folder in which to keep titles [default: tidecast-gateway in $XDG_CACHE_HOME or ~/.cache]
     #[arg(long, value_name = "DIR")]
     store: Option<PathBuf>,
@@ -86,8 +89,8 @@ impl Gateway {
         Line::of_process().set_cap(self.max_rate.map(|rate| rate.0));
 
         let fleet = Fleet::new(profile, token_file.token().to_owned(), &FabricSockets);
-        let (gateway, interrupt) =
-            (tidecast_gateway::Gateway::new(fleet, store), Interrupt::catch()?);
+        let gateway = tidecast_gateway::Gateway::new(fleet, store, self.allow_host);
+        let interrupt = Interrupt::catch()?;
         let address = listener.local_addr()?;
         if !address.ip().is_loopback() {
             tracing::warn!(%address, "whoever can reach this address can download with the token");
@@ -112,4 +115,10 @@ impl Gateway {
         let folder = self.store.clone().or(caches.map(|caches| caches.join("tidecast-gateway")));
         folder.context("there is no home folder, so --store must be given")
     }
+}
+
+fn host_name(text: &str) -> Result<String, &'static str> {
+    let is_name =
+        !text.is_empty() && text.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c));
+    is_name.then(|| text.to_owned()).ok_or("give one host's name, with no scheme, port or wildcard")
 }

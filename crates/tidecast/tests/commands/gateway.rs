@@ -1,13 +1,17 @@
 //! `tidecast gateway` in front of a running fleet, with curl and aria2 as its clients.
 
 use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use rustix::process::Signal;
+use serde_json::json;
 use tidecast_testing::{in_private_network, system, with_private_mounts};
 
 use crate::harness::{Running, Workdir, wait_for};
+use crate::tokens::{issue, now};
 
 /// How curl exits when a body ends early.
 const PARTIAL_FILE: i32 = 18;
@@ -80,6 +84,13 @@ impl<'a> Gateway<'a> {
         let curl = self.work.spawn(self.curl(name, options).args(["--no-buffer", "-o", &copy]));
         wait_for("a byte", || fs::metadata(self.work.path(&copy)).is_ok_and(|file| file.len() > 0));
         curl
+    }
+
+    fn metric(&self, name: &str) -> u64 {
+        let (all, start) =
+            (self.request("-/metrics", &[]).text(), format!("tidecast_gateway_{name} "));
+        let value = all.lines().find_map(|line| line.strip_prefix(&start)?.parse().ok());
+        value.unwrap_or_else(|| panic!("no {name} in {all}"))
     }
 
     /// The values of one field in its log.
@@ -202,7 +213,7 @@ fn each_refusal_has_its_status_and_a_name_is_never_a_path() {
     assert!(odd.status == 200 && odd.body == fs::read(work.path("patch")).unwrap());
     let names = fs::read_dir(work.path("store")).unwrap().map(|entry| entry.unwrap().file_name());
     assert!(names.into_iter().all(|name| name == *hash || name == "tidecast-gateway.lock"));
-    assert_eq!(["../token", "", "a%00b"].map(|path| gateway.status(path)), [404, 400, 400]);
+    assert_eq!(["../token", "a%00b"].map(|path| gateway.status(path)), [404, 400]);
     let held = gateway.request("held", &[]);
     assert_eq!((held.status, held.header("retry-after")), (503, "5"));
     assert_eq!(held.text(), "the title is not released yet\n");
@@ -223,16 +234,131 @@ fn each_refusal_has_its_status_and_a_name_is_never_a_path() {
 }
 
 #[test]
-fn more_small_titles_than_may_download_at_once_are_all_served() {
+fn sixty_titles_at_once_are_all_served() {
     let (work, _up) = Workdir::with_fleet();
-    let names: Vec<_> = (0..40).map(|index| format!("file-{index}")).collect();
+    let names: Vec<_> = (0..60).map(|index| format!("file-{index}")).collect();
     for (index, name) in names.iter().enumerate() {
-        work.publish(name, index * 1000);
+        work.publish(name, index * 16_000);
     }
-    let gateway = &Gateway::start(&work, "");
+    let gateway = &Gateway::start(&work, "--max-rate 16Mbit");
     std::thread::scope(|scope| {
         names.iter().for_each(|name| drop(scope.spawn(|| gateway.fetch(name))))
     });
+}
+
+#[test]
+fn it_answers_to_its_own_names_and_to_no_web_page() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 1000);
+    let gateway = Gateway::start(&work, "--allow-host Den.example");
+    let cases: [(&[&str], u16); _] = [
+        (&["-H", "Host: localhost:4480"], 200),
+        (&["-H", "Host: [::1]:4480"], 200),
+        (&["-H", "Host: den.EXAMPLE.", "-H", "Origin: https://den.example"], 200),
+        (&["-H", "Origin: app://launcher"], 200),
+        (&["-H", "Host:", "--http1.0"], 200),
+        (&["-H", "Host:"], 400),
+        (&["-H", "Host: pages.example:4480"], 403),
+        (&["-H", "Host: 127.0.0.1.pages.example"], 403),
+        (&["--request-target", "http://pages.example/patch"], 403),
+        (&["-H", "Origin: https://pages.example"], 403),
+        (&["-H", "Sec-Fetch-Site: cross-site", "-H", "Sec-Fetch-Mode: no-cors"], 403),
+    ];
+    for (options, status) in cases {
+        assert_eq!(gateway.request("patch", options).status, status, "{options:?}");
+    }
+    assert_eq!(gateway.request("", &["-H", "Host: pages.example"]).status, 403);
+
+    let mut client = TcpStream::connect(gateway.url[7..].trim_end_matches('/')).unwrap();
+    client.write_all(b"GET /patch HTTP/1.0\r\n\r\n").unwrap();
+    client.shutdown(Shutdown::Write).unwrap();
+    let mut answer = Vec::new();
+    client.read_to_end(&mut answer).unwrap();
+    assert!(
+        answer.ends_with(&fs::read(work.path("patch")).unwrap()),
+        "a half-close is no farewell"
+    );
+}
+
+#[test]
+fn a_name_is_served_though_another_with_its_bytes_is_stopped() {
+    let (work, _up) = Workdir::with_fleet();
+    let gateway = Gateway::start(&work, "--max-rate 16Mbit");
+    for (name, stop) in [("late", "reschedule --release-in 1d"), ("gone", "withdraw")] {
+        let (hash, twin) = (work.publish(name, 16_000_000), format!("{name}-twin"));
+        work.run(&format!("publish --fleet fleet {name} --name {twin}"));
+        let (mut stopped, mut served) = (gateway.begin(name, &[]), gateway.begin(&twin, &[]));
+        work.run(&format!("{stop} --fleet fleet {name}"));
+        served.succeed();
+        assert_eq!(work.hash(&format!("{twin}.copy")), hash);
+        assert_eq!(stopped.end().code(), Some(PARTIAL_FILE));
+        assert_ne!(gateway.status(name), 200);
+    }
+}
+
+#[test]
+fn an_early_token_is_waited_for_and_a_damaged_one_does_not_displace_a_good_one() {
+    let (work, _up) = Workdir::with_fleet();
+    ["a", "b", "c"].iter().for_each(|name| drop(work.publish(name, 1000)));
+    let early = |seconds: u64| {
+        let claims = json!({"nbf": now() + seconds});
+        issue(&work, "fleet/token.key", "EdDSA", claims, json!({}));
+    };
+    early(600);
+    let mut gateway = Gateway::start(&work, "");
+    let refused = gateway.request("a", &[]);
+    assert_eq!((refused.status, refused.header("retry-after")), (503, "5"));
+    assert!(gateway.process.stop(Signal::TERM).success());
+
+    early(3);
+    let gateway = Gateway::start(&work, "");
+    gateway.fetch("a");
+    for (renewals, name) in [(1, "b"), (2, "c")] {
+        fs::write(work.path("token"), name).unwrap();
+        wait_for("a renewal", || {
+            gateway.process.printed().matches("been renewed").count() == renewals
+        });
+        gateway.fetch(name);
+    }
+}
+
+#[test]
+fn a_caches_slices_end_long_before_channels_would_bring_them() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 200_000_000);
+    let (gateway, bytes) =
+        (Gateway::start(&work, "--max-rate 8Mbit"), fs::read(work.path("patch")).unwrap());
+    for start in [0, 70_000_000, 140_000_000] {
+        let slice =
+            gateway.request("patch", &["-r", &format!("{start}-{}", start + (1 << 20) - 1)]);
+        assert!(slice.body == bytes[start..][..1 << 20]);
+    }
+    assert!(gateway.metric("multicast_bytes_total") < 50_000_000);
+}
+
+#[test]
+fn its_status_and_metrics_tell_what_it_has_done() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("metrics", 3_000_000);
+    work.publish("slow", 50_000_000);
+    let mut gateway = Gateway::start(&work, "--max-rate 16Mbit --store-size 1GB");
+    gateway.fetch("metrics");
+    gateway.process.wait_to_print("downloaded");
+    assert_eq!(gateway.status("absent"), 404);
+    for (name, value) in [
+        ("responses_total{status=\"200\"}", 1),
+        ("responses_total{status=\"404\"}", 1),
+        ("sent_bytes_total", 3_000_000),
+        ("multicast_bytes_total", gateway.logged("multicast_bytes")[0]),
+        ("unicast_bytes_total", gateway.logged("unicast_bytes")[0]),
+        ("store_limit_bytes", 1_000_000_000),
+    ] {
+        assert_eq!(gateway.metric(name), value, "{name}");
+    }
+    let _reading = gateway.begin("slow", &[]);
+    assert!(gateway.metric("downloads") == 1 && gateway.metric("store_bytes") > 53_000_000);
+    let page = gateway.request("", &[]).text();
+    assert!(page.contains("metrics: 3000000 of 3000000 bytes, whole\nslow: "), "{page}");
 }
 
 #[test]

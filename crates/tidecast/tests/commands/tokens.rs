@@ -28,7 +28,7 @@ fn openssl(work: &Workdir, arguments: &str) {
 }
 
 /// Has PyJWT write the file `token`. Unless `claims` say otherwise, it is player 7's for an hour.
-fn issue(work: &Workdir, key: &str, algorithm: &str, claims: Value, header: Value) {
+pub fn issue(work: &Workdir, key: &str, algorithm: &str, claims: Value, header: Value) {
     let script = format!(
         "claims = {{'sub': '7', 'exp': time.time() + 3600, **json.loads('{claims}')}}\n\
          claims = {{name: value for name, value in claims.items() if value != 'absent'}}\n\
@@ -52,7 +52,7 @@ fn assert_refused(work: &Workdir, cause: &str) {
     work.refuse("token-key verify --fleet fleet token", cause);
 }
 
-fn now() -> u64 {
+pub fn now() -> u64 {
     std::time::UNIX_EPOCH.elapsed().unwrap().as_secs()
 }
 
