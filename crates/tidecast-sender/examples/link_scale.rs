@@ -16,12 +16,13 @@ use tidecast_sender::{
     SessionTable, SharedState, Transmitter, Unsent, plan,
 };
 use tidecast_wire::catalogue::{Catalogue, Epoch, Provider, Title};
+use tidecast_wire::code::{CodedRow, Generation, HashList, RowId};
+use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::ids::{BlockIndex, EdgeId, ObjectId};
-use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{Measurements, Message, Notice, Request, ToConsole};
 use tidecast_wire::network_map::{Description, Link, NetworkMap, Prefix};
-use tidecast_wire::packet::ReadyBlock;
+use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::{FleetTime, Time};
 use tidecast_wire::token::Claims;
@@ -34,7 +35,7 @@ const TICK: Duration = Duration::from_millis(10);
 /// In ticks: consoles arrive from the first time to the second, and the last span is measured.
 const ARRIVALS: std::ops::Range<usize> = 100..600;
 const MEASURED: std::ops::Range<usize> = 1500..2000;
-const REPORT_TICKS: usize = 200;
+const REPORT_TICKS: usize = 500;
 
 fn main() {
     println!(
@@ -124,9 +125,10 @@ fn catalogue(access_links: usize) -> (Catalogue, Provider) {
     let provider =
         Provider { slowest_line_bps, fastest_line_bps, backbone_bps, narrowest_link_bps };
     let title = |number: u32| {
-        let plan = plan::derive(48 * GBIT, &provider, None);
-        let layout = Layout::new(ObjectId([0; 32]), 48 * GBIT, plan.block_log2).unwrap();
-        let title = Title { number, ..Title::new(layout, plan.stripes, Secret::new([1; 32])) };
+        let block_log2 = plan::block_log2(48 * GBIT, &provider);
+        let layout = Layout::new(ObjectId([0; 32]), 48 * GBIT, block_log2).unwrap();
+        let plan = plan::derive(&layout, &provider, None);
+        let title = Title { number, ..Title::new(layout, plan, Secret::new([1; 32])) };
         (number.to_string().parse().unwrap(), Arc::new(title))
     };
     let (start, end) = (FleetTime::default(), FleetTime(Duration::from_secs(60)));
@@ -182,10 +184,7 @@ impl Edge {
         let name = (console % 10).saturating_sub(7).to_string().parse().unwrap();
         let hello = Request::Hello { token: console.to_string(), name };
         self.say(moment, session, hello);
-        for nth in 0..3 {
-            self.say(moment, session, Request::Join(((console * 7 + nth * 13) % 40) as u16));
-        }
-        self.say(moment, session, Request::HasKeys(1));
+        self.say(moment, session, Request::Join(0));
         session
     }
 
@@ -196,9 +195,11 @@ impl Edge {
             missing_blocks: 100_000,
             channel_packets: 250 * age as u64,
             line_bps: 300_000_000,
+            channel_bps: 300_000_000,
+            layers: 14,
             ..Measurements::default()
         };
-        self.say(moment, session, Request::Measured(measurements));
+        self.say(moment, session, Request::Report(measurements));
         let home = self.consoles.invitation.take()?;
         (0..EDGES).find(|id| edge_address(*id) == home)
     }
@@ -227,21 +228,15 @@ impl Connections for Consoles {
 
     fn send_data(&mut self, _: SessionId, _: &ToConsole<'_>) {}
 
-    fn take_sent_bits(&mut self, _: SessionId) -> u64 {
+    fn sent_bits(&mut self, _: SessionId) -> u64 {
         0
     }
-
-    fn shape(&mut self, _: SessionId, _: bool) {}
 
     fn last_heard(&mut self, _: SessionId) -> Time {
         Time::default()
     }
 
     fn expect_silence(&mut self, _: SessionId, _: Time) {}
-
-    fn take_loss(&mut self, _: SessionId) -> u8 {
-        0
-    }
 
     fn address(&self, session: SessionId) -> Option<SocketAddr> {
         Some((self.addresses[session], 1).into())
@@ -266,11 +261,19 @@ impl Blocks for NoBlocks {
         true
     }
 
-    fn read_block(&mut self, _: &Layout, _: BlockIndex, _: u8) -> Read<ReadyBlock> {
+    fn can_send(&mut self, _: &Layout) -> bool {
+        true
+    }
+
+    fn read_row(&mut self, _: &Layout, _: Generation, _: RowId) -> Read<CodedRow> {
         Read::ready(None)
     }
 
-    fn read_symbols(&mut self, _: &Layout, _: BlockIndex, _: &[u8]) -> Read<Vec<u8>> {
+    fn read_hashes(&mut self, _: &Layout) -> Read<Arc<HashList>> {
+        Read::ready(None)
+    }
+
+    fn read_block(&mut self, _: &Layout, _: BlockIndex) -> Read<Arc<ProvenBlock>> {
         Read::ready(None)
     }
 }
@@ -282,5 +285,5 @@ impl ChannelOutput for NoOutput {
         Ok(())
     }
 
-    fn key_in_use(&mut self, _: ChannelKey) {}
+    fn key_in_use(&mut self, _: &Descriptor, _: &Epoch) {}
 }

@@ -18,7 +18,7 @@ use crate::error::Rejection;
 use crate::limits::{MAX_MARKS, MAX_REVOKED, MAX_TITLES};
 
 /// The next epoch, the one in use, and the one before it for late repair.
-const EPOCHS_KEPT: usize = 3;
+const EPOCHS_KEPT: usize = 4;
 
 /// The result of applying a prefix of the log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

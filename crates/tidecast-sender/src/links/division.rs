@@ -192,7 +192,7 @@ mod tests {
     fn homes_without_multicast_keep_their_share_and_never_most_of_a_link() {
         let few = on(1.1, 100, &[title(400, 11, 1)]);
         assert!(few.unicast_bps > LINE / 5, "{}", few.unicast_bps);
-        assert_eq!(on(1.5, 60_000, &[title(10, 11, 1)]).openings[0][0], 11);
+        assert_eq!(on(1.6, 60_000, &[title(10, 11, 1)]).openings[0][0], 11);
     }
 
     #[test]

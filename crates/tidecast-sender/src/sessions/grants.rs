@@ -83,10 +83,10 @@ impl Grants {
             return false;
         }
         if self.is_member() {
-            self.rotate(moment, Duration::MAX, tell);
+            self.rotate(moment, EPOCH_LEAD, tell);
         } else if shared.stats.members.take_one_of(shared.limits.members) {
             self.keyed = 0;
-            unexpired(moment).for_each(|epoch| self.open_epoch(epoch, tell));
+            current_and_coming(moment).for_each(|epoch| self.open_epoch(epoch, tell));
             // It joins only once it has these keys, so it need not confirm them.
             self.confirmed = self.keyed;
         } else {
@@ -103,7 +103,7 @@ impl Grants {
         let grant = &mut self.channels[place];
         grant.follow_sources(sources, Urgency::WithNextKey, tell);
         grant.set_layers(grant.layers.or(Some(0)), self.keyring.title(), shared);
-        unexpired(moment).for_each(|epoch| self.keyring.send_key(channel, epoch, tell));
+        current_and_coming(moment).for_each(|epoch| self.keyring.send_key(channel, epoch, tell));
         tell(ToConsole::Draft(Frame::Join(frame::Join {
             channel: grant.id,
             limits_sequence: self.limit.map_or(0, |(sequence, _)| sequence),
@@ -126,7 +126,9 @@ impl Grants {
     pub fn rotate(&mut self, moment: Moment<'_>, lead: Duration, tell: Tell<'_>) -> bool {
         let Some(now) = moment.fleet_now.filter(|_| self.is_member()) else { return false };
         let before = self.keyed;
-        for epoch in unexpired(moment).filter(|e| e.sequence > before && e.start - now <= lead) {
+        for epoch in
+            current_and_coming(moment).filter(|e| e.sequence > before && e.start - now <= lead)
+        {
             self.open_epoch(epoch, tell);
             self.held().for_each(|grant| self.keyring.send_key(grant.channel, epoch, tell));
         }
@@ -137,7 +139,7 @@ impl Grants {
         let sequence = sequence.min(self.keyed);
         if sequence > self.confirmed {
             self.confirmed = sequence;
-            let epoch = unexpired(moment).find(|epoch| epoch.sequence == sequence);
+            let epoch = current_and_coming(moment).find(|epoch| epoch.sequence == sequence);
             if let Some((epoch, now)) = epoch.zip(moment.fleet_now) {
                 let took = now - (epoch.start - EPOCH_LEAD);
                 shared.stats.key_handout_ms.set(took.as_millis() as u64);
@@ -250,7 +252,9 @@ impl Grant {
     }
 }
 
-/// The epoch in use and those after it, oldest first.
-fn unexpired(Moment { fleet_now, catalogue, .. }: Moment<'_>) -> impl Iterator<Item = &Epoch> {
-    catalogue.epochs.iter().filter(move |epoch| fleet_now.is_some_and(|now| now < epoch.end))
+/// The epoch in use and those that start within [`EPOCH_LEAD`], oldest first.
+fn current_and_coming(moment: Moment<'_>) -> impl Iterator<Item = &Epoch> {
+    let is_near = |epoch: &Epoch, now| now < epoch.end && epoch.start - now <= EPOCH_LEAD;
+    let epochs = moment.catalogue.epochs.iter();
+    epochs.filter(move |epoch| moment.fleet_now.is_some_and(|now| is_near(epoch, now)))
 }

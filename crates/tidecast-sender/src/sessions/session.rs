@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_wire::catalogue::{EPOCH_LENGTH, Stack};
+use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Stack};
 use tidecast_wire::frame::Frame;
 use tidecast_wire::ids::{BlockIndex, ChannelIndex};
 use tidecast_wire::message::{
@@ -331,7 +331,7 @@ impl Session {
             self.grants.note_silence(moment.now, shared);
         }
         if !self.progress.is_complete() {
-            self.rotate(Duration::MAX, context, tell);
+            self.rotate(EPOCH_LEAD, context, tell);
         }
         if self.invited.is_none()
             && self.progress.is_worth_moving(&layout)

@@ -1,52 +1,20 @@
-//! Several edges that hear each other's heartbeats, and one console's view of a title's channels.
+//! Several edges that hear each other's heartbeats.
 
-use std::collections::BTreeSet;
-use std::net::IpAddr;
-use std::time::Duration;
-
-use tidecast_sender::heartbeat::{self, Item};
-use tidecast_wire::ids::{ChannelIndex, EdgeId};
+use tidecast_wire::ids::EdgeId;
 
 use crate::test_shard::TestShard;
-use crate::{Edge, TICK, address, room_for};
-
-pub const CHANNELS: ChannelIndex = 16;
-/// An edge outside the fleet, whose heartbeats say that every channel has members.
-const AUDIENCE: EdgeId = EdgeId(99);
+use crate::{Edge, TICK, room_for};
 
 pub struct Fleet {
     pub shards: Vec<TestShard>,
-    /// Edges whose processes don't run.
-    pub stopped: BTreeSet<usize>,
-    /// Whether a heartbeat gets from one edge to another.
-    pub reaches: fn(usize, usize) -> bool,
-    /// Each channel's longest time without a packet from any edge.
-    pub longest_gaps: Vec<Duration>,
-    gaps: Vec<Duration>,
 }
 
 impl Fleet {
     /// `machines` edges, of which the first `members` are in the fleet, and have been for a second.
     pub fn new(machines: u16, members: u16) -> Self {
-        Self::with(machines, members, |_| {})
-    }
-
-    /// The same, where `prepare` has each edge before it starts.
-    pub fn with(machines: u16, members: u16, mut prepare: impl FnMut(&mut Edge)) -> Self {
-        let shard = |me| {
-            let mut edge = Edge::numbered(me, members, CHANNELS, room_for(8));
-            prepare(&mut edge);
-            TestShard::of(edge)
-        };
-        let mut fleet = Self {
-            shards: (0..machines).map(shard).collect(),
-            stopped: BTreeSet::new(),
-            reaches: |_, _| true,
-            longest_gaps: vec![Duration::ZERO; CHANNELS.into()],
-            gaps: vec![Duration::ZERO; CHANNELS.into()],
-        };
+        let shard = |me| TestShard::of(Edge::numbered(me, members, room_for(8)));
+        let mut fleet = Self { shards: (0..machines).map(shard).collect() };
         fleet.run(1000);
-        fleet.longest_gaps.fill(Duration::ZERO);
         fleet
     }
 
@@ -54,69 +22,19 @@ impl Fleet {
         &mut self.shards[index].edge
     }
 
-    pub fn set_members(&mut self, members: impl Iterator<Item = u16>) {
-        let edges: Vec<_> = members.map(|edge| (EdgeId(edge), address(edge))).collect();
-        for shard in &mut self.shards {
-            shard.edge.catalogue.edges = edges.iter().copied().collect();
-        }
-    }
-
     pub fn run(&mut self, millis: u64) {
         (0..millis / TICK.as_millis() as u64).for_each(|_| self.tick());
     }
 
-    /// The edges that have sent each channel in the last 50 ms.
-    pub fn senders(&self) -> Vec<Vec<usize>> {
-        let sends = |channel: usize, edge: &Edge| {
-            edge.output.last_sent[channel].is_some_and(|at| edge.now - at < TICK * 5)
-        };
-        let edges = || self.shards.iter().map(|shard| &shard.edge).enumerate();
-        let of = |channel| edges().filter(|(_, e)| sends(channel, e)).map(|(i, _)| i).collect();
-        (0..CHANNELS.into()).map(of).collect()
-    }
-
-    pub fn channels_of(&self, edge: usize) -> usize {
-        self.senders().iter().filter(|senders| senders.contains(&edge)).count()
-    }
-
-    pub fn longest_gap(&self) -> Duration {
-        self.longest_gaps.iter().copied().max().unwrap()
-    }
-
     fn tick(&mut self) {
-        let members = (0..CHANNELS).map(|channel| Item::Members { title: 0, channel, count: 1 });
-        let receivers = Item::Receivers { title: 0, count: 1, losses: Vec::new() };
-        let demand = heartbeat::encode(&members.chain([receivers]).collect::<Vec<_>>());
         for from in 0..self.shards.len() {
-            if self.stopped.contains(&from) {
-                self.edge(from).now += TICK;
-                continue;
-            }
-            let mut others = (0..self.shards.len()).filter(|other| *other != from).peekable();
-            if others.peek().is_none() || others.any(|other| (self.reaches)(other, from)) {
-                let edge = self.edge(from);
-                demand.iter().for_each(|beat| edge.channel_sender.hear(edge.now, AUDIENCE, beat));
-            }
             self.shards[from].tick();
             for beat in std::mem::take(&mut self.edge(from).heartbeats) {
-                for to in 0..self.shards.len() {
-                    if to != from && !self.stopped.contains(&to) && (self.reaches)(from, to) {
-                        let edge = self.edge(to);
-                        edge.channel_sender.hear(edge.now, EdgeId(from as u16), &beat);
-                    }
+                for to in (0..self.shards.len()).filter(|to| *to != from) {
+                    let edge = self.edge(to);
+                    edge.channel_sender.hear(edge.now, EdgeId(from as u16), &beat);
                 }
             }
         }
-        for (channel, gap) in self.gaps.iter_mut().enumerate() {
-            let sent =
-                |shard: &TestShard| shard.edge.output.last_sent[channel] == Some(shard.edge.now);
-            *gap = if self.shards.iter().any(sent) { Duration::ZERO } else { *gap + TICK };
-            self.longest_gaps[channel] = self.longest_gaps[channel].max(*gap);
-        }
     }
-}
-
-/// The edge whose address this is.
-pub fn edge_at(source: IpAddr) -> usize {
-    (0..).find(|edge| address(*edge).ip() == source).unwrap().into()
 }

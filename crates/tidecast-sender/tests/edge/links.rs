@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidecast_sender::SessionId;
 use tidecast_sender::links::LinkStatus;
-use tidecast_wire::message::{Fetch, Measurements, Request};
+use tidecast_wire::message::{Measurements, Request};
 use tidecast_wire::network_map::{Description, Link, NetworkMap};
 
 use crate::LINE_BPS;
@@ -49,7 +49,7 @@ fn fetch(fleet: &mut Fleet, console: SessionId) {
     let shard = &mut fleet.shards[console % 3];
     shard.transcript.told.clear();
     assert_eq!(shard.hello(console, &console.to_string()), Told::Offer);
-    shard.say(console, Request::Fetch(vec![Fetch { block: 0, symbols: Vec::new() }; 500]));
+    shard.say(console, Request::Fetch(vec![0; 500]));
 }
 
 fn status(fleet: &mut Fleet) -> Vec<LinkStatus> {
@@ -93,35 +93,49 @@ fn a_new_map_takes_effect_on_downloads_in_progress() {
 
 #[test]
 fn a_channel_is_closed_only_below_the_link_that_it_would_overfill() {
-    let mut fleet = fleet(LINE_BPS / 4);
+    let mut fleet = fleet(LINE_BPS / 20);
     for (console, answer) in [(WEST, Told::JoinRefused), (EAST, Told::Key(1))] {
         fleet.shards[0].hello(console, &console.to_string());
-        assert_eq!(fleet.shards[0].say(console, Request::Join(0)), [answer]);
+        assert_eq!(fleet.shards[0].say(console, Request::Join(0))[0], answer);
     }
 }
 
-/// Four consoles in each region report for 6 s, and those in the west lose half their packets.
 #[test]
-fn only_the_link_whose_consoles_all_lose_is_cut_and_it_ranks_worst() {
+fn members_are_told_within_a_second_when_their_link_closes_layers_and_opens_them_again() {
+    let mut fleet = fleet(LINE_BPS);
+    fleet.shards[0].enrol(WEST);
+    let open_layers = [LINE_BPS / 4, LINE_BPS].map(|west_bps| {
+        set_map(&mut fleet, west_bps);
+        fleet.shards[0].transcript.statuses[&WEST].open_layers.clone()
+    });
+    assert_eq!(open_layers, [[2], [3]]);
+}
+
+/// Four consoles in each region report for 6 s. Channels bring those in the west little.
+#[test]
+fn homes_that_get_most_by_unicast_or_are_slowed_are_counted_and_their_link_ranks_worst() {
     let mut fleet = fleet(100 * LINE_BPS);
     (0..8).for_each(|console| fetch(&mut fleet, console));
     for second in 1..=6 {
-        fleet.run(1000);
         for console in 0..8 {
             let measurements = Measurements {
                 elapsed_ms: 1000 * second,
                 missing_blocks: 1,
-                channel_packets: 100 * second,
-                loss_permille: if console < EAST { 500 } else { 0 },
+                channel_packets: if console < EAST { 10 } else { 100 } * second,
+                unicast_bytes: if console < 3 { 100_000 * second } else { 0 },
+                line_bps: LINE_BPS / 2,
+                channel_bps: if console < EAST { LINE_BPS / 20 } else { LINE_BPS / 2 },
+                layers: 3,
                 ..Measurements::default()
             };
-            fleet.shards[console % 3].say(console, Request::Measured(measurements));
+            fleet.shards[console % 3].say(console, Request::Report(measurements));
         }
+        fleet.run(1000);
     }
-    let links = status(&mut fleet);
-    let cut: Vec<_> = links.iter().map(|link| link.estimate_bps < link.rate_bps).collect();
-    assert_eq!((links[0].name.as_str(), &cut[..]), ("west", &[true, false, false][..]));
-    assert_eq!((links[0].consoles, links[0].receiving_multicast), (4, 4));
+    let counts = |link: LinkStatus| (link.receiving_multicast, link.missing_multicast, link.slowed);
+    assert_eq!(status(&mut fleet)[0].name.as_str(), "west");
+    let counts = ["west", "east"].map(|name| counts(status_of(&mut fleet, name)));
+    assert_eq!(counts, [(1, 3, 1), (4, 0, 0)]);
 }
 
 #[test]
@@ -130,8 +144,7 @@ fn downloads_are_counted_on_their_links_as_they_end() {
     for (console, missing_blocks) in [(WEST, 0), (WEST + 1, 0), (EAST, 1)] {
         fetch(&mut fleet, console);
         let shard = &mut fleet.shards[console % 3];
-        shard
-            .say(console, Request::Measured(Measurements { missing_blocks, ..Default::default() }));
+        shard.say(console, Request::Report(Measurements { missing_blocks, ..Default::default() }));
         shard.session_tables[console % 2].disconnect(console);
     }
     let ended = ["west", "east", "backbone"].map(|name| status_of(&mut fleet, name));

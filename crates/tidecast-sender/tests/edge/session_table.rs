@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use tidecast_sender::{CONNECTIONS_PER_IDENTITY, Limits};
-use tidecast_wire::message::{Fetch, Report, Request};
-use tidecast_wire::numbering::Numbering;
+use tidecast_wire::message::{MAX_FETCHES, PROMPT_REPORTS, Request};
 use tidecast_wire::refusal::Refusal;
 
-use crate::room_for;
 use crate::test_shard::{TestShard, Told};
+use crate::{LINE_BPS, Store, room_for};
 
 #[test]
 fn a_complaint_that_overtakes_its_hello_is_answered() {
@@ -23,7 +22,7 @@ fn a_complaint_that_overtakes_its_hello_is_answered() {
 fn of_several_reasons_to_refuse_the_weightiest_is_given() {
     let mut shard = TestShard::new(room_for(0));
     assert_eq!(shard.hello(0, "a"), Told::Refused(Refusal::Overloaded));
-    shard.edge.store.0.clear();
+    shard.edge.store.blocks.clear();
     assert_eq!(shard.hello(0, "a"), Told::Refused(Refusal::Filling));
     shard.title().release_at = Some(1);
     assert_eq!(shard.hello(0, "a"), Told::Refused(Refusal::NotReleased));
@@ -46,31 +45,127 @@ fn joins_are_refused_before_consoles_are() {
     assert_eq!(shard.hello(2, "2"), Told::Refused(Refusal::Overloaded));
     shard.session_tables[0].disconnect(0);
     shard.run_until(100);
-    assert_eq!(shard.say(1, Request::Join(0)), [Told::Key(1)]);
+    assert_eq!(shard.say(1, Request::Join(0)), [Told::Key(1), Told::Key(2)]);
 }
 
 #[test]
-fn the_next_key_goes_once_to_each_member_spread_over_seconds() {
+fn a_new_key_comes_with_the_first_report_after_its_commit_and_only_once() {
+    let mut shard = TestShard::new(room_for(1));
+    shard.enrol(0);
+    shard.run_until(4990);
+    assert_eq!(shard.report(0, 3), []);
+    assert_eq!(shard.run_until(5000), []);
+    assert_eq!([shard.report(0, 3), shard.report(0, 3)], [vec![Told::Key(3)], vec![]]);
+    assert_eq!(shard.run_until(20_000), []);
+}
+
+#[test]
+fn members_that_do_not_report_get_the_key_once_spread_over_seconds_and_6_s_early() {
     let mut shard = TestShard::new(room_for(20));
     (0..20).for_each(|session_id| shard.enrol(session_id));
-    assert_eq!(shard.run_until(1400), []);
-    let mut told = shard.run_until(3000);
+    assert_eq!(shard.run_until(11_400), []);
+    let mut told = shard.run_until(12_700);
     assert!((5..15).contains(&told.len()), "{told:?}");
-    told.extend(shard.run_until(5000));
+    told.extend(shard.run_until(14_000));
     told.sort_by_key(|(session_id, _)| *session_id);
-    assert_eq!(told, (0..20).map(|session_id| (session_id, Told::Key(2))).collect::<Vec<_>>());
+    assert_eq!(told, (0..20).map(|session_id| (session_id, Told::Key(3))).collect::<Vec<_>>());
 }
 
 #[test]
-fn only_the_member_that_does_not_confirm_is_taken_off_before_the_switch() {
+fn only_the_member_that_does_not_confirm_is_counted_as_late() {
     let mut shard = TestShard::new(room_for(2));
     (0..2).for_each(|session_id| shard.enrol(session_id));
     // Confirming a key before it has come counts for nothing.
-    shard.say(1, Request::HasKeys(2));
-    shard.run_until(8000);
-    shard.say(0, Request::HasKeys(2));
-    assert_eq!(shard.run_until(9900), [(1, Told::Leave)]);
-    assert_eq!(shard.run_until(18_000), [(0, Told::Key(3))]);
+    shard.say(1, Request::HasKeys(3));
+    shard.run_until(19_900);
+    shard.say(0, Request::HasKeys(3));
+    assert_eq!(shard.edge.stats.late_keys.get(), 0);
+    shard.run_until(29_000);
+    assert_eq!(shard.edge.stats.late_keys.get(), 1);
+}
+
+#[test]
+fn only_the_layers_that_a_member_may_use_are_sent() {
+    let mut shard = TestShard::new(room_for(1));
+    shard.enrol(0);
+    let layers_sent = [1, 3, 2].map(|layers| {
+        shard.report(0, layers);
+        shard.run_until(shard.edge.now.0.as_millis() as u64 + 4000);
+        shard.edge.output.groups.clear();
+        shard.run_until(shard.edge.now.0.as_millis() as u64 + 1000);
+        shard.edge.output.groups.len()
+    });
+    assert_eq!(layers_sent, [1, 3, 2]);
+}
+
+#[test]
+fn the_hash_list_and_then_each_block_come_whole_however_much_is_in_memory() {
+    for cached_bytes in [0, 9000, usize::MAX] {
+        let mut shard = TestShard::new(room_for(1));
+        shard.edge.store.cached_bytes = cached_bytes;
+        shard.hello(0, "a");
+        shard.say(0, Request::Fetch(vec![63, 5]));
+        shard.say(0, Request::Hashes { from: 1 });
+        shard.run_until(1000);
+        let Store { blocks, hashes, .. } = &shard.edge.store;
+        let expected = [hashes.nodes()[1..].as_flattened(), blocks[63].bytes(), blocks[5].bytes()];
+        assert!(shard.transcript.data == expected.concat(), "with {cached_bytes} bytes cached");
+    }
+}
+
+#[test]
+fn a_console_that_asks_for_too_much_is_told_so_and_only_one_that_asks_for_nonsense_is_refused() {
+    let mut shard = TestShard::new(room_for(1));
+    shard.run_until(20_000);
+    shard.hello(0, "eager");
+    assert_eq!(shard.say(0, Request::Fetch(vec![0; MAX_FETCHES + 2])), [Told::Unavailable; 2]);
+    // A stalled connection delivers its whole backlog at once.
+    assert!((0..20_000).all(|_| shard.say(0, Request::Allow(1)).is_empty()));
+    assert_eq!(shard.say(0, Request::Fetch(vec![64])), [Told::Refused(Refusal::Misbehaved)]);
+}
+
+#[test]
+fn a_small_fetch_goes_ahead_of_a_crowd_that_fills_the_link() {
+    let mut shard = TestShard::new(room_for(41));
+    for session_id in 0..40 {
+        shard.hello(session_id, &session_id.to_string());
+        shard.say(session_id, Request::Fetch(vec![0; 100]));
+    }
+    shard.run_until(2000);
+    shard.hello(40, "modest");
+    shard.say(40, Request::Fetch(vec![0]));
+    // Its block takes seven turns, and a round of the crowd takes nearly half a second.
+    let turns = shard.run_until(2250).into_iter().filter(|told| *told == (40, Told::Block));
+    assert_eq!(turns.count(), 7);
+}
+
+/// The unicast that two consoles get in the third second, in lines, beside half a line of channels.
+fn unicast_beside_channels(prepare: impl Fn(&TestShard)) -> f64 {
+    let mut shard = TestShard::new(room_for(3));
+    shard.enrol(0);
+    for session_id in 1..3 {
+        shard.hello(session_id, "unreached");
+        shard.say(session_id, Request::Fetch(vec![0; 100]));
+    }
+    let sent = [2000, 3000].map(|until| {
+        for millis in (until - 1000..=until).step_by(100) {
+            prepare(&shard);
+            shard.run_until(millis);
+        }
+        shard.edge.stats.unicast_bytes.get()
+    });
+    assert_eq!(shard.edge.output.groups.len(), 3);
+    8.0 * (sent[1] - sent[0]) as f64 / LINE_BPS as f64
+}
+
+#[test]
+fn unicast_takes_what_channels_leave_of_the_link_and_of_the_port() {
+    let of_link = unicast_beside_channels(|_| {});
+    assert!((0.4..0.47).contains(&of_link), "{of_link}");
+    let of_port = unicast_beside_channels(|shard| shard.edge.shared.set_port_rate(1_800_000));
+    assert!((0.27..0.33).contains(&of_port), "{of_port}");
+    let queueing = unicast_beside_channels(|shard| shard.edge.shared.note_port_queue());
+    assert!((0.2..0.26).contains(&queueing), "{queueing}");
 }
 
 #[test]
@@ -89,13 +184,13 @@ fn a_hung_disk_delays_no_key_or_refusal_and_is_asked_for_little() {
     shard.enrol(0);
     shard.edge.store.hang();
     shard.say(0, Request::Allow(u64::MAX));
-    shard.say(0, Request::Fetch(vec![Fetch { block: 9, symbols: Vec::new() }; 100]));
-    assert_eq!(shard.run_until(6000), [(0, Told::Key(2))]);
+    shard.say(0, Request::Fetch(vec![9; 100]));
+    assert_eq!(shard.run_until(16_000), [(0, Told::Key(3))]);
     let answer = shard.say(0, Request::Stalled(Duration::from_secs(6)));
     assert_eq!(answer, [Told::Refused(Refusal::Busy)]);
     let reads = shard.edge.store.recover().into_iter().filter(|block| *block == 9).count();
     assert!((1..=5).contains(&reads), "{reads}");
-    assert!(shard.run_until(6300).contains(&(0, Told::Symbols)));
+    assert!(shard.run_until(16_300).contains(&(0, Told::Block)));
 }
 
 #[test]
@@ -113,7 +208,7 @@ fn session_tables_share_a_tight_unicast_budget_evenly() {
     let mut shard = TestShard::new(room_for(2));
     for session_id in 0..2 {
         shard.hello(session_id, "any");
-        shard.say(session_id, Request::Fetch(vec![Fetch { block: 0, symbols: Vec::new() }; 100]));
+        shard.say(session_id, Request::Fetch(vec![0; 100]));
     }
     let told = shard.run_until(3000);
     let second = told.iter().filter(|(session_id, _)| *session_id == 1).count();
@@ -147,36 +242,11 @@ fn an_identity_with_all_its_connections_loses_its_oldest_at_either_session_table
     assert_eq!(shard.hello(21, "late"), Told::Offer);
 }
 
-/// Whether the edge sends parity after three connections with these identities report heavy loss.
-fn sways_parity(identities: [&str; 3]) -> bool {
-    let mut shard = TestShard::new(room_for(3));
-    for (session_id, identity) in identities.into_iter().enumerate() {
-        shard.hello(session_id, identity);
-        shard.say(session_id, Request::Join(0));
-        shard.say(session_id, Request::HasKeys(1));
-    }
-    shard.run_until(1000);
-    let slot = Numbering::slot(*shard.edge.output.numbers.last().unwrap()) - 1;
-    let parity = Numbering::in_slot(slot, 20);
-    for session_id in 0..3 {
-        let shortfalls = vec![(0, parity)];
-        shard.say(session_id, Request::Report(Report { shortfalls, ..Report::default() }));
-    }
-    shard.run_until(2000);
-    shard.edge.output.numbers.contains(&parity)
-}
-
-#[test]
-fn an_identity_has_one_say_however_many_connections_it_has() {
-    assert!(sways_parity(["a", "b", "c"]));
-    assert!(!sways_parity(["a", "b", "a"]));
-}
-
 #[test]
 fn a_console_that_has_had_the_object_is_slowed_and_after_a_second_copy_gets_a_trickle() {
     let mut shard = TestShard::new(room_for(1));
     shard.hello(0, "endless");
-    shard.say(0, Request::Fetch(vec![Fetch { block: 0, symbols: Vec::new() }; 500]));
+    shard.say(0, Request::Fetch(vec![0; 500]));
     let at_first = shard.run_until(5000).len();
     shard.run_until(15_000);
     let slowed = shard.run_until(20_000).len();
@@ -205,7 +275,7 @@ fn a_lost_title_is_served_until_a_console_stalls_and_is_never_said_to_be_filling
     shard.enrol(0);
     let answer = shard.say(0, Request::Stalled(Duration::from_secs(6)));
     assert_eq!(answer, [Told::Refused(Refusal::Lost)]);
-    shard.edge.store.0.clear();
+    shard.edge.store.blocks.clear();
     assert_eq!(shard.hello(0, "a"), Told::Refused(Refusal::Lost));
     assert_eq!(shard.edge.stats.snapshot().refusals_by_reason["Lost"], 2);
 }
@@ -214,15 +284,15 @@ fn a_lost_title_is_served_until_a_console_stalls_and_is_never_said_to_be_filling
 fn blocks_that_an_edge_could_not_read_do_not_count_as_had() {
     let mut shard = TestShard::new(room_for(1));
     shard.hello(0, "unlucky");
-    let fetches = Request::Fetch(vec![Fetch { block: 0, symbols: Vec::new() }; 500]);
-    let blocks = shard.edge.store.0.split_off(0);
+    let fetches = Request::Fetch(vec![0; 500]);
+    let blocks = shard.edge.store.blocks.split_off(0);
     for round in 1..=4 {
         shard.say(0, fetches.clone());
         shard.run_until(round * 5000);
     }
-    shard.edge.store.0 = blocks;
+    shard.edge.store.blocks = blocks;
     shard.say(0, fetches);
-    let sent = shard.run_until(22_000).into_iter().filter(|(_, told)| *told == Told::Symbols);
+    let sent = shard.run_until(22_000).into_iter().filter(|(_, told)| *told == Told::Block);
     assert!(sent.count() > 50);
 }
 
@@ -231,6 +301,7 @@ fn a_few_silent_consoles_are_called_and_many_are_told_to_hold_off() {
     let told = |silent: usize| {
         let mut shard = TestShard::new(room_for(400));
         (0..400).for_each(|id| assert_eq!(shard.hello(id, &id.to_string()), Told::Offer));
+        (0..400).for_each(|id| drop(shard.say(id, Request::ReportInterval(PROMPT_REPORTS))));
         shard.run_until(1500);
         shard.consoles -= silent;
         let told = shard.run_until(8000);

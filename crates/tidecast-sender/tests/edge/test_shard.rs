@@ -9,7 +9,9 @@ use tidecast_sender::{Connections, Limits, SessionId, SessionTable};
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::frame::Frame;
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
-use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge};
+use tidecast_wire::message::{
+    ChannelStatus, Measurements, Message, Notice, Request, ToConsole, ToEdge,
+};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 use tidecast_wire::token::Claims;
@@ -27,8 +29,9 @@ pub enum Told {
     Refused(Refusal),
     JoinRefused,
     Key(u64),
-    Leave,
-    Symbols,
+    Block,
+    Hashes,
+    Unavailable,
     TokenExpiring,
 }
 
@@ -43,6 +46,10 @@ pub struct Transcript {
     /// The channel that was last announced.
     pub channel: Option<ChannelId>,
     announced: Option<IpAddr>,
+    /// Each console's latest channel status after its offer.
+    pub statuses: BTreeMap<SessionId, ChannelStatus>,
+    /// What was sent of blocks and of the hash list, end to end.
+    pub data: Vec<u8>,
 }
 
 impl Transcript {
@@ -59,7 +66,10 @@ impl Connections for Transcript {
             Message::Own(Notice::JoinRefused { .. }) => Told::JoinRefused,
             Message::Own(Notice::TokenExpiring(_)) => Told::TokenExpiring,
             Message::Draft(Frame::Key(key)) => Told::Key(key.sequence),
-            Message::Draft(Frame::Leave(_)) => Told::Leave,
+            Message::Own(Notice::Unavailable(_)) => Told::Unavailable,
+            Message::Own(Notice::ChannelStatus(status)) => {
+                return drop(self.statuses.insert(session_id, status.clone()));
+            }
             Message::Draft(Frame::Announce(announce)) => {
                 self.channel = Some(announce.channel);
                 return self.announced = Some(announce.source);
@@ -79,11 +89,9 @@ impl Connections for Transcript {
         true
     }
 
-    fn take_sent_bits(&mut self, _: SessionId) -> u64 {
+    fn sent_bits(&mut self, _: SessionId) -> u64 {
         0
     }
-
-    fn shape(&mut self, _: SessionId, _: bool) {}
 
     fn last_heard(&mut self, _: SessionId) -> Time {
         Time::default()
@@ -91,12 +99,14 @@ impl Connections for Transcript {
 
     fn expect_silence(&mut self, _: SessionId, _: Time) {}
 
-    fn take_loss(&mut self, _: SessionId) -> u8 {
-        0
-    }
-
-    fn send_data(&mut self, session_id: SessionId, _: &ToConsole<'_>) {
-        self.told.push((session_id, Told::Symbols));
+    fn send_data(&mut self, session_id: SessionId, message: &ToConsole<'_>) {
+        let (told, bytes) = match message {
+            Message::Block { bytes, .. } => (Told::Block, bytes),
+            Message::Hashes { bytes, .. } => (Told::Hashes, bytes),
+            _ => return self.tell(session_id, message),
+        };
+        self.data.extend(*bytes);
+        self.told.push((session_id, told));
     }
 
     fn address(&self, session_id: SessionId) -> Option<SocketAddr> {
@@ -166,11 +176,16 @@ impl TestShard {
             [0]
     }
 
-    /// Admits a console, puts it on the channel and has it confirm the first key.
+    /// Admits a console, puts it on the channel.
     pub fn enrol(&mut self, session_id: SessionId) {
         assert_eq!(self.hello(session_id, &session_id.to_string()), Told::Offer);
-        assert_eq!(self.say(session_id, Request::Join(0)), [Told::Key(1)]);
-        self.say(session_id, Request::HasKeys(1));
+        assert_eq!(self.say(session_id, Request::Join(0)), [Told::Key(1), Told::Key(2)]);
+    }
+
+    /// Has a console in mid-download say that it would use so many layers.
+    pub fn report(&mut self, session_id: SessionId, layers: u8) -> Vec<Told> {
+        let measurements = Measurements { missing_blocks: 1, layers, ..Measurements::default() };
+        self.say(session_id, Request::Report(measurements))
     }
 
     pub fn tick(&mut self) {

@@ -1,6 +1,6 @@
 //! What a token allows, and for how long.
 
-use tidecast_wire::message::{Fetch, Request};
+use tidecast_wire::message::Request;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::token::{Claims, PublicKey, TokenKeys};
 
@@ -28,19 +28,19 @@ fn renew(shard: &mut TestShard, claims: Claims) -> Vec<Told> {
 #[track_caller]
 fn assert_gets_nothing_more(shard: &mut TestShard) {
     assert_eq!(shard.say(0, Request::Join(0)), []);
-    assert_eq!(shard.say(0, Request::Fetch(vec![Fetch { block: 0, symbols: Vec::new() }])), []);
-    assert_eq!(shard.run_until(35_000), []);
+    assert_eq!(shard.say(0, Request::Fetch(vec![0])), []);
+    assert_eq!(shard.run_until(45_000), []);
 }
 
 #[test]
 fn a_member_is_warned_once_and_gets_no_key_from_the_second_of_expiry() {
     let mut shard = member();
     shard.transcript.wall_clock = 39;
-    assert_eq!(shard.run_until(5000), [(0, Told::Key(2))]);
+    assert_eq!(shard.run_until(15_000), [(0, Told::Key(3))]);
     shard.transcript.wall_clock = 40;
-    assert_eq!(shard.run_until(6000), [(0, Told::TokenExpiring)]);
+    assert_eq!(shard.run_until(16_000), [(0, Told::TokenExpiring)]);
     shard.transcript.wall_clock = 99;
-    assert_eq!(shard.run_until(9000), []);
+    assert_eq!(shard.run_until(19_000), []);
     shard.transcript.wall_clock = 100;
     assert_eq!(shard.say(0, Request::Join(0)), [Told::Refused(Refusal::TokenExpired)]);
     assert_gets_nothing_more(&mut shard);
@@ -58,9 +58,9 @@ fn a_renewed_token_keeps_the_keys_coming_until_its_own_end() {
     let mut shard = member();
     assert_eq!(renew(&mut shard, Claims { expires: 300, ..claims() }), []);
     shard.transcript.wall_clock = 200;
-    assert_eq!(shard.run_until(15_000), [(0, Told::Key(2)), (0, Told::Key(3))]);
+    assert_eq!(shard.run_until(25_000), [(0, Told::Key(3)), (0, Told::Key(4))]);
     shard.transcript.wall_clock = 300;
-    assert_eq!(shard.run_until(16_000), [(0, Told::Refused(Refusal::TokenExpired))]);
+    assert_eq!(shard.run_until(26_000), [(0, Told::Refused(Refusal::TokenExpired))]);
 }
 
 #[test]
@@ -107,8 +107,8 @@ fn a_member_is_refused_once_its_tokens_key_is_removed() {
     renew(&mut shard, Claims { key: key.fingerprint(), ..claims() });
     shard.edge.catalogue.token_keys =
         Some(TokenKeys::from([(key.fingerprint(), key.into())]).into());
-    assert_eq!(shard.run_until(5000), [(0, Told::Key(2))]);
+    assert_eq!(shard.run_until(15_000), [(0, Told::Key(3))]);
     shard.edge.catalogue.token_keys = Some(Default::default());
-    assert_eq!(shard.run_until(6000), [(0, Told::Refused(Refusal::BadToken))]);
+    assert_eq!(shard.run_until(16_000), [(0, Told::Refused(Refusal::BadToken))]);
     assert_gets_nothing_more(&mut shard);
 }
