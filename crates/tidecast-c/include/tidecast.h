@@ -4,8 +4,8 @@
 // Pointers   None may be NULL unless its comment says so. Text is UTF-8, and ends in a zero byte.
 // Ownership  Arguments are copied, apart from callbacks and their contexts. What a callback is given
 //            lasts until it returns. Free each handle once, in any order, when no call is using it.
-// Threads    Any thread may make any call, at the same time as others. Callbacks run on the thread
-//            that runs the download. They may call the library, and must not throw or longjmp.
+// Threads    Any thread may make any call, at the same time as others. Callbacks but `read` run on the
+//            thread that runs the download. They may call the library, and must not throw or longjmp.
 // Structs    Fill a struct with zeros, and set its `size` to its sizeof. Later versions add fields,
 //            statuses and kinds of event, so expect values that this header does not have.
 
@@ -84,11 +84,11 @@ enum tidecast_event_kind
   : int32_t
 #endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
  {
-    // The title became known, or another block was proven: see `proven_bytes` and `total_bytes`.
+    // The title became known, or more of it arrived or was proven: see the counts of bytes.
     TIDECAST_EVENT_KIND_PROGRESS = 0,
     // An edge turned the console away for `reason`, and may have asked it to wait `milliseconds`.
     TIDECAST_EVENT_KIND_REFUSED = 1,
-    // No block has come for a few seconds. This holds until the next progress or refusal.
+    // Nothing has come for a few seconds. This holds until the next progress or refusal.
     TIDECAST_EVENT_KIND_WAITING = 2,
     // The token expires in `milliseconds`, so call `tidecast_download_renew_token`.
     TIDECAST_EVENT_KIND_TOKEN_EXPIRING = 3,
@@ -118,7 +118,7 @@ typedef struct tidecast_file tidecast_file;
 typedef struct tidecast_progress {
     // `sizeof(tidecast_progress)`.
     size_t size;
-    // Bytes proven, those from before a resume included. Some may not be stored yet.
+    // Bytes proven, those from before a resume included. Most are proven near the end.
     uint64_t proven_bytes;
     // The title's length, or 0 until an edge has told it.
     uint64_t total_bytes;
@@ -130,6 +130,10 @@ typedef struct tidecast_progress {
     uint32_t waiting_for_turn;
     // 1 if the storage, and not the network, is holding it up.
     uint32_t waiting_for_storage;
+    // Bytes proven, or received and waiting to be decoded. Show this in a progress bar.
+    uint64_t received_bytes;
+    // 1 if it is decoding what it has received.
+    uint64_t decoding;
 } tidecast_progress;
 
 // The bytes from `start` up to, and not including, `end`. This struct never grows.
@@ -156,6 +160,8 @@ typedef struct tidecast_event {
     uint64_t proven_bytes;
     // The title's length.
     uint64_t total_bytes;
+    // Bytes proven, or received and waiting to be decoded.
+    uint64_t received_bytes;
 } tidecast_event;
 
 // What to download, and as whom.
@@ -174,6 +180,9 @@ typedef struct tidecast_options {
     void *context;
     // If this is not 0, the download joins no multicast group.
     uint64_t unicast_only;
+    // The path of an earlier version, whose unchanged parts are then not fetched. It may be NULL.
+    // The file that `tidecast_download_to_file` replaces is always tried.
+    const char *old_version;
 } tidecast_options;
 
 // What a name stands for.
@@ -207,6 +216,13 @@ typedef struct tidecast_storage {
     int (*confirm)(void *context, int *again);
     // Called at the end of a download that succeeds. It may be NULL.
     int (*finish)(void *context);
+    // Reads back one whole block that you hold, so that a resumed download need not receive its
+    // worth again. Another thread calls it, at the same time as `write`. A failure costs only that
+    // block. It may be NULL.
+    int (*read)(void *context, uint64_t offset, uint8_t *bytes, size_t length);
+    // A file for the library to keep what it has received but not yet decoded, which can be as much
+    // as the title. Give the same path to resume. With NULL, it uses $TMPDIR or /var/tmp.
+    const char *scratch_path;
 } tidecast_storage;
 
 #ifdef __cplusplus

@@ -2,9 +2,11 @@
 //!
 //! Each function trusts a pointer that is not null to lead to what the header says, and no more.
 
-use std::ffi::{CStr, c_char};
+use std::ffi::{CStr, OsStr, c_char};
 use std::fmt::Display;
 use std::mem::MaybeUninit;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 use std::{ptr, slice};
 
 use crate::status::{Failure, Result, Status};
@@ -39,6 +41,13 @@ pub(crate) unsafe fn text<'a>(start: *const c_char, name: &str) -> Result<&'a st
     // SAFETY: as above.
     let bytes = unsafe { string(start, name) }?;
     bytes.to_str().map_err(|why| invalid(name, format!("is not UTF-8: {why}")))
+}
+
+/// A path need not be UTF-8.
+pub(crate) unsafe fn optional_path(start: *const c_char) -> Option<PathBuf> {
+    // SAFETY: as above.
+    let bytes = unsafe { string(start, "path") }.ok()?.to_bytes();
+    Some(OsStr::from_bytes(bytes).into())
 }
 
 /// An empty array may be null.

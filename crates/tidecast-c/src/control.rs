@@ -15,7 +15,7 @@ use crate::status::{Result, Status, guard};
 pub struct Progress {
     /// `sizeof(tidecast_progress)`.
     pub size: usize,
-    /// Bytes proven, those from before a resume included. Some may not be stored yet.
+    /// Bytes proven, those from before a resume included. Most are proven near the end.
     pub proven_bytes: u64,
     /// The title's length, or 0 until an edge has told it.
     pub total_bytes: u64,
@@ -27,6 +27,10 @@ pub struct Progress {
     pub waiting_for_turn: u32,
     /// 1 if the storage, and not the network, is holding it up.
     pub waiting_for_storage: u32,
+    /// Bytes proven, or received and waiting to be decoded. Show this in a progress bar.
+    pub received_bytes: u64,
+    /// 1 if it is decoding what it has received.
+    pub decoding: u64,
 }
 
 // SAFETY: integers that fill whole words.
@@ -60,6 +64,8 @@ pub unsafe extern "C" fn tidecast_download_progress(
             unicast_bytes: now.unicast_bytes,
             waiting_for_turn: control.is_waiting_for_turn().into(),
             waiting_for_storage: control.is_waiting_for_sink().into(),
+            received_bytes: now.received_bytes,
+            decoding: control.is_decoding().into(),
         };
         // SAFETY: the header's rules.
         unsafe { write_struct(progress, now, "progress") }

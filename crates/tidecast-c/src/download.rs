@@ -7,13 +7,13 @@ use std::sync::{Mutex, PoisonError};
 use tidecast_console::{self as console, Control, Layout, Name, ObjectId, Sink};
 
 use crate::arguments::{
-    Growable, create, invalid, read_struct, required, size, text, write_struct,
+    Growable, create, invalid, optional_path, read_struct, required, size, text, write_struct,
 };
 use crate::client::Client;
 use crate::event::{Event, Listener};
 use crate::file::File;
 use crate::status::{Result, Status, free, guard};
-use crate::storage::Storage;
+use crate::storage::{OwnStorage, Storage};
 
 /// One attempt to download a title. It runs once, and a new one resumes from what is stored.
 pub struct Download {
@@ -39,6 +39,9 @@ pub struct Options {
     pub context: *mut c_void,
     /// If this is not 0, the download joins no multicast group.
     pub unicast_only: u64,
+    /// The path of an earlier version, whose unchanged parts are then not fetched. It may be NULL.
+    /// The file that `tidecast_download_to_file` replaces is always tried.
+    pub old_version: *const c_char,
 }
 
 /// What a name stands for.
@@ -87,6 +90,11 @@ pub unsafe extern "C" fn tidecast_download_new(
         if let Some(hash) = options.expected_hash.cast::<[u8; 32]>().as_ref() {
             download = download.expect_hash(ObjectId(*hash));
         }
+        if let Some(path) = optional_path(options.old_version) {
+            let unusable =
+                |why| Status::Storage.because(format!("can't reuse {}: {why}", path.display()));
+            download = download.reusing(console::open_old_version(&path).map_err(unusable)?);
+        }
         let (control, listener) = (download.control(), Listener(options.on_event, options.context));
         Ok(Download { control, waiting: Mutex::new(Some(download)), listener })
     };
@@ -114,7 +122,7 @@ pub unsafe extern "C" fn tidecast_download_to_storage(
 ) -> Status {
     // SAFETY: the header's rules.
     guard(|| unsafe {
-        run(download, Some(&mut read_struct(storage, "storage")?.checked()?), title)
+        run(download, Some(&mut OwnStorage::new(read_struct(storage, "storage")?)?), title)
     })
 }
 

@@ -24,16 +24,18 @@ pub struct Event {
     pub proven_bytes: u64,
     /// The title's length.
     pub total_bytes: u64,
+    /// Bytes proven, or received and waiting to be decoded.
+    pub received_bytes: u64,
 }
 
 /// The kinds of event. The numbers never change.
 #[repr(i32)]
 pub enum EventKind {
-    /// The title became known, or another block was proven: see `proven_bytes` and `total_bytes`.
+    /// The title became known, or more of it arrived or was proven: see the counts of bytes.
     Progress = 0,
     /// An edge turned the console away for `reason`, and may have asked it to wait `milliseconds`.
     Refused = 1,
-    /// No block has come for a few seconds. This holds until the next progress or refusal.
+    /// Nothing has come for a few seconds. This holds until the next progress or refusal.
     Waiting = 2,
     /// The token expires in `milliseconds`, so call `tidecast_download_renew_token`.
     TokenExpiring = 3,
@@ -60,6 +62,7 @@ impl Listener {
             milliseconds: 0,
             proven_bytes: 0,
             total_bytes: 0,
+            received_bytes: 0,
         };
         let milliseconds = |time: Duration| time.as_millis().try_into().unwrap_or(u64::MAX);
         let message: CString;
@@ -67,6 +70,7 @@ impl Listener {
             console::Event::Progress(progress) => {
                 event.proven_bytes = progress.proven_bytes;
                 event.total_bytes = progress.total_bytes;
+                event.received_bytes = progress.received_bytes;
                 (EventKind::Progress, CString::default())
             }
             console::Event::Refused { reason, retry_after } => {

@@ -1,14 +1,13 @@
 //! The library's own storage: a file that resumes, and can be read during the download.
 
-use std::ffi::{OsStr, c_char, c_void};
+use std::ffi::{c_char, c_void};
 use std::io;
 use std::mem::MaybeUninit;
-use std::os::unix::ffi::OsStrExt;
 use std::sync::{Mutex, MutexGuard, TryLockError};
 
 use tidecast_console::{FileSink, ProvenReader};
 
-use crate::arguments::{self, create, required, string};
+use crate::arguments::{self, create, optional_path, required};
 use crate::status::{Failure, Result, Status, free, guard};
 
 /// A path to download to, and what is proven of it so far.
@@ -26,7 +25,7 @@ pub unsafe extern "C" fn tidecast_file_open(
 ) -> Status {
     let open = || {
         // SAFETY: the header's rules.
-        let path = OsStr::from_bytes(unsafe { string(path, "path") }?.to_bytes());
+        let path = required(unsafe { optional_path(path) }, "path")?;
         let sink = FileSink::new(path).map_err(failure)?;
         Ok(File { reader: sink.reader(), sink: Mutex::new(sink) })
     };

@@ -1,12 +1,16 @@
 //! The application's own storage, as a [`Sink`].
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{c_char, c_int, c_void};
 use std::io;
 use std::mem::offset_of;
+use std::path::PathBuf;
+use std::sync::Arc;
 
-use tidecast_console::{BlockSet, Layout, ProvenBlock, Sink, SinkError};
+use tidecast_console::{
+    BlockReader, BlockSet, Layout, ProvenBlock, Scratch, ScratchFile, Sink, SinkError,
+};
 
-use crate::arguments::{Growable, required};
+use crate::arguments::{Growable, optional_path, required};
 use crate::download::Title;
 use crate::status::Failure;
 
@@ -42,6 +46,20 @@ pub struct Storage {
         Option<unsafe extern "C-unwind" fn(context: *mut c_void, again: *mut c_int) -> c_int>,
     /// Called at the end of a download that succeeds. It may be NULL.
     pub finish: Option<unsafe extern "C-unwind" fn(context: *mut c_void) -> c_int>,
+    /// Reads back one whole block that you hold, so that a resumed download need not receive its
+    /// worth again. Another thread calls it, at the same time as `write`. A failure costs only that
+    /// block. It may be NULL.
+    pub read: Option<
+        unsafe extern "C-unwind" fn(
+            context: *mut c_void,
+            offset: u64,
+            bytes: *mut u8,
+            length: usize,
+        ) -> c_int,
+    >,
+    /// A file for the library to keep what it has received but not yet decoded, which can be as much
+    /// as the title. Give the same path to resume. With NULL, it uses $TMPDIR or /var/tmp.
+    pub scratch_path: *const c_char,
 }
 
 // SAFETY: a size and nullable pointers.
@@ -49,20 +67,43 @@ unsafe impl Growable for Storage {
     const FIRST_SIZE: usize = offset_of!(Self, finish) + size_of::<usize>();
 }
 
-impl Storage {
-    pub(crate) fn checked(self) -> Result<Self, Failure> {
-        required(self.open, "open")?;
-        required(self.write, "write")?;
-        Ok(self)
+/// A [`Storage`] whose fields have been checked.
+pub(crate) struct OwnStorage {
+    calls: Storage,
+    scratch_path: Option<PathBuf>,
+    scratch: Option<Arc<ScratchFile>>,
+}
+
+struct Reader(unsafe extern "C-unwind" fn(*mut c_void, u64, *mut u8, usize) -> c_int, *mut c_void);
+
+// SAFETY: the header says that another thread calls `read`.
+unsafe impl Send for Reader {}
+// SAFETY: as above.
+unsafe impl Sync for Reader {}
+
+impl BlockReader for Reader {
+    fn read_block(&self, offset: u64, bytes: &mut [u8]) -> bool {
+        // SAFETY: the header's rules.
+        unsafe { self.0(self.1, offset, bytes.as_mut_ptr(), bytes.len()) == 0 }
+    }
+}
+
+impl OwnStorage {
+    pub(crate) unsafe fn new(calls: Storage) -> Result<Self, Failure> {
+        required(calls.open, "open")?;
+        required(calls.write, "write")?;
+        // SAFETY: the header's rules.
+        let scratch_path = unsafe { optional_path(calls.scratch_path) };
+        Ok(Self { calls, scratch_path, scratch: None })
     }
 }
 
 // SAFETY, of each call: the header's rules.
-impl Sink for Storage {
+impl Sink for OwnStorage {
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
         let (title, mut held) = (Title::from(layout), vec![0; layout.blocks() as usize]);
-        let open = self.open.expect("it was checked");
-        outcome("open", unsafe { open(self.context, &title, held.as_mut_ptr()) })?;
+        let open = self.calls.open.expect("it was checked");
+        outcome("open", unsafe { open(self.calls.context, &title, held.as_mut_ptr()) })?;
         let mut blocks = BlockSet::empty(layout.blocks());
         for block in (0..layout.blocks()).filter(|block| held[*block as usize] != 0) {
             blocks.insert(block);
@@ -71,18 +112,36 @@ impl Sink for Storage {
     }
 
     fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
-        let (write, bytes) = (self.write.expect("it was checked"), block.data());
-        outcome("write", unsafe { write(self.context, offset, bytes.as_ptr(), bytes.len()) })
+        let (write, bytes) = (self.calls.write.expect("it was checked"), block.data());
+        outcome("write", unsafe { write(self.calls.context, offset, bytes.as_ptr(), bytes.len()) })
     }
 
     fn confirm(&mut self) -> Result<bool, SinkError> {
         let mut again = 0;
-        let code = self.confirm.map_or(0, |confirm| unsafe { confirm(self.context, &mut again) });
+        let code = self
+            .calls
+            .confirm
+            .map_or(0, |confirm| unsafe { confirm(self.calls.context, &mut again) });
         outcome("confirm", code).map(|()| again == 0)
     }
 
     fn finish(&mut self) -> Result<(), SinkError> {
-        outcome("finish", self.finish.map_or(0, |finish| unsafe { finish(self.context) }))
+        outcome(
+            "finish",
+            self.calls.finish.map_or(0, |finish| unsafe { finish(self.calls.context) }),
+        )?;
+        self.scratch.take().inspect(|scratch| scratch.remove());
+        Ok(())
+    }
+
+    fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
+        let Some(path) = &self.scratch_path else { return Ok(None) };
+        self.scratch = None;
+        Ok(Some(self.scratch.insert(ScratchFile::open(path, layout)?.into()).clone()))
+    }
+
+    fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {
+        Some(Arc::new(Reader(self.calls.read?, self.calls.context)))
     }
 }
 

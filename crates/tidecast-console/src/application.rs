@@ -1,27 +1,53 @@
-//! The application's side of a download: its sink and its event handler.
+//! The application's side of a download: its storage and its event handler.
 //!
 //! Either may wait for a disk, so they run on the thread that called the download, and the network
 //! runs on another, which never waits for them.
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::{io, mem, panic, thread};
 
-use crate::{BlockSet, Control, Event, Layout, ProvenBlock, Sink, SinkError};
+use tidecast_receiver::Holdings;
+use tidecast_wire::code::{Decoded, HashList};
+
+use crate::storage::{Finding, Settings, Storage};
+use crate::worker::Wake;
+use crate::{
+    BlockSet, Control, Event, Generation, Layout, ProvenBlock, ReceivedRow, Sink, SinkError,
+};
 
 /// Something for the application to do.
 pub(crate) enum Job {
     Open(Layout),
     Write(ProvenBlock),
+    Keep(ReceivedRow),
+    Learn(Arc<HashList>),
+    Decode(Generation),
     Tell(Event),
 }
 
 /// What came of a [`Job`].
 pub(crate) enum Done {
-    Opened(BlockSet),
-    Written(ProvenBlock),
+    /// If it `will_search`, nothing should be fetched until [`Done::Searched`].
+    Opened {
+        holdings: Holdings,
+        will_search: bool,
+    },
+    /// A block of this many bytes.
+    Written(usize),
+    Kept(ReceivedRow),
+    Searched(BlockSet),
+    Decoded(Generation, Decoded),
     Told,
-    /// The sink has failed, and takes nothing more.
-    Failed,
+    /// The application takes nothing more, and knows why.
+    Halted,
+}
+
+/// Why the application takes nothing more.
+pub(crate) enum Halt {
+    Failed(SinkError),
+    /// Rows can't be kept anywhere, so the download has to start again without channels.
+    NoScratch,
 }
 
 /// The network's way to the application.
@@ -33,76 +59,133 @@ pub(crate) trait Jobs {
     fn exchange(&mut self) -> Vec<Done>;
 }
 
+/// One opening of a sink.
 pub(crate) struct Application<'a> {
-    pub sink: &'a mut dyn Sink,
-    pub events: &'a mut dyn FnMut(Event),
-    pub failure: Option<SinkError>,
+    sink: &'a mut dyn Sink,
+    events: &'a mut dyn FnMut(Event),
+    settings: &'a Settings,
+    control: &'a Control,
+    /// Wakes the thread that calls the sink.
+    wake: Wake,
+    storage: Option<Storage>,
+    halt: Option<Halt>,
 }
 
-impl Application<'_> {
+impl<'a> Application<'a> {
+    pub fn new(
+        sink: &'a mut dyn Sink,
+        events: &'a mut dyn FnMut(Event),
+        settings: &'a Settings,
+        control: &'a Control,
+    ) -> Self {
+        let network = control.clone();
+        let wake = Arc::new(move || network.wake());
+        Self { sink, events, settings, control, wake, storage: None, halt: None }
+    }
+
     /// Runs `network` on another thread, and does its jobs until it has ended and none is left.
     pub fn serve<T: Send>(
         &mut self,
-        control: &Control,
         network: impl FnOnce(&mut dyn Jobs) -> T + Send,
     ) -> io::Result<T> {
         thread::scope(|scope| {
             let ((jobs, batches), (answers, done)) = (mpsc::channel(), mpsc::channel());
+            let empty_batches = jobs.clone();
+            self.wake = Arc::new(move || drop(empty_batches.send(Some(Vec::new()))));
             let mut queue = Queue { batch: Vec::new(), jobs, done };
             let named = thread::Builder::new().name("network".into());
             let network = named.spawn_scoped(scope, move || network(&mut queue))?;
-            for job in batches.into_iter().flatten() {
-                let done = self.perform(job);
-                let urgent = matches!(done, Done::Opened(_) | Done::Failed);
-                if answers.send(done).is_ok() && urgent {
+            let control = self.control;
+            let answer = move |done: Done| {
+                let can_wait = matches!(done, Done::Written(_) | Done::Kept(_) | Done::Told);
+                if answers.send(done).is_ok() && !can_wait {
                     control.wake();
                 }
+            };
+            // The worker sends an empty batch for each result, so the two take turns.
+            for batch in batches.into_iter().map_while(|batch| batch) {
+                if batch.is_empty() {
+                    self.poll_storage().flatten().into_iter().for_each(&answer);
+                }
+                batch.into_iter().filter_map(|job| self.perform(job)).for_each(&answer);
             }
             Ok(network.join().unwrap_or_else(|cause| panic::resume_unwind(cause)))
         })
     }
 
-    fn perform(&mut self, job: Job) -> Done {
-        let outcome = match job {
-            Job::Tell(event) => {
+    /// Ends any decode, and says why the application stopped taking jobs, if it did.
+    pub fn close(self) -> Option<Halt> {
+        self.halt
+    }
+
+    fn perform(&mut self, job: Job) -> Option<Done> {
+        let outcome = match (job, &mut self.storage) {
+            (Job::Tell(event), _) => {
                 (self.events)(event);
-                Ok(Done::Told)
+                Ok(Some(Done::Told))
             }
-            _ if self.failure.is_some() => Ok(Done::Failed),
-            Job::Open(layout) => self.sink.open(&layout).map(Done::Opened),
-            Job::Write(block) => {
-                let offset = block.layout().block_range(block.index()).start;
-                self.sink.write(offset, &block).map(|()| Done::Written(block))
+            _ if self.halt.is_some() => Ok(Some(Done::Halted)),
+            (Job::Open(layout), _) => self.open(layout).map(Some),
+            (_, None) => unreachable!("a client puts nothing out before its object"),
+            (Job::Write(block), Some(storage)) => {
+                let written = Done::Written(block.data().len());
+                storage.take(self.sink, block).map(|()| Some(written))
             }
+            (Job::Keep(row), Some(storage)) => storage.keep(&row).map(|()| Some(Done::Kept(row))),
+            (Job::Learn(hashes), Some(storage)) => storage.learn_hashes(hashes).map(|()| None),
+            (Job::Decode(generation), Some(storage)) => storage.decode(generation).map(|()| None),
         };
-        outcome.unwrap_or_else(|error| {
-            self.failure = Some(error);
-            Done::Failed
+        outcome.unwrap_or_else(|error| Some(self.halt(Halt::Failed(error))))
+    }
+
+    fn open(&mut self, layout: Layout) -> Result<Done, SinkError> {
+        let storage = Storage::open(self.sink, layout, self.settings, self.wake.clone())?;
+        if self.settings.uses_channels && !storage.can_use_channels() {
+            return Ok(self.halt(Halt::NoScratch));
+        }
+        let storage = self.storage.insert(storage);
+        Ok(Done::Opened { holdings: storage.holdings(), will_search: storage.has_old_versions() })
+    }
+
+    /// `None` if the worker had no result, and otherwise what the network should be told of it.
+    fn poll_storage(&mut self) -> Option<Option<Done>> {
+        Some(match self.storage.as_mut()?.poll(self.sink).transpose()? {
+            Ok(Finding::Blocks) => None,
+            Ok(Finding::Decoded(generation, outcome)) => Some(Done::Decoded(generation, outcome)),
+            Ok(Finding::Searched) => Some(Done::Searched(self.storage.as_ref()?.holdings().blocks)),
+            Err(error) => Some(self.halt(Halt::Failed(error))),
         })
+    }
+
+    fn halt(&mut self, why: Halt) -> Done {
+        (self.storage, self.halt) = (None, Some(why));
+        Done::Halted
     }
 }
 
 impl Jobs for Application<'_> {
     fn submit(&mut self, job: Job) -> Option<Done> {
-        Some(self.perform(job))
+        self.perform(job)
     }
 
+    /// It takes one result at a time, so that the network has its turn in between.
     fn exchange(&mut self) -> Vec<Done> {
-        Vec::new()
+        let done = self.poll_storage().inspect(|_| self.control.wake());
+        done.flatten().into_iter().collect()
     }
 }
 
-/// Jobs go in batches, so that one wake of the application serves several.
+/// Jobs go in batches, so that one wake of the application serves several. `None` follows the last.
 struct Queue {
     batch: Vec<Job>,
-    jobs: Sender<Vec<Job>>,
+    jobs: Sender<Option<Vec<Job>>>,
     done: Receiver<Done>,
 }
 
 impl Queue {
     fn send(&mut self) {
         if !self.batch.is_empty() {
-            let _shows_in_exchange = self.jobs.send(mem::take(&mut self.batch));
+            let _shows_in_exchange = self.jobs.send(Some(mem::take(&mut self.batch)));
         }
     }
 }
@@ -121,7 +204,7 @@ impl Jobs for Queue {
                 Ok(done) => outcomes.push(done),
                 Err(TryRecvError::Empty) => return outcomes,
                 // The application has panicked.
-                Err(TryRecvError::Disconnected) => return vec![Done::Failed],
+                Err(TryRecvError::Disconnected) => return vec![Done::Halted],
             }
         }
     }
@@ -130,5 +213,6 @@ impl Jobs for Queue {
 impl Drop for Queue {
     fn drop(&mut self) {
         self.send();
+        let _ = self.jobs.send(None);
     }
 }

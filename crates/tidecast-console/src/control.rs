@@ -1,7 +1,7 @@
 //! Steers a download from any thread.
 
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidecast_net::Waker;
 
@@ -17,6 +17,7 @@ struct Shared {
     progress: Progress,
     waiting_for_sink: bool,
     waiting_for_turn: bool,
+    decoding: bool,
     waker: Option<Waker>,
 }
 
@@ -88,6 +89,15 @@ impl Control {
         self.shared().waiting_for_sink
     }
 
+    /// Whether a generation is being decoded. More may be arriving meanwhile.
+    pub fn is_decoding(&self) -> bool {
+        self.shared().decoding
+    }
+
+    pub(crate) fn set_decoding(&self, decoding: bool) {
+        self.shared().decoding = decoding;
+    }
+
     pub(crate) fn wake(&self) {
         self.change(|_| {});
     }
@@ -118,6 +128,6 @@ impl Control {
     }
 
     fn shared(&self) -> MutexGuard<'_, Shared> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        crate::lock(&self.0)
     }
 }

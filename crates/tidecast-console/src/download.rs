@@ -1,20 +1,26 @@
 //! One download, from its options to its outcome.
 
-use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZero;
+use std::sync::Arc;
+use std::{io, thread};
 
 use tidecast_net::{KernelSockets, Sockets, now};
 use tidecast_profile::FLEET_SERVER_NAME;
 use tidecast_receiver::{Client, Config, Failure};
 use tidecast_wire::message::ALPN;
 
-use crate::application::{Application, Jobs};
-use crate::driver::Driver;
+use crate::application::{Application, Halt, Jobs};
+use crate::driver::{Driver, Observer};
 use crate::resolver::Resolver;
+use crate::storage::Settings;
 use crate::{
-    BlockSet, ConsoleProfile, Control, Event, Layout, Line, Name, ObjectId, Progress, ProvenBlock,
-    Refusal, Sink, SinkError, TimeSpent,
+    BlockReader, BlockSet, ConsoleProfile, Control, Event, Layout, Line, Name, ObjectId, Progress,
+    ProvenBlock, Refusal, Sink, SinkError, TimeSpent,
 };
+
+/// More threads than this decode no faster, as the sink's one thread takes every block.
+const MOST_THREADS: usize = 4;
 
 /// What to download, and as whom.
 pub struct Options {
@@ -37,6 +43,8 @@ pub struct Download {
     reveal_channel_keys: bool,
     sockets: &'static dyn Sockets,
     on_one_thread: bool,
+    settings: Settings,
+    observer: Observer,
 }
 
 /// A finished download.
@@ -94,7 +102,9 @@ impl From<io::Error> for Error {
 impl Download {
     /// A download that has not started.
     pub fn new(options: Options) -> Self {
+        let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MOST_THREADS);
         Self {
+            settings: Settings { uses_channels: options.multicast, threads, old_versions: vec![] },
             options,
             control: Control::default(),
             line: Line::of_process(),
@@ -102,6 +112,7 @@ impl Download {
             reveal_channel_keys: false,
             sockets: &KernelSockets,
             on_one_thread: false,
+            observer: Box::new(|_| {}),
         }
     }
 
@@ -121,14 +132,34 @@ impl Download {
         Self { reveal_channel_keys: true, ..self }
     }
 
+    /// Shows `observer` each event as it happens, on the network's thread, however far the sink is
+    /// behind. It is for audits, and must not wait.
+    pub fn observe(self, observer: impl FnMut(&Event) + Send + 'static) -> Self {
+        Self { observer: Box::new(observer), ..self }
+    }
+
     /// Opens its socket through `sockets` instead of the kernel.
     pub fn with_sockets(self, sockets: &'static dyn Sockets) -> Self {
         Self { sockets, ..self }
     }
 
+    /// Takes whatever is still right of `old_version`, at the same offsets, instead of fetching it.
+    /// A [`FileSink`](crate::FileSink) does so by itself with the file that it replaces.
+    pub fn reusing(mut self, old_version: Arc<dyn BlockReader>) -> Self {
+        self.settings.old_versions.push(old_version);
+        self
+    }
+
+    /// Decodes on this many threads, which run only meanwhile. The default is one a core, up to four.
+    pub fn decoding_threads(mut self, threads: NonZero<usize>) -> Self {
+        self.settings.threads = threads.get();
+        self
+    }
+
     /// Saves a thread, for a sink and an event handler that never wait: the network waits for them.
+    /// It still never waits for a decode, which gets one thread.
     pub fn on_one_thread(self) -> Self {
-        Self { on_one_thread: true, ..self }
+        Self { on_one_thread: true, ..self.decoding_threads(NonZero::<usize>::MIN) }
     }
 
     /// A handle for other threads.
@@ -140,11 +171,14 @@ impl Download {
     ///
     /// Both are called on this thread, while another serves the network. If they can't keep up,
     /// the download slows down.
-    pub fn run(self, sink: &mut dyn Sink, events: &mut dyn FnMut(Event)) -> Result<Summary, Error> {
-        let mut application = Application { sink, events, failure: None };
-        let mut summary = self.fetch(&mut application)?;
-        while !application.sink.confirm()? {
-            let more = self.fetch(&mut application)?;
+    pub fn run(
+        mut self,
+        sink: &mut dyn Sink,
+        events: &mut dyn FnMut(Event),
+    ) -> Result<Summary, Error> {
+        let mut summary = self.fetch(sink, events)?;
+        while !sink.confirm()? {
+            let more = self.fetch(sink, events)?;
             summary.layout = more.layout;
             summary.progress = Progress {
                 multicast_bytes: summary.progress.multicast_bytes + more.progress.multicast_bytes,
@@ -153,7 +187,7 @@ impl Download {
             };
             summary.dropped_packets += more.dropped_packets;
         }
-        application.sink.finish()?;
+        sink.finish()?;
         self.control.exchange(summary.progress, false);
         Ok(summary)
     }
@@ -167,32 +201,47 @@ impl Download {
     }
 
     /// Opens the sink, and hands it the blocks that it says it lacks.
-    fn fetch(&self, application: &mut Application<'_>) -> Result<Summary, Error> {
+    fn fetch(
+        &mut self,
+        sink: &mut dyn Sink,
+        events: &mut dyn FnMut(Event),
+    ) -> Result<Summary, Error> {
+        let config = self.config();
         let network = |jobs: &mut dyn Jobs| {
             let profile = &self.options.profile;
             let socket = self.sockets.console(&profile.network, first_address(profile)?)?;
             let resolver = Resolver::new(now(), profile, socket.waker());
             let place = self.line.join(now(), socket.waker());
-            let client = Client::new(now(), self.config());
-            Driver::new(client, resolver, jobs, place, self.expected).run(socket, &self.control)
+            let client = Client::new(now(), config);
+            Driver::new(client, resolver, jobs, place, self.expected, &mut self.observer)
+                .run(socket, &self.control)
         };
+        let mut application = Application::new(sink, events, &self.settings, &self.control);
         let outcome = if self.on_one_thread {
-            network(application)
+            network(&mut application)
         } else {
-            application.serve(&self.control, network)?
+            application.serve(network)?
         };
-        application.failure.take().map_or(outcome, |failure| Err(failure.into()))
+        match application.close() {
+            None => outcome,
+            Some(Halt::Failed(error)) => Err(error.into()),
+            Some(Halt::NoScratch) => {
+                self.settings.uses_channels = false;
+                self.fetch(sink, events)
+            }
+        }
     }
 
     fn config(&self) -> Config {
-        let Options { profile, token, name, multicast } = &self.options;
+        let Options { profile, token, name, .. } = &self.options;
         Config {
             tls: profile.tls(),
             server_name: FLEET_SERVER_NAME.to_owned(),
             edges: Vec::new(),
             token: token.clone(),
             name: name.clone(),
-            multicast: *multicast,
+            multicast: self.settings.uses_channels,
+            hashes: true,
             reveal_channel_keys: self.reveal_channel_keys,
             seed: rand::random(),
         }

@@ -17,12 +17,10 @@ use crate::diagnosis::Diagnosis;
 use crate::intake::Intake;
 use crate::line::{Claim, Grant, Place, TINY_BYTES};
 use crate::resolver::Resolver;
-use crate::{Control, Error, Event, Layout, ObjectId, Progress, ProvenBlock, Summary, Wait};
+use crate::{Control, Error, Event, Layout, ObjectId, Progress, Summary, Wait};
 
 /// How often a download that waits for its sink looks whether it has caught up.
 const SINK_POLL: Duration = Duration::from_millis(20);
-/// Buffers of written blocks that are kept for new ones.
-const SPARE_BUFFERS: usize = 16;
 /// Events that may wait for an application that hangs. Later ones are dropped.
 const MAX_EVENTS: usize = 1 << 16;
 /// A download that has had nothing to fetch for this long hangs up until it has, or at once if
@@ -32,6 +30,8 @@ const LONG_SLEEP: Duration = Duration::from_secs(60);
 /// How often a download that waits to connect looks whether another's slot has run out.
 const SLOT_POLL: Duration = Duration::from_millis(250);
 
+pub(crate) type Observer = Box<dyn FnMut(&Event) + Send>;
+
 pub(crate) struct Driver<'a> {
     client: Client,
     resolver: Resolver,
@@ -40,6 +40,7 @@ pub(crate) struct Driver<'a> {
     jobs: &'a mut dyn Jobs,
     place: Place,
     expected: Option<ObjectId>,
+    observer: &'a mut Observer,
     /// The application's ranges that the client has, and whether it was told to want the rest too.
     wanted: (Arc<Vec<Range<u64>>>, bool),
     /// Since when it has had neither the line nor a wanted block to fetch.
@@ -48,13 +49,27 @@ pub(crate) struct Driver<'a> {
     is_asleep: bool,
     backlog: Backlog,
     diagnosis: Diagnosis,
-    opening: bool,
+    stage: Stage,
+    /// Generations that are being decoded, or wait for that.
+    decodes: usize,
     events_waiting: usize,
-    spare: Vec<ProvenBlock>,
     /// Groups to join for these sources, or to leave, once the socket is not being read.
     memberships: Vec<(SocketAddr, Option<Vec<IpAddr>>)>,
     buffer: Vec<u8>,
     outcome: Option<Result<Layout, Error>>,
+}
+
+/// How far the application is with finding out what it has.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Stage {
+    #[default]
+    Ready,
+    Opening {
+        has_hashes: bool,
+    },
+    /// It has old versions, and needs the hash list to search them.
+    AwaitingHashes,
+    Searching,
 }
 
 impl<'a> Driver<'a> {
@@ -64,8 +79,9 @@ impl<'a> Driver<'a> {
         jobs: &'a mut dyn Jobs,
         place: Place,
         expected: Option<ObjectId>,
+        observer: &'a mut Observer,
     ) -> Self {
-        let (backlog, diagnosis, opening, events_waiting, spare, memberships, buffer, outcome) =
+        let (backlog, diagnosis, stage, decodes, events_waiting, memberships, buffer, outcome) =
             Default::default();
         Self {
             client,
@@ -74,14 +90,15 @@ impl<'a> Driver<'a> {
             jobs,
             place,
             expected,
+            observer,
             wanted: Default::default(),
             idle_since: None,
             is_asleep: true,
             backlog,
             diagnosis,
-            opening,
+            stage,
+            decodes,
             events_waiting,
-            spare,
             memberships,
             buffer,
             outcome,
@@ -101,14 +118,22 @@ impl<'a> Driver<'a> {
         let (progress, time) = (client.progress(), client.time_spent());
         control.exchange(progress, true);
         control.set_waiting_for_turn(false);
-        Ok(Summary { layout: outcome?, progress, time, dropped_packets: client.dropped_packets() })
+        control.set_decoding(false);
+        Ok(Summary {
+            layout: outcome?.stored(),
+            progress,
+            time,
+            dropped_packets: client.dropped_packets(),
+        })
     }
 
     fn until_finished(&mut self, socket: &mut Socket, control: &Control) -> Result<Layout, Error> {
         let mut intake = Intake::new(socket.receive_buffer());
         loop {
             self.exchange_jobs();
-            let waiting = self.opening || self.backlog.is_paused();
+            control.set_decoding(self.decodes > 0);
+            let waiting = matches!(self.stage, Stage::Opening { .. } | Stage::Searching)
+                || self.backlog.is_paused();
             let wishes = control.exchange(self.client.progress(), waiting);
             if wishes.cancelled {
                 return Err(Error::Cancelled);
@@ -153,7 +178,7 @@ impl<'a> Driver<'a> {
                 if datagram.multicast {
                     self.diagnosis.heard_channel();
                     self.client.handle_multicast(datagram.arrived, datagram.bytes);
-                    // A finished block makes way for a spare buffer before the next one begins.
+                    // A finished row makes way for a spare buffer before the next one begins.
                     self.take_outputs();
                 } else {
                     self.diagnosis.heard_unicast(datagram.bytes.len());
@@ -165,19 +190,20 @@ impl<'a> Driver<'a> {
 
     /// Passes on what the application and the line allow.
     fn share_line(&mut self, control: &Control, wishes: &Wishes, waiting_for_sink: bool) -> Grant {
-        let Progress { proven_bytes, total_bytes, .. } = self.client.progress();
+        let Progress { received_bytes, total_bytes, .. } = self.client.progress();
         let claim = Claim {
             is_ready: total_bytes > 0 && !wishes.paused,
             is_waiting_for_sink: waiting_for_sink,
             is_dormant: self.is_asleep && self.idle_since.is_some(),
             priority: wishes.priority,
-            bytes_left: total_bytes - proven_bytes,
+            bytes_left: total_bytes.saturating_sub(received_bytes),
             line_use: if self.is_asleep { LineUse::default() } else { self.client.line_use() },
         };
         let grant = self.place.exchange(now(), claim);
         self.client.set_turn(grant.turn);
         let caps = [wishes.cap_bps, grant.cap_bps, self.backlog.cap_bps()];
-        self.client.restrain(caps.into_iter().flatten().min(), wishes.paused || waiting_for_sink);
+        let is_held = wishes.paused || waiting_for_sink || self.stage == Stage::AwaitingHashes;
+        self.client.restrain(caps.into_iter().flatten().min(), is_held);
 
         let lacks_line = matches!(grant.turn, Turn::Waiting { .. });
         let is_queued = lacks_line && grant.begins.is_none();
@@ -236,14 +262,32 @@ impl<'a> Driver<'a> {
                     self.outcome = Some(Err(Error::UnexpectedHash { expected, offered }));
                 }
                 Output::Opened(layout) => {
-                    (self.opening, self.diagnosis.packet_len) = (true, layout.packet_len());
+                    self.stage = Stage::Opening { has_hashes: false };
+                    self.diagnosis.packet_len = layout.packet_len();
                     self.submit(Job::Open(layout));
                 }
                 Output::Block(block) => {
                     self.backlog.queued(block.data().len());
                     self.submit(Job::Write(block));
-                    self.spare.pop().into_iter().for_each(|spare| self.client.recycle(spare));
                 }
+                Output::Row(row) => {
+                    self.backlog.queued(row.bytes.capacity());
+                    self.submit(Job::Keep(row));
+                }
+                Output::Hashes(hashes) => {
+                    self.stage = match self.stage {
+                        Stage::Opening { .. } => Stage::Opening { has_hashes: true },
+                        Stage::AwaitingHashes => Stage::Searching,
+                        stage => stage,
+                    };
+                    self.submit(Job::Learn(hashes));
+                }
+                Output::Decode(generation) => {
+                    self.decodes += 1;
+                    self.submit(Job::Decode(generation));
+                }
+                // The storage frees a generation's rows by itself, after writing its last block.
+                Output::Discard(_) => {}
                 Output::Event(event) => self.tell(event),
                 Output::Finished(result) => self.outcome = Some(result.map_err(Error::from)),
             }
@@ -259,6 +303,7 @@ impl<'a> Driver<'a> {
         if !matches!(event, Event::Progress(_) | Event::Key { .. }) {
             tracing::debug!(?event);
         }
+        (self.observer)(&event);
         if self.events_waiting < MAX_EVENTS {
             self.events_waiting += 1;
             self.submit(Job::Tell(self.diagnosis.explain(now(), event)));
@@ -275,19 +320,33 @@ impl<'a> Driver<'a> {
 
     fn note(&mut self, done: Done) {
         match done {
-            Done::Opened(held) => {
-                self.opening = false;
-                self.client.resume(held);
-            }
-            Done::Written(block) => {
-                self.backlog.written(now(), block.data().len());
-                if self.spare.len() < SPARE_BUFFERS {
-                    self.spare.push(block);
+            Done::Opened { holdings, will_search } => {
+                self.stage = match self.stage {
+                    _ if !will_search => Stage::Ready,
+                    Stage::Opening { has_hashes: true } => Stage::Searching,
+                    _ => Stage::AwaitingHashes,
+                };
+                if will_search {
+                    self.client.restrain(None, true);
                 }
+                self.client.resume(holdings);
+            }
+            Done::Searched(held) => {
+                self.stage = Stage::Ready;
+                self.client.have(now(), &held);
+            }
+            Done::Written(bytes) => self.backlog.written(now(), bytes),
+            Done::Kept(row) => {
+                self.backlog.written(now(), row.bytes.capacity());
+                self.client.recycle_row(row);
+            }
+            Done::Decoded(generation, outcome) => {
+                self.decodes -= 1;
+                self.client.decoded(now(), generation, outcome);
             }
             Done::Told => self.events_waiting -= 1,
             // The application has the error itself.
-            Done::Failed => self.outcome = Some(Err(Error::Cancelled)),
+            Done::Halted => self.outcome = Some(Err(Error::Cancelled)),
         }
     }
 

@@ -10,19 +10,34 @@ mod file_sink;
 mod intake;
 mod line;
 mod resolver;
+mod scratch;
 mod sink;
+/// What a download does with its sink. It is public for tests and benchmarks that need no fleet.
+#[doc(hidden)]
+pub mod storage;
+mod work_file;
+mod worker;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use control::Control;
 pub use download::{Download, Error, Options, Summary};
 pub use file_sink::{FileSink, ProvenReader};
 pub use line::Line;
-pub use sink::{Sink, SinkError};
+pub use scratch::{Scratch, ScratchFile, SymbolCounts};
+pub use sink::{BlockReader, Sink, SinkError, open_old_version};
 pub use tidecast_net::Sockets;
 pub use tidecast_profile::{ConsoleProfile, EdgeAddress, InvalidProfile, LoadError};
 pub use tidecast_receiver::{Event, NoMulticast, PathEstimate, Progress, TimeSpent, Wait};
 pub use tidecast_wire::block_set::BlockSet;
+pub use tidecast_wire::code::{Generation, ReceivedRow, RowId};
 pub use tidecast_wire::ids::{Name, ObjectId};
 pub use tidecast_wire::keys::ChannelKey;
 pub use tidecast_wire::layout::Layout;
 pub use tidecast_wire::proof::ProvenBlock;
 pub use tidecast_wire::refusal::Refusal;
+
+/// Nothing here is left half changed by a panic, so a poisoned lock is as good as any.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

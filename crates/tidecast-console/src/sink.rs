@@ -1,8 +1,12 @@
 //! Where a download puts its bytes.
 
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
 
-use crate::{BlockSet, Layout, ProvenBlock};
+use crate::{BlockSet, Layout, ProvenBlock, Scratch};
 
 /// Takes an object's blocks, in any order, each only after it is proven.
 pub trait Sink {
@@ -20,6 +24,52 @@ pub trait Sink {
 
     /// Called once the sink has confirmed that it holds every block.
     fn finish(&mut self) -> Result<(), SinkError>;
+
+    /// Where coded rows wait to be decoded. It is asked after each [`Self::open`], if the download
+    /// may use channels, and `layout` has the title's own symbol size.
+    ///
+    /// With `None`, the library keeps a file in the system's temporary folder.
+    fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
+        let _ = layout;
+        Ok(None)
+    }
+
+    /// Reads back the blocks that the sink holds, so that each stands in for as many coded rows.
+    ///
+    /// With `None`, a generation that was partly held before this download is received whole.
+    fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {
+        None
+    }
+
+    /// Places that may have some of the object's bytes at the same offsets, such as its previous
+    /// version. It is asked after each [`Self::open`]. Before anything is fetched, whatever in them
+    /// proves right is given to [`Self::write`].
+    fn old_versions(&mut self) -> Vec<Arc<dyn BlockReader>> {
+        Vec::new()
+    }
+
+    /// Called once the old versions have been searched, so that their room can be used again.
+    fn old_versions_searched(&mut self) {}
+}
+
+/// Reads stored bytes, on another thread than the sink's.
+pub trait BlockReader: Send + Sync {
+    /// Fills `bytes` with the whole block at `offset`, and returns whether it could.
+    fn read_block(&self, offset: u64, bytes: &mut [u8]) -> bool;
+}
+
+impl BlockReader for File {
+    fn read_block(&self, offset: u64, bytes: &mut [u8]) -> bool {
+        self.read_exact_at(bytes, offset).is_ok()
+    }
+}
+
+/// Opens a file for [`Download::reusing`](crate::Download::reusing). It must be a regular file.
+pub fn open_old_version(path: &Path) -> io::Result<Arc<dyn BlockReader>> {
+    if !path.metadata()?.is_file() {
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, "it is not a regular file"));
+    }
+    Ok(Arc::new(File::open(path)?))
 }
 
 /// Why a sink can't go on. The download ends, and a new one resumes from what the sink holds.

@@ -202,6 +202,50 @@ fn a_file_that_is_too_large_for_the_page_cache_is_mended_too() {
     });
 }
 
+#[test]
+fn a_large_file_is_read_back_only_if_something_else_may_have_written_to_it() {
+    const BLOCKS: u32 = 2100;
+    fn open(fixture: &Fixture) -> File {
+        File::options().write(true).open(fixture.path("game.bin.partial")).unwrap()
+    }
+    /// By its name, which needs no descriptor.
+    fn truncate(fixture: &Fixture, length: usize) {
+        let script =
+            format!("import os; os.truncate({:?}, {length})", fixture.path("game.bin.partial"));
+        assert!(
+            std::process::Command::new("python3").args(["-c", &script]).status().unwrap().success()
+        );
+    }
+    let bytes_read = || {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find_map(|line| line.strip_prefix("rchar: ")?.parse::<u64>().ok()).unwrap()
+    };
+    let changes: [(fn(&Fixture) -> Option<File>, u32); 6] = [
+        (|_| None, 0),
+        (|fixture| fs::read(fixture.path("game.bin.partial")).ok().and(None), 0),
+        (|fixture| open(fixture).write_all_at(b"rot", 9).ok().and(None), 1),
+        (|fixture| Some(open(fixture)).inspect(|file| file.write_all_at(b"rot", 9).unwrap()), 1),
+        (|fixture| Some(truncate(fixture, 1999 * BLOCK + 16_000)).and(None), 1),
+        (
+            |it| Some([1990, BLOCKS].map(|blocks| truncate(it, blocks as usize * BLOCK))).and(None),
+            10,
+        ),
+    ];
+    let mut fixture = Fixture::new(BLOCKS as usize * BLOCK);
+    for (case, (change, damaged)) in changes.into_iter().enumerate() {
+        fixture.folder = TempDir::new().unwrap();
+        let (mut sink, all) = fixture.open();
+        fixture.write(&mut sink, &all[..2000]).unwrap();
+        let _still_open = change(&fixture);
+        fixture.write(&mut sink, &all[2000..]).unwrap();
+        let before = bytes_read();
+        assert_eq!(sink.confirm().unwrap(), damaged == 0, "case {case}");
+        assert_eq!(bytes_read() - before > 1 << 20, damaged > 0, "case {case}");
+        drop(_still_open);
+        assert_eq!(fixture.complete_with(&mut sink, vec![]).len() as u32, damaged, "case {case}");
+    }
+}
+
 fn changes_are_mended() {
     let changes: [(Meddling, &[u32]); 5] = [
         (|fixture| fixture.overwrite("game.bin.partial", BLOCK + 9, b"rot"), &[3, 4, 1]),
@@ -322,37 +366,6 @@ fn a_link_is_written_through_and_permissions_are_kept_and_obeyed() {
     sink.finish().unwrap();
     assert!(link.is_symlink() && fs::read(&target).unwrap() == fixture.bytes);
     assert_eq!(target.metadata().unwrap().permissions().mode() & 0o777, 0o750);
-}
-
-#[test]
-fn a_lost_record_costs_no_block_and_each_damaged_block_a_few() {
-    for (damaged, most) in [(&[][..], 0), (&[77, 700], 2 * 16 + 2 * 8)] {
-        let fixture = Fixture::new(1000 * BLOCK + 7);
-        let held: Vec<_> = (0..400).chain(500..900).collect();
-        fixture.write(&mut fixture.open().0, &held).unwrap();
-        fs::write(fixture.path("game.bin.resume"), "").unwrap();
-        damaged
-            .iter()
-            .for_each(|block| fixture.overwrite("game.bin.partial", block * BLOCK, b"rot"));
-        let (mut sink, missing) = fixture.open();
-        assert_eq!(sink.reader().proven_bytes(), 0);
-        let again = fixture.complete_with(&mut sink, missing).len() - 201;
-        assert!(again <= most, "{again} blocks were fetched again");
-    }
-}
-
-#[test]
-fn a_partial_file_of_unknown_bytes_is_given_up_after_one_round() {
-    let fixture = Fixture::new(500 * BLOCK);
-    fs::write(fixture.path("game.bin.partial"), vec![7; 600 * BLOCK]).unwrap();
-    let (mut sink, _) = fixture.open();
-    assert!(!sink.confirm().unwrap());
-    let samples: Vec<_> = sink.open(&fixture.layout).unwrap().complement().iter().collect();
-    fixture.write(&mut sink, &samples).unwrap();
-    assert!(!sink.confirm().unwrap());
-    let rest: Vec<_> = sink.open(&fixture.layout).unwrap().complement().iter().collect();
-    assert_eq!(samples.len() + rest.len(), 500);
-    fixture.complete_with(&mut sink, rest);
 }
 
 proptest! {

@@ -2,15 +2,15 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{mem, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use indicatif::DecimalBytes;
 use tidecast_console::{
     Control, Download, Error, Event, FileSink, Name, Options, Progress, Refusal, SinkError,
-    Summary, Wait,
+    Summary, Wait, open_old_version,
 };
 use tidecast_fabric::FabricSockets;
 use tidecast_net::Network;
@@ -40,6 +40,9 @@ pub struct Get {
     /// Where to put it. Until it is whole it is FILE.partial, and the same command resumes it
     #[arg(short, long, value_name = "FILE")]
     output: PathBuf,
+    /// An earlier version, whose unchanged parts are not fetched. The file at --output is always tried
+    #[arg(long, value_name = "FILE")]
+    reuse: Option<PathBuf>,
     /// The fleet's folder, from which to take the profile and issue a token
     #[arg(long, value_name = "DIR", required_unless_present = "profile")]
     fleet: Option<PathBuf>,
@@ -61,7 +64,7 @@ pub struct Get {
     /// Join no channel
     #[arg(long)]
     unicast_only: bool,
-    /// Give up after this long with no new block. Waiting for the disk does not count
+    /// Give up after this long with nothing new. Waiting for the disk does not count
     #[arg(long, value_name = "TIME", default_value = "60s")]
     timeout: Span,
     /// Never give up: wait for the title to be published and released, or the fleet to return
@@ -80,7 +83,13 @@ impl Get {
         );
         self.log.start()?;
         let mut tokens = self.tokens()?;
-        let download = Download::new(self.options(tokens.token()?)?).with_sockets(&FabricSockets);
+        let mut download =
+            Download::new(self.options(tokens.token()?)?).with_sockets(&FabricSockets);
+        if let Some(path) = &self.reuse {
+            let old =
+                open_old_version(path).with_context(|| format!("can't reuse {}", path.display()));
+            download = download.reusing(old?);
+        }
         let control = download.control();
         control.set_cap(self.max_rate.map(|rate| rate.0));
         let interrupt = Interrupt::catch()?;
@@ -144,21 +153,19 @@ impl Get {
         tokens: &mut Tokens,
     ) -> Result<(Summary, Duration)> {
         let (mut meter, mut wait) = (Meter::new(), None);
-        let (mut started, mut proven, mut advanced, mut refusal) = (None, 0, Instant::now(), None);
+        let (mut started, mut bytes, mut advanced, mut refusal) =
+            (None, (0, 0), Instant::now(), None);
         loop {
             let news = news.recv_timeout(TICK);
             if let Some(token) = tokens.renewal(news.as_ref().ok()) {
                 control.renew_token(token);
             }
             match news {
-                Ok(News::Started { resumed }) => {
-                    started = Some(Instant::now());
-                    if resumed > 0 {
-                        meter.say(&format!(
-                            "Resuming with {} already proven",
-                            DecimalBytes(resumed)
-                        ));
-                    }
+                Ok(News::Started) => started = Some(Instant::now()),
+                Ok(News::Event(Event::Progress(Progress {
+                    received_bytes: held @ 1.., ..
+                }))) => {
+                    meter.say(&format!("Resuming with {} already on disk", DecimalBytes(held)));
                 }
                 Ok(News::Event(Event::Refused { reason: Some(why), retry_after }))
                     if retry_after == Some(Duration::ZERO) =>
@@ -183,15 +190,20 @@ impl Get {
             }
             ensure!(!interrupt.happened(), "interrupted. The same command resumes");
             let progress = control.progress();
+            let Progress { received_bytes, proven_bytes, total_bytes, .. } = progress;
             let on_disk = started.is_none() || control.is_waiting_for_sink();
-            if progress.proven_bytes != proven || on_disk {
-                (proven, advanced) = (progress.proven_bytes, Instant::now());
+            if (received_bytes, proven_bytes) != bytes || on_disk || control.is_decoding() {
+                (bytes, advanced) = ((received_bytes, proven_bytes), Instant::now());
                 (refusal, wait) = (None, None);
             }
-            let state = match on_disk {
-                true if proven == progress.total_bytes => "checking what is on disk".into(),
-                true => "waiting for the disk".into(),
-                false => describe(&progress, refusal, wait),
+            let has_fetched = progress.multicast_bytes + progress.unicast_bytes > 0;
+            let state = match (on_disk, control.is_decoding()) {
+                (true, _) if proven_bytes == total_bytes || !has_fetched => {
+                    "checking what is on disk".into()
+                }
+                (true, _) => "waiting for the disk".into(),
+                (false, true) => format!("decoding, with {} proven", DecimalBytes(proven_bytes)),
+                (false, false) => describe(&progress, refusal, wait),
             };
             let patience = match refusal {
                 Some(Refusal::UnknownTitle) => UNKNOWN_TITLE_GRACE,
@@ -201,7 +213,7 @@ impl Get {
             if !self.wait && advanced.elapsed() >= patience {
                 bail!("{state}. Gave up after {:.0?}; --wait keeps trying", advanced.elapsed());
             }
-            meter.show(proven, progress.total_bytes, state);
+            meter.show(received_bytes, total_bytes, state);
         }
     }
 }
@@ -234,10 +246,9 @@ impl Tokens {
 
 /// What the download's thread tells the one that shows progress.
 enum News {
-    /// The files on disk have been read, and had this many proven bytes.
-    Started {
-        resumed: u64,
-    },
+    /// The files on disk have been read.
+    Started,
+    /// Of the progress events, only the first.
     Event(Event),
     Ended(Result<Summary>),
 }
@@ -246,9 +257,10 @@ fn download_to(output: &Path, download: Download, tell: &Sender<News>) -> Result
     let mut sink =
         FileSink::new(output).with_context(|| format!("can't download to {}", output.display()))?;
     let tell = |news| drop(tell.send(news));
-    tell(News::Started { resumed: sink.reader().proven_bytes() });
+    tell(News::Started);
+    let mut has_progress = false;
     let outcome = download.run(&mut sink, &mut |event| {
-        if !matches!(event, Event::Progress(_)) {
+        if !matches!(event, Event::Progress(_)) || !mem::replace(&mut has_progress, true) {
             tell(News::Event(event));
         }
     });
@@ -266,6 +278,6 @@ fn describe(progress: &Progress, refusal: Option<Refusal>, wait: Option<Wait>) -
         (Some(why), ..) => why,
         (None, 0, _) => "no edge has answered".into(),
         (None, _, 0) => "on no channel".into(),
-        (None, _, channels) => format!("on {}", counted(channels as u64, "channel")),
+        (None, _, channels) => format!("on {}", counted(channels as u64, "layer")),
     }
 }

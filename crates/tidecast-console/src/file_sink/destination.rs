@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{Access, CWD, Mode, OFlags, ResolveFlags, access, openat2};
 use rustix::io::Errno;
 
-use super::work_file::{WorkFile, naming};
+use crate::work_file::{WorkFile, naming};
 
 /// An absolute path with no symbolic link in it, at which there is a regular file or nothing.
 pub struct Destination(PathBuf);

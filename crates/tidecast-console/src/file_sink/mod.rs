@@ -1,22 +1,24 @@
 //! A sink that writes in place and survives crashes.
 //!
-//! Bytes go to `PATH.partial`, and each block's proof goes to `PATH.resume`. Invariants:
-//! - A file takes the name `PATH` only once all of it is synced, and was right when read back.
+//! Bytes go to `PATH.partial`, each block's proof to `PATH.resume`, and coded rows to
+//! `PATH.partial-rows`. Invariants:
+//! - A file takes the name `PATH` only once all of it is proven and synced, and either nothing else
+//!   has written to it, or it was right when read back.
 //! - A block's proof is written only after its bytes are synced.
-//! - Neither file is trusted: a block from an earlier download is held only once it is proven again.
+//! - No file is trusted: a block from an earlier download is held only once it is proven again.
 
 mod checkpoint;
 mod destination;
 mod page_cache;
 mod reader;
 mod record;
-mod reservations;
 mod survey;
-mod work_file;
+mod watch;
 
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use checkpoint::Checkpoints;
@@ -24,11 +26,11 @@ use destination::Destination;
 use page_cache::DirectReader;
 pub use reader::ProvenReader;
 use record::Record;
-use reservations::Reservations;
-use survey::{Survey, Unproven};
-use work_file::{WorkFile, naming};
+use survey::{Leftovers, Survey};
+use watch::Watch;
 
-use crate::{BlockSet, Layout, ProvenBlock, Sink, SinkError};
+use crate::work_file::{WorkFile, naming};
+use crate::{BlockReader, BlockSet, Layout, ProvenBlock, Scratch, ScratchFile, Sink, SinkError};
 
 /// How often blocks that changed on disk are fetched again before the sink gives up.
 const MAX_REPAIRS: u32 = 3;
@@ -39,9 +41,13 @@ pub struct FileSink {
     partial: Arc<WorkFile>,
     record: Arc<Record>,
     checkpoints: Checkpoints,
-    reservations: Reservations,
+    rows: Option<Arc<ScratchFile>>,
     held: ProvenReader,
-    unproven: Unproven,
+    /// The blocks that had bytes at the last survey, until those have been searched.
+    written: BlockSet,
+    has_searched: bool,
+    /// `None` if the file has to be read back.
+    watch: Option<Watch>,
     repairs: u32,
     state: State,
 }
@@ -53,7 +59,7 @@ enum State {
     /// The files have been read, as those of the object that the record names.
     Surveyed(Layout),
     Open(Layout),
-    /// Every block is synced and has been read back. The file last changed at this time.
+    /// Every block is synced, and known to be right. The file last changed at this time.
     Confirmed(Layout, ChangeTime),
     Finished(Layout),
 }
@@ -67,6 +73,7 @@ impl FileSink {
     /// It fails with [`ErrorKind::ResourceBusy`] if another download is writing to `path`.
     pub fn new(path: impl AsRef<Path>) -> io::Result<Self> {
         let destination = Destination::resolve(path.as_ref())?;
+        let is_afresh = !destination.with_extension("partial").exists();
         let partial = Arc::new(WorkFile::lock(destination.with_extension("partial"))?);
         let record = Arc::new(Record(WorkFile::lock(destination.with_extension("resume"))?));
         if partial.is_empty() && record.is_foreign() {
@@ -75,16 +82,21 @@ impl FileSink {
             return Err(io::Error::new(ErrorKind::AlreadyExists, why));
         }
         let mut sink = Self {
-            checkpoints: Checkpoints::new(partial.clone(), record.clone()),
-            reservations: Reservations::default(),
+            checkpoints: Checkpoints::start(partial.clone(), record.clone())?,
+            rows: None,
             held: ProvenReader::default(),
-            unproven: Unproven::default(),
+            written: BlockSet::default(),
+            has_searched: false,
+            watch: None,
             repairs: 0,
             state: State::Unchecked,
             destination,
             partial,
             record,
         };
+        if is_afresh {
+            sink.remove_rows();
+        }
         if let Some(layout) = sink.record.layout() {
             sink.survey(&layout);
         }
@@ -98,9 +110,23 @@ impl FileSink {
 
     fn survey(&mut self, layout: &Layout) {
         let file = self.partial.file();
-        let Survey { proven, checksums, unproven } = Survey::read(layout, file, Some(&self.record));
+        self.watch = Watch::start(&self.partial, layout.length());
+        let Survey { proven, checksums, written } = Survey::read(layout, file, Some(&self.record));
         self.held.reset(*layout, file.clone(), proven, checksums);
-        (self.unproven, self.state) = (unproven, State::Surveyed(*layout));
+        (self.written, self.has_searched, self.state) = (written, false, State::Surveyed(*layout));
+    }
+
+    fn rows_path(&self) -> PathBuf {
+        self.destination.with_extension("partial-rows")
+    }
+
+    /// A failure only leaves the file lying there.
+    fn remove_rows(&mut self) {
+        self.checkpoints.detach();
+        match self.rows.take() {
+            Some(rows) => rows.remove(),
+            None => _ = fs::remove_file(self.rows_path()),
+        }
     }
 
     /// Finishes at once if the file at the destination is this very object.
@@ -109,7 +135,8 @@ impl FileSink {
         file.metadata().ok().filter(|found| found.len() == layout.length())?;
         let Survey { proven, checksums, .. } = Survey::read(layout, &file, None);
         proven.is_full().then(|| self.held.reset(*layout, file.into(), proven, checksums))?;
-        (self.unproven, self.state) = (Unproven::default(), State::Finished(*layout));
+        self.state = State::Finished(*layout);
+        self.remove_rows();
         self.partial.remove();
         self.record.0.remove();
         Some(())
@@ -133,33 +160,41 @@ impl FileSink {
         self.destination.replaceable()?;
         self.partial.check_in_place()?;
         self.checkpoints.flush()?;
-        let other_object = self.record.layout().is_some_and(|old| old.object() != layout.object());
         match self.state {
             State::Surveyed(old) if is_cut_alike(&old, layout) => {}
             _ => self.survey(layout),
         }
         self.state = State::Open(*layout);
-        // It may be only the header that is damaged, but then the proofs hold.
-        if other_object && self.held.blocks().is_empty() {
-            self.unproven = Unproven::default();
-            self.resize(0)?;
-        }
-        self.unproven.drop_short_runs();
-        self.reservations = Reservations::default();
-        self.checkpoints.bypasses_cache = page_cache::is_too_large(layout.length());
+        self.checkpoints.bypass_cache(page_cache::is_too_large(layout.length()));
         self.check_room(layout)?;
+        // The resize would hide that it has been cut since the survey.
+        if self.partial.file().metadata()?.len()
+            < self.held.proven_ranges().last().map_or(0, |it| it.end)
+        {
+            self.watch = None;
+        }
         self.resize(layout.length())?;
         self.record.prepare(layout).map_err(naming("can't write", self.record.0.path()))?;
         self.destination.sync_folder()
     }
 
     fn check_room(&self, layout: &Layout) -> io::Result<()> {
-        let taken = self.partial.file().metadata()?.blocks() * 512;
-        let needed = layout.length().saturating_sub(taken) + self.record.bytes_unreserved(layout);
-        let disk = rustix::fs::fstatvfs(self.partial.file())?;
-        // A file system that doesn't know its size says 0.
-        let full = disk.f_blocks > 0 && disk.f_bfree.saturating_mul(disk.f_frsize) < needed;
+        let full = self.partial.free_bytes()? < self.room_needed(layout, self.partial.taken());
         if full { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    /// The room still needed, if `stored` bytes of the object have theirs. Rows make way for blocks.
+    fn room_needed(&self, layout: &Layout, stored: u64) -> u64 {
+        let rows = self.rows_path().symlink_metadata().map_or(0, |found| found.blocks() * 512);
+        layout.length().saturating_sub(stored + rows) + self.record.bytes_unreserved(layout)
+    }
+
+    fn open_rows(&mut self, layout: &Layout) -> io::Result<Arc<dyn Scratch>> {
+        self.checkpoints.flush()?;
+        self.checkpoints.detach();
+        self.rows = None;
+        let rows = self.rows.insert(ScratchFile::open(self.rows_path(), layout)?.into());
+        Ok(self.checkpoints.attach(rows.clone()))
     }
 
     fn resize(&self, length: u64) -> io::Result<()> {
@@ -170,15 +205,23 @@ impl FileSink {
         self.partial.file().metadata().map(|found| (found.ctime(), found.ctime_nsec()))
     }
 
-    /// Reads every block back, and lets go of those that are no longer what was proven.
-    fn read_back(&mut self, layout: Layout) -> io::Result<()> {
+    /// Syncs the whole file, and lets go of the blocks that are no longer what was proven.
+    fn check_whole(&mut self, layout: Layout) -> io::Result<()> {
         self.partial.check_in_place()?;
         self.checkpoints.flush()?;
+        self.watch.take_if(|watch| !watch.has_its_length(self.partial.file()));
         self.resize(layout.length())?;
         self.partial.file().sync_all().map_err(naming("can't sync", self.partial.path()))?;
         let before = self.changed_at()?;
-        let direct = self.checkpoints.bypasses_cache.then(|| DirectReader::open(&self.partial));
-        if self.held.drop_changed_blocks(direct.flatten()) == 0 && self.changed_at()? == before {
+        let is_untouched = self.watch.take().is_some_and(|it| it.saw_nothing(self.partial.file()));
+        let read_back = || {
+            tracing::debug!("reading the file back");
+            let is_large = page_cache::is_too_large(layout.length());
+            self.held
+                .drop_changed_blocks(is_large.then(|| DirectReader::open(&self.partial)).flatten())
+        };
+        let is_right = (is_untouched && !self.held.has_failed()) || read_back() == 0;
+        if is_right && self.changed_at()? == before {
             self.state = State::Confirmed(layout, before);
             return Ok(());
         }
@@ -199,6 +242,7 @@ impl FileSink {
         }
         self.destination.replace_with(&self.partial)?;
         self.state = State::Finished(layout);
+        self.remove_rows();
         self.record.0.remove();
         Ok(())
     }
@@ -213,40 +257,35 @@ impl FileSink {
         if !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
             return error.into();
         }
-        let data = layout.length() - self.held.proven_bytes();
-        SinkError::DiskFull { needed: data + self.record.bytes_unreserved(&layout) }
+        let needed = self.room_needed(&layout, self.held.proven_bytes());
+        SinkError::DiskFull { needed: needed.max(layout.block_size() as u64) }
     }
 }
 
 impl Sink for FileSink {
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
         self.prepare(layout).map_err(|error| self.fail(error))?;
-        let mut blocks = self.held.blocks();
-        for block in self.unproven.blocks().iter() {
-            blocks.insert(block);
-        }
-        Ok(blocks)
+        Ok(self.held.blocks())
     }
 
     fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
         if self.state != State::Open(*block.layout()) {
             return Err(io::Error::other("the sink is not open for this object").into());
         }
-        self.reservations.reserve(self.partial.file(), offset, block.layout().length());
+        self.watch.take_if(|watch| !watch.has_its_length(self.partial.file()));
         let written = self.partial.file().write_all_at(block.data(), offset);
         written
             .map_err(naming("can't write", self.partial.path()))
             .map_err(|error| self.fail(error))?;
-        self.held.insert(block, self.unproven.learn(block.index(), block.proof()));
+        self.held.insert(block);
         self.checkpoints.add(block).map_err(|error| self.fail(error))
     }
 
     fn confirm(&mut self) -> Result<bool, SinkError> {
-        if let State::Open(layout) = self.state {
-            self.unproven.choose_samples();
-            if self.held.blocks().is_full() {
-                self.read_back(layout).map_err(|error| self.fail(error))?;
-            }
+        if let State::Open(layout) = self.state
+            && self.held.blocks().is_full()
+        {
+            self.check_whole(layout).map_err(|error| self.fail(error))?;
         }
         Ok(matches!(self.state, State::Confirmed(..) | State::Finished(_)))
     }
@@ -263,12 +302,38 @@ impl Sink for FileSink {
             }
         }
     }
-}
 
-impl Drop for FileSink {
-    /// A failure here costs only a second look at the last blocks.
-    fn drop(&mut self) {
-        let _ = self.checkpoints.flush();
+    fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
+        self.open_rows(layout).map(Some).map_err(|error| self.fail(error))
+    }
+
+    fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {
+        Some(Arc::new(self.reader()))
+    }
+
+    fn old_versions(&mut self) -> Vec<Arc<dyn BlockReader>> {
+        let (State::Open(layout), false) = (self.state, self.has_searched) else { return vec![] };
+        let (held, mut found) = (self.held.blocks(), Vec::<Arc<dyn BlockReader>>::new());
+        if self.written.iter().any(|block| !held.contains(block)) {
+            let (file, written) = (self.partial.file().clone(), self.written.clone());
+            found.push(Arc::new(Leftovers { layout, file, written }));
+        }
+        if let Some(previous) = self.destination.open() {
+            found.push(Arc::new(previous));
+        }
+        found
+    }
+
+    fn old_versions_searched(&mut self) {
+        let State::Open(layout) = self.state else { return };
+        for missing in self.held.blocks().complement().ranges() {
+            let (first, last) =
+                (layout.block_range(missing.start), layout.block_range(missing.end - 1));
+            if self.written.count_in(missing) > 0 {
+                let _costs_only_room = self.partial.punch(first.start..last.end);
+            }
+        }
+        (self.written, self.has_searched) = (BlockSet::default(), true);
     }
 }
 

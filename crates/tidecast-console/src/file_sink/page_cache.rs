@@ -9,7 +9,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 
 use rustix::fs::{Advice, OFlags, fadvise};
 
-use super::work_file::WorkFile;
+use crate::work_file::WorkFile;
 
 /// One read of the disk. It is a multiple of every block size.
 const RUN: usize = 4 << 20;

@@ -4,12 +4,13 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidecast_wire::ids::BlockIndex;
 
 use super::page_cache::DirectReader;
-use crate::{BlockSet, Layout, ProvenBlock};
+use crate::{BlockReader, BlockSet, Layout, ProvenBlock};
 
 /// Stands for a block's bytes once they are proven, to tell if they change on disk. It guards
 /// against accidents, at a fraction of the cost of proving them again.
@@ -28,6 +29,7 @@ struct Held {
     file: Arc<File>,
     blocks: BlockSet,
     checksums: Vec<Checksum>,
+    has_failed: Arc<AtomicBool>,
     /// The block that was read last, since small reads tend to follow each other.
     last_read: Option<(BlockIndex, Arc<Vec<u8>>)>,
 }
@@ -37,6 +39,7 @@ struct Stored {
     file: Arc<File>,
     range: Range<u64>,
     checksum: Checksum,
+    has_failed: Arc<AtomicBool>,
 }
 
 impl Stored {
@@ -50,6 +53,10 @@ impl Stored {
     }
 
     fn read_into(&self, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_and_check(buffer).inspect_err(|_| self.has_failed.store(true, Ordering::Relaxed))
+    }
+
+    fn read_and_check(&self, buffer: &mut [u8]) -> io::Result<()> {
         self.file.read_exact_at(buffer, self.range.start)?;
         if checksum(buffer) == self.checksum {
             return Ok(());
@@ -69,6 +76,7 @@ impl Held {
             file: self.file.clone(),
             range: self.layout.block_range(block),
             checksum: self.checksums[block as usize],
+            has_failed: self.has_failed.clone(),
         })
     }
 }
@@ -163,18 +171,22 @@ impl ProvenReader {
         blocks: BlockSet,
         checksums: Vec<Checksum>,
     ) {
-        *self.lock() = Some(Held { layout, file, blocks, checksums, last_read: None });
+        let (has_failed, last_read) = Default::default();
+        *self.lock() = Some(Held { layout, file, blocks, checksums, has_failed, last_read });
     }
 
-    /// Adds a block that was just written, and `others` whose checksums it already has.
-    pub(super) fn insert(&self, block: &ProvenBlock, others: Vec<BlockIndex>) {
+    /// Adds a block that was just written.
+    pub(super) fn insert(&self, block: &ProvenBlock) {
         let checksum = checksum(block.data());
         if let Some(held) = &mut *self.lock() {
             held.checksums[block.index() as usize] = checksum;
-            for block in others.into_iter().chain([block.index()]) {
-                held.blocks.insert(block);
-            }
+            held.blocks.insert(block.index());
         }
+    }
+
+    /// Whether any read has found a block changed or unreadable.
+    pub(super) fn has_failed(&self) -> bool {
+        self.lock().as_ref().is_some_and(|held| held.has_failed.load(Ordering::Relaxed))
     }
 
     /// Reads every block, lets go of those that have changed or can't be read, and counts them.
@@ -202,6 +214,12 @@ impl ProvenReader {
     }
 
     fn lock(&self) -> MutexGuard<'_, Option<Held>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        crate::lock(&self.0)
+    }
+}
+
+impl BlockReader for ProvenReader {
+    fn read_block(&self, offset: u64, bytes: &mut [u8]) -> bool {
+        self.read_at(offset, bytes).is_ok_and(|length| length == bytes.len())
     }
 }

@@ -5,14 +5,14 @@
 //! itself, so damage to one affects no other, and damage to the header affects none.
 
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 use tidecast_wire::ids::{BlockIndex, ObjectId};
 use tidecast_wire::proof::{NO_SIBLING, Node};
 
-use super::work_file::WorkFile;
+use crate::work_file::WorkFile;
 use crate::{Layout, ProvenBlock};
 
 const MAGIC: &[u8; 18] = b"tidecast-resume-1\n";
@@ -62,8 +62,7 @@ impl Record {
 
     /// The room that [`Self::prepare`] still needs.
     pub fn bytes_unreserved(&self, layout: &Layout) -> u64 {
-        let reserved = self.0.file().metadata().map_or(0, |file| file.blocks() * 512);
-        slot(layout, layout.blocks()).saturating_sub(reserved)
+        slot(layout, layout.blocks()).saturating_sub(self.0.taken())
     }
 
     /// Durably claims blocks whose bytes are already synced.

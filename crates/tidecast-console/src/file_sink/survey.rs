@@ -1,42 +1,26 @@
-//! Finds out which blocks of a file that was already on disk are the object's.
+//! Finds out, with no network, which blocks of a file that was already on disk are the object's.
 //!
-//! A block is proven by its own proof, or by another block's: each hash in a proof stands for a
-//! whole subtree, so a subtree of the file with that hash is right throughout. The proofs of the
-//! blocks that are missing therefore cover all the rest, even if the resume record is lost.
+//! A block is proven by its proof in the resume record, and a whole file by its hash. Any other bytes
+//! wait for the hash list, as an old version does.
 
 use std::fs::File;
-use std::mem;
-use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
-use rustix::fs::{SeekFrom, seek};
-use rustix::io::Errno;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::proof::{NO_SIBLING, Node, check_leaf, leaf_hash, level_above, root_hash};
 
 use super::reader::{Checksum, checksum};
 use super::record::Record;
-use crate::{BlockSet, Layout};
-
-/// Blocks to fetch again from each run of unproven ones. Their proofs settle the parts of the run
-/// that are sound, and what is left is this many times shorter.
-const SAMPLES: u32 = 8;
+use crate::work_file::next_data;
+use crate::{BlockReader, BlockSet, Layout};
 
 /// What a file was found to hold.
 pub struct Survey {
     pub proven: BlockSet,
     /// Of the bytes that were read, right or wrong.
     pub checksums: Vec<Checksum>,
-    pub unproven: Unproven,
-}
-
-/// Blocks that have bytes in them, and wait for some other block's proof.
-#[derive(Default)]
-pub struct Unproven {
-    blocks: BlockSet,
-    /// The file's own hash tree, from the leaves up. A node is cleared once it has been matched.
-    tree: Vec<Vec<Node>>,
-    /// Whether no proof has matched since the last samples were chosen.
-    fruitless: bool,
+    /// The blocks that are in no hole, right or wrong.
+    pub written: BlockSet,
 }
 
 impl Survey {
@@ -45,100 +29,55 @@ impl Survey {
         let count = layout.blocks();
         let (mut leaves, mut checksums) =
             (vec![NO_SIBLING; count as usize], vec![0; count as usize]);
-        let (mut written, mut buffer) = (BlockSet::empty(count), vec![0; layout.block_size()]);
-        let recorded = |block| record.and_then(|record| record.proof(layout, block));
+        let (mut proven, mut written) = (BlockSet::empty(count), BlockSet::empty(count));
+        let (mut buffer, mut data) = (vec![0; layout.block_size()], Some(0));
         for block in 0..count {
             let (range, bytes) =
                 (layout.block_range(block), &mut buffer[..layout.block_len(block)]);
-            let is_hole = match seek(file, SeekFrom::Data(range.start)) {
-                Ok(data) => data >= range.end,
-                Err(errno) => errno == Errno::NXIO,
-            };
-            let never_written = is_hole && record.is_some() && recorded(block).is_none();
-            if never_written || file.read_exact_at(bytes, range.start).is_err() {
+            data = data
+                .and_then(|at| if at > range.start { data } else { next_data(file, range.start) });
+            let proof = record.and_then(|record| record.proof(layout, block));
+            let is_hole = data.is_none_or(|at| at >= range.end);
+            let never_written = is_hole && record.is_some() && proof.is_none();
+            if never_written || !file.read_block(range.start, bytes) {
                 continue;
             }
-            leaves[block as usize] = leaf_hash(layout, block, bytes);
-            checksums[block as usize] = checksum(bytes);
-            if bytes.iter().any(|&byte| byte != 0) {
+            let leaf = leaf_hash(layout, block, bytes);
+            (leaves[block as usize], checksums[block as usize]) = (leaf, checksum(bytes));
+            if proof.is_some_and(|proof| check_leaf(layout, block, leaf, &proof).is_ok()) {
+                proven.insert(block);
+            }
+            if !is_hole {
                 written.insert(block);
             }
         }
-
-        let mut tree = vec![leaves.clone()];
-        while let Some(top) = tree.last().filter(|top| top.len() > 2) {
-            tree.push(level_above(top));
+        if is_whole(layout, leaves) {
+            proven = BlockSet::full(count);
         }
-        let is_whole = match tree.last().map(Vec::as_slice) {
-            Some([left, right]) => root_hash(left, right) == layout.object(),
-            _ => leaves == [layout.object().0],
-        };
-        if is_whole {
-            return Self {
-                proven: BlockSet::full(count),
-                checksums,
-                unproven: Unproven::default(),
-            };
-        }
-        let mut unproven = Unproven { blocks: written, tree, fruitless: false };
-        let mut proven = BlockSet::empty(count);
-        for (block, leaf) in (0..).zip(leaves) {
-            let Some(proof) = recorded(block) else { continue };
-            if check_leaf(layout, block, leaf, &proof).is_ok() {
-                for block in unproven.learn(block, &proof).into_iter().chain([block]) {
-                    proven.insert(block);
-                }
-            }
-        }
-        Self { proven, checksums, unproven }
+        Self { proven, checksums, written }
     }
 }
 
-impl Unproven {
-    pub fn blocks(&self) -> &BlockSet {
-        &self.blocks
+fn is_whole(layout: &Layout, mut level: Vec<Node>) -> bool {
+    while level.len() > 2 {
+        level = level_above(&level);
     }
-
-    /// Takes in a proven block's proof, and returns the other blocks that it proves.
-    pub fn learn(&mut self, block: BlockIndex, proof: &[Node]) -> Vec<BlockIndex> {
-        self.blocks.remove(block);
-        let mut proven = Vec::new();
-        for (height, (level, hash)) in self.tree.iter_mut().zip(proof).enumerate() {
-            let sibling = (block >> height) ^ 1;
-            if let Some(node) = level.get_mut(sibling as usize).filter(|node| *node == hash) {
-                *node = NO_SIBLING;
-                let below = sibling << height..(sibling + 1) << height;
-                proven.extend(below.filter(|&block| self.blocks.remove(block)));
-            }
-        }
-        self.fruitless &= proven.is_empty();
-        proven
+    match &level[..] {
+        [left, right] => root_hash(left, right) == layout.object(),
+        lone => lone == [layout.object().0],
     }
+}
 
-    /// Gives up on a few blocks of each run, so that they are fetched with their proofs.
-    /// If the last such samples proved nothing, the bytes are not the object's, and all go.
-    pub fn choose_samples(&mut self) {
-        if mem::replace(&mut self.fruitless, true) {
-            *self = Self::default();
-        }
-        self.drop_from_runs(|length| Some(length.div_ceil(SAMPLES)));
-    }
+/// The partial file as an old version: bytes of another version, or those whose proofs were lost.
+pub struct Leftovers {
+    pub layout: Layout,
+    pub file: Arc<File>,
+    pub written: BlockSet,
+}
 
-    /// Gives up on the runs that are too short to be worth waiting for.
-    pub fn drop_short_runs(&mut self) {
-        self.drop_from_runs(|length| (length <= SAMPLES).then_some(1));
-    }
-
-    /// Gives up on every so many blocks of each run, which `step` says from the run's length.
-    fn drop_from_runs(&mut self, step: impl Fn(u32) -> Option<u32>) {
-        for run in self.blocks.ranges().collect::<Vec<_>>() {
-            let Some(step) = step(run.end - run.start) else { continue };
-            for block in run.step_by(step as usize) {
-                self.blocks.remove(block);
-            }
-        }
-        if self.blocks.is_empty() {
-            *self = Self::default();
-        }
+impl BlockReader for Leftovers {
+    fn read_block(&self, offset: u64, bytes: &mut [u8]) -> bool {
+        let block = (offset >> self.layout.block_log2()) as BlockIndex;
+        self.written.contains(block) && self.file.read_block(offset, bytes)
     }
 }

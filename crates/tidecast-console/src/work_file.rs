@@ -1,12 +1,14 @@
-//! A file that one download keeps beside its destination.
+//! A file that one download keeps until it is over.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::OFlags;
+use rustix::fs::{FallocateFlags, OFlags, SeekFrom, fallocate, fstatvfs, seek};
+use rustix::io::Errno;
 
 /// An open and locked file. Another program may take its name away at any time.
 pub struct WorkFile {
@@ -45,6 +47,32 @@ impl WorkFile {
         self.file.metadata().is_ok_and(|found| found.len() == 0)
     }
 
+    /// The room that it takes on disk.
+    pub fn taken(&self) -> u64 {
+        self.file.metadata().map_or(0, |found| found.blocks() * 512)
+    }
+
+    /// The room that is left on its disk.
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        let disk = fstatvfs(&self.file)?;
+        // A file system that doesn't know its size says 0.
+        Ok(if disk.f_blocks == 0 { u64::MAX } else { disk.f_bfree.saturating_mul(disk.f_frsize) })
+    }
+
+    /// The first offset from `offset` on that is in no hole.
+    pub fn next_data(&self, offset: u64) -> Option<u64> {
+        next_data(&self.file, offset)
+    }
+
+    /// Gives the room of `range` back, where the file system can.
+    pub fn punch(&self, range: Range<u64>) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match fallocate(&self.file, flags, range.start, range.end - range.start) {
+            Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
+            Err(errno) => Err(naming("can't free part of", &self.path)(errno.into())),
+        }
+    }
+
     /// Whether `path` is a name of this very file.
     pub fn is_at(&self, path: &Path) -> bool {
         let (Ok(named), Ok(own)) = (path.symlink_metadata(), self.file.metadata()) else {
@@ -77,6 +105,14 @@ impl Drop for WorkFile {
             self.remove();
         }
         let _ = self.file.unlock();
+    }
+}
+
+/// The first offset of `file`, from `offset` on, that is in no hole.
+pub fn next_data(file: &File, offset: u64) -> Option<u64> {
+    match seek(file, SeekFrom::Data(offset)) {
+        Err(Errno::NXIO) => None,
+        found => Some(found.unwrap_or(offset)),
     }
 }
 

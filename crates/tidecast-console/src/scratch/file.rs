@@ -1,0 +1,272 @@
+//! Scratch space in one sparse file, with a region for each generation that is only appended to.
+//!
+//! A decode then reads one run of the disk, and one sync covers every generation. Invariants:
+//! - A row counts only if its checksum holds, so no crash can make a wrong row.
+//! - A tally only saves reading its region at a resume. Rows past it are found by reading, and rows
+//!   that it counts wrongly are missed at the decode, and received again.
+
+use std::io::{self, ErrorKind, IoSlice};
+use std::num::NonZero;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Mutex;
+
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use tidecast_wire::code::{Coding, ROW_BYTES};
+
+use super::format::{self, Format, HEADER_LEN, MAX_STORED_ROW, TALLY_LEN, Tally};
+use super::{Scratch, SymbolCounts};
+use crate::work_file::{WorkFile, naming};
+use crate::{Generation, Layout, ReceivedRow, lock};
+
+/// Only whole pages are written, since the system would first read a page that is written in part.
+const PAGE: usize = 4096;
+/// Room is set aside this much at a time, or else the generations would be interleaved row by row.
+const RESERVATION: u64 = 1 << 20;
+/// One read, which stays in the processor's cache while its rows are checked.
+const READ: usize = 256 << 10;
+/// The system reads ahead no more than its own limit for each piece of advice.
+const READ_AHEAD: u64 = 128 << 10;
+
+/// The library's own [`Scratch`]. It takes about as much room as the rows that it holds.
+pub struct ScratchFile {
+    file: WorkFile,
+    format: Format,
+    coding: Coding,
+    symbol_size: u16,
+    regions: Vec<Mutex<Region>>,
+}
+
+#[derive(Default)]
+struct Region {
+    tally: Tally,
+    /// The bytes of its last page, which the next row writes again.
+    last_page: Option<Vec<u8>>,
+    reserved: u64,
+    is_prefetched: bool,
+    /// How many times it has been emptied.
+    discards: u32,
+}
+
+impl ScratchFile {
+    /// Opens or creates `path`, and keeps the rows that it has of this object.
+    ///
+    /// It fails with [`ErrorKind::ResourceBusy`] if another download is using `path`.
+    pub fn open(path: impl AsRef<Path>, layout: &Layout) -> io::Result<Self> {
+        Self::in_file(WorkFile::lock(path.as_ref().to_owned())?, layout)
+    }
+
+    pub(crate) fn in_file(file: WorkFile, layout: &Layout) -> io::Result<Self> {
+        let mut header = [0; HEADER_LEN];
+        let named =
+            file.file().read_exact_at(&mut header, 0).ok().and(format::read_header(&header));
+        if named.is_some_and(|named| named != (layout.object(), layout.length())) {
+            file.file().set_len(0).map_err(naming("can't empty", file.path()))?;
+        }
+        let (format, coding) = (Format::new(layout), Coding::new(layout));
+        let symbol_size = layout.symbol_size() as u16;
+        let mut scratch = Self { file, format, coding, symbol_size, regions: Vec::new() };
+        scratch.regions = (0..coding.generations()).map(|it| scratch.recover(it).into()).collect();
+        scratch.write(&format::header(layout), 0)?;
+        Ok(scratch)
+    }
+
+    /// Makes every row so far survive a power cut.
+    pub fn sync(&self) -> io::Result<()> {
+        let synced: Vec<_> =
+            self.regions.iter().map(lock).map(|region| (region.tally, region.discards)).collect();
+        self.file.file().sync_data().map_err(naming("can't sync", self.file.path()))?;
+        let regions: Vec<_> = self.regions.iter().map(lock).collect();
+        let mut tallies = Vec::with_capacity(regions.len() * TALLY_LEN);
+        for (generation, (region, (tally, discards))) in (0..).zip(regions.iter().zip(synced)) {
+            let tally = if region.discards == discards { tally } else { Tally::default() };
+            tallies.extend(self.format.tally(generation, self.symbol_size, &tally));
+        }
+        self.write(&tallies, Format::tally_offset(0))
+    }
+
+    /// Deletes the file, once the download is over.
+    pub fn remove(&self) {
+        self.file.remove();
+    }
+
+    /// The room that a generation's rows take.
+    pub(crate) fn bytes_of(&self, generation: Generation) -> u64 {
+        lock(&self.regions[generation as usize]).tally.bytes.into()
+    }
+
+    /// Lets the page cache drop synced rows, but for those that are about to be decoded.
+    pub(crate) fn leave_cache(&self) {
+        for (generation, region) in (0..).zip(&self.regions) {
+            if !lock(region).is_prefetched {
+                let Range { start, end } = self.format.region(generation);
+                let length = NonZero::new(end - start);
+                let _only_advice = fadvise(self.file.file(), start, length, Advice::DontNeed);
+            }
+        }
+    }
+
+    fn recover(&self, generation: Generation) -> Region {
+        let (region, mut bytes) = (self.format.region(generation), [0; TALLY_LEN]);
+        let read = self.file.file().read_exact_at(&mut bytes, Format::tally_offset(generation));
+        let mut tally = (read.ok())
+            .and(self.format.read_tally(generation, self.symbol_size, &bytes))
+            .unwrap_or_default();
+        let rest = region.start + u64::from(tally.bytes)..region.end;
+        let end = self.scan(generation, rest, &mut |row| tally.count(row));
+        Region { tally: Tally { bytes: (end - region.start) as u32, ..tally }, ..Region::default() }
+    }
+
+    /// Gives `each` the rows in `range`, and returns where the last one ends.
+    ///
+    /// Bytes that the disk can't read count as damaged.
+    fn scan(
+        &self,
+        generation: Generation,
+        range: Range<u64>,
+        each: &mut dyn FnMut(&ReceivedRow),
+    ) -> u64 {
+        let mut row = ReceivedRow { generation, id: 0, symbol_size: 0, columns: 0, bytes: vec![] };
+        let (mut buffer, mut offset, mut end) = (Vec::new(), range.start, range.start);
+        while offset < range.end {
+            // A row's last page is always written, so a hole is in no row.
+            if offset >= end + MAX_STORED_ROW as u64 || offset == range.start {
+                offset = self.file.next_data(offset).unwrap_or(range.end).min(range.end);
+            }
+            buffer.resize((range.end - offset).min(READ as u64) as usize, 0);
+            let length = match self.file.file().read_at(&mut buffer, offset) {
+                Ok(0) => break,
+                Ok(length) => length,
+                Err(_) => 0,
+            };
+            // A row that this read may have cut is left for the next.
+            let is_last = length < READ;
+            let last_start = if is_last { length } else { length - MAX_STORED_ROW };
+            let mut at = 0;
+            while at < last_start {
+                let Some(taken) = self.format.read_row(&buffer[at..length], &mut row) else {
+                    at += format::next_marker(&buffer[at..length]);
+                    continue;
+                };
+                at += taken;
+                end = offset + at as u64;
+                if self.fit_symbols(&mut row) {
+                    each(&row);
+                }
+            }
+            offset += if length == 0 { PAGE } else { at } as u64;
+        }
+        end
+    }
+
+    /// Returns whether a row is of use. After a change of the title's MTU, only whole rows are.
+    fn fit_symbols(&self, row: &mut ReceivedRow) -> bool {
+        if row.symbol_size != self.symbol_size && row.bytes.len() == ROW_BYTES {
+            let columns = ROW_BYTES.div_ceil(self.symbol_size.into());
+            (row.symbol_size, row.columns) = (self.symbol_size, u16::MAX >> (16 - columns));
+        }
+        row.symbol_size == self.symbol_size
+    }
+
+    /// Sets room aside up to `end` of a region, but none past what the generation should need.
+    fn reserve(&self, generation: Generation, region: &mut Region, end: u64) {
+        let needed = u64::from(self.coding.rows(generation)) * MAX_STORED_ROW as u64;
+        let wanted = end.next_multiple_of(RESERVATION).min(needed);
+        if wanted > region.reserved && self.regions.len() > 1 {
+            let start = region.reserved.max(region.tally.bytes.into()).min(wanted - 1);
+            let offset = self.format.region(generation).start + start;
+            // The write that follows reports whatever matters, such as a full disk.
+            let _ = fallocate(self.file.file(), FallocateFlags::empty(), offset, wanted - start);
+            region.reserved = wanted;
+        }
+    }
+
+    fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let written = self.file.file().write_all_at(bytes, offset);
+        written.map_err(naming("can't write", self.file.path()))
+    }
+
+    fn write_pieces(&self, mut pieces: &mut [IoSlice<'_>], mut offset: u64) -> io::Result<()> {
+        while !pieces.is_empty() {
+            let file = self.file.file();
+            let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, pieces, offset))?;
+            if written == 0 {
+                return Err(ErrorKind::WriteZero.into());
+            }
+            IoSlice::advance_slices(&mut pieces, written);
+            offset += written as u64;
+        }
+        Ok(())
+    }
+
+    fn used(&self, generation: Generation) -> Range<u64> {
+        let start = self.format.region(generation).start;
+        start..start + self.bytes_of(generation)
+    }
+}
+
+impl Scratch for ScratchFile {
+    fn symbols(&self) -> Vec<SymbolCounts> {
+        self.regions.iter().map(|region| lock(region).tally.symbols).collect()
+    }
+
+    fn keep(&self, row: &ReceivedRow) -> io::Result<()> {
+        let room = self.format.region(row.generation);
+        if self.used(row.generation).end + (MAX_STORED_ROW + PAGE) as u64 > room.end {
+            // So much of it has rotted that the generation starts again.
+            self.discard(row.generation)?;
+        }
+        let mut region = lock(&self.regions[row.generation as usize]);
+        let (header, start) = (self.format.row_header(row), region.tally.bytes as usize);
+        let end = start + header.len() + row.bytes.len();
+        self.reserve(row.generation, &mut region, end as u64);
+
+        let offset = room.start + (start - start % PAGE) as u64;
+        let mut page = region.last_page.take().unwrap_or_else(|| {
+            let mut page = vec![0; start % PAGE];
+            let _costs_one_row = self.file.file().read_exact_at(&mut page, offset);
+            page
+        });
+        let zeros = &[0; PAGE][..end.next_multiple_of(PAGE) - end];
+        let mut pieces = [&page[..], &header, &row.bytes, zeros].map(IoSlice::new);
+        self.write_pieces(&mut pieces, offset).map_err(naming("can't write", self.file.path()))?;
+
+        if row.bytes.len() >= end % PAGE {
+            page.clear();
+            page.reserve_exact(end % PAGE);
+            page.extend_from_slice(&row.bytes[row.bytes.len() - end % PAGE..]);
+        } else {
+            page = [&page[..], &header, &row.bytes].concat();
+            page.drain(..page.len() - end % PAGE);
+        }
+        (region.last_page, region.tally.bytes) = (Some(page), end as u32);
+        region.tally.count(row);
+        Ok(())
+    }
+
+    fn read(&self, generation: Generation, each: &mut dyn FnMut(&ReceivedRow)) -> io::Result<()> {
+        self.scan(generation, self.used(generation), each);
+        Ok(())
+    }
+
+    fn discard(&self, generation: Generation) -> io::Result<()> {
+        let mut region = lock(&self.regions[generation as usize]);
+        let (room, used) = (self.format.region(generation), region.tally.bytes);
+        *region = Region { discards: region.discards + 1, ..Region::default() };
+        if used == 0 {
+            return Ok(());
+        }
+        let tally = self.format.tally(generation, self.symbol_size, &region.tally);
+        let freed = self.file.punch(room);
+        self.write(&tally, Format::tally_offset(generation)).and(freed)
+    }
+
+    fn prefetch(&self, generation: Generation) {
+        lock(&self.regions[generation as usize]).is_prefetched = true;
+        for offset in self.used(generation).step_by(READ_AHEAD as usize) {
+            let length = NonZero::new(READ_AHEAD);
+            let _only_advice = fadvise(self.file.file(), offset, length, Advice::WillNeed);
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The bytes of a scratch file: a header, a tally for each generation, then a region for each.
+//!
+//! A region holds its generation's rows end to end, each behind a row header. Every header and tally
+//! ends in a checksum, so damage to one affects no other. Integers are big-endian.
+//!
+//! | Part | Fields |
+//! |---|---|
+//! | Header | [`MAGIC`], which ends in the version; the object's hash; its length (8) |
+//! | Tally | the region's bytes that it covers (4); the symbol size (2); symbols in each column (4 each) |
+//! | Row header | [`MARKER`]; the row's id (8); its symbol size (2), columns (2) and length (2) |
+
+use std::ops::Range;
+
+use tidecast_wire::code::{Coding, FIRST_CODED_ROW, ROW_BYTES};
+use twox_hash::XxHash3_64;
+
+use super::SymbolCounts;
+use crate::{Generation, Layout, ObjectId, ReceivedRow};
+
+const MAGIC: &[u8; 16] = b"tidecast-rows-1\n";
+/// Lets a reader find the next row after a damaged one.
+const MARKER: &[u8; 4] = b"\xf1row";
+const CHECKSUM_LEN: usize = 8;
+pub const HEADER_LEN: usize = MAGIC.len() + 32 + 8 + CHECKSUM_LEN;
+pub const TALLY_LEN: usize = 4 + 2 + size_of::<SymbolCounts>() + CHECKSUM_LEN;
+const ROW_HEADER_LEN: usize = MARKER.len() + 14 + CHECKSUM_LEN;
+/// The most that one row takes in a region.
+pub const MAX_STORED_ROW: usize = ROW_HEADER_LEN + ROW_BYTES;
+/// Regions start at multiples of this.
+const ALIGNMENT: u64 = 1 << 20;
+
+/// Where an object's parts are in the file. It follows from the object's length alone.
+#[derive(Clone, Copy)]
+pub struct Format {
+    length: u64,
+    first_region: u64,
+    region_len: u64,
+}
+
+/// What the start of a region holds.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Tally {
+    pub bytes: u32,
+    pub symbols: SymbolCounts,
+}
+
+impl Tally {
+    pub fn count(&mut self, row: &ReceivedRow) {
+        if row.id >= FIRST_CODED_ROW {
+            for (column, symbols) in self.symbols.iter_mut().enumerate() {
+                *symbols += u32::from(row.columns >> column & 1);
+            }
+        }
+    }
+}
+
+pub fn header(layout: &Layout) -> Vec<u8> {
+    sealed(0, [&MAGIC[..], &layout.object().0, &layout.length().to_be_bytes()].concat())
+}
+
+/// The hash and length of the object that an undamaged header names.
+pub fn read_header(bytes: &[u8; HEADER_LEN]) -> Option<(ObjectId, u64)> {
+    let (object, length) = opened(0, bytes)?.strip_prefix(MAGIC)?.split_first_chunk()?;
+    Some((ObjectId(*object), u64::from_be_bytes(length.try_into().ok()?)))
+}
+
+impl Format {
+    pub fn new(layout: &Layout) -> Self {
+        let coding = Coding::new(layout);
+        let most_rows = (0..coding.generations()).map(|generation| coding.rows(generation)).max();
+        let rows_len = u64::from(most_rows.unwrap_or(0)) * MAX_STORED_ROW as u64;
+        Self {
+            length: layout.length(),
+            first_region: Self::tally_offset(coding.generations()).next_multiple_of(ALIGNMENT),
+            // The slack is for rows that rot, and takes no room until it is used.
+            region_len: (rows_len + rows_len / 2 + ALIGNMENT).next_multiple_of(ALIGNMENT),
+        }
+    }
+
+    pub fn tally_offset(generation: Generation) -> u64 {
+        HEADER_LEN as u64 + u64::from(generation) * TALLY_LEN as u64
+    }
+
+    pub fn region(&self, generation: Generation) -> Range<u64> {
+        let start = self.first_region + u64::from(generation) * self.region_len;
+        start..start + self.region_len
+    }
+
+    pub fn tally(&self, generation: Generation, symbol_size: u16, tally: &Tally) -> Vec<u8> {
+        let mut bytes = [&tally.bytes.to_be_bytes()[..], &symbol_size.to_be_bytes()].concat();
+        bytes.extend(tally.symbols.iter().flat_map(|count| count.to_be_bytes()));
+        sealed(self.seed(generation), bytes)
+    }
+
+    /// An undamaged tally of symbols of this size.
+    pub fn read_tally(
+        &self,
+        generation: Generation,
+        symbol_size: u16,
+        bytes: &[u8],
+    ) -> Option<Tally> {
+        let (covered, rest) = opened(self.seed(generation), bytes)?.split_first_chunk()?;
+        let counts = rest.strip_prefix(&symbol_size.to_be_bytes())?.as_chunks().0;
+        let symbols = std::array::from_fn(|column| u32::from_be_bytes(counts[column]));
+        Some(Tally { bytes: u32::from_be_bytes(*covered), symbols })
+    }
+
+    pub fn row_header(&self, row: &ReceivedRow) -> [u8; ROW_HEADER_LEN] {
+        let mut header = [0; ROW_HEADER_LEN];
+        let (fields, checksum) = header.split_at_mut(ROW_HEADER_LEN - CHECKSUM_LEN);
+        fields[..4].copy_from_slice(MARKER);
+        fields[4..12].copy_from_slice(&row.id.to_be_bytes());
+        fields[12..14].copy_from_slice(&row.symbol_size.to_be_bytes());
+        fields[14..16].copy_from_slice(&row.columns.to_be_bytes());
+        fields[16..].copy_from_slice(&(row.bytes.len() as u16).to_be_bytes());
+        checksum.copy_from_slice(&self.row_checksum(row.generation, fields, &row.bytes));
+        header
+    }
+
+    /// Fills `row` if `bytes` start with an undamaged row of its generation, and says how many
+    /// bytes that took.
+    pub fn read_row(&self, bytes: &[u8], row: &mut ReceivedRow) -> Option<usize> {
+        let (fields, rest) = bytes.split_first_chunk::<{ ROW_HEADER_LEN - CHECKSUM_LEN }>()?;
+        let (id, sizes) = fields.strip_prefix(MARKER)?.split_first_chunk()?;
+        let [symbol_size, columns, length] =
+            std::array::from_fn(|at| u16::from_be_bytes(sizes.as_chunks().0[at]));
+        let (checksum, rest) = rest.split_first_chunk()?;
+        let symbols = rest.get(..length.into())?;
+        if self.row_checksum(row.generation, fields, symbols) != *checksum {
+            return None;
+        }
+        (row.id, row.symbol_size, row.columns) = (u64::from_be_bytes(*id), symbol_size, columns);
+        row.bytes.clear();
+        row.bytes.extend_from_slice(symbols);
+        Some(ROW_HEADER_LEN + symbols.len())
+    }
+
+    fn row_checksum(&self, generation: Generation, fields: &[u8], symbols: &[u8]) -> [u8; 8] {
+        let seed = XxHash3_64::oneshot_with_seed(self.seed(generation), fields);
+        (XxHash3_64::oneshot(symbols) ^ seed).to_be_bytes()
+    }
+
+    /// Makes bytes that were written for another place count as damaged.
+    fn seed(&self, generation: Generation) -> u64 {
+        self.length << 24 | u64::from(generation)
+    }
+}
+
+/// How far into `bytes` the next row could start, if none starts at 0.
+pub fn next_marker(bytes: &[u8]) -> usize {
+    1 + bytes[1..].iter().position(|byte| *byte == MARKER[0]).unwrap_or(bytes.len() - 1)
+}
+
+fn sealed(seed: u64, mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend(XxHash3_64::oneshot_with_seed(seed, &bytes).to_be_bytes());
+    bytes
+}
+
+fn opened(seed: u64, bytes: &[u8]) -> Option<&[u8]> {
+    let (fields, checksum) = bytes.split_last_chunk()?;
+    (XxHash3_64::oneshot_with_seed(seed, fields).to_be_bytes() == *checksum).then_some(fields)
+}

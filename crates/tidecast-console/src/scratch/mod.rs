@@ -1,0 +1,54 @@
+//! Scratch space: where coded rows wait until there are enough of them to decode a generation.
+
+mod file;
+mod format;
+mod temporary;
+
+use std::io;
+
+pub use file::ScratchFile;
+pub(crate) use temporary::TemporaryScratch;
+
+use crate::{Generation, ReceivedRow};
+
+/// How many coded symbols a generation has in each column.
+pub type SymbolCounts = [u32; 16];
+
+/// Keeps coded rows by generation, and gives them back. They are not the object's bytes.
+///
+/// Nothing that it returns is trusted. Rows that it loses are received again, and a damaged row that
+/// it fails to leave out costs that row's generation.
+///
+/// [`Self::keep`], [`Self::discard`] and [`Self::release`] are called on the sink's thread, while
+/// another thread decodes.
+pub trait Scratch: Send + Sync {
+    /// The coded symbols that earlier downloads left, by generation. It may be empty for none.
+    fn symbols(&self) -> Vec<SymbolCounts>;
+
+    /// Adds a row to its generation.
+    fn keep(&self, row: &ReceivedRow) -> io::Result<()>;
+
+    /// Gives `each` every undamaged row of a generation, in any order.
+    fn read(&self, generation: Generation, each: &mut dyn FnMut(&ReceivedRow)) -> io::Result<()>;
+
+    /// Forgets a generation's rows now. More may be kept afterwards.
+    fn discard(&self, generation: Generation) -> io::Result<()>;
+
+    /// Says that every block of a generation has been written. Its rows can go once those blocks
+    /// would survive a power cut.
+    fn release(&self, generation: Generation) -> io::Result<()> {
+        self.discard(generation)
+    }
+
+    /// A hint that a generation will be read soon.
+    fn prefetch(&self, generation: Generation) {
+        let _ = generation;
+    }
+
+    /// Says that a generation is decoded, and its blocks are about to be written. The decoding thread
+    /// calls this, so it may wait until earlier generations' rows have gone.
+    fn make_room(&self, generation: Generation) -> io::Result<()> {
+        let _ = generation;
+        Ok(())
+    }
+}

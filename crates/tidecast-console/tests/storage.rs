@@ -1,0 +1,447 @@
+//! Coded rows on their way to a file, through crashes, rot and other versions. No fleet takes part.
+
+use std::cell::Cell;
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tidecast_console::storage::{Finding, Settings, Storage};
+use tidecast_console::{
+    BlockReader, BlockSet, FileSink, Generation, Layout, ProvenBlock, Scratch, ScratchFile, Sink,
+    SinkError,
+};
+use tidecast_testing::{system, with_private_mounts};
+use tidecast_wire::code::{Coding, Decoded, FIRST_CODED_ROW, HashList, Precoded, ROW_BYTES};
+use tidecast_wire::proof::{lone_block_hash, prove_all};
+
+const SPAN: usize = 256 << 10;
+/// Rows that a generation may take past its own, which a decode all but never needs.
+const SURPLUS: u32 = 12;
+
+struct Title {
+    bytes: Vec<u8>,
+    layout: Layout,
+    coding: Coding,
+    precoded: Precoded,
+    hashes: Arc<HashList>,
+}
+
+impl Title {
+    fn new(length: usize) -> Self {
+        let mut bytes = vec![0; length];
+        blake3::Hasher::new().update(&length.to_le_bytes()).finalize_xof().fill(&mut bytes);
+        Self::of(bytes)
+    }
+
+    fn of(bytes: Vec<u8>) -> Self {
+        let layout = Layout::new(lone_block_hash(&bytes), bytes.len() as u64, 16).unwrap();
+        let hashes = HashList::of(&layout, &bytes).unwrap().into();
+        let (coding, precoded) = (Coding::new(&layout), Precoded::of(&layout, &bytes));
+        Self { bytes, layout, coding, precoded, hashes }
+    }
+
+    /// The next version, in which these spans have changed.
+    fn changed(&self, spans: &[usize]) -> Self {
+        let mut bytes = self.bytes.clone();
+        for span in spans {
+            blake3::Hasher::new().finalize_xof().fill(&mut bytes[span * SPAN + 7..][..100_000]);
+        }
+        Self::of(bytes)
+    }
+
+    fn rows(&self) -> u32 {
+        self.bytes.len().div_ceil(ROW_BYTES) as u32
+    }
+}
+
+/// Stands in for the client: it feeds a storage what that lacks, and counts the rows.
+struct Run<'a, S> {
+    title: &'a Title,
+    sink: S,
+    storage: Storage,
+    woken: mpsc::Receiver<()>,
+    next_row: u64,
+    received: u32,
+}
+
+impl<'a> Run<'a, FileSink> {
+    fn in_folder(title: &'a Title, folder: &Path) -> Self {
+        Self::new(title, FileSink::new(folder.join("game")).unwrap())
+    }
+}
+
+impl<'a, S: Sink> Run<'a, S> {
+    fn new(title: &'a Title, mut sink: S) -> Self {
+        thread_local!(static RUNS: Cell<u64> = const { Cell::new(2) });
+        let (wake, woken) = mpsc::channel();
+        let settings = Settings { uses_channels: true, threads: 2, old_versions: Vec::new() };
+        let wake = Arc::new(move || _ = wake.send(()));
+        let storage = Storage::open(&mut sink, title.layout, &settings, wake).unwrap();
+        // No two runs get the same rows, as on a channel.
+        let next_row = FIRST_CODED_ROW * RUNS.replace(RUNS.get() + 1);
+        let mut run = Self { title, sink, storage, woken, next_row, received: 0 };
+        let searches = run.storage.has_old_versions();
+        run.storage.learn_hashes(title.hashes.clone()).unwrap();
+        assert!(!searches || matches!(run.finding(), Finding::Searched));
+        run
+    }
+
+    fn finding(&mut self) -> Finding {
+        loop {
+            match self.storage.poll(&mut self.sink).unwrap() {
+                None => self.woken.recv_timeout(Duration::from_secs(90)).unwrap(),
+                Some(Finding::Blocks) => {}
+                Some(finding) => return finding,
+            }
+        }
+    }
+
+    fn receive(&mut self, generation: Generation, rows: u32) {
+        for _ in 0..rows {
+            let row = self.title.precoded.row(generation, self.next_row);
+            self.storage.keep(&row.received(self.title.layout.symbol_size(), u16::MAX)).unwrap();
+            (self.next_row, self.received) = (self.next_row + 1, self.received + 1);
+        }
+    }
+
+    fn decode(&mut self, generation: Generation) -> Decoded {
+        self.storage.decode(generation).unwrap();
+        let Finding::Decoded(_, outcome) = self.finding() else { panic!("it was no search") };
+        outcome
+    }
+
+    /// The rows that a generation lacks, by what the storage says it holds.
+    fn lacking(&self, generation: Generation) -> Option<u32> {
+        let (holdings, Title { coding, layout, .. }) = (self.storage.holdings(), self.title);
+        let missing = coding.blocks(generation).filter(|block| !holdings.blocks.contains(*block));
+        let rows: u32 = missing.map(|block| coding.rows_in(block)).sum();
+        let symbols = holdings.symbols[generation as usize][..layout.columns()].iter().min();
+        (rows > 0).then(|| rows.saturating_sub(*symbols.unwrap()))
+    }
+
+    /// Returns how many rows this run received in all.
+    fn complete(mut self) -> (u32, S) {
+        for generation in 0..self.title.coding.generations() {
+            let mut lacking = self.lacking(generation);
+            while let Some(rows) = lacking {
+                self.receive(generation, rows);
+                lacking = match self.decode(generation) {
+                    Decoded::Proven => None,
+                    Decoded::Short(rows) => Some(rows),
+                    Decoded::Spoiled => self.lacking(generation),
+                };
+            }
+        }
+        drop(self.storage);
+        assert!(self.sink.confirm().unwrap());
+        self.sink.finish().unwrap();
+        (self.received, self.sink)
+    }
+}
+
+/// Resumes to the end, checks the copy, and returns how many rows that took.
+fn complete(title: &Title, folder: &Path) -> u32 {
+    let (rows, _) = Run::in_folder(title, folder).complete();
+    assert!(fs::read(folder.join("game")).unwrap() == title.bytes);
+    assert_eq!(fs::read_dir(folder).unwrap().count(), 1, "working files were left");
+    rows
+}
+
+fn overwrite(path: PathBuf, offset: u64, bytes: &[u8]) {
+    File::options().write(true).open(path).unwrap().write_all_at(bytes, offset).unwrap();
+}
+
+#[test]
+fn rows_become_a_file_and_make_way_for_its_blocks() {
+    let (title, folder) = (Title::new(100_000_003), TempDir::new().unwrap());
+    let generations = title.coding.generations();
+    assert!(generations >= 2);
+    let mut run = Run::in_folder(&title, folder.path());
+    (0..generations).for_each(|it| run.receive(it, title.coding.rows(it) + SURPLUS));
+    let taken = || -> u64 {
+        let files = fs::read_dir(&folder).unwrap();
+        files.map(|file| file.unwrap().metadata().unwrap().blocks() * 512).sum()
+    };
+    let one_generation = u64::from(title.coding.rows(0)) * ROW_BYTES as u64;
+    for generation in 0..generations {
+        assert_eq!(run.decode(generation), Decoded::Proven);
+        assert!(taken() < 102_000_000 + one_generation, "{} bytes", taken());
+    }
+    drop(run);
+    assert!(taken() < 101_000_000, "{} bytes", taken());
+    assert_eq!(complete(&title, folder.path()), 0);
+}
+
+/// Copies a download's files after each write, as a crash then would leave them.
+struct Snapshots {
+    sink: FileSink,
+    folder: PathBuf,
+    taken: Vec<TempDir>,
+}
+
+impl Snapshots {
+    /// Checkpoints go on meanwhile, so what they free is copied before what they claim.
+    fn take(&mut self) {
+        let copy = TempDir::new().unwrap();
+        for name in ["game.partial-rows", "game.resume", "game.partial"] {
+            fs::copy(self.folder.join(name), copy.path().join(name)).unwrap();
+        }
+        self.taken.push(copy);
+    }
+}
+
+impl Sink for Snapshots {
+    fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
+        self.sink.open(layout)
+    }
+
+    fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
+        self.sink.write(offset, block).map(|()| self.take())
+    }
+
+    fn confirm(&mut self) -> Result<bool, SinkError> {
+        self.take();
+        self.sink.confirm().inspect(|_| self.take())
+    }
+
+    fn finish(&mut self) -> Result<(), SinkError> {
+        self.sink.finish()
+    }
+
+    fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
+        self.sink.scratch(layout)
+    }
+}
+
+#[test]
+fn a_crash_or_power_cut_at_any_step_of_a_decode_costs_no_row() {
+    let (title, folder) = (Title::new(5 * SPAN + 9), TempDir::new().unwrap());
+    let sink = FileSink::new(folder.path().join("game")).unwrap();
+    let mut run = Run::new(&title, Snapshots { sink, folder: folder.path().into(), taken: vec![] });
+    run.receive(0, title.rows() + SURPLUS);
+    let (_, Snapshots { taken, .. }) = run.complete();
+    assert_eq!(taken.len(), title.layout.blocks() as usize + 2);
+    for (step, snapshot) in taken.iter().enumerate() {
+        // A power cut may lose any block that the record does not claim.
+        let record = fs::read(snapshot.path().join("game.resume")).unwrap();
+        let slots =
+            record.rchunks_exact(title.layout.proof_len()).take(title.layout.blocks() as usize);
+        for (block, slot) in (0..title.layout.blocks()).rev().zip(slots) {
+            if step % 2 == 0 && slot.iter().all(|byte| *byte == 0) {
+                let start = title.layout.block_range(block).start;
+                overwrite(snapshot.path().join("game.partial"), start, b"lost");
+            }
+        }
+        assert_eq!(complete(&title, snapshot.path()), 0, "at step {step}");
+    }
+}
+
+#[test]
+fn damage_anywhere_in_the_rows_costs_only_the_rows_that_it_hits() {
+    let title = Title::new(16 * SPAN);
+    let first_row = 1 << 20;
+    let damage: [(&dyn Fn(PathBuf), u32); 7] = [
+        (&|_| {}, 0),
+        (&|path| overwrite(path, 0, &[0xf1; 4096]), 0),
+        (&|path| overwrite(path, first_row + 2, b"x"), 1),
+        (&|path| overwrite(path, first_row + 500_000, b"rot"), 1),
+        (&|path| overwrite(path, first_row + 100_000, &[0; 300_000]), 20),
+        (&|path| overwrite(path, first_row + 260_000, &[0xf1; 4096]), 2),
+        (
+            &|path| {
+                File::options()
+                    .write(true)
+                    .open(path)
+                    .unwrap()
+                    .set_len(first_row + 3_000_000)
+                    .unwrap()
+            },
+            18,
+        ),
+    ];
+    for (case, (damage, hit)) in damage.into_iter().enumerate() {
+        for is_running in [false, true] {
+            let folder = TempDir::new().unwrap();
+            let mut run = Run::in_folder(&title, folder.path());
+            run.receive(0, 200);
+            let run = is_running.then_some(run);
+            damage(folder.path().join("game.partial-rows"));
+            let rows = match run {
+                Some(run) => run.complete().0,
+                None => 200 + complete(&title, folder.path()),
+            };
+            let extra = rows - title.rows();
+            assert!(
+                (hit.saturating_sub(1)..=hit + SURPLUS).contains(&extra),
+                "case {case}: {extra}"
+            );
+        }
+    }
+}
+
+#[test]
+fn rows_of_any_columns_come_back_as_they_were_kept_with_or_without_a_sync() {
+    let (title, folder) = (Title::new(16 * SPAN), TempDir::new().unwrap());
+    let (path, size) = (folder.path().join("rows"), title.layout.symbol_size());
+    let row = |at: u64| {
+        title.precoded.row(0, FIRST_CODED_ROW + at).received(size, (at * at * 41) as u16 | 4)
+    };
+    let (mut kept, mut counts) = (Vec::new(), [0; 16]);
+    for round in 0..6 {
+        let scratch = ScratchFile::open(&path, &title.layout).unwrap();
+        let mut found = Vec::new();
+        scratch.read(0, &mut |row| found.push(row.clone())).unwrap();
+        assert_eq!((&found, scratch.symbols()), (&kept, vec![counts]));
+        for row in (50 * round..50 * round + 50).map(row) {
+            scratch.keep(&row).unwrap();
+            row.symbols().for_each(|(column, _)| counts[column] += 1);
+            kept.push(row);
+        }
+        if round % 2 == 1 {
+            scratch.sync().unwrap();
+        }
+    }
+}
+
+#[test]
+fn whole_rows_outlast_a_change_of_the_mtu() {
+    let (mut title, folder) = (Title::new(16 * SPAN), TempDir::new().unwrap());
+    Run::in_folder(&title, folder.path()).receive(0, 200);
+    title.layout = title.layout.with_mtu(1280.try_into().unwrap());
+    assert!(complete(&title, folder.path()) <= 56 + SURPLUS);
+}
+
+#[test]
+fn a_wrong_row_costs_its_generation_and_no_wrong_byte_is_written() {
+    let (title, folder) = (Title::new(4 * SPAN), TempDir::new().unwrap());
+    let mut run = Run::in_folder(&title, folder.path());
+    let mut wrong = title.precoded.row(0, FIRST_CODED_ROW).received(title.layout.symbol_size(), !0);
+    wrong.bytes[9] ^= 1;
+    for id in 0..30 {
+        wrong.id = FIRST_CODED_ROW + id;
+        run.storage.keep(&wrong).unwrap();
+    }
+    run.receive(0, 34 + SURPLUS);
+    assert_eq!(run.decode(0), Decoded::Spoiled);
+    assert_eq!(run.storage.holdings().symbols, [[0; 16]]);
+    run.complete();
+    assert!(fs::read(folder.path().join("game")).unwrap() == title.bytes);
+}
+
+#[test]
+fn a_disk_with_room_for_one_copy_is_enough() {
+    let (title, folder) = (Title::new(20 << 20), TempDir::new().unwrap());
+    with_private_mounts(|| {
+        system(&format!("mount -t tmpfs -o size=21m tmpfs {}", folder.path().display()));
+        assert!(complete(&title, folder.path()) <= title.rows() + SURPLUS);
+    });
+}
+
+#[test]
+fn a_hotfix_costs_the_spans_that_changed() {
+    let old = Title::new(40 * SPAN);
+    let longer = Title::of([&old.changed(&[3]).bytes[..], &[7; SPAN]].concat());
+    let shorter = Title::of(old.bytes[..30 * SPAN + 5].to_vec());
+    for (new, rows) in [(old.changed(&[3, 20]), 32), (longer, 32), (shorter, 0)] {
+        for name in ["game", "game.partial"] {
+            let folder = TempDir::new().unwrap();
+            fs::write(folder.path().join(name), &old.bytes).unwrap();
+            assert!((rows..=rows + SURPLUS).contains(&complete(&new, folder.path())), "{name}");
+        }
+    }
+}
+
+#[test]
+fn what_another_title_left_gives_its_room_back() {
+    let (title, folder) = (Title::new(40 * SPAN), TempDir::new().unwrap());
+    let partial = folder.path().join("game.partial");
+    fs::write(&partial, vec![7; 50 * SPAN]).unwrap();
+    drop(Run::in_folder(&title, folder.path()));
+    assert_eq!(partial.metadata().unwrap().blocks(), 0);
+    assert!(complete(&title, folder.path()) <= title.rows() + SURPLUS);
+}
+
+#[test]
+fn a_lost_record_costs_only_the_spans_that_are_damaged() {
+    let (title, folder) = (Title::new(40 * SPAN), TempDir::new().unwrap());
+    let mut run = Run::in_folder(&title, folder.path());
+    for block in prove_all(&title.layout, &title.bytes).unwrap().into_iter().take(30 * 4) {
+        run.storage.take(&mut run.sink, block).unwrap();
+    }
+    drop(run);
+    fs::write(folder.path().join("game.resume"), "").unwrap();
+    overwrite(folder.path().join("game.partial"), 7 * SPAN as u64, b"rot");
+    assert!((11 * 16..=11 * 16 + SURPLUS).contains(&complete(&title, folder.path())));
+}
+
+/// A sink with only the calls that every sink must have, unless it is given a reader.
+#[derive(Default)]
+struct Memory {
+    bytes: Vec<u8>,
+    held: BlockSet,
+    reader: Option<Arc<dyn BlockReader>>,
+}
+
+impl Sink for Memory {
+    fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
+        if self.bytes.is_empty() {
+            (self.bytes, self.held) =
+                (vec![0; layout.length() as usize], BlockSet::empty(layout.blocks()));
+        }
+        Ok(self.held.clone())
+    }
+
+    fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
+        assert!(self.held.insert(block.index()), "a block came twice");
+        self.bytes[offset as usize..][..block.data().len()].copy_from_slice(block.data());
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Result<(), SinkError> {
+        Ok(())
+    }
+
+    fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {
+        self.reader.clone()
+    }
+}
+
+struct Zeros;
+
+impl BlockReader for Zeros {
+    fn read_block(&self, _: u64, bytes: &mut [u8]) -> bool {
+        std::io::repeat(0).read_exact(bytes).is_ok()
+    }
+}
+
+#[test]
+fn a_sink_that_has_no_scratch_and_reads_nothing_back_resumes_and_counts_its_unicast() {
+    let title = Title::new(20 * SPAN + 1);
+    let mut run = Run::new(&title, Memory::default());
+    run.receive(0, 100);
+    for block in prove_all(&title.layout, &title.bytes).unwrap().into_iter().skip(60) {
+        run.storage.take(&mut run.sink, block).unwrap();
+    }
+    let Run { sink, storage, .. } = run;
+    drop(storage);
+    let (rows, sink) = Run::new(&title, sink).complete();
+    assert!(rows <= 240 - 100 + SURPLUS && sink.bytes == title.bytes, "{rows} rows");
+}
+
+#[test]
+fn blocks_that_are_read_back_wrong_or_not_at_all_cost_no_more_than_a_plain_download() {
+    for (length, reader) in [(21 * SPAN, None), (22 * SPAN, Some(Arc::new(Zeros) as _))] {
+        let title = Title::new(length);
+        let mut sink = Memory { reader, ..Memory::default() };
+        sink.open(&title.layout).unwrap();
+        for block in &prove_all(&title.layout, &title.bytes).unwrap()[..41] {
+            sink.write(title.layout.block_range(block.index()).start, block).unwrap();
+        }
+        let (rows, sink) = Run::new(&title, sink).complete();
+        assert!(rows <= title.rows() + SURPLUS && sink.bytes == title.bytes, "{rows} rows");
+    }
+}
