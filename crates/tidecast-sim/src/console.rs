@@ -12,6 +12,7 @@ use tidecast_trust::FLEET_SERVER_NAME;
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::refusal::Refusal;
 
+use crate::meddler::{MEDDLING, Meddler};
 use crate::network::{Arrival, console_address, console_at, v4};
 use crate::object::title_name;
 use crate::tls;
@@ -25,6 +26,7 @@ pub(crate) struct Console {
     /// Whether it has ever left a channel for want of a key.
     pub missed_a_key: bool,
     process: Option<Box<Client>>,
+    meddler: Option<Box<Meddler>>,
     /// Processes started so far.
     starts: u16,
     /// The blocks that outlive a kill.
@@ -40,6 +42,8 @@ pub(crate) enum Fate {
     /// It completed, this long after it arrived.
     Complete(Duration),
     Revoked,
+    /// A meddler ended it, or its time with one is up.
+    Misled,
 }
 
 /// What the faults now in force do to a console.
@@ -54,13 +58,15 @@ pub(crate) struct Restraints {
 
 impl Console {
     pub fn new(scenario: &Scenario, index: usize) -> Self {
-        let rng = scenario.generator(&format!("console {index}"));
+        let mut rng = scenario.generator(&format!("console {index}"));
+        let meddling = scenario.meddling.as_ref().filter(|_| index == 0);
         Self {
             index,
             fate: None,
             restraints: Restraints::default(),
             missed_a_key: false,
             process: None,
+            meddler: meddling.map(|meddling| Meddler::new(meddling, &mut rng).into()),
             starts: 0,
             stored: None,
             buffer: Vec::new(),
@@ -71,12 +77,15 @@ impl Console {
     /// Whether it is owed a block or a refusal, provided that some edge is up.
     pub fn is_waiting(&self) -> bool {
         let Restraints { frozen, paused, cut_off, .. } = self.restraints;
-        self.process.is_some() && !(frozen || paused || cut_off)
+        self.process.is_some() && self.meddler.is_none() && !(frozen || paused || cut_off)
     }
 
     pub fn step(&mut self, around: &mut Surroundings<'_>) {
         let (now, index) = (around.now, self.index);
         let customer = &around.scenario.customers[index];
+        if self.meddler.is_some() && now > START + customer.arrives + MEDDLING {
+            self.fate.get_or_insert(Fate::Misled);
+        }
         if self.restraints.dead || self.fate.is_some() || now < START + customer.arrives {
             if self.process.take().is_some() {
                 around.network.lines[index].leave(now, |_| true);
@@ -93,18 +102,34 @@ impl Console {
         while let Some((arrived, arrival)) = around.network.at_consoles[index].take(now) {
             woken = true;
             match arrival {
-                Arrival::Channel(arrived, packet) => {
+                Arrival::Channel(mut arrived, packet) => {
                     self.buffer.clear();
                     self.buffer.extend_from_slice(&packet);
+                    if let Some(meddler) = &mut self.meddler {
+                        meddler.hear_channel(&mut arrived, &mut self.buffer, &around.checks.nonces);
+                    }
                     client.handle_multicast(arrived, &mut self.buffer)
                 }
                 Arrival::Unicast(from, to, datagram) if to == address => {
                     let (index, bytes) = (self.index, datagram.len());
                     let what = format_args!("console {index} gets {bytes} from {from}");
                     around.checks.trace(now, what);
-                    client.handle_unicast(arrived, from, &datagram)
+                    match &mut self.meddler {
+                        Some(meddler) => meddler.hear_edge(arrived, from, &datagram),
+                        None => client.handle_unicast(arrived, from, &datagram),
+                    }
                 }
                 Arrival::Unicast(..) => {}
+            }
+        }
+        if let Some(meddler) = &mut self.meddler {
+            meddler.step(now);
+            for (from, datagram) in meddler.down.drain(..) {
+                woken = true;
+                client.handle_unicast(now, from, &datagram);
+            }
+            for (to, datagram) in meddler.up.drain(..) {
+                around.network.send_up(now, address, to, &datagram);
             }
         }
         if woken || now >= client.poll_timeout() {
@@ -112,10 +137,10 @@ impl Console {
             while let Some(output) = client.poll_output() {
                 self.obey(output, &mut client, around);
             }
-            transmit(&mut client, address, around);
+            self.transmit(&mut client, address, around);
             if self.fate.is_some() {
                 client.close(now);
-                transmit(&mut client, address, around);
+                self.transmit(&mut client, address, around);
             }
         }
         self.process = Some(client);
@@ -142,7 +167,10 @@ impl Console {
         if !matches!(output, Output::Event(Event::Progress(_))) {
             checks.trace(now, format_args!("console {index} {output:?}"));
         }
-        let misunderstood = |why| Err(Breach::Misunderstood { console: index, why });
+        let is_honest = checks.is_honest(index);
+        let misunderstood = |why| {
+            if is_honest { Err(Breach::Misunderstood { console: index, why }) } else { Ok(()) }
+        };
         match output {
             Output::Join(group, sources) => {
                 line.join(now, v4(group.ip()), sources.into_iter().map(v4).collect());
@@ -181,20 +209,26 @@ impl Console {
             {
                 self.fate = Some(Fate::Revoked);
             }
-            Output::Finished(Err(failure)) => checks.record(misunderstood(format!("{failure:?}"))),
+            Output::Finished(Err(failure)) => {
+                checks.record(misunderstood(format!("{failure:?}")));
+                self.fate = Some(Fate::Misled);
+            }
         }
     }
-}
 
-fn transmit(client: &mut Client, from: SocketAddr, around: &mut Surroundings<'_>) {
-    let mut buffer = Vec::new();
-    while let Some(transmit) = client.poll_transmit(around.now, &mut buffer) {
-        for datagram in buffer.chunks(transmit.segment_size) {
-            let (console, bytes, to) = (console_at(from), datagram.len(), transmit.to);
-            around
-                .checks
-                .trace(around.now, format_args!("console {console} sends {bytes} to {to}"));
-            around.network.send_up(around.now, from, transmit.to, datagram);
+    fn transmit(&mut self, client: &mut Client, from: SocketAddr, around: &mut Surroundings<'_>) {
+        let mut buffer = Vec::new();
+        while let Some(transmit) = client.poll_transmit(around.now, &mut buffer) {
+            for datagram in buffer.chunks(transmit.segment_size) {
+                let (console, bytes, to) = (console_at(from), datagram.len(), transmit.to);
+                around
+                    .checks
+                    .trace(around.now, format_args!("console {console} sends {bytes} to {to}"));
+                match &mut self.meddler {
+                    Some(meddler) => meddler.hear_console(around.now, to, datagram),
+                    None => around.network.send_up(around.now, from, to, datagram),
+                }
+            }
         }
     }
 }

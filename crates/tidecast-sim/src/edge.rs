@@ -182,7 +182,6 @@ impl ChannelOutput for ChannelSocket<'_, '_> {
 
     fn key_in_use(&mut self, key: ChannelKey) {
         if self.around.scenario.is_checked() {
-            self.forger.key_in_use(key.clone());
             self.around.checks.nonces.key_in_use(key);
         }
     }

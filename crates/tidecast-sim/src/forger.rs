@@ -1,13 +1,10 @@
 //! Forges channel packets under the real key, as any member can.
 
-use std::collections::BTreeMap;
-
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::descriptor::{Descriptor, Numbering, USABLE_SYMBOLS};
-use tidecast_wire::ids::ChannelId;
-use tidecast_wire::keys::{CHANNEL_SUITE, ChannelKey, HeaderKey, PacketKey, TAG_LEN};
+use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
 use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT, Sealer};
 
 use crate::Scenario;
@@ -17,8 +14,6 @@ use crate::object::Object;
 
 pub(crate) struct Forger {
     descriptors: Vec<Descriptor>,
-    /// By channel and sequence number.
-    keys: BTreeMap<(ChannelId, u64), ChannelKey>,
     share: f64,
     rng: SmallRng,
 }
@@ -27,16 +22,7 @@ impl Forger {
     pub fn new(scenario: &Scenario, title: &Title) -> Self {
         let descriptors =
             (0..title.stripes.len() as u16).map(|c| Descriptor::new(title, c)).collect();
-        Self {
-            descriptors,
-            keys: BTreeMap::new(),
-            share: scenario.forged_share,
-            rng: scenario.generator("forger"),
-        }
-    }
-
-    pub fn key_in_use(&mut self, key: ChannelKey) {
-        self.keys.insert((key.channel, key.sequence), key);
+        Self { descriptors, share: scenario.forged_share, rng: scenario.generator("forger") }
     }
 
     /// What to send just before a true packet, and just after it.
@@ -82,8 +68,8 @@ impl Forger {
         log: &Log,
         object: &Object,
     ) -> Option<(u64, Vec<u8>)> {
-        let descriptor = self.descriptors.iter().find(|d| d.channel_id() == sealed.channel)?;
-        let epoch = log.epoch(sealed.sequence).expect("only committed epochs are used");
+        let descriptor = self.descriptors.iter().find(|d| d.channel_id() == sealed.key.channel)?;
+        let epoch = log.epoch(sealed.key.sequence).expect("only committed epochs are used");
         let numbering = descriptor.numbering();
         let (block, symbol) = numbering.locate(number);
         let model = numbering.number(
@@ -107,16 +93,31 @@ impl Forger {
         let (model, mut packet) = self
             .model(sealed, number, log, object)
             .unwrap_or_else(|| (sealed.number, beside.to_vec()));
-        let key = &self.keys[&(sealed.channel, sealed.sequence)];
-        let header_key = HeaderKey::new(CHANNEL_SUITE, &key.header_secret);
-        let packet_key = PacketKey::new(CHANNEL_SUITE, &key.secret);
-        header_key.unprotect(&mut packet, NUMBER_AT).expect("it was just sealed");
-        packet_key.open(model, &mut packet, HEADER_LEN).expect("it was just sealed");
-        packet[NUMBER_AT..HEADER_LEN].copy_from_slice(&(number as u32).to_be_bytes());
-        let end = if self.rng.random_bool(0.1) { HEADER_LEN + 16 } else { packet.len() - TAG_LEN };
-        packet[self.rng.random_range(HEADER_LEN..end)] ^= 1 << self.rng.random_range(0..8);
-        packet_key.seal(number, &mut packet, HEADER_LEN);
-        header_key.protect(&mut packet, NUMBER_AT);
+        let rng = &mut self.rng;
+        reseal(&Sealed { key: sealed.key.clone(), number: model }, &mut packet, number, |frames| {
+            let end = if rng.random_bool(0.1) { 16 } else { frames.len() };
+            frames[rng.random_range(0..end)] ^= 1 << rng.random_range(0..8);
+        });
         packet
     }
+}
+
+/// Opens a true packet, and seals it again under `number` once `edit` has had its frames.
+pub(crate) fn reseal(
+    sealed: &Sealed,
+    packet: &mut Vec<u8>,
+    number: u64,
+    edit: impl FnOnce(&mut Vec<u8>),
+) {
+    let header_key = HeaderKey::new(CHANNEL_SUITE, &sealed.key.header_secret);
+    let packet_key = PacketKey::new(CHANNEL_SUITE, &sealed.key.secret);
+    header_key.unprotect(packet, NUMBER_AT).expect("it is a true packet");
+    packet_key.open(sealed.number, packet, HEADER_LEN).expect("it is a true packet");
+    packet.truncate(packet.len() - TAG_LEN);
+    let mut frames = packet.split_off(HEADER_LEN);
+    edit(&mut frames);
+    packet.extend(frames.into_iter().chain([0; TAG_LEN]));
+    packet[NUMBER_AT..HEADER_LEN].copy_from_slice(&(number as u32).to_be_bytes());
+    packet_key.seal(number, packet, HEADER_LEN);
+    header_key.protect(packet, NUMBER_AT);
 }

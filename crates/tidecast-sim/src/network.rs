@@ -133,7 +133,7 @@ impl Network {
     pub fn send_up(&mut self, now: Time, from: SocketAddr, to: SocketAddr, packet: &[u8]) {
         let console = console_at(from);
         let edge = (0..self.at_edges.len()).find(|edge| edge_address(*edge) == to);
-        let edge = edge.expect("consoles know only real edges");
+        let Some(edge) = edge else { return };
         self.traffic.up(now, packet);
         // The shared link takes packets in order, so it goes first.
         if !self.stranded.contains(&edge)

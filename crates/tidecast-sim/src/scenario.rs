@@ -11,7 +11,7 @@ use tidecast_wire::catalogue::Provider;
 use tidecast_wire::network_map::{Link, NetworkMap};
 
 use crate::network::console_address;
-use crate::{Fault, Sabotage, Vice};
+use crate::{Fault, Meddling, Sabotage, Vice};
 
 /// Lines are slow so that a download lasts several key epochs and still costs few packets.
 const PROVIDERS: [Provider; 3] = [provider(1, 4, 100), provider(2, 2, 100), provider(1, 8, 24)];
@@ -50,6 +50,8 @@ pub struct Scenario {
     pub hostile: Vec<Vice>,
     /// Forged packets, as a share of each channel's own.
     pub forged_share: f64,
+    /// Extreme values in the traffic of console 0.
+    pub meddling: Option<Meddling>,
     /// What goes wrong. Everything heals in the end.
     pub faults: Vec<Fault>,
     /// A breach planted to show that a check can fail.
@@ -111,6 +113,7 @@ impl Scenario {
                 .collect(),
             hostile: Vec::new(),
             forged_share: 0.0,
+            meddling: None,
             faults: Vec::new(),
             sabotage: None,
             mode: Mode::Checked,
@@ -173,6 +176,15 @@ impl Scenario {
 
     pub(crate) fn is_checked(&self) -> bool {
         self.mode == Mode::Checked
+    }
+
+    /// A short download in which console 0 or its edges hear extreme values, beside an honest console.
+    pub fn meddled(seed: u64, meddling: Meddling) -> Self {
+        let mut scenario = Self { meddling: Some(meddling), ..Self::calm(seed) };
+        (scenario.edges, scenario.length) = (scenario.edges.min(3), scenario.length.min(LONG[1]));
+        scenario.customers.truncate(2);
+        scenario.customers.iter_mut().for_each(|c| c.arrives = Duration::from_secs(1));
+        scenario
     }
 
     /// The map in the fleet's log.

@@ -4,7 +4,11 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
-use crate::{Breach, Outcome, Scenario, in_parallel, run};
+use clap::ValueEnum;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::{Breach, Meddling, Outcome, Scenario, Victim, in_parallel, run};
 
 /// Hostile members may slow the honest crowd by this factor, and this much more for each console.
 const CROWD_COST: (f64, Duration) = (1.15, Duration::from_secs(1));
@@ -14,8 +18,11 @@ const WORST_COST: (f64, Duration) = (1.5, Duration::from_secs(3));
 /// each side of the comparison is run with all arrivals put off by each of these.
 const DELAYS: [Duration; 3] = [Duration::ZERO, Duration::from_millis(5), Duration::from_millis(10)];
 
+/// The bytes from which a meddler takes its choices.
+const TAPE: usize = 4096;
+
 /// What a seed is run under.
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Trial {
     /// Random faults and limits, and sometimes hostile members too.
     Faults,
@@ -23,6 +30,10 @@ pub enum Trial {
     Large,
     /// Hostile members, whose cost is judged against the same seed without them.
     Hostile,
+    /// A console whose edge and channels send extreme values.
+    OddEdge,
+    /// Edges with a console that does.
+    OddConsole,
 }
 
 impl Trial {
@@ -31,6 +42,11 @@ impl Trial {
         match self {
             Self::Faults => run(&Scenario::calm(seed).with_faults(), trace),
             Self::Large => run(&Scenario::large(seed).with_faults(), trace),
+            Self::OddEdge | Self::OddConsole => {
+                let victim = if self == Self::OddEdge { Victim::Client } else { Victim::Server };
+                let tape = SmallRng::seed_from_u64(seed).random_iter().take(TAPE).collect();
+                run(&Scenario::meddled(seed, Meddling { victim, tape }), trace)
+            }
             Self::Hostile => {
                 let calm = Scenario::calm(seed);
                 compare(&calm, &calm.clone().with_hostile_members(), trace)
@@ -96,7 +112,8 @@ pub fn sweep(
         (seed, catch_unwind(|| trial.run(seed, trace)).unwrap_or(Err(Breach::Panic)))
     });
     let (mut outcomes, mut failures) = (Vec::new(), Vec::new());
-    let name = format!("{trial:?}").to_lowercase();
+    let name = trial.to_possible_value().expect("none is hidden");
+    let name = name.get_name();
     for (seed, result) in results {
         match result {
             Ok(outcome) => outcomes.push(outcome),

@@ -41,7 +41,9 @@ impl Lockout {
 
     pub fn packet(&self, now: Time, sealed: &Sealed) -> Result<(), Breach> {
         for (&console, &requested) in &self.requested {
-            if now - requested > LONGEST && self.held.contains(&(console, sealed.secret)) {
+            if now - requested > LONGEST
+                && self.held.contains(&(console, *sealed.key.secret.expose()))
+            {
                 return Err(Breach::LateLockout { console, after: now - requested });
             }
         }
@@ -52,6 +54,7 @@ impl Lockout {
 #[cfg(test)]
 mod tests {
     use tidecast_wire::ids::ChannelId;
+    use tidecast_wire::keys::ChannelKey;
     use tidecast_wire::secret::Secret;
 
     use super::*;
@@ -63,7 +66,9 @@ mod tests {
         let mut lockout = Lockout::default();
         lockout.keyed(0, &key).unwrap();
         lockout.requested(0, Time::default());
-        let (sealed, after) = (Sealed { channel, sequence: 1, secret, number: 0 }, LONGEST * 2);
+        let (header_secret, secret) = (Secret::new([2; 32]), Secret::new(secret));
+        let key = ChannelKey { channel, sequence: 1, from_packet_number: 0, header_secret, secret };
+        let (sealed, after) = (Sealed { key: key.into(), number: 0 }, LONGEST * 2);
         assert_eq!(lockout.packet(Time(LONGEST), &sealed), Ok(()));
         assert_eq!(
             lockout.packet(Time(after), &sealed),

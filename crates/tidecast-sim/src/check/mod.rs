@@ -9,10 +9,11 @@ mod silence;
 
 use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use nonces::Sealed;
+pub(crate) use nonces::{Nonces, Sealed};
 pub(crate) use overload::Party;
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::frame::Frame;
@@ -73,7 +74,8 @@ pub(crate) struct Checks<'a> {
     pub lockout: lockout::Lockout,
     pub overload: overload::Overload,
     pub leftovers: leftovers::Leftovers,
-    honest: usize,
+    /// The consoles that speak for themselves, and to real edges.
+    honest: Range<usize>,
     breach: Option<Breach>,
     digest: DefaultHasher,
     tracing: bool,
@@ -96,11 +98,15 @@ impl<'a> Checks<'a> {
             lockout: Default::default(),
             overload: overload::Overload::new(scenario.limits, by_all.map(|title| &*titles[title])),
             leftovers: Default::default(),
-            honest,
+            honest: scenario.meddling.iter().len()..honest,
             breach: None,
             digest: DefaultHasher::new(),
             tracing,
         }
+    }
+
+    pub fn is_honest(&self, console: usize) -> bool {
+        self.honest.contains(&console)
     }
 
     /// Keeps the first breach.
@@ -168,7 +174,7 @@ impl<'a> Checks<'a> {
             }
             Message::Draft(Frame::Key(key)) => self.lockout.keyed(console, key),
             Message::Own(Notice::Refused { reason: reason @ Refusal::Misbehaved, .. })
-                if console < self.honest =>
+                if self.is_honest(console) =>
             {
                 Err(Breach::Misunderstood { console, why: reason.to_string() })
             }
