@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
@@ -10,14 +11,17 @@ use tidecast_fabric::edge_address;
 use tidecast_receiver::{Client, Config, Event, Failure, Output};
 use tidecast_trust::FLEET_SERVER_NAME;
 use tidecast_wire::block_set::BlockSet;
+use tidecast_wire::layout::IP_UDP_OVERHEAD;
 use tidecast_wire::refusal::Refusal;
 
+use crate::application::Application;
 use crate::meddler::{MEDDLING, Meddler};
 use crate::network::{Arrival, console_address, console_at, v4};
 use crate::object::title_name;
 use crate::tls;
+use crate::traffic::second_of;
 use crate::world::{START, Surroundings};
-use crate::{Breach, Sabotage, Scenario};
+use crate::{Breach, Intake, Sabotage, Scenario};
 
 pub(crate) struct Console {
     index: usize,
@@ -25,6 +29,8 @@ pub(crate) struct Console {
     pub restraints: Restraints,
     /// Whether it has ever left a channel for want of a key.
     pub missed_a_key: bool,
+    pub application: Application,
+    pub intake: Vec<Intake>,
     process: Option<Box<Client>>,
     meddler: Option<Box<Meddler>>,
     /// Processes started so far.
@@ -41,7 +47,8 @@ pub(crate) struct Console {
 pub(crate) enum Fate {
     /// It completed, this long after it arrived.
     Complete(Duration),
-    Revoked,
+    /// It was revoked, or had no token.
+    Refused,
     /// A meddler ended it, or its time with one is up.
     Misled,
 }
@@ -53,7 +60,9 @@ pub(crate) struct Restraints {
     pub frozen: bool,
     pub paused: bool,
     pub cut_off: bool,
+    pub tokenless: bool,
     pub cap_bps: Option<u64>,
+    pub wanted: Vec<Range<u64>>,
 }
 
 impl Console {
@@ -65,6 +74,8 @@ impl Console {
             fate: None,
             restraints: Restraints::default(),
             missed_a_key: false,
+            application: Application::default(),
+            intake: Vec::new(),
             process: None,
             meddler: meddling.map(|meddling| Meddler::new(meddling, &mut rng).into()),
             starts: 0,
@@ -77,6 +88,7 @@ impl Console {
     /// Whether it is owed a block or a refusal, provided that some edge is up.
     pub fn is_waiting(&self) -> bool {
         let Restraints { frozen, paused, cut_off, .. } = self.restraints;
+        let paused = paused || self.application.lacks_token;
         self.process.is_some() && self.meddler.is_none() && !(frozen || paused || cut_off)
     }
 
@@ -98,11 +110,14 @@ impl Console {
         let mut client = self.process.take().unwrap_or_else(|| self.start(around));
         let address = console_address(index, self.starts);
         client.restrain(self.restraints.cap_bps, self.restraints.paused);
-        let mut woken = false;
+        let state = (&self.restraints, self.stored.as_ref());
+        let mut woken = self.application.step(index, &mut client, state, around);
         while let Some((arrived, arrival)) = around.network.at_consoles[index].take(now) {
             woken = true;
             match arrival {
                 Arrival::Channel(mut arrived, packet) => {
+                    second_of(&mut self.intake, arrived).channel_bytes +=
+                        (packet.len() + IP_UDP_OVERHEAD) as u64;
                     self.buffer.clear();
                     self.buffer.extend_from_slice(&packet);
                     if let Some(meddler) = &mut self.meddler {
@@ -146,13 +161,13 @@ impl Console {
         self.process = Some(client);
     }
 
-    fn start(&mut self, around: &Surroundings<'_>) -> Box<Client> {
+    fn start(&mut self, around: &mut Surroundings<'_>) -> Box<Client> {
         self.starts += 1;
         let config = Config {
             edges: (0..around.scenario.edges).map(edge_address).collect(),
             tls: tls::console(),
             server_name: FLEET_SERVER_NAME.to_owned(),
-            token: self.index.to_string(),
+            token: self.application.start(self.index, around),
             name: title_name(around.scenario.customers[self.index].title),
             multicast: around.scenario.customers[self.index].multicast,
             reveal_channel_keys: false,
@@ -186,12 +201,18 @@ impl Console {
                 }
                 checks.delivered(now, index, block.index(), &bytes);
                 around.network.traffic.deliver(now, bytes.len());
+                second_of(&mut self.intake, now).block_bytes += bytes.len() as u64;
                 self.stored.as_mut().expect("the object was opened").insert(block.index());
                 client.recycle(block);
             }
-            Output::Event(Event::Refused { retry_after, .. }) => {
+            Output::Event(Event::Refused { reason, retry_after }) => {
+                self.application.lacks_token |= reason == Some(Refusal::TokenExpired);
+                if reason.is_some_and(Refusal::needs_another_token) {
+                    self.application.ask_for_token(now);
+                }
                 checks.silence.answered(index, now + retry_after.unwrap_or_default());
             }
+            Output::Event(Event::TokenExpiring { .. }) => self.application.ask_for_token(now),
             Output::Event(Event::EdgeMisbehaved(why)) => checks.record(misunderstood(why)),
             Output::Event(Event::Key { .. }) => {
                 checks.record(Err(Breach::UnaskedSecret { console: index }))
@@ -207,7 +228,12 @@ impl Console {
             Output::Finished(Err(Failure::Refused(Refusal::Revoked)))
                 if checks.lockout.is_revoked(index) =>
             {
-                self.fate = Some(Fate::Revoked);
+                self.fate = Some(Fate::Refused);
+            }
+            Output::Finished(Err(Failure::Refused(Refusal::TokenExpired)))
+                if self.restraints.tokenless =>
+            {
+                self.fate = Some(Fate::Refused);
             }
             Output::Finished(Err(failure)) => {
                 checks.record(misunderstood(format!("{failure:?}")));

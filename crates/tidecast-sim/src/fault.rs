@@ -1,5 +1,6 @@
 //! What can go wrong.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
@@ -35,6 +36,12 @@ pub enum Trouble {
     PauseDownload(usize),
     /// A console's application caps the download, in bits a second.
     CapDownload(usize, u64),
+    /// A console's application wants these bytes first.
+    Want(usize, Range<u64>),
+    /// A console's application gets no new token.
+    WithholdToken(usize),
+    /// A console's application renews its token with a damaged one.
+    DamageToken(usize),
     /// A console's process stops running.
     FreezeConsole(usize),
     /// A console is killed, and later resumes with the blocks that it had.
@@ -68,6 +75,8 @@ pub enum Trouble {
         /// Whether they still hear the others.
         one_way: bool,
     },
+    /// The map gives the backbone this many times its rate.
+    WrongMap(f64),
     /// This share of the heartbeats between edges is lost.
     LoseHeartbeats(f64),
 }
@@ -96,6 +105,8 @@ pub enum Sabotage {
     ForgetRevocations,
     /// Consoles leave their channels, and their edges never hear of it.
     ForgetLeaves,
+    /// Edges take every token to last for ever.
+    IgnoreExpiry,
     /// Edges run with no limits.
     IgnoreLimits,
     /// Edges never get the object, so they refuse for ever.
@@ -139,6 +150,19 @@ impl Fault {
             22 => Trouble::RotBlocks(edge, pick(rng, &[1, 3, 20])),
             23 | 24 => Trouble::Partition { side: some, one_way: rng.random() },
             _ => Trouble::LoseHeartbeats(pick(rng, &[0.1, 0.5])),
+        };
+        Self::at_random(rng, trouble)
+    }
+
+    /// One of the troubles that an application or an operator causes.
+    pub(crate) fn draw_other(rng: &mut SmallRng, scenario: &Scenario) -> Self {
+        let console = rng.random_range(0..scenario.customers.len());
+        let from = rng.random_range(0..scenario.length);
+        let trouble = match rng.random_range(0..6) {
+            0..3 => Trouble::Want(console, from..from + pick(rng, &[1, 100_000, 1 << 40])),
+            3 => Trouble::WithholdToken(console),
+            4 => Trouble::DamageToken(console),
+            _ => Trouble::WrongMap(pick(rng, &[0.3, 3.0])),
         };
         Self::at_random(rng, trouble)
     }

@@ -3,6 +3,7 @@
 //!
 //! A seed and a commit replay any run.
 
+mod application;
 pub mod bench;
 mod check;
 mod console;
@@ -15,11 +16,13 @@ mod meddler;
 mod network;
 mod object;
 mod parallel;
+mod recovery;
 mod scenario;
 mod servers;
 mod storage;
 mod sweep;
 mod tls;
+mod token;
 mod traffic;
 mod world;
 
@@ -30,5 +33,5 @@ pub use meddler::{Meddling, Victim};
 pub use parallel::in_parallel;
 pub use scenario::{Customer, Mode, Scenario};
 pub use sweep::{Trial, compare, sweep};
-pub use traffic::{Cause, Count, Second};
+pub use traffic::{Cause, Count, Intake, Second};
 pub use world::{Outcome, run};

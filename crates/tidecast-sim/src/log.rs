@@ -32,6 +32,8 @@ pub(crate) struct Log {
     leader: Option<(usize, Time)>,
     /// Consoles that the operator has asked to revoke.
     pub revoking: Vec<usize>,
+    /// The factor on the backbone of a map that the operator has asked to set.
+    pub remapping: Option<f64>,
     rng: SmallRng,
 }
 
@@ -55,7 +57,7 @@ impl Log {
         let catalogue = Catalogue {
             edges: (0..scenario.edges).map(|e| (EdgeId(e as u16), edge_address(e))).collect(),
             titles: (0..).map(title_name).zip(titles.iter().cloned()).collect(),
-            network: Some(scenario.network_map().into()),
+            network: Some(scenario.network_map(1.0).into()),
             ..Catalogue::default()
         };
         let history = vec![(Time::default(), catalogue.into())];
@@ -64,6 +66,7 @@ impl Log {
             anchor: None,
             leader: None,
             revoking: Vec::new(),
+            remapping: None,
             rng: scenario.generator("log"),
         }
     }
@@ -119,10 +122,13 @@ impl Log {
         let (now, (last, end)) = (around.now, self.last_epoch());
         let fleet_now = self.anchor.map_or(end, |(then, fleet)| fleet + (now - then));
         let epoch_due = fleet_now + EPOCH_LEAD >= end;
-        if self.revoking.is_empty() && !epoch_due {
+        if self.revoking.is_empty() && self.remapping.is_none() && !epoch_due {
             return;
         }
         let mut catalogue = self.latest().clone();
+        if let Some(factor) = self.remapping.take() {
+            catalogue.network = Some(around.scenario.network_map(factor).into());
+        }
         for console in self.revoking.drain(..) {
             around.checks.lockout.committed(console, last + 1);
             if around.scenario.sabotage != Some(Sabotage::ForgetRevocations) {

@@ -46,6 +46,8 @@ pub struct Scenario {
     pub channels: Option<u32>,
     /// The honest consoles. They are numbered from 0.
     pub customers: Vec<Customer>,
+    /// How long honest consoles' tokens last, if they expire.
+    pub token_life: Option<Duration>,
     /// The hostile members. They are numbered after the honest ones.
     pub hostile: Vec<Vice>,
     /// Forged packets, as a share of each channel's own.
@@ -112,6 +114,7 @@ impl Scenario {
                 .map(|_| Customer::draw(rng, &provider, spread))
                 .collect(),
             hostile: Vec::new(),
+            token_life: None,
             forged_share: 0.0,
             meddling: None,
             faults: Vec::new(),
@@ -162,6 +165,17 @@ impl Scenario {
         self
     }
 
+    /// Adds up to four faults of the kinds that [`Self::with_faults`] leaves out, and sometimes
+    /// tokens that expire. They are drawn apart, so that known seeds keep their meaning.
+    pub fn with_other_faults(mut self) -> Self {
+        let rng = &mut self.generator("other faults");
+        self.token_life = pick(rng, &[None, Some(15), Some(70)]).map(Duration::from_secs);
+        for _ in 0..rng.random_range(1..=4) {
+            self.faults.push(Fault::draw_other(rng, &self));
+        }
+        self
+    }
+
     /// Adds one or two hostile members, who sometimes forge packets too.
     pub fn with_hostile_members(mut self) -> Self {
         let rng = &mut self.generator("hostile");
@@ -187,10 +201,11 @@ impl Scenario {
         scenario
     }
 
-    /// The map in the fleet's log.
-    pub(crate) fn network_map(&self) -> NetworkMap {
+    /// The map in the fleet's log, which gives the backbone `factor` times its rate.
+    pub(crate) fn network_map(&self, factor: f64) -> NetworkMap {
         let simplest = NetworkMap::simplest(&self.provider).expect("the rates are valid");
         let mut description = simplest.description().clone();
+        description.links[0].rate_bps = (description.links[0].rate_bps as f64 * factor) as u64;
         description.links.extend((0..self.access_links).map(|console| Link {
             name: console.to_string().parse().expect("a number is a name"),
             parent: Some(0),

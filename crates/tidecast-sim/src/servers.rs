@@ -100,7 +100,9 @@ struct Watcher<'a, 'b> {
 
 impl Host for Watcher<'_, '_> {
     fn verify(&self, token: &str, _: &Catalogue) -> Option<Claims> {
-        token.parse().ok().map(Claims::unlimited)
+        let claims = crate::token::verify(token)?;
+        let is_endless = self.around.scenario.sabotage == Some(Sabotage::IgnoreExpiry);
+        Some(if is_endless { Claims::unlimited(claims.console) } else { claims })
     }
 
     fn wall_clock(&self) -> u64 {

@@ -28,6 +28,10 @@ pub enum Trial {
     Faults,
     /// The same, with 24 edges and fast lines. A seed takes seconds.
     Large,
+    /// The same as `faults`, with wanted ranges, tokens and wrong maps.
+    Mixed,
+    /// Troubles in the middle of a long download, after which every console must have its share again.
+    Recovery,
     /// Hostile members, whose cost is judged against the same seed without them.
     Hostile,
     /// A console whose edge and channels send extreme values.
@@ -42,6 +46,8 @@ impl Trial {
         match self {
             Self::Faults => run(&Scenario::calm(seed).with_faults(), trace),
             Self::Large => run(&Scenario::large(seed).with_faults(), trace),
+            Self::Mixed => run(&Scenario::calm(seed).with_faults().with_other_faults(), trace),
+            Self::Recovery => crate::recovery::trial(seed, trace),
             Self::OddEdge | Self::OddConsole => {
                 let victim = if self == Self::OddEdge { Victim::Client } else { Victim::Server };
                 let tape = SmallRng::seed_from_u64(seed).random_iter().take(TAPE).collect();

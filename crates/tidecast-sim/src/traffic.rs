@@ -53,6 +53,15 @@ pub struct Second {
     pub delivered: u64,
 }
 
+/// What one console took in, in one second.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Intake {
+    /// Channel packets, with their IP headers.
+    pub channel_bytes: u64,
+    /// New blocks, however they came.
+    pub block_bytes: u64,
+}
+
 impl Second {
     /// All the packets that consoles sent.
     pub fn upstream_packets(&self) -> u64 {
@@ -104,10 +113,15 @@ impl Traffic {
     }
 
     fn second(&mut self, now: Time) -> &mut Second {
-        let index = (now - START).as_secs() as usize;
-        if self.0.len() <= index {
-            self.0.resize_with(index + 1, Second::default);
-        }
-        &mut self.0[index]
+        second_of(&mut self.0, now)
     }
+}
+
+/// The entry for `now` in a list that has one for each second of the run.
+pub(crate) fn second_of<T: Default>(seconds: &mut Vec<T>, now: Time) -> &mut T {
+    let index = (now - START).as_secs() as usize;
+    if seconds.len() <= index {
+        seconds.resize_with(index + 1, T::default);
+    }
+    &mut seconds[index]
 }

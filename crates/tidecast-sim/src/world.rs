@@ -18,7 +18,7 @@ use crate::hostile::Hostile;
 use crate::log::Log;
 use crate::network::Network;
 use crate::object::Object;
-use crate::{Breach, Mode, Scenario, Second, Trouble};
+use crate::{Breach, Intake, Mode, Scenario, Second, Trouble};
 
 /// What every machine's clock reads when a run begins.
 pub(crate) const START: Time = Time(Duration::from_secs(1000));
@@ -49,6 +49,12 @@ pub struct Outcome {
     pub missed_a_key: Vec<usize>,
     /// What was offered to the shared link, in each second.
     pub traffic: Vec<Second>,
+    /// What each console took in, in each second.
+    pub intake: Vec<Vec<Intake>>,
+    /// How long each wanted range took, console by console.
+    pub wants: Vec<Duration>,
+    /// How many tokens were renewed.
+    pub renewals: usize,
     /// A hash of every channel packet, QUIC datagram's length and delivered block, and their times.
     pub digest: u64,
     /// The first breach of each kind. Only a run in [`Mode::Measured`] gets this far with any.
@@ -131,6 +137,13 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
             .filter(|&c| world.consoles[c].missed_a_key)
             .collect(),
         traffic: world.around.network.traffic.0,
+        intake: world.consoles.iter().map(|console| console.intake.clone()).collect(),
+        wants: world
+            .consoles
+            .iter()
+            .flat_map(|console| console.application.wants.clone())
+            .collect(),
+        renewals: world.consoles.iter().map(|console| console.application.renewals).sum(),
         digest: world.around.checks.digest(),
         breaches: world.breaches,
     })
@@ -235,6 +248,12 @@ impl<'a> World<'a> {
                     ways.for_each(|way| way.change(id, on.then_some(*change)));
                 }
                 Trouble::StopRival(console) => network.lines[*console].set_rival(*now, !on),
+                Trouble::WrongMap(factor) => {
+                    self.log.remapping = Some(if on { *factor } else { 1.0 })
+                }
+                Trouble::DamageToken(console) if on => {
+                    self.consoles[*console].application.damage_token()
+                }
                 Trouble::ExpireGroups(console) if on => network.lines[*console].expire(),
                 Trouble::Revoke(console) if on => {
                     checks.lockout.requested(*console, *now);
@@ -272,6 +291,10 @@ impl<'a> World<'a> {
                 Trouble::CapDownload(console, bps) => {
                     consoles[*console].restraints.cap_bps = Some(*bps)
                 }
+                Trouble::Want(console, range) => {
+                    consoles[*console].restraints.wanted.push(range.clone())
+                }
+                Trouble::WithholdToken(console) => consoles[*console].restraints.tokenless = true,
                 Trouble::FreezeConsole(console) => consoles[*console].restraints.frozen = true,
                 Trouble::KillConsole(console) => consoles[*console].restraints.dead = true,
                 Trouble::KillEdges(some, _) => {
@@ -303,6 +326,8 @@ impl<'a> World<'a> {
                 | Trouble::Backbone(_)
                 | Trouble::ExpireGroups(_)
                 | Trouble::StopRival(_)
+                | Trouble::WrongMap(_)
+                | Trouble::DamageToken(_)
                 | Trouble::Revoke(_) => {}
             }
         }

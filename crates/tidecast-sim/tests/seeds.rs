@@ -30,6 +30,29 @@ fn hostile_members_cost_honest_consoles_little() {
 }
 
 #[test]
+fn the_promises_hold_with_wanted_ranges_tokens_and_wrong_maps() {
+    let (outcomes, failures) = sweep(Trial::Mixed, 0..120, 2, false);
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(outcomes.iter().any(|outcome| outcome.renewals > 0 && !outcome.wants.is_empty()));
+}
+
+#[test]
+fn every_console_has_its_share_again_soon_after_any_trouble() {
+    let (_, failures) = sweep(Trial::Recovery, 0..40, 2, false);
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn extreme_values_crash_neither_a_console_nor_an_edge() {
+    for trial in [Trial::OddEdge, Trial::OddConsole] {
+        let (outcomes, failures) = sweep(trial, 0..150, 2, false);
+        assert!(failures.is_empty(), "{}", failures.join("\n"));
+        // A meddler that broke every connection at once would reach no later state.
+        assert!(outcomes.iter().filter(|outcome| outcome.took[0].is_some()).count() > 30);
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let digests = |threads| -> Vec<_> {
         sweep(Trial::Faults, 0..8, threads, false).0.iter().map(|outcome| outcome.digest).collect()

@@ -35,7 +35,7 @@ struct Draw<'a> {
     faults: Vec<Fault>,
 }
 
-pub(super) fn scenario(case: &Case, size: Size, seed: u64) -> Scenario {
+pub(crate) fn scenario(case: &Case, size: Size, seed: u64) -> Scenario {
     let bps = |mbit: f64| (mbit * 1e6 / size.scale) as u64;
     let mut scenario = Scenario {
         seed,

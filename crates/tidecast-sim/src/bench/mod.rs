@@ -10,11 +10,12 @@ mod supply;
 
 pub use case::{Case, Word};
 pub use draw::Size;
+pub(crate) use draw::scenario;
 pub use figures::{Download, Figures, HEADING, row};
 
 /// Plays one seed of a case. With `trace`, it prints what happens.
 pub fn play(case: &Case, size: Size, seed: u64, trace: bool) -> Figures {
-    let scenario = draw::scenario(case, size, seed);
+    let scenario = scenario(case, size, seed);
     let outcome = crate::run(&scenario, trace).expect("a measured run lists its breaches");
     Figures::new(&scenario, size, &outcome)
 }

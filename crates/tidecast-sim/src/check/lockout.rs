@@ -1,4 +1,5 @@
 //! Promise 4: a revoked console gets no key of a later epoch, and decrypts nothing after 30 s.
+//! The same 30 s hold once its last token has expired.
 //!
 //! A console is taken to hold every key that was ever sent toward it, and to see every packet.
 
@@ -18,6 +19,8 @@ pub(crate) struct Lockout {
     requested: BTreeMap<usize, Time>,
     /// The first epoch that was committed after each console's revocation.
     locked_from: BTreeMap<usize, u64>,
+    /// When the last token that each console was given expires.
+    pub expiries: BTreeMap<usize, Time>,
 }
 
 impl Lockout {
@@ -40,7 +43,7 @@ impl Lockout {
     }
 
     pub fn packet(&self, now: Time, sealed: &Sealed) -> Result<(), Breach> {
-        for (&console, &requested) in &self.requested {
+        for (&console, &requested) in self.requested.iter().chain(&self.expiries) {
             if now - requested > LONGEST
                 && self.held.contains(&(console, *sealed.key.secret.expose()))
             {

@@ -45,7 +45,7 @@ pub enum Breach {
     Incomplete { console: usize },
     #[error("promise 4: revoked console {console} was given the key of epoch {sequence}")]
     KeyAfterRevocation { console: usize, sequence: u64 },
-    #[error("promise 4: console {console} could decrypt {after:?} after its revocation")]
+    #[error("promise 4: console {console} could decrypt {after:?} after its revocation or expiry")]
     LateLockout { console: usize, after: Duration },
     #[error("promise 4: console {console} was given a key to a channel that it was not on")]
     KeyAfterLeaving { console: usize },
@@ -63,6 +63,10 @@ pub enum Breach {
     Leftover { what: &'static str },
     #[error("{who} took {with:?} with hostile members, and {without:?} without")]
     HostileCost { who: String, with: Duration, without: Duration },
+    #[error(
+        "console {console} did not recover: {channels}% of its line was channels, and {useful}% new blocks"
+    )]
+    NoRecovery { console: usize, channels: u32, useful: u32 },
     #[error("something panicked")]
     Panic,
 }
