@@ -13,7 +13,7 @@ const SUITES: [(&str, &str); 3] = [
     (
         "hard",
         "dips lossy bad-wifi steps+bloated steps+shallow policed steps+policed capped \
-         cubic+stays bbr+stays reno+stays steps+line=25-100",
+         cubic+stays bbr+stays reno+stays steps+line=25-100 steps+few-entries steps+lossy-igmp",
     ),
     (
         "crowds",
@@ -58,8 +58,8 @@ struct Options {
 fn vocabulary() -> String {
     let words = Word::value_variants().iter().filter_map(Word::to_possible_value);
     let words =
-        words.map(|w| format!("  {:11}{}\n", w.get_name(), w.get_help().unwrap_or_default()));
-    let suites = SUITES.map(|(name, cases)| format!("  {name:11}{cases}\n")).concat();
+        words.map(|w| format!("  {:14}{}\n", w.get_name(), w.get_help().unwrap_or_default()));
+    let suites = SUITES.map(|(name, cases)| format!("  {name:14}{cases}\n")).concat();
     let settings = "consoles=N edges=N titles=N link=MBIT line=MBIT line=LEAST-MOST";
     format!("Words:\n{}\nSettings:\n  {settings}\n\nSuites:\n{suites}", words.collect::<String>())
 }

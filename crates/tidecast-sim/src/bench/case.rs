@@ -48,6 +48,12 @@ pub enum Word {
     Old,
     /// Leaves take 2 s.
     SlowLeave,
+    /// A gateway that takes 16 multicast entries, of which a group and each of its sources take one.
+    FewEntries,
+    /// A gateway that loses 2% of joins and leaves.
+    LossyIgmp,
+    /// Multicast does not reach the home.
+    NoMulticast,
     /// A policer, which has no queue.
     Policed,
     /// A queue of 10 ms.
