@@ -41,6 +41,9 @@ struct Options {
     /// The title's length in GB, before scaling.
     #[arg(long, default_value_t = 48.0)]
     gb: f64,
+    /// The GB that a console decodes and verifies in a second.
+    #[arg(long, default_value_t = 2.0)]
+    decode: f64,
     /// How many runs to play at once. The default is one for each core.
     #[arg(long)]
     threads: Option<std::num::NonZero<usize>>,
@@ -77,7 +80,8 @@ fn main() -> ExitCode {
     });
     let cases: Vec<Case> = (names.map(str::parse).collect::<Result<_, _>>())
         .unwrap_or_else(|why| command.error(clap::error::ErrorKind::InvalidValue, why).exit());
-    let size = Size { bytes: options.gb * 1e9, scale: options.scale };
+    let size =
+        Size { bytes: options.gb * 1e9, scale: options.scale, decode_rate: options.decode * 1e9 };
     let seeds = options.first_seed..options.first_seed + options.seeds;
     let jobs: Vec<_> =
         cases.iter().flat_map(|case| seeds.clone().map(move |s| (case, s))).collect();

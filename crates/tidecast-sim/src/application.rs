@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidecast_receiver::Client;
-use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::time::Time;
 
 use crate::console::Restraints;
+use crate::disk::ConsoleDisk;
 use crate::token;
 use crate::world::Surroundings;
 
@@ -50,7 +50,7 @@ impl Application {
         &mut self,
         console: usize,
         client: &mut Client,
-        (restraints, stored): (&Restraints, Option<&BlockSet>),
+        (restraints, stored): (&Restraints, Option<&ConsoleDisk>),
         around: &mut Surroundings<'_>,
     ) -> bool {
         let now = around.now;
@@ -61,12 +61,12 @@ impl Application {
             client.want(self.wanted.clone());
         }
         if let (Some(since), Some(stored)) = (self.wanting_since, stored) {
-            let layout = around.objects[around.scenario.customers[console].title].layout();
+            let layout = stored.layout();
             let blocks = |range: &Range<u64>| {
                 let [first, last] = [range.start, range.end.min(layout.length()) - 1];
                 (first >> layout.block_log2()) as u32..=(last >> layout.block_log2()) as u32
             };
-            if self.wanted.iter().flat_map(blocks).all(|block| stored.contains(block)) {
+            if self.wanted.iter().flat_map(blocks).all(|block| stored.blocks.contains(block)) {
                 self.wants.push(now - since);
                 self.wanting_since = None;
             }

@@ -10,11 +10,14 @@ use rand::rngs::SmallRng;
 use tidecast_fabric::edge_address;
 use tidecast_receiver::{Client, Config, Event, Failure, Output};
 use tidecast_trust::FLEET_SERVER_NAME;
-use tidecast_wire::block_set::BlockSet;
+use tidecast_wire::code::Decoded;
+use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::IP_UDP_OVERHEAD;
+use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::refusal::Refusal;
 
 use crate::application::Application;
+use crate::disk::ConsoleDisk;
 use crate::meddler::{MEDDLING, Meddler};
 use crate::network::{Arrival, console_address, console_at, v4};
 use crate::object::title_name;
@@ -31,12 +34,15 @@ pub(crate) struct Console {
     pub missed_a_key: bool,
     pub application: Application,
     pub intake: Vec<Intake>,
+    /// How long after it arrived it got its last row or fetched block.
+    pub received: Duration,
+    pub short_decodes: usize,
+    pub spoiled_decodes: usize,
     process: Option<Box<Client>>,
     meddler: Option<Box<Meddler>>,
     /// Processes started so far.
     starts: u16,
-    /// The blocks that outlive a kill.
-    stored: Option<BlockSet>,
+    disk: Option<ConsoleDisk>,
     /// Where a channel packet is opened.
     buffer: Vec<u8>,
     rng: SmallRng,
@@ -79,7 +85,10 @@ impl Console {
             process: None,
             meddler: meddling.map(|meddling| Meddler::new(meddling, &mut rng).into()),
             starts: 0,
-            stored: None,
+            disk: None,
+            received: Duration::ZERO,
+            short_decodes: 0,
+            spoiled_decodes: 0,
             buffer: Vec::new(),
             rng,
         }
@@ -100,6 +109,7 @@ impl Console {
         }
         if self.restraints.dead || self.fate.is_some() || now < START + customer.arrives {
             if self.process.take().is_some() {
+                self.disk.iter_mut().for_each(ConsoleDisk::close);
                 around.network.lines[index].leave(now, |_| true);
             }
             return around.network.at_consoles[index].clear();
@@ -110,7 +120,7 @@ impl Console {
         let mut client = self.process.take().unwrap_or_else(|| self.start(around));
         let address = console_address(index, self.starts);
         client.restrain(self.restraints.cap_bps, self.restraints.paused);
-        let state = (&self.restraints, self.stored.as_ref());
+        let state = (&self.restraints, self.disk.as_ref());
         let mut woken = self.application.step(index, &mut client, state, around);
         while let Some((arrived, arrival)) = around.network.at_consoles[index].take(now) {
             woken = true;
@@ -147,6 +157,17 @@ impl Console {
                 around.network.send_up(now, address, to, &datagram);
             }
         }
+        while let Some(decode) = self.disk.as_mut().and_then(|disk| disk.poll_decode(now)) {
+            woken = true;
+            let (generation, outcome) = (decode.generation, decode.outcome);
+            around
+                .checks
+                .trace(now, format_args!("console {index} decodes {generation}: {outcome:?}"));
+            decode.blocks.iter().for_each(|(at, block)| self.deliver(*at, block.as_ref(), around));
+            self.short_decodes += usize::from(matches!(outcome, Decoded::Short(_)));
+            self.spoiled_decodes += usize::from(outcome == Decoded::Spoiled);
+            client.decoded(now, generation, outcome);
+        }
         if woken || now >= client.poll_timeout() {
             client.handle_timeout(now);
             while let Some(output) = client.poll_output() {
@@ -179,7 +200,7 @@ impl Console {
     fn obey(&mut self, output: Output, client: &mut Client, around: &mut Surroundings<'_>) {
         let (now, index) = (around.now, self.index);
         let (checks, line) = (&mut around.checks, &mut around.network.lines[index]);
-        if !matches!(output, Output::Event(Event::Progress(_))) {
+        if !matches!(output, Output::Event(Event::Progress(_)) | Output::Row(_)) {
             checks.trace(now, format_args!("console {index} {output:?}"));
         }
         let is_honest = checks.is_honest(index);
@@ -192,19 +213,25 @@ impl Console {
             }
             Output::Leave(group) => line.leave(now, |joined| joined == group.ip()),
             Output::Opened(layout) => {
-                client.resume(self.stored.get_or_insert(BlockSet::empty(layout.blocks())).clone());
+                let disk =
+                    self.disk.get_or_insert_with(|| ConsoleDisk::new(layout, around.scenario));
+                client.resume(disk.holdings());
             }
+            Output::Hashes(hashes) => self.disk().keep_hashes(hashes),
             Output::Block(block) => {
-                let mut bytes = Cow::from(block.data());
-                if around.scenario.sabotage == Some(Sabotage::WrongByte) {
-                    bytes.to_mut()[0] ^= 1;
-                }
-                checks.delivered(now, index, block.index(), &bytes);
-                around.network.traffic.deliver(now, bytes.len());
-                second_of(&mut self.intake, now).block_bytes += bytes.len() as u64;
-                self.stored.as_mut().expect("the object was opened").insert(block.index());
+                self.deliver(block.index(), Some(&block), around);
+                self.count(block.data().len(), around);
                 client.recycle(block);
             }
+            Output::Row(mut row) => {
+                row.bytes[0] ^= u8::from(around.scenario.sabotage == Some(Sabotage::WrongRow));
+                checks.kept(now, index, &row);
+                self.disk().keep_row(&row);
+                self.count(row.bytes.len(), around);
+                client.recycle_row(row);
+            }
+            Output::Decode(generation) => self.disk().request_decode(generation),
+            Output::Discard(generation) => self.disk().discard(generation),
             Output::Event(Event::Refused { reason, retry_after }) => {
                 self.application.lacks_token |= reason == Some(Refusal::TokenExpired);
                 if reason.is_some_and(Refusal::needs_another_token) {
@@ -240,6 +267,32 @@ impl Console {
                 self.fate = Some(Fate::Misled);
             }
         }
+    }
+
+    fn disk(&mut self) -> &mut ConsoleDisk {
+        self.disk.as_mut().expect("the object was opened")
+    }
+
+    fn deliver(
+        &mut self,
+        index: BlockIndex,
+        block: Option<&ProvenBlock>,
+        around: &mut Surroundings<'_>,
+    ) {
+        let mut bytes = block.map(|block| Cow::from(block.data()));
+        if around.scenario.sabotage == Some(Sabotage::WrongByte) {
+            bytes.iter_mut().for_each(|bytes| bytes.to_mut()[0] ^= 1);
+        }
+        let run = self.disk().layout().block_range(index);
+        around.checks.delivered(around.now, self.index, run, bytes.as_deref());
+        self.disk().keep_block(index, block);
+    }
+
+    /// Counts bytes that came down the line and were needed.
+    fn count(&mut self, bytes: usize, around: &mut Surroundings<'_>) {
+        around.network.traffic.deliver(around.now, bytes);
+        second_of(&mut self.intake, around.now).needed_bytes += bytes as u64;
+        self.received = around.now - (START + around.scenario.customers[self.index].arrives);
     }
 
     fn transmit(&mut self, client: &mut Client, from: SocketAddr, around: &mut Surroundings<'_>) {

@@ -10,19 +10,22 @@ use tidecast_sender::stats::Stats;
 use tidecast_sender::{
     ChannelOutput, ChannelSender, Limits, Moment, SharedState, Transmitter, Unsent,
 };
+use tidecast_wire::catalogue::Epoch;
+use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::ids::EdgeId;
-use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::time::Time;
 
 use crate::forger::Forger;
 use crate::log::{Log, Replica};
 use crate::servers::Servers;
-use crate::storage::{Reads, Storage};
+use crate::storage::{Contents, Reads, Storage};
 use crate::world::Surroundings;
 use crate::{Disk, Sabotage, Scenario};
 
 /// How long an edge with an empty disk takes to get the object.
 const FILLING: Duration = Duration::from_secs(4);
+/// How much longer it takes to precode it.
+const PRECODING: Duration = Duration::from_secs(2);
 
 pub(crate) struct Edge {
     index: usize,
@@ -46,8 +49,9 @@ pub(crate) struct Ailments {
     pub shed: Option<f64>,
     pub lag: Duration,
     pub read_latency: Duration,
-    /// One block in this many is unreadable.
+    pub skew: Duration,
     pub rot: Option<u32>,
+    pub wrong_rows: Option<u64>,
 }
 
 pub(crate) struct Process {
@@ -100,12 +104,24 @@ impl Edge {
         else {
             return;
         };
-        let moment =
-            Moment { now, fleet_now: replica.fleet_time(now), catalogue: &replica.catalogue };
-        let filled = now >= *filled_at && around.scenario.sabotage != Some(Sabotage::NeverFill);
+        let moment = Moment {
+            now,
+            fleet_now: replica.fleet_time(now, self.ailments.skew),
+            catalogue: &replica.catalogue,
+        };
+        let sabotage = around.scenario.sabotage;
+        let filled_at = Some(*filled_at).filter(|_| sabotage != Some(Sabotage::NeverFill));
+        let contents = Contents {
+            is_filled: filled_at.is_some_and(|at| now >= at),
+            is_precoded: filled_at.is_some_and(|at| now >= at + PRECODING),
+            rot: self.ailments.rot,
+            wrong_rows: self
+                .ailments
+                .wrong_rows
+                .or((sabotage == Some(Sabotage::UncheckedRot)).then_some(50)),
+        };
         reads.finish(now, self.ailments.read_latency);
-        let mut store =
-            Storage { now, objects: around.objects, filled, rot: self.ailments.rot, reads };
+        let mut store = Storage { now, objects: around.objects, contents, reads };
 
         if self.ailments.draining {
             *drained = true;
@@ -120,7 +136,7 @@ impl Edge {
                 around.network.broadcast(now, index, &heartbeat);
             });
         }
-        let mut socket = ChannelSocket { edge: index, log, forger, around };
+        let mut socket = ChannelSocket { edge: index, forger, around };
         // A step of the clock is longer than a burst.
         while transmitter.run(moment, &mut store, &mut socket) <= now {}
         servers.step(moment, &self.ailments, &mut store, around);
@@ -145,7 +161,7 @@ impl Edge {
             channel_sender,
             transmitter,
             channel_sender_due: around.now,
-            filled_at: around.now + if disk == Disk::Empty { FILLING } else { Duration::ZERO },
+            filled_at: if disk == Disk::Empty { around.now + FILLING } else { Time::default() },
             drained: false,
         }
     }
@@ -153,15 +169,13 @@ impl Edge {
 
 struct ChannelSocket<'a, 'b> {
     edge: usize,
-    log: &'a Log,
     forger: &'a mut Forger,
     around: &'a mut Surroundings<'b>,
 }
 
 impl ChannelOutput for ChannelSocket<'_, '_> {
     fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) -> Result<(), Unsent> {
-        let Surroundings { now, network, checks, scenario, objects } = self.around;
-        let object = &objects[0];
+        let Surroundings { now, network, checks, scenario, .. } = self.around;
         for packet in packets.chunks(packet_len) {
             if !scenario.is_checked() {
                 network.multicast(*now, self.edge, group, packet);
@@ -169,9 +183,9 @@ impl ChannelOutput for ChannelSocket<'_, '_> {
             }
             let Some(sealed) = checks.channel_packet(*now, packet) else { continue };
             if scenario.sabotage == Some(Sabotage::ReuseNonce) {
-                checks.channel_packet(*now, &self.forger.twin((&sealed, packet), self.log, object));
+                checks.channel_packet(*now, &self.forger.twin(&sealed, packet));
             }
-            let (before, after) = self.forger.around((&sealed, packet), self.log, object);
+            let (before, after) = self.forger.around(&sealed, packet);
             for packet in [before.as_deref(), Some(packet), after.as_deref()].into_iter().flatten()
             {
                 network.multicast(*now, self.edge, group, packet);
@@ -180,9 +194,9 @@ impl ChannelOutput for ChannelSocket<'_, '_> {
         Ok(())
     }
 
-    fn key_in_use(&mut self, key: ChannelKey) {
+    fn key_in_use(&mut self, descriptor: &Descriptor, epoch: &Epoch) {
         if self.around.scenario.is_checked() {
-            self.around.checks.nonces.key_in_use(key);
+            self.around.checks.nonces.key_in_use(descriptor, epoch);
         }
     }
 }

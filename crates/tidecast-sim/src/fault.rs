@@ -66,7 +66,14 @@ pub enum Trouble {
     LagEdge(usize, Duration),
     /// Each read of an edge's disk takes this long.
     SlowDisk(usize, Duration),
-    /// One block in this many is unreadable at an edge.
+    /// An edge's reading of the fleet's clock is this far behind.
+    SkewClock(usize, Duration),
+    /// This share of the channels' packets comes again, this much later.
+    LateCopies(f64, Duration),
+    /// An edge sends wrong bytes in about one row of this many, with true tags. No check but promise
+    /// 1's is made of its packets. No correct edge does this.
+    WrongRows(usize, u64),
+    /// One block in this many is unreadable at an edge, and so is one precoded row in as many.
     RotBlocks(usize, u32),
     /// These edges can't reach the others, and unless it is one way, can't be reached either.
     Partition {
@@ -99,6 +106,10 @@ pub enum Sabotage {
     WrongByte,
     /// Edges seal a second, different packet under a number.
     ReuseNonce,
+    /// Edges make rows from rotten precoded data, and don't notice.
+    UncheckedRot,
+    /// A bit flips in a row that a console has passed as authentic.
+    WrongRow,
     /// Edges ignore what consoles send.
     IgnoreConsoles,
     /// Revocations never reach the edges' copies of the log.
@@ -154,14 +165,22 @@ impl Fault {
         Self::at_random(rng, trouble)
     }
 
-    /// One of the troubles that an application or an operator causes.
+    /// One of the troubles that [`Self::draw`] leaves out.
     pub(crate) fn draw_other(rng: &mut SmallRng, scenario: &Scenario) -> Self {
         let console = rng.random_range(0..scenario.customers.len());
+        let millis = |rng: &mut _, choices: &[u64]| Duration::from_millis(pick(rng, choices));
         let from = rng.random_range(0..scenario.length);
-        let trouble = match rng.random_range(0..6) {
+        let trouble = match rng.random_range(0..10) {
             0..3 => Trouble::Want(console, from..from + pick(rng, &[1, 100_000, 1 << 40])),
             3 => Trouble::WithholdToken(console),
             4 => Trouble::DamageToken(console),
+            5 | 6 => Trouble::SkewClock(
+                rng.random_range(0..scenario.edges),
+                millis(rng, &[60, 400, 3000]),
+            ),
+            7 | 8 => {
+                Trouble::LateCopies(pick(rng, &[0.01, 0.2]), millis(rng, &[20, 200, 2000, 12_000]))
+            }
             _ => Trouble::WrongMap(pick(rng, &[0.3, 3.0])),
         };
         Self::at_random(rng, trouble)

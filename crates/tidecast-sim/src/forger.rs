@@ -1,123 +1,117 @@
 //! Forges channel packets under the real key, as any member can.
 
+use std::collections::BTreeMap;
+
 use rand::Rng;
 use rand::rngs::SmallRng;
-use tidecast_wire::catalogue::Title;
-use tidecast_wire::descriptor::{Descriptor, Numbering, USABLE_SYMBOLS};
+use tidecast_wire::ids::ChannelId;
 use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
-use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT, Sealer};
+use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT};
+use tidecast_wire::tesla::{self, ChainKey, DISCLOSURE_LAG, INTERVAL, INTERVALS, Tag, Tagger};
 
 use crate::Scenario;
 use crate::check::Sealed;
-use crate::log::Log;
-use crate::object::Object;
+
+/// Where a payload's stream offset is. It is a varint of eight bytes, and the symbol follows it.
+const OFFSET_AT: usize = 3;
+const SYMBOL_AT: usize = OFFSET_AT + 8;
+const EIGHT_BYTE_VARINT: u64 = 3 << 62;
 
 pub(crate) struct Forger {
-    descriptors: Vec<Descriptor>,
+    /// The last key that each channel has disclosed, and its interval.
+    disclosed: BTreeMap<ChannelId, (u64, ChainKey)>,
     share: f64,
     rng: SmallRng,
 }
 
 impl Forger {
-    pub fn new(scenario: &Scenario, title: &Title) -> Self {
-        let descriptors =
-            (0..title.stripes.len() as u16).map(|c| Descriptor::new(title, c)).collect();
-        Self { descriptors, share: scenario.forged_share, rng: scenario.generator("forger") }
+    pub fn new(scenario: &Scenario) -> Self {
+        let rng = scenario.generator("forger");
+        Self { disclosed: BTreeMap::new(), share: scenario.forged_share, rng }
     }
 
     /// What to send just before a true packet, and just after it.
-    pub fn around(
-        &mut self,
-        (sealed, packet): (&Sealed, &[u8]),
-        log: &Log,
-        object: &Object,
-    ) -> (Option<Vec<u8>>, Option<Vec<u8>>) {
-        if !self.rng.random_bool(self.share) {
+    pub fn around(&mut self, sealed: &Sealed, packet: &[u8]) -> (Option<Vec<u8>>, Option<Vec<u8>>) {
+        if self.share == 0.0 {
             return (None, None);
         }
-        let (slot, symbol) = (Numbering::slot(sealed.number), Numbering::symbol(sealed.number));
-        let number = match self.rng.random_range(0..6) {
-            0 | 1 => sealed.number,
-            2 => sealed.number + self.rng.random_range(1..8),
-            3 => {
-                self.rng.random_range(Numbering::in_slot(slot, 0)..Numbering::in_slot(slot + 4, 0))
-            }
-            4 => Numbering::in_slot(slot + self.rng.random_range(1..1 << 16), symbol),
-            _ => self.rng.random::<u32>().into(),
-        };
-        let forged = Some(self.forge((sealed, packet), number, log, object));
+        let forged = self.rng.random_bool(self.share).then(|| self.forge(sealed, packet));
+        self.overhear(sealed);
         if self.rng.random() { (forged, None) } else { (None, forged) }
     }
 
     /// Another packet with the same key and number.
-    pub fn twin(
-        &mut self,
-        (sealed, packet): (&Sealed, &[u8]),
-        log: &Log,
-        object: &Object,
-    ) -> Vec<u8> {
-        self.forge((sealed, packet), sealed.number, log, object)
+    pub fn twin(&mut self, sealed: &Sealed, packet: &[u8]) -> Vec<u8> {
+        seal(sealed, packet, sealed.number, &self.payload(sealed, sealed.number))
     }
 
-    /// A true packet of the channel with the frames that `number` should have, and its own number.
-    /// There is none for a companion channel, whose forgeries copy the packet beside them.
-    fn model(
-        &self,
-        sealed: &Sealed,
-        number: u64,
-        log: &Log,
-        object: &Object,
-    ) -> Option<(u64, Vec<u8>)> {
-        let descriptor = self.descriptors.iter().find(|d| d.channel_id() == sealed.key.channel)?;
-        let epoch = log.epoch(sealed.key.sequence).expect("only committed epochs are used");
-        let numbering = descriptor.numbering();
-        let (block, symbol) = numbering.locate(number);
-        let model = numbering.number(
-            numbering.first_lap(epoch.sequence),
-            block,
-            symbol % USABLE_SYMBOLS as u8,
-        );
-        let mut packet = vec![0; descriptor.layout().packet_len()];
-        Sealer::new(descriptor, epoch).seal(model, &object.block(block), &mut packet);
-        Some((model, packet))
+    fn overhear(&mut self, Sealed { under, number, payload }: &Sealed) {
+        let (layout, column) = (under.descriptor.layout(), under.schedule.place(*number).column);
+        if let Some(key) = tesla::disclosed(layout, column, &payload[SYMBOL_AT..])
+            && let Some(interval) = under.schedule.interval(*number).checked_sub(DISCLOSURE_LAG)
+        {
+            self.disclosed.insert(under.descriptor.channel_id(), (interval, key));
+        }
     }
 
-    /// A plausible packet with this number, and a bit changed.
-    fn forge(
-        &mut self,
-        (sealed, beside): (&Sealed, &[u8]),
-        number: u64,
-        log: &Log,
-        object: &Object,
-    ) -> Vec<u8> {
-        let (model, mut packet) = self
-            .model(sealed, number, log, object)
-            .unwrap_or_else(|| (sealed.number, beside.to_vec()));
-        let rng = &mut self.rng;
-        reseal(&Sealed { key: sealed.key.clone(), number: model }, &mut packet, number, |frames| {
-            let end = if rng.random_bool(0.1) { 16 } else { frames.len() };
-            frames[rng.random_range(0..end)] ^= 1 << rng.random_range(0..8);
-        });
-        packet
+    fn forge(&mut self, sealed: &Sealed, packet: &[u8]) -> Vec<u8> {
+        let numbers = sealed.under.schedule.numbers(sealed.under.key.sequence);
+        let number = match self.rng.random_range(0..8) {
+            0 | 1 => sealed.number,
+            2 => sealed.number + self.rng.random_range(1..8),
+            3 => sealed.number + self.rng.random_range(1..1 << 16),
+            4 => self.rng.random_range(numbers),
+            5 => self.rng.random::<u32>().into(),
+            _ => {
+                return self
+                    .with_true_tag(sealed, packet)
+                    .unwrap_or_else(|| self.twin(sealed, packet));
+            }
+        };
+        seal(sealed, packet, number, &self.payload(sealed, number))
+    }
+
+    /// A wrong symbol under the newest key that is public. Only its lateness gives it away.
+    fn with_true_tag(&mut self, sealed: &Sealed, packet: &[u8]) -> Option<Vec<u8>> {
+        let (under, channel) = (&sealed.under, sealed.under.descriptor.channel_id());
+        let (interval, key) = *self.disclosed.get(&channel)?;
+        let begins = INTERVAL * (interval % INTERVALS) as u32;
+        let number = under
+            .schedule
+            .first_due(under.key.sequence, begins + INTERVAL.mul_f64(self.rng.random()));
+        (under.schedule.interval(number) == interval).then(|| {
+            let mut payload = self.payload(sealed, number);
+            let (symbol, tag) = payload[SYMBOL_AT..].split_last_chunk_mut().expect("it has a tag");
+            *tag = Tagger::new(channel).tag(interval, key, under.layer, number, symbol);
+            seal(sealed, packet, number, &payload)
+        })
+    }
+
+    /// A true payload with the frame that `number` should have, and a bit changed.
+    fn payload(&mut self, sealed: &Sealed, number: u64) -> Vec<u8> {
+        let mut payload = renumbered(sealed, number);
+        let end = if self.rng.random_bool(0.1) { 16 } else { payload.len() };
+        payload[self.rng.random_range(0..end)] ^= 1 << self.rng.random_range(0..8);
+        payload
     }
 }
 
-/// Opens a true packet, and seals it again under `number` once `edit` has had its frames.
-pub(crate) fn reseal(
-    sealed: &Sealed,
-    packet: &mut Vec<u8>,
-    number: u64,
-    edit: impl FnOnce(&mut Vec<u8>),
-) {
-    let header_key = HeaderKey::new(CHANNEL_SUITE, &sealed.key.header_secret);
-    let packet_key = PacketKey::new(CHANNEL_SUITE, &sealed.key.secret);
-    header_key.unprotect(packet, NUMBER_AT).expect("it is a true packet");
-    packet_key.open(sealed.number, packet, HEADER_LEN).expect("it is a true packet");
-    packet.truncate(packet.len() - TAG_LEN);
-    let mut frames = packet.split_off(HEADER_LEN);
-    edit(&mut frames);
-    packet.extend(frames.into_iter().chain([0; TAG_LEN]));
-    packet[NUMBER_AT..HEADER_LEN].copy_from_slice(&(number as u32).to_be_bytes());
-    packet_key.seal(number, packet, HEADER_LEN);
-    header_key.protect(packet, NUMBER_AT);
+/// A true packet's payload, with the stream offset of packet `number`.
+pub(crate) fn renumbered(sealed: &Sealed, number: u64) -> Vec<u8> {
+    let size = sealed.under.descriptor.layout().symbol_size() + size_of::<Tag>();
+    let offset = number.wrapping_mul(size as u64) | EIGHT_BYTE_VARINT;
+    [&sealed.payload[..OFFSET_AT], &offset.to_be_bytes(), &sealed.payload[SYMBOL_AT..]].concat()
+}
+
+/// A packet with the header and key of a true one, and this number and payload.
+pub(crate) fn seal(sealed: &Sealed, like: &[u8], number: u64, payload: &[u8]) -> Vec<u8> {
+    let key = &sealed.under.key;
+    let header_key = HeaderKey::new(CHANNEL_SUITE, &key.header_secret);
+    let mut packet = like.to_vec();
+    header_key.unprotect(&mut packet, NUMBER_AT).expect("it is a true packet");
+    packet.truncate(NUMBER_AT);
+    packet.extend((number as u32).to_be_bytes().iter().chain(payload).chain(&[0; TAG_LEN]));
+    PacketKey::new(CHANNEL_SUITE, &key.secret).seal(number, &mut packet, HEADER_LEN);
+    header_key.protect(&mut packet, NUMBER_AT);
+    packet
 }

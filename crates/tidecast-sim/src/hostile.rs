@@ -8,13 +8,9 @@ use rand::rngs::SmallRng;
 use tidecast_fabric::edge_address;
 use tidecast_quic::{self as quic, Connection, ConnectionEvent, Endpoint};
 use tidecast_trust::FLEET_SERVER_NAME;
-use tidecast_wire::companion::Protection;
 use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
-use tidecast_wire::message::{
-    Fetch, LOSS_BUCKETS, MAX_FETCHES, Measurements, Message, Notice, Offer, Report, Request, ToEdge,
-};
-use tidecast_wire::numbering::Numbering;
+use tidecast_wire::message::{MAX_FETCHES, Measurements, Message, Notice, Offer, Request, ToEdge};
 use tidecast_wire::time::Time;
 
 use crate::Scenario;
@@ -35,7 +31,7 @@ const MAX_VARINT: u64 = (1 << 62) - 1;
 /// What a hostile member does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Vice {
-    /// Joins every channel that it can, and reports losses, shortfalls and packets that never were.
+    /// Joins every channel that it can, and reports silence, rates and packets that never were.
     Lies,
     /// Keeps its queue of fetches full, allows any rate and claims to be stalled.
     EndlessFetches,
@@ -133,7 +129,7 @@ impl Hostile {
         };
         let Some(session) = &mut self.session else { return };
         let messages = match self.vice {
-            Vice::Lies => session.lie(rng, &around.checks.nonces.latest),
+            Vice::Lies => session.lie(rng),
             Vice::EndlessFetches => session.fetch(rng),
             Vice::Churn => session.churn(rng),
             Vice::Extremes | Vice::Garbage => vec![session.extreme(rng)],
@@ -167,7 +163,7 @@ impl Hostile {
             (Message::Own(Notice::Epoch { sequence, .. }), Some(session)) => {
                 session.sequence = sequence
             }
-            (Message::Symbols { first: 0, .. }, Some(session)) => {
+            (Message::Block { offset: 0, .. }, Some(session)) => {
                 session.fetches = session.fetches.saturating_sub(1);
             }
             _ => {}
@@ -185,29 +181,20 @@ impl Hostile {
 
 impl Session {
     fn any_channel(&self, rng: &mut SmallRng) -> (ChannelIndex, ChannelId) {
-        let channel = rng.random_range(0..self.offer.stripes.len()) as ChannelIndex;
+        let channel = rng.random_range(0..self.offer.plan.channels.len().max(1)) as ChannelIndex;
         (channel, self.channels.get(&channel).copied().unwrap_or(ChannelId([0; 8])))
     }
 
-    /// `latest` has each channel's last packet number, as a member would see it.
-    fn lie(
-        &mut self,
-        rng: &mut SmallRng,
-        latest: &BTreeMap<ChannelId, u64>,
-    ) -> Vec<ToEdge<'static>> {
+    fn lie(&mut self, rng: &mut SmallRng) -> Vec<ToEdge<'static>> {
         let (channel, id) = self.any_channel(rng);
-        let last_slot = |id| Numbering::slot(*latest.get(id)?).checked_sub(1);
-        let shortfalls = self
-            .channels
-            .iter()
-            .filter_map(|(c, id)| Some((*c, Numbering::in_slot(last_slot(id)?, 200))));
-        let mut losses = vec![0; LOSS_BUCKETS];
-        losses[LOSS_BUCKETS - 2] = u32::MAX;
-        let report = Report {
-            losses,
-            shortfalls: shortfalls.take(64).collect(),
-            wants_channel_status: true,
-            protection: Some(Protection::Heavy),
+        let rate = pick(rng, &[0, 1, self.offer.fastest_line_bps, u64::MAX]);
+        let report = Measurements {
+            missing_blocks: self.offer.layout.blocks(),
+            line_bps: rate,
+            channel_bps: rate,
+            layers: u8::MAX,
+            silent: true,
+            ..Measurements::default()
         };
         let ack = frame::Ack { channel: id, delay: Duration::ZERO, ranges: vec![0..=MAX_VARINT] };
         vec![
@@ -221,12 +208,10 @@ impl Session {
     fn fetch(&mut self, rng: &mut SmallRng) -> Vec<ToEdge<'static>> {
         let count = (MAX_FETCHES / 2).saturating_sub(self.fetches);
         self.fetches += count;
-        let any = |_| Fetch {
-            block: rng.random_range(0..self.offer.layout.blocks()),
-            symbols: Vec::new(),
-        };
+        let any = |_| rng.random_range(0..self.offer.layout.blocks());
         let fetch = Request::Fetch((0..count).map(any).collect());
-        [Request::Allow(u64::MAX), fetch, Request::Stalled(Duration::from_secs(5))]
+        let stalled = Request::Stalled(Duration::from_secs(5));
+        [Request::Allow(u64::MAX), fetch, Request::Hashes { from: 0 }, stalled]
             .map(Message::Own)
             .into()
     }
@@ -253,26 +238,19 @@ impl Session {
             4 | 5 => Request::HasKeys(number),
             6 | 7 => Request::Allow(number),
             8 => Request::Stalled(Duration::new(number, 999_999_999)),
-            9 => Request::Measured(Measurements {
+            9..12 => Request::Report(Measurements {
                 elapsed_ms: number,
                 missing_blocks: number as u32,
                 channel_packets: number,
-                loss_permille: u16::MAX,
-                unicast_symbols: number,
-                queue_delay_ms: u16::MAX,
+                unicast_bytes: number,
                 line_bps: number,
-                backoffs: number as u32,
+                channel_bps: number,
+                layers: number as u8,
+                silent: rng.random(),
             }),
-            10..13 => Request::Report(Report {
-                losses: vec![number as u32; rng.random_range(0..=LOSS_BUCKETS)],
-                shortfalls: vec![(channel, number), (number as u16, number)],
-                wants_channel_status: true,
-                protection: Some(Protection::Heavy),
-            }),
-            13 | 14 => Request::Fetch(vec![Fetch { block: last_block, symbols: vec![0] }; 40]),
-            15 => {
-                Request::Fetch(vec![Fetch { block: number as u32, symbols: vec![0, number as u8] }])
-            }
+            12 => Request::Hashes { from: number as u32 },
+            13 | 14 => Request::Fetch(vec![last_block; 40]),
+            15 => Request::Fetch(vec![number as u32]),
             16 => pick(rng, &[Request::Join, |_| Request::Fetch(Vec::new())])(number as u16),
             17 | 18 => {
                 let delay = Duration::from_micros(varint);

@@ -7,6 +7,7 @@ mod application;
 pub mod bench;
 mod check;
 mod console;
+mod disk;
 mod edge;
 mod fault;
 mod forger;

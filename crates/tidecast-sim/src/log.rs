@@ -47,8 +47,8 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn fleet_time(&self, now: Time) -> Option<FleetTime> {
-        self.anchor.map(|(then, fleet)| fleet + (now - then) - self.clock_error)
+    pub fn fleet_time(&self, now: Time, skew: Duration) -> Option<FleetTime> {
+        self.anchor.map(|(then, fleet)| fleet + (now - then) - (self.clock_error + skew))
     }
 }
 
@@ -76,11 +76,6 @@ impl Log {
         let catalogue = self.history.get(1).filter(|_| old).map(|(_, old)| old.clone());
         let clock_error = CLOCK_ERROR.mul_f64(self.rng.random());
         Replica { catalogue: catalogue.unwrap_or_default(), clock_error, ..Replica::default() }
-    }
-
-    pub fn epoch(&self, sequence: u64) -> Option<&Epoch> {
-        let mut epochs = self.history.iter().rev().flat_map(|(_, catalogue)| &catalogue.epochs);
-        epochs.find(|epoch| epoch.sequence == sequence)
     }
 
     /// `running` has each edge's replica and lag, unless it is dead or frozen.

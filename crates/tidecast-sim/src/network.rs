@@ -41,6 +41,10 @@ pub(crate) struct Network {
     pub heartbeat_loss: f64,
     /// The packets a second that each edge's port takes from consoles, if that is limited.
     pub throttle: Option<u32>,
+    /// The share of channel packets that comes again, and how much later.
+    pub echo: Option<(f64, Duration)>,
+    /// Those copies, with their edges and groups.
+    copies: Mailbox<(usize, SocketAddr, Vec<u8>)>,
     ports: Vec<Pacer>,
     pub traffic: Traffic,
     /// How often each console is handed its multicast.
@@ -93,13 +97,30 @@ impl Network {
             stranded: Vec::new(),
             heartbeat_loss: 0.0,
             throttle: None,
+            echo: None,
+            copies: Mailbox { items: VecDeque::new() },
             ports: (0..scenario.edges).map(|_| Pacer::default()).collect(),
             traffic: Traffic::default(),
             rng,
         }
     }
 
+    /// Lets joins and leaves take effect, and sends the late copies that are due.
+    pub fn advance(&mut self, now: Time) {
+        self.lines.iter_mut().for_each(|line| line.advance(now));
+        while let Some((_, (edge, group, packet))) = self.copies.take(now) {
+            self.forward(now, edge, group, &packet);
+        }
+    }
+
     pub fn multicast(&mut self, now: Time, edge: usize, group: SocketAddr, packet: &[u8]) {
+        if let Some((_, delay)) = self.echo.filter(|(share, _)| self.rng.random_bool(*share)) {
+            self.copies.put(now + delay, (edge, group, packet.into()));
+        }
+        self.forward(now, edge, group, packet);
+    }
+
+    fn forward(&mut self, now: Time, edge: usize, group: SocketAddr, packet: &[u8]) {
         let (source, group) = (v4(edge_address(edge).ip()), v4(group.ip()));
         let pruned = self.lines.iter().all(|line| line.carries(source, group).is_none());
         if pruned || self.stranded.contains(&edge) {

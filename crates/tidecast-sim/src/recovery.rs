@@ -18,12 +18,12 @@ use crate::{Breach, Disk, Fault, Mode, Outcome, Scenario, Trouble, Vice, run};
 const JUDGED: Range<usize> = 15..25;
 /// The part of its line that a console's channels must then fill.
 const SHARE: f64 = 0.9;
-/// The part that must be new blocks. It allows for headers, parity and blocks that are under way.
-const USEFUL_SHARE: f64 = 0.7;
+/// The part that must be bytes that it needs, which leaves out headers.
+const USEFUL_SHARE: f64 = 0.83;
 /// Troubles begin within these seconds.
 const TROUBLED: Range<f64> = 10.0..35.0;
 /// Lines are a twentieth of real ones, and the title is too long for any console to finish.
-const SIZE: Size = Size { bytes: 20e9, scale: 20.0 };
+const SIZE: Size = Size { bytes: 24e9, scale: 20.0, decode_rate: 2e9 };
 const HOMES: [&str; 8] =
     ["calm", "calm", "calm", "good-wifi", "wifi", "slow-leave", "bloated", "policed"];
 
@@ -41,7 +41,7 @@ pub(crate) fn trial(seed: u64, trace: bool) -> Result<Outcome, Breach> {
             customer.rate_bps as f64 / 8.0 * (1.0 - customer.line.loss) * JUDGED.len() as f64;
         let channels =
             seconds.clone().map(|second| second.channel_bytes as f64).sum::<f64>() / line;
-        let useful = seconds.map(|second| second.block_bytes as f64).sum::<f64>() / line;
+        let useful = seconds.map(|second| second.needed_bytes as f64).sum::<f64>() / line;
         if channels < SHARE || useful < USEFUL_SHARE {
             let [channels, useful] = [channels, useful].map(|share| (100.0 * share) as u32);
             return Err(Breach::NoRecovery { console, channels, useful });

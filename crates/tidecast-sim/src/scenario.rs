@@ -42,7 +42,11 @@ pub struct Scenario {
     pub access_links: usize,
     /// The bytes in a title.
     pub length: u64,
-    /// The most channels that the title may have.
+    /// The title has the parts that it would have if its bytes and all rates were this many times more.
+    pub scale: f64,
+    /// The bytes that a console decodes in a second.
+    pub decode_rate: f64,
+    /// The most layers that the title may have.
     pub channels: Option<u32>,
     /// The honest consoles. They are numbered from 0.
     pub customers: Vec<Customer>,
@@ -110,6 +114,8 @@ impl Scenario {
             access_links: 0,
             length: pick(rng, lengths),
             channels: pick(rng, &[None, None, Some(1), Some(6), Some(24)]),
+            scale: 1.0,
+            decode_rate: 200e6,
             customers: (0..rng.random_range(2..=8))
                 .map(|_| Customer::draw(rng, &provider, spread))
                 .collect(),
@@ -128,7 +134,9 @@ impl Scenario {
         let calm = Self::calm(seed);
         let (provider, rng) = (provider(12, 100, 800), &mut calm.generator("large"));
         let customers = (0..12).map(|_| Customer::draw(rng, &provider, BUSY / 2)).collect();
-        Self { edges: 24, provider, length: 80_000_000, channels: None, customers, ..calm }
+        // Half of the titles have parts.
+        let scale = pick(rng, &[1.0, 100.0]);
+        Self { edges: 24, scale, provider, length: 80_000_000, channels: None, customers, ..calm }
     }
 
     /// Like consoles on perfect lines, which arrive 100 ms apart and take half a minute.
@@ -186,6 +194,10 @@ impl Scenario {
 
     pub(crate) fn titles(&self) -> usize {
         self.customers.iter().map(|customer| customer.title + 1).max().unwrap_or(1)
+    }
+
+    pub(crate) fn planned_for(&self) -> Provider {
+        self.planned_for.unwrap_or(self.provider)
     }
 
     pub(crate) fn is_checked(&self) -> bool {

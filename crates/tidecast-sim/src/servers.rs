@@ -150,7 +150,7 @@ mod tests {
     use super::*;
     use crate::Scenario;
     use crate::object::Object;
-    use crate::storage::{Reads, Storage};
+    use crate::storage::{Contents, Reads, Storage};
     use tidecast_fabric::edge_address;
 
     struct Nobody;
@@ -181,8 +181,12 @@ mod tests {
         }
         let (objects, mut reads) = (Object::all(&scenario), Reads::default());
         let mut sends = |now, has_backlog| {
-            let mut storage =
-                Storage { now, objects: &objects, filled: true, rot: None, reads: &mut reads };
+            let mut storage = Storage {
+                now,
+                objects: &objects,
+                contents: Contents::default(),
+                reads: &mut reads,
+            };
             server.set_backlog(has_backlog);
             let moment = Moment { now, fleet_now: None, catalogue: &catalogue };
             server.handle_timeout(moment, &mut storage, &mut Nobody);

@@ -1,12 +1,13 @@
-//! An edge's stored object, whose reads take time.
+//! An edge's stored objects, whose reads take time.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_sender::{Blocks, Read};
+use tidecast_wire::code::{CodedRow, Generation, HashList, RowId};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::packet::ReadyBlock;
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
 
@@ -26,12 +27,21 @@ impl Reads {
     }
 }
 
+/// What an edge's disk holds.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Contents {
+    pub is_filled: bool,
+    pub is_precoded: bool,
+    /// One block in this many is unreadable, and so is one precoded row in as many.
+    pub rot: Option<u32>,
+    /// One row in this many comes out wrong, and the edge does not notice.
+    pub wrong_rows: Option<u64>,
+}
+
 pub(crate) struct Storage<'a> {
     pub now: Time,
     pub objects: &'a [Arc<Object>],
-    pub filled: bool,
-    /// One block in this many is unreadable.
-    pub rot: Option<u32>,
+    pub contents: Contents,
     pub reads: &'a mut Reads,
 }
 
@@ -42,16 +52,11 @@ impl<'a> Storage<'a> {
     }
 
     fn is_readable(&self, block: BlockIndex) -> bool {
-        self.filled && self.rot.is_none_or(|one_in| !block.is_multiple_of(one_in))
+        let Contents { is_filled, rot, .. } = self.contents;
+        is_filled && rot.is_none_or(|one_in| !block.is_multiple_of(one_in))
     }
 
-    fn read<T: 'static>(
-        &mut self,
-        layout: &Layout,
-        block: BlockIndex,
-        take: impl FnOnce(Arc<ProvenBlock>) -> T,
-    ) -> Read<T> {
-        let result = self.is_readable(block).then(|| take(self.object(layout).block(block)));
+    fn read<T: 'static>(&mut self, result: Option<T>) -> Read<T> {
         let (read, completion) = Read::pending();
         self.reads.0.push((self.now, Box::new(|| completion.complete_with(|| result))));
         read
@@ -60,27 +65,44 @@ impl<'a> Storage<'a> {
 
 impl Blocks for Storage<'_> {
     fn holds(&mut self, _: &Layout) -> bool {
-        self.filled
+        self.contents.is_filled
     }
 
-    fn read_block(&mut self, layout: &Layout, block: BlockIndex, parity: u8) -> Read<ReadyBlock> {
-        self.read(layout, block, |block| ReadyBlock::new(block, parity))
+    fn can_send(&mut self, _: &Layout) -> bool {
+        self.contents.is_precoded
     }
 
-    fn read_symbols(
-        &mut self,
-        layout: &Layout,
-        block: BlockIndex,
-        symbols: &[u8],
-    ) -> Read<Vec<u8>> {
-        self.read(layout, block, |block| block.copy_of(symbols))
+    fn read_row(&mut self, layout: &Layout, generation: Generation, id: RowId) -> Read<CodedRow> {
+        let (object, Contents { is_precoded, rot, wrong_rows, .. }) =
+            (self.object(layout), self.contents);
+        let is_rotten = rot.is_some_and(|one_in| {
+            let sum = object.precoder.sum(generation, id);
+            sum.terms().iter().any(|place| u32::from(*place).is_multiple_of(one_in))
+        });
+        // A layer's ids are a power of two apart, so this takes them modulo an odd number.
+        let is_wrong = wrong_rows.is_some_and(|one_in| id.is_multiple_of(one_in | 1));
+        let make = if is_wrong { Object::row_of_zeros } else { Object::row };
+        self.read((is_precoded && !is_rotten).then(|| make(object, generation, id)))
+    }
+
+    fn read_hashes(&mut self, layout: &Layout) -> Read<Arc<HashList>> {
+        self.read(self.contents.is_filled.then(|| self.object(layout).hashes.clone()))
+    }
+
+    fn read_block(&mut self, layout: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
+        self.read(self.is_readable(block).then(|| self.object(layout).block(block)))
     }
 
     /// The first half of two blocks in three is in memory, so that fetches take every route.
-    fn cached_symbols(&mut self, layout: &Layout, block: BlockIndex, run: &[u8]) -> Option<&[u8]> {
-        let (first, size) = (usize::from(run[0]), layout.symbol_size());
-        let is_cached = !block.is_multiple_of(3) && first < layout.source_symbols(block) / 2;
-        let coded = self.object(layout).stored(block)?.coded();
-        (is_cached && self.is_readable(block)).then(|| &coded[first * size..][..run.len() * size])
+    fn cached_piece(
+        &mut self,
+        layout: &Layout,
+        block: BlockIndex,
+        piece: Range<usize>,
+    ) -> Option<&[u8]> {
+        let is_cached = !block.is_multiple_of(3) && piece.start < layout.block_len(block) / 2;
+        let stored =
+            self.object(layout).stored(block).filter(|_| is_cached && self.is_readable(block));
+        stored?.bytes().get(piece)
     }
 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use tidecast_wire::layout::IP_UDP_OVERHEAD;
-use tidecast_wire::probe::ProbePacket;
 use tidecast_wire::time::Time;
 
 use crate::world::START;
@@ -19,8 +18,6 @@ const EDGE_PROBE_BYTES: usize = 18;
 pub enum Cause {
     /// A channel's packet.
     Channel,
-    /// Part of a train that measures a line.
-    Train,
     /// Part of a handshake.
     Handshake,
     /// A probe that looks for an edge, or its answer.
@@ -49,7 +46,7 @@ pub struct Second {
     pub up: BTreeMap<Cause, Count>,
     /// Packets from edges that the link dropped.
     pub dropped: u64,
-    /// Proven bytes that applications were handed.
+    /// Bytes of rows and fetched blocks that applications were handed.
     pub delivered: u64,
 }
 
@@ -58,8 +55,8 @@ pub struct Second {
 pub struct Intake {
     /// Channel packets, with their IP headers.
     pub channel_bytes: u64,
-    /// New blocks, however they came.
-    pub block_bytes: u64,
+    /// Rows and fetched blocks that it needed.
+    pub needed_bytes: u64,
 }
 
 impl Second {
@@ -77,17 +74,10 @@ impl Cause {
         match packet.len() {
             EDGE_PROBE_BYTES => Self::EdgeProbe,
             _ if packet[0] & LONG_HEADER != 0 => Self::Handshake,
-            _ if is_train(packet) => Self::Train,
             LARGE.. => Self::Data,
             _ => Self::Control,
         }
     }
-}
-
-/// A QUIC packet may begin as a train's does, but it does not end in zeros.
-fn is_train(packet: &[u8]) -> bool {
-    ProbePacket::decode(packet).is_some()
-        && packet[ProbePacket::LEAST_LEN..].iter().all(|b| *b == 0)
 }
 
 impl Count {

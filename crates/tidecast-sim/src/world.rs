@@ -35,6 +35,10 @@ const TO_FORGET: Duration = Duration::from_secs(30);
 pub struct Outcome {
     /// How long each honest console took, unless it was revoked.
     pub took: Vec<Option<Duration>>,
+    /// How long each took to get the last row or block that it was sent.
+    pub received: Vec<Duration>,
+    /// How many decodes lacked rows, and how many gave wrong bytes.
+    pub failed_decodes: (usize, usize),
     /// The simulated time.
     pub lasted: Duration,
     /// The last figures of each edge process.
@@ -128,6 +132,11 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
     };
     Ok(Outcome {
         took: world.consoles.iter().map(took).collect(),
+        received: world.consoles.iter().map(|console| console.received).collect(),
+        failed_decodes: (
+            world.consoles.iter().map(|console| console.short_decodes).sum(),
+            world.consoles.iter().map(|console| console.spoiled_decodes).sum(),
+        ),
         lasted: world.around.now - START,
         stats: world.edges.iter().flat_map(|edge| &edge.stats).map(|s| s.snapshot()).collect(),
         lines,
@@ -158,7 +167,7 @@ impl<'a> World<'a> {
             (0..).zip(&scenario.faults).flat_map(|(id, f)| [(f.at, id), (f.at + f.lasts, id)]);
         let mut agenda: Vec<_> = ends.collect();
         agenda.sort_unstable_by(|a, b| b.cmp(a));
-        checks.trace(START, format_args!("{scenario:?}\n{:?}", title.stripes));
+        checks.trace(START, format_args!("{scenario:?}\n{:?}", title.plan));
         let vices = (honest..).zip(&scenario.hostile);
         Self {
             around: Surroundings {
@@ -168,7 +177,7 @@ impl<'a> World<'a> {
                 network: Network::new(scenario),
                 checks,
             },
-            forger: Forger::new(scenario, title),
+            forger: Forger::new(scenario),
             log: Log::new(scenario, &titles),
             edges: (0..scenario.edges).map(|index| Edge::new(scenario, index)).collect(),
             consoles: (0..honest).map(|index| Console::new(scenario, index)).collect(),
@@ -183,7 +192,7 @@ impl<'a> World<'a> {
         self.around.now += TICK;
         self.play_faults();
         let around = &mut self.around;
-        around.network.lines.iter_mut().for_each(|line| line.advance(around.now));
+        around.network.advance(around.now);
         let replicas = self.edges.iter_mut().map(|edge| {
             let process = edge.process.as_mut().filter(|_| !edge.ailments.frozen)?;
             Some((&mut process.replica, edge.ailments.lag))
@@ -279,6 +288,7 @@ impl<'a> World<'a> {
         consoles.iter_mut().for_each(|console| console.restraints = Default::default());
         (network.severed, network.stranded, network.heartbeat_loss, network.throttle) =
             Default::default();
+        network.echo = None;
         for fault in active.iter().map(|index| &scenario.faults[*index]) {
             match &fault.trouble {
                 Trouble::Line(console, Change::Cut | Change::BlockUnicast) => {
@@ -311,6 +321,11 @@ impl<'a> World<'a> {
                 Trouble::StrandEdge(edge) => network.stranded.push(*edge),
                 Trouble::ThrottleEdges(rate) => network.throttle = Some(*rate),
                 Trouble::LagEdge(edge, lag) => edges[*edge].ailments.lag = *lag,
+                Trouble::SkewClock(edge, skew) => edges[*edge].ailments.skew = *skew,
+                Trouble::WrongRows(edge, one_in) => {
+                    edges[*edge].ailments.wrong_rows = Some(*one_in)
+                }
+                Trouble::LateCopies(share, delay) => network.echo = Some((*share, *delay)),
                 Trouble::SlowDisk(edge, latency) => edges[*edge].ailments.read_latency = *latency,
                 Trouble::RotBlocks(edge, one_in) => edges[*edge].ailments.rot = Some(*one_in),
                 Trouble::Partition { side, one_way } => {

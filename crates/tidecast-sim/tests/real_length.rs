@@ -3,7 +3,8 @@
 use tidecast_sim::bench::{Figures, Size, play};
 
 fn figures(case: &str) -> Figures {
-    let figures = play(&case.parse().unwrap(), Size { bytes: 4e9, scale: 50.0 }, 0, false);
+    let figures =
+        play(&case.parse().unwrap(), Size { bytes: 4e9, scale: 50.0, decode_rate: 2e9 }, 0, false);
     assert_eq!(figures.breaches, []);
     figures
 }

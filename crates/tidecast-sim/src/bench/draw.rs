@@ -25,6 +25,8 @@ pub struct Size {
     pub bytes: f64,
     /// What bytes and rates are divided by.
     pub scale: f64,
+    /// The bytes that a console decodes in a second, before scaling.
+    pub decode_rate: f64,
 }
 
 struct Draw<'a> {
@@ -47,6 +49,8 @@ pub(crate) fn scenario(case: &Case, size: Size, seed: u64) -> Scenario {
             narrowest_link_bps: bps(case.link_mbit),
         },
         symmetric: true,
+        scale: size.scale,
+        decode_rate: size.decode_rate / size.scale,
         ..Scenario::steady(case.edges, 0)
     };
     let need = |mbit: f64| 8.0 * size.bytes / (mbit * 1e6);

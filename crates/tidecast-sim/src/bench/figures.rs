@@ -1,13 +1,8 @@
 //! Sums runs up as a row of a table.
 
-use std::time::Duration;
-
 use super::supply::Supply;
 use super::{Case, Size};
 use crate::{Breach, Cause, Outcome, Scenario, Second};
-
-/// A finished file is read back and hashed at this many bytes a second, as from a fast disk.
-const READ_BACK: f64 = 2e9;
 
 /// The heading for [`row`].
 pub const HEADING: &str = "\
@@ -59,8 +54,8 @@ impl Figures {
         let length = scenario.length as f64;
         let download = |console: usize| {
             let (customer, line) = (&scenario.customers[console], &outcome.lines[console]);
-            let received = outcome.took[console].unwrap_or(outcome.lasted - customer.arrives);
-            let verified = received + Duration::from_secs_f64(size.bytes / READ_BACK);
+            let verified = outcome.took[console].unwrap_or(outcome.lasted - customer.arrives);
+            let received = outcome.took[console].map_or(verified, |_| outcome.received[console]);
             let [wire, whole] = [received, verified]
                 .map(|took| Supply::new(scenario, console, customer.arrives + took));
             let rival_part = wire.rival_seconds / received.as_secs_f64();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidecast_wire::frame::Key;
 use tidecast_wire::time::Time;
 
-use super::{Breach, Sealed};
+use super::Breach;
 
 const LONGEST: Duration = Duration::from_secs(30);
 
@@ -42,11 +42,10 @@ impl Lockout {
         allowed.then_some(()).ok_or(Breach::KeyAfterRevocation { console, sequence: key.sequence })
     }
 
-    pub fn packet(&self, now: Time, sealed: &Sealed) -> Result<(), Breach> {
+    /// A packet was sealed under a key that follows from `secret`.
+    pub fn packet(&self, now: Time, secret: [u8; 32]) -> Result<(), Breach> {
         for (&console, &requested) in self.requested.iter().chain(&self.expiries) {
-            if now - requested > LONGEST
-                && self.held.contains(&(console, *sealed.key.secret.expose()))
-            {
+            if now - requested > LONGEST && self.held.contains(&(console, secret)) {
                 return Err(Breach::LateLockout { console, after: now - requested });
             }
         }
@@ -57,7 +56,6 @@ impl Lockout {
 #[cfg(test)]
 mod tests {
     use tidecast_wire::ids::ChannelId;
-    use tidecast_wire::keys::ChannelKey;
     use tidecast_wire::secret::Secret;
 
     use super::*;
@@ -69,12 +67,10 @@ mod tests {
         let mut lockout = Lockout::default();
         lockout.keyed(0, &key).unwrap();
         lockout.requested(0, Time::default());
-        let (header_secret, secret) = (Secret::new([2; 32]), Secret::new(secret));
-        let key = ChannelKey { channel, sequence: 1, from_packet_number: 0, header_secret, secret };
-        let (sealed, after) = (Sealed { key: key.into(), number: 0 }, LONGEST * 2);
-        assert_eq!(lockout.packet(Time(LONGEST), &sealed), Ok(()));
+        let after = LONGEST * 2;
+        assert_eq!(lockout.packet(Time(LONGEST), secret), Ok(()));
         assert_eq!(
-            lockout.packet(Time(after), &sealed),
+            lockout.packet(Time(after), secret),
             Err(Breach::LateLockout { console: 0, after })
         );
     }

@@ -16,27 +16,31 @@ use std::time::Duration;
 pub(crate) use nonces::{Nonces, Sealed};
 pub(crate) use overload::Party;
 use tidecast_wire::catalogue::Title;
+use tidecast_wire::code::ReceivedRow;
 use tidecast_wire::frame::Frame;
-use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::keys::TAG_LEN;
 use tidecast_wire::message::{Message, Notice, ToConsole, ToEdge};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
-use crate::Scenario;
 use crate::object::Object;
 use crate::world::START;
+use crate::{Scenario, Trouble};
 
 /// Why a run failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says what its variant and fields mean")]
 pub enum Breach {
-    #[error("promise 1: console {console} was handed wrong or repeated bytes in block {block}")]
-    WrongBytes { console: usize, block: BlockIndex },
+    #[error("promise 1: console {console} was handed wrong or repeated bytes at offset {offset}")]
+    WrongBytes { console: usize, offset: u64 },
+    #[error("console {console} passed a row as authentic that no edge sent")]
+    WrongRow { console: usize },
     #[error("promise 1: console {console} finished without the whole object")]
     Unfinished { console: usize },
     #[error("promise 2: two packets were sealed with number {number} under one key")]
     ReusedNonce { number: u64 },
+    #[error("promise 2: packet {number} has another symbol than the format gives")]
+    WrongSymbol { number: u64 },
     #[error("promise 2: a packet opens under no key that its edge declared")]
     UnknownKey,
     #[error("promise 3: console {console} had no block and no refusal for 10 s, up to {at:?}")]
@@ -64,7 +68,7 @@ pub enum Breach {
     #[error("{who} took {with:?} with hostile members, and {without:?} without")]
     HostileCost { who: String, with: Duration, without: Duration },
     #[error(
-        "console {console} did not recover: {channels}% of its line was channels, and {useful}% new blocks"
+        "console {console} did not recover: {channels}% of its line was channels, and {useful}% needed bytes"
     )]
     NoRecovery { console: usize, channels: u32, useful: u32 },
     #[error("something panicked")]
@@ -72,6 +76,7 @@ pub enum Breach {
 }
 
 pub(crate) struct Checks<'a> {
+    objects: &'a [Arc<Object>],
     bytes: bytes::Bytes<'a>,
     pub nonces: nonces::Nonces,
     pub silence: silence::Silence,
@@ -80,6 +85,7 @@ pub(crate) struct Checks<'a> {
     pub leftovers: leftovers::Leftovers,
     /// The consoles that speak for themselves, and to real edges.
     honest: Range<usize>,
+    are_edges_honest: bool,
     breach: Option<Breach>,
     digest: DefaultHasher,
     tracing: bool,
@@ -103,6 +109,11 @@ impl<'a> Checks<'a> {
             overload: overload::Overload::new(scenario.limits, by_all.map(|title| &*titles[title])),
             leftovers: Default::default(),
             honest: scenario.meddling.iter().len()..honest,
+            objects,
+            are_edges_honest: !scenario
+                .faults
+                .iter()
+                .any(|f| matches!(f.trouble, Trouble::WrongRows(..))),
             breach: None,
             digest: DefaultHasher::new(),
             tracing,
@@ -134,11 +145,20 @@ impl<'a> Checks<'a> {
     }
 
     /// A console's application was handed bytes.
-    pub fn delivered(&mut self, now: Time, console: usize, block: BlockIndex, bytes: &[u8]) {
-        (now, console, block).hash(&mut self.digest);
+    pub fn delivered(&mut self, now: Time, console: usize, run: Range<u64>, bytes: Option<&[u8]>) {
+        (now, console, run.start).hash(&mut self.digest);
         self.silence.answered(console, now);
-        let result = self.bytes.delivered(console, block, bytes);
+        let result = self.bytes.delivered(console, run, bytes);
         self.record(result);
+    }
+
+    /// A console's application was handed a row to keep.
+    pub fn kept(&mut self, now: Time, console: usize, row: &ReceivedRow) {
+        (now, console, row.id).hash(&mut self.digest);
+        self.silence.answered(console, now);
+        if self.is_honest(console) && self.are_edges_honest {
+            self.record(self.bytes.kept(console, row));
+        }
     }
 
     /// A console says that it has the whole object.
@@ -149,8 +169,14 @@ impl<'a> Checks<'a> {
     /// An edge sent a channel packet.
     pub fn channel_packet(&mut self, now: Time, packet: &[u8]) -> Option<Sealed> {
         (now, packet.last_chunk::<TAG_LEN>()).hash(&mut self.digest);
+        if !self.are_edges_honest {
+            return self.nonces.open(packet);
+        }
         let sealed = self.nonces.packet(packet).map_err(|breach| self.record(Err(breach))).ok()?;
-        self.record(self.lockout.packet(now, &sealed));
+        let object = self.objects.iter().find(|o| o.layout() == sealed.under.descriptor.layout());
+        let symbol =
+            self.nonces.symbol(&sealed, object.expect("edges send only what was published"));
+        self.record(symbol.and(self.lockout.packet(now, sealed.under.channel_secret)));
         Some(sealed)
     }
 

@@ -42,7 +42,7 @@ impl Overload {
     /// `titles` has the title that each console asks for.
     pub fn new<'a>(limits: Limits, titles: impl Iterator<Item = &'a Title>) -> Self {
         let ids = |title: &Title| {
-            (0..title.stripes.len() as u16)
+            (0..title.plan.channels.len() as u16)
                 .map(|c| Descriptor::new(title, c).channel_id())
                 .collect()
         };

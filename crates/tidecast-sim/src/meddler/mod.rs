@@ -17,7 +17,7 @@ use tidecast_wire::time::Time;
 
 use self::tape::{Tape, Traffic};
 use crate::check::Nonces;
-use crate::forger::reseal;
+use crate::forger::{renumbered, seal};
 use crate::{Cause, tls};
 
 /// The console is stopped this long after it arrives, as it may have been told to wait for ever.
@@ -37,7 +37,7 @@ pub struct Meddling {
 /// One end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Victim {
-    /// The console, whose messages, trains and channel packets are altered.
+    /// The console, whose messages and channel packets are altered.
     Client,
     /// The edges.
     Server,
@@ -100,9 +100,9 @@ impl Meddler {
 
     /// Takes a datagram that `edge` sent to the console.
     pub fn hear_edge(&mut self, now: Time, edge: SocketAddr, datagram: &[u8]) {
-        if matches!(Cause::of_unicast(datagram), Cause::Train | Cause::EdgeProbe) {
+        if Cause::of_unicast(datagram) == Cause::EdgeProbe {
             let mut datagram = datagram.to_vec();
-            if self.victim == Victim::Client && self.tape.strikes(Traffic::Bare) {
+            if self.victim == Victim::Client && self.tape.strikes(Traffic::Probe) {
                 self.tape.overwrite(&mut datagram, FIELDS);
             }
             self.down.push((edge, datagram));
@@ -126,11 +126,17 @@ impl Meddler {
                 _ => tape.extreme(sealed.number),
             };
             let how = tape.below(8);
-            reseal(&sealed, packet, number, |frames| match how {
-                0..4 => tape.overwrite(frames, FIELDS),
-                4 => frames.resize(tape.below(2 * frames.len()), 0),
+            let mut payload = renumbered(&sealed, number);
+            match how {
+                0..3 => tape.overwrite(&mut payload, FIELDS),
+                // The last bytes hold the disclosed key and the tag.
+                3 => {
+                    tape.overwrite(payload.rchunks_mut(FIELDS).next().expect("it has some"), FIELDS)
+                }
+                4 => payload.resize(tape.below(2 * payload.len()), 0),
                 _ => {}
-            });
+            }
+            *packet = seal(&sealed, packet, number, &payload);
             // A socket's timestamps may step back.
             if how == 5 {
                 *arrived =
@@ -173,10 +179,10 @@ fn pass<Own: Addition>(
     let mut each = |message: Message<'_, Own>| {
         let mut bytes = Vec::new();
         message.encode(&mut bytes);
-        let is_data = matches!(message, Message::Symbols { .. });
+        let is_data = matches!(message, Message::Block { .. } | Message::Hashes { .. });
         if let Some((tape, history)) = &mut lies {
             history.extend((!is_data).then(|| bytes.clone()));
-            if tape.strikes(if is_data { Traffic::Symbols } else { Traffic::Control }) {
+            if tape.strikes(if is_data { Traffic::Data } else { Traffic::Control }) {
                 match tape.below(8) {
                     0 => return,
                     how @ (1 | 2) if !history.is_empty() => {
@@ -190,8 +196,8 @@ fn pass<Own: Addition>(
         }
         if !is_data {
             to.send_encoded(message.is_urgent(), |out| out.extend(bytes));
-        } else if let Ok(Some(symbols)) = Message::<Own>::decode(&mut &bytes[..], usize::MAX) {
-            to.send_data(&symbols);
+        } else if let Ok(Some(piece)) = Message::<Own>::decode(&mut &bytes[..], usize::MAX) {
+            to.send_data(&piece);
         }
     };
     while let Some(event) = from.poll() {
@@ -201,7 +207,7 @@ fn pass<Own: Addition>(
             _ => return false,
         }
     }
-    // This moves queued symbols into the stream.
+    // This moves queued pieces into the stream.
     to.has_room();
     true
 }

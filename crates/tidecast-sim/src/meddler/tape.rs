@@ -21,16 +21,16 @@ pub(super) struct Tape {
 #[derive(Clone, Copy)]
 pub(super) enum Traffic {
     Control,
-    Symbols,
-    /// Trains, and probes for an edge.
-    Bare,
+    Data,
+    /// Answers to probes for an edge.
+    Probe,
     Channel,
 }
 
 impl Tape {
     pub fn new(bytes: &[u8]) -> Self {
         let mut tape = Self { bytes: Vec::from(bytes).into_iter(), gaps: Default::default() };
-        tape.gaps = [6, 8, 8, 14].map(|powers| {
+        tape.gaps = [6, 8, 3, 14].map(|powers| {
             let longest = 1 << tape.below(powers);
             (longest, tape.below(longest.into()) as u16)
         });
@@ -80,7 +80,9 @@ impl Tape {
         let decoded = Message::<Own>::decode(&mut &message[..], MAX_NOTICE_LEN);
         let (is_cbor, fields) = match decoded {
             Ok(Some(Message::Own(_))) => (true, body.len()),
-            Ok(Some(Message::Symbols { bytes, .. })) => (false, body.len() - bytes.len() + 1),
+            Ok(Some(Message::Block { bytes, .. } | Message::Hashes { bytes, .. })) => {
+                (false, body.len() - bytes.len() + 1)
+            }
             _ => (false, body.len()),
         };
         let start = self.below(fields);
