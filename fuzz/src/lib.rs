@@ -32,10 +32,13 @@ pub fn edited(valid: &[u8], edits: &[Edit<'_>]) -> Vec<u8> {
 }
 
 /// An object of two whole blocks and a short one.
+pub static OBJECT: LazyLock<Vec<u8>> =
+    LazyLock::new(|| (0..36_000).map(|at| (at % 251) as u8).collect());
+
+/// Its blocks.
 pub static BLOCKS: LazyLock<Vec<ProvenBlock>> = LazyLock::new(|| {
-    let object: Vec<u8> = (0..36_000).map(|at| (at % 251) as u8).collect();
-    let layout = Layout::new(lone_block_hash(&object), object.len() as u64, 14).unwrap();
-    prove_all(&layout, &object).unwrap()
+    let layout = Layout::new(lone_block_hash(&OBJECT), OBJECT.len() as u64, 14).unwrap();
+    prove_all(&layout, &OBJECT).unwrap()
 });
 
 /// Writes the files of a fleet of one edge.

@@ -39,6 +39,8 @@ pub struct Outcome {
     pub received: Vec<Duration>,
     /// How many decodes lacked rows, and how many gave wrong bytes.
     pub failed_decodes: (usize, usize),
+    /// How many channel packets were sent again under the same key and number.
+    pub sealed_twice: u64,
     /// The simulated time.
     pub lasted: Duration,
     /// The last figures of each edge process.
@@ -137,6 +139,7 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
             world.consoles.iter().map(|console| console.short_decodes).sum(),
             world.consoles.iter().map(|console| console.spoiled_decodes).sum(),
         ),
+        sealed_twice: world.around.checks.nonces.sealed_twice,
         lasted: world.around.now - START,
         stats: world.edges.iter().flat_map(|edge| &edge.stats).map(|s| s.snapshot()).collect(),
         lines,

@@ -49,7 +49,7 @@ fn a_cap_on_multicast_is_not_measured_with_the_unicast_beside_it() {
 }
 
 #[test]
-fn two_liars_do_not_set_the_parity() {
+fn two_liars_do_not_slow_the_others() {
     let honest = Scenario::steady(3, 4);
     let lied_to = Scenario { hostile: vec![Vice::Lies; 2], ..honest.clone() };
     let cost = worst_stretch(&lied_to) / worst_stretch(&honest);

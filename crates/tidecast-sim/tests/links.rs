@@ -76,9 +76,9 @@ fn worst_on_a_narrow_link(planned_for_bps: u64) -> f64 {
 
 #[test]
 fn a_link_of_three_lines_holds_no_console_back_much() {
-    for (planned_for_bps, most) in [(24_000_000, 1.35), (200_000_000, 1.5)] {
+    for planned_for_bps in [24_000_000, 200_000_000] {
         let worst = worst_on_a_narrow_link(planned_for_bps);
-        assert!(worst < most, "{worst} with channels planned for {planned_for_bps} bit/s");
+        assert!(worst < 1.35, "{worst} with channels planned for {planned_for_bps} bit/s");
     }
 }
 

@@ -37,6 +37,16 @@ fn a_reused_nonce() {
 }
 
 #[test]
+fn a_wrong_row_that_passes_as_authentic() {
+    assert!(matches!(caught(Sabotage::WrongRow), Breach::WrongRow { .. }));
+}
+
+#[test]
+fn a_packet_from_rotten_precoded_data() {
+    assert!(matches!(caught(Sabotage::UncheckedRot), Breach::WrongSymbol { .. }));
+}
+
+#[test]
 fn a_silent_stall() {
     assert!(matches!(caught(Sabotage::IgnoreConsoles), Breach::Silence { .. }));
 }

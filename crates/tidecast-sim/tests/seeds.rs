@@ -12,7 +12,6 @@ fn the_promises_hold_under_random_faults() {
     assert!(stats().any(|stats| stats.takeovers > 0));
     assert!(stats().any(|stats| stats.evictions > 0));
     assert!(stats().any(|stats| stats.joins_refused > 0));
-    assert!(stats().any(|stats| stats.channel_repair_bytes > 0));
     assert!(stats().any(|stats| stats.dropped_messages > 0));
     assert!(outcomes.iter().any(|outcome| outcome.took.contains(&None)), "no one was revoked");
 }

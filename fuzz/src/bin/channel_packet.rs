@@ -5,18 +5,17 @@
 use std::sync::LazyLock;
 
 use tidecast_fuzz::BLOCKS;
-use tidecast_wire::catalogue::Stripe;
-use tidecast_wire::companion::{Companion, Protection};
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey, TAG_LEN};
-use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT, Opener, symbol_of};
+use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT, Opener, tagged_symbol};
 use tidecast_wire::secret::Secret;
+use tidecast_wire::tesla;
 
 const CHANNEL: ChannelId = ChannelId([0; 8]);
 static SECRET: LazyLock<Secret> = LazyLock::new(|| Secret::new([1; 32]));
 
 libfuzzer_sys::fuzz_target!(|input: (u64, u8, u32, u8, &[u8])| {
-    let (from, first_byte, offset, block, frames) = input;
+    let (from, first_byte, offset, column, frames) = input;
     let mut opener = Opener::new(CHANNEL, &SECRET);
     opener.add_key(1, from, &SECRET);
     assert!(opener.open(&mut frames.to_vec()).is_err());
@@ -33,15 +32,9 @@ libfuzzer_sys::fuzz_target!(|input: (u64, u8, u32, u8, &[u8])| {
         assert_eq!((opened.number, opened.payload), (number, &payload[..]));
     }
     for payload in [&payload, frames] {
-        if let Ok(symbol) = symbol_of(layout, block.into(), number as u8, payload) {
-            assert_eq!(symbol.size(), layout.symbol_size());
+        if let Ok(tagged) = tagged_symbol(layout, CHANNEL, number, payload) {
+            assert_eq!(tagged.symbol.len(), layout.symbol_size());
         }
-        for protection in Protection::ALL {
-            let stripe = Stripe { first_block: 0, blocks: 3, rate_bps: from, tier: 0 };
-            if let Ok(parity) = Companion::new(layout, &stripe, protection).read(number, payload) {
-                assert!(parity.index < parity.window.parity_symbols());
-                assert_eq!(parity.bytes.len(), layout.symbol_size());
-            }
-        }
+        tesla::disclosed(layout, column, payload);
     }
 });

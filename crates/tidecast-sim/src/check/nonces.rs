@@ -25,6 +25,8 @@ pub(crate) struct Nonces {
     tags: BTreeMap<[u8; 32], BTreeMap<u64, [u8; TAG_LEN]>>,
     /// The row that each layer carried last.
     rows: BTreeMap<ChannelId, CodedRow>,
+    /// How many packets had a key and number that had been used before.
+    pub sealed_twice: u64,
 }
 
 /// One layer in one epoch.
@@ -64,6 +66,7 @@ impl Nonces {
     pub fn packet(&mut self, packet: &[u8]) -> Result<Sealed, Breach> {
         let (sealed, tag) = self.open(packet).zip(packet.last_chunk()).ok_or(Breach::UnknownKey)?;
         let numbers = self.tags.entry(*sealed.under.key.secret.expose()).or_default();
+        self.sealed_twice += u64::from(numbers.contains_key(&sealed.number));
         let first = numbers.entry(sealed.number).or_insert(*tag);
         if first == tag { Ok(sealed) } else { Err(Breach::ReusedNonce { number: sealed.number }) }
     }
