@@ -192,6 +192,7 @@ impl Console {
             name: title_name(around.scenario.customers[self.index].title),
             multicast: around.scenario.customers[self.index].multicast,
             reveal_channel_keys: false,
+            hashes: false,
             seed: self.rng.random(),
         };
         Box::new(Client::new(around.now, config))

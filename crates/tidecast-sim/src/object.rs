@@ -57,7 +57,8 @@ impl Object {
     pub fn title(&self, scenario: &Scenario, nth: usize) -> Arc<Title> {
         let mut rng = scenario.generator("incarnation");
         let secret = std::iter::repeat_with(|| rng.random()).nth(nth).expect("it is endless");
-        Arc::new(Title::new(self.layout, plan_for(&self.layout, scenario), Secret::new(secret)))
+        let title = Title::new(self.layout, plan_for(&self.layout, scenario), Secret::new(secret));
+        Arc::new(Title { number: nth as u32, ..title })
     }
 
     pub fn layout(&self) -> &Layout {

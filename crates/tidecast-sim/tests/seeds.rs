@@ -10,7 +10,7 @@ fn the_promises_hold_under_random_faults() {
     // Faults that reached none of the rare paths would prove little.
     let stats = || outcomes.iter().flat_map(|outcome| &outcome.stats);
     assert!(stats().any(|stats| stats.takeovers > 0));
-    assert!(stats().any(|stats| stats.evictions > 0));
+    assert!(stats().any(|stats| stats.late_keys > 0));
     assert!(stats().any(|stats| stats.joins_refused > 0));
     assert!(stats().any(|stats| stats.dropped_messages > 0));
     assert!(outcomes.iter().any(|outcome| outcome.took.contains(&None)), "no one was revoked");

@@ -37,6 +37,14 @@ pub struct LinkItem {
     title: Option<(u32, TitleUsage)>,
 }
 
+impl LinkItem {
+    /// Whether it counts any console or demand.
+    pub fn is_in_use(&self) -> bool {
+        self.usage.is_some_and(|usage| usage != LinkUsage::default())
+            || self.title.is_some_and(|(_, usage)| usage != TitleUsage::default())
+    }
+}
+
 pub(crate) struct LinkReview {
     me: EdgeId,
     table: Arc<LinkTable>,

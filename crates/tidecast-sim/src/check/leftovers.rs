@@ -20,11 +20,8 @@ impl Leftovers {
         for item in heartbeat::decode(heartbeat).expect("an edge's own heartbeat is well formed") {
             match item {
                 Item::Edge { connections: 1.., .. } => self.0 = Some(("connections", now)),
-                Item::Link { usage, .. } if usage.consoles > 0 || usage.unicast_demand_bps > 0 => {
-                    self.0 = Some(("demand on a link", now))
-                }
-                Item::Receivers { count: 1.., .. } => self.0 = Some(("receivers", now)),
-                Item::Members { count: 1.., .. } => self.0 = Some(("a channel's members", now)),
+                Item::Link(link) if link.is_in_use() => self.0 = Some(("demand on a link", now)),
+                Item::Members { layers: 1.., .. } => self.0 = Some(("a channel's members", now)),
                 _ => {}
             }
         }
