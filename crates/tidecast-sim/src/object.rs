@@ -24,6 +24,8 @@ pub(crate) struct Object {
     pub precoder: Precoder,
     content: Content,
     layout: Layout,
+    /// By generation, and then by place.
+    checks_of_zeros: Vec<OnceLock<Vec<RowCheck>>>,
 }
 
 enum Content {
@@ -105,8 +107,11 @@ impl Object {
 
     /// The row that an edge would make if its precoded rows were zeros, and their checks agreed.
     pub fn row_of_zeros(&self, generation: Generation, id: RowId) -> CodedRow {
-        let check = |place| RowCheck::of(self.layout.object(), generation, place, &ZERO_ROW);
-        let row = self.precoder.sum(generation, id).make(|place| (&ZERO_ROW, check(place)));
+        let checks = self.checks_of_zeros[generation as usize].get_or_init(|| {
+            let places = 0..self.precoder.equations(generation).precoded_rows() as u16;
+            places.map(|at| RowCheck::of(self.layout.object(), generation, at, &ZERO_ROW)).collect()
+        });
+        let row = self.precoder.sum(generation, id).make(|at| (&ZERO_ROW, checks[usize::from(at)]));
         row.expect("the checks are of these rows")
     }
 
@@ -132,7 +137,8 @@ impl Object {
             }
         };
         let hashes = hashes.expect("the layout is of these bytes").into();
-        Self { hashes, precoder: Precoder::new(&layout), content, layout }
+        let checks_of_zeros = vec![OnceLock::new(); Coding::new(&layout).generations() as usize];
+        Self { hashes, precoder: Precoder::new(&layout), content, layout, checks_of_zeros }
     }
 }
 
