@@ -1,5 +1,5 @@
-//! How fast an edge sends channels: reading blocks from the store, proving, coding, sealing and
-//! handing packets to a socket. The channel sender's clock jumps ahead, so it never waits.
+//! How fast an edge sends channels: making rows from the store, tagging, sealing and handing
+//! packets to a socket. The channel sender's clock jumps ahead, so it never waits.
 //!
 //!     cargo run --release -p tidecast-edge --example send_speed -- fabric
 //!     unshare -rn sh -c 'ip link add out type veth peer name in && ip link set in up &&
@@ -7,7 +7,6 @@
 //!         target/release/examples/send_speed kernel out'
 //!
 //! A number after the interface spreads the channels over that many threads.
-//! `send_speed repair` times the reading of lone symbols for unicast repair instead.
 
 use std::error::Error;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -16,22 +15,21 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use rustix::time::{ClockId, clock_gettime};
-use tidecast_edge::{BlockCache, Fingerprints, Stats};
+use tidecast_edge::{BlockCache, Disk, Fingerprints, Stats};
 use tidecast_fabric::FabricSockets;
 use tidecast_net::{Attachment, Network, Socket, Sockets, udp};
 use tidecast_sender::heartbeat::{self, Item};
 use tidecast_sender::plan;
 use tidecast_sender::{
-    Blocks, ChannelOutput, ChannelSender, Limits, Moment, Read, SharedState, Transmitter, Unsent,
+    ChannelOutput, ChannelSender, Limits, Moment, SharedState, Transmitter, Unsent,
 };
-use tidecast_store::Store;
+use tidecast_store::{Store, Wait};
+use tidecast_wire::code::Coding;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
-use tidecast_wire::catalogue::{Catalogue, Epoch, Provider, Title};
+use tidecast_wire::catalogue::{Catalogue, EPOCH_LENGTH, Epoch, Provider, Title};
+use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::ids::EdgeId;
-use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::layout::IP_UDP_OVERHEAD;
-use tidecast_wire::layout::Layout;
-use tidecast_wire::packet::ReadyBlock;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::{FleetTime, Time};
 
@@ -40,7 +38,7 @@ type Outcome<T> = Result<T, Box<dyn Error>>;
 /// Far more than a processor's caches hold.
 const OBJECT_BYTES: u64 = 1 << 30;
 const PROVIDER: Provider = Provider {
-    slowest_line_bps: 250_000_000,
+    slowest_line_bps: 25_000_000,
     fastest_line_bps: 1_000_000_000,
     backbone_bps: 14_000_000_000,
     narrowest_link_bps: 14_000_000_000,
@@ -61,8 +59,7 @@ fn main() -> Outcome<()> {
         [kind, interface] | [kind, interface, _] if kind == "kernel" => {
             Network::Kernel { interface: Some(interface.clone()), ttl: 1 }
         }
-        [kind] if kind == "repair" => return repair(),
-        _ => return Err("usage: send_speed fabric | kernel INTERFACE [THREADS] | repair".into()),
+        _ => return Err("usage: send_speed fabric | kernel INTERFACE [THREADS]".into()),
     };
     let threads: usize = arguments.get(2).map_or(Ok(1), |count| count.parse())?;
     let scratch = tempfile::tempdir()?;
@@ -72,22 +69,24 @@ fn main() -> Outcome<()> {
     let shared = SharedState::new(stats.clone(), Limits { members: 0, connections: 0 }, PROVIDER);
     let (mut channel_sender, first) = ChannelSender::new(SENDER, &[SOURCE], shared);
     let cache = BlockCache::new(store, Fingerprints::default(), CACHE_BYTES);
+    let mut disk = Disk::start("disk", cache, 1)?;
     let mut workers = Vec::new();
     for transmitter in
         [first].into_iter().chain((1..threads).map(|_| channel_sender.add_transmitter()))
     {
         let output = CountingOutput { socket: FabricSockets.sender(&network, SOURCE)?, bits: 0 };
-        workers.push(Worker { transmitter, blocks: Inline(cache.clone()), output });
+        workers.push(Worker { transmitter, blocks: disk.clone(), output });
     }
 
     let moment =
         |now: Time| Moment { now, fleet_now: Some(FleetTime(now.0)), catalogue: &catalogue };
     let mut now = Time(Duration::from_secs(1));
-    for _ in 0..RUNS {
+    // The first run fills the read-ahead.
+    for run in 0..=RUNS {
         let (mut cpu, began) = (Duration::ZERO, Instant::now());
         for _ in 0..BEATS_IN_A_RUN {
             heartbeats.iter().for_each(|heartbeat| channel_sender.hear(now, PEER, heartbeat));
-            channel_sender.run(moment(now), &mut Inline(cache.clone()), &mut drop);
+            channel_sender.run(moment(now), &mut disk, &mut drop);
             cpu += thread::scope(|scope| {
                 let running: Vec<_> = workers
                     .iter_mut()
@@ -102,6 +101,9 @@ fn main() -> Outcome<()> {
         }
         let bits: usize =
             workers.iter_mut().map(|worker| std::mem::take(&mut worker.output.bits)).sum();
+        if run == 0 {
+            continue;
+        }
         println!(
             "{:.1} Gbit/s a core, {:.1} Gbit/s on {threads} threads ({} channels; {} sends failed)",
             bits as f64 / 1e9 / cpu.as_secs_f64(),
@@ -115,7 +117,7 @@ fn main() -> Outcome<()> {
 
 struct Worker {
     transmitter: Transmitter,
-    blocks: Inline,
+    blocks: Disk,
     output: CountingOutput,
 }
 
@@ -124,54 +126,11 @@ impl Worker {
     fn send_for_a_beat(&mut self, from: Moment<'_>) -> Duration {
         let (cpu_before, mut now) = (thread_cpu(), from.now);
         while now < from.now + BEAT {
-            let due =
-                self.transmitter.run(Moment { now, ..from }, &mut self.blocks, &mut self.output);
-            self.output.socket.flush();
+            let moment = Moment { now, fleet_now: Some(FleetTime(now.0)), ..from };
+            let due = self.transmitter.run(moment, &mut self.blocks, &mut self.output);
             now = Transmitter::wake_time(now, due);
         }
         thread_cpu() - cpu_before
-    }
-}
-
-/// Each symbol is of a random block, so the block cache hardly ever has it.
-fn repair() -> Outcome<()> {
-    let scratch = tempfile::tempdir()?;
-    let (store, Title { layout, .. }) = stored_title(scratch.path())?;
-    let block_cache = BlockCache::new(store, Fingerprints::default(), CACHE_BYTES);
-    let micros = |blocks: &[u32], singly: bool| -> Outcome<f64> {
-        let before = thread_cpu();
-        for &block in blocks {
-            let symbol = [rand::random_range(0..layout.source_symbols(block)) as u8];
-            let bytes = match singly {
-                true => block_cache.symbols(&layout, block, &symbol),
-                false => block_cache.block(&layout, block).map(|block| block.copy_of(&symbol)),
-            };
-            bytes.ok_or("a block is damaged")?;
-        }
-        Ok((thread_cpu() - before).as_secs_f64() * 1e6 / blocks.len() as f64)
-    };
-    let each: Vec<_> = (0..layout.blocks()).collect();
-    let random: Vec<_> = (0..200_000).map(|_| rand::random_range(0..layout.blocks())).collect();
-    println!("{:.1} us a symbol, proving its block", micros(&each, false)?);
-    println!("{:.1} us for a block's first repair", micros(&each, true)?);
-    println!("{:.1} us for a later one", micros(&random, true)?);
-    Ok(())
-}
-
-/// Reads on the calling thread, so that one thread's CPU time covers all the work.
-struct Inline(BlockCache);
-
-impl Blocks for Inline {
-    fn holds(&mut self, layout: &Layout) -> bool {
-        self.0.holds(layout)
-    }
-
-    fn read_block(&mut self, layout: &Layout, block: u32, parity: u8) -> Read<ReadyBlock> {
-        Read::ready(self.0.block(layout, block).map(|block| ReadyBlock::new(block, parity)))
-    }
-
-    fn read_symbols(&mut self, layout: &Layout, block: u32, symbols: &[u8]) -> Read<Vec<u8>> {
-        Read::ready(self.0.symbols(layout, block, symbols))
     }
 }
 
@@ -187,7 +146,11 @@ impl ChannelOutput for CountingOutput {
         Ok(())
     }
 
-    fn key_in_use(&mut self, _: ChannelKey) {}
+    fn flush(&mut self) {
+        self.socket.flush();
+    }
+
+    fn key_in_use(&mut self, _: &Descriptor, _: &Epoch) {}
 }
 
 /// A fabric node's port, from which another thread reads frames and drops them.
@@ -217,35 +180,43 @@ fn stored_title(scratch: &std::path::Path) -> Outcome<(Store, Title)> {
     let fleet = FleetDir::create(scratch.join("fleet"), &spec)?;
     let mut config = EdgeConfig::load(fleet.edge_config_path(SENDER))?;
     let objects = config.shared_objects.insert(scratch.join("objects"));
-    let plan = plan::derive(OBJECT_BYTES, &PROVIDER, None);
-    let layout = tidecast_store::import(objects, OBJECT_BYTES, plan.block_log2, &|at, bytes| {
+    let block_log2 = plan::block_log2(OBJECT_BYTES, &PROVIDER);
+    let layout = tidecast_store::import(objects, OBJECT_BYTES, block_log2, &|at, bytes| {
         blake3::Hasher::new().update(&at.to_le_bytes()).finalize_xof().fill(bytes);
         Ok(())
     })?;
     let store = Store::open(&config)?;
-    // The disk's speed is not what is measured, so the object starts in the page cache.
     let object = store.object(&layout).ok_or("the import left no object")?;
-    (0..layout.blocks()).try_for_each(|block| object.read(block, Vec::new()).map(drop))?;
-    let title = Title::new(layout, plan.stripes, Secret::new(rand::random()));
+    let coding = Coding::new(&layout);
+    // The disk's speed is not what is measured, so the rows start in the page cache.
+    for generation in 0..coding.generations() {
+        for id in 0..coding.rows(generation) {
+            object.read_row(generation, id.into(), Wait::ForDisk)?;
+        }
+    }
+    let title = Title::new(layout, plan::derive(&layout, &PROVIDER, None), Secret::new(rand::random()));
     Ok((store, title))
 }
 
 fn catalogue_of(title: Title) -> Outcome<Catalogue> {
-    let (start, end) = (FleetTime::default(), FleetTime(Duration::from_secs(3600)));
+    let epoch = |index: u32| {
+        let (start, secret) = (FleetTime(EPOCH_LENGTH * index), Secret::new(rand::random()));
+        Epoch { sequence: u64::from(index) + 1, start, end: start + EPOCH_LENGTH, secret }
+    };
     Ok(Catalogue {
         edges: [SENDER, PEER].map(|edge| (edge, (SOURCE, 1).into())).into(),
         titles: [("bench".parse()?, Arc::new(title))].into(),
-        epochs: vec![Epoch { sequence: 1, start, end, secret: Secret::new(rand::random()) }],
+        epochs: (0..3).map(epoch).collect(),
         ..Catalogue::default()
     })
 }
 
-/// Heartbeats of an edge whose members each lose up to three symbols of a block, so parity is sent.
+/// Heartbeats of an edge whose members may use every layer.
 fn members_on_every_channel(title: &Title) -> Vec<Vec<u8>> {
-    let channels = (0..).take(title.stripes.len());
+    let channels = (0..).take(title.plan.channels.len());
+    let layers = title.plan.layers.len() as u8;
     let mut items: Vec<_> =
-        channels.map(|channel| Item::Members { title: 0, channel, count: 1000 }).collect();
-    items.push(Item::Receivers { title: 0, count: 1000, losses: vec![25.0; 4] });
+        channels.map(|channel| Item::Members { title: 0, channel, layers }).collect();
     // It lacks the title, so every channel falls to the sender.
     let (hears, lacks) = (vec![SENDER], vec![0]);
     items.push(Item::Edge {
@@ -256,6 +227,7 @@ fn members_on_every_channel(title: &Title) -> Vec<Vec<u8>> {
         vouches: Vec::new(),
         impaired: false,
         missed_percent: 0,
+        unheard: false,
     });
     heartbeat::encode(&items)
 }

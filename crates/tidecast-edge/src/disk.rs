@@ -22,7 +22,7 @@ type Job = Box<dyn FnOnce(&BlockCache) + Send>;
 
 /// A queue of reads, in front of a cache. Its threads end with its last clone.
 #[derive(Clone)]
-pub(crate) struct Disk {
+pub struct Disk {
     cache: BlockCache,
     jobs: Sender<Job>,
     /// For pieces that are read without a thread.
@@ -30,6 +30,7 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
+    /// Starts so many threads, which are called `name`.
     pub fn start(name: &str, cache: BlockCache, threads: usize) -> io::Result<Self> {
         let (jobs, queue) = crossbeam_channel::bounded::<Job>(MAX_QUEUED);
         for _ in 0..threads {

@@ -19,6 +19,7 @@ mod shard;
 mod traffic;
 
 pub use block_cache::BlockCache;
+pub use disk::Disk;
 pub use fingerprints::Fingerprints;
 pub use run::{Error, run};
 pub use tidecast_sender::stats::{self, Stats, StatsSnapshot};
