@@ -24,9 +24,9 @@ use tidecast_sender::{
     ChannelOutput, ChannelSender, Limits, Moment, SharedState, Transmitter, Unsent,
 };
 use tidecast_store::{Store, Wait};
-use tidecast_wire::code::Coding;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::{Catalogue, EPOCH_LENGTH, Epoch, Provider, Title};
+use tidecast_wire::code::Coding;
 use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::layout::IP_UDP_OVERHEAD;
@@ -194,7 +194,8 @@ fn stored_title(scratch: &std::path::Path) -> Outcome<(Store, Title)> {
             object.read_row(generation, id.into(), Wait::ForDisk)?;
         }
     }
-    let title = Title::new(layout, plan::derive(&layout, &PROVIDER, None), Secret::new(rand::random()));
+    let title =
+        Title::new(layout, plan::derive(&layout, &PROVIDER, None), Secret::new(rand::random()));
     Ok((store, title))
 }
 

@@ -14,7 +14,7 @@ use super::election::{Change, Review};
 use super::fitness::{Fitness, Standing};
 use super::heartbeat::{self, Item};
 use super::peers::{Peer, Peers, SILENCE};
-use super::reach::OwnReach;
+use super::reach::{OwnReach, Reach};
 use super::shared::{FleetView, SharedState};
 use super::title_state::TitleState;
 use super::transmitter::{Transmitter, Transmitters};
@@ -144,8 +144,7 @@ impl ChannelSender {
             }
             Item::Link(item) => self.links.hear(now, from, &item),
             Item::Reach { source, reach } => {
-                let own = self.sources.iter_mut().filter(|(own, _)| *own == source);
-                own.for_each(|(_, own)| own.hear(now, reach));
+                self.hear_reach(now, source, reach);
             }
             Item::Members { title, .. }
             | Item::Abandoned { title, .. }
@@ -155,6 +154,13 @@ impl ChannelSender {
                 }
             }
         }
+    }
+
+    fn hear_reach(&mut self, now: Time, source: IpAddr, mut reach: Reach) {
+        // An acknowledgement that crossed a handover may be of the next sender's packets.
+        reach.heard &= self.shared.stats.channels_sending.get() > 0;
+        let own = self.sources.iter_mut().filter(|(own, _)| *own == source);
+        own.for_each(|(_, own)| own.hear(now, reach));
     }
 
     /// Returns the items to tell the other edges. The fleet's own come before the consoles'.
@@ -232,7 +238,8 @@ impl ChannelSender {
 
     /// Adds items for what this edge's consoles want.
     fn gather_demand(&mut self, now: Time, beat: bool, items: &mut Vec<Item>) {
-        let mut demand = self.shared.demand();
+        let shared = self.shared.clone();
+        let mut demand = shared.demand();
         let is_pressing = std::mem::take(&mut demand.news)
             && demand.titles.iter().any(|(title, demand)| {
                 self.title_states.get(title).is_some_and(|state| state.has_pressing_news(demand))
@@ -243,10 +250,8 @@ impl ChannelSender {
         let refresh = now >= self.next_refresh;
         if refresh {
             self.next_refresh = now + REFRESH;
-            let mut reach = std::mem::take(&mut demand.reach);
-            for (source, own) in &mut self.sources {
-                reach.remove(source).into_iter().for_each(|shown| own.hear(now, shown));
-            }
+            let reach = std::mem::take(&mut demand.reach);
+            reach.iter().for_each(|(source, shown)| self.hear_reach(now, *source, *shown));
             items.extend(reach.into_iter().map(|(source, reach)| Item::Reach { source, reach }));
         }
         demand.titles.retain(|title, demand| {

@@ -187,17 +187,32 @@ impl Grants {
         }
     }
 
-    /// Notes that the console has acknowledged a packet of a channel.
-    pub fn note_heard(&mut self, now: Time, id: ChannelId, shared: &SharedState) {
-        if let Some(grant) = self.channels.iter().find(|grant| grant.id == id) {
-            self.silent_senders.note_block(now, grant.sources[0], &mut shared.demand().reach);
+    /// Notes that the console has acknowledged a packet of a channel. It is credited to the present
+    /// sender, of which the console may not have been told yet.
+    pub fn note_heard(
+        &mut self,
+        now: Time,
+        id: ChannelId,
+        (table, stack): (&SourceTable, Stack),
+        shared: &SharedState,
+    ) {
+        if let Some(grant) = self.channels.iter().find(|grant| grant.id == id)
+            && let Some(&sender) = table.of(grant.channel, stack).first()
+        {
+            self.silent_senders.note_block(now, sender, &mut shared.demand().reach);
         }
     }
 
     /// Notes that the console hears nothing on its channels.
-    pub fn note_silence(&mut self, now: Time, shared: &SharedState) {
-        for grant in self.channels.iter().filter(|grant| grant.layers.is_some()) {
-            self.silent_senders.note_silence(now, grant.sources[0], &mut shared.demand().reach);
+    pub fn note_silence(
+        &mut self,
+        now: Time,
+        (table, stack): (&SourceTable, Stack),
+        shared: &SharedState,
+    ) {
+        let joined = self.channels.iter().filter(|grant| grant.layers.is_some());
+        for &sender in joined.filter_map(|grant| table.of(grant.channel, stack).first()) {
+            self.silent_senders.note_silence(now, sender, &mut shared.demand().reach);
         }
     }
 

@@ -174,7 +174,11 @@ impl Session {
         match message {
             Message::Draft(Frame::State(state)) => self.grants.note_state(&state, shared),
             Message::Draft(Frame::Limits(limits)) => self.grants.note_limits(&limits),
-            Message::Draft(Frame::Ack(ack)) => self.grants.note_heard(now, ack.channel, shared),
+            Message::Draft(Frame::Ack(ack)) => {
+                if let Some(sources) = fleet_view.sources.get(&self.grants.title().number) {
+                    self.grants.note_heard(now, ack.channel, (sources, self.stack), shared);
+                }
+            }
             Message::Own(Request::Join(channel)) => self.join(channel, context, tell)?,
             Message::Own(Request::HasKeys(last)) => {
                 self.grants.note_confirmed(last, moment, shared)
@@ -327,8 +331,10 @@ impl Session {
             .stats
             .delivered_bytes
             .add(self.progress.report(moment.now, measured, &layout, open_bps));
-        if measured.silent {
-            self.grants.note_silence(moment.now, shared);
+        if measured.silent
+            && let Some(sources) = fleet_view.sources.get(&self.grants.title().number)
+        {
+            self.grants.note_silence(moment.now, (sources, self.stack), shared);
         }
         if !self.progress.is_complete() {
             self.rotate(EPOCH_LEAD, context, tell);

@@ -17,21 +17,23 @@ fn assert_one_sender_each(fleet: &Fleet) {
     assert!(fleet.senders().iter().all(|senders| senders.len() == 1), "{:?}", fleet.senders());
 }
 
-/// Puts a console of this edge on every channel.
+/// Gives this edge a member of each title's channel.
 fn enrol(fleet: &mut Fleet, edge: usize) {
     let shard = &mut fleet.shards[edge];
     shard.confirms_keys = true;
-    assert_eq!(shard.hello(0, "a"), Told::Offer);
-    (0..CHANNELS).for_each(|channel| _ = shard.say(0, Request::Join(channel)));
+    for title in 0..CHANNELS {
+        assert_eq!(shard.hello_for(title, title, &title.to_string()), Told::Offer);
+        shard.say(title, Request::Join(0));
+    }
 }
 
-/// The edges that this edge's console is joined for, on each channel.
+/// The edges that this edge's member of each channel is joined for.
 fn joined(fleet: &Fleet, edge: usize) -> Vec<Vec<usize>> {
     let lists = fleet.shards[edge].transcript.sources.values();
     lists.map(|list| list.iter().take(2).copied().map(edge_at).collect()).collect()
 }
 
-/// How many copies of each channel this edge's console gets.
+/// How many copies of each channel this edge's members get.
 fn copies(fleet: &Fleet, edge: usize) -> Vec<usize> {
     let channels = fleet.senders().into_iter().zip(joined(fleet, edge));
     channels
@@ -48,7 +50,7 @@ fn refusal(fleet: &Fleet, edge: usize) -> Option<Refusal> {
 
 #[test]
 fn a_member_follows_its_channels_while_every_first_edge_is_replaced() {
-    let mut fleet = Fleet::new(6, 3);
+    let mut fleet = Fleet::busy(6, 3);
     fleet.set_members(0..4);
     fleet.run(1000);
     enrol(&mut fleet, 3);
@@ -57,7 +59,7 @@ fn a_member_follows_its_channels_while_every_first_edge_is_replaced() {
         fleet.run(1000);
         fleet.set_members(first..first + 3);
         fleet.run(1000);
-        assert_eq!(copies(&fleet, 3), [1; CHANNELS as usize]);
+        assert_eq!(copies(&fleet, 3), [1; CHANNELS]);
     }
     assert!(fleet.senders().concat().iter().all(|edge| *edge >= 3));
     assert!(fleet.longest_gap() <= SEAMLESS, "{:?}", fleet.longest_gaps);
@@ -65,7 +67,7 @@ fn a_member_follows_its_channels_while_every_first_edge_is_replaced() {
 
 #[test]
 fn an_added_edge_gets_its_share_of_running_channels_without_a_member_missing_any() {
-    let mut fleet = Fleet::new(4, 3);
+    let mut fleet = Fleet::busy(4, 3);
     enrol(&mut fleet, 0);
     let before = fleet.senders();
     fleet.set_members(0..4);
@@ -81,19 +83,19 @@ fn an_added_edge_gets_its_share_of_running_channels_without_a_member_missing_any
 
 #[test]
 fn a_member_reaches_a_third_edge_within_a_second_when_sender_and_standby_die_together() {
-    let mut fleet = Fleet::new(5, 5);
+    let mut fleet = Fleet::busy(5, 5);
     enrol(&mut fleet, 0);
     let pair = joined(&fleet, 0).into_iter().find(|pair| !pair.contains(&0)).unwrap();
     fleet.stopped.extend(pair);
     fleet.run(100);
     assert!(copies(&fleet, 0).contains(&0));
     fleet.run(650);
-    assert_eq!(copies(&fleet, 0), [1; CHANNELS as usize]);
+    assert_eq!(copies(&fleet, 0), [1; CHANNELS]);
 }
 
 #[test]
 fn a_new_standby_is_told_with_the_next_key_and_no_sooner() {
-    let mut fleet = Fleet::new(5, 5);
+    let mut fleet = Fleet::busy(5, 5);
     enrol(&mut fleet, 0);
     fleet.run(5000);
     let before = joined(&fleet, 0);
@@ -108,7 +110,7 @@ fn a_new_standby_is_told_with_the_next_key_and_no_sooner() {
 
 #[test]
 fn channels_and_members_stay_put_while_every_heartbeat_is_lost() {
-    let mut fleet = Fleet::new(5, 5);
+    let mut fleet = Fleet::busy(5, 5);
     enrol(&mut fleet, 0);
     let before = fleet.senders();
     for reaches in [|_, _| false, |_, _| true] {
@@ -116,7 +118,7 @@ fn channels_and_members_stay_put_while_every_heartbeat_is_lost() {
         for _ in 0..120 {
             fleet.run(100);
             assert_eq!(fleet.senders(), before);
-            assert_eq!(copies(&fleet, 0), [1; CHANNELS as usize]);
+            assert_eq!(copies(&fleet, 0), [1; CHANNELS]);
         }
     }
     assert_eq!(refusal(&fleet, 0), None);
@@ -124,7 +126,7 @@ fn channels_and_members_stay_put_while_every_heartbeat_is_lost() {
 
 #[test]
 fn edges_that_lose_their_majority_together_keep_their_channels() {
-    let mut fleet = Fleet::new(5, 5);
+    let mut fleet = Fleet::busy(5, 5);
     let had = [0, 1].map(|edge| fleet.channels_of(edge));
     assert!(had.iter().all(|channels| *channels > 0));
     fleet.stopped.extend([2, 3, 4]);
@@ -136,7 +138,7 @@ fn edges_that_lose_their_majority_together_keep_their_channels() {
 
 #[test]
 fn an_isolated_edge_sends_until_its_keys_end_and_no_member_gets_two_copies() {
-    let mut fleet = Fleet::new(5, 5);
+    let mut fleet = Fleet::busy(5, 5);
     [0, 1].into_iter().for_each(|edge| enrol(&mut fleet, edge));
     let had = fleet.channels_of(0);
     assert!(had > 0);
@@ -144,7 +146,7 @@ fn an_isolated_edge_sends_until_its_keys_end_and_no_member_gets_two_copies() {
     fleet.reaches = |from, to| from != 0 && to != 0;
     fleet.run(2500);
     assert_eq!(fleet.channels_of(0), had);
-    assert_eq!([copies(&fleet, 0), copies(&fleet, 1)], [[1; CHANNELS as usize]; 2]);
+    assert_eq!([copies(&fleet, 0), copies(&fleet, 1)], [[1; CHANNELS]; 2]);
     assert_eq!(refusal(&fleet, 0), None);
     // Its member is sent away in time to get the next key elsewhere.
     fleet.run(4500);
@@ -155,7 +157,7 @@ fn an_isolated_edge_sends_until_its_keys_end_and_no_member_gets_two_copies() {
 
 #[test]
 fn an_edge_that_hears_a_majority_that_cannot_hear_it_sends_its_members_there() {
-    let mut fleet = Fleet::new(3, 3);
+    let mut fleet = Fleet::busy(3, 3);
     enrol(&mut fleet, 0);
     fleet.reaches = |from, _| from != 0;
     fleet.run(3000);
@@ -165,25 +167,25 @@ fn an_edge_that_hears_a_majority_that_cannot_hear_it_sends_its_members_there() {
 
 #[test]
 fn one_broken_link_between_two_edges_moves_no_channel() {
-    let mut fleet = Fleet::new(5, 5);
+    let mut fleet = Fleet::busy(5, 5);
     enrol(&mut fleet, 0);
     let before = fleet.senders();
     fleet.reaches = |from, to| from + to != 1;
     fleet.run(3000);
     assert_eq!(fleet.senders(), before);
-    assert_eq!(copies(&fleet, 0), [1; CHANNELS as usize]);
+    assert_eq!(copies(&fleet, 0), [1; CHANNELS]);
 }
 
 #[test]
 fn an_edge_whose_sends_fail_gives_up_its_channels_and_says_why_but_keeps_its_consoles() {
-    let mut fleet = Fleet::new(3, 3);
+    let mut fleet = Fleet::busy(3, 3);
     enrol(&mut fleet, 0);
     let stats = fleet.edge(0).stats.clone();
     let sent = stats.multicast_bytes.get();
     fleet.edge(0).output.refuses = true;
     fleet.run(1000);
     assert_eq!(stats.channels_sending.get(), 0);
-    assert_eq!(copies(&fleet, 0), [1; CHANNELS as usize]);
+    assert_eq!(copies(&fleet, 0), [1; CHANNELS]);
     assert!(fleet.longest_gap() < Duration::from_millis(600), "{:?}", fleet.longest_gaps);
     assert!(stats.faults.causes()["sends_failing"].contains("no route"));
     assert_eq!(stats.multicast_bytes.get(), sent);
@@ -192,7 +194,7 @@ fn an_edge_whose_sends_fail_gives_up_its_channels_and_says_why_but_keeps_its_con
 
 #[test]
 fn an_edge_that_keeps_failing_is_tried_ever_more_rarely_and_one_that_recovers_sends_again() {
-    let mut fleet = Fleet::new(3, 3);
+    let mut fleet = Fleet::busy(3, 3);
     let (had, stats) = (fleet.channels_of(0), fleet.edge(0).stats.clone());
     fleet.edge(0).output.refuses = true;
     let mut tried = Vec::new();
@@ -221,7 +223,7 @@ fn stutter(fleet: &mut Fleet, edges: &[usize], times: usize) {
 
 #[test]
 fn one_stall_moves_nothing_but_stuttering_moves_channels_and_consoles() {
-    let mut fleet = Fleet::new(5, 5);
+    let mut fleet = Fleet::busy(5, 5);
     enrol(&mut fleet, 0);
     let before = fleet.senders();
     stutter(&mut fleet, &[0], 1);
@@ -237,7 +239,7 @@ fn one_stall_moves_nothing_but_stuttering_moves_channels_and_consoles() {
 
 #[test]
 fn when_every_edge_stutters_no_channel_or_console_moves() {
-    let mut fleet = Fleet::new(5, 5);
+    let mut fleet = Fleet::busy(5, 5);
     enrol(&mut fleet, 0);
     let before = fleet.senders();
     stutter(&mut fleet, &[0, 1, 2, 3, 4], 20);
@@ -246,10 +248,12 @@ fn when_every_edge_stutters_no_channel_or_console_moves() {
 }
 
 #[test]
-fn an_edge_that_cannot_read_its_blocks_gives_up_its_channels() {
-    let mut fleet = Fleet::new(3, 3);
+fn an_edge_that_cannot_read_its_rows_gives_up_its_channels() {
+    let mut fleet = Fleet::busy(3, 3);
     fleet.edge(0).store.hang();
-    fleet.run(1000);
+    // The two rows that its fastest layer has read ahead last half a second.
+    fleet.run(500 + 700);
+    assert!(fleet.longest_gap() < Duration::from_millis(600), "{:?}", fleet.longest_gaps);
     assert_eq!(fleet.edge(0).stats.channels_sending.get(), 0);
     assert!(fleet.edge(0).stats.faults.has(Fault::BlocksLate));
     assert_one_sender_each(&fleet);
@@ -257,7 +261,7 @@ fn an_edge_that_cannot_read_its_blocks_gives_up_its_channels() {
 
 #[test]
 fn an_edge_with_a_slow_disk_gives_up_channels_and_consoles() {
-    let mut fleet = Fleet::new(3, 3);
+    let mut fleet = Fleet::busy(3, 3);
     enrol(&mut fleet, 0);
     fleet.edge(0).stats.faults.set(Fault::DiskSlow, Some("slow".into()));
     fleet.run(1000);
@@ -267,7 +271,7 @@ fn an_edge_with_a_slow_disk_gives_up_channels_and_consoles() {
 
 #[test]
 fn an_edge_gives_up_its_channels_when_one_of_its_transmitters_hangs() {
-    let mut fleet = Fleet::new(3, 3);
+    let mut fleet = Fleet::busy(3, 3);
     let _never_run = fleet.edge(0).channel_sender.add_transmitter();
     fleet.run(600);
     assert_eq!(fleet.channels_of(0), 0);
@@ -289,19 +293,19 @@ fn an_edge_that_has_just_started_takes_no_console_before_it_can_name_senders() {
         shards[0].hello(*session, "a") == Told::Offer
     };
     let session = (0..100).find(is_admitted).unwrap();
-    assert_eq!(shards[0].say(session, Request::Join(0)), [Told::Key(1)]);
+    assert_eq!(shards[0].say(session, Request::Join(0)), [Told::Key(1), Told::Key(2)]);
 }
 
 #[test]
 fn a_member_knows_every_successor_when_one_minority_returns_and_another_dies() {
     for first in (0..15).step_by(3) {
         let edges = |range: std::ops::Range<usize>| range.map(move |nth| (first + nth) % 15);
-        let (mut fleet, own) = (Fleet::new(15, 15), (first + 7) % 15);
+        let (mut fleet, own) = (Fleet::busy(15, 15), (first + 7) % 15);
         fleet.stopped.extend(edges(0..7));
         fleet.run(2000);
         enrol(&mut fleet, own);
         let known = fleet.shards[own].transcript.sources.clone();
-        assert_eq!(known.len(), usize::from(CHANNELS));
+        assert_eq!(known.len(), CHANNELS);
         fleet.stopped.clear();
         fleet.run(3000);
         fleet.stopped.extend(edges(8..15));

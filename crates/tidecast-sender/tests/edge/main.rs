@@ -1,36 +1,39 @@
 //! The edge's state machines, driven by hand.
 
+mod channel_sender;
 mod fleet;
+mod handover;
 mod links;
+mod pacing;
+mod reach;
+mod recorder;
 mod session_table;
 mod test_shard;
 mod tokens;
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_sender::stats::Stats;
-use tidecast_sender::{
-    Blocks, ChannelOutput, ChannelSender, Limits, Moment, Read, SharedState, Transmitter, Unsent,
-};
+use tidecast_sender::{Blocks, ChannelSender, Limits, Moment, Read, SharedState, Transmitter};
 use tidecast_wire::catalogue::{Catalogue, EPOCH_LENGTH, Epoch, Plan, Provider, Title};
 use tidecast_wire::code::{CodedRow, Generation, HashList, Precoded, RowId};
-use tidecast_wire::descriptor::Descriptor;
-use tidecast_wire::ids::{BlockIndex, EdgeId};
+use tidecast_wire::ids::{BlockIndex, EdgeId, Name};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::{ProvenBlock, lone_block_hash, prove_all};
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::{FleetTime, Time};
+
+use crate::recorder::Recorder;
 
 const TICK: Duration = Duration::from_millis(10);
 const LINE_BPS: u64 = 2_000_000;
 /// Packets in an epoch, which make about half a line together.
 const LAYERS: [u32; 3] = [130, 260, 520];
 
-/// One edge of a fleet that has one title, and keys for three minutes.
+/// One edge of a fleet that has some titles of one object, and keys for three minutes.
 struct Edge {
     now: Time,
     catalogue: Catalogue,
@@ -46,20 +49,25 @@ struct Edge {
 impl Edge {
     /// Edge 0, where the title has one channel of [`LAYERS`].
     fn new(edges: u16, limits: Limits) -> Self {
-        Self::numbered(0, edges, limits)
+        Self::numbered(0, edges, 1, limits)
     }
 
-    fn numbered(me: u16, edges: u16, limits: Limits) -> Self {
+    fn numbered(me: u16, edges: u16, titles: usize, limits: Limits) -> Self {
         let object = vec![7; 64 << 14];
         let layout = Layout::new(lone_block_hash(&object), object.len() as u64, 14).unwrap();
         let plan = Plan { layers: LAYERS.into(), channels: std::iter::once(0..1).collect() };
         let title = Title::new(layout, plan, Secret::new([1; 32]));
+        let title = |number: usize| {
+            let incarnation = Secret::new([number as u8 + 1; 32]);
+            let title = Title { number: number as u32, incarnation, ..title.clone() };
+            (title_name(number), title.into())
+        };
         let epoch = |index: u8| {
             let (start, secret) =
                 (FleetTime(EPOCH_LENGTH * index.into()), Secret::new([index; 32]));
             Epoch { sequence: u64::from(index) + 1, start, end: start + EPOCH_LENGTH, secret }
         };
-        let line_bps = LINE_BPS;
+        let line_bps = LINE_BPS * titles as u64;
         let provider = Provider {
             slowest_line_bps: LINE_BPS,
             fastest_line_bps: line_bps,
@@ -74,7 +82,7 @@ impl Edge {
             now: Time::default(),
             catalogue: Catalogue {
                 edges: (0..edges).map(|edge| (EdgeId(edge), address(edge))).collect(),
-                titles: [("patch".parse().unwrap(), title.into())].into(),
+                titles: (0..titles).map(title).collect(),
                 epochs: (0..18).map(epoch).collect(),
                 ..Catalogue::default()
             },
@@ -87,6 +95,8 @@ impl Edge {
                 blocks: prove_all(&layout, &object).unwrap().into_iter().map(Arc::new).collect(),
                 hashes: HashList::of(&layout, &object).unwrap().into(),
                 precoded: Precoded::of(&layout, &object),
+                is_precoded: true,
+                rotten_rows: 0,
                 waiting: None,
                 cached_bytes: 0,
             },
@@ -98,8 +108,14 @@ impl Edge {
         self.now += TICK;
         let moment = moment(self.now, &self.catalogue);
         self.channel_sender.run(moment, &mut self.store, &mut |beat| self.heartbeats.push(beat));
+        self.output.now = self.now;
         while self.transmitter.run(moment, &mut self.store, &mut self.output) <= self.now {}
     }
+}
+
+/// The first title comes first by name too.
+fn title_name(number: usize) -> Name {
+    format!("patch{}", "+".repeat(number)).parse().unwrap()
 }
 
 fn address(edge: u16) -> SocketAddr {
@@ -118,7 +134,10 @@ struct Store {
     blocks: Vec<Arc<ProvenBlock>>,
     hashes: Arc<HashList>,
     precoded: Precoded,
-    /// The reads of blocks that wait while the disk hangs.
+    is_precoded: bool,
+    /// How many of the next rows are bad.
+    rotten_rows: usize,
+    /// The reads that wait while the disk hangs.
     waiting: Option<Vec<Waiting>>,
     /// How much of each block is in memory.
     cached_bytes: usize,
@@ -163,11 +182,16 @@ impl Blocks for Store {
     }
 
     fn can_send(&mut self, layout: &Layout) -> bool {
-        self.holds(layout)
+        self.holds(layout) && self.is_precoded
     }
 
     fn read_row(&mut self, _: &Layout, generation: Generation, id: RowId) -> Read<CodedRow> {
-        Read::ready(Some(self.precoded.row(generation, id)))
+        if self.rotten_rows > 0 {
+            self.rotten_rows -= 1;
+            return Read::ready(None);
+        }
+        let row = self.precoded.row(generation, id);
+        self.read(0, |_| row)
     }
 
     fn read_hashes(&mut self, _: &Layout) -> Read<Arc<HashList>> {
@@ -186,19 +210,4 @@ impl Blocks for Store {
     ) -> Option<&[u8]> {
         (piece.end <= self.cached_bytes).then(|| &self.blocks[block as usize].bytes()[piece])
     }
-}
-
-/// Keeps the groups that packets were sent to.
-#[derive(Default)]
-struct Recorder {
-    groups: BTreeSet<SocketAddr>,
-}
-
-impl ChannelOutput for Recorder {
-    fn send(&mut self, group: SocketAddr, _: &[u8], _: usize) -> Result<(), Unsent> {
-        self.groups.insert(group);
-        Ok(())
-    }
-
-    fn key_in_use(&mut self, _: &Descriptor, _: &Epoch) {}
 }

@@ -1,129 +1,234 @@
 //! When a channel's packets leave.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_sender::Transmitter;
-use tidecast_wire::pacer::time_to_send;
-use tidecast_wire::time::Time;
+use tidecast_sender::heartbeat::{self, Item};
+use tidecast_sender::{Moment, Transmitter};
+use tidecast_wire::catalogue::{EPOCH_LENGTH, Plan, Title};
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::schedule::Schedule;
+use tidecast_wire::time::{FleetTime, Time};
 
 use crate::fleet::{CHANNELS, Fleet};
-use crate::{Edge, moment};
+use crate::recorder::Sent;
+use crate::{Edge, moment, room_for};
 
-const FAST_BPS: u64 = 100_000_000;
+/// About 1, 30 and 100 Mbit/s.
+const FAST: [u32; 3] = [937, 28_111, 93_773];
+/// About 1 Mbit/s in all.
+const SLOW: [u32; 3] = [13, 301, 607];
 
-/// A lone edge that is sending its channels, of which the first is fast. Also returns that
-/// channel's time between packets.
-fn sending_edge() -> (Edge, Duration) {
-    sending_edge_at(FAST_BPS)
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
 }
 
-fn sending_edge_at(rate_bps: u64) -> (Edge, Duration) {
-    let mut interval = Duration::ZERO;
-    let mut fleet = Fleet::with(1, 1, |edge| {
-        let title = Arc::make_mut(edge.catalogue.titles.values_mut().next().unwrap());
-        title.stripes[0].rate_bps = rate_bps;
-        interval = time_to_send(title.layout.packet_bits(), rate_bps);
-    });
-    let mut edge = fleet.shards.remove(0).edge;
-    // The fleet's clock moves in long steps, which the transmitter has taken for lateness.
-    for _ in 0..10 {
-        transmit(&mut edge, Duration::from_millis(100));
-        edge.channel_sender.run(moment(edge.now, &edge.catalogue), &mut edge.store, &mut drop);
-    }
-    (edge, interval)
+/// A lone edge whose threads run as they do in earnest.
+struct Sending {
+    edge: Edge,
+    /// How far the fleet's clock is ahead of the edge's own.
+    ahead: Duration,
+    /// How long after the time that it asks for the transmitter wakes.
+    oversleeps: Duration,
 }
 
-/// Runs only the transmitter, as its thread does. Returns the fast channel's bursts.
-fn transmit(edge: &mut Edge, lasts: Duration) -> Vec<(Time, usize)> {
-    let (end, mut bursts) = (edge.now + lasts, Vec::new());
-    while edge.now < end {
-        edge.output.numbers.clear();
-        let due = edge.transmitter.run(
-            moment(edge.now, &edge.catalogue),
-            &mut edge.store,
-            &mut edge.output,
-        );
-        bursts.push((edge.now, edge.output.numbers.len()));
-        edge.now = Transmitter::wake_time(edge.now, due);
+impl Sending {
+    /// It has been sending these layers for half a second, which ends at `began`.
+    fn new(layers: [u32; 3], began: Duration) -> Self {
+        let mut edge = Edge::new(1, room_for(1));
+        let title = edge.catalogue.titles.values_mut().next().unwrap();
+        let plan = Plan { layers: layers.into(), ..title.plan.clone() };
+        *title = Arc::new(Title::new(title.layout, plan, title.incarnation.clone()));
+        edge.now = Time(began - ms(500));
+        let mut sending = Self { edge, ahead: Duration::ZERO, oversleeps: Duration::ZERO };
+        sending.run(ms(500));
+        sending
     }
-    bursts
+
+    fn run(&mut self, lasts: Duration) -> Vec<Sent> {
+        self.run_threads(lasts, true)
+    }
+
+    fn run_threads(&mut self, lasts: Duration, with_channel_sender: bool) -> Vec<Sent> {
+        let members = heartbeat::encode(&[Item::Members { title: 0, channel: 0, layers: 3 }]);
+        let (end, edge) = (self.edge.now + lasts, &mut self.edge);
+        while edge.now < end {
+            let fleet_now = Some(FleetTime(edge.now.0 + self.ahead));
+            let moment = Moment { fleet_now, ..moment(edge.now, &edge.catalogue) };
+            if with_channel_sender {
+                edge.channel_sender.hear(edge.now, EdgeId(9), &members[0]);
+                edge.channel_sender.run(moment, &mut edge.store, &mut drop);
+            }
+            edge.output.now = edge.now;
+            let due = edge.transmitter.run(moment, &mut edge.store, &mut edge.output);
+            edge.now = Transmitter::wake_time(edge.now, due) + self.oversleeps;
+        }
+        std::mem::take(&mut edge.output.packets)
+    }
+
+    /// When a packet was due by the edge's own clock, had that never been corrected.
+    fn due(&self, sent: &Sent) -> Time {
+        let title = self.edge.catalogue.titles.values().next().unwrap();
+        let schedule = Schedule::new(&title.layout, &title.plan, 0, sent.layer);
+        Time(EPOCH_LENGTH * (schedule.sequence(sent.number) - 1) as u32 + schedule.due(sent.number))
+    }
+
+    fn latest(&self, packets: &[Sent]) -> Duration {
+        assert!(packets.iter().all(|sent| sent.at >= self.due(sent)), "a packet left early");
+        packets.iter().map(|sent| sent.at - self.due(sent)).max().unwrap()
+    }
+
+    /// The most of the schedule that left at one moment.
+    fn longest_burst(&self, packets: &[Sent]) -> Duration {
+        let bursts = packets.chunk_by(|a, b| (a.at, a.layer) == (b.at, b.layer));
+        bursts.map(|burst| self.due(&burst[burst.len() - 1]) - self.due(&burst[0])).max().unwrap()
+    }
+}
+
+/// How many packets are missing between each layer's first and last. None may repeat.
+fn skipped(packets: &[Sent]) -> u64 {
+    let mut last = BTreeMap::new();
+    let mut gap = |sent: &Sent| Some(sent.number - last.insert(sent.layer, sent.number)? - 1);
+    packets.iter().filter_map(&mut gap).sum()
+}
+
+#[test]
+fn every_packet_leaves_within_a_millisecond_of_its_time_across_the_end_of_an_epoch() {
+    for (layers, lasts) in [(FAST, ms(400)), (SLOW, ms(4000))] {
+        let mut sending = Sending::new(layers, EPOCH_LENGTH - lasts / 2);
+        let packets = sending.run(lasts);
+        let expected = layers.iter().sum::<u32>() as f64 * lasts.div_duration_f64(EPOCH_LENGTH);
+        assert!((packets.len() as f64 / expected - 1.0).abs() < 0.01, "{}", packets.len());
+        assert_eq!(skipped(&packets), 0);
+        assert!(sending.latest(&packets) <= Transmitter::BURST);
+    }
+}
+
+#[test]
+fn a_slow_channels_packets_leave_exactly_on_time_unless_two_are_close() {
+    let mut sending = Sending::new(SLOW, ms(1000));
+    let packets = sending.run(ms(4000));
+    let on_time = packets.iter().filter(|sent| sent.at == sending.due(sent)).count();
+    assert!(on_time * 10 > packets.len() * 8, "{on_time} of {}", packets.len());
 }
 
 #[test]
 fn a_late_transmitter_regains_its_schedule_in_bursts_of_about_a_millisecond() {
-    let (mut edge, interval) = sending_edge();
-    let began = edge.now;
-    let mut bursts = transmit(&mut edge, Duration::from_millis(100));
-    edge.now += Duration::from_millis(20);
-    bursts.extend(transmit(&mut edge, Duration::from_millis(100)));
-    let most = bursts.iter().map(|(_, packets)| *packets).max().unwrap();
-    assert!(interval * most as u32 <= Duration::from_micros(1500), "{most} packets at once");
-    let sent = interval * bursts.iter().map(|(_, packets)| *packets as u32).sum::<u32>();
-    assert!(sent.abs_diff(edge.now - began) <= interval * 2, "{sent:?}");
+    // The second stall takes in the end of an epoch.
+    for began in [ms(1000), EPOCH_LENGTH - ms(108)] {
+        let mut sending = Sending::new(FAST, began);
+        let mut packets = sending.run(ms(100));
+        sending.edge.now += ms(17);
+        packets.extend(sending.run(ms(20)));
+        assert_eq!(skipped(&packets), 0);
+        assert!(sending.longest_burst(&packets) <= Duration::from_micros(1500));
+        let packets = sending.run(ms(20));
+        assert!(sending.latest(&packets) <= Transmitter::BURST);
+    }
+}
+
+#[test]
+fn a_transmitter_that_is_far_behind_skips_to_the_present() {
+    for began in [ms(1000), EPOCH_LENGTH - ms(50)] {
+        let mut sending = Sending::new(FAST, began);
+        sending.edge.now += ms(100);
+        let packets = sending.run(ms(100));
+        assert!(sending.latest(&packets) <= Transmitter::BURST);
+        assert!(packets.len() > 1200 && skipped(&packets) == 0);
+    }
 }
 
 #[test]
 fn a_transmitter_that_always_wakes_late_lengthens_its_bursts_and_keeps_its_rate() {
-    let (mut edge, interval) = sending_edge();
-    let mut send_for_400_ms = || -> Duration {
-        let packets = (0..80).map(|_| {
-            edge.now += Duration::from_millis(5);
-            let moment = moment(edge.now, &edge.catalogue);
-            edge.channel_sender.run(moment, &mut edge.store, &mut drop);
-            edge.output.numbers.clear();
-            edge.transmitter.run(moment, &mut edge.store, &mut edge.output);
-            edge.output.numbers.len() as u32
-        });
-        interval * packets.sum::<u32>()
+    let mut sending = Sending::new(FAST, ms(1000));
+    sending.oversleeps = ms(4);
+    sending.run(ms(1600));
+    let packets = sending.run(ms(400));
+    assert!(packets.len() > 4800 && skipped(&packets) == 0);
+}
+
+#[test]
+fn a_small_step_in_the_fleets_clock_is_spread_out_and_a_large_one_is_followed() {
+    let mut sending = Sending::new(SLOW, ms(1000));
+    let mut early_after = |step, lasts| {
+        sending.ahead += step;
+        let packets = sending.run(lasts);
+        let early = packets.iter().map(|sent| sending.due(sent) - sent.at).max().unwrap();
+        (early, skipped(&packets))
     };
-    (0..4).for_each(|_| _ = send_for_400_ms());
-    let sent = send_for_400_ms();
-    assert!(sent >= Duration::from_millis(398), "{sent:?}");
+    let (early, skipped) = early_after(ms(5), ms(2000));
+    assert!(early <= Duration::from_micros(510) && skipped == 0, "{early:?}");
+    assert_eq!(early_after(ms(0), ms(20_000)), (ms(5), 0));
+    assert_eq!(early_after(ms(300), ms(500)).0, ms(305));
+}
+
+#[test]
+fn edges_with_different_clocks_send_the_same_bytes_under_each_number() {
+    let mut seen = BTreeMap::new();
+    for (ahead, began) in [(0, 9000), (37, 9003), (700, 8100)] {
+        let mut sending = Sending::new(FAST, ms(began));
+        sending.ahead = ms(ahead);
+        let mut repeats = 0;
+        for Sent { layer, number, bytes, .. } in sending.run(ms(1500)) {
+            let other = seen.insert((layer, number), bytes.clone());
+            assert!(other.as_ref().is_none_or(|other| *other == bytes));
+            repeats += usize::from(other.is_some());
+        }
+        assert!(ahead == 0 || repeats > 10_000, "{repeats}");
+    }
 }
 
 #[test]
 fn a_transmitter_falls_silent_when_its_channel_sender_hangs() {
-    let (mut edge, _) = sending_edge();
-    let began = edge.now;
-    let bursts = transmit(&mut edge, Duration::from_secs(1));
-    let (last, _) = bursts.iter().rfind(|(_, packets)| *packets > 0).unwrap();
-    assert!((400..=450).contains(&(*last - began).as_millis()));
+    let mut sending = Sending::new(FAST, ms(1000));
+    let began = sending.edge.now;
+    let last = sending.run_threads(ms(1000), false).pop().unwrap();
+    assert!((400..=450).contains(&(last.at - began).as_millis()));
 }
 
 #[test]
 fn channels_are_spread_evenly_over_transmitters() {
-    let mut idle = None;
-    let mut fleet = Fleet::with(1, 1, |edge| idle = Some(edge.channel_sender.add_transmitter()));
-    let (mut second, edge) = (idle.unwrap(), fleet.edge(0));
+    let mut edge = Edge::numbered(0, 1, CHANNELS, room_for(1));
+    let mut second = edge.channel_sender.add_transmitter();
+    let mut fleet = Fleet::of([edge], CHANNELS);
     // The second one comes back from its hang, and the edge starts its channels again.
+    let edge = fleet.edge(0);
     second.run(moment(edge.now, &edge.catalogue), &mut edge.store, &mut edge.output);
     fleet.run(100);
-    assert_eq!(fleet.edge(0).stats.channels_sending.get(), u64::from(CHANNELS));
-    assert_eq!(fleet.channels_of(0), usize::from(CHANNELS / 2));
+    assert_eq!(fleet.edge(0).stats.channels_sending.get(), CHANNELS as u64);
+    assert_eq!(fleet.channels_of(0), CHANNELS / 2);
 }
 
 #[test]
 fn a_disk_that_answers_within_the_read_ahead_never_holds_a_channel_up() {
-    let (mut edge, interval) = sending_edge();
-    let (began, mut packets) = (edge.now, 0);
-    for _ in 0..10 {
-        edge.store.hang();
-        let bursts = transmit(&mut edge, Duration::from_millis(30));
-        assert!(bursts[1..].iter().all(|(_, packets)| *packets > 0));
-        packets += bursts.iter().map(|(_, packets)| *packets as u32).sum::<u32>();
-        edge.store.recover();
+    let mut sending = Sending::new(FAST, ms(1000));
+    let mut packets = Vec::new();
+    for _ in 0..5 {
+        sending.edge.store.hang();
+        packets.extend(sending.run(ms(150)));
+        sending.edge.store.recover();
     }
-    assert!((interval * packets).abs_diff(edge.now - began) <= Transmitter::BURST * 2);
+    assert_eq!(skipped(&packets), 0);
+    assert!(sending.latest(&packets) <= Transmitter::BURST);
 }
 
 #[test]
-fn slow_channels_wake_their_transmitter_less_often_and_keep_their_rates() {
-    let (mut edge, interval) = sending_edge_at(8_000_000);
-    let began = edge.now;
-    let bursts = transmit(&mut edge, Duration::from_millis(300));
-    assert!(bursts.len() as u32 <= 2 + (edge.now - began).div_duration_f32(2 * interval) as u32);
-    assert!(bursts.iter().all(|(_, packets)| *packets <= 3), "{bursts:?}");
-    let sent = interval * bursts.iter().map(|(_, packets)| *packets as u32).sum::<u32>();
-    assert!(sent.abs_diff(edge.now - began) <= interval * 2, "{sent:?}");
+fn a_channel_goes_on_from_the_present_once_a_hung_disk_answers() {
+    let mut sending = Sending::new(FAST, ms(1000));
+    sending.edge.store.hang();
+    sending.run(ms(400));
+    sending.edge.store.recover();
+    let packets = sending.run(ms(100));
+    assert!(packets.len() > 1200 && sending.latest(&packets) <= ms(21));
+}
+
+#[test]
+fn a_rotten_row_is_skipped_and_holds_up_no_other() {
+    let mut sending = Sending::new(FAST, ms(1000));
+    let mut packets = sending.run(ms(10));
+    sending.edge.store.rotten_rows = 2;
+    packets.extend(sending.run(ms(1000)));
+    assert_eq!(skipped(&packets), 2 * 13);
+    assert!(sending.latest(&packets) <= Transmitter::BURST);
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidecast_sender::{Connections, Limits, SessionId, SessionTable};
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::frame::Frame;
-use tidecast_wire::ids::{ChannelId, ChannelIndex};
+use tidecast_wire::ids::ChannelId;
 use tidecast_wire::message::{
     ChannelStatus, Measurements, Message, Notice, Request, ToConsole, ToEdge,
 };
@@ -16,7 +16,7 @@ use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 use tidecast_wire::token::Claims;
 
-use crate::{Edge, moment};
+use crate::{Edge, moment, title_name};
 
 pub fn console_address(session_id: SessionId) -> SocketAddr {
     ([198, 51, 100, session_id as u8], 1024).into()
@@ -38,8 +38,8 @@ pub enum Told {
 #[derive(Default)]
 pub struct Transcript {
     pub told: Vec<(SessionId, Told)>,
-    /// Each channel's sources, as last told to any console.
-    pub sources: BTreeMap<ChannelIndex, Vec<IpAddr>>,
+    /// The sources that each console was last told.
+    pub sources: BTreeMap<SessionId, Vec<IpAddr>>,
     /// What tokens say. Any other text is a token for that identity, with no limits.
     pub tokens: BTreeMap<&'static str, Claims>,
     pub wall_clock: u64,
@@ -53,8 +53,8 @@ pub struct Transcript {
 }
 
 impl Transcript {
-    fn note_sources(&mut self, channel: ChannelIndex, sender: IpAddr, standbys: &[IpAddr]) {
-        self.sources.insert(channel, [&[sender], standbys].concat());
+    fn note_sources(&mut self, console: SessionId, sender: IpAddr, standbys: &[IpAddr]) {
+        self.sources.insert(console, [&[sender], standbys].concat());
     }
 }
 
@@ -74,11 +74,11 @@ impl Connections for Transcript {
                 self.channel = Some(announce.channel);
                 return self.announced = Some(announce.source);
             }
-            Message::Own(Notice::Announced { channel, standbys, .. }) => {
-                return self.note_sources(*channel, self.announced.unwrap(), standbys);
+            Message::Own(Notice::Announced { standbys, .. }) => {
+                return self.note_sources(session_id, self.announced.unwrap(), standbys);
             }
-            Message::Own(Notice::Sources { channel, sender, standbys }) => {
-                return self.note_sources(*channel, *sender, standbys);
+            Message::Own(Notice::Sources { sender, standbys, .. }) => {
+                return self.note_sources(session_id, *sender, standbys);
             }
             _ => return,
         };
@@ -129,7 +129,7 @@ pub struct TestShard {
     pub edge: Edge,
     pub session_tables: [SessionTable; 2],
     pub transcript: Transcript,
-    /// Whether console 0 confirms every key.
+    /// Whether its consoles confirm every key.
     pub confirms_keys: bool,
     /// Consoles below this say something harmless every second, as real ones report.
     pub consoles: SessionId,
@@ -170,10 +170,13 @@ impl TestShard {
     }
 
     pub fn hello(&mut self, session_id: SessionId, token: &str) -> Told {
+        self.hello_for(0, session_id, token)
+    }
+
+    pub fn hello_for(&mut self, title: usize, session_id: SessionId, token: &str) -> Told {
         self.consoles = self.consoles.max(session_id + 1);
         self.session_tables[session_id % 2].connect(self.edge.now, session_id);
-        self.say(session_id, Request::Hello { token: token.into(), name: "patch".parse().unwrap() })
-            [0]
+        self.say(session_id, Request::Hello { token: token.into(), name: title_name(title) })[0]
     }
 
     /// Admits a console, puts it on the channel.
@@ -205,9 +208,17 @@ impl TestShard {
                 transcript,
             );
         }
-        if self.confirms_keys {
+        for session_id in
+            (0..self.consoles).filter(|_| self.confirms_keys && now.0.subsec_millis() % 100 == 0)
+        {
             let confirmation = Message::Own(Request::HasKeys(u64::MAX));
-            self.session_tables[0].hear(moment, 0, confirmation, store, transcript);
+            self.session_tables[session_id % 2].hear(
+                moment,
+                session_id,
+                confirmation,
+                store,
+                transcript,
+            );
         }
     }
 
