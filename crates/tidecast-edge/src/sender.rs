@@ -21,6 +21,10 @@ use crate::key_log::KeyLog;
 
 /// Packets that were sealed longer ago than this are dropped.
 const STALE: Duration = Duration::from_millis(500);
+/// A port that keeps up has sent a transmitter's packets this long after it was given them.
+const PORT_DELAY: Duration = Duration::from_micros(300);
+/// One that has not, at every wake for this long, has a standing queue.
+const STANDING_QUEUE: Duration = Duration::from_millis(4);
 
 pub(crate) fn run_channel_sender(
     context: &Context,
@@ -60,11 +64,17 @@ pub(crate) fn run_transmitter(
     mut disk: Disk,
     mut socket: ChannelSocket,
 ) {
-    let mut view = View::new(&context.fleet);
+    let (mut view, mut last_ended, mut last_clear) = (View::new(&context.fleet), now(), now());
     while !context.is_stopping() {
         let moment = view.moment();
+        if moment.now - last_ended < PORT_DELAY || !socket.is_queueing() {
+            last_clear = moment.now;
+        } else if moment.now - last_clear >= STANDING_QUEUE {
+            context.shared.note_port_queue();
+        }
         socket.lease_checked = moment.now;
         let due = transmitter.run(moment, &mut disk, &mut socket);
+        last_ended = now();
         sleep(Transmitter::wake_time(moment.now, due) - now());
     }
 }
@@ -81,6 +91,10 @@ impl ChannelSocket {
     pub fn new(sockets: Vec<Socket>, key_log: Option<KeyLog>) -> Self {
         let sockets = sockets.into_iter().map(|socket| (socket, 0)).collect();
         Self { sockets, key_log, lease_checked: now() }
+    }
+
+    fn is_queueing(&self) -> bool {
+        self.sockets.iter().any(|(socket, _)| socket.is_queueing())
     }
 
     /// Whether the thread was frozen since then. Its keys may have gone out of use meanwhile.

@@ -22,8 +22,8 @@ use crate::{ConnectionEvent, Transmit, clock};
 const CONTROL_BACKLOG: usize = 128 << 10;
 /// Headers of a packet that has only control messages.
 const PACKET_BYTES: usize = 64;
-/// What the headers of a turn's messages take at most, even with `AckLater` behind them.
-const TURN_HEADERS: usize = 72;
+/// What the headers of a turn's messages take at most.
+const TURN_HEADERS: usize = 64;
 /// Data that is buffered beyond two congestion windows.
 const DATA_BACKLOG: u64 = 64 << 10;
 /// While the peer holds off, its acknowledgements come this late, so nothing is repeated sooner.
@@ -133,16 +133,9 @@ impl Connection {
         self.held_until = until;
     }
 
-    /// Says whether the console can wait until its next report for a lost packet of data. While it
-    /// can, small flights end in `AckLater`.
-    pub fn set_can_wait(&mut self, can_wait: bool) {
-        self.ack_wait.is_allowed = can_wait;
-    }
-
     /// Asks the peer for an acknowledgement, without waiting for QUIC's timer, which backs off.
     pub fn ping(&mut self) {
         self.dirty = true;
-        self.ack_wait.press();
         self.quic.ping();
     }
 
@@ -181,9 +174,6 @@ impl Connection {
         self.dirty = true;
         self.last_flight = LastFlight::None;
         let at_console = self.quic.side() == Side::Client;
-        self.ack_wait.is_answering = true;
-        // Whether every stream that has more ends in `AckLater`.
-        let mut is_waived = None;
         let limit = if at_console { MAX_NOTICE_LEN } else { MAX_REQUEST_LEN };
         for stream in
             [&mut self.control, &mut self.data].into_iter().take(1 + usize::from(at_console))
@@ -191,14 +181,11 @@ impl Connection {
             let Some(id) = stream.id else { continue };
             let mut incoming = self.quic.recv_stream(id);
             let Ok(mut chunks) = incoming.read(true) else { continue };
-            let (mut outcome, mut has_more) = (Ok(()), false);
+            let mut outcome = Ok(());
             while outcome.is_ok()
                 && let Ok(Some(chunk)) = chunks.next(usize::MAX)
             {
-                (outcome, has_more) = (stream.decode(&chunk.bytes, limit, each), true);
-            }
-            if has_more {
-                is_waived = Some(is_waived != Some(false) && stream.ends_in_ack_later());
+                outcome = stream.decode(&chunk.bytes, limit, each);
             }
             // Whatever credit this frees goes out with the caller's next transmit.
             let _ = chunks.finalize();
@@ -213,17 +200,11 @@ impl Connection {
                 Some(Message::Coasting(millis)) if at_console => {
                     self.ack_hold.on_coasting(Duration::from_millis(millis.into()))
                 }
-                Some(message) => {
-                    is_waived = Some(false);
-                    each(message)
-                }
+                Some(message) => each(message),
                 // It was of a kind that this build doesn't know.
                 None if rest.is_empty() => {}
                 None => return Err(WireError::Truncated),
             }
-        }
-        if let Some(is_waived) = is_waived.filter(|_| at_console) {
-            self.ack_hold.on_read(is_waived);
         }
         Ok(())
     }
@@ -238,7 +219,6 @@ impl Connection {
         self.dirty = true;
         if urgent {
             self.last_flight.want();
-            self.ack_wait.press();
             let mut datagram = Vec::new();
             encode(&mut datagram);
             let bytes = datagram.len() + PACKET_BYTES;
@@ -247,7 +227,6 @@ impl Connection {
         }
         let queued = self.control_out.len();
         encode(&mut self.control_out);
-        self.ack_wait.queue_control(self.control_out.len() - queued);
         self.control_out.len() - queued + if queued == 0 { PACKET_BYTES } else { 0 }
     }
 
@@ -266,25 +245,15 @@ impl Connection {
     /// Queues a message on the data stream.
     pub fn send_data<Own: Addition>(&mut self, message: &Message<'_, Own>) {
         self.dirty = true;
-        let queued = self.data_next.len();
         message.encode(&mut self.data_next);
-        self.ack_wait.queue_data(self.data_next.len() - queued);
     }
 
-    /// Notes a packet that QUIC is about to read, and returns its time by the connection's clock.
-    pub(crate) fn begin_packet(&mut self, arrived: Time) -> Time {
+    /// Notes a packet that QUIC has read, and whether it acknowledged anything new.
+    pub(crate) fn note_packet(&mut self, arrived: Time, bytes: usize, acknowledged: bool) {
         (self.dirty, self.ping_at) = (true, None);
-        self.ack_wait.on_arrival(arrived, || self.quic.min_rtt());
-        self.ack_wait.clock(arrived)
-    }
-
-    /// `in_flight` is what the packet left unacknowledged, if it acknowledged anything.
-    pub(crate) fn end_packet(&mut self, arrived: Time, bytes: usize, in_flight: Option<u64>) {
-        self.acknowledged |= in_flight.is_some();
-        match (self.quic.side(), in_flight) {
-            (Side::Client, _) => self.ack_hold.on_packet(arrived, bytes, in_flight),
-            (Side::Server, Some(in_flight)) => self.ack_wait.on_ack(arrived, in_flight),
-            (Side::Server, None) => {}
+        self.acknowledged |= acknowledged;
+        if self.quic.side() == Side::Client {
+            self.ack_hold.on_packet(arrived, bytes);
         }
     }
 
@@ -295,21 +264,6 @@ impl Connection {
             ToConsole::Coasting(time.as_millis() as u16).encode(&mut datagram);
             // A console that is not told only acknowledges as often as before.
             let _ = self.quic.datagrams().send(datagram.into(), false);
-        }
-    }
-
-    /// Ends what has been queued with `AckLater`, if its acknowledgement can wait.
-    pub(crate) fn end_flight(&mut self, now: Time) {
-        // The next flight must be able to start, to ask for the acknowledgement.
-        let room = || {
-            let window = self.quic.congestion_state().metrics().congestion_window;
-            window.saturating_sub(2 * u64::from(self.quic.current_mtu()))
-        };
-        let (control, data) = self.ack_wait.end_flight(now, room);
-        for (is_marked, out) in [(control, &mut self.control_out), (data, &mut self.data_next)] {
-            if is_marked {
-                ToConsole::AckLater.encode(out);
-            }
         }
     }
 
@@ -331,7 +285,7 @@ impl Connection {
         // A console's budget for retries admits one packet at a time, and QUIC repeats in pairs.
         let most = if self.quic.side() == Side::Client { 1 } else { MAX_BATCH };
         let batch = rate_bps.map_or(Ok(most), |rate_bps| self.pacing.batch(now, rate_bps, mtu));
-        let time = clock::instant(self.ack_wait.clock(now));
+        let time = clock::instant(now);
         let poll = |batch| self.quic.poll_transmit(time, batch, buffer);
         let Some(sent) = batch.ok().and_then(poll) else {
             let timer = self.quic.poll_timeout().map(|timer| {
@@ -344,16 +298,12 @@ impl Connection {
                 (self.dirty, self.deadline, self.ping_at) = (false, deadline, None);
                 return None;
             }
-            let is_owed = !self.ack_wait.is_waiting();
-            let next_extra = || {
-                side_channel.next_extra().filter(|_| is_owed).map(|at| self.ack_wait.real_time(at))
-            };
             if rate_bps.is_some() && self.ping_at.is_none() {
                 // With no data left to send as extra packets, pings stand in for it.
                 self.quic.congestion_state().window();
-                self.ping_at = next_extra();
+                self.ping_at = side_channel.next_extra();
             }
-            let deadlines = [timer, batch.err(), self.ping_at, next_extra()];
+            let deadlines = [timer, batch.err(), self.ping_at, side_channel.next_extra()];
             (self.dirty, self.deadline) = (false, deadlines.into_iter().flatten().min());
             return None;
         };
@@ -365,8 +315,8 @@ impl Connection {
         self.sent_bytes += transmit.wire_bytes(sent.size);
         self.last_sent = now;
         match self.quic.side() {
-            Side::Client => self.ack_hold.on_sent(now, self.requests_sent()),
-            Side::Server => self.ack_wait.on_sent(now, sent.size, self.quic.rtt()),
+            Side::Client => self.ack_hold.on_sent(now),
+            Side::Server => self.ack_wait.on_sent(now, sent.size),
         }
         self.last_flight.note_sent(now, to, &buffer[..segment_size]);
         Some(transmit)

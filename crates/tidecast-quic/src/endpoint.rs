@@ -48,9 +48,9 @@ pub struct Endpoint {
     clippy::large_enum_variant,
     reason = "boxing the usual case would allocate for each packet"
 )]
-pub enum Arrival<'a> {
+pub enum Arrival {
     /// A connection's. Pass it to [`Endpoint::deliver`].
-    ForConnection(ConnectionHandle, Delivery<'a>),
+    ForConnection(ConnectionHandle, Delivery),
     /// A console that wants to connect.
     Incoming(Box<Incoming>),
     /// A console that asks whether the edge is there. Pass it to [`Endpoint::answer_probe`].
@@ -62,11 +62,10 @@ pub enum Arrival<'a> {
 }
 
 /// A datagram on its way to its connection.
-pub struct Delivery<'a> {
+pub struct Delivery {
     event: quinn_proto::ConnectionEvent,
     arrived: Time,
-    from: SocketAddr,
-    datagram: &'a [u8],
+    bytes: usize,
 }
 
 /// What an edge says of itself in answer to a probe.
@@ -161,12 +160,7 @@ impl Endpoint {
 
     /// Finds out what a datagram is. `arrived` may be earlier than times already passed in:
     /// acknowledgements then tell the peer how long it waited, which keeps that out of round trips.
-    pub fn handle<'a>(
-        &mut self,
-        arrived: Time,
-        from: SocketAddr,
-        datagram: &'a [u8],
-    ) -> Arrival<'a> {
+    pub fn handle(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) -> Arrival {
         let at_edge = self.client.is_none();
         if at_edge && datagram == PROBE {
             return Arrival::Probe;
@@ -176,7 +170,7 @@ impl Endpoint {
         }
         match self.route(arrived, from, datagram) {
             Some(DatagramEvent::ConnectionEvent(to, event)) => {
-                Arrival::ForConnection(to, Delivery { event, arrived, from, datagram })
+                Arrival::ForConnection(to, Delivery { event, arrived, bytes: datagram.len() })
             }
             Some(DatagramEvent::NewConnection(incoming)) => Arrival::Incoming(Box::new(incoming)),
             // A console sends no stateless resets. Each is nearly as large as the packet that drew
@@ -190,18 +184,10 @@ impl Endpoint {
     }
 
     /// Gives a connection its datagram.
-    pub fn deliver(&mut self, connection: &mut Connection, delivery: Delivery<'_>) {
-        let Delivery { mut event, arrived, from, datagram } = delivery;
-        // quinn seals the time into the event, before it says whose clock to read.
-        let clock = connection.begin_packet(arrived);
-        if clock != arrived
-            && let Some(DatagramEvent::ConnectionEvent(_, again)) =
-                self.route(clock, from, datagram)
-        {
-            event = again;
-        }
+    pub fn deliver(&mut self, connection: &mut Connection, delivery: Delivery) {
+        let Delivery { event, arrived, bytes } = delivery;
         connection.quic.handle_event(event);
-        connection.end_packet(arrived, datagram.len(), self.side_channel.take_acknowledged());
+        connection.note_packet(arrived, bytes, self.side_channel.take_acknowledged());
         if let Some(time) = self.side_channel.take_coast() {
             connection.coast(arrived, time);
         }
@@ -243,12 +229,10 @@ impl Endpoint {
         connection: &mut Connection,
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        connection.end_flight(now);
-        let clock = connection.ack_wait.clock(now);
-        self.side_channel.set_now(clock, connection.ack_wait.allowance(now));
+        self.side_channel.set_now(now, connection.ack_wait.allowance(now));
         if connection.deadline.take_if(|deadline| *deadline <= now).is_some() {
             connection.dirty = true;
-            connection.quic.handle_timeout(instant(clock));
+            connection.quic.handle_timeout(instant(now));
         }
         if !connection.dirty {
             // Asking quinn touches much memory, which a console that wakes for multicast has cold.
@@ -267,7 +251,7 @@ impl Endpoint {
 
     /// Tells the peer once that the connection is over, and forgets it.
     pub fn close(&mut self, now: Time, mut connection: Connection) {
-        connection.quic.close(instant(connection.ack_wait.clock(now)), 0u8.into(), Bytes::new());
+        connection.quic.close(instant(now), 0u8.into(), Bytes::new());
         connection.dirty = true;
         let mut buffer = Vec::new();
         while let Some(sent) = self.transmit(now, &mut connection, &mut buffer) {

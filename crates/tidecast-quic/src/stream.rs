@@ -9,15 +9,9 @@ use tidecast_wire::varint::WireError;
 pub(crate) struct Stream {
     pub id: Option<StreamId>,
     pub partial: Vec<u8>,
-    /// Whether the last whole message was `AckLater`.
-    ack_later: bool,
 }
 
 impl Stream {
-    pub fn ends_in_ack_later(&self) -> bool {
-        self.ack_later && self.partial.is_empty()
-    }
-
     /// Hands over each message that `bytes` complete.
     pub fn decode<Own: Addition>(
         &mut self,
@@ -29,11 +23,7 @@ impl Stream {
         let mut rest = &self.partial[..];
         let outcome = loop {
             match Message::decode(&mut rest, limit) {
-                Ok(Some(Message::AckLater)) => self.ack_later = true,
-                Ok(Some(message)) => {
-                    self.ack_later = false;
-                    each(message)
-                }
+                Ok(Some(message)) => each(message),
                 Ok(None) => break Ok(()),
                 Err(error) => {
                     rest = &[];

@@ -14,6 +14,7 @@ use crate::edge_fault::{EdgeFault, check_channel_status};
 use crate::event::{Event, Progress, TimeSpent, Wait};
 use crate::outbox::{Command, Failure, Outbox, Output};
 use crate::policy::{LineUse, Wanted};
+use crate::release::ReleaseWait;
 use crate::reporter::Reporter;
 use crate::stall::{STALL, StallTimer};
 use crate::token::Token;
@@ -24,7 +25,9 @@ use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::Name;
 use tidecast_wire::keys::CHANNEL_SUITE;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::message::{Message, Notice, Offer, Request, ToConsole};
+use tidecast_wire::message::{
+    Message, Notice, Offer, Release, Request, ToConsole, WAITING_REPORTS,
+};
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -77,6 +80,8 @@ pub struct DownloadState {
     transfer: Option<Transfer>,
     /// When the present connection was made, and whether its edge has made an offer.
     connection: Option<(Time, bool)>,
+    /// Set while its edge holds the connection for a title that is not released.
+    release_wait: Option<ReleaseWait>,
     announce: Option<frame::Announce>,
     /// The address family of the last edge to serve it, and so of its channels' groups.
     is_ipv6: bool,
@@ -118,6 +123,7 @@ impl DownloadState {
             opened: None,
             transfer: None,
             connection: None,
+            release_wait: None,
             announce: None,
             is_ipv6: false,
             home_edge: None,
@@ -280,6 +286,7 @@ impl DownloadState {
     /// The connection has ended.
     pub fn disconnected(&mut self) {
         (self.connection, self.announce, self.suspended_until) = (None, None, Time::default());
+        self.release_wait = None;
         self.reporter.disconnected();
         self.stall.disconnected();
         self.outbox.disconnect();
@@ -311,12 +318,15 @@ impl DownloadState {
             (Message::Own(Notice::TokenExpiring(left)), _) => {
                 outbox.event(Event::TokenExpiring { left })
             }
-            (Message::Own(Notice::ReportInterval(_)), _) => {}
+            (Message::Own(Notice::Wait(release)), None) => self.wait_for(now, release),
             (Message::Own(Notice::Refused { reason, retry_after, edges }), _) => {
                 outbox.commands.push_back(Command::LearnEdges(edges));
                 self.refused(now, reason, retry_after.min(LONGEST_RETRY));
             }
-            (Message::Own(Notice::Offer(offer)), None) => return self.offered(now, offer),
+            (Message::Own(Notice::Offer(offer)), None) => {
+                self.release_wait = None;
+                return self.offered(now, offer);
+            }
             (Message::Block { block, offset, bytes }, Some(transfer)) => {
                 transfer.hear_block(now, (block, offset), bytes, outbox)?;
             }
@@ -391,6 +401,7 @@ impl DownloadState {
         if let Some(reason) = self.token.given_up(now) {
             self.fail(Failure::Refused(reason));
         }
+        self.go_on_waiting(now);
         let last_run = std::mem::replace(&mut self.last_run, now);
         // Until an edge has made an offer, it waits for the fleet and not for its turn.
         let is_idle = self.transfer.as_ref().is_some_and(|it| it.is_idle(&self.wanted));
@@ -411,7 +422,9 @@ impl DownloadState {
 
     /// Whether its edge has had long enough to send a block, or to answer a complaint.
     pub fn wants_another_edge(&self, now: Time) -> bool {
-        let Some((since, offered)) = self.connection else { return false };
+        let Some((since, offered)) = self.connection.filter(|_| self.release_wait.is_none()) else {
+            return false;
+        };
         let waited = self.waited(now);
         let no_offer = !offered && self.offer.is_none() && now - since > OFFER_PATIENCE;
         let hopeless =
@@ -519,13 +532,38 @@ impl DownloadState {
 
     /// Chases the edge for a late block, or a new edge for its offer and keys, and returns when it may have to again.
     fn complain(&mut self, now: Time) -> Option<Time> {
-        let ((since, offered), waited) = (self.connection?, self.waited(now));
+        let (since, offered) = self.connection.filter(|_| self.release_wait.is_none())?;
+        let waited = self.waited(now);
         let is_moving = self.transfer.as_ref().is_some_and(|t| t.membership.is_moving());
         let (stall, is_new) = (&mut self.stall, !offered || is_moving);
         if stall.complain(now, waited) || (is_new && stall.insist(now, since, waited)) {
             self.outbox.commands.push_back(Command::Send(Message::Own(Request::Stalled(waited))));
         }
         (is_new || self.is_pressed(now)).then(|| now + self.stall.pace(now, waited))
+    }
+
+    fn wait_for(&mut self, now: Time, release: Option<Release>) {
+        let wait = self.release_wait.insert(ReleaseWait::new(now, release, &mut self.reporter.rng));
+        let retry_after = Some(release.map_or(WAITING_REPORTS, |release| release.left));
+        if let Some(Release { at, left }) = release {
+            self.outbox.event(Event::Release { at, left });
+        }
+        self.outbox.event(Event::Refused { reason: Some(wait.reason()), retry_after });
+        self.outbox.commands.push_back(Command::Admitted);
+    }
+
+    /// While it waits for a release, it is owed no block, and now and then checks on its edge.
+    fn go_on_waiting(&mut self, now: Time) {
+        let Some(wait) = &mut self.release_wait else { return };
+        (self.counted_from, self.stall.waiting_since) = (now, now);
+        self.connection = Some((now, false));
+        if wait.is_check_due(now) {
+            let check = Request::ReportInterval(WAITING_REPORTS);
+            self.outbox.commands.push_back(Command::Send(Message::Own(check)));
+            if wait.reason() == Refusal::UnknownTitle {
+                self.wait_for(now, None);
+            }
+        }
     }
 
     fn refused(&mut self, now: Time, reason: Refusal, retry_after: Duration) {

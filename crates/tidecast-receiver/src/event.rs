@@ -23,6 +23,14 @@ pub enum Event {
         /// How long the edge told the console to wait.
         retry_after: Option<Duration>,
     },
+    /// The title is released at this time, and the download starts then. It comes before the
+    /// refusal `NotReleased`, and again if the operator changes the time.
+    Release {
+        /// In seconds since 1970.
+        at: u64,
+        /// How long from now that is, by the fleet's clock.
+        left: Duration,
+    },
     /// No block has come for a few seconds, for this reason. It holds until the next event of this
     /// kind, the next refusal or the next progress.
     Waiting(Wait),

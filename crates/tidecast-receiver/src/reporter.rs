@@ -25,7 +25,7 @@ pub(crate) struct Reporter {
     next_report: Time,
     /// The end of the keys about which the edge was last checked on.
     nudged_for: Time,
-    rng: SmallRng,
+    pub rng: SmallRng,
 }
 
 impl Reporter {

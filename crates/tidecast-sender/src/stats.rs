@@ -68,6 +68,8 @@ macro_rules! stats {
 stats! {
     /// Consoles admitted and still connected.
     Gauge connections,
+    /// Connected consoles that wait for a title's release.
+    Gauge waiting,
     /// Connected consoles that hold a channel's key.
     Gauge members,
     /// Channels that this edge is sending.

@@ -37,14 +37,16 @@ pub const JOINED_SOURCES: usize = 2;
 pub const MAX_SOURCES: usize = 5;
 /// A console that has waited this long for a block is told to wait, rather than left in silence.
 pub const TOO_LONG: Duration = Duration::from_millis(5500);
-/// The time between reports of a console in trouble, and of any until its edge names another.
+/// The time between reports of a console that no channel brings anything.
 pub const PROMPT_REPORTS: Duration = Duration::from_secs(2);
-/// The most that an edge may name. It must notice a silent console in time to keep promise 3.
+/// The time between any other's. An edge must notice a silent console in time to keep promise 3.
 pub const CALM_REPORTS: Duration = Duration::from_secs(5);
+/// The time between the packets of a console that waits for a release. Some gateways forget a
+/// connection after 30 s.
+pub const WAITING_REPORTS: Duration = Duration::from_secs(25);
 
 const KIND_OWN: u64 = 1;
 const KIND_BLOCK: u64 = 2;
-const KIND_ACK_LATER: u64 = 3;
 const KIND_COASTING: u64 = 4;
 const KIND_HASHES: u64 = 5;
 
@@ -71,11 +73,8 @@ pub enum Message<'a, Own> {
         /// A whole number of hashes.
         bytes: &'a [u8],
     },
-    /// Lets the console acknowledge the packets so far with its next message. Its connection
-    /// acts on this, and does not pass it on.
-    AckLater,
     /// Lets the console acknowledge data less often for so many milliseconds. It goes in a QUIC
-    /// datagram, and is not passed on either.
+    /// datagram. The console's connection acts on it, and does not pass it on.
     Coasting(u16),
 }
 
@@ -129,10 +128,6 @@ pub enum Request {
     /// Says about how far apart its reports will be from now on.
     #[n(11)]
     ReportInterval(#[n(0)] Duration),
-    /// Says whether it can wait until its next report for a lost packet of repair. The edge sends
-    /// `AckLater` only while it can.
-    #[n(12)]
-    CanWait(#[n(0)] bool),
     /// Replaces the hello's token with another for the same identity.
     #[n(20)]
     RenewToken(#[n(0)] String),
@@ -246,9 +241,6 @@ pub enum Notice {
     /// Invites the console to move to the edge that serves its link. It may stay where it is.
     #[n(8)]
     HomeEdge(#[n(0)] SocketAddr),
-    /// Names how far apart the console's reports should be while all is well.
-    #[n(9)]
-    ReportInterval(#[n(0)] Duration),
     /// Comes before each `MC_KEY`.
     #[n(10)]
     Anchor {
@@ -262,9 +254,25 @@ pub enum Notice {
         #[cbor(n(2), with = "minicbor::bytes")]
         anchor: Anchor,
     },
+    /// Answers a hello for a title that has not been released, or with `None`, not even published.
+    /// The console keeps its connection. It is told again of any change, and then gets the offer.
+    #[n(11)]
+    Wait(#[n(0)] Option<Release>),
     /// Says that the console's token expires this long from now, by the fleet's time of day.
     #[n(20)]
     TokenExpiring(#[n(0)] Duration),
+}
+
+/// When a title is released.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub struct Release {
+    /// In seconds since 1970.
+    #[n(0)]
+    pub at: u64,
+    /// How long from now that is, by the fleet's time of day.
+    #[n(1)]
+    pub left: Duration,
 }
 
 /// A title and its channels.
@@ -369,7 +377,6 @@ impl<'a, Own: Addition> Message<'a, Own> {
                 varint::put(&mut head, (*first).into());
                 tail = bytes;
             }
-            Self::AckLater => varint::put(&mut head, KIND_ACK_LATER),
             Self::Coasting(millis) => {
                 varint::put(&mut head, KIND_COASTING);
                 varint::put(&mut head, (*millis).into());
@@ -410,7 +417,6 @@ impl<'a, Own: Addition> Message<'a, Own> {
                 first: body.varint()?.try_into().map_err(|_| MALFORMED)?,
                 bytes: body.rest(),
             }),
-            KIND_ACK_LATER => Some(Self::AckLater),
             KIND_COASTING => {
                 Some(Self::Coasting(body.varint()?.try_into().map_err(|_| MALFORMED)?))
             }

@@ -7,7 +7,7 @@ use std::{mem, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
-use indicatif::DecimalBytes;
+use indicatif::{DecimalBytes, HumanDuration};
 use tidecast_console::{
     Control, Download, Error, Event, FileSink, Name, Options, Progress, Refusal, SinkError,
     Summary, Wait, open_old_version,
@@ -178,6 +178,9 @@ impl Get {
                 Ok(News::Event(Event::TokenExpiring { left })) => meter.say(&format!(
                     "The token expires in {left:?}. Write a new one to its file to go on"
                 )),
+                Ok(News::Event(Event::Release { left, .. })) => {
+                    meter.say(&format!("The title is released in {}", HumanDuration(left)))
+                }
                 Ok(News::Event(Event::Waiting(why))) => (wait, refusal) = (Some(why), None),
                 Ok(News::Event(Event::NoMulticast(cause))) => {
                     meter.say(&format!("No multicast, so this comes by unicast: {cause}"))

@@ -79,7 +79,7 @@ impl Status {
 }
 
 fn print_status(status: &admin::Status) -> Result<()> {
-    let admin::Status { connections, members, channels, .. } = status;
+    let admin::Status { connections, members, channels, waiting, .. } = status;
     match status.key_epoch.filter(|_| status.can_serve) {
         Some(epoch) => say!("The fleet can serve, in key epoch {epoch}")?,
         None if status.is_held() => say!("The fleet can't serve: it was restored from a backup")?,
@@ -87,6 +87,9 @@ fn print_status(status: &admin::Status) -> Result<()> {
     }
     let channels = counted(*channels, "channel");
     say!("Consoles: {connections} connected, {members} of them members of {channels}")?;
+    if *waiting > 0 {
+        say!("Waiting for a release: {waiting} of them")?;
+    }
     say!(
         "Backbone: {} sent for {} delivered, so {} saved\n",
         DecimalBytes(status.sent_bytes),

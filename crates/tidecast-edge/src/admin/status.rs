@@ -44,6 +44,8 @@ pub struct Status {
     pub connections: u64,
     /// Consoles on one channel or more.
     pub members: u64,
+    /// Those that wait for a title's release.
+    pub waiting: u64,
     /// Bytes that the edges sent to consoles, through restarts.
     pub sent_bytes: u64,
     /// Bytes that consoles received, which is what unicast alone would have sent.
@@ -224,6 +226,7 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
         channels: sum(|stats| stats.channels_sending),
         connections: sum(|stats| stats.connections),
         members: sum(|stats| stats.members),
+        waiting: sum(|stats| stats.waiting),
         sent_bytes,
         delivered_bytes,
         backbone_saved_bytes: delivered_bytes.saturating_sub(sent_bytes),

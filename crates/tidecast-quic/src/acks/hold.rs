@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
-use super::{DATA_BYTES, LONGEST_GAP, LONGEST_HOLD, STRIDE};
+use super::bounds::{DATA_BYTES, LONGEST_GAP, STRIDE};
 use crate::config::MAX_ACK_DELAY;
 
 #[derive(Default)]
@@ -16,18 +16,11 @@ pub(crate) struct AckHold {
     data_until: Time,
     last_sent: Time,
     last_heard: Time,
-    /// Whether the last packet ended in `AckLater`.
-    is_waived: bool,
-    /// Frames sent that the edge must acknowledge, and whether it has yet to.
-    requests: u64,
-    is_owed: bool,
 }
 
 impl AckHold {
-    /// `in_flight` is what the packet left unacknowledged, if it acknowledged anything.
-    pub fn on_packet(&mut self, arrived: Time, bytes: usize, in_flight: Option<u64>) {
-        (self.last_heard, self.is_waived) = (arrived, false);
-        self.is_owed &= in_flight != Some(0);
+    pub fn on_packet(&mut self, arrived: Time, bytes: usize) {
+        self.last_heard = arrived;
         if bytes < DATA_BYTES {
             return;
         }
@@ -44,23 +37,12 @@ impl AckHold {
         self.coasting_until = self.last_heard + time;
     }
 
-    /// Notes whether everything that was just read ended in `AckLater`.
-    pub fn on_read(&mut self, is_waived: bool) {
-        self.is_waived = is_waived;
-    }
-
-    pub fn on_sent(&mut self, now: Time, requests: u64) {
+    pub fn on_sent(&mut self, now: Time) {
         self.last_sent = now;
-        self.is_owed |= std::mem::replace(&mut self.requests, requests) < requests;
     }
 
-    /// No timer runs before this. QUIC shows only its earliest, so the hold is short while another
-    /// may have to repeat a request.
+    /// No timer runs before this.
     pub fn until(&self) -> Time {
-        if self.is_waived && !self.is_owed {
-            self.last_heard + LONGEST_HOLD
-        } else {
-            self.data_until
-        }
+        self.data_until
     }
 }

@@ -41,7 +41,6 @@ pub(crate) struct SideChannel {
     /// The window at `now`, or zero. quinn asks for it twice for each packet.
     window: AtomicU64,
     acknowledged: AtomicBool,
-    in_flight: AtomicU64,
 }
 
 impl SideChannel {
@@ -53,11 +52,11 @@ impl SideChannel {
         self.window.store(0, Relaxed);
     }
 
-    /// The bytes left in flight, if a packet has been acknowledged for the first time since the last call.
-    pub fn take_acknowledged(&self) -> Option<u64> {
+    /// Whether a packet has been acknowledged for the first time since the last call.
+    pub fn take_acknowledged(&self) -> bool {
         let acknowledged = self.acknowledged.load(Relaxed);
         self.acknowledged.store(false, Relaxed);
-        acknowledged.then(|| self.in_flight.load(Relaxed))
+        acknowledged
     }
 
     /// How long the controller will coast for, if it has begun to since the last call.
@@ -127,7 +126,6 @@ impl congestion::Controller for Controller {
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, app_limited: bool, _: Option<u64>) {
         let now = clock::time(now);
         self.in_flight = in_flight;
-        self.side_channel.in_flight.store(in_flight, Relaxed);
         self.silence.end();
         self.watch_for_silence(now);
         if let Some(ack) = self.rounds.on_ack(now, app_limited)

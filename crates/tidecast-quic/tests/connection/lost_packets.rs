@@ -10,7 +10,7 @@ use tidecast_wire::message::{Notice, Request};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
-use crate::{ADDRESS, End, Flight, dialled};
+use crate::{ADDRESS, End, dialled};
 
 const COMPLAINT: Request = Request::Stalled(Duration::from_secs(6));
 

@@ -1,7 +1,6 @@
 //! Real QUIC connections on a virtual clock.
 
 mod congestion;
-mod late_acks;
 mod lost_packets;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};

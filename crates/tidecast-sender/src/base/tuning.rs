@@ -78,6 +78,15 @@ pub const UNASKED_KEY_LEAD: RangeInclusive<Duration> = millis(6500)..=millis(850
 /// The least time between the channel statuses that a console is sent unasked.
 pub const STATUS_INTERVAL: Duration = millis(500);
 
+// Consoles that wait for a release.
+
+/// They keep their connections while the edge has less than this share of all that it may have.
+/// The rest is for those who can be served now.
+pub const WAITING_FILL: f64 = 0.9;
+/// At the release, a shard makes its offers this far apart, which is about as fast as it can give
+/// out keys. Otherwise the joins would overflow its socket.
+pub const OFFER_COST: Duration = Duration::from_micros(40);
+
 // Limits on one console.
 
 /// It may ask for ten channels a second,

@@ -1,7 +1,7 @@
 //! The edge's own port, which its unicast shares with the channels that it sends.
 //!
 //! Unicast gets what the channels leave of the rate in the edge's config. With or without that, it
-//! is also cut while packets are seen to queue in the machine.
+//! is also cut while channel packets are seen to queue in the machine.
 
 use std::sync::Mutex;
 

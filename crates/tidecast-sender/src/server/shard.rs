@@ -97,6 +97,7 @@ impl Server {
     /// asked for again and again, and a server that fell behind would never catch up.
     pub fn set_backlog(&mut self, has_backlog: bool) {
         self.has_backlog = has_backlog;
+        self.sessions.set_backlog(has_backlog);
     }
 
     /// Takes in a datagram. `arrived` is when it came off the wire, which may be well before it
@@ -265,13 +266,7 @@ impl Server {
                     }
                     for message in messages {
                         hosted.host.observe(session_id, Activity::Received(&message));
-                        if let Message::Own(Request::CanWait(can_wait)) = message {
-                            if let Some(entry) = hosted.table.get_mut(session_id) {
-                                entry.connection.set_can_wait(can_wait);
-                            }
-                        } else {
-                            sessions.hear(moment, session_id, message, blocks, &mut hosted);
-                        }
+                        sessions.hear(moment, session_id, message, blocks, &mut hosted);
                     }
                     if read.is_err() || !proper {
                         sessions.refuse(moment, session_id, Refusal::Misbehaved, &mut hosted);

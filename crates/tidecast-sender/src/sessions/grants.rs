@@ -92,16 +92,17 @@ impl Grants {
         } else {
             return false;
         }
+        // A console forgets a channel that it leaves, so each grant announces it.
+        self.keyring.announce(channel, sources, tell);
         let known = self.channels.iter().position(|grant| grant.channel == channel);
         let place = known.unwrap_or_else(|| {
-            self.keyring.announce(channel, sources, tell);
             let (id, sources) = (self.keyring.channel_id(channel), sources.clone());
             self.channels.reserve_exact(1);
             self.channels.push(Grant { channel, id, layers: None, sources, state_sequence: 0 });
             self.channels.len() - 1
         });
         let grant = &mut self.channels[place];
-        grant.follow_sources(sources, Urgency::WithNextKey, tell);
+        grant.sources = sources.clone();
         grant.set_layers(grant.layers.or(Some(0)), self.keyring.title(), shared);
         current_and_coming(moment).for_each(|epoch| self.keyring.send_key(channel, epoch, tell));
         tell(ToConsole::Draft(Frame::Join(frame::Join {

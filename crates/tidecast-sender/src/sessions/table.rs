@@ -9,7 +9,9 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidecast_quic::Availability;
-use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge};
+use tidecast_wire::catalogue::Title;
+use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge, WAITING_REPORTS};
+use tidecast_wire::pacer::Pacer;
 use tidecast_wire::prefetch::prefetch;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -22,9 +24,11 @@ use super::session::{Context, Session, answer_complaint};
 use super::silence::{Silence, Verdict, hold_off};
 use super::strain::Strain;
 use super::turns::Turns;
+use super::waiter::Waiter;
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
-use crate::base::tuning::{HELLO_PATIENCE, HOLD, SWAMPED_TURN};
+use crate::base::places::Place;
+use crate::base::tuning::{HELLO_PATIENCE, HOLD, OFFER_COST, SWAMPED_TURN};
 use crate::channels::Urgency;
 use crate::channels::shared::{FleetView, SharedState};
 
@@ -52,6 +56,9 @@ pub struct SessionTable {
     strain: Strain,
     /// When the next turn of unicast may be, while it is swamped.
     swamped_turn: Time,
+    /// Paces the offers to consoles that have waited. None is made while datagrams are unread.
+    offers: Pacer,
+    has_backlog: bool,
     rng: SmallRng,
 }
 
@@ -61,6 +68,7 @@ enum Entry {
         until: Time,
         refused: bool,
     },
+    Waiting(Box<Waiter>),
     Admitted(Box<Session>),
 }
 
@@ -79,6 +87,8 @@ impl SessionTable {
             silence: Silence::default(),
             strain: Strain::None,
             swamped_turn: Time::default(),
+            offers: Pacer::default(),
+            has_backlog: false,
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -86,6 +96,11 @@ impl SessionTable {
     /// Says how short of CPU this session table's thread is.
     pub fn set_strain(&mut self, strain: Strain) {
         self.strain = strain;
+    }
+
+    /// Says whether datagrams are waiting to be read.
+    pub fn set_backlog(&mut self, has_backlog: bool) {
+        self.has_backlog = has_backlog;
     }
 
     /// Notes that a console sent something that the thread had no time for. It is told to hold off.
@@ -177,6 +192,11 @@ impl SessionTable {
                 return answer_complaint(waited, &self.shared, tell);
             }
             (Some(Entry::Unadmitted { .. }), _) => Err(Refusal::Misbehaved),
+            (Some(Entry::Waiting(waiter)), Message::Own(Request::RenewToken(token))) => {
+                waiter.identity.renew(&token, moment, connections)
+            }
+            // It only checks that the edge is there, which the acknowledgement shows.
+            (Some(Entry::Waiting(_)), _) => return,
             (Some(Entry::Admitted(session)), Message::Own(Request::RenewToken(token))) => {
                 session.identity.renew(&token, moment, connections)
             }
@@ -201,6 +221,12 @@ impl SessionTable {
         reason: Refusal,
         connections: &mut dyn Connections,
     ) {
+        let mut millis = match reason {
+            // Another edge can probably serve at once.
+            Refusal::Draining | Refusal::Filling | Refusal::NoQuorum => 20..300,
+            Refusal::UnknownTitle | Refusal::NotReleased | Refusal::TokenNotYetValid => 500..2500,
+            _ => 2000..6000,
+        };
         match self.entries.get_mut(session_id) {
             None | Some(None | Some(Entry::Unadmitted { refused: true, .. })) => return,
             Some(Some(Entry::Admitted(session)))
@@ -209,6 +235,14 @@ impl SessionTable {
                 let tell: Tell<'_> = &mut |retire| connections.tell(session_id, &retire);
                 session.grants.retire_all(&self.shared, tell);
             }
+            // There is no room for it to wait here, so it waits as long without a connection.
+            Some(Some(Entry::Waiting(waiter)))
+                if matches!(reason, Refusal::UnknownTitle | Refusal::NotReleased) =>
+            {
+                let wait = waiter.left(connections.wall_clock()).min(2 * WAITING_REPORTS);
+                millis.end += wait.as_millis() as u64;
+                millis.start += wait.as_millis() as u64 / 2;
+            }
             _ => {}
         }
         self.remove(session_id, Some(reason));
@@ -216,12 +250,6 @@ impl SessionTable {
             Some(Entry::Unadmitted { until: moment.now + HELLO_PATIENCE, refused: true });
         self.shared.stats.count_refusal(reason);
         self.shared.stats.dropped_messages.add((reason == Refusal::Misbehaved).into());
-        let millis = match reason {
-            // Another edge can probably serve at once.
-            Refusal::Draining | Refusal::Filling | Refusal::NoQuorum => 20..300,
-            Refusal::UnknownTitle | Refusal::NotReleased | Refusal::TokenNotYetValid => 500..2500,
-            _ => 2000..6000,
-        };
         let retry_after = Duration::from_millis(self.rng.random_range(millis));
         let address = address_of(session_id, connections);
         let edges = if reason.is_final() { Vec::new() } else { edges(moment, address) };
@@ -241,7 +269,7 @@ impl SessionTable {
             self.fleet_view = self.shared.fleet_view();
             self.shared.port.review(moment.now, self.shared.stats.multicast_bytes.get());
             self.sweep_sources(moment.now - self.last_sweep, connections);
-            self.sweep(moment, connections);
+            self.sweep(moment, blocks, connections);
         }
         self.call_silent(moment.now, connections);
         self.serve_fetches(moment.now, blocks, connections);
@@ -250,13 +278,18 @@ impl SessionTable {
     }
 
     fn remove(&mut self, session_id: SessionId, refusal: Option<Refusal>) {
-        if let Some(Entry::Admitted(session)) =
-            self.entries.get_mut(session_id).and_then(Option::take)
-        {
-            session.depart(&self.shared, refusal);
+        let shared = &*self.shared;
+        match self.entries.get_mut(session_id).and_then(Option::take) {
+            Some(Entry::Admitted(session)) => session.depart(shared, refusal),
+            Some(Entry::Waiting(waiter)) => {
+                let (identity, place) = waiter.end(shared);
+                shared.places.give_back(identity.console, &place, &shared.stats.connections);
+            }
+            _ => {}
         }
     }
 
+    /// Offers a console its title, or has it wait for that.
     fn admit(
         &mut self,
         moment: Moment<'_>,
@@ -264,25 +297,75 @@ impl SessionTable {
         blocks: &mut dyn Blocks,
         connections: &mut dyn Connections,
     ) -> Result<(), Refusal> {
-        let (shared, fleet_view) = (&*self.shared, &*self.fleet_view);
-        let title = standing(moment, fleet_view, &identity)?;
-        released(title, connections.wall_clock())?;
-        if !fleet_view.sources.contains_key(&title.number) || !blocks.holds(&title.layout) {
-            let is_lost = shared.stats.faults.is_lost(&identity.name);
-            return Err(if is_lost { Refusal::Lost } else { Refusal::Filling });
-        }
+        let shared = &*self.shared;
         let room = (&shared.stats.connections, shared.limits.connections);
-        let place = shared.places.take(&identity.console, room).ok_or(Refusal::Overloaded)?;
+        match self.title_for(moment, &identity, blocks, connections) {
+            Ok(title) => {
+                let place =
+                    shared.places.take(&identity.console, room).ok_or(Refusal::Overloaded)?;
+                self.begin_session(moment, (session_id, identity, place), title, connections);
+                Ok(())
+            }
+            Err(reason @ (Refusal::UnknownTitle | Refusal::NotReleased)) => {
+                let place = shared.places.take(&identity.console, room).ok_or(reason)?;
+                let waiter = Waiter::new(identity, place, shared);
+                self.entries[session_id] = Some(Entry::Waiting(Box::new(waiter)));
+                self.review(moment, session_id, blocks, connections)
+            }
+            Err(reason) => Err(reason),
+        }
+    }
+
+    fn end_wait(
+        &mut self,
+        moment: Moment<'_>,
+        session_id: SessionId,
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) -> Result<(), Refusal> {
+        let Some(Entry::Waiting(waiter)) = &self.entries[session_id] else { return Ok(()) };
+        let title = self.title_for(moment, &waiter.identity, blocks, connections)?;
+        if let Some(Entry::Waiting(waiter)) = self.entries[session_id].take() {
+            let (identity, place) = waiter.end(&self.shared);
+            self.begin_session(moment, (session_id, identity, place), title, connections);
+        }
+        Ok(())
+    }
+
+    /// A console's title, if it may have that now and from this edge.
+    fn title_for<'a>(
+        &self,
+        moment: Moment<'a>,
+        identity: &Identity,
+        blocks: &mut dyn Blocks,
+        connections: &dyn Connections,
+    ) -> Result<&'a Arc<Title>, Refusal> {
+        let title = standing(moment, &self.fleet_view, identity)?;
+        released(title, connections.wall_clock())?;
+        if self.fleet_view.sources.contains_key(&title.number) && blocks.holds(&title.layout) {
+            Ok(title)
+        } else if self.shared.stats.faults.is_lost(&identity.name) {
+            Err(Refusal::Lost)
+        } else {
+            Err(Refusal::Filling)
+        }
+    }
+
+    fn begin_session(
+        &mut self,
+        moment: Moment<'_>,
+        (session_id, identity, place): (SessionId, Identity, Arc<Place>),
+        title: &Arc<Title>,
+        connections: &mut dyn Connections,
+    ) {
         let keyring = self.keyrings.entry(title.number);
-        let keyring = keyring.or_insert_with(|| Keyring::new(title).into()).clone();
         let session = Session::new(
             (identity, place, address_of(session_id, connections)),
-            keyring,
-            Context { moment, shared, fleet_view },
+            keyring.or_insert_with(|| Keyring::new(title).into()).clone(),
+            Context { moment, shared: &self.shared, fleet_view: &self.fleet_view },
             &mut |offer| connections.tell(session_id, &offer),
         );
         self.entries[session_id] = Some(Entry::Admitted(Box::new(session)));
-        Ok(())
     }
 
     fn sweep_sources(&mut self, elapsed: Duration, connections: &mut dyn Connections) {
@@ -300,7 +383,12 @@ impl SessionTable {
         }
     }
 
-    fn sweep(&mut self, moment: Moment<'_>, connections: &mut dyn Connections) {
+    fn sweep(
+        &mut self,
+        moment: Moment<'_>,
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) {
         let elapsed = moment.now - std::mem::replace(&mut self.last_sweep, moment.now);
         let share = elapsed.div_duration_f64(SWEEP).min(1.0);
         for _ in 0..(self.entries.len() as f64 * share).ceil() as usize {
@@ -315,7 +403,7 @@ impl SessionTable {
                 session.prefetch_parts();
             }
             self.review_contact(moment.now, session_id, connections);
-            if let Err(reason) = self.review(moment, session_id, connections) {
+            if let Err(reason) = self.review(moment, session_id, blocks, connections) {
                 self.refuse(moment, session_id, reason, connections);
             }
         }
@@ -325,9 +413,22 @@ impl SessionTable {
         &mut self,
         moment: Moment<'_>,
         session_id: SessionId,
+        blocks: &mut dyn Blocks,
         connections: &mut dyn Connections,
     ) -> Result<(), Refusal> {
         match &mut self.entries[session_id] {
+            Some(Entry::Waiting(waiter)) => {
+                let (at, address) =
+                    ((moment, connections.wall_clock()), address_of(session_id, connections));
+                let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
+                if waiter.review(at, (&self.shared, &self.fleet_view), tell)?
+                    && !self.has_backlog
+                    && self.offers.try_spend(moment.now, OFFER_COST, *TICK.start())
+                    && self.afford_handshake(moment.now, address)
+                {
+                    return self.end_wait(moment, session_id, blocks, connections);
+                }
+            }
             Some(Entry::Unadmitted { until, .. }) if *until <= moment.now => {
                 self.disconnect(session_id);
                 connections.close(session_id);

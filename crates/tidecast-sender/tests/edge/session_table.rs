@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidecast_sender::stats::Count;
 use tidecast_sender::{CONNECTIONS_PER_IDENTITY, Limits};
 use tidecast_wire::message::{MAX_FETCHES, PROMPT_REPORTS, Request};
 use tidecast_wire::refusal::Refusal;
@@ -266,6 +267,34 @@ fn a_release_that_is_put_off_ends_its_sessions_and_their_channels() {
     shard.title().release_at = Some(1);
     assert_eq!(shard.run_until(4000), [(0, Told::Refused(Refusal::NotReleased))]);
     assert_eq!(shard.edge.stats.channels_sending.get(), 0);
+}
+
+#[test]
+fn a_console_waits_on_its_connection_through_publishing_and_rescheduling_and_then_gets_the_offer() {
+    let mut shard = TestShard::new(room_for(10));
+    shard.title().release_at = Some(9000);
+    let titles = std::mem::take(&mut shard.edge.catalogue.titles);
+    assert_eq!(shard.hello(0, "early"), Told::Wait(None));
+    shard.edge.catalogue.titles = titles;
+    assert_eq!(shard.run_until(60_000), [(0, Told::Wait(Some(9000)))]);
+    assert_eq!(shard.say(0, Request::Join(0)), []);
+    shard.title().release_at = Some(5);
+    assert_eq!(shard.run_until(60_600), [(0, Told::Wait(Some(5)))]);
+    assert_eq!(shard.edge.stats.waiting.get(), 1);
+    shard.transcript.wall_clock = 5;
+    assert_eq!(shard.run_until(61_200), [(0, Told::Offer)]);
+    assert_eq!([&shard.edge.stats.waiting, &shard.edge.stats.connections].map(Count::get), [0, 1]);
+}
+
+#[test]
+fn a_console_that_waits_is_still_revoked_and_leaves_room_for_those_who_can_be_served() {
+    let mut shard = TestShard::new(room_for(10));
+    shard.title().release_at = Some(9000);
+    (0..10).for_each(|id| assert_eq!(shard.hello(id, &id.to_string()), Told::Wait(Some(9000))));
+    assert_eq!(shard.edge.stats.connections.get(), 9);
+    shard.revoke("3");
+    assert_eq!(shard.run_until(1000), [(3, Told::Refused(Refusal::Revoked))]);
+    assert_eq!([&shard.edge.stats.waiting, &shard.edge.stats.connections].map(Count::get), [8, 8]);
 }
 
 #[test]

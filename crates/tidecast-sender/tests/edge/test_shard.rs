@@ -26,6 +26,8 @@ pub fn console_address(session_id: SessionId) -> SocketAddr {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Told {
     Offer,
+    /// With the seconds until the release.
+    Wait(Option<u64>),
     Refused(Refusal),
     JoinRefused,
     Key(u64),
@@ -62,6 +64,7 @@ impl Connections for Transcript {
     fn tell(&mut self, session_id: SessionId, message: &ToConsole<'_>) {
         let told = match message {
             Message::Own(Notice::Offer(_)) => Told::Offer,
+            Message::Own(Notice::Wait(release)) => Told::Wait(release.map(|it| it.left.as_secs())),
             Message::Own(Notice::Refused { reason, .. }) => Told::Refused(*reason),
             Message::Own(Notice::JoinRefused { .. }) => Told::JoinRefused,
             Message::Own(Notice::TokenExpiring(_)) => Told::TokenExpiring,

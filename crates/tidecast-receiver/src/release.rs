@@ -1,0 +1,67 @@
+//! A console's wait for a title that has not been released, or not even published.
+//!
+//! It keeps its connection, so that its edge can tell it of a new release time and offer the title
+//! without a handshake. All that it sends meanwhile is a check that the edge is still there.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::Rng;
+use tidecast_wire::message::{Release, WAITING_REPORTS};
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
+
+/// One check comes this many seconds before the release, so that those whose edge has gone have
+/// another by then.
+const LAST_CHECK: Range<f64> = 5.0..13.0;
+/// An edge that has made no offer this many seconds after the release is checked on again.
+const OVERDUE: Range<f64> = 4.0..6.0;
+
+pub(crate) struct ReleaseWait {
+    /// The checks around the release, by the console's clock, if the title has a release time.
+    checks: Option<[Time; 2]>,
+    next_check: Time,
+}
+
+impl ReleaseWait {
+    pub fn new(now: Time, release: Option<Release>, rng: &mut impl Rng) -> Self {
+        let mut seconds = |range| Duration::from_secs_f64(rng.random_range(range));
+        let at = release.map(|release| now + release.left);
+        let checks = at.map(|at| [at - seconds(LAST_CHECK), at + seconds(OVERDUE)]);
+        let mut wait = Self { checks, next_check: now };
+        wait.is_check_due(now);
+        wait
+    }
+
+    pub fn reason(&self) -> Refusal {
+        if self.checks.is_some() { Refusal::NotReleased } else { Refusal::UnknownTitle }
+    }
+
+    pub fn is_check_due(&mut self, now: Time) -> bool {
+        let is_due = now >= self.next_check;
+        if is_due {
+            let coming = self.checks.into_iter().flatten().filter(|at| *at > now);
+            self.next_check = coming.fold(now + WAITING_REPORTS, Time::min);
+        }
+        is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+
+    use super::*;
+
+    #[test]
+    fn checks_are_rare_but_for_one_on_either_side_of_the_release() {
+        let release = Release { at: 0, left: Duration::from_secs(90) };
+        let mut wait =
+            ReleaseWait::new(Time::default(), Some(release), &mut SmallRng::seed_from_u64(1));
+        let checks =
+            (0..110).filter(|second| wait.is_check_due(Time(Duration::from_secs(*second))));
+        let checks = Vec::from_iter(checks);
+        assert!(matches!(checks[..], [25, 50, 75, 77..=85, 94..=96]), "{checks:?}");
+    }
+}
