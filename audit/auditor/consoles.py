@@ -38,6 +38,7 @@ def lockout(row: Json) -> float:
 def check_promises(row: Json, findings: Findings) -> None:
     for check, field, limit in (
         ("wrong-byte", "wrong_bytes", 0),
+        ("bad-row", "bad_rows", 0),
         ("silence", "longest_silence_s", SILENCE_S),
         ("opened-after-lockout", "opened_after_lockout", 0),
         ("keyless-at-switch", "switches_without_key", 0),
@@ -56,9 +57,12 @@ def check_outcome(scenario: Scenario, row: Json, findings: Findings) -> None:
     killed = any(event["do"] == "kill" and span(event)[1] == math.inf for event in aimed)
     if not {"complete": True, "revoked": revoked, "killed": killed}.get(outcome, False):
         findings.breach("outcome", f"{name} ended as {outcome} with {row['delivered_bytes']} bytes")
+    if (row["start_delay_s"] or 0) < 0:
+        findings.breach("embargo-broken", f"{name} got a block {-row['start_delay_s']} s before the release")
     if outcome != "complete":
         return
-    size, took = scenario.sizes[row["object"]], row["end_s"] - row["start_s"]
+    size, release = scenario.sizes[row["object"]], scenario.releases.get(row["object"], 0)
+    took = row["end_s"] - max(row["start_s"], release)
     line = scenario.crowds[row["crowd"]]["line"]
     steady = not any(event["do"] == "rate" for event in aimed)
     for holds, what in (

@@ -1,56 +1,73 @@
 """Promises 1 and 2 on the wire: what each packet holds."""
 
+import zlib
 from collections import defaultdict
-from dataclasses import dataclass, field
+from collections.abc import Iterator
+from itertools import islice
 
 from blake3 import blake3
 
-from . import frames
-from .coding import BLOCK_SIZES, USABLE_SYMBOLS, Coder, symbol_of
-from .companions import Companions, is_companion
+from .coding import ROW_BYTES, Generation, generations_of
 from .findings import Findings
-from .keys import Key, Opened
+from .frames import SYMBOL_BYTES, Layer, parse
+from .keys import Opened
+from .tesla import Chains
 
-Place = tuple[int, int]
-"""A stream ID, and the offset of a block in that stream."""
+# The packets that decide which object a channel carries.
+SAMPLE = 60
+CRC_BITS = 32
 
 
 def digest(data: bytes) -> bytes:
     return blake3(data).digest(12)
 
 
-def stream_id_of(data: bytes) -> int:
-    return int.from_bytes(blake3(data).digest(4)) & 0x3FFFFFFF | 3
+def linear_crc(data: bytes) -> int:
+    """The CRC of an XOR is the XOR of the CRCs, since this one starts from zero and inverts nothing."""
+    return zlib.crc32(data, 2**CRC_BITS - 1) ^ (2**CRC_BITS - 1)
 
 
-@dataclass
-class StreamSeen:
-    pieces: dict[int, bytes] = field(default_factory=dict)
-    ends: set[int] = field(default_factory=set)
-    reach_in_block: int = 0
+class Published:
+    """An object's symbols. The code only XORs, so it is applied to their CRCs, which is far less work."""
 
-    def whole(self) -> bytes | None:
-        """The object, if every byte of it went by."""
-        data = bytearray()
-        for offset, piece in sorted(self.pieces.items()):
-            if offset > len(data):
-                return None
-            data += piece[len(data) - offset :]
-        return bytes(data) if len(data) in self.ends else None
+    def __init__(self, data: bytes) -> None:
+        self._rows = generations_of(data)
+        self.generations = range(len(self._rows))
+        self._coded: dict[int, Generation] = {}
+
+    def crc(self, generation: int, row: int, column: int) -> int:
+        if generation not in self._coded:
+            self._coded[generation] = Generation([row_crcs(source) for source in self._rows[generation]])
+        return self._coded[generation].row(row) >> column * CRC_BITS & 2**CRC_BITS - 1
+
+    def ranges(self, channel_index: int) -> list[range]:
+        """The generations that a channel could cover. The capture does not show where the parts meet."""
+        if channel_index == 0:
+            return [self.generations]
+        return [self.generations[:at] if channel_index == 1 else self.generations[at:] for at in self.generations[1:]]
+
+
+def row_crcs(row: memoryview) -> int:
+    whole = bytes(row).ljust(ROW_BYTES, b"\0")
+    symbols = (whole[start : start + SYMBOL_BYTES] for start in range(0, ROW_BYTES, SYMBOL_BYTES))
+    return sum(linear_crc(symbol) << column * CRC_BITS for column, symbol in enumerate(symbols))
+
+
+Sent = tuple[Layer, int, int]
+"""A packet's layer and number, and the CRC of its part of a row."""
 
 
 class Contents:
     def __init__(self, findings: Findings) -> None:
         self._findings = findings
         self._sealed: dict[bytes, dict[int, bytes]] = defaultdict(dict)
-        self._streams: dict[int, StreamSeen] = defaultdict(StreamSeen)
-        self._places: dict[tuple[bytes, int], Place] = {}
-        self._coded: list[tuple[Key, int, bytes]] = []
-        self._companions = Companions(findings)
+        self._frames: dict[bytes, dict[int, bytes]] = defaultdict(dict)
+        self._channels: dict[bytes, list[Sent]] = defaultdict(list)
+        self._chains = Chains(findings)
         self.repeats = 0
 
     def add(self, opened: Opened, packet: bytes, at: float) -> None:
-        key, number = opened.key, opened.number
+        key, number, layer = opened.key, opened.number, Layer.of(opened.key)
         sealed, content = self._sealed[key.secret], digest(packet)
         if number in sealed:
             if sealed[number] == content:
@@ -58,70 +75,32 @@ class Contents:
                 return
             self._findings.breach("nonce-reuse", f"{key} number {number} has a second content at {at:.3f}")
         sealed[number] = content
-        is_in_phase = opened.first_byte == 0x43 + key.sequence % 2 * 4
-        if is_in_phase and is_companion(opened.frames):
-            self._companions.add(opened.frames, f"{key} number {number}")
-            return
-        symbol = frames.parse(opened.frames)
-        if symbol is None or not is_in_phase or number % 256 >= USABLE_SYMBOLS:
+        # A restored fleet may seal a number again under a new secret, but never with other bytes.
+        frames = digest(opened.frames)
+        if self._frames[layer.id].setdefault(number, frames) != frames:
+            self._findings.breach("offset-conflict", f"{key} number {number} has other bytes at {at:.3f}")
+        symbol = parse(layer, number, opened.frames)
+        if symbol is None or opened.first_byte != 0x43 + key.sequence % 2 * 4:
             self._findings.breach("malformed-packet", f"{key} number {number} at {at:.3f}")
             return
-        if symbol.stream:
-            self._add_stream(key, number, symbol.stream, symbol.data)
-        if not symbol.stream or symbol.stream.length < len(symbol.data):
-            self._coded.append((key, number, digest(symbol.data)))
+        self._chains.add(layer, number, symbol)
+        self._channels[layer.channel].append((layer, number, linear_crc(symbol.of_row)))
 
-    def _add_stream(self, key: Key, number: int, frame: frames.Stream, symbol: bytes) -> None:
-        stream, data = self._streams[frame.stream_id], symbol[: frame.length]
-        if stream.pieces.setdefault(frame.offset, data) != data:
-            self._findings.breach("offset-conflict", f"{key} number {number} differs at offset {frame.offset}")
-        if frame.fin:
-            stream.ends.add(frame.offset + frame.length)
-        in_block = number % 256 * len(symbol)
-        stream.reach_in_block = max(stream.reach_in_block, in_block + frame.length)
-        place = (frame.stream_id, frame.offset - in_block)
-        if self._places.setdefault((key.channel, number // 256), place) != place or place[1] % BLOCK_SIZES[0]:
-            self._findings.breach("misplaced-symbol", f"{key} number {number} carries offset {frame.offset}")
+    def finish(self, objects: list[bytes]) -> None:
+        """Compares each channel with the object and the generations that most of its packets fit."""
+        self._chains.finish()
+        published = list(map(Published, objects))
+        for channel, packets in self._channels.items():
+            sample = list(islice(packets, 0, None, len(packets) // SAMPLE + 1))
+            choices = [(it, span) for it in published for span in it.ranges(packets[0][0].channel_index)]
+            misfits = [sum(1 for _ in wrong(sample, *choice)) for choice in choices]
+            if min(misfits, default=len(sample)) == len(sample):
+                self._findings.breach("unknown-stream", f"channel {channel.hex()} carries no published object")
+                continue
+            for layer, number, _ in wrong(packets, *choices[misfits.index(min(misfits))]):
+                self._findings.breach("wrong-symbol", f"layer {layer.id.hex()} number {number}")
+        self._findings.note(f"recomputed {sum(map(len, self._channels.values()))} coded symbols")
 
-    def finish(self, published: list[bytes], sizes: set[int], all_published: bool) -> None:
-        """Compares streams with the objects. With no object at hand, a whole stream must hash to its own ID."""
-        objects = {stream_id_of(data): data for data in published}
-        coders = {}
-        for stream_id, stream in self._streams.items():
-            data = objects.get(stream_id)
-            if data is None and all_published:
-                self._findings.breach("unknown-stream", f"stream {stream_id} is no published object's")
-            elif (data := data or stream.whole()) is None:
-                self._findings.note(f"not checked: stream {stream_id} against its object, which needs --keep-files")
-            elif stream_id_of(data) != stream_id or len(data) not in sizes:
-                self._findings.breach("wrong-object", f"stream {stream_id} has another hash or size than its object")
-            else:
-                self._compare(stream_id, stream, data)
-                fitting = (size for size in BLOCK_SIZES if size >= stream.reach_in_block)
-                coders[stream_id] = Coder(data, next(fitting, BLOCK_SIZES[-1]))
-        self._check_coded(coders)
-        self._companions.finish(coders, set(self._streams))
 
-    def _compare(self, stream_id: int, stream: StreamSeen, data: bytes) -> None:
-        for offset, piece in stream.pieces.items():
-            if data[offset : offset + len(piece)] != piece:
-                self._findings.breach("wrong-byte", f"stream {stream_id} is not its object at offset {offset}")
-        if stream.ends - {len(data)}:
-            self._findings.breach("wrong-end", f"stream {stream_id} has FIN at {stream.ends}, not {len(data)}")
-
-    def _check_coded(self, coders: dict[int, Coder]) -> None:
-        """Proofs, zeros and parity, for every slot whose block some STREAM frame gave away."""
-        by_block: dict[Place, list[tuple[Key, int, bytes]]] = defaultdict(list)
-        for key, number, content in self._coded:
-            place = self._places.get((key.channel, number // 256))
-            if place and place[0] in coders:
-                by_block[place].append((key, number, content))
-        for (stream_id, offset), packets in by_block.items():
-            coder = coders[stream_id]
-            sources = coder.sources(offset // coder.block_size)
-            expected = {symbol: digest(symbol_of(sources, symbol)) for symbol in {n % 256 for _, n, _ in packets}}
-            for key, number, content in packets:
-                if content != expected[number % 256]:
-                    self._findings.breach("wrong-symbol", f"{key} number {number}, in the block at {offset}")
-        checked = sum(map(len, by_block.values()))
-        self._findings.note(f"recomputed {checked} of {len(self._coded)} proof and parity symbols")
+def wrong(packets: list[Sent], published: Published, generations: range) -> Iterator[Sent]:
+    return (sent for sent in packets if sent[2] != published.crc(*sent[0].place(sent[1], generations)))

@@ -1,37 +1,82 @@
-"""The frames of a channel packet, in the only three shapes that docs/internals/packets.md allows."""
+"""A channel packet's one frame, and what its layer and number say of it, by docs/internals/packets.md."""
 
 from typing import NamedTuple
 
-FRAME_OVERHEAD = 16
-STREAM_HEADER = 15
+from .coding import FIRST_CODED_ROW, ROW_BYTES
+from .keys import Key
+
+STREAM_WITH_OFFSET = 0x0C
+FRAME_HEADER, TAG_BYTES, CHAIN_KEY_BYTES = 11, 4, 8
+MTU = 1400
+# IPv6 and UDP, the short header, the frame's header and both tags.
+SYMBOL_OVERHEAD = 48 + 13 + FRAME_HEADER + TAG_BYTES + 16
+COLUMNS = -(-(ROW_BYTES + CHAIN_KEY_BYTES) // (MTU - SYMBOL_OVERHEAD))
+SYMBOL_BYTES = -(-(ROW_BYTES + CHAIN_KEY_BYTES) // COLUMNS)
+EPOCH_S, INTERVALS = 10.0, 200
+LANES = 64
 
 
-class Stream(NamedTuple):
-    stream_id: int
-    offset: int
-    length: int
-    fin: bool
+class Layer(NamedTuple):
+    """A layer's ID, and how many packets it sends in an epoch."""
+
+    id: bytes
+    packets: int
+
+    @staticmethod
+    def of(key: Key) -> "Layer":
+        return Layer(key.channel, max(key.first_number // max(key.sequence, 1), 1))
+
+    @property
+    def index(self) -> int:
+        return self.id[7] % 16
+
+    @property
+    def channel_index(self) -> int:
+        return self.id[7] // 16
+
+    @property
+    def channel(self) -> bytes:
+        return channel_of(self.id)
+
+    def due(self, number: int) -> float:
+        """Seconds from its epoch's start."""
+        return (number % self.packets + 0.5) * EPOCH_S / self.packets
+
+    def interval(self, number: int) -> int:
+        sequence, index = divmod(number, self.packets)
+        return sequence * INTERVALS + (2 * index + 1) * INTERVALS // (2 * self.packets)
+
+    def place(self, number: int, generations: range) -> tuple[int, int, int]:
+        """The generation, row and column that a packet carries, on a channel of these generations."""
+        slot, column = divmod(number, COLUMNS)
+        turn, generation = divmod(slot, len(generations))
+        return generations[generation], FIRST_CODED_ROW + turn * LANES + self.id[7], column
+
+    def frame_header(self, number: int) -> bytes:
+        stream_id = self.id[6] % 64 << 8 | self.id[7] % 64 << 2 | 3
+        offset = number * (SYMBOL_BYTES + TAG_BYTES) % 2**62
+        return bytes([STREAM_WITH_OFFSET]) + (1 << 14 | stream_id).to_bytes(2) + (3 << 62 | offset).to_bytes(8)
+
+
+def channel_of(layer_id: bytes) -> bytes:
+    return layer_id[:7] + bytes([layer_id[7] & 0xF0])
 
 
 class Symbol(NamedTuple):
-    """A symbol's bytes. If `stream` is set, they start with the object's."""
+    """`data` is the whole symbol. It starts with `of_row`, which a row's last follows with a key."""
 
     data: bytes
-    stream: Stream | None
+    of_row: bytes
+    disclosed: bytes | None
+    tag: bytes
 
 
-def parse(frames: bytes) -> Symbol | None:
-    size = len(frames) - FRAME_OVERHEAD
-    if size <= 0:
+def parse(layer: Layer, number: int, frames: bytes) -> Symbol | None:
+    """None unless it is the frame that this layer and number call for."""
+    data, tag = frames[FRAME_HEADER:-TAG_BYTES], frames[-TAG_BYTES:]
+    end = ROW_BYTES - number % COLUMNS * SYMBOL_BYTES
+    if not frames.startswith(layer.frame_header(number)) or len(data) != SYMBOL_BYTES:
         return None
-    if frames[0] == 0x31:
-        well_formed = int.from_bytes(frames[1:3]) == 0x4000 + size and frames[3 + size :] == bytes(13)
-        return Symbol(frames[3 : 3 + size], None) if well_formed else None
-    if frames[0] not in (0x0E, 0x0F) or (frames[1] >> 6, frames[5] >> 6, frames[13] >> 6) != (2, 3, 1):
+    if any(data[end + CHAIN_KEY_BYTES :]):
         return None
-    length = int.from_bytes(frames[13:15]) & 0x3FFF
-    end = STREAM_HEADER + length
-    if not 0 < length <= size or frames[end] != (0x00 if length == size else 0x30):
-        return None
-    stream_id, offset = int.from_bytes(frames[1:5]) % 2**30, int.from_bytes(frames[5:13]) % 2**62
-    return Symbol(frames[STREAM_HEADER:end] + frames[end + 1 :], Stream(stream_id, offset, length, frames[0] == 0x0F))
+    return Symbol(data, data[:end], data[end : end + CHAIN_KEY_BYTES] or None, tag)

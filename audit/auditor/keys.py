@@ -34,7 +34,7 @@ class Key:
         self.masker = Cipher(algorithms.AES(expand(header_secret, "quic hp", 16)), modes.ECB()).encryptor()
 
     def __str__(self) -> str:
-        return f"channel {self.channel.hex()} key {self.sequence}"
+        return f"layer {self.channel.hex()} key {self.sequence}"
 
 
 class Opened(NamedTuple):
@@ -62,7 +62,7 @@ def check_keys(keys: list[Key], log_may_rewind: bool, findings: Findings) -> Non
     secrets: dict[str, set[bytes]] = defaultdict(set)
     strides: dict[bytes, set[float]] = defaultdict(set)
     for key in keys:
-        header = f"channel {key.channel.hex()} header"
+        header = f"layer {key.channel.hex()} header"
         for use, secret in ((str(key), key.secret), (header, key.header_secret)):
             uses[secret].add(use)
             secrets[use].add(secret)
@@ -77,7 +77,7 @@ def check_keys(keys: list[Key], log_may_rewind: bool, findings: Findings) -> Non
             findings.breach("two-secrets", f"{use} has {len(versions)} secrets")
     for channel, seen in strides.items():
         if len(seen) > 1:
-            findings.breach("key-range", f"channel {channel.hex()}: From Packet Number is not sequence x a constant")
+            findings.breach("key-range", f"layer {channel.hex()}: From Packet Number is not sequence x a constant")
 
 
 class Keyring:

@@ -2,7 +2,8 @@
 
 from .events import Events
 from .findings import Findings, Json
-from .timeline import EPOCH_S, SLACK_S
+from .frames import EPOCH_S
+from .timeline import SLACK_S
 
 WITH_QUORUM_S = 19.0
 # docs/promises.md allows "a moment more for the log to commit", which may take an election.

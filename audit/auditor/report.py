@@ -31,17 +31,17 @@ def largest(rows: Iterable[Json], field: str) -> float:
     return float(max((row[field] or 0 for row in rows), default=0))
 
 
-def stretches(rows: list[Json], prefix: str) -> dict[str, float]:
+def percentiles(rows: list[Json], field: str, path: str) -> dict[str, float]:
     counted = (row for row in rows if row["outcome"] not in ("revoked", "killed"))
-    ranked = sorted(row["stretch"] if row["outcome"] == "complete" else NEVER_COMPLETED for row in counted) or [0]
+    ranked = sorted(row[field] if row["outcome"] == "complete" else NEVER_COMPLETED for row in counted) or [0]
     ranks = {"p50": 50, "p99": 99, "max": 100}
-    return {f"{prefix}stretch.{name}": ranked[-(-percent * len(ranked) // 100) - 1] for name, percent in ranks.items()}
+    return {f"{path}.{name}": ranked[-(-percent * len(ranked) // 100) - 1] for name, percent in ranks.items()}
 
 
 def figures_from_rows(scenario: Scenario, rows: list[Json]) -> dict[str, float]:
-    figures = stretches(rows, "")
+    figures = percentiles(rows, "stretch", "stretch") | percentiles(rows, "end_s", "consoles.finish_s")
     for name in scenario.crowds:
-        figures |= stretches([row for row in rows if row["crowd"] == name], f"crowds.{name}.")
+        figures |= percentiles([row for row in rows if row["crowd"] == name], "stretch", f"crowds.{name}.stretch")
     for outcome in OUTCOMES:
         figures[f"consoles.{outcome}"] = sum(row["outcome"] == outcome for row in rows)
     able = {n for n, crowd in scenario.crowds.items() if crowd.get("multicast", True) and "multicast_rate" not in crowd}

@@ -31,8 +31,7 @@ def audit_run(scenario: Scenario, folder: Path) -> Findings:
     if report["scenario"] != scenario.name:
         findings.breach("report-disagrees", f"the run is of {report['scenario']}, not {scenario.name}")
 
-    kept = (folder / "objects").is_dir()
-    paths = {name: folder / "objects" / name for name in scenario.sizes if kept} | scenario.sources
+    paths = {name: folder / "objects" / name for name in scenario.sizes} | scenario.sources
     objects = {name: path.read_bytes() for name, path in paths.items()}
     for name, data in objects.items():
         if len(data) != scenario.sizes[name]:
@@ -43,13 +42,14 @@ def audit_run(scenario: Scenario, folder: Path) -> Findings:
     events.check(report["duration_s"], findings)
     timeline.check_epochs(scenario.may_rewind_log())
     timeline.check_channels(events, report["channels"]["longest_gap_s"])
+    timeline.check_clocks()
     timeline.check_senders(events)
     timeline.check_kept(events)
     if not scenario.may_rewind_log():
         check_lockouts(events, rows, timeline.epochs(), findings)
     check_rows(scenario, rows, findings)
     check_report(scenario, report, rows, packets, findings)
-    if kept:
+    if (folder / "files").is_dir():
         check_files(folder / "files", objects, rows, findings)
     return findings
 
@@ -72,7 +72,7 @@ def audit_capture(
             findings.breach("unopened", f"packet {packets}, of channel {datagram.payload[1:9].hex()}, at {at:.3f}")
     findings.note(f"{packets} packets under {len(keys)} keys, {contents.repeats} of them exact repeats")
     groups.check(findings)
-    contents.finish(objects, set(scenario.sizes.values()), len(objects) == len(scenario.sizes))
+    contents.finish(objects)
 
     secrets = [
         (f"a secret of {key}", secret)

@@ -33,6 +33,7 @@ class Scenario:
     edges: int
     sizes: dict[str, int]
     sources: dict[str, Path]
+    releases: dict[str, int]
     crowds: dict[str, Json]
     all_events: list[Json]
     expect: dict[str, Json]
@@ -43,9 +44,10 @@ class Scenario:
         sources = {o["name"]: path.parent / o["file"] for o in file["object"] if "file" in o}
         sizes = {o["name"]: round(quantity(o["size"])) for o in file["object"] if "size" in o}
         sizes |= {name: source.stat().st_size for name, source in sources.items()}
+        releases = {o["name"]: math.ceil(quantity(o["release_at"])) for o in file["object"] if "release_at" in o}
         crowds = {crowd["name"]: crowd for crowd in file["crowd"]}
         events, expect = sorted(file.get("event", []), key=lambda event: span(event)[0]), file.get("expect", {})
-        return Scenario(file["name"], file["fleet"]["edges"], sizes, sources, crowds, events, expect)
+        return Scenario(file["name"], file["fleet"]["edges"], sizes, sources, releases, crowds, events, expect)
 
     def events(self, *kinds: str) -> list[Json]:
         return [event for event in self.all_events if event["do"] in kinds]

@@ -1,19 +1,18 @@
-"""When keys and channels were in use: promise 4's epochs, gaps at failover, double rates and lone senders."""
+"""When keys and channels were in use: promise 4's epochs, the schedule, gaps at failover, double and lone senders."""
 
+import math
 from array import array
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from itertools import groupby, pairwise
-from statistics import median
 from typing import NamedTuple
 
-from .companions import is_companion
 from .events import Events, Outage
 from .findings import Findings
+from .frames import EPOCH_S, Layer
 from .keys import Key, Opened
 from .pcap import Datagram
 
-EPOCH_S = 10.0
 # Packets are stamped after they are sealed, and edges' clocks differ a little.
 SLACK_S = 1.0
 FAILOVER_S = 1.0
@@ -26,7 +25,10 @@ LEASE_S = 19.0
 # An edge that loses its majority has a key for 9 s more at least.
 KEPT_S = 4.0
 DOUBLED_S = 3
-DOUBLE = 1.75
+# A sender this far ahead of another discloses keys that the other has yet to use.
+CLOCKS_APART_S = 0.15
+# A sender's earliest packet shows its clock only if it sent enough for one of them to be on time.
+CLOCK_PACKETS = 20
 
 Spells = dict[int, list[tuple[float, float]]]
 """The starts and ends of spells of time, by edge."""
@@ -49,34 +51,27 @@ class Gap(NamedTuple):
 
 @dataclass
 class Track:
-    """One channel's packets."""
+    """One channel's packets, over all of its layers."""
 
     times: "array[float]" = field(default_factory=lambda: array("d"))
-    numbers: "array[int]" = field(default_factory=lambda: array("q"))
     senders: list[int] = field(default_factory=list)
-    is_companion: bool = False
 
     def takeover_gaps(self, channel: str) -> list[Gap]:
-        """Pauses after which another edge went on from the same block, as a standby does."""
-        packets = sorted(zip(self.times, self.numbers, self.senders, strict=True))
-        return [
-            Gap(end - start, start, channel, old)
-            for (start, last, old), (end, first, new) in pairwise(packets)
-            if old != new and abs(first // 256 - last // 256) <= 1
-        ]
+        """Pauses after which another edge went on."""
+        packets = sorted(zip(self.times, self.senders, strict=True))
+        return [Gap(end - start, start, channel, old) for (start, old), (end, new) in pairwise(packets) if old != new]
 
     def doubled_runs(self, without_majority: Spells) -> list[tuple[int, int]]:
-        """The start and length of each run of seconds in which two edges together sent near twice the usual rate.
+        """The start and length of each run of seconds in which two edges both sent throughout.
 
         An edge with no majority keeps its channels for its own members, so `check_senders` judges its packets.
         """
-        seconds: dict[int, list[int]] = defaultdict(list)
+        quarters: dict[int, set[int]] = defaultdict(set)
         for at, sender in zip(self.times, self.senders, strict=True):
             if not any(start < at < end for start, end in without_majority[sender]):
-                seconds[int(at // 1)].append(sender)
-        alone = [len(senders) for senders in seconds.values() if len(set(senders)) == 1]
-        limit = DOUBLE * median(alone or [0])
-        doubled = sorted(at for at, senders in seconds.items() if len(set(senders)) > 1 and len(senders) > limit)
+                quarters[int(at * 4 // 1)].add(sender)
+        shared = Counter(quarter // 4 for quarter, senders in quarters.items() if len(senders) > 1)
+        doubled = sorted(second for second, count in shared.items() if count >= 3)
         runs = (list(run) for _, run in groupby(enumerate(doubled), lambda pair: pair[1] - pair[0]))
         return [(run[0][1], len(run)) for run in runs]
 
@@ -86,16 +81,19 @@ class Timeline:
         self._findings = findings
         self._tracks: dict[bytes, Track] = defaultdict(Track)
         self._used: dict[Key, tuple[float, float]] = {}
+        # By edge, the start of the epoch that its earliest packet implies, and how many it sent.
+        self._starts: dict[Key, dict[int, tuple[float, int]]] = defaultdict(dict)
 
     def add(self, opened: Opened, datagram: Datagram, at: float) -> None:
-        key, track = opened.key, self._tracks[opened.key.channel]
-        track.is_companion = is_companion(opened.frames)
+        key, layer, edge = opened.key, Layer.of(opened.key), edge_of(datagram.source)
+        track = self._tracks[layer.channel]
         track.times.append(at)
-        track.numbers.append(opened.number)
-        track.senders.append(edge_of(datagram.source))
+        track.senders.append(edge)
+        start, packets = self._starts[key].get(edge, (math.inf, 0))
+        self._starts[key][edge] = (min(start, at - layer.due(opened.number)), packets + 1)
         first, last = self._used.get(key, (at, at))
         self._used[key] = (min(first, at), max(last, at))
-        if not key.first_number <= opened.number < key.first_number // max(key.sequence, 1) * (key.sequence + 1):
+        if not key.first_number <= opened.number < key.first_number + layer.packets:
             self._findings.breach("key-range", f"{key} sealed number {opened.number}, another epoch's, at {at:.3f}")
 
     def check_epochs(self, log_may_rewind: bool) -> None:
@@ -124,6 +122,17 @@ class Timeline:
             uses[key.sequence] += used
         return {sequence: (min(times), max(times)) for sequence, times in sorted(uses.items())}
 
+    def check_clocks(self) -> None:
+        """Edges that send under one key keep one schedule, whatever their wall clocks say."""
+        widest = 0.0
+        for key, edges in self._starts.items():
+            starts = {edge: start for edge, (start, packets) in edges.items() if packets >= CLOCK_PACKETS}
+            apart = max(starts.values(), default=0) - min(starts.values(), default=0)
+            widest = max(widest, apart)
+            if apart > CLOCKS_APART_S:
+                self._findings.breach("clocks-apart", f"edges {sorted(starts)} sent {key} {apart:.3f} s apart")
+        self._findings.note(f"senders under one key were at most {1000 * widest:.0f} ms apart")
+
     def _without_majority(self, events: Events) -> Spells:
         edges = {edge for track in self._tracks.values() for edge in track.senders}
         return {edge: list(events.spells_without_majority(edge)) for edge in edges}
@@ -140,8 +149,7 @@ class Timeline:
                         evidence = f"edge {edge}, down since {start:.3f}, {sent} at {late[0]:.3f}"
                         self._findings.breach("sent-while-down", evidence)
                 for start, end in spells:
-                    # A companion starts whenever a member asks for it.
-                    kept = track.is_companion or any(start - SLACK_S < at <= start + STOPPING_S for at in times)
+                    kept = any(start - SLACK_S < at <= start + STOPPING_S for at in times)
                     last = max((at for at in times if start < at < end), default=start)
                     longest = max(longest, last - start)
                     if last > start + (LEASE_S + SLACK_S if kept else STOPPING_S):
@@ -171,7 +179,7 @@ class Timeline:
                 self._findings.breach("channels-dropped", evidence)
 
     def check_channels(self, events: Events, longest_with_members: float) -> None:
-        """The capture doesn't show members, and a channel that had none may restart from the same block.
+        """The capture doesn't show members, and a channel that had none may restart on another edge.
 
         So a gap counts only if it begins as its sender fails, and for no longer than the fabric saw any member wait.
         """
@@ -179,7 +187,6 @@ class Timeline:
         gaps = [
             gap._replace(seconds=min(gap.seconds, longest_with_members))
             for channel, track in self._tracks.items()
-            if not track.is_companion
             for gap in track.takeover_gaps(channel.hex())
             if any(map(gap.follows, failovers))
         ]

@@ -4,19 +4,20 @@ import json
 import random
 import struct
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 from socket import inet_aton
 
-import numpy as np
-
-from auditor.coding import Coder, symbol_of
-from auditor.contents import stream_id_of
+from auditor.coding import ROW_BYTES, Generation, generations_of
 from auditor.findings import Json
+from auditor.frames import INTERVALS, SYMBOL_BYTES, Layer
 from auditor.keys import Key
 from auditor.run import audit_run
 from auditor.scenario import Scenario
+from auditor.tesla import DISCLOSURE_LAG, key_before, tag_of
 
-BLOCK, BLOCKS, SIZE, LAPS = 16384, 3, 40_000, 16
+SIZE, PER_EPOCH = 40_000, 160
+CHANNEL, OTHER_CHANNEL = b"channel\0", b"another\0"
 SCENARIO = f"""
 name = "made-up"
 fleet = {{ edges = 3 }}
@@ -26,30 +27,30 @@ event = [{{ at = "5s", do = "kill", edge = "sender", for = "4s" }}, {{ at = "3s"
 expect = {{ "channels.epochs" = {{ min = 1 }} }}
 """
 DATA = random.Random(1).randbytes(SIZE)
-CODER = Coder(DATA, BLOCK)
 
 
-def make_key(sequence: int, channel: bytes = b"channel0", secret: bytes | None = None) -> Key:
-    secret = secret or random.Random(channel + bytes([sequence])).randbytes(32)
-    return Key(channel, random.Random(channel).randbytes(32), secret, sequence, sequence * LAPS * BLOCKS * 256)
+def precode() -> Generation:
+    return Generation([int.from_bytes(row, "little") for row in generations_of(DATA)[0]])
 
 
-def frames_of(block: int, symbol: int) -> bytes:
-    data, size = symbol_of(CODER.sources(block), symbol), CODER.symbol_size
-    offset = block * BLOCK + symbol * size
-    length = min(size, min((block + 1) * BLOCK, SIZE) - offset)
-    if length <= 0:
-        return struct.pack(">BH", 0x31, 0x4000 | size) + data + bytes(13)
-    kind = 0x0F if offset + length == SIZE else 0x0E
-    header = struct.pack(">BIQH", kind, 2 << 30 | stream_id_of(DATA), 3 << 62 | offset, 0x4000 | length)
-    return header + data[:length] + (b"\0" if length == size else b"\x30") + data[length:]
+def make_key(sequence: int, layer: bytes = CHANNEL, secret: bytes | None = None) -> Key:
+    secret = secret or random.Random(layer + bytes([sequence])).randbytes(32)
+    return Key(layer, random.Random(layer).randbytes(32), secret, sequence, sequence * PER_EPOCH)
 
 
-def companion_frames(index: int) -> bytes:
-    """A parity symbol of a window of all the blocks, which make one codeword."""
-    sources = np.concatenate([CODER.sources(block) for block in range(BLOCKS)])
-    header = struct.pack(">BIBIHI", 0x30, stream_id_of(DATA), 14, 0, BLOCKS, index)
-    return header + symbol_of(sources, len(sources) + index)
+@cache
+def chain_key(channel: bytes, interval: int) -> bytes:
+    if (interval + 1) % INTERVALS == 0:
+        return random.Random(interval).randbytes(8)
+    return key_before(channel, interval + 1, chain_key(channel, interval + 1))
+
+
+def frames_of(key: Key, number: int, precoded: Generation) -> bytes:
+    layer = Layer.of(key)
+    (_, row, column), interval = layer.place(number, range(1)), layer.interval(number)
+    sent = precoded.row(row).to_bytes(ROW_BYTES, "little") + chain_key(layer.channel, interval - DISCLOSURE_LAG)
+    symbol = sent[column * SYMBOL_BYTES :][:SYMBOL_BYTES].ljust(SYMBOL_BYTES, b"\0")
+    return layer.frame_header(number) + symbol + tag_of(layer, number, chain_key(layer.channel, interval), symbol)
 
 
 @dataclass
@@ -75,22 +76,20 @@ class Packet:
         return struct.pack("<IIII", 1000 + int(self.at), int(self.at % 1 * 1e6), len(packet), len(packet)) + packet
 
 
+def epoch_of(key: Key, precoded: Generation, group: str = "232.0.4.0") -> list[Packet]:
+    """Sixteen packets a second. Epoch 1 starts at time 0."""
+    numbers = range(key.first_number, key.first_number + PER_EPOCH)
+    return [Packet(n / 16 - 10, key, n, frames_of(key, n, precoded), group=group) for n in numbers]
+
+
 def two_epochs() -> list[Packet]:
-    """One block a second for 20 s, each with two parity symbols."""
-    packets = []
-    for second in range(20):
-        key, slot = make_key(1 + second // 10), second % 10
-        symbols = len(CODER.sources(slot % BLOCKS)) + 2
-        for symbol in range(symbols):
-            number = key.first_number + slot * 256 + symbol
-            packets.append(Packet(second + symbol / symbols, key, number, frames_of(slot % BLOCKS, symbol)))
-    return packets
+    return epoch_of(make_key(1), precode()) + epoch_of(make_key(2), precode())
 
 
 def two_rows() -> list[Json]:
-    zeros = ("start_s", "wrong_bytes", "unicast_bytes", "refusals", "peak_private_bytes", "evictions")
+    zeros = ("start_s", "wrong_bytes", "unicast_bytes", "refusals", "peak_private_bytes", "evictions", "bad_rows")
     common: Json = dict.fromkeys((*zeros, "opened_after_lockout", "switches_without_key", "delivered_bytes"), 0)
-    common |= dict.fromkeys(("revoked_s", "last_decrypt_s", "last_locked_out_s", "stretch"))
+    common |= dict.fromkeys(("revoked_s", "last_decrypt_s", "last_locked_out_s", "start_delay_s", "stretch"))
     common |= {"crowd": "homes", "object": "patch", "line_bps": 16000, "ideal_s": 20, "end_s": 22}
     common |= {"longest_silence_s": 1, "longest_wait_s": 12, "multicast_bytes": 2 * SIZE}
     return [
@@ -124,7 +123,7 @@ def report_of_two_rows() -> Json:
         "scenario": "made-up",
         "time_zero_unix_s": 1000,
         "duration_s": 22,
-        "consoles": consoles | {"longest_wait_s": 12, "peak_private_bytes": 0},
+        "consoles": consoles | {"longest_wait_s": 12, "peak_private_bytes": 0, "finish_s": dict.fromkeys(stretch, 22)},
         "stretch": stretch,
         "crowds": {"homes": {"stretch": dict(stretch)}},
         "delivered_bytes": SIZE,
@@ -143,7 +142,7 @@ class Run:
     events: list[Json] = field(default_factory=two_events)
     report: Json = field(default_factory=report_of_two_rows)
     files: dict[str, bytes] = field(
-        default_factory=lambda: {"objects/patch": DATA, "files/homes-0": DATA, "files/homes-1": DATA[:BLOCK]}
+        default_factory=lambda: {"objects/patch": DATA, "files/homes-0": DATA, "files/homes-1": DATA[:ROW_BYTES]}
     )
     keys_mode: int = 0o600
     scenario: str = SCENARIO

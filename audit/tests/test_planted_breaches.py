@@ -5,9 +5,11 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from made_up_run import BLOCKS, DATA, Packet, Run, companion_frames, make_key
+from made_up_run import CHANNEL, DATA, OTHER_CHANNEL, Packet, Run, epoch_of, make_key, precode
 
+from auditor.coding import FIRST_CODED_ROW
 from auditor.findings import BadRecordError
+from auditor.keys import Key
 from auditor.pcap import datagrams
 
 SECRET = make_key(1).secret
@@ -18,8 +20,12 @@ def run() -> Run:
     return Run()
 
 
+def first_packet(key: Key) -> Packet:
+    return epoch_of(key, precode())[0]
+
+
 def test_a_clean_run_passes_with_or_without_its_files(tmp_path: Path) -> None:
-    assert Run(files={}).breaches(tmp_path) == set()
+    assert Run(files={"objects/patch": DATA}).breaches(tmp_path) == set()
     assert Run().breaches(tmp_path) == set()
 
 
@@ -28,40 +34,84 @@ def test_an_exact_repeat_by_another_edge_is_allowed(run: Run, tmp_path: Path) ->
     assert run.breaches(tmp_path) == set()
 
 
-def test_one_number_with_two_contents(run: Run, tmp_path: Path) -> None:
+def test_two_senders_with_different_bytes(run: Run, tmp_path: Path) -> None:
     run.packets.append(replace(run.packets[14], edge=1))
     run.packets[-1].flip(100)
-    assert run.breaches(tmp_path) == {"nonce-reuse", "wrong-symbol"}
+    assert run.breaches(tmp_path) == {"nonce-reuse", "offset-conflict", "wrong-symbol", "wrong-tag"}
 
 
-def test_one_offset_with_two_contents(run: Run, tmp_path: Path) -> None:
-    next(packet for packet in run.packets if packet.at == BLOCKS).flip(100)
-    assert run.breaches(tmp_path) == {"offset-conflict"}
+def test_rot_in_one_precoded_row_under_true_tags(run: Run, tmp_path: Path) -> None:
+    rotten = precode()
+    rotten.precoded[rotten.code.terms(FIRST_CODED_ROW + 64 * 26)[0]] ^= 1 << 5000
+    run.packets[160:] = epoch_of(make_key(2), rotten)
+    assert run.breaches(tmp_path) == {"wrong-symbol"}
 
 
-@pytest.mark.parametrize(("files", "check"), [(True, "wrong-byte"), (False, "wrong-object")])
-def test_the_same_wrong_byte_in_every_lap(run: Run, tmp_path: Path, files: bool, check: str) -> None:
-    for packet in run.packets:
-        if packet.number % (BLOCKS * 256) == 0:
-            packet.flip(100)
-    run.files = run.files if files else {}
-    assert run.breaches(tmp_path) == {check}
+def test_a_channel_of_another_object(run: Run, tmp_path: Path) -> None:
+    run.files = {"objects/patch": DATA[::-1]}
+    assert run.breaches(tmp_path) == {"unknown-stream"}
+
+
+def test_a_layer_that_sends_another_layers_rows(run: Run, tmp_path: Path) -> None:
+    run.keys.append(key := make_key(1, CHANNEL[:7] + b"\1"))
+    second = epoch_of(key, precode(), "232.0.4.1")
+    run.packets += second
+    assert run.breaches(tmp_path) == set()
+    for packet, first in zip(second, run.packets, strict=False):
+        packet.frames = packet.frames[:11] + first.frames[11:]
+    assert run.breaches(tmp_path) == {"wrong-symbol", "wrong-tag"}
 
 
 @pytest.mark.parametrize(
-    ("packet", "index", "check"),
+    ("packet", "index", "checks"),
     [
-        (12, -20, "wrong-symbol"),  # in the proof
-        (13, 100, "wrong-symbol"),  # in parity
-        (13, -1, "malformed-packet"),
-        (0, 0, "wrong-end"),
-        (0, 3, "unknown-stream"),
-        (1, 12, "misplaced-symbol"),
+        (20, 100, {"wrong-symbol", "wrong-tag"}),
+        (20, -1, {"wrong-tag"}),
+        (21, -8, {"wrong-key", "wrong-tag"}),
+        (21, -5, {"malformed-packet"}),
+        (20, 0, {"malformed-packet"}),
+        (20, 2, {"malformed-packet"}),
+        (20, 10, {"malformed-packet"}),
     ],
+    ids=["symbol", "tag", "disclosed-key", "padding", "type", "stream", "offset"],
 )
-def test_a_flipped_bit_in_a_frame(run: Run, tmp_path: Path, packet: int, index: int, check: str) -> None:
+def test_a_flipped_bit_in_a_frame(run: Run, tmp_path: Path, packet: int, index: int, checks: set[str]) -> None:
     run.packets[packet].flip(index % len(run.packets[packet].frames))
-    assert check in run.breaches(tmp_path)
+    assert run.breaches(tmp_path) == checks
+
+
+@pytest.mark.parametrize(("ahead", "checks"), [(0.05, set()), (0.3, {"clocks-apart"}), (-0.3, {"clocks-apart"})])
+def test_two_senders_with_different_clocks(run: Run, tmp_path: Path, ahead: float, checks: set[str]) -> None:
+    run.packets = [replace(p, at=p.at - ahead, edge=1) if 13 < p.at < 17 else p for p in run.packets]
+    assert run.breaches(tmp_path) == checks
+
+
+def restored_fleet() -> Run:
+    """A run in which every disk goes back to time 0, and epoch 2 is sent again under a new secret."""
+    run = Run()
+    run.scenario = run.scenario.replace('"5s", do = "kill", edge = "sender"', '"20s", do = "kill", edge = "all"')
+    run.scenario = run.scenario.replace('for = "4s"', 'for = "1s", disk = "old"')
+    run.events[1] |= {"at_s": 20, "from_s": 20, "until_s": 21, "edges": [0, 1, 2]}
+    run.keys.append(key := make_key(2, secret=SECRET[::-1]))
+    run.packets += [replace(packet, at=packet.at + 15) for packet in epoch_of(key, precode())]
+    return run
+
+
+def test_a_restored_fleet_may_repeat_an_epoch_under_a_new_secret(tmp_path: Path) -> None:
+    assert restored_fleet().breaches(tmp_path) == set()
+
+
+def test_a_restored_fleet_that_sends_other_bytes(tmp_path: Path) -> None:
+    run = restored_fleet()
+    run.packets[-100].flip(100)
+    assert run.breaches(tmp_path) == {"offset-conflict", "wrong-symbol", "wrong-tag"}
+
+
+def test_a_restored_fleet_that_repeats_an_epoch_under_its_old_secret(tmp_path: Path) -> None:
+    run = restored_fleet()
+    for packet in run.packets[-160:]:
+        packet.key = run.keys[1]
+    assert run.breaches(tmp_path) == {"key-too-long"}
 
 
 def test_a_packet_under_no_logged_key(run: Run, tmp_path: Path) -> None:
@@ -81,18 +131,18 @@ def test_a_sender_that_wakes_with_its_old_key(run: Run, tmp_path: Path) -> None:
 
 
 def test_a_channel_that_is_an_epoch_behind(run: Run, tmp_path: Path) -> None:
-    run.keys.append(make_key(1, b"channel1"))
-    run.packets.append(replace(run.packets[0], at=15, key=run.keys[-1], group="232.0.4.8"))
+    run.keys.append(make_key(1, OTHER_CHANNEL))
+    run.packets.append(replace(first_packet(run.keys[-1]), at=15, group="232.0.4.16"))
     assert run.breaches(tmp_path) == {"key-outside-epoch", "early-confirmation"}
 
 
 @pytest.mark.parametrize(
     ("sequence", "channel", "secret", "check"),
     [
-        (3, b"channel0", SECRET, "shared-secret"),
-        (1, b"channel1", SECRET, "shared-secret"),
-        (1, b"channel0", SECRET[::-1], "two-secrets"),
-        (3, b"channel0", bytes(32), "weak-secret"),
+        (3, CHANNEL, SECRET, "shared-secret"),
+        (1, OTHER_CHANNEL, SECRET, "shared-secret"),
+        (1, CHANNEL, SECRET[::-1], "two-secrets"),
+        (3, CHANNEL, bytes(32), "weak-secret"),
     ],
 )
 def test_a_bad_secret(run: Run, tmp_path: Path, sequence: int, channel: bytes, secret: bytes, check: str) -> None:
@@ -107,13 +157,13 @@ def test_a_bad_secret(run: Run, tmp_path: Path, sequence: int, channel: bytes, s
 )
 def test_a_takeover(run: Run, tmp_path: Path, killed: int, stop: float, gap: float, found: set[str]) -> None:
     run.events[1]["edges"] = [killed]
-    run.packets = [p if p.at < stop else replace(p, at=p.at + gap, edge=1) for p in run.packets if p.at < 8]
+    run.packets = [replace(p, edge=int(p.at >= stop)) for p in run.packets if not stop <= p.at < stop + gap]
     assert run.breaches(tmp_path) == found
 
 
 def test_a_channel_whose_last_member_left_as_its_sender_died(run: Run, tmp_path: Path) -> None:
     run.events[1]["edges"] = [0]
-    run.packets = [p if p.at < 5 else replace(p, at=p.at + 1.5, edge=1) for p in run.packets if p.at < 8]
+    run.packets = [replace(p, edge=int(p.at >= 5)) for p in run.packets if not 5 <= p.at < 6.5]
     run.report["channels"]["longest_gap_s"] = 0.5
     assert run.breaches(tmp_path) == set()
 
@@ -148,7 +198,7 @@ def test_an_edge_that_is_cut_off_and_takes_on_a_channel(tmp_path: Path) -> None:
 def test_an_edge_that_is_cut_off_and_outlasts_its_lease(tmp_path: Path) -> None:
     run = cut_off(0, 0)
     run.keys.append(key := make_key(3))
-    run.packets.append(replace(run.packets[0], at=20.5, key=key, number=key.first_number))
+    run.packets.append(replace(first_packet(key), at=20.5))
     assert run.breaches(tmp_path) == {"sent-without-majority"}
 
 
@@ -194,7 +244,7 @@ def test_a_false_confirmation(run: Run, tmp_path: Path, field: str, value: objec
 
 def test_a_lockout_an_epoch_late_with_a_quorum(run: Run, tmp_path: Path) -> None:
     run.keys.append(make_key(3))
-    run.packets.append(replace(run.packets[0], at=25, key=run.keys[-1], number=run.keys[-1].first_number))
+    run.packets.append(replace(first_packet(run.keys[-1]), at=25))
     run.events[0]["confirmations"][0] |= {"at_s": 20, "locked_out_from": 4}
     assert run.breaches(tmp_path) == {"late-lockout"}
 
@@ -214,18 +264,18 @@ def test_a_channel_in_the_wrong_group(run: Run, tmp_path: Path, group: str, chec
 
 
 def test_a_channel_in_two_groups(run: Run, tmp_path: Path) -> None:
-    run.packets[0].group = "232.0.4.8"
+    run.packets[0].group = "232.0.4.16"
     assert run.breaches(tmp_path) == {"wrong-group"}
 
 
 def test_two_channels_in_one_group(run: Run, tmp_path: Path) -> None:
-    run.keys.append(make_key(1, b"channel1"))
-    run.packets.append(replace(run.packets[0], key=run.keys[-1]))
+    run.keys.append(make_key(1, OTHER_CHANNEL))
+    run.packets.append(first_packet(run.keys[-1]))
     assert run.breaches(tmp_path) == {"wrong-group"}
 
 
 def test_a_packet_over_the_mtu(run: Run, tmp_path: Path) -> None:
-    run.packets[13].frames += bytes(42)
+    run.packets[13].frames += bytes(60)
     assert "over-mtu" in run.breaches(tmp_path)
 
 
@@ -233,6 +283,8 @@ def test_a_packet_over_the_mtu(run: Run, tmp_path: Path) -> None:
     ("row", "field", "value", "check"),
     [
         (0, "wrong_bytes", 1, "wrong-byte"),
+        (0, "bad_rows", 1, "bad-row"),
+        (0, "start_delay_s", -1, "embargo-broken"),
         (0, "longest_silence_s", 10.1, "silence"),
         (0, "switches_without_key", 1, "keyless-at-switch"),
         (0, "outcome", "unfinished", "outcome"),
@@ -293,14 +345,3 @@ def test_a_cut_capture_is_an_error(run: Run, tmp_path: Path) -> None:
     capture.write_bytes(capture.read_bytes()[:-1])
     with pytest.raises(BadRecordError):
         list(datagrams(capture))
-
-
-@pytest.mark.parametrize(
-    ("index", "checks"), [(None, set()), (100, {"wrong-symbol"}), (6, {"malformed-packet"}), (2, {"unknown-stream"})]
-)
-def test_a_companions_parity(run: Run, tmp_path: Path, index: int | None, checks: set[str]) -> None:
-    run.keys.append(key := make_key(1, b"parity00"))
-    run.packets.append(Packet(1, key, key.first_number + 250, companion_frames(1), group="232.0.4.1"))
-    if index is not None:
-        run.packets[-1].flip(index)
-    assert run.breaches(tmp_path) == checks
