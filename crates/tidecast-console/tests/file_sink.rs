@@ -209,25 +209,30 @@ fn a_large_file_is_read_back_only_if_something_else_may_have_written_to_it() {
         File::options().write(true).open(fixture.path("game.bin.partial")).unwrap()
     }
     /// By its name, which needs no descriptor.
-    fn truncate(fixture: &Fixture, length: usize) {
+    fn truncate(fixture: &Fixture, length: usize) -> Option<File> {
         let script =
             format!("import os; os.truncate({:?}, {length})", fixture.path("game.bin.partial"));
         assert!(
             std::process::Command::new("python3").args(["-c", &script]).status().unwrap().success()
         );
+        None
     }
     let bytes_read = || {
         let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
         counts.lines().find_map(|line| line.strip_prefix("rchar: ")?.parse::<u64>().ok()).unwrap()
     };
-    let changes: [(fn(&Fixture) -> Option<File>, u32); 6] = [
+    /// It returns the file, if it keeps that open.
+    type Change = fn(&Fixture) -> Option<File>;
+    let changes: [(Change, u32); 6] = [
         (|_| None, 0),
         (|fixture| fs::read(fixture.path("game.bin.partial")).ok().and(None), 0),
         (|fixture| open(fixture).write_all_at(b"rot", 9).ok().and(None), 1),
         (|fixture| Some(open(fixture)).inspect(|file| file.write_all_at(b"rot", 9).unwrap()), 1),
-        (|fixture| Some(truncate(fixture, 1999 * BLOCK + 16_000)).and(None), 1),
+        (|fixture| truncate(fixture, 1999 * BLOCK + 16_000), 1),
         (
-            |it| Some([1990, BLOCKS].map(|blocks| truncate(it, blocks as usize * BLOCK))).and(None),
+            |fixture| {
+                truncate(fixture, 1990 * BLOCK).or(truncate(fixture, BLOCKS as usize * BLOCK))
+            },
             10,
         ),
     ];
@@ -236,12 +241,12 @@ fn a_large_file_is_read_back_only_if_something_else_may_have_written_to_it() {
         fixture.folder = TempDir::new().unwrap();
         let (mut sink, all) = fixture.open();
         fixture.write(&mut sink, &all[..2000]).unwrap();
-        let _still_open = change(&fixture);
+        let still_open = change(&fixture);
         fixture.write(&mut sink, &all[2000..]).unwrap();
         let before = bytes_read();
         assert_eq!(sink.confirm().unwrap(), damaged == 0, "case {case}");
         assert_eq!(bytes_read() - before > 1 << 20, damaged > 0, "case {case}");
-        drop(_still_open);
+        drop(still_open);
         assert_eq!(fixture.complete_with(&mut sink, vec![]).len() as u32, damaged, "case {case}");
     }
 }

@@ -20,7 +20,7 @@ use tidecast_wire::proof::{lone_block_hash, prove_all};
 
 const SPAN: usize = 256 << 10;
 /// Rows that a generation may take past its own, which a decode all but never needs.
-const SURPLUS: u32 = 12;
+const SURPLUS: u32 = 24;
 
 struct Title {
     bytes: Vec<u8>,
@@ -249,7 +249,7 @@ fn damage_anywhere_in_the_rows_costs_only_the_rows_that_it_hits() {
         (&|path| overwrite(path, 0, &[0xf1; 4096]), 0),
         (&|path| overwrite(path, first_row + 2, b"x"), 1),
         (&|path| overwrite(path, first_row + 500_000, b"rot"), 1),
-        (&|path| overwrite(path, first_row + 100_000, &[0; 300_000]), 20),
+        (&|path| overwrite(path, first_row + 100_000, &[0; 300_000]), 19),
         (&|path| overwrite(path, first_row + 260_000, &[0xf1; 4096]), 2),
         (
             &|path| {
@@ -270,6 +270,14 @@ fn damage_anywhere_in_the_rows_costs_only_the_rows_that_it_hits() {
             run.receive(0, 200);
             let run = is_running.then_some(run);
             damage(folder.path().join("game.partial-rows"));
+            if !is_running {
+                let (path, mut left) = (folder.path().join("game.partial-rows"), 0);
+                ScratchFile::open(path, &title.layout)
+                    .unwrap()
+                    .read(0, &mut |_| left += 1)
+                    .unwrap();
+                assert_eq!(200 - left, hit, "case {case}");
+            }
             let rows = match run {
                 Some(run) => run.complete().0,
                 None => 200 + complete(&title, folder.path()),
