@@ -73,7 +73,7 @@ fn main() -> ExitCode {
         Options::from_arg_matches(&command.get_matches_mut()).unwrap_or_else(|e| e.exit());
     if options.log {
         let log = tracing_subscriber::fmt().without_time().with_target(false);
-        log.with_max_level(tracing::Level::DEBUG).init();
+        log.with_max_level(tracing::Level::TRACE).init();
     }
     let names = options.cases.iter().flat_map(|name| {
         SUITES.iter().find(|suite| suite.0 == name).map_or(&**name, |suite| suite.1).split(' ')

@@ -21,13 +21,17 @@ struct Arguments {
     /// How many to run at once. The default is one for each core.
     #[arg(long)]
     threads: Option<NonZero<usize>>,
-    /// Print the scenario, and every fault, message and event.
+    /// Print the scenario, and every fault, message and event, with the product's debug log.
     #[arg(long, conflicts_with = "count")]
     trace: bool,
 }
 
 fn main() -> ExitCode {
     let Arguments { trial, seed, count, threads, trace } = Arguments::parse();
+    if trace {
+        let log = tracing_subscriber::fmt().without_time().with_target(false);
+        log.with_max_level(tracing::Level::TRACE).init();
+    }
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let (outcomes, failures) = sweep(trial, seed..seed.saturating_add(count), threads, trace);
     failures.iter().for_each(|failure| println!("{failure}"));

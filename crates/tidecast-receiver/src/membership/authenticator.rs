@@ -1,13 +1,14 @@
 //! Holds a channel's packets until their keys are disclosed, and lets only an edge's through.
 //!
-//! Once a key is public, any member can make a true tag with it. Such a forgery travels behind the
-//! packet that disclosed the key, so packets are judged in their order of arrival, and one that came
-//! after a packet of a later interval than its key's disclosure is dropped. That needs no clock.
+//! Once a key is public, any member can make a true tag with it. Such a forgery is at least two
+//! intervals late, so packets are judged in their order of arrival, and one that is much later than
+//! those before it is dropped. That needs no common clock, and a queue of any length may build up.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tidecast_wire::ids::{ChannelId, LayerIndex};
-use tidecast_wire::tesla::{Anchor, ChainKey, DISCLOSURE_LAG, Tag, Verifier};
+use tidecast_wire::tesla::{Anchor, ChainKey, DISCLOSURE_LAG, INTERVAL, Tag, Verifier};
 use tidecast_wire::time::Time;
 
 /// A gigabit line brings 19 MB while a key is on its way. Past this the oldest packets are dropped.
@@ -19,6 +20,8 @@ pub(super) struct Packet {
     pub layer: LayerIndex,
     pub number: u64,
     pub interval: u64,
+    /// When it was due, from the start of epoch 0 if no epoch had a gap before it.
+    pub due: Duration,
     pub tag: Tag,
 }
 
@@ -33,14 +36,22 @@ pub(super) struct Authenticator {
     verifier: Verifier,
     waiting: VecDeque<(Packet, Vec<u8>)>,
     spare: Vec<Vec<u8>>,
-    /// The latest interval of a true packet.
-    newest: u64,
+    timing: Timing,
+}
+
+/// Tells packets that are in time from those that may have been made with a public key.
+#[derive(Default)]
+struct Timing {
+    /// When the newest packet that was in time was due, and when it arrived.
+    newest: Option<(Duration, Time)>,
+    /// Since when every packet has been later than that one.
+    late_since: Option<Time>,
 }
 
 impl Authenticator {
     pub fn new(channel: ChannelId) -> Self {
         let verifier = Verifier::new(channel);
-        Self { verifier, waiting: VecDeque::new(), spare: Vec::new(), newest: 0 }
+        Self { verifier, waiting: VecDeque::new(), spare: Vec::new(), timing: Timing::default() }
     }
 
     pub fn anchor(&mut self, sequence: u64, anchor: Anchor) {
@@ -71,18 +82,50 @@ impl Authenticator {
             let Packet { interval: its, layer, number, tag, .. } = *packet;
             let verdict = match self.verifier.verify(its, layer, number, symbol, tag) {
                 Some(false) => Verdict::Forged,
-                Some(true) if its + DISCLOSURE_LAG <= self.newest => Verdict::TooLate,
-                Some(true) => Verdict::True,
+                Some(true) if self.timing.admits(packet.due, packet.arrived) => Verdict::True,
+                Some(true) => Verdict::TooLate,
                 None if its <= disclosed => Verdict::TooLate,
                 // It came before packets that were sent long before it was due.
                 None if its > interval + DISCLOSURE_LAG => Verdict::Forged,
                 None => return,
             };
-            if let Verdict::True = verdict {
-                self.newest = self.newest.max(its);
-            }
             each(packet, symbol, verdict);
             self.spare.extend(self.waiting.pop_front().map(|(_, buffer)| buffer));
         }
+    }
+}
+
+impl Timing {
+    /// When the delay jumps, or there is nothing to compare with, one interval's packets are dropped.
+    /// The edge's own packets then show the delay, as a forger can't hold them back.
+    fn admits(&mut self, due: Duration, arrived: Time) -> bool {
+        let (newest_due, then) = self.newest.unwrap_or_default();
+        if due + INTERVAL < newest_due {
+            return false;
+        }
+        let is_in_step = self.newest.is_some() && arrived - then <= due + INTERVAL - newest_due;
+        if !is_in_step && arrived - *self.late_since.get_or_insert(arrived) < INTERVAL {
+            return false;
+        }
+        self.late_since = None;
+        self.newest = self.newest.max(Some((due, arrived)));
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_packet_that_is_two_intervals_late_is_dropped_until_the_path_proves_that_slow() {
+        let (mut timing, millis) = (Timing::default(), Duration::from_millis);
+        let mut admits = |due, delay| timing.admits(millis(due), Time(millis(due + delay)));
+        assert!(!admits(1000, 20) && admits(1050, 20));
+        // Packets may overtake each other a little.
+        assert!(admits(1070, 20) && admits(1065, 30));
+        // All are lost for a while, and a forgery is the first to come.
+        assert!(!admits(1200, 120) && admits(1310, 20) && !admits(1215, 120));
+        assert!(!admits(1320, 400) && !admits(1360, 400) && admits(1370, 400) && admits(1371, 400));
     }
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidecast_wire::catalogue::Plan;
+use tidecast_wire::catalogue::{EPOCH_LENGTH, Plan};
 use tidecast_wire::catalogue::groups::layer_group;
 use tidecast_wire::code::ReceivedRow;
 use tidecast_wire::frame::{self, Frame};
@@ -108,7 +108,9 @@ impl Channel {
             listener(Heard::Arrival(arrival(&self.keys, layer, arrived, number, advance)?));
         }
         let (interval, place) = (layer.schedule.interval(number), layer.schedule.place(number));
-        let packet = Packet { arrived, layer: index, number, interval, tag: tagged.tag };
+        let epochs = u32::try_from(layer.schedule.sequence(number)).ok()?;
+        let due = EPOCH_LENGTH * epochs + layer.schedule.due(number);
+        let packet = Packet { arrived, layer: index, number, interval, due, tag: tagged.tag };
         self.authenticator.hold(packet, tagged.symbol);
         if let Some(key) = tesla::disclosed(&self.layout, place.column, tagged.symbol) {
             self.authenticate(interval, key, listener);
