@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidecast_wire::catalogue::{EPOCH_LENGTH, Plan};
 use tidecast_wire::catalogue::groups::layer_group;
+use tidecast_wire::catalogue::{EPOCH_LENGTH, Plan};
 use tidecast_wire::code::ReceivedRow;
 use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::{ChannelId, ChannelIndex, LayerIndex, layer_id, split_layer_id};
