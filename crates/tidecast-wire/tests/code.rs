@@ -232,3 +232,59 @@ fn generations_share_out_every_row_once_and_nearly_equally() {
     }
     assert_eq!(Coding::new(&Layout::new(ObjectId::of_nothing(), 0, 14).unwrap()).generations(), 0);
 }
+
+/// The vectors in `docs/internals/code.md`.
+#[test]
+fn the_format_is_as_documented() {
+    let page = include_str!("../../../docs/internals/code.md");
+    let mut lines = Vec::new();
+    for length in [1, 51_000_000, 200_000_000, 1_200_000_000, 48_000_000_000] {
+        let coding = Coding::new(&Layout::new(ObjectId([0; 32]), length, 18).unwrap());
+        let (spans, generations) = (coding.spans(), coding.generations());
+        let (first, last) = (coding.rows(0), coding.rows(generations - 1));
+        lines.push(format!("| {length} | {spans} | {generations} | {first} | {last} |"));
+    }
+    for rows in [1, 5, 32, 33, 1_000, 3_072] {
+        let equations = Equations::new(rows);
+        let (source, coded) = (equations.terms(0), equations.terms(FIRST_CODED_ROW));
+        let (precoded, salt) = (equations.precoded_rows(), equations.salt());
+        lines.push(format!("| {rows} | {precoded} | {salt} | {source:?} | {coded:?} |"));
+    }
+    for (length, generation) in [(300_001, 0), (2_000_000, 0), (51_000_000, 1)] {
+        let Object { precoded, .. } = Object::new(length, 18, 1400);
+        let mut digest = blake3::Hasher::new();
+        for id in FIRST_CODED_ROW..FIRST_CODED_ROW + 1_000 {
+            digest.update(precoded.row(generation, id).bytes());
+        }
+        lines.push(format!("| {length} | {generation} | `{}` |", digest.finalize()));
+    }
+    lines.retain(|line| !page.contains(line));
+    assert!(lines.is_empty(), "the page lacks:\n{}", lines.join("\n"));
+}
+
+#[test]
+fn a_column_nearly_always_decodes_at_its_surplus() {
+    for rows in [1, 2, 7, 32, 33, 150, 900, MAX_ROWS] {
+        let layout =
+            Layout::new(ObjectId([0; 32]), u64::from(rows) * ROW_BYTES as u64, 18).unwrap();
+        let (equations, surplus) = (Equations::new(rows), Coding::new(&layout).surplus(0));
+        let fails = |trial: &RowId| {
+            let held = RowId::from(rows) * (trial % 4) / 4;
+            let ids = (0..held).chain(FIRST_CODED_ROW * (trial + 1)..);
+            equations.lacking(&ids.take((rows + surplus) as usize).collect::<Vec<_>>()) > 0
+        };
+        assert!((0..400).filter(fails).count() <= 8, "{rows} rows");
+    }
+}
+
+#[test]
+fn rows_that_add_nothing_do_not_crowd_out_later_ones() {
+    let object = Object::new(2 * ROW_BYTES, 14, 1400);
+    let (equations, mut decoder) = (Equations::new(2), object.decoder(0));
+    let is_like_first = |number: &u32| {
+        equations.terms(FIRST_CODED_ROW + RowId::from(*number)) == equations.terms(0)
+    };
+    let numbers = (0..).filter(is_like_first).take(200).chain((0..).find(|n| !is_like_first(n)));
+    numbers.for_each(|number| decoder.add_row(&object.row(0, number, u16::MAX)));
+    assert_eq!(decode(&mut decoder), (Decoded::Proven, object.blocks));
+}

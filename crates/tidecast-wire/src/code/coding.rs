@@ -12,6 +12,8 @@ const SMALL_SPAN_LOG2: u8 = 18;
 const LARGE_SPAN_LOG2: u8 = 20;
 /// How many generations past the least are tried, to find a count that leaves them nearly equal.
 const EXTRA_GENERATIONS: u32 = 8;
+/// The surplus at which about one column in 200 fails to decode.
+const SURPLUS: u32 = 8;
 /// The rows that the choice of a count charges for each generation, besides its source rows.
 const GENERATION_COST: u32 = 8;
 
@@ -61,8 +63,9 @@ impl Coding {
     }
 
     /// How many symbols past [`Self::rows`] a column needs for a decode to work nearly always.
-    pub fn surplus(&self, _generation: Generation) -> u32 {
-        8
+    pub fn surplus(&self, generation: Generation) -> u32 {
+        // Each symbol halves the chance of failure. A generation of one row needs none.
+        SURPLUS.min(4 * self.rows(generation).saturating_sub(1))
     }
 
     /// The generation that a block is in.

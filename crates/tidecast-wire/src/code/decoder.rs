@@ -9,10 +9,13 @@ use super::solver::Solver;
 use super::{Coding, Equations, Generation, HashList, ROW_BYTES, ReceivedRow, RowId};
 use crate::ids::BlockIndex;
 use crate::layout::Layout;
+use crate::prefetch::prefetch;
 use crate::proof::ProvenBlock;
 
 /// The most symbols that a column keeps past its source rows. More would add nothing.
 const MOST_SURPLUS: usize = 64;
+/// How far ahead a column is loaded into cache while it is filled or read.
+const SYMBOLS_AHEAD: usize = 1;
 
 /// How a decode ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +74,7 @@ impl Decoder {
             self.columns = lengths.map(|length| Column::new(length, room)).collect();
         }
         self.generation = generation;
-        self.columns.iter_mut().for_each(|column| column.ids.clear());
+        self.columns.iter_mut().for_each(Column::clear);
         self.added.clear();
         self.held.clear();
         self.held.resize(rows as usize, false);
@@ -136,7 +139,7 @@ impl Decoder {
                 if let Err(rows) = workspace.decode(equations, &encode, column) {
                     short.fetch_max(rows, Ordering::Relaxed);
                 }
-                column.ids.clear();
+                column.clear();
             }
             locked(&self.workspaces).push(workspace);
         });
@@ -198,6 +201,7 @@ struct Column {
     symbol_len: usize,
     /// How many symbols it has room for.
     room: usize,
+    pushed: usize,
     ids: Vec<RowId>,
     /// Every symbol's first cell, then every symbol's second, and so on.
     cells: Vec<Cell>,
@@ -206,20 +210,36 @@ struct Column {
 impl Column {
     fn new(symbol_len: usize, room: usize) -> Self {
         let cells = vec![Cell::ZERO; symbol_len.div_ceil(CELL_BYTES) * room];
-        Self { symbol_len, room, ids: Vec::with_capacity(room), cells }
+        Self { symbol_len, room, pushed: 0, ids: Vec::with_capacity(room), cells }
     }
 
+    fn clear(&mut self) {
+        self.ids.clear();
+        self.pushed = 0;
+    }
+
+    /// A full column drops its oldest symbol, so that more rows always give a decode a new chance.
     fn push(&mut self, id: RowId, symbol: &[u8]) {
-        if self.ids.len() < self.room {
-            let cells = self.cells[self.ids.len()..].iter_mut().step_by(self.room);
-            for (cell, bytes) in cells.zip(symbol.chunks(CELL_BYTES)) {
-                cell.0[..bytes.len()].copy_from_slice(bytes);
-            }
-            self.ids.push(id);
+        let place = self.pushed % self.room;
+        self.prefetch(place + SYMBOLS_AHEAD);
+        let cells = self.cells[place..].iter_mut().step_by(self.room);
+        for (cell, bytes) in cells.zip(symbol.chunks(CELL_BYTES)) {
+            cell.0[..bytes.len()].copy_from_slice(bytes);
         }
+        match self.ids.get_mut(place) {
+            Some(oldest) => *oldest = id,
+            None => self.ids.push(id),
+        }
+        self.pushed += 1;
+    }
+
+    /// The columns' slices are more streams than a processor follows by itself.
+    fn prefetch(&self, symbol: usize) {
+        self.cells.iter().skip(symbol).step_by(self.room).for_each(prefetch);
     }
 
     fn append_to(&self, symbol: usize, bytes: &mut Vec<u8>) {
+        self.prefetch(symbol + SYMBOLS_AHEAD);
         let cells = self.cells[symbol..].iter().step_by(self.room);
         for (cell, start) in cells.zip((0..).step_by(CELL_BYTES)) {
             bytes.extend_from_slice(&cell.0[..CELL_BYTES.min(self.symbol_len - start)]);

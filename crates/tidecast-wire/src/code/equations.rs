@@ -1,20 +1,26 @@
 //! Which precoded rows XOR to each row, and which XOR to zero. Every choice here is in the format.
 
+use std::ops::Range;
+
 use super::solver::Solver;
 use super::{MAX_ROWS, RowId};
 
 /// A precoded row's place in its generation.
 pub(super) type Unknown = u16;
 
+/// Generations of up to this many rows have no checks, and each row has about half the precoded
+/// rows in it. That is cheap for so few, and keeps a tiny object's precoded rows few too.
+const SMALL: usize = 32;
 /// How many sparse checks each precoded row is in.
 const SPARSE_WEIGHT: usize = 3;
 /// Checks that each cover about half of the precoded rows.
-pub(super) const DENSE_CHECKS: usize = 16;
+const DENSE_CHECKS: usize = 16;
 /// Dense checks take or leave precoded rows in runs, up to this many, so each run is summed once.
 const MOST_RUNS: usize = 256;
-/// Each degree, and how many rows in 1,024 have it.
-const DEGREES: [(usize, u32); 8] =
-    [(1, 10), (2, 470), (3, 216), (4, 116), (6, 40), (10, 100), (16, 56), (40, 16)];
+/// Each degree, and how many rows in 1,024 have it. A row's degree is how many precoded rows it
+/// sums, which is what an edge must read for it. These are the result of a search for the fewest
+/// XORs at which a decode needs hardly more rows than a dense random code does.
+const DEGREES: [(usize, u32); 5] = [(2, 420), (3, 270), (4, 150), (7, 144), (11, 40)];
 
 /// What a stream of random numbers is for.
 #[derive(Clone, Copy)]
@@ -33,8 +39,8 @@ pub struct Equations {
     salt: u64,
     /// The precoded rows in each sparse check.
     pub(super) sparse: Vec<Vec<Unknown>>,
-    /// For each run of precoded rows, a bit for each dense check that covers it.
-    pub(super) dense: Vec<u16>,
+    /// The runs in each dense check.
+    pub(super) dense: Vec<Vec<u16>>,
 }
 
 impl Equations {
@@ -47,24 +53,36 @@ impl Equations {
     }
 
     fn salted(source_rows: usize, salt: u64) -> Self {
-        let (sparse_checks, precoded_rows) =
-            (sparse_checks(source_rows), precoded_rows(source_rows));
-        let mut sparse = vec![Vec::new(); sparse_checks];
+        let precoded_rows = precoded_rows(source_rows);
+        let mut equations =
+            Self { source_rows, precoded_rows, salt, sparse: Vec::new(), dense: Vec::new() };
+        if source_rows <= SMALL {
+            return equations;
+        }
+        let mut sparse = vec![Vec::new(); sparse_checks(source_rows)];
         let (mut random, mut checks) = (Random::new(salt, Purpose::SparseChecks, 0), Vec::new());
         for unknown in 0..precoded_rows as Unknown {
             checks.clear();
-            random.distinct(SPARSE_WEIGHT, sparse_checks, &mut checks);
+            random.distinct(SPARSE_WEIGHT, sparse.len(), &mut checks);
             checks.iter().for_each(|&check| sparse[usize::from(check)].push(unknown));
         }
+        let mut dense = vec![Vec::new(); DENSE_CHECKS];
         let mut random = Random::new(salt, Purpose::DenseChecks, 0);
-        let runs = precoded_rows.div_ceil(precoded_rows.div_ceil(MOST_RUNS));
-        let dense = (0..runs).map(|_| random.below(1 << DENSE_CHECKS) as u16).collect();
-        Self { source_rows, precoded_rows, salt, sparse, dense }
+        for run in 0..equations.runs().len() as u16 {
+            random.subset(DENSE_CHECKS).for_each(|check| dense[usize::from(check)].push(run));
+        }
+        (equations.sparse, equations.dense) = (sparse, dense);
+        equations
     }
 
     /// How many source rows the generation has.
     pub fn source_rows(&self) -> usize {
         self.source_rows
+    }
+
+    /// The number that goes into every random choice.
+    pub fn salt(&self) -> u64 {
+        self.salt
     }
 
     /// How many precoded rows it has.
@@ -81,8 +99,16 @@ impl Equations {
 
     pub(super) fn push_terms(&self, id: RowId, terms: &mut Vec<Unknown>) {
         let mut random = Random::new(self.salt, Purpose::Row, id);
-        let degree = usize::from(DEGREE_BY_DRAW[random.below(DEGREE_BY_DRAW.len())]);
-        random.distinct(degree.min(self.precoded_rows / 2), self.precoded_rows, terms);
+        if self.source_rows <= SMALL {
+            return terms.extend(random.subset(self.precoded_rows));
+        }
+        let degree = DEGREE_BY_DRAW[random.below(DEGREE_BY_DRAW.len())];
+        random.distinct(degree.into(), self.precoded_rows, terms);
+    }
+
+    /// How many more rows a column that has the distinct rows `ids` needs at least, or 0 if it decodes.
+    pub fn lacking(&self, ids: &[RowId]) -> u32 {
+        Solver::default().solve(self, ids).err().unwrap_or(0)
     }
 
     /// Whether precoded rows satisfy every check and give the source rows, judged by a linear
@@ -91,30 +117,30 @@ impl Equations {
         let sum = |terms: &[Unknown]| {
             terms.iter().fold(0, |sum, &term| sum ^ precoded[usize::from(term)])
         };
-        let dense = |check: usize| {
-            let covered = precoded
-                .chunks(self.run_len())
-                .zip(&self.dense)
-                .filter(|(_, bits)| *bits >> check & 1 == 1);
-            covered.flat_map(|(run, _)| run).fold(0, |sum, term| sum ^ term)
-        };
+        let runs: Vec<_> = self.runs().map(|run| sum(&Vec::from_iter(run))).collect();
+        let dense =
+            |check: &Vec<u16>| check.iter().fold(0, |sum, &run| sum ^ runs[usize::from(run)]);
         source.iter().zip(0..).all(|(&row, id)| sum(&self.terms(id)) == row)
             && self.sparse.iter().all(|check| sum(check) == 0)
-            && (0..DENSE_CHECKS).all(|check| dense(check) == 0)
+            && self.dense.iter().all(|check| dense(check) == 0)
     }
 
-    /// How many precoded rows are in each run but the last.
-    pub(super) fn run_len(&self) -> usize {
-        self.precoded_rows.div_ceil(MOST_RUNS)
+    /// The runs of precoded rows that dense checks are made of.
+    pub(super) fn runs(&self) -> impl ExactSizeIterator<Item = Range<Unknown>> + use<> {
+        let (rows, len) = (self.precoded_rows as Unknown, self.precoded_rows.div_ceil(MOST_RUNS));
+        (0..rows).step_by(len).map(move |start| start..rows.min(start + len as Unknown))
     }
 }
 
 fn sparse_checks(source_rows: usize) -> usize {
-    source_rows / 100 + source_rows.isqrt() + 8
+    source_rows / 24 + 2 * source_rows.isqrt() + 4
 }
 
 pub(super) fn precoded_rows(source_rows: usize) -> usize {
-    source_rows + sparse_checks(source_rows) + DENSE_CHECKS
+    match source_rows {
+        ..=SMALL => source_rows,
+        _ => source_rows + sparse_checks(source_rows) + DENSE_CHECKS,
+    }
 }
 
 static DEGREE_BY_DRAW: [u8; 1024] = {
@@ -149,6 +175,12 @@ impl Random {
 
     fn below(&mut self, bound: usize) -> usize {
         (((self.next() >> 32) * bound as u64) >> 32) as usize
+    }
+
+    /// Any subset but the empty one of the numbers below `bound`, which is at most 32.
+    fn subset(&mut self, bound: usize) -> impl Iterator<Item = u16> + use<> {
+        let members = 1 + self.below(((1_u64 << bound) - 1) as usize) as u64;
+        (0..bound as u16).filter(move |number| members >> number & 1 == 1)
     }
 
     /// Appends `count` different numbers below `bound`.

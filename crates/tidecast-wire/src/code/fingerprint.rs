@@ -28,19 +28,19 @@ static SMALL_OBJECT: LazyLock<blake3::Hash> = LazyLock::new(|| {
 pub(crate) fn fingerprint(layout: &Layout) -> blake3::Hash {
     let coding = Coding::new(layout);
     let mut numbers = vec![u64::from(coding.generations())];
-    for span in coding.spans_of(coding.generations() - 1).take(2) {
+    for span in coding.spans_of(coding.generations().saturating_sub(1)).take(2) {
         numbers.extend([coding.span_range(span).start, coding.span_range(span).end]);
     }
     let sizes = (0..coding.generations()).map(|generation| coding.rows(generation));
     numbers.extend(sizes.clone().map(u64::from));
     for equations in BTreeSet::from_iter(sizes).into_iter().map(Equations::new) {
         let ids = (0..SAMPLED_ROWS).map(|n| FIRST_CODED_ROW + n * n).chain(0..SAMPLED_ROWS);
-        let checks = equations.sparse.iter().chain([&equations.dense]).cloned();
+        let checks = equations.sparse.iter().chain(&equations.dense).cloned();
         for terms in ids.map(|id| equations.terms(id)).chain(checks) {
             numbers.push(terms.len() as u64);
             numbers.extend(terms.into_iter().map(u64::from));
         }
-        numbers.push(equations.run_len() as u64);
+        numbers.push(equations.runs().len() as u64);
     }
     let bytes: Vec<_> = numbers.into_iter().flat_map(u64::to_be_bytes).collect();
     blake3::keyed_hash(SMALL_OBJECT.as_bytes(), &bytes)

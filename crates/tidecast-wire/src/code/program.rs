@@ -3,6 +3,10 @@
 //! XOR works byte by byte, so a program is run on one narrow slice of every symbol at a time. All
 //! the cells of a slice then fit in the processor's second-level cache, and a sum in its registers.
 
+use crate::prefetch::prefetch;
+
+/// How far ahead a step's symbol is loaded into cache.
+const STEPS_AHEAD: usize = 16;
 /// Bytes of each symbol in a slice.
 pub(super) const CELL_BYTES: usize = 256;
 
@@ -56,17 +60,17 @@ impl Program {
         self.steps.push(Step { target, symbol, terms: (self.terms.len() - start) as u16 });
     }
 
-    /// How many cells it reads.
-    pub fn reads(&self) -> usize {
-        self.terms.len() + self.steps.iter().filter(|step| step.symbol != NO_SYMBOL).count()
-    }
-
     pub fn run<const N: usize>(&self, cells: Cells<'_, N>) {
         vectorised(
             #[inline(always)]
             || match cells {
                 Cells::Solve { symbols, slots } => {
-                    for (step, terms) in self.steps() {
+                    for (at, (step, terms)) in self.steps().enumerate() {
+                        let ahead = self.steps.get(at + STEPS_AHEAD);
+                        ahead
+                            .and_then(|step| symbols.get(usize::from(step.symbol)))
+                            .into_iter()
+                            .for_each(prefetch);
                         let start = symbols.get(usize::from(step.symbol)).unwrap_or(&Cell::ZERO);
                         slots[usize::from(step.target)] = sum(*start, slots, terms);
                     }

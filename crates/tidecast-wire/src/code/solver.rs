@@ -6,8 +6,10 @@
 //! equations that peeling did not use are then a small dense system in the inactive unknowns alone.
 //! Once that is solved, a second pass uses their true values.
 
+use std::ops::Range;
+
 use super::RowId;
-use super::equations::{DENSE_CHECKS, Equations, Unknown};
+use super::equations::{Equations, Unknown};
 use super::program::{Cell, Cells, Index, NO_SYMBOL, Program};
 
 /// Bytes of the masks in which the inactive unknowns are traced through the first pass.
@@ -89,7 +91,7 @@ impl Solver {
     }
 
     /// Writes both passes, and returns the slots in which the first leaves the unused equations.
-    fn write_passes(&mut self, equations: &Equations) -> std::ops::Range<usize> {
+    fn write_passes(&mut self, equations: &Equations) -> Range<usize> {
         let received = self.received;
         let symbol =
             |equation: Index| if usize::from(equation) < received { equation } else { NO_SYMBOL };
@@ -99,28 +101,24 @@ impl Solver {
             self.second.push(unknown, symbol(equation), others);
         }
         self.first.clone_from(&self.second);
-        let unknowns = equations.precoded_rows();
-        let runs = unknowns..unknowns + equations.dense.len();
-        for (slot, start) in runs.clone().zip((0..unknowns).step_by(equations.run_len())) {
-            let run = start as Index..unknowns.min(start + equations.run_len()) as Index;
+        let runs = equations.precoded_rows()..equations.precoded_rows() + equations.runs().len();
+        for (slot, run) in runs.clone().zip(equations.runs()) {
             self.first.push(slot as Index, NO_SYMBOL, run);
         }
-        let sums = runs.end..runs.end + self.unused.len() + DENSE_CHECKS;
+        let sums = runs.end..runs.end + self.unused.len() + equations.dense.len();
         let mut targets = sums.clone().map(|slot| slot as Index);
         for (&equation, slot) in self.unused.iter().zip(&mut targets) {
             self.first.push(slot, symbol(equation), self.terms.get(equation).iter().copied());
         }
-        for (check, slot) in targets.enumerate() {
-            let covered =
-                runs.clone().zip(&equations.dense).filter(|(_, bits)| *bits >> check & 1 == 1);
-            self.first.push(slot, NO_SYMBOL, covered.map(|(run, _)| run as Index));
+        for (check, slot) in equations.dense.iter().zip(targets) {
+            self.first.push(slot, NO_SYMBOL, check.iter().map(|run| runs.start as Index + run));
         }
         self.slots = sums.end;
         sums
     }
 
     /// Writes the program that solves the dense system, by Gaussian elimination.
-    fn eliminate(&mut self, sums: std::ops::Range<usize>) -> Result<(), u32> {
+    fn eliminate(&mut self, sums: Range<usize>) -> Result<(), u32> {
         let words = self.inactive.len().div_ceil(8 * MASK_BYTES).max(1) * MASK_BYTES / 8;
         let mut matrix = vec![0_u64; sums.len() * words];
         // The first pass, run on one bit for each inactive unknown, shows which each sum has.
@@ -173,12 +171,6 @@ impl Solver {
         }
         Ok(())
     }
-
-    /// How many unknowns were set aside, and how many cells a run reads.
-    #[allow(dead_code)]
-    pub fn cost(&self) -> (usize, usize) {
-        (self.inactive.len(), self.first.reads() + self.dense.reads() + self.second.reads())
-    }
 }
 
 /// The places of the bits that are set, in rising order.
@@ -224,15 +216,17 @@ impl Peeling {
         }
     }
 
-    /// The most used unknown of an equation that has the fewest.
+    /// The most used unknown of an equation that has the fewest, or else one that is in no equation.
     fn best_to_inactivate(&mut self, terms: &Lists, uses: &Lists) -> Unknown {
         let count = |equation: Index| self.open[usize::from(equation)].0;
         let pair = std::iter::from_fn(|| self.pairs.pop()).find(|&equation| count(equation) == 2);
         let fewest =
             || (0..terms.len() as Index).filter(|&at| count(at) > 0).min_by_key(|&at| count(at));
-        let equation = pair.or_else(fewest).expect("every unknown is in a sparse check");
-        let open = terms.get(equation).iter().filter(|&&term| self.is_open[usize::from(term)]);
-        *open.max_by_key(|&&term| uses.get(term).len()).expect("the equation has open unknowns")
+        let open =
+            pair.or_else(fewest).into_iter().flat_map(|equation| terms.get(equation)).copied();
+        let open = open.filter(|&term| self.is_open[usize::from(term)]);
+        let unused = || self.is_open.iter().position(|&is_open| is_open).map(|at| at as Unknown);
+        open.max_by_key(|&term| uses.get(term).len()).or_else(unused).expect("an unknown is open")
     }
 
     fn close(&mut self, unknown: Unknown, equations: &[Index]) {
