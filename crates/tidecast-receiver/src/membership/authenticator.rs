@@ -42,10 +42,12 @@ pub(super) struct Authenticator {
 /// Tells packets that are in time from those that may have been made with a public key.
 #[derive(Default)]
 struct Timing {
-    /// When the newest packet that was in time was due, and when it arrived.
-    newest: Option<(Duration, Time)>,
-    /// Since when every packet has been later than that one.
-    late_since: Option<Time>,
+    /// When the newest packet that was in time was due.
+    newest: Duration,
+    /// How many seconds after that it arrived, by clocks that differ.
+    lateness: Option<f64>,
+    /// Since when every packet has been much later, and the least that one of those was late.
+    doubt: Option<(Time, f64)>,
 }
 
 impl Authenticator {
@@ -99,17 +101,24 @@ impl Timing {
     /// When the delay jumps, or there is nothing to compare with, one interval's packets are dropped.
     /// The edge's own packets then show the delay, as a forger can't hold them back.
     fn admits(&mut self, due: Duration, arrived: Time) -> bool {
-        let (newest_due, then) = self.newest.unwrap_or_default();
-        if due + INTERVAL < newest_due {
+        if due + INTERVAL < self.newest {
             return false;
         }
-        let is_in_step = self.newest.is_some() && arrived - then <= due + INTERVAL - newest_due;
-        if !is_in_step && arrived - *self.late_since.get_or_insert(arrived) < INTERVAL {
-            return false;
+        let lateness = arrived.0.as_secs_f64() - due.as_secs_f64();
+        let is_near = |usual: f64| lateness <= usual + INTERVAL.as_secs_f64();
+        if !self.lateness.is_some_and(is_near) {
+            let (since, least) = self.doubt.get_or_insert((arrived, lateness));
+            *least = least.min(lateness);
+            if arrived - *since < INTERVAL {
+                return false;
+            }
+            self.lateness = self.doubt.take().map(|(_, least)| least);
         }
-        self.late_since = None;
-        self.newest = self.newest.max(Some((due, arrived)));
-        true
+        let is_in_time = self.lateness.is_some_and(is_near);
+        if is_in_time && due >= self.newest {
+            (self.newest, self.lateness, self.doubt) = (due, Some(lateness), None);
+        }
+        is_in_time
     }
 }
 
@@ -121,7 +130,7 @@ mod tests {
     fn a_packet_that_is_two_intervals_late_is_dropped_until_the_path_proves_that_slow() {
         let (mut timing, millis) = (Timing::default(), Duration::from_millis);
         let mut admits = |due, delay| timing.admits(millis(due), Time(millis(due + delay)));
-        assert!(!admits(1000, 20) && admits(1050, 20));
+        assert!(!admits(1000, 20) && !admits(950, 120) && admits(1060, 20));
         // Packets may overtake each other a little.
         assert!(admits(1070, 20) && admits(1065, 30));
         // All are lost for a while, and a forgery is the first to come.
