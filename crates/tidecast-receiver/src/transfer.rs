@@ -396,7 +396,7 @@ impl Transfer {
             silence: channel.silence(heard_until),
             common_test: fleet_time.0.as_secs() / COMMON_TEST.as_secs(),
         });
-        let limits = (&self.gateway, self.rate.is_draining());
+        let limits = (&self.gateway, self.rate.may_overfill());
         channel.hold(now, |layer| layers.contains(layer), limits, outbox);
     }
 

@@ -24,8 +24,8 @@ pub const LOSS: f64 = 0.02;
 
 // Finding the rate.
 
-/// Each step of startup multiplies the rate by up to this. Few steps need few groups.
-pub const STARTUP_GAIN: f64 = 3.2;
+/// Each step of startup adds one layer, and multiplies the rate by up to this.
+pub const STARTUP_GAIN: f64 = 3.1;
 /// The share of a measured capacity that is left free, so that a queue drains by itself.
 pub const MARGIN: f64 = 0.005;
 /// Congestion must last this long before a console that did not cause it gives way. The line is
@@ -34,14 +34,15 @@ pub const PATIENCE: Duration = millis(1000);
 /// A queue of up to this many seconds may drain by the margin alone.
 pub const TOLERATED_QUEUE: f64 = 0.03;
 /// A longer one is drained in this many seconds.
-pub const DRAIN_TIME: f64 = 1.5;
+pub const DRAIN_TIME: f64 = 1.0;
+/// That gives up at least and at most these shares. The least outweighs the error of a measurement.
+pub const DRAIN_SHARE: (f64, f64) = (0.03, 0.3);
 /// The first step of a probe, on a line that is at its best or leaves slowly, and on one that has slowed.
 pub const PROBE_STEP: (f64, f64) = (0.04, 0.1);
 /// Each step that is carried makes the next this many times as large.
 pub const PROBE_GAIN: f64 = 4.0;
-/// A step is carried once it would have emptied a token bucket of this many seconds. A mistake
-/// costs more where leaves are slow, so the second figure is for those.
-pub const PROBE_BUCKET: (f64, f64) = (0.03, 0.12);
+/// The deepest token bucket that a probe waits out, in seconds of the line.
+pub const DEEPEST_BUCKET: f64 = 0.4;
 /// The pause between probes, at least and at most.
 pub const PROBE_PAUSE: (Duration, Duration) = (millis(2500), millis(120_000));
 /// Probes that fail may waste this share of the line.

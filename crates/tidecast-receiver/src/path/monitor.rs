@@ -42,6 +42,9 @@ impl Monitor {
             let age = at - open.began;
             age >= SAMPLE.0 && (open.received >= SAMPLE.1 || age >= SILENCE)
         };
+        // The packets that were lost before this one count with the time in which they were missed.
+        let lost = u32::try_from(advance.saturating_sub(1)).unwrap_or(u32::MAX);
+        self.open.iter_mut().for_each(|open| open.sent = open.sent.saturating_add(lost));
         if let Some(sample) = self.open.take_if(is_full) {
             self.close(sample);
         }
@@ -50,7 +53,7 @@ impl Monitor {
         if lateness < open.lateness {
             (open.at, open.lateness) = (at, lateness);
         }
-        open.sent = open.sent.saturating_add(advance.try_into().unwrap_or(u32::MAX));
+        open.sent = open.sent.saturating_add(u32::from(advance > 0));
         open.received += 1;
     }
 

@@ -60,47 +60,56 @@ impl<'a> Window<'a> {
         queued.count() as f64 / self.len().max(1) as f64
     }
 
-    /// Seconds that the queue grew by in each second.
+    /// Seconds that the queue grew by in each second, by least squares.
     pub fn growth(&self) -> f64 {
         let [first, .., last] = self.samples else { return 0.0 };
-        growth(first, last)
+        let count = self.len() as f64;
+        let point =
+            |it: &Sample| ((it.at - first.began).as_secs_f64(), it.lateness - last.lateness);
+        let points = || self.samples.iter().map(point);
+        let middle = points().map(|(x, _)| x).sum::<f64>() / count;
+        let spread: f64 = points().map(|(x, _)| (x - middle).powi(2)).sum();
+        (points().map(|(x, y)| (x - middle) * y).sum::<f64>() / spread.max(1e-6)).clamp(-1.0, 1.0)
     }
 
     pub fn packets(&self) -> f64 {
         self.samples.iter().map(|sample| f64::from(sample.sent)).sum()
     }
 
-    /// The share of packets that were lost. It leaves out spells in which a few samples lost far
-    /// more than the rest, as on Wi-Fi, since a full queue drops evenly.
+    /// The share of packets that were lost.
     pub fn loss(&self) -> f64 {
-        let carried = |[sample, next]: &[Sample; 2]| {
-            f64::from(sample.received) / f64::from(sample.sent.max(1))
-                * (1.0 - growth(sample, next))
-        };
-        let mut shares: Vec<_> = self.samples.array_windows().map(carried).collect();
-        shares.sort_by(f64::total_cmp);
-        let Some(usual) = shares.get(shares.len() / 2) else { return 0.0 };
-        let (mut sent, mut received) = (0.0, 0.0);
-        for pair @ [sample, _] in self.samples.array_windows() {
-            let expected = f64::from(sample.sent);
-            let beyond_usual = (usual - carried(pair)) * expected;
-            let chance = 2.5 + 2.0 * (expected * (1.0 - usual).max(0.0)).sqrt() + 0.05 * expected;
-            if beyond_usual < chance {
-                (sent, received) = (sent + expected, received + f64::from(sample.received));
-            }
-        }
+        let (_, sent, received) = self.totals();
         if sent > 0.0 { (1.0 - received / sent).max(0.0) } else { 0.0 }
     }
 
-    /// The share of what was sent that the bottleneck carried, on a line that loses `own_loss` anyway.
-    pub fn carried(&self, own_loss: f64) -> f64 {
-        let kept = ((1.0 - self.loss()) / (1.0 - own_loss)).min(1.0);
-        (kept * (1.0 - self.growth())).clamp(0.01, 1.0)
+    /// Packets that came in each second. While the bottleneck is busy, that is what it has to give.
+    pub fn throughput(&self) -> f64 {
+        let (seconds, _, received) = self.totals();
+        received / seconds.max(1e-3)
     }
-}
 
-fn growth(first: &Sample, last: &Sample) -> f64 {
-    // Two samples' quickest packets may be neighbours.
-    let elapsed = (last.at - first.at).max((last.began - first.began) / 2);
-    ((last.lateness - first.lateness) / elapsed.as_secs_f64().max(1e-3)).clamp(-1.0, 1.0)
+    /// The most seconds' worth that it brought beyond a steady `throughput`, up to its end. That is
+    /// what a token bucket held.
+    pub fn burst(&self, throughput: f64) -> f64 {
+        let beyond = |[sample, next]: &[Sample; 2]| {
+            f64::from(sample.received) / throughput - (next.began - sample.began).as_secs_f64()
+        };
+        self.samples.array_windows().map(beyond).fold(0.0, |sum, beyond| (sum + beyond).max(0.0))
+    }
+
+    /// Seconds, packets sent and packets received. It leaves out samples that brought far less than
+    /// the rest, as when Wi-Fi drops out for a moment, since a busy bottleneck delivers evenly.
+    fn totals(&self) -> (f64, f64, f64) {
+        let totals = |[sample, next]: &[Sample; 2]| {
+            ((next.began - sample.began).as_secs_f64(), sample.sent.into(), sample.received.into())
+        };
+        let all = || self.samples.array_windows().map(totals);
+        let mut rates: Vec<f64> =
+            all().map(|(seconds, _, received): (f64, f64, f64)| received / seconds).collect();
+        rates.sort_by(f64::total_cmp);
+        let usual = rates.get(rates.len() / 2).copied().unwrap_or_default();
+        let is_usual =
+            |(seconds, _, received): &(f64, f64, f64)| *received > 0.85 * usual * seconds - 2.5;
+        all().filter(is_usual).fold((0.0, 0.0, 0.0), |a, b| (a.0 + b.0, a.1 + b.1, a.2 + b.2))
+    }
 }

@@ -92,6 +92,20 @@ impl Menu {
         self.best(rate_bps, held, (step / 6.0).max(CHANGE_COST * rate_bps))
     }
 
+    /// `held` and the largest layer that fits `rate_bps` with it. A gateway that has no room for
+    /// that gets what [`Self::step_up`] gives.
+    pub fn add(&self, rate_bps: f64, held: LayerSet) -> LayerSet {
+        let room = rate_bps.max(self.rates[0]).min(self.limit_bps) - self.rate(held);
+        let rate = |layer: &LayerIndex| self.rates[usize::from(*layer)];
+        let fitting =
+            (0..self.layers as LayerIndex).filter(|it| !held.contains(*it) && rate(it) <= room);
+        match fitting.rev().max_by(|a, b| rate(a).total_cmp(&rate(b))) {
+            _ if held.len() >= self.max_groups => self.step_up(rate_bps, held),
+            Some(layer) if rate(&layer) > 0.015 * self.rate(held) => held.with(layer),
+            _ => held,
+        }
+    }
+
     /// Most of `set`, with at least `less_bps` off its rate, such that one join restores it.
     pub fn ease(&self, set: LayerSet, less_bps: f64) -> LayerSet {
         let rate = |layer: LayerIndex| self.rates[usize::from(layer)];

@@ -87,15 +87,17 @@ pub(crate) struct RateController {
     menu: Menu,
     slowest_line_bps: f64,
     packet_bits: f64,
-    /// What it takes to be available, and when that last moved.
+    /// What it takes to be available, and when that last moved far, and to what.
     available_bps: f64,
-    moved: Time,
+    moved: (Time, f64),
     /// The most that has been carried, and whether that was with the line to itself.
     line_bps: f64,
     knows_line: bool,
-    /// What the line loses at any rate, and when that is doubted.
+    /// What the line loses at any rate, when that is doubted, and how long after the next test.
     own_loss: f64,
-    doubt_loss_at: Time,
+    doubt_loss: (Time, Duration),
+    /// Seconds of the line that its token bucket holds.
+    bucket: f64,
     /// Since when there have been signs of congestion.
     suspected: Option<Time>,
     /// Cuts in a row that ended congestion only for a moment.
@@ -113,11 +115,12 @@ impl RateController {
             slowest_line_bps,
             packet_bits,
             available_bps: slowest_line_bps,
-            moved: now,
+            moved: (now, 0.0),
             line_bps: 0.0,
             knows_line: false,
             own_loss: 0.0,
-            doubt_loss_at: now,
+            doubt_loss: (now, DOUBT),
+            bucket: 0.0,
             suspected: None,
             relapses: 0,
             next_probe: now,
@@ -147,9 +150,9 @@ impl RateController {
         self.state == State::Steady
     }
 
-    /// Whether the line is over full already, so that a join need not wait for a slow leave.
-    pub fn is_draining(&self) -> bool {
-        matches!(self.state, State::Drain(_))
+    /// Whether the line is to be over full anyway, so that a join need not wait for a slow leave.
+    pub fn may_overfill(&self) -> bool {
+        matches!(self.state, State::Startup | State::Search { .. } | State::Drain(_))
     }
 
     /// Whether multicast is no use for now.
@@ -203,7 +206,8 @@ impl RateController {
     }
 
     fn startup(&mut self, now: Time, since: Time, monitor: &mut Monitor) {
-        if let Some(congestion) = self.congestion(monitor, since, SAMPLE.0 * 6) {
+        if let Some(congestion) = self.congestion(monitor, since, self.span(6)) {
+            self.measure_bucket(now, congestion, monitor);
             return self.cut(now, congestion, None);
         }
         let window = monitor.since(since);
@@ -213,25 +217,24 @@ impl RateController {
         let rate = self.rate();
         // What an earlier startup or probe found is the likeliest answer.
         let known = Some(self.line_bps * (1.0 - MARGIN)).filter(|known| rate < 0.9 * known);
-        let target = known.unwrap_or(f64::MAX).min(rate * STARTUP_GAIN);
-        let layers = self.menu.step_up(target, self.layers);
+        let layers = self.menu.add(known.unwrap_or(f64::MAX).min(rate * STARTUP_GAIN), self.layers);
         self.available_bps = self.menu.rate(layers).max(rate);
         if self.available_bps > rate && (known.is_some() || self.line_bps == 0.0) {
             self.enter(now, State::Startup, layers);
         } else {
             self.available_bps = rate;
-            (self.moved, self.next_probe) = (now, now);
+            self.next_probe = now;
             self.enter(now, State::Steady, self.layers);
         }
     }
 
     fn steady(&mut self, since: Time, conditions: &mut Conditions<'_>) {
         let now = conditions.now;
-        if self.own_loss > 1.5 * LOSS && now >= self.doubt_loss_at {
+        if self.own_loss > 1.5 * LOSS && now >= self.doubt_loss.0 {
             self.own_loss = 0.0;
         }
         if let Some(congestion) = self.congestion(conditions.monitor, since, PATIENCE) {
-            self.relapses = if now - self.changed < 4 * PATIENCE { self.relapses + 1 } else { 0 };
+            self.relapses += 1;
             return match self.relapses > 2 && congestion.queue > 0.0 {
                 true => self.share(congestion.carried, conditions),
                 false => self.cut(now, congestion, None),
@@ -245,10 +248,15 @@ impl RateController {
             self.line_bps = self.line_bps.max(self.rate());
             self.own_loss = self.own_loss.min(calm.loss() + chance(self.own_loss, &calm));
             self.knows_line |= now - since > 4 * PATIENCE;
+            self.relapses = 0;
         }
         if now >= self.next_probe && window.len() >= 2 {
             let is_cheap = self.has_slowed() && self.menu.leave_delay == 0.0;
-            self.step_up(now, self.layers, if is_cheap { PROBE_STEP.1 } else { PROBE_STEP.0 });
+            self.step_up(
+                now,
+                self.layers,
+                if is_cheap { PROBE_STEP.1 + self.bucket / 2.0 } else { PROBE_STEP.0 },
+            );
         }
     }
 
@@ -257,7 +265,8 @@ impl RateController {
         let rate = self.rate();
         let most = if self.has_slowed() { self.line_bps * (1.0 - MARGIN) } else { f64::MAX };
         let steps = (0..5).map(|doublings| step * f64::from(1 << doublings));
-        let mut sets = steps.map(|it| self.menu.step_up(most.min(rate * (1.0 + it)), self.layers));
+        let sets = steps.map(|it| self.menu.step_up(most.min(rate * (1.0 + it)), self.layers));
+        let mut sets = sets.chain([self.menu.settle(most.min(2.0 * rate), self.layers)]);
         match sets.find(|layers| self.menu.rate(*layers) > rate * (1.0 + 2.0 * MARGIN)) {
             Some(layers) => {
                 let probe = Probe { origin, previous: self.layers, step };
@@ -270,7 +279,8 @@ impl RateController {
     fn probe(&mut self, probe: Probe, since: Time, conditions: &mut Conditions<'_>) {
         let (now, rate) = (conditions.now, self.rate());
         let origin_bps = self.menu.rate(probe.origin);
-        if let Some(congestion) = self.congestion(conditions.monitor, since, SAMPLE.0 * 3) {
+        if let Some(congestion) = self.congestion(conditions.monitor, since, self.span(3)) {
+            self.measure_bucket(now, congestion, conditions.monitor);
             let wasted = (rate - origin_bps) / rate * self.menu.leave_delay;
             if rate * congestion.carried > origin_bps * (1.0 + 3.0 * MARGIN) {
                 return self.cut(now, congestion, Some(probe.previous));
@@ -282,12 +292,12 @@ impl RateController {
             }
             return;
         }
-        let is_slow = self.menu.leave_delay > 0.0;
-        let bucket = if is_slow { PROBE_BUCKET.1 } else { PROBE_BUCKET.0 };
-        let hold = Duration::from_secs_f64(bucket / (1.0 - origin_bps / rate).max(2.0 * MARGIN));
+        // A step is carried once it would have emptied the bucket, and made a queue twice over.
+        let slack = 1.2 * self.bucket + 3.0 * self.queue_threshold();
+        let hold = Duration::from_secs_f64(slack / (rate / origin_bps - 1.0).max(3.0 * MARGIN));
         if self.suspected.is_none() && conditions.monitor.since(since).covers(hold) {
             let has_recovered = self.has_slowed_to(origin_bps) && !self.has_slowed();
-            (self.available_bps, self.moved) = (rate, now);
+            self.available_bps = rate;
             match has_recovered {
                 true => self.settle(now, self.layers, 0.0),
                 false => self.step_up(now, probe.origin, (probe.step * PROBE_GAIN).min(1.0)),
@@ -299,9 +309,7 @@ impl RateController {
     fn cut(&mut self, now: Time, congestion: Congestion, safe: Option<LayerSet>) {
         let rate = self.rate();
         let available = rate * congestion.carried * (1.0 - MARGIN);
-        if (available / self.available_bps - 1.0).abs() > PROBE_STEP.0 {
-            self.moved = now;
-        }
+
         self.available_bps = available;
         self.line_bps = self.line_bps.max(available);
         let then = self.menu.settle(available, self.layers);
@@ -316,7 +324,8 @@ impl RateController {
         (taken_bps, then): (f64, LayerSet),
         safe: Option<LayerSet>,
     ) {
-        let share = (congestion.queue / DRAIN_TIME).clamp(3.0 * MARGIN, 0.3);
+        let share = (congestion.queue / (DRAIN_TIME + self.menu.leave_delay))
+            .clamp(DRAIN_SHARE.0, DRAIN_SHARE.1);
         let excess = self.menu.rate(then) - self.available_bps * (1.0 - share);
         let needs_easing = congestion.queue > 0.0 && excess > 0.0;
         let layers = if needs_easing { self.menu.ease(then, excess) } else { then };
@@ -335,7 +344,8 @@ impl RateController {
             false => self.packet_time().mul_f64(16.0 / excess_loss.max(0.01)).min(PATIENCE),
         };
         let Some(latest) = window.last(span) else { return };
-        let has_less_loss = latest.loss() - self.own_loss < (excess_loss / 2.0).max(LOSS);
+        let has_less_loss =
+            queue > 0.0 || latest.loss() - self.own_loss < (excess_loss / 2.0).max(LOSS);
         let is_early = elapsed < SLOW_LEAVE.mul_f64(0.7);
         if has_less_loss && latest.queued(self.queue_threshold()) == 0.0 {
             if is_early || carried < 1.0 - LOSS {
@@ -344,7 +354,7 @@ impl RateController {
             return self.end_drain(now, drain);
         }
         let Some(latest) = window.last(PATIENCE / 2) else { return };
-        let now_carried = latest.carried(self.own_loss);
+        let now_carried = self.carried(&latest);
         drain.eased_early |= is_early && 1.0 - now_carried < (1.0 - carried) / 3.0;
         self.state = State::Drain(drain);
         let is_draining = latest.growth() < -2.0 * MARGIN && has_less_loss;
@@ -358,13 +368,19 @@ impl RateController {
             // On a shared link, only giving up the whole of a step frees anything.
             self.available_bps = self.menu.rate(safe);
             self.enter(now, State::Drain(Drain { then: safe, safe: None, ..drain }), safe);
+        } else if is_queued && now_carried > 1.0 - 2.0 * LOSS && self.relapses == 0 {
+            // The first measurement may have been a little high.
+            self.relapses += 1;
+            let congestion = Congestion { carried: now_carried, queue: latest.queue(), loss };
+            self.cut(now, congestion, None);
         } else if is_queued {
             self.share(now_carried, conditions);
         } else if latest.loss() > HEAVY_LOSS / 2.0 && !drain.is_halved {
             self.halve(now, drain);
         } else {
             // The loss does not depend on the rate.
-            (self.own_loss, self.doubt_loss_at) = (window.loss().min(0.9), now + 2 * DOUBT);
+            self.own_loss = window.loss().min(0.9);
+            self.doubt_loss = (now + self.doubt_loss.1, (self.doubt_loss.1 * 2).min(PROBE_PAUSE.1));
             self.available_bps = drain.taken_bps;
             self.next_probe = now;
             self.enter(now, State::Steady, self.menu.settle(drain.taken_bps, self.layers));
@@ -404,7 +420,7 @@ impl RateController {
     fn search(&mut self, before_bps: f64, since: Time, conditions: &mut Conditions<'_>) {
         let now = conditions.now;
         let Some(window) = conditions.monitor.since(since).last(PATIENCE / 2) else { return };
-        let (rate, carried) = (self.rate(), window.carried(self.own_loss));
+        let (rate, carried) = (self.rate(), self.carried(&window));
         let carried_bps = rate * carried;
         self.line_bps = self.line_bps.max(carried_bps);
         let layers = self.menu.step_up(rate * (1.0 + carried * carried), self.layers);
@@ -422,12 +438,12 @@ impl RateController {
         let leave = Duration::from_secs_f64(self.menu.leave_delay);
         let window = conditions.monitor.since(since + leave);
         let Some(window) = window.last(PATIENCE) else { return };
-        let (rate, carried) = (self.rate(), window.carried(self.own_loss));
+        let (rate, carried) = (self.rate(), self.carried(&window));
         let (loss, is_lossy) = (window.loss() - self.own_loss, self.is_lossy(&window));
         let fair_bps = FAIR_SHARE * self.line_bps;
         self.state = State::Shared { common_test };
         if !is_lossy && window.queued(self.queue_threshold()) == 0.0 {
-            (self.moved, self.next_probe) = (now, now);
+            self.next_probe = now;
             return self.enter(now, State::Steady, self.layers);
         } else if is_lossy && common_test != last_test {
             let congestion = Congestion { carried, queue: window.queue(), loss: window.loss() };
@@ -482,10 +498,17 @@ impl RateController {
         self.suspected = None;
         let is_draining = queue < TOLERATED_QUEUE && window.growth() < -MARGIN / 2.0;
         ((is_queued && !is_draining) || self.is_lossy(&window)).then(|| Congestion {
-            carried: window.carried(self.own_loss),
+            carried: self.carried(&window),
             queue: if is_queued { queue.max(self.queue_threshold()) } else { 0.0 },
             loss: window.loss(),
         })
+    }
+
+    fn measure_bucket(&mut self, now: Time, congestion: Congestion, monitor: &mut Monitor) {
+        let throughput =
+            self.rate() * congestion.carried * (1.0 - self.own_loss) / self.packet_bits;
+        let burst = monitor.since(now - 3 * PATIENCE).burst(throughput);
+        self.bucket = self.bucket.max(burst).min(DEEPEST_BUCKET);
     }
 
     fn settle(&mut self, now: Time, layers: LayerSet, wasted: f64) {
@@ -496,7 +519,10 @@ impl RateController {
     /// Probes are rarer the longer that nothing has changed, but a line that has slowed will
     /// probably recover. `wasted` is the seconds of the line that the last one cost.
     fn pause_probes(&mut self, now: Time, wasted: f64) {
-        let age = (now - self.moved).as_secs_f64();
+        if (self.moved.1 / self.available_bps - 1.0).abs() > 2.0 * PROBE_STEP.0 {
+            self.moved = (now, self.available_bps);
+        }
+        let age = (now - self.moved.0).as_secs_f64();
         let pause = if self.has_slowed_to(self.available_bps) { 0.6 * age.sqrt() } else { age };
         let pause = Duration::from_secs_f64(pause.max(wasted / PROBE_BUDGET));
         self.next_probe = now + pause.clamp(PROBE_PAUSE.0, PROBE_PAUSE.1);
@@ -519,9 +545,10 @@ impl RateController {
                 self.state = State::Drain(Drain { then, safe: None, ..drain });
             }
             state => {
-                let state = if let State::Probe(_) = state { State::Steady } else { state };
                 let layers = self.menu.settle(self.available_bps, self.layers);
-                if (state, layers) != (self.state, self.layers) {
+                if let State::Probe(_) = state {
+                    self.settle(now, layers, 0.0);
+                } else if layers != self.layers {
                     self.enter(now, state, layers);
                 }
             }
@@ -530,13 +557,17 @@ impl RateController {
 
     fn enter(&mut self, now: Time, state: State, layers: LayerSet) {
         (self.state, self.layers, self.changed, self.suspected) = (state, layers, now, None);
-        let (rate, available, line) = (self.rate(), self.available_bps, self.line_bps);
-        tracing::trace!(rate, available, line, self.own_loss, ?layers, ?state);
+        let [rate, available, line] =
+            [self.rate(), self.available_bps, self.line_bps].map(|bps| bps / 1e6);
+        let (now, loss) = (now.0.as_secs_f64(), self.own_loss);
+        tracing::debug!(
+            "{now:.2} s: {rate:.2} of {available:.2} of {line:.2} Mbit/s, loss {loss:.3}, {state:.3?}"
+        );
     }
 
-    /// One layer or two that any line carries.
+    /// A layer that any line carries.
     fn least_layers(&self) -> LayerSet {
-        self.menu.step_up(self.slowest_line_bps, LayerSet::default())
+        self.menu.add(self.slowest_line_bps, LayerSet::default())
     }
 
     fn rate(&self) -> f64 {
@@ -553,6 +584,17 @@ impl RateController {
 
     fn packet_time(&self) -> Duration {
         Duration::from_secs_f64(self.packet_bits / self.rate().max(self.packet_bits))
+    }
+
+    /// So many samples' time, or more if that has too few packets to measure a rate by.
+    fn span(&self, samples: u32) -> Duration {
+        (self.packet_time() * 300).clamp(SAMPLE.0 * samples, PATIENCE / 2)
+    }
+
+    /// What the bottleneck carried, as a share of the console's layers.
+    fn carried(&self, window: &Window<'_>) -> f64 {
+        let carried_bps = window.throughput() * self.packet_bits / (1.0 - self.own_loss);
+        (carried_bps / self.rate().max(1.0)).clamp(0.01, 1.0)
     }
 
     fn queue_threshold(&self) -> f64 {
