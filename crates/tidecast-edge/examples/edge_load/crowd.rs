@@ -21,15 +21,16 @@ use tidecast_net::{now, udp};
 use tidecast_quic::{Arrival, Endpoint};
 use tidecast_trust::FLEET_SERVER_NAME;
 use tidecast_wire::catalogue::{EPOCH_LENGTH, Provider};
+use tidecast_wire::message::WAITING_REPORTS;
 use tidecast_wire::network_map::{Description, Link, NetworkMap};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::time::Time;
 
 use crate::Outcome;
 use crate::edge::Edge;
-use crate::stand_in::{LINES_BPS, StandIn};
+use crate::stand_in::{Deeds, Habits, LINES_BPS, StandIn};
 
-/// Links are as fast as this, so that none of them holds repair back.
+/// Links are as fast as this, so that none of them holds unicast back.
 const LINK_BPS: u64 = 400_000_000_000;
 const METROS: usize = 16;
 const ACCESS_LINKS: usize = 1024;
@@ -45,9 +46,15 @@ const RETURN: Duration = Duration::from_secs(4);
 #[derive(clap::Args)]
 pub struct Settings {
     members: usize,
-    /// The share of its bytes that a member fetches as repair, in percent
-    #[arg(long, default_value_t = 0.06)]
-    repair: f64,
+    /// The share of its bytes that a member fetches by unicast, in percent
+    #[arg(long, default_value_t = 0.05)]
+    unicast: f64,
+    /// The share of its reports that come early, to ask for another layer, in percent
+    #[arg(long, default_value_t = 20.0)]
+    early_reports: f64,
+    /// Have all wait for the release, and time that wait and the start
+    #[arg(long)]
+    wait: bool,
     /// Arrivals a second
     #[arg(long, default_value_t = 1000.0)]
     arrivals: f64,
@@ -68,14 +75,10 @@ pub struct Settings {
     login_service: Option<PathBuf>,
 }
 
-/// What all stand-ins have done so far.
+/// What all stand-ins have done so far, and their packets.
 #[derive(Default)]
-pub struct Tally {
-    pub members: AtomicU64,
-    pub reports: AtomicU64,
-    pub joins: AtomicU64,
-    pub ordered_bytes: AtomicU64,
-    pub repair_bytes: AtomicU64,
+struct Tally {
+    deeds: Deeds,
     packets_up: AtomicU64,
     packets_down: AtomicU64,
     sends_down: AtomicU64,
@@ -98,6 +101,9 @@ pub fn measure(settings: &Settings) -> Outcome<()> {
     }
     let edge = &edge;
     Client::new(&edge.fleet)?.set_network(map()?)?;
+    if settings.wait {
+        Client::new(&edge.fleet)?.reschedule(edge.title.clone(), u32::MAX.into())?;
+    }
     let tally = &Tally::default();
     thread::scope(|scope| {
         let run = |first| scope.spawn(move || Crowd::new(edge, tally)?.run(first, settings));
@@ -109,20 +115,45 @@ pub fn measure(settings: &Settings) -> Outcome<()> {
     })
 }
 
-/// Waits for the crowd to arrive, and then times two key epochs.
-fn observe(edge: &Edge, tally: &Tally, settings: &Settings) -> Outcome<()> {
-    let (count, span) = (settings.members as f64, 2 * EPOCH_LENGTH);
-    let (cpu_at_start, kib_at_start) = (edge.cpu()?, edge.resident_kib()?);
-    let (began, patience) = (now(), Duration::from_secs_f64(3.0 * count / settings.arrivals));
-    while (tally.members.load(Relaxed) as f64) < count && now() - began < patience {
-        thread::sleep(100 * PASS);
+/// Times the crowd's wait for the release, and then how soon it has its keys.
+fn observe_wait(edge: &Edge, deeds: &Deeds, settings: &Settings) -> Outcome<()> {
+    until_all(&deeds.waiting, settings.members, settings);
+    thread::sleep(SETTLE);
+    let (waiting, before) = (deeds.waiting.load(Relaxed), edge.cpu()?);
+    thread::sleep(WAITING_REPORTS);
+    let cores = edge.cpu()?.since(&before).total() / WAITING_REPORTS.as_secs_f64();
+    println!("{waiting} wait on {cores:.2} cores for the whole edge");
+    let (began, before) = (now(), edge.cpu()?);
+    Client::new(&edge.fleet)?.reschedule(edge.title.clone(), 0)?;
+    until_all(&deeds.members, settings.members * 99 / 100, settings);
+    let (members, cpu) = (deeds.members.load(Relaxed), edge.cpu()?.since(&before).for_consoles());
+    println!("  {members} had keys {:.1?} after the release, for {cpu:.1} s of CPU", now() - began);
+    Ok(())
+}
+
+/// Waits until `count` reaches `goal`, or until the crowd has had time to arrive three times over.
+fn until_all(count: &AtomicU64, goal: usize, settings: &Settings) {
+    let patience = Duration::from_secs_f64(3.0 * settings.members as f64 / settings.arrivals);
+    let end = now() + patience.max(SETTLE);
+    while count.load(Relaxed) < goal as u64 && now() < end {
+        thread::sleep(50 * PASS);
     }
+}
+
+/// Waits for the crowd to join, and then times two key epochs.
+fn observe(edge: &Edge, tally: &Tally, settings: &Settings) -> Outcome<()> {
+    let Tally { deeds, packets_up, packets_down, sends_down, .. } = tally;
+    let (count, span) = (settings.members as f64, 2 * EPOCH_LENGTH);
+    let (began, cpu_at_start, kib_at_start) = (now(), edge.cpu()?, edge.resident_kib()?);
+    if settings.wait {
+        observe_wait(edge, deeds, settings)?;
+    }
+    until_all(&deeds.members, settings.members, settings);
     let arriving = now() - began;
     thread::sleep(SETTLE);
-    let Tally { reports, joins, packets_up, packets_down, sends_down, .. } = tally;
-    let (ordered, repair) = (&tally.ordered_bytes, &tally.repair_bytes);
+    let Deeds { reports, ordered_bytes, block_bytes, .. } = deeds;
     let counts = || {
-        [reports, joins, packets_up, packets_down, sends_down, ordered, repair]
+        [reports, packets_up, packets_down, sends_down, ordered_bytes, block_bytes]
             .map(|count| count.load(Relaxed) as f64)
     };
     eprintln!("timing");
@@ -132,32 +163,31 @@ fn observe(edge: &Edge, tally: &Tally, settings: &Settings) -> Outcome<()> {
     for (rate, before) in rates.iter_mut().zip(counts_settled) {
         *rate = (*rate - before) / span.as_secs_f64() / count;
     }
-    let [reports, joins, up, down, sends, ordered, repair] = rates;
+    let [reports, up, down, sends, ordered, fetched] = rates;
     let cores = |seconds| seconds / span.as_secs_f64();
     let steady = cores(cpu.for_consoles()) / count;
-    let arrival = cpu_settled.since(&cpu_at_start).for_consoles() / count
-        - steady * (arriving / 2 + SETTLE).as_secs_f64();
 
-    let members = tally.members.load(Relaxed);
+    let members = deeds.members.load(Relaxed);
     println!("{members} members: {:.2} cores for the whole edge", cores(cpu.total()));
     let threads = cpu.0.iter().map(|(kind, seconds)| format!("{kind} {:.2}", cores(*seconds)));
     println!("  {}", threads.collect::<Vec<_>>().join(", "));
+    let kib = (edge.resident_kib()? - kib_at_start) / count;
+    println!("  {:.1} us a member-second, {kib:.1} KiB each", steady * 1e6);
+    if !settings.wait {
+        let arrival = cpu_settled.since(&cpu_at_start).for_consoles() / count
+            - steady * (arriving / 2 + SETTLE).as_secs_f64();
+        println!("  {:.0} us an arrival, with its hash list", arrival * 1e6);
+    }
     println!(
-        "  {:.1} us a member-second, {:.0} us an arrival, {:.1} KiB each",
-        steady * 1e6,
-        arrival * 1e6,
-        (edge.resident_kib()? - kib_at_start) / count
-    );
-    println!(
-        "  a second, each: {reports:.2} reports, {joins:.3} joins, {up:.2} packets up and \
-         {down:.2} down in {sends:.2} sends, {:.1} kbit of repair of {:.1} ordered",
-        repair / 125.0,
+        "  a second, each: {reports:.2} reports, {up:.2} packets up and {down:.2} down in \
+         {sends:.2} sends, {:.1} kbit of blocks of {:.1} ordered",
+        fetched / 125.0,
         ordered / 125.0
     );
     for (fate, count) in &*tally.fates.lock().expect("no thread panics") {
         println!("  {count} came back after: {fate}");
     }
-    if members < settings.members as u64 || repair < 0.95 * ordered {
+    if members < settings.members as u64 || fetched < 0.95 * ordered {
         return Err("the edge did not keep up, or the stand-ins did not".into());
     }
     Ok(())
@@ -223,6 +253,12 @@ impl<'a> Crowd<'a> {
     fn run(mut self, first: usize, settings: &Settings) -> Outcome<()> {
         let (mut arrivals, mut batch) = (Pacer::default(), vec![0; udp::MAX_DATAGRAM]);
         let spacing = Duration::from_secs_f64(settings.threads as f64 / settings.arrivals);
+        let habits = Habits {
+            unicast_share: settings.unicast / 100.0,
+            early_reports: settings.early_reports / 100.0,
+            // The stand-ins' own threads could not take a whole crowd's lists at once.
+            fetches_hashes: !settings.wait,
+        };
         let consoles = (first..settings.members).step_by(settings.threads);
         self.waiting = consoles.map(|console| (now(), console)).collect();
         while !self.tally.over.load(Relaxed) {
@@ -230,7 +266,7 @@ impl<'a> Crowd<'a> {
             while arrivals.try_spend(pass, spacing, 10 * PASS)
                 && let Some((_, console)) = self.waiting.pop_front_if(|(from, _)| *from <= pass)
             {
-                self.arrive(console, settings.repair / 100.0)?;
+                self.arrive(console, habits)?;
             }
             let mut touched = self.receive(&mut batch)?;
             while let Some(&Reverse((due, index))) = self.timers.peek().filter(|t| t.0.0 <= pass) {
@@ -244,10 +280,10 @@ impl<'a> Crowd<'a> {
         Ok(())
     }
 
-    fn arrive(&mut self, console: usize, repair_share: f64) -> Outcome<()> {
+    fn arrive(&mut self, console: usize, habits: Habits) -> Outcome<()> {
         let connection = self.endpoint.connect(now(), self.edge.address)?;
         let hello = (self.edge.token(console)?, self.edge.title.clone());
-        let stand_in = StandIn::new(now(), connection, hello, repair_share, console as u64);
+        let stand_in = StandIn::new(now(), connection, hello, habits, console as u64);
         self.members.push(Member { stand_in, console, wake: now(), sent: Default::default() });
         self.attend(self.members.len() - 1)
     }
@@ -280,7 +316,7 @@ impl<'a> Crowd<'a> {
 
     fn attend(&mut self, index: usize) -> Outcome<()> {
         let Member { stand_in, console, wake, sent } = &mut self.members[index];
-        let due = stand_in.run(now(), self.tally)?;
+        let due = stand_in.run(now(), &self.tally.deeds)?;
         if let Some(fate) = stand_in.fate.take() {
             *self.tally.fates.lock().expect("no thread panics").entry(fate).or_default() += 1;
             self.waiting.push_back((now() + RETURN, *console));

@@ -1,67 +1,64 @@
 //! What one console says to its edge in the middle of a 48 GB download, without the download.
 
-use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tidecast_quic::{Connection, ConnectionEvent};
-use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
-use tidecast_wire::ids::{ChannelId, ChannelIndex, Name};
+use tidecast_wire::frame::{self, ChannelState, Frame};
+use tidecast_wire::ids::{ChannelId, Name};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{
-    Fetch, LEAST_STATUS_INTERVAL, MAX_SHORTFALLS, Measurements, Message, Notice, Offer,
-    PROMPT_REPORTS, Report, Request, ToEdge,
+    CALM_REPORTS, Measurements, Message, Notice, Offer, Request, ToEdge, WAITING_REPORTS,
 };
-use tidecast_wire::numbering::Numbering;
 use tidecast_wire::time::Time;
 
 use crate::Outcome;
-use crate::crowd::Tally;
 
 pub const LINES_BPS: RangeInclusive<u64> = 25_000_000..=1_000_000_000;
-const DOWNLOAD_BITS: f64 = 8.0 * 48e9;
-/// As the planner makes them for that download. See the example `plan_model`.
-const JOINS_IN_A_DOWNLOAD: f64 = 26.0;
-const CHANNELS_HELD: usize = 6;
-/// Members choose among the slowest channels that take this much together, which is one edge's
-/// share of a title's channels in a fleet of 20.
-const CHANNELS_BPS: u64 = 600_000_000;
-/// A damaged block lacks so many symbols in a row.
-const LOST_SYMBOLS: RangeInclusive<u8> = 1..=3;
-const MEAN_LOST: f64 = 2.0;
-/// The share of its line that a console keeps for repair.
-const RESERVE: f64 = 0.008;
-/// A console reports early when 80 blocks await repair, and each waits for two reports.
-const DAMAGED_BLOCKS: f64 = 40.0;
+
+/// What all stand-ins have done so far.
+#[derive(Default)]
+pub struct Deeds {
+    pub waiting: AtomicU64,
+    pub members: AtomicU64,
+    pub reports: AtomicU64,
+    pub ordered_bytes: AtomicU64,
+    pub block_bytes: AtomicU64,
+}
+
+/// How a stand-in differs from the calmest console.
+#[derive(Clone, Copy)]
+pub struct Habits {
+    /// The share of its bytes that it fetches by unicast.
+    pub unicast_share: f64,
+    /// The share of its reports that come early, to ask for another layer.
+    pub early_reports: f64,
+    pub fetches_hashes: bool,
+}
 
 pub struct StandIn {
     pub connection: Connection,
+    habits: Habits,
     line_bps: f64,
-    repair_share: f64,
-    /// Known from the offer: the object, and the channels to choose from.
-    title: Option<(Layout, Vec<ChannelIndex>)>,
-    /// The channels that it has asked for, oldest first, and the IDs of those that it is on.
-    asked: VecDeque<ChannelIndex>,
-    joined: VecDeque<ChannelId>,
-    state_sequence: u64,
-    is_member: bool,
+    /// Known from the offer: the object, and how many layers fill its line.
+    title: Option<(Layout, u8)>,
+    channel: Option<ChannelId>,
+    is_waiting: bool,
+    /// The latest key, until the next report confirms it.
+    unconfirmed: Option<u64>,
     /// Why it will never be a member again, until the crowd has taken note.
     pub fate: Option<String>,
     is_over: bool,
     measurements: Measurements,
-    /// Symbols that it has lost and not yet ordered.
-    lost: f64,
+    /// Bytes that it is due to fetch, and has not yet ordered.
+    owed: f64,
     began: Time,
     last_report: Time,
     next_report: Time,
-    next_switch: Time,
-    last_channel_status: Time,
-    /// The time between reports that the edge has named.
-    interval: Duration,
     rng: SmallRng,
 }
 
@@ -70,7 +67,7 @@ impl StandIn {
         now: Time,
         mut connection: Connection,
         (token, name): (String, Name),
-        repair_share: f64,
+        habits: Habits,
         seed: u64,
     ) -> Self {
         connection.send(&ToEdge::Own(Request::Hello { token, name }));
@@ -79,205 +76,153 @@ impl StandIn {
         // those present at one moment, it is the time that a bit takes that is spread evenly.
         let bit_times = 1.0 / *LINES_BPS.end() as f64..1.0 / *LINES_BPS.start() as f64;
         let line_bps = 1.0 / rng.random_range(bit_times);
-        let mut stand_in = Self {
+        Self {
             connection,
+            habits,
             line_bps,
-            repair_share,
             title: None,
-            asked: VecDeque::new(),
-            joined: VecDeque::new(),
-            state_sequence: 0,
-            is_member: false,
+            channel: None,
+            is_waiting: false,
+            unconfirmed: None,
             fate: None,
             is_over: false,
-            measurements: Measurements { line_bps: line_bps as u64, ..Measurements::default() },
-            lost: rng.random_range(0.0..MEAN_LOST),
+            measurements: Measurements::default(),
+            owed: 0.0,
             began: now,
             last_report: now,
-            next_report: now,
-            next_switch: now,
-            last_channel_status: now,
-            interval: PROMPT_REPORTS,
+            next_report: now + WAITING_REPORTS,
             rng,
-        };
-        stand_in.next_report += PROMPT_REPORTS.mul_f64(stand_in.rng.random());
-        stand_in.next_switch += stand_in.switch_interval().mul_f64(stand_in.rng.random());
-        stand_in
+        }
     }
 
     /// Answers the edge and does what is due. Returns when it next has something to do.
-    pub fn run(&mut self, now: Time, tally: &Tally) -> Outcome<Time> {
-        let is_keyed = self.listen(now, tally)?;
-        if now >= self.next_switch {
-            self.next_switch = now + self.switch_interval();
-            if let Some(channel) = self.joined.pop_front() {
-                self.tell_state(channel, ChannelState::Left(Reason::Unspecified));
-                self.join_another();
-                self.asked.pop_front();
+    pub fn run(&mut self, now: Time, deeds: &Deeds) -> Outcome<Time> {
+        self.listen(now, deeds)?;
+        if now >= self.next_report {
+            self.next_report = now + WAITING_REPORTS;
+            match self.channel.zip(self.title) {
+                Some((channel, title)) => self.report(now, channel, title, deeds),
+                None if self.is_waiting => self.send(Request::ReportInterval(WAITING_REPORTS)),
+                None => {}
             }
         }
-        if now >= self.next_report || is_keyed {
-            self.report(now, is_keyed, tally);
-        }
-        let is_member = !self.joined.is_empty();
-        match (std::mem::replace(&mut self.is_member, is_member), is_member) {
-            (false, true) => drop(tally.members.fetch_add(1, Relaxed)),
-            (true, false) => drop(tally.members.fetch_sub(1, Relaxed)),
-            _ => {}
-        }
-        Ok(self.next_report.min(self.next_switch))
+        Ok(self.next_report)
     }
 
-    fn switch_interval(&self) -> Duration {
-        Duration::from_secs_f64(DOWNLOAD_BITS / self.line_bps / JOINS_IN_A_DOWNLOAD)
-    }
-
-    /// Returns whether it has confirmed a key.
-    fn listen(&mut self, now: Time, tally: &Tally) -> Outcome<bool> {
-        let (mut heard, mut is_keyed) = (Vec::new(), false);
+    fn listen(&mut self, now: Time, deeds: &Deeds) -> Outcome<()> {
+        let mut heard = Vec::new();
         while let Some(event) = self.connection.poll() {
             match event {
                 ConnectionEvent::Connected => {}
                 ConnectionEvent::Readable => {
                     self.connection.receive::<Notice>(&mut |message| match message {
-                        Message::Symbols { bytes, .. } => {
-                            tally.repair_bytes.fetch_add(bytes.len() as u64, Relaxed);
+                        Message::Block { bytes, .. } => {
+                            deeds.block_bytes.fetch_add(bytes.len() as u64, Relaxed);
                         }
-                        Message::AckLater | Message::Coasting(_) => {}
+                        Message::Hashes { .. } | Message::Coasting(_) => {}
                         Message::Own(notice) => heard.push(Message::Own(notice)),
                         Message::Draft(frame) => heard.push(Message::Draft(frame)),
                     })?
                 }
                 event => {
-                    self.end(format!("{event:?}"));
+                    self.end(format!("{event:?}"), deeds);
                     break;
                 }
             }
         }
         for message in heard {
             match message {
-                Message::Own(Notice::Offer(offer)) => self.take_offer(&offer),
-                Message::Own(Notice::Epoch { sequence, .. }) => {
-                    self.send(Request::HasKeys(sequence));
-                    is_keyed = true;
+                _ if self.is_over => {}
+                Message::Own(Notice::Wait(_)) => self.set_waiting(true, deeds),
+                Message::Own(Notice::Offer(offer)) => {
+                    self.set_waiting(false, deeds);
+                    self.take_offer(now, &offer);
                 }
-                Message::Own(Notice::ChannelStatus(_)) => self.last_channel_status = now,
-                Message::Own(Notice::ReportInterval(interval)) => {
-                    self.interval = interval;
-                    self.send(Request::ReportInterval(interval));
+                Message::Own(Notice::Epoch { sequence, .. }) => self.unconfirmed = Some(sequence),
+                Message::Draft(Frame::Join(join)) => {
+                    deeds.members.fetch_add(1, Relaxed);
+                    self.channel = Some(join.channel);
                 }
-                Message::Draft(Frame::Join(join)) if !self.is_over => {
-                    tally.joins.fetch_add(1, Relaxed);
-                    self.joined.push_back(join.channel);
-                    self.tell_state(join.channel, ChannelState::Joined);
-                }
+                Message::Own(Notice::JoinRefused { .. }) => self.end("no channel".into(), deeds),
                 Message::Own(Notice::Refused { reason, .. }) if reason.keeps_connection() => {}
-                Message::Own(Notice::Refused { reason, .. }) => self.end(reason.to_string()),
-                Message::Draft(Frame::Leave(_)) => self.end("taken off its channels".to_owned()),
+                Message::Own(Notice::Refused { reason, .. }) => self.end(reason.to_string(), deeds),
                 _ => {}
             }
         }
-        Ok(is_keyed)
+        Ok(())
     }
 
-    fn end(&mut self, fate: String) {
-        self.joined.clear();
+    fn set_waiting(&mut self, is_waiting: bool, deeds: &Deeds) {
+        match (std::mem::replace(&mut self.is_waiting, is_waiting), is_waiting) {
+            (false, true) => drop(deeds.waiting.fetch_add(1, Relaxed)),
+            (true, false) => drop(deeds.waiting.fetch_sub(1, Relaxed)),
+            _ => {}
+        }
+    }
+
+    fn end(&mut self, fate: String, deeds: &Deeds) {
+        self.set_waiting(false, deeds);
+        deeds.members.fetch_sub(self.channel.take().is_some().into(), Relaxed);
         if !std::mem::replace(&mut self.is_over, true) {
             self.fate = Some(fate);
         }
     }
 
-    fn take_offer(&mut self, offer: &Offer) {
-        let mut channels: Vec<_> = (0..).zip(&offer.stripes).collect();
-        channels.sort_by_key(|(_, stripe)| stripe.rate_bps);
-        let mut total_bps = 0;
-        let slowest = channels.into_iter().map_while(|(channel, stripe)| {
-            total_bps += stripe.rate_bps;
-            (total_bps <= CHANNELS_BPS).then_some(channel)
-        });
-        self.title = Some((offer.layout, slowest.collect()));
-        (0..CHANNELS_HELD).for_each(|_| self.join_another());
-        self.send(Request::CanWait(true));
-        self.send(Request::Allow((self.line_bps * RESERVE) as u64));
+    fn take_offer(&mut self, now: Time, Offer { layout, plan, .. }: &Offer) {
+        let is_short = |layers: &u8| (plan.prefix_bps(layout, *layers) as f64) < self.line_bps;
+        let layers = (0..plan.ordinary_layers()).take_while(is_short).count() as u8;
+        self.title = Some((*layout, layers));
+        self.owed = self.rng.random_range(0.0..layout.block_size() as f64);
+        (self.began, self.last_report) = (now, now);
+        self.next_report = now + CALM_REPORTS.mul_f64(self.rng.random_range(0.3..0.8));
+        self.send(Request::Join(0));
     }
 
-    fn join_another(&mut self) {
-        let Some((_, channels)) = &self.title else { return };
-        let others: Vec<_> = channels.iter().filter(|c| !self.asked.contains(c)).collect();
-        if let Some(&&channel) = others.choose(&mut self.rng) {
-            self.asked.push_back(channel);
-            self.send(Request::Join(channel));
+    fn report(&mut self, now: Time, channel: ChannelId, title: (Layout, u8), deeds: &Deeds) {
+        let (layout, layers) = title;
+        if self.measurements.elapsed_ms == 0 {
+            let state = frame::State { channel, sequence: 1, state: ChannelState::Joined };
+            self.connection.send(&ToEdge::Draft(Frame::State(state)));
+            self.send(Request::Allow((self.line_bps / 20.0) as u64));
+            if self.habits.fetches_hashes {
+                self.send(Request::Hashes { from: 0 });
+            }
         }
-    }
+        let seconds = (now - std::mem::replace(&mut self.last_report, now)).as_secs_f64();
+        let is_early = self.rng.random_bool(self.habits.early_reports);
+        let share = self.rng.random_range(if is_early { 0.0..0.9 } else { 0.9..1.0 });
+        self.next_report = now + CALM_REPORTS.mul_f64(share);
 
-    fn report(&mut self, now: Time, with_key: bool, tally: &Tally) {
-        let elapsed = now - std::mem::replace(&mut self.last_report, now);
-        let jitter = self.rng.random_range(if with_key { 0.9..1.1 } else { 1.15..1.2 });
-        self.next_report = now + self.interval.mul_f64(jitter);
-        let Some((layout, _)) = &self.title else { return };
-        let layout = *layout;
-        let lost_bps = (self.line_bps * self.repair_share).max(1.0);
-        let time_to_fill = DAMAGED_BLOCKS * MEAN_LOST * layout.packet_bits() as f64 / lost_bps;
-        self.next_report = self.next_report.min(now + Duration::from_secs_f64(time_to_fill));
-        if !self.is_member {
-            return;
-        }
-        let packets = self.line_bps * elapsed.as_secs_f64() / layout.packet_bits() as f64;
-        let blocks = packets as u32 / layout.source_symbols(0) as u32;
-        let slots = u64::from(blocks).div_ceil(self.joined.len().max(1) as u64).max(1);
-        for &channel in &self.joined {
-            let ranges = vec![0..=*Numbering::slot_numbers(slots - 1).end()];
-            let ack = frame::Ack { channel, delay: Duration::ZERO, ranges };
-            self.connection.send(&ToEdge::Draft(Frame::Ack(ack)));
-        }
-        let fetches = self.lose(packets, &layout);
-        let symbols: usize = fetches.iter().map(|fetch| fetch.symbols.len()).sum();
-        let measurements = &mut self.measurements;
-        measurements.elapsed_ms = (now - self.began).as_millis() as u64;
-        measurements.missing_blocks = layout.blocks();
-        // Its channels may be faster than its line, and the edge would take a shortfall for loss.
-        measurements.channel_packets += (packets as u64)
-            .max((CHANNELS_BPS as f64 * elapsed.as_secs_f64()) as u64 / layout.packet_bits());
-        measurements.unicast_symbols += symbols as u64;
-        let wants_channel_status =
-            now - self.last_channel_status >= LEAST_STATUS_INTERVAL.mul_f64(0.85);
-        let shortfall = |fetch: &Fetch| {
-            let channel = self.asked[fetch.block as usize % self.asked.len()];
-            (channel, Numbering::in_slot(self.measurements.elapsed_ms, fetch.symbols[0]))
+        let packets = (self.line_bps * seconds) as u64 / layout.packet_bits();
+        self.measurements = Measurements {
+            elapsed_ms: (now - self.began).as_millis() as u64,
+            missing_blocks: layout.blocks(),
+            channel_packets: self.measurements.channel_packets + packets,
+            // A line's rate is never measured twice alike, so each report changes its links' counts.
+            line_bps: (self.line_bps * self.rng.random_range(0.95..1.0)) as u64,
+            channel_bps: (0.95 * self.line_bps) as u64,
+            layers,
+            ..self.measurements
         };
-        let report = Report {
-            losses: vec![blocks, fetches.len() as u32],
-            shortfalls: fetches.iter().map(shortfall).take(MAX_SHORTFALLS).collect(),
-            wants_channel_status,
-            ..Report::default()
-        };
-        self.send(Request::Measured(self.measurements));
-        self.send(Request::Report(report));
-        tally.reports.fetch_add(1, Relaxed);
-        if !fetches.is_empty() {
-            tally.ordered_bytes.fetch_add((symbols * layout.symbol_size()) as u64, Relaxed);
-            self.send(Request::Fetch(fetches));
+        if let Some(sequence) = self.unconfirmed.take() {
+            self.send(Request::HasKeys(sequence));
         }
-    }
+        let ack = frame::Ack { channel, delay: Duration::ZERO, ranges: vec![packets..=packets] };
+        self.connection.send(&ToEdge::Draft(Frame::Ack(ack)));
+        self.send(Request::Report(self.measurements));
+        deeds.reports.fetch_add(1, Relaxed);
 
-    /// The repairs that so many packets on channels call for.
-    fn lose(&mut self, packets: f64, layout: &Layout) -> Vec<Fetch> {
-        self.lost += packets * self.repair_share;
-        let mut fetches = Vec::new();
-        while self.lost >= MEAN_LOST {
-            let block = self.rng.random_range(0..layout.blocks() - 1);
-            let count = self.rng.random_range(LOST_SYMBOLS);
-            let first = self.rng.random_range(0..=layout.source_symbols(block) as u8 - count);
-            fetches.push(Fetch { block, symbols: (first..first + count).collect() });
-            self.lost -= f64::from(count);
+        self.owed += self.line_bps * seconds / 8.0 * self.habits.unicast_share;
+        let count = self.owed as usize / layout.block_size();
+        if count > 0 {
+            let bytes = (count * layout.block_size()) as u64;
+            self.owed -= bytes as f64;
+            self.measurements.unicast_bytes += bytes;
+            deeds.ordered_bytes.fetch_add(bytes, Relaxed);
+            let blocks = (0..count).map(|_| self.rng.random_range(0..layout.blocks() - 1));
+            let fetch = Request::Fetch(blocks.collect());
+            self.send(fetch);
         }
-        fetches
-    }
-
-    fn tell_state(&mut self, channel: ChannelId, state: ChannelState) {
-        self.state_sequence += 1;
-        let state = frame::State { channel, sequence: self.state_sequence, state };
-        self.connection.send(&ToEdge::Draft(Frame::State(state)));
     }
 
     fn send(&mut self, request: Request) {

@@ -54,7 +54,7 @@ pub(crate) struct Needs {
     pub reception: Reception,
 }
 
-/// How a console got most of its bytes between its last two reports. Only operators go by this.
+/// How a console has lately got most of its bytes. Only operators go by this.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) enum Reception {
     #[default]

@@ -15,7 +15,7 @@ pub struct LinkStatus {
     pub rate_bps: u64,
     /// Consoles below it.
     pub consoles: u32,
-    /// Those that got most of their bytes from channels between their last two reports.
+    /// Those that have lately got most of their bytes from channels.
     pub receiving_multicast: u32,
     /// Those that got most by unicast, though channels were open to them.
     pub missing_multicast: u32,

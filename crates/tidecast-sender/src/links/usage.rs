@@ -10,7 +10,7 @@ pub struct LinkUsage {
     /// How many.
     #[n(0)]
     pub consoles: u32,
-    /// How many got most of their bytes from channels between their last two reports.
+    /// How many have lately got most of their bytes from channels.
     #[n(1)]
     pub receiving: u32,
     /// How many got most by unicast, though channels were open to them.

@@ -7,8 +7,11 @@ use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{Measurements, PROMPT_REPORTS};
 use tidecast_wire::time::Time;
 
+use crate::base::tuning::SMALL_FETCH_BLOCKS;
 use crate::links::Reception;
 
+/// A console that gets little multicast tries it again now and then, and is judged over this long.
+const MEMORY: Duration = Duration::from_secs(30);
 /// A move can cost half a second, so a download with less than this to go stays where it is.
 const WORTH_MOVING: Duration = Duration::from_secs(60);
 
@@ -16,12 +19,14 @@ pub(super) struct Progress {
     /// The latest report, and when it came or the console did.
     latest: Option<Measurements>,
     at: Time,
+    /// What it has got in about the last [`MEMORY`], from channels and by unicast.
+    recent_bytes: [f64; 2],
     pub reception: Reception,
 }
 
 impl Progress {
     pub fn new(now: Time) -> Self {
-        Self { latest: None, at: now, reception: Reception::Unknown }
+        Self { latest: None, at: now, recent_bytes: [0.0; 2], reception: Reception::Unknown }
     }
 
     /// Takes in a report of a console that has had layers of `open_bps` open to it. Returns the bytes
@@ -37,12 +42,14 @@ impl Progress {
         let packets = new.channel_packets.saturating_sub(old.channel_packets);
         let by_channels = packets.saturating_mul(layout.symbol_size() as u64);
         let by_unicast = new.unicast_bytes.saturating_sub(old.unicast_bytes);
+        let kept = (-elapsed.div_duration_f64(MEMORY)).exp();
+        let [channels, unicast] = &mut self.recent_bytes;
+        (*channels, *unicast) =
+            (*channels * kept + by_channels as f64, *unicast * kept + by_unicast as f64);
         // A console that takes only its first or last few blocks by unicast has no fault.
-        let relies_on_unicast = by_unicast > by_channels.max(layout.block_size() as u64)
-            && (new.channel_bps > 0
-                || new.unicast_bytes / layout.symbol_size() as u64 > new.channel_packets);
+        let few_bytes = (SMALL_FETCH_BLOCKS * layout.block_size()) as f64;
         self.reception = match by_channels {
-            _ if relies_on_unicast && open_bps > 0 => Reception::Unreached,
+            _ if *unicast > channels.max(few_bytes) && open_bps > 0 => Reception::Unreached,
             0 => Reception::Unknown,
             _ if new.channel_bps < new.line_bps.min(open_bps) / 2 => Reception::Slowed,
             _ => Reception::Channels,
