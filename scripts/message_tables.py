@@ -17,13 +17,11 @@ DEFINITION = re.compile(
 )
 MEMBER = re.compile(r"((?:^ +///.*\n)*)(?:^ +#\[\w+.*\n)*?^( +)#\[(?:cbor\()?n\((\d+)\)(.*)\n +(?:pub )?(.*)", re.M)
 NAMES = {
-    r"u\d+|usize|BlockIndex|ChannelIndex|LinkIndex|EdgeId": "integer",
-    r"f32|f64": "float",
+    r"u\d+|usize|BlockIndex|ChannelIndex|LayerIndex|LinkIndex|EdgeId|Generation": "integer",
     r"bool": "boolean",
     r"String|Name": "text",
     r"ObjectId|ChannelId": "bytes",
     r"Duration|FleetTime": "time",
-    r"ChannelSet": "array of four 64-bit masks of channels, lowest bit first",
     r"IpAddr": "address",
     r"SocketAddr": "endpoint",
 }
@@ -37,6 +35,7 @@ def prose(comment: str) -> str:
 def type_name(rust: str) -> str:
     rust = re.sub(r"Box<(.*)>", r"\1", rust.rstrip(","))
     rust = re.sub(r"\[(.*);.*\]", r"Vec<\1>", rust)
+    rust = re.sub(r"Range<\w+>", "range", rust)
     rust = re.sub(r"Option<(.*)>", r"\1, optional", rust)
     rust = re.sub(r"Vec<(.*)>", r"array of \1", rust).replace("(", "[").replace(")", "]")
     for pattern, name in NAMES.items():

@@ -254,7 +254,7 @@ pub enum Notice {
         #[cbor(n(2), with = "minicbor::bytes")]
         anchor: Anchor,
     },
-    /// Answers a hello for a title that has not been released, or with `None`, not even published.
+    /// Answers a hello for a title that has not been released, or, with no time, not even published.
     /// The console keeps its connection. It is told again of any change, and then gets the offer.
     #[n(11)]
     Wait(#[n(0)] Option<Release>),
