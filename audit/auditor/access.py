@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from .findings import Findings
 from .history import Call
 
-LOCKOUT_S = 19
+LOCKOUT_S = 25
 EPOCH_S = 10
 SILENCE_S = 10
 SLACK_S = 1

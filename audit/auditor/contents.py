@@ -15,7 +15,7 @@ from .tesla import Chains
 
 # The packets that decide which object a channel carries.
 SAMPLE = 60
-CRC_BITS = 32
+CRC_BITS, CRC_MASK = 32, 0xFFFF_FFFF
 
 
 def digest(data: bytes) -> bytes:
@@ -24,7 +24,7 @@ def digest(data: bytes) -> bytes:
 
 def linear_crc(data: bytes) -> int:
     """The CRC of an XOR is the XOR of the CRCs, since this one starts from zero and inverts nothing."""
-    return zlib.crc32(data, 2**CRC_BITS - 1) ^ (2**CRC_BITS - 1)
+    return zlib.crc32(data, CRC_MASK) ^ CRC_MASK
 
 
 class Published:
@@ -38,7 +38,7 @@ class Published:
     def crc(self, generation: int, row: int, column: int) -> int:
         if generation not in self._coded:
             self._coded[generation] = Generation([row_crcs(source) for source in self._rows[generation]])
-        return self._coded[generation].row(row) >> column * CRC_BITS & 2**CRC_BITS - 1
+        return self._coded[generation].row(row) >> column * CRC_BITS & CRC_MASK
 
     def ranges(self, channel_index: int) -> list[range]:
         """The generations that a channel could cover. The capture does not show where the parts meet."""
@@ -94,7 +94,7 @@ class Contents:
             sample = list(islice(packets, 0, None, len(packets) // SAMPLE + 1))
             choices = [(it, span) for it in published for span in it.ranges(packets[0][0].channel_index)]
             misfits = [sum(1 for _ in wrong(sample, *choice)) for choice in choices]
-            if min(misfits, default=len(sample)) == len(sample):
+            if not misfits or min(misfits) > len(sample) / 2:
                 self._findings.breach("unknown-stream", f"channel {channel.hex()} carries no published object")
                 continue
             for layer, number, _ in wrong(packets, *choices[misfits.index(min(misfits))]):

@@ -27,7 +27,7 @@ class Layer(NamedTuple):
         return Layer(key.channel, max(key.first_number // max(key.sequence, 1), 1))
 
     @property
-    def index(self) -> int:
+    def layer_index(self) -> int:
         return self.id[7] % 16
 
     @property

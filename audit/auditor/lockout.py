@@ -5,7 +5,7 @@ from .findings import Findings, Json
 from .frames import EPOCH_S
 from .timeline import SLACK_S
 
-WITH_QUORUM_S = 19.0
+WITH_QUORUM_S = 25.0
 # docs/promises.md allows "a moment more for the log to commit", which may take an election.
 COMMIT_S = 2.0
 # A console on a busy host reads its packets late. One key too many shows as a whole epoch.

@@ -28,7 +28,7 @@ def tag_cipher(channel: bytes, interval: int, key: bytes) -> AESGCM:
 
 def tag_of(layer: Layer, number: int, key: bytes, symbol: bytes) -> bytes:
     cipher = tag_cipher(layer.channel, layer.interval(number), key)
-    return cipher.encrypt(layer.index.to_bytes(4) + number.to_bytes(8), b"", symbol)[:TAG_BYTES]
+    return cipher.encrypt(layer.layer_index.to_bytes(4) + number.to_bytes(8), b"", symbol)[:TAG_BYTES]
 
 
 class Chains:

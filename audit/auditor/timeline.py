@@ -21,8 +21,8 @@ SENDING_S = 0.3
 # A peer counts as down after 0.6 s, and a busy host signals and notices late.
 STOPPING_S = 2.0
 # The longest that a key which is committed now stays in use.
-LEASE_S = 19.0
-# An edge that loses its majority has a key for 9 s more at least.
+LEASE_S = 25.0
+# An edge that loses its majority has a key for 15 s more at least.
 KEPT_S = 4.0
 DOUBLED_S = 3
 # A sender this far ahead of another discloses keys that the other has yet to use.

@@ -18,8 +18,8 @@ CALLS = [
 ]
 GOOD = Download("patch", "player", end=25, status="OK", whole=True, blocks=[5, 24], refusals=[(10, 5)], healed=True)
 REVOKED = Download("patch", "thief", end=26, status="REVOKED", blocks=[25])
-EXPIRED = Download("patch", "player", expires=10, end=40, status="TOKEN_EXPIRED", blocks=[29])
-KEYLESS = Download("patch", "player", "stolen", end=40, status="BAD_TOKEN", blocks=[30])
+EXPIRED = Download("patch", "player", expires=10, end=40, status="TOKEN_EXPIRED", blocks=[35])
+KEYLESS = Download("patch", "player", "stolen", end=40, status="BAD_TOKEN", blocks=[36])
 CHANCER = Download("patch", "player", entitled=False, end=1, status="NOT_ENTITLED")
 PARDONED = Download("patch", "thief", start=80, end=81, status="OK", whole=True, blocks=[81], healed=True)
 DOWNLOADS = [GOOD, REVOKED, EXPIRED, KEYLESS, CHANCER, PARDONED]
@@ -51,9 +51,9 @@ def test_a_record_that_tries_too_little_is_void() -> None:
         (replace(PARDONED, status="REVOKED"), "wrongly-refused"),
         (replace(REVOKED, blocks=[26.1], end=27), "served-while-banned"),
         (replace(REVOKED, start=15.1, blocks=[15.2]), "served-while-banned"),
-        (replace(EXPIRED, blocks=[30.1]), "served-while-banned"),
+        (replace(EXPIRED, blocks=[36.1]), "served-while-banned"),
         (replace(EXPIRED, start=12, blocks=[12.1]), "served-while-banned"),
-        (replace(KEYLESS, blocks=[31.1]), "served-while-banned"),
+        (replace(KEYLESS, blocks=[37.1]), "served-while-banned"),
         (replace(CHANCER, blocks=[0.5]), "served-while-banned"),
     ],
 )

@@ -18,7 +18,7 @@ def five_edges(*faults: tuple[str, list[int], int, int]) -> Events:
         }
         for do, edges, start, end in faults
     ]
-    return Events(Scenario("made-up", 5, {}, {}, {}, events, {}), rows)
+    return Events(Scenario("made-up", 5, {}, {}, {}, {}, events, {}), rows)
 
 
 def test_a_cut_takes_the_majority_from_one_side_and_a_death_then_from_the_other() -> None:

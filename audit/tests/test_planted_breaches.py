@@ -198,7 +198,7 @@ def test_an_edge_that_is_cut_off_and_takes_on_a_channel(tmp_path: Path) -> None:
 def test_an_edge_that_is_cut_off_and_outlasts_its_lease(tmp_path: Path) -> None:
     run = cut_off(0, 0)
     run.keys.append(key := make_key(3))
-    run.packets.append(replace(first_packet(key), at=20.5))
+    run.packets.append(replace(first_packet(key), at=26.5))
     assert run.breaches(tmp_path) == {"sent-without-majority"}
 
 
@@ -244,8 +244,8 @@ def test_a_false_confirmation(run: Run, tmp_path: Path, field: str, value: objec
 
 def test_a_lockout_an_epoch_late_with_a_quorum(run: Run, tmp_path: Path) -> None:
     run.keys.append(make_key(3))
-    run.packets.append(replace(first_packet(run.keys[-1]), at=25))
-    run.events[0]["confirmations"][0] |= {"at_s": 20, "locked_out_from": 4}
+    run.packets.append(replace(first_packet(run.keys[-1]), at=30.5))
+    run.events[0]["confirmations"][0] |= {"at_s": 25, "locked_out_from": 4}
     assert run.breaches(tmp_path) == {"late-lockout"}
 
 
