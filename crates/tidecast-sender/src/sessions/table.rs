@@ -16,7 +16,7 @@ use tidecast_wire::prefetch::prefetch;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
-use super::admission::{edges, in_service, released, standing};
+use super::admission::{edges, in_service, may_be_stale, released, standing};
 use super::connections::{Connections, SessionId, Tell};
 use super::identity::Identity;
 use super::keyring::Keyring;
@@ -182,7 +182,7 @@ impl SessionTable {
             (Some(Entry::Unadmitted { .. }), Message::Own(Request::Hello { token, name })) => {
                 self.fleet_view = self.shared.fleet_view();
                 // An edge that is alone has only its own wall clock, so it passes no final judgement.
-                in_service(moment, &self.fleet_view)
+                in_service(moment, &self.fleet_view, connections)
                     .and_then(|()| Identity::accept((&token, name), moment.catalogue, connections))
                     .and_then(|who| self.admit(moment, (session_id, who), blocks, connections))
             }
@@ -199,6 +199,11 @@ impl SessionTable {
             (Some(Entry::Waiting(_)), _) => return,
             (Some(Entry::Admitted(session)), Message::Own(Request::RenewToken(token))) => {
                 session.identity.renew(&token, moment, connections)
+            }
+            (Some(Entry::Admitted(session)), Message::Own(Request::Stalled(_)))
+                if session.due().is_some() && may_be_stale(&self.fleet_view, connections) =>
+            {
+                Err(Refusal::NoQuorum)
             }
             (Some(Entry::Admitted(session)), message) => {
                 session.standing(context, connections.wall_clock()).and_then(|()| {
@@ -272,8 +277,10 @@ impl SessionTable {
             self.sweep(moment, blocks, connections);
         }
         self.call_silent(moment.now, connections);
-        self.serve_fetches(moment.now, blocks, connections);
-        let next_turn = self.turns.next().map(|turn| turn.max(self.swamped_turn));
+        let next_turn = match may_be_stale(&self.fleet_view, connections) {
+            true => None,
+            false => self.serve_fetches(moment.now, blocks, connections),
+        };
         next_turn.into_iter().chain(self.silence.deadline()).fold(self.last_sweep + tick, Time::min)
     }
 
@@ -324,6 +331,7 @@ impl SessionTable {
         connections: &mut dyn Connections,
     ) -> Result<(), Refusal> {
         let Some(Entry::Waiting(waiter)) = &self.entries[session_id] else { return Ok(()) };
+        in_service(moment, &self.fleet_view, connections)?;
         let title = self.title_for(moment, &waiter.identity, blocks, connections)?;
         if let Some(Entry::Waiting(waiter)) = self.entries[session_id].take() {
             let (identity, place) = waiter.end(&self.shared);
@@ -439,6 +447,9 @@ impl SessionTable {
                 let (address, wall_clock) =
                     (address_of(session_id, connections), connections.wall_clock());
                 session.standing(context, wall_clock)?;
+                if may_be_stale(&self.fleet_view, connections) && !session.grants.is_member() {
+                    return Err(Refusal::NoQuorum);
+                }
                 let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
                 if let Some(warning) = session.identity.take_warning(wall_clock) {
                     tell(ToConsole::Own(warning));
@@ -497,16 +508,16 @@ impl SessionTable {
     }
 
     /// Serves consoles in turn as their links allow. A console that wants little is
-    /// never kept waiting for more than a round by those that want much.
+    /// never kept waiting for more than a round by those that want much. Returns when the next turn is.
     fn serve_fetches(
         &mut self,
         now: Time,
         blocks: &mut dyn Blocks,
         connections: &mut dyn Connections,
-    ) {
+    ) -> Option<Time> {
         for _ in 0..TURNS_AT_ONCE {
             let next = (self.swamped_turn <= now).then(|| self.turns.pop(now));
-            let Some(session_id) = next.flatten() else { return };
+            let Some(session_id) = next.flatten() else { break };
             let Some(Entry::Admitted(session)) = &mut self.entries[session_id] else { continue };
             let again = session.serve((now, session_id), &self.shared, blocks, connections);
             self.queue(again, session_id);
@@ -514,6 +525,7 @@ impl SessionTable {
                 self.swamped_turn = now + SWAMPED_TURN;
             }
         }
+        self.turns.next().map(|turn| turn.max(self.swamped_turn))
     }
 }
 
