@@ -3,12 +3,15 @@
 
 use std::time::Duration;
 
-use tidecast_sim::{Fault, Outcome, Scenario, Trouble, run};
+use tidecast_sim::{Disk, Fault, Outcome, Scenario, Trouble, run};
+
+fn fault(second: u64, trouble: Trouble) -> Fault {
+    Fault { at: Duration::from_secs(second), lasts: Duration::from_secs(40), trouble }
+}
 
 /// Three consoles that take half a minute, with these troubles from the fifth second on.
 fn troubled(seed: u64, troubles: impl IntoIterator<Item = Trouble>) -> Outcome {
-    let (at, lasts) = (Duration::from_secs(5), Duration::from_secs(40));
-    let faults = troubles.into_iter().map(|trouble| Fault { at, lasts, trouble }).collect();
+    let faults = troubles.into_iter().map(|trouble| fault(5, trouble)).collect();
     run(&Scenario { seed, faults, ..Scenario::steady(3, 3) }, false).unwrap()
 }
 
@@ -38,12 +41,14 @@ fn another_edge_takes_over_from_one_whose_precoded_rows_have_rotted() {
 fn two_senders_with_different_clocks_seal_the_same_packets() {
     let mut sealed_twice = 0;
     for (edge, millis) in (0..3).flat_map(|edge| [(edge, 40), (edge, 400), (edge, 3000)]) {
-        let skew = Trouble::SkewClock(edge, Duration::from_millis(millis));
-        let outcome = troubled(0, [skew, Trouble::Partition { side: vec![edge], one_way: true }]);
+        // Whoever takes over from this edge is behind it, and so sends some of its packets again.
+        let skew = |other| fault(0, Trouble::SkewClock((edge + other) % 3, Duration::from_millis(millis)));
+        let faults = vec![skew(1), skew(2), fault(15, Trouble::KillEdges(vec![edge], Disk::Kept))];
+        let outcome = run(&Scenario { faults, ..Scenario::steady(3, 3) }, false).unwrap();
         assert_eq!(outcome.failed_decodes.1, 0);
         sealed_twice += outcome.sealed_twice;
     }
-    assert!(sealed_twice > 1000, "{sealed_twice}");
+    assert!(sealed_twice > 100, "{sealed_twice}");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidecast_fabric::Change;
 use tidecast_sim::{Breach, Fault, Sabotage, Scenario, Trouble, compare, run};
 
 /// Six like consoles that take half a minute, one of them revoked, on a lone edge
@@ -82,6 +83,8 @@ fn a_connection_that_is_never_forgotten() {
 #[test]
 fn a_crowd_that_is_slowed() {
     let calm = Scenario::steady(1, 2);
-    let flooded = Scenario { forged_share: 1.0, ..calm.clone() };
-    assert!(matches!(compare(&calm, &flooded, false), Err(Breach::HostileCost { .. })));
+    let (at, lasts) = (Duration::from_secs(5), Duration::from_secs(15));
+    let faults = vec![Fault { at, lasts, trouble: Trouble::Backbone(Change::Cut) }];
+    let slowed = Scenario { faults, ..calm.clone() };
+    assert!(matches!(compare(&calm, &slowed, false), Err(Breach::HostileCost { .. })));
 }
