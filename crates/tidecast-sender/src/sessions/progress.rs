@@ -80,7 +80,11 @@ impl Progress {
     pub fn is_worth_moving(&self, layout: &Layout) -> bool {
         self.latest.is_some_and(|latest| {
             let bits = 8.0 * f64::from(latest.missing_blocks) * layout.block_size() as f64;
-            bits > WORTH_MOVING.as_secs_f64() * latest.line_bps as f64 && latest.line_bps > 0
+            // A console that has never been on a channel has not measured its line.
+            let fetched_bps =
+                8000.0 * latest.unicast_bytes as f64 / latest.elapsed_ms.max(1) as f64;
+            let line_bps = fetched_bps.max(latest.line_bps as f64);
+            bits > WORTH_MOVING.as_secs_f64() * line_bps && line_bps > 0.0
         })
     }
 
