@@ -93,10 +93,13 @@ fn main() -> ExitCode {
     for (case, runs) in cases.iter().zip(runs.chunks(options.seeds as usize)) {
         println!("{}", row(case, runs));
     }
-    for ((case, seed), Figures { downloads, breaches, .. }) in jobs.iter().zip(&runs) {
+    for ((case, seed), Figures { downloads, breaches, short_decodes, .. }) in jobs.iter().zip(&runs)
+    {
         breaches.iter().for_each(|breach| println!("{case}, seed {seed}: {breach}"));
         for download in downloads.iter().filter(|_| options.each) {
-            println!("{case}, seed {seed}: {download:.3?}");
+            println!(
+                "{case}, seed {seed}: {download:.3?}, {short_decodes} short decodes in the run"
+            );
         }
     }
     if runs.iter().all(|run| run.breaches.is_empty()) {

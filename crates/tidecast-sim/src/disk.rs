@@ -1,13 +1,13 @@
 //! What a console has stored, and its decoder, which takes time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_receiver::Holdings;
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::code::{
-    Coding, Decoded, Decoder, Generation, HashList, MAX_COLUMNS, ROW_BYTES, ReceivedRow,
+    Coding, Decoded, Decoder, Equations, Generation, HashList, ROW_BYTES, ReceivedRow, RowId,
 };
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
@@ -18,13 +18,14 @@ use crate::Scenario;
 
 /// A console's blocks and scratch rows, which outlive a kill.
 ///
-/// A checked run keeps the bytes and decodes them. A measured run only counts symbols, and a
-/// generation decodes once every column has as many as the generation has rows.
+/// A checked run keeps the bytes and decodes them. A measured run keeps only the rows' ids, and
+/// works out from those whether a generation would decode.
 pub(crate) struct ConsoleDisk {
     pub blocks: BlockSet,
     layout: Layout,
     coding: Coding,
-    symbols: Vec<[u32; MAX_COLUMNS]>,
+    /// By generation.
+    rows: Vec<Vec<ReceivedRow>>,
     bytes: Option<Bytes>,
     /// Bytes a second.
     decode_rate: f64,
@@ -34,7 +35,6 @@ pub(crate) struct ConsoleDisk {
 
 struct Bytes {
     blocks: Vec<Vec<u8>>,
-    rows: Vec<Vec<ReceivedRow>>,
     decoder: Option<Decoder>,
 }
 
@@ -55,10 +55,9 @@ impl ConsoleDisk {
             blocks: BlockSet::empty(layout.blocks()),
             layout,
             coding,
-            symbols: vec![[0; MAX_COLUMNS]; generations],
+            rows: vec![Vec::new(); generations],
             bytes: scenario.is_checked().then(|| Bytes {
                 blocks: vec![Vec::new(); layout.blocks() as usize],
-                rows: vec![Vec::new(); generations],
                 decoder: None,
             }),
             decode_rate: scenario.decode_rate,
@@ -72,7 +71,11 @@ impl ConsoleDisk {
     }
 
     pub fn holdings(&self) -> Holdings {
-        Holdings { blocks: self.blocks.clone(), symbols: self.symbols.clone() }
+        let symbols = |rows| std::array::from_fn(|column| ids_in(rows, column).count() as u32);
+        Holdings {
+            blocks: self.blocks.clone(),
+            symbols: self.rows.iter().map(|rows| symbols(rows)).collect(),
+        }
     }
 
     /// The process has died, and its decodes with it.
@@ -95,14 +98,12 @@ impl ConsoleDisk {
     }
 
     pub fn keep_row(&mut self, row: &ReceivedRow) {
-        let generation = row.generation as usize;
-        row.symbols().for_each(|(column, _)| self.symbols[generation][column] += 1);
-        self.bytes.iter_mut().for_each(|bytes| bytes.rows[generation].push(row.clone()));
+        let bytes = if self.bytes.is_some() { row.bytes.clone() } else { Vec::new() };
+        self.rows[row.generation as usize].push(ReceivedRow { bytes, ..*row });
     }
 
     pub fn discard(&mut self, generation: Generation) {
-        self.symbols[generation as usize] = Default::default();
-        self.bytes.iter_mut().for_each(|bytes| bytes.rows[generation as usize] = Vec::new());
+        self.rows[generation as usize] = Vec::new();
     }
 
     pub fn request_decode(&mut self, generation: Generation) {
@@ -134,12 +135,17 @@ impl ConsoleDisk {
             let decoder = bytes.decoder.as_mut().expect("the hash list comes before any decode");
             decoder.start(generation);
             held.iter().for_each(|&block| decoder.add_block(block, &bytes.blocks[block as usize]));
-            bytes.rows[generation as usize].iter().for_each(|row| decoder.add_row(row));
+            self.rows[generation as usize].iter().for_each(|row| decoder.add_row(row));
             decoder.decode(|block| blocks.push((block.index(), Some(block))))
         } else {
-            let needed: u32 = missing.iter().map(|&block| coding.rows_in(block)).sum();
-            let columns = &self.symbols[generation as usize][..self.layout.columns()];
-            match needed.saturating_sub(*columns.iter().min().expect("a row has columns")) {
+            let source = || held.iter().flat_map(|&block| coding.rows_of(block)).map(RowId::from);
+            let ids = |column| {
+                let coded = ids_in(&self.rows[generation as usize], column);
+                Vec::from_iter(BTreeSet::from_iter(source().chain(coded)))
+            };
+            let columns: BTreeSet<Vec<_>> = (0..self.layout.columns()).map(ids).collect();
+            let equations = Equations::new(coding.rows(generation));
+            match columns.iter().map(|ids| equations.lacking(ids)).max().unwrap_or(0) {
                 0 => {
                     blocks.extend(missing.into_iter().map(|block| (block, None)));
                     Decoded::Proven
@@ -151,4 +157,8 @@ impl ConsoleDisk {
         let ends = now + Duration::from_secs_f64(size / self.decode_rate);
         self.under_way = Some(Decode { generation, outcome, blocks, ends });
     }
+}
+
+fn ids_in(rows: &[ReceivedRow], column: usize) -> impl Iterator<Item = RowId> {
+    rows.iter().filter(move |row| row.columns >> column & 1 == 1).map(|row| row.id)
 }

@@ -42,7 +42,8 @@ fn two_senders_with_different_clocks_seal_the_same_packets() {
     let mut sealed_twice = 0;
     for (edge, millis) in (0..3).flat_map(|edge| [(edge, 40), (edge, 400), (edge, 3000)]) {
         // Whoever takes over from this edge is behind it, and so sends some of its packets again.
-        let skew = |other| fault(0, Trouble::SkewClock((edge + other) % 3, Duration::from_millis(millis)));
+        let skew =
+            |other| fault(0, Trouble::SkewClock((edge + other) % 3, Duration::from_millis(millis)));
         let faults = vec![skew(1), skew(2), fault(15, Trouble::KillEdges(vec![edge], Disk::Kept))];
         let outcome = run(&Scenario { faults, ..Scenario::steady(3, 3) }, false).unwrap();
         assert_eq!(outcome.failed_decodes.1, 0);

@@ -24,6 +24,8 @@ pub struct Figures {
     pub link_gbit: f64,
     /// The percentage of packets that the link dropped.
     pub drop_percent: f64,
+    /// How many decodes lacked rows.
+    pub short_decodes: usize,
     /// The first breach of each kind.
     pub breaches: Vec<Breach>,
 }
@@ -83,6 +85,7 @@ impl Figures {
             silence: outcome.longest_silence.as_secs_f64(),
             link_gbit: 8e-9 * size.scale * percentile(outcome.traffic.iter().map(bytes), 95),
             drop_percent: 100.0 * dropped as f64 / packets as f64,
+            short_decodes: outcome.failed_decodes.0,
             breaches: outcome.breaches.clone(),
         }
     }
