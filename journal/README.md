@@ -9,6 +9,7 @@ it is. Commit 400fe04 is version 0.1.0.
 | Entry | Question |
 |---|---|
 | [Pure-function packets](pure-function-packets.md) | How can any edge send a channel without reusing a nonce? |
+| [Authenticating packets](authenticating-packets.md) | How does a console tell an edge's packets from a forger's? |
 | [Block size](block-size.md) | How large should the unit of proof and parity be? |
 | [Packet size](packet-size.md) | Which MTU and which groups does a title get? |
 | [Two families](two-families.md) | How does one fleet serve IPv4 and IPv6? |
@@ -23,6 +24,7 @@ it is. Commit 400fe04 is version 0.1.0.
 | [Constant-rate channels](constant-rate-channels.md) | Why do parity and repair slow a channel's loop instead of raising its rate? |
 | [Parity](parity.md), [Channel repair](channel-repair.md) | How much of a channel may go to mending its members' losses? |
 | [Companion channels](companion-channels.md) | How do lossy lines get more parity without slowing clean ones? |
+| [Layers](layers.md) | Which rates do a title's layers have, and how are they sent? |
 | [Senders of a title](senders-of-a-title.md) | Which edge sends a channel, and how do members find it? |
 | [Sender fitness](sender-fitness.md) | When should a live edge give up its channels? |
 

@@ -34,8 +34,6 @@ const REFRESH: Duration = Duration::from_millis(500);
 const LAST_CALL: Duration = Duration::from_secs(3);
 /// Titles that a heartbeat can name as lacking. An edge that lacks more is not ready.
 const MAX_LACKING: usize = 64;
-/// Titles whose reference digests are checked in one review, which must not look like a freeze.
-const CHECKS_AT_ONCE: usize = 8;
 
 /// Decides which channels this edge sends, and keeps the session tables' fleet view current.
 pub struct ChannelSender {
@@ -183,8 +181,6 @@ impl ChannelSender {
             self.next_beat = now + BEAT;
             self.follow_catalogue(moment, blocks);
         }
-        let unchecked = self.title_states.values_mut().filter(|title| title.is_unchecked());
-        unchecked.take(CHECKS_AT_ONCE).for_each(TitleState::check_reference);
         let mut demand_items = Vec::new();
         self.gather_demand(now, beat, &mut demand_items);
         let lacks = self.title_states.iter().filter(|(_, title_state)| !title_state.is_sendable());
@@ -234,6 +230,9 @@ impl ChannelSender {
             let title_state = title_state.or_insert_with(|| TitleState::new(moment.now, title));
             title_state.precoded = title.plan.channels.is_empty() || blocks.can_send(&title.layout);
         }
+        // Checking many titles at once would look like a freeze.
+        let unchecked = self.title_states.values_mut().rev().filter(|title| title.is_unchecked());
+        unchecked.take(1).for_each(TitleState::check_reference);
     }
 
     /// Adds items for what this edge's consoles want.

@@ -58,8 +58,9 @@ impl TitleState {
     }
 
     /// Whether this edge has the object's rows, and makes the same packets of them as the others.
+    /// The second is taken on trust only until a channel is wanted.
     pub fn is_sendable(&self) -> bool {
-        self.precoded && self.reproducible == Some(true)
+        self.precoded && self.reproducible != Some(false)
     }
 
     pub fn is_unchecked(&self) -> bool {
@@ -83,6 +84,9 @@ impl TitleState {
 
     /// Takes in an item about one of this title's channels, from another edge or from this one.
     pub fn hear(&mut self, now: Time, from: EdgeId, item: &Item) {
+        if self.is_unchecked() {
+            self.check_reference();
+        }
         let election =
             item.subject().and_then(|(_, channel)| self.elections.get_mut(usize::from(channel)));
         let Some(election) = election else { return };

@@ -132,7 +132,8 @@ fn an_edge_sends_a_title_only_once_it_has_precoded_it() {
 
 #[test]
 fn an_edge_never_sends_a_title_whose_packets_its_build_would_make_otherwise() {
-    let mut edge = Edge::new(3, room_for(1));
+    // With so many, it is wanted before its turn to be checked.
+    let mut edge = Edge::numbered(0, 3, 30, room_for(1));
     Arc::make_mut(edge.catalogue.titles.values_mut().next().unwrap()).reference[0] ^= 1;
-    assert_eq!(run_beside_peer(&mut edge, 100, 3, &[0]), [0; 0]);
+    assert_eq!(run_beside_peer(&mut edge, 400, 3, &[0]), [0; 0]);
 }

@@ -121,7 +121,8 @@ fn an_edge_whose_channels_the_network_drops_says_so_and_hands_them_over() {
         let hash = work.publish("patch", 2 * OBJECT as usize);
         system("nft add table bridge router");
         system("nft add chain bridge router out { type filter hook forward priority 0 ; }");
-        let port = EDGES[2];
+        // This edge ranks first for the first title's channel.
+        let port = EDGES[0];
         system(&format!(
             "nft add rule bridge router out iifname port{port} ip daddr 232.0.0.0/8 drop"
         ));
@@ -129,12 +130,12 @@ fn an_edge_whose_channels_the_network_drops_says_so_and_hands_them_over() {
             let get = format!("get --fleet fleet patch -o copy-{host}");
             bridge.on_new_host(host, || work.start(&get))
         });
-        wait_for("edge 2 to say so, and to send no channel", || {
+        wait_for("edge 0 to say so, and to send no channel", || {
             let edges = &work.status()["edges"];
             let is_blamed =
                 |edge: usize| edges[edge]["report"]["faults"]["not_reaching"].is_string();
-            assert!(!is_blamed(0) && !is_blamed(1), "{edges}");
-            is_blamed(2) && edges[2]["report"]["stats"]["channels_sending"] == 0
+            assert!(!is_blamed(1) && !is_blamed(2), "{edges}");
+            is_blamed(0) && edges[0]["report"]["stats"]["channels_sending"] == 0
         });
         for (host, console) in CONSOLES.iter().zip(&mut consoles) {
             console.succeed();

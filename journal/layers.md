@@ -1,0 +1,62 @@
+# The shape of a title's layers, and how they are sent
+
+## The problem
+
+A console sets its rate by the layers that it joins. Their sums must fill any line, with few groups, and consoles that share a link must not make it carry much more than the fastest of them takes.
+
+## Trunks
+
+This is arithmetic, not a run: 2,000 links, each with 60 consoles that take the largest layers that fit. The fastest console has from a quarter to all of the fastest line on sale, and the others are spread evenly below it.
+
+| Equal top layers | Layers for 25 to 1,000 Mbit/s | Link's load over its fastest console: median, worst | That console's groups: mean, most |
+|---|---|---|---|
+| 1, which is plain doubling | 11 | 1.39, 2.0 | 5.5, 10 |
+| 3, as built | 12 | 1.25, 2.0 | 6.1, 11 |
+| 7 | 15 | 1.12, 1.49 | 7.8, 14 |
+
+Seven load links least, but with a spare they leave no room under 16 layers for a wider range of lines, and take more groups than many gateways have. With three, the worst case is a link whose fastest console has just over one trunk.
+
+## The smallest layer, and a limit on groups
+
+The share of a line that some sum of layers fills, as median and worst over lines spread evenly in ratio:
+
+| Limit | 25 to 1,000 Mbit/s | 4 to 24 Mbit/s |
+|---|---|---|
+| None: down to a 64th of the slowest line | 0.999, 0.98 | 0.998, 0.99 |
+| 8 | 0.99, 0.86 | 0.996, 0.98 |
+| 6 | 0.94, 0.50 | 0.98, 0.91 |
+| 4 | 0.83, 0.39 | 0.91, 0.67 |
+| 2 | 0.42, 0.16 | 0.73, 0.38 |
+| 1 | 0.15, 0.02 | 0.39, 0.16 |
+
+## Titles that were stored with stripes
+
+The fleet's map has the real lines, but it can change between a title's entry and a snapshot, so two edges could derive two plans. Committing a new plan through the log would be exact. But consoles that came before that commit would be offered no
+channels, and every cache of a title would need to notice the change. So the plan comes from the stripes alone. The fastest stripe ran at 0.25 to 0.42 of the fastest line, so four times that errs upward, which costs only coarser trunks.
+
+## A sender that is late
+
+Packets that are made up after a stall form a real queue on a full line, and packets that are skipped are time lost. A sender makes up 20 ms at most, at about twice the rate, so that consoles' least delay in a window is soon true again.
+Past that it skips to the present, and not to 20 ms ago, which would add a queue to the loss. The carousel's longer bursts for slow and for crowded transmitters went, since consoles now time packets against the schedule.
+
+## An edge that no console hears
+
+On the carousel a console had several senders, so it could say "I hear others and not this one". Now it has one. Three options:
+
+| Option | Fault |
+|---|---|
+| Silence impairs the edge | Homes with no multicast would impair every edge in turn, and an edge that really fell short would have nobody to hand over to. |
+| Each channel shuns the edge | Edges that disagree on who is shunned each wait for the other to start, and a channel that stops and starts forgets. |
+| The edge says in its heartbeat that it is unheard, and ranks after those that are not | Built. A channel that nobody can hear tries each edge once, at no cost to anyone. |
+
+An acknowledgement first counted for the sender that the console had last been told of. After a handover to the standby, which it is not told of at once, that would have cleared the mute edge. It now counts for the present sender.
+
+## Tests that were replaced
+
+| Was | Is |
+|---|---|
+| A standby resumes at the number last claimed | It sends within 0.48 s of the last claim and no sooner, and edges with different clocks send the same bytes under each number. |
+| Slow channels wake their transmitter less often | Every packet leaves within 1 ms of its time. |
+| An edge with a hung disk has resigned after 1 s | After 1.5 s, since it now has 0.5 s of rows in hand, and no gap is over 0.6 s. |
+| Plans of segments and tiers | Layers fill 97% of any line, within the limit and the widest path. |
+| Parity, repair, companions, the assembler and laps | Gone with their code. |
