@@ -73,7 +73,7 @@ impl Application {
         }
         let is_damaged = std::mem::take(&mut self.has_damaged_token);
         if is_damaged {
-            client.renew_token(now, "?");
+            client.renew_token(now, "damaged/token");
         }
         let renews = self.renews_at.take_if(|at| now >= *at && !restraints.tokenless).is_some();
         if renews {
