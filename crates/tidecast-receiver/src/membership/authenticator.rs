@@ -46,7 +46,7 @@ struct Timing {
     newest: Duration,
     /// How many seconds after that it arrived, by clocks that differ.
     lateness: Option<f64>,
-    /// Since when every packet has been much later, and the least that one of those was late.
+    /// Since when every packet has been far from that, and the least that one of those was late.
     doubt: Option<(Time, f64)>,
 }
 
@@ -105,7 +105,7 @@ impl Timing {
             return false;
         }
         let lateness = arrived.0.as_secs_f64() - due.as_secs_f64();
-        let is_near = |usual: f64| lateness <= usual + INTERVAL.as_secs_f64();
+        let is_near = |usual: f64| (lateness - usual).abs() <= INTERVAL.as_secs_f64();
         if !self.lateness.is_some_and(is_near) {
             let (since, least) = self.doubt.get_or_insert((arrived, lateness));
             *least = least.min(lateness);
