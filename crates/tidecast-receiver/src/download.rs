@@ -4,11 +4,13 @@
 //! and act on every [`Output`] and [`Command`]. It outlives its connections: with none, it stays on its channels
 //! for as long as its keys last.
 
+mod dispatch;
 mod offers;
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use self::dispatch::{LONGEST_RETRY, OUT_OF_TURN, dispatch};
 use crate::blocks::Holdings;
 use crate::edge_fault::{EdgeFault, check_channel_status};
 use crate::event::{Event, Progress, TimeSpent, Wait};
@@ -21,9 +23,8 @@ use crate::token::Token;
 use crate::transfer::{Allowed, Transfer};
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::code::{Decoded, Generation, ReceivedRow};
-use tidecast_wire::frame::{self, Frame};
+use tidecast_wire::frame;
 use tidecast_wire::ids::Name;
-use tidecast_wire::keys::CHANNEL_SUITE;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{
     Message, Notice, Offer, Release, Request, ToConsole, WAITING_REPORTS,
@@ -46,7 +47,6 @@ const TIME_TO_MOVE: Duration = Duration::from_millis(4500);
 const WORTH_TELLING: Duration = Duration::from_secs(2);
 /// After an outage, channels have this long to come back before blocks are fetched in their place.
 const RECOVERY: Duration = Duration::from_millis(1500);
-const LONGEST_RETRY: Duration = Duration::from_secs(60);
 
 /// What a download is for.
 pub struct Settings {
@@ -327,20 +327,6 @@ impl DownloadState {
                 self.release_wait = None;
                 return self.offered(now, offer);
             }
-            (Message::Block { block, offset, bytes }, Some(transfer)) => {
-                transfer.hear_block(now, (block, offset), bytes, outbox)?;
-            }
-            (Message::Hashes { first, bytes }, Some(transfer)) => {
-                transfer.hear_hashes(first, bytes, outbox)?;
-            }
-            (Message::Own(Notice::Unavailable(block)), Some(transfer)) => {
-                transfer.fetches.unavailable(now, block, &transfer.ledger);
-            }
-            (Message::Own(Notice::ChannelStatus(status)), Some(transfer)) => {
-                check_channel_status(&status, transfer.status.open_layers.len())?;
-                transfer.membership.keyring.refine(now, status.at);
-                transfer.take_status(status);
-            }
             // A channel status may follow the offer before the application has answered that.
             (Message::Own(Notice::ChannelStatus(status)), None)
                 if let Some((_, offer)) = &mut self.offer =>
@@ -348,50 +334,10 @@ impl DownloadState {
                 check_channel_status(&status, offer.plan.channels.len())?;
                 offer.channel_status = status;
             }
-            (Message::Own(Notice::Epoch { sequence, start, end }), Some(transfer)) => {
-                transfer.membership.keyring.note_epoch(sequence, start, end);
+            (message, Some(transfer)) => {
+                return dispatch(now, message, transfer, &mut self.announce, outbox);
             }
-            (Message::Own(Notice::Anchor { channel, sequence, anchor }), Some(transfer)) => {
-                let channel = transfer.membership.channel_at(channel);
-                channel.into_iter().for_each(|channel| channel.anchor(sequence, anchor));
-            }
-            (Message::Own(Notice::JoinRefused { channel, retry_after }), Some(transfer)) => {
-                transfer.membership.refused(now, channel, retry_after.min(LONGEST_RETRY), outbox);
-            }
-            (Message::Draft(Frame::Announce(announce)), Some(_)) => {
-                if announce.cipher_suite != CHANNEL_SUITE.tls_number() {
-                    return Err(EdgeFault("announced an unknown cipher suite"));
-                }
-                self.announce = Some(announce);
-            }
-            (Message::Own(Notice::Announced { id, channel, standbys }), Some(transfer)) => {
-                let announce = self.announce.take().filter(|announce| announce.channel == id);
-                let announce =
-                    announce.ok_or(EdgeFault("named a channel that it had not announced"))?;
-                if transfer.membership.announced(channel, announce, &standbys, outbox) {
-                    transfer.monitor.forget();
-                }
-            }
-            (Message::Own(Notice::Sources { channel, sender, standbys }), Some(transfer)) => {
-                if transfer.membership.set_sources(channel, sender, &standbys, outbox) {
-                    transfer.monitor.forget();
-                }
-            }
-            (Message::Draft(Frame::Key(key)), Some(transfer)) => {
-                transfer.membership.keyed(key, outbox);
-            }
-            (Message::Draft(Frame::Join(join)), Some(transfer)) => {
-                transfer.membership.invited(now, &join, outbox);
-                transfer.hurry();
-            }
-            (
-                Message::Draft(
-                    Frame::Leave(frame::Leave { channel, .. })
-                    | Frame::Retire(frame::Retire { channel }),
-                ),
-                Some(transfer),
-            ) => transfer.membership.dismissed(now, channel, outbox),
-            _ => return Err(EdgeFault("sent a message out of turn")),
+            _ => return Err(OUT_OF_TURN),
         }
         Ok(())
     }

@@ -21,12 +21,20 @@ pub(super) struct Progress {
     at: Time,
     /// What it has got in about the last [`MEMORY`], from channels and by unicast.
     recent_bytes: [f64; 2],
+    /// The rate at which bytes came between its last two reports.
+    rate_bps: u64,
     pub reception: Reception,
 }
 
 impl Progress {
     pub fn new(now: Time) -> Self {
-        Self { latest: None, at: now, recent_bytes: [0.0; 2], reception: Reception::Unknown }
+        Self {
+            latest: None,
+            at: now,
+            recent_bytes: [0.0; 2],
+            rate_bps: 0,
+            reception: Reception::Unknown,
+        }
     }
 
     /// Takes in a report of a console that has had layers of `open_bps` open to it. Returns the bytes
@@ -42,6 +50,8 @@ impl Progress {
         let packets = new.channel_packets.saturating_sub(old.channel_packets);
         let by_channels = packets.saturating_mul(layout.symbol_size() as u64);
         let by_unicast = new.unicast_bytes.saturating_sub(old.unicast_bytes);
+        let bits = 8.0 * (by_channels as f64 + by_unicast as f64);
+        self.rate_bps = (bits / elapsed.max(PROMPT_REPORTS).as_secs_f64()) as u64;
         let kept = (-elapsed.div_duration_f64(MEMORY)).exp();
         let [channels, unicast] = &mut self.recent_bytes;
         (*channels, *unicast) =
@@ -63,9 +73,11 @@ impl Progress {
         self.latest.map_or(LayerIndex::MAX, |latest| latest.layers)
     }
 
-    /// What it takes its line to carry, if it has said.
+    /// What its line carries, if that has shown. One that is on no channel does not measure it.
     pub fn line_bps(&self) -> Option<u64> {
-        self.latest.map(|latest| latest.line_bps.max(latest.channel_bps)).filter(|bps| *bps > 0)
+        self.latest
+            .map(|latest| latest.line_bps.max(latest.channel_bps).max(self.rate_bps))
+            .filter(|bps| *bps > 0)
     }
 
     pub fn is_silent(&self) -> bool {
@@ -78,13 +90,9 @@ impl Progress {
 
     /// Whether enough of the download is left to pay for a move to another edge.
     pub fn is_worth_moving(&self, layout: &Layout) -> bool {
-        self.latest.is_some_and(|latest| {
+        self.latest.zip(self.line_bps()).is_some_and(|(latest, line_bps)| {
             let bits = 8.0 * f64::from(latest.missing_blocks) * layout.block_size() as f64;
-            // A console that has never been on a channel has not measured its line.
-            let fetched_bps =
-                8000.0 * latest.unicast_bytes as f64 / latest.elapsed_ms.max(1) as f64;
-            let line_bps = fetched_bps.max(latest.line_bps as f64);
-            bits > WORTH_MOVING.as_secs_f64() * line_bps && line_bps > 0.0
+            bits > WORTH_MOVING.as_secs_f64() * line_bps as f64
         })
     }
 

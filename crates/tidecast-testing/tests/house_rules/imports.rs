@@ -15,7 +15,7 @@ type Graph = BTreeMap<Module, BTreeSet<Module>>;
 
 #[test]
 fn no_modules_import_each_other() {
-    for name in ["tidecast-fleet", "tidecast-report"] {
+    for name in ["tidecast-fleet", "tidecast-report", "tidecast-sender"] {
         let mut files = BTreeMap::new();
         read_folder(&root().join("crates").join(name).join("src"), &[], &mut files);
         assert!(files.len() > 30, "found only {} files in {name}", files.len());
