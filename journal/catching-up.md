@@ -9,7 +9,7 @@ too, lines idled while blocks came round, and the link was a third idle.
 ## Options
 
 An [earlier try](tiers.md#filling-the-rest-by-unicast) made the last blocks cheaper. A whole crowd then ordered them at once, and waited.
-[The rule now](../docs/internals/links.md#catching-up) starts earlier, orders little at a time, and is only for consoles that are late.
+The rule that won starts earlier, orders little at a time, and is only for consoles that are late.
 
 Figures are from `examples/shared_link` in `tidecast-sim`: the worst console's stretch as a mean over 4 or 8 seeds, which moves by about 0.1
 between builds that should not differ. Those marked p99 are single runs in the lab.

@@ -4,7 +4,7 @@
 
 The map will be wrong: a link loses a member, or other traffic takes part of it. A console that backs off does not relieve a shared
 link, which carries every channel that any console is on. So the fleet must find the rate, from consoles that can't tell a full
-link from a full line. [The manual](../docs/internals/links.md#when-the-map-is-wrong) has the result.
+link from a full line. The manual of 0.2 has the result, in `docs/internals/links.md`.
 
 Figures are from `examples/shared_link` in `tidecast-sim`: the median and the worst console's stretch, as means over 3 to 8 seeds.
 A worst figure moves by about 0.1 between builds that should not differ. Other work landed between some of the steps.

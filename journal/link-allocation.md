@@ -9,7 +9,7 @@ and with sixty titles none of 240 had finished after 180 s.
 ## The design
 
 Edges add up what their consoles ask of each link, and each works out the same shares from the sum. So there is no leader to wait for or to
-lose. [The manual](../docs/internals/links.md#how-a-link-is-shared) has the rules. [Tiers](tiers.md) and [a link's real rate](congested-links.md) have
+lose. The manual of 0.2 has the rules, in `docs/internals/links.md`. [Tiers](tiers.md) and [a link's real rate](congested-links.md) have
 their own entries. These choices were measured:
 
 | Choice | Result |

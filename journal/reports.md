@@ -33,7 +33,7 @@ stops that connection's clock meanwhile. Repair's acknowledgements then ride wit
 | **Only while the controller says that it coasts (38bcbcd)** | Stretch 1.06, with 12 packets a second |
 
 With word of a leave waiting too (c2c2c98), the same third of `real-morning` sent 0.63 a second against its bound of 0.8.
-[The manual](../docs/internals/retries.md#measured) has each kind of home.
+The manual of 0.2, in `docs/internals/retries.md`, has each kind of home.
 
 The goal of 0.4 is met on most clean lines of up to 100 Mbit/s, and missed on fast lines and Wi-Fi. In the simulation a clean line sends 0.11 a second
 to confirm keys, 0.10 for the reports in between, and 0.05 for joins. Wi-Fi adds 0.22 of reports in trouble and 0.22 of acknowledgements, which a lost packet draws

@@ -14,6 +14,7 @@ mod election;
 mod emitter;
 mod fitness;
 pub mod heartbeat;
+mod output;
 mod peers;
 pub(crate) mod reach;
 mod read_ahead;
@@ -24,5 +25,6 @@ mod title_state;
 mod transmitter;
 
 pub use channel_sender::ChannelSender;
+pub use output::{ChannelOutput, Unsent};
 pub(crate) use sources::{SourceTable, Urgency};
-pub use transmitter::{ChannelOutput, Transmitter, Unsent};
+pub use transmitter::Transmitter;

@@ -7,8 +7,9 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use super::channel_map::ChannelMap;
-use super::emitter::{Emitter, OVERDUE, Turn};
+use super::emitter::{BURST, Emitter, OVERDUE, Turn};
 use super::fitness::Missed;
+use super::output::ChannelOutput;
 use super::peers::SILENCE;
 use super::slewed_clock::SlewedClock;
 use crate::base::blocks::Blocks;
@@ -28,25 +29,6 @@ const IDLE: Duration = Duration::from_millis(10);
 const LATENESS_RUNS: u32 = 128;
 /// The most that is sealed for one layer before it is handed over.
 const BATCH_BYTES: usize = 192_000;
-
-/// What a [`Transmitter`] sends through.
-pub trait ChannelOutput {
-    /// Sends channel packets of `packet_len` bytes each to a group.
-    fn send(&mut self, group: SocketAddr, packets: &[u8], packet_len: usize) -> Result<(), Unsent>;
-    /// Called after the last packets of a run, so that none waits while rows are made.
-    fn flush(&mut self) {}
-    /// Called before a channel's first packet of an epoch is sealed.
-    fn key_in_use(&mut self, descriptor: &Descriptor, epoch: &Epoch);
-}
-
-/// Packets that the system would not send.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Unsent {
-    /// How many.
-    pub packets: usize,
-    /// Why, in words for the operator.
-    pub cause: String,
-}
 
 /// Sends the channels that its [`ChannelSender`](super::ChannelSender) gives it.
 ///
@@ -91,7 +73,7 @@ struct Assignment {
 
 impl Transmitter {
     /// The time between a fast channel's bursts.
-    pub const BURST: Duration = Duration::from_millis(1);
+    pub const BURST: Duration = BURST;
 
     /// Sends one burst of each channel that is due, and returns when the next is due. That is
     /// `now` while a channel is behind its schedule.
