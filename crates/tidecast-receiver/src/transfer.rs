@@ -20,7 +20,7 @@ use crate::policy::{
     Conditions, LineUse, Menu, RateController, Turn, Wanted, choose_channel, is_small, is_top_up,
 };
 use crate::stall::STALL;
-use crate::tuning::{COMMON_TEST, MARGIN, SAMPLE, SILENCE};
+use crate::tuning::{MARGIN, SAMPLE, SILENCE};
 
 /// Rows whose buffers are kept for later ones. A fast line's come some hundreds at a time.
 const SPARE_ROWS: usize = 512;
@@ -343,7 +343,7 @@ impl Transfer {
         let was_by_unicast = self.is_by_unicast;
         self.hold_layers(now, awake_since, menu, outbox);
         self.is_by_unicast =
-            is_active && (index.is_none() || is_refused || self.rate.has_given_up());
+            is_active && (index.is_none() || is_refused || self.rate.unicast_bps().is_some());
         if was_by_unicast && !self.is_by_unicast {
             self.fetches.cancel(outbox);
         }
@@ -373,7 +373,7 @@ impl Transfer {
         let plan = self.membership.plan();
         let rate = |layer: usize| plan.rate_bps(&self.layout, layer as u8).max(1) as f64;
         let rates: Vec<_> = (0..plan.layers.len()).map(rate).collect();
-        let mut menu = Menu::new(&rates, self.gateway.max_groups(now));
+        let mut menu = Menu::new(&rates, plan.ordinary_layers(), self.gateway.max_groups(now));
         (menu.limit_bps, menu.leave_delay) = (limit_bps, self.gateway.leave_delay().as_secs_f64());
         // The spare costs a shared link its whole rate, so it is only for a gateway that needs it.
         if self.gateway.is_small() { menu } else { menu.first(plan.ordinary_layers()) }
@@ -385,7 +385,8 @@ impl Transfer {
         let is_clear =
             self.membership.released_at.is_none_or(|at| now - at >= self.known_leave_delay());
         let Some(channel) = self.membership.granted_mut().filter(|_| is_clear) else { return };
-        channel.watch(now, (heard_until, awake_since), &mut self.gateway, outbox);
+        let loss = self.monitor.since(now - 2 * SILENCE).loss();
+        channel.watch(now, (heard_until, awake_since), (&mut self.gateway, loss), outbox);
         let held = self.rate.layers();
         let layers = self.rate.decide(Conditions {
             now,
@@ -394,7 +395,8 @@ impl Transfer {
             gateway: &mut self.gateway,
             settled: channel.settled(|layer| held.contains(layer)),
             silence: channel.silence(heard_until),
-            common_test: fleet_time.0.as_secs() / COMMON_TEST.as_secs(),
+            fleet_time,
+            unicast_bytes: self.status.spare_unicast.then_some(self.account.unicast_bytes),
         });
         let limits = (&self.gateway, self.rate.may_overfill());
         channel.hold(now, |layer| layers.contains(layer), limits, outbox);
@@ -417,7 +419,10 @@ impl Transfer {
         let allowance_bps = match wanted.turn {
             Turn::Waiting { borrowed_bps } => (borrowed_bps as f64).max(MARGIN * self.lines.0),
             // The connection's own congestion control finds what the line takes.
-            _ if self.is_by_unicast || joined_bps == 0.0 => self.lines.1,
+            _ if joined_bps == 0.0 => self.lines.1,
+            _ if let Some(bps) = self.rate.unicast_bps() => {
+                bps.min(self.lines.1).min(cap(allowed) - joined_bps)
+            }
             _ if waited >= STALL => available_bps / 2.0,
             _ => (available_bps - joined_bps - self.lent_bps).max(MARGIN * available_bps),
         };

@@ -22,15 +22,25 @@ pub const BASE_MEMORY: Duration = millis(12_000);
 /// Loss counts as congestion once it is this far above the line's own, besides chance.
 pub const LOSS: f64 = 0.02;
 
+/// A judgement of a state that lasts is made on this long.
+pub const STEADY_SPAN: Duration = millis(1000);
+
 // Finding the rate.
 
 /// Each step of startup adds one layer, and multiplies the rate by up to this.
 pub const STARTUP_GAIN: f64 = 3.1;
 /// The share of a measured capacity that is left free, so that a queue drains by itself.
 pub const MARGIN: f64 = 0.005;
-/// Congestion must last this long before a console that did not cause it gives way. The line is
-/// full meanwhile, and a neighbour's failed probe is over sooner.
-pub const PATIENCE: Duration = millis(1000);
+/// Congestion must last this long before a console that did not cause it cuts its rate. The line is
+/// full meanwhile, and a neighbour's probe is over sooner.
+pub const PATIENCE: Duration = millis(800);
+/// If that is no cure, the bottleneck may be a shared link, which only its fastest consoles can
+/// relieve. The others wait out a slow leave, and then this long for each layer above theirs, up to
+/// the second figure.
+pub const DEFERENCE: (Duration, u32) = (millis(1200), 3);
+/// A console that meets congestion with loss, or without, knows its line if it has had it to itself
+/// for so many seconds. Otherwise it may only have seen what another download left.
+pub const KNOWN_AFTER: (f64, f64) = (1.5, 15.0);
 /// A queue of up to this many seconds may drain by the margin alone.
 pub const TOLERATED_QUEUE: f64 = 0.03;
 /// A longer one is drained in this many seconds.
@@ -43,18 +53,19 @@ pub const PROBE_STEP: (f64, f64) = (0.04, 0.1);
 pub const PROBE_GAIN: f64 = 4.0;
 /// The deepest token bucket that a probe waits out, in seconds of the line.
 pub const DEEPEST_BUCKET: f64 = 0.4;
-/// The pause between probes, at least and at most.
-pub const PROBE_PAUSE: (Duration, Duration) = (millis(2500), millis(120_000));
-/// Probes that fail may waste this share of the line.
-pub const PROBE_BUDGET: f64 = 0.01;
+/// The pause between probes, at least and at most. Each is a power of two times the first, on the
+/// fleet's clock, so that consoles which would overload one link do so together.
+pub const PROBE_PAUSE: (Duration, Duration) = (millis(4000), millis(128_000));
+/// Probes that fail may waste this share of a line that is at its best, and of one that has slowed.
+pub const PROBE_BUDGET: (f64, f64) = (0.005, 0.02);
 
 // Sharing.
 
 /// What a console keeps of its line beside another download.
-pub const FAIR_SHARE: f64 = 0.57;
+pub const FAIR_SHARE: f64 = 0.53;
 /// Past this loss it gives way even so.
-pub const HEAVY_LOSS: f64 = 0.25;
-/// While they lose packets, all consoles test this often, and together, whether they are the cause.
+pub const HEAVY_LOSS: f64 = 0.3;
+/// While congestion has no pause, all consoles test this often, and together, whether they are the cause.
 pub const COMMON_TEST: Duration = millis(10_000);
 /// What a console has found out by one test, it doubts after this long, and later each time.
 pub const DOUBT: Duration = millis(15_000);
@@ -78,6 +89,9 @@ pub const OUTAGE: Duration = millis(1600);
 pub const RETRY: Duration = millis(5000);
 
 // Unicast.
+
+/// To tell a cap on multicast from a policer, a console adds this share by unicast for a moment.
+pub const CAP_TEST: f64 = 0.3;
 
 /// The last of a title may go by unicast, up to this share, when few of a channel's packets bring it.
 pub const TOP_UP: f64 = 2e-4;

@@ -170,7 +170,7 @@ impl Ledger {
             }
             Decoded::Short(rows) => {
                 // It is not known which columns are short, so each is taken to be.
-                let held = count.missing.saturating_sub(rows.max(1)) + count.surplus / 2;
+                let held = count.missing.saturating_sub(rows.max(1));
                 count.symbols.iter_mut().for_each(|symbols| *symbols = held.min(*symbols));
                 count.is_left_to_unicast = rows <= FEW_ROWS;
             }

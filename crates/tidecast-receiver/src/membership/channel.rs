@@ -23,7 +23,7 @@ use super::sources::Sources;
 use crate::event::Event;
 use crate::outbox::{Outbox, Output};
 use crate::path::{Arrival, Gateway};
-use crate::tuning::{DOUBT, RETRY, SILENCE, SLOW_LEAVE};
+use crate::tuning::{DOUBT, HEAVY_LOSS, RETRY, SILENCE, SLOW_LEAVE};
 
 /// A layer under this share of the console's rate is too slow to wait for.
 const MINOR: f64 = 0.02;
@@ -196,12 +196,12 @@ impl Channel {
     }
 
     /// Deals with layers that bring nothing. Every packet up to `heard_until` has been read, and
-    /// the console was not listening before `awake_since`.
+    /// the console was not listening before `awake_since`. Under heavy `loss` the gateway is not to blame.
     pub fn watch(
         &mut self,
         now: Time,
         (heard_until, awake_since): (Time, Time),
-        gateway: &mut Gateway,
+        (gateway, loss): (&mut Gateway, f64),
         outbox: &mut Outbox,
     ) {
         self.silent_since = self.silent_since.max(awake_since);
@@ -226,7 +226,7 @@ impl Channel {
             let last = layer.heard.map_or(layer.joined, |(_, last)| last).max(since);
             let patience = if layer.heard.is_some() { RETRY } else { gateway.patience() };
             if others_heard - last > patience + layer.packet_interval * 5 {
-                if layer.heard.is_none() {
+                if layer.heard.is_none() && loss < HEAVY_LOSS {
                     gateway.join_failed(now, layer.joined_as.0, layer.joined_as.1);
                 }
                 self.leave(now, index, false, outbox);

@@ -36,8 +36,8 @@ pub(crate) struct Membership {
     /// The channel that the edge has yet to answer for.
     asked: Option<ChannelIndex>,
     channel: Option<Channel>,
-    /// The last `MC_STATE` of each channel on this connection.
-    state_sequences: Vec<u64>,
+    /// The number of the last `MC_STATE`, of any channel.
+    state_sequence: u64,
     /// Until when the edge refuses joins.
     pub refused_until: Time,
     /// When the layers of the last channel were left.
@@ -48,7 +48,7 @@ impl Membership {
     pub fn new(layout: Layout, plan: Plan) -> Self {
         Self {
             layout,
-            state_sequences: vec![0; plan.channels.len()],
+            state_sequence: 0,
             plan,
             keyring: Keyring::default(),
             read_delay: ReadDelay::new(),
@@ -91,7 +91,6 @@ impl Membership {
 
     /// Asks a new edge to take over the channel that the console is on.
     pub fn reconnected(&mut self, now: Time, outbox: &mut Outbox) {
-        self.state_sequences.fill(0);
         self.channel.take_if(|channel| !channel.is_granted);
         (self.asked, self.refused_until) = (self.channel.as_ref().map(|it| it.index), now);
         self.asked.into_iter().for_each(|index| outbox.send(Request::Join(index)));
@@ -148,13 +147,14 @@ impl Membership {
     /// Answers `MC_JOIN`.
     pub fn invited(&mut self, now: Time, join: &frame::Join, outbox: &mut Outbox) {
         let Some(channel) = self.channel.as_mut().filter(|it| it.id == join.channel) else {
-            return;
+            // It gave the channel up before it had an ID to say so by.
+            let declined = ChannelState::DeclinedJoin(Reason::Unspecified);
+            return outbox.send_soon(now, self.state(join.channel, declined));
         };
         self.asked = None;
         if channel.has_key(join.key_sequence) {
             channel.is_granted = true;
-            let state = self.state(ChannelState::Joined);
-            state.into_iter().for_each(|frame| outbox.send_with_next(frame));
+            outbox.send_with_next(self.state(join.channel, ChannelState::Joined));
         } else {
             self.release(now, Reason::UnsynchronizedProperties, outbox);
         }
@@ -198,17 +198,15 @@ impl Membership {
         self.asked = None;
         let is_granted = self.granted().is_some();
         let state = if is_granted { ChannelState::Left } else { ChannelState::DeclinedJoin };
-        self.state(state(reason)).into_iter().for_each(|frame| outbox.send_soon(now, frame));
         if let Some(mut channel) = self.channel.take() {
+            outbox.send_soon(now, self.state(channel.id, state(reason)));
             self.released_at = self.released_at.max((channel.joined_bps() > 0.0).then_some(now));
             channel.leave_all(now, reason == Reason::UnsynchronizedProperties, outbox);
         }
     }
 
-    fn state(&mut self, state: ChannelState) -> Option<frame::Frame> {
-        let channel = self.channel.as_ref()?;
-        let sequence = &mut self.state_sequences[usize::from(channel.index)];
-        *sequence += 1;
-        Some(frame::Frame::State(frame::State { channel: channel.id, sequence: *sequence, state }))
+    fn state(&mut self, channel: ChannelId, state: ChannelState) -> frame::Frame {
+        self.state_sequence += 1;
+        frame::Frame::State(frame::State { channel, sequence: self.state_sequence, state })
     }
 }

@@ -44,6 +44,8 @@ impl LayerSet {
 pub(crate) struct Menu {
     rates: [f64; MAX_LAYERS],
     layers: usize,
+    /// How many of all the layers are not the spare.
+    ordinary: usize,
     max_groups: usize,
     /// The most that it may take in all.
     pub limit_bps: f64,
@@ -53,9 +55,14 @@ pub(crate) struct Menu {
 
 impl Menu {
     /// A menu of the layers that have these rates.
-    pub fn new(rates: &[f64], max_groups: usize) -> Self {
-        let mut menu =
-            Self { layers: rates.len(), max_groups, limit_bps: f64::MAX, ..Self::default() };
+    pub fn new(rates: &[f64], ordinary: u8, max_groups: usize) -> Self {
+        let mut menu = Self {
+            layers: rates.len(),
+            ordinary: ordinary.into(),
+            max_groups,
+            limit_bps: f64::MAX,
+            ..Self::default()
+        };
         menu.rates[..rates.len()].copy_from_slice(rates);
         menu
     }
@@ -63,6 +70,23 @@ impl Menu {
     /// The same with only the first `layers` to choose from.
     pub fn first(self, layers: u8) -> Self {
         Self { layers: self.layers.min(layers.into()), ..self }
+    }
+
+    /// How many open layers lie above those of `set`. A shared link is loaded by the consoles of least rank.
+    pub fn rank(&self, set: LayerSet) -> u32 {
+        let used = set.iter().next_back().map_or(0, |top| usize::from(top) + 1);
+        self.layers.min(self.ordinary).saturating_sub(used) as u32
+    }
+
+    /// The most that it can hold without the highest layer of `set`, which a shared link then need not carry.
+    pub fn below(&self, set: LayerSet) -> LayerSet {
+        let top = set.iter().next_back().unwrap_or(0).max(1);
+        self.first(top).settle(self.rate(set), set)
+    }
+
+    /// The seconds of the line that slow leaves waste in going from one set to another.
+    pub fn waste(&self, from: LayerSet, to: LayerSet) -> f64 {
+        self.rate(from.without(to)) / self.rate(from).max(1.0) * self.leave_delay
     }
 
     /// Whether any layer is within the limit.
@@ -182,7 +206,7 @@ mod tests {
 
     #[test]
     fn any_rate_is_met_closely_with_the_lowest_trunks() {
-        let menu = Menu::new(&RATES, 8).first(11);
+        let menu = Menu::new(&RATES, 11, 8).first(11);
         for rate in (100..1024).map(f64::from) {
             let set = menu.settle(rate, LayerSet::default());
             assert!((0.985 * rate..=rate).contains(&menu.rate(set)), "{rate}: {:?}", rates(set));
@@ -193,14 +217,14 @@ mod tests {
 
     #[test]
     fn a_small_gateway_takes_the_spare_if_it_is_open() {
-        let settle = |open| rates(Menu::new(&RATES, 4).first(open).settle(970.0, LayerSet(0)));
+        let settle = |open| rates(Menu::new(&RATES, 11, 4).first(open).settle(970.0, LayerSet(0)));
         assert_eq!(settle(12), [64., 128., 256., 512.]);
         assert_eq!(settle(11), [128., 256., 256., 256.]);
     }
 
     #[test]
     fn a_slow_leave_is_not_paid_for_a_small_gain() {
-        let fast = Menu::new(&RATES, 8).first(11);
+        let fast = Menu::new(&RATES, 11, 8).first(11);
         let held = fast.settle(248.0, LayerSet::default());
         assert_eq!(rates(fast.settle(264.0, held)), [8., 256.]);
         assert!(Menu { leave_delay: 2.0, ..fast }.settle(264.0, held).contains(7));

@@ -9,15 +9,18 @@
 
 use std::time::Duration;
 
-use tidecast_wire::time::Time;
+use tidecast_wire::time::{FleetTime, Time};
 
+use super::beliefs::Beliefs;
+use super::gauge::{Congestion, Gauge, chance};
 use super::layers::{LayerSet, Menu};
-use crate::path::{Gateway, Monitor, Window};
+use crate::path::{Gateway, Monitor};
 use crate::tuning::*;
 
 /// What the controller is told at each turn.
 pub(crate) struct Conditions<'a> {
     pub now: Time,
+    pub fleet_time: FleetTime,
     pub menu: Menu,
     pub monitor: &'a mut Monitor,
     pub gateway: &'a mut Gateway,
@@ -25,8 +28,8 @@ pub(crate) struct Conditions<'a> {
     pub settled: Option<Time>,
     /// How long none of them has brought a packet.
     pub silence: Duration,
-    /// Counts the [common tests](COMMON_TEST) by the fleet's clock.
-    pub common_test: u64,
+    /// The bytes that have come by unicast, if its links have room for more.
+    pub unicast_bytes: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,48 +38,44 @@ enum State {
     Startup,
     /// It takes what is available.
     Steady,
-    /// It tries more.
-    Probe(Probe),
+    /// It tries `step` more. It held `origin` before the first step, and `previous` before this one.
+    Probe { origin: LayerSet, previous: LayerSet, step: f64 },
     /// It takes less than was carried, until the congestion ends.
     Drain(Drain),
+    /// Its cut was no cure, so it has taken that back, and waits for faster consoles to give way.
+    Defer { until: Time },
     /// It has met another download before it knew its line, and pushes until it gains no more.
     Search { carried_bps: f64 },
     /// Something else keeps the bottleneck full.
     Shared { common_test: u64 },
+    /// It adds some unicast until so many bytes have come, to see whether the line has room for it.
+    CapTest { until_bytes: u64 },
+    /// Less multicast arrives than the line carries. It holds `within`, and now and then tries more.
+    Capped { within: LayerSet },
     /// No multicast arrives. It stays on a little, to notice when some does.
     Silent,
-    /// Less multicast arrives than any line carries. It leaves, and tries again at this time.
-    Capped { retry_at: Time },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-struct Probe {
-    /// What it held before the first step, and before this one.
-    origin: LayerSet,
-    previous: LayerSet,
-    step: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 struct Drain {
     congestion: Congestion,
-    /// What it took when it met that, and what it will take if this ends it.
-    taken_bps: f64,
+    /// What it held when it met that, and what it will hold if this ends it.
+    before: LayerSet,
     then: LayerSet,
-    /// What was carried before a probe, if one was the cause.
-    safe: Option<LayerSet>,
-    is_halved: bool,
+    next: Next,
     /// Whether the cut took effect sooner than a slow leave would.
     eased_early: bool,
 }
 
+/// What to do if a cut is no cure, in case the bottleneck is a shared link.
 #[derive(Clone, Copy, Debug, PartialEq)]
-struct Congestion {
-    /// The share of the console's layers that got through.
-    carried: f64,
-    /// Seconds of queue, or 0 if it showed only as loss.
-    queue: f64,
-    loss: f64,
+enum Next {
+    /// Go back to what was carried before a probe's last step.
+    Return(LayerSet),
+    Defer,
+    /// A link carries a layer until all have left it.
+    LeaveTop,
+    Share,
 }
 
 pub(crate) struct RateController {
@@ -84,53 +83,40 @@ pub(crate) struct RateController {
     layers: LayerSet,
     /// When the state or the layers last changed.
     changed: Time,
+    clock: (Time, FleetTime),
     menu: Menu,
     slowest_line_bps: f64,
     packet_bits: f64,
-    /// What it takes to be available, and when that last moved far, and to what.
-    available_bps: f64,
-    moved: (Time, f64),
-    /// The most that has been carried, and whether that was with the line to itself.
-    line_bps: f64,
-    knows_line: bool,
-    /// What the line loses at any rate, when that is doubted, and how long after the next test.
-    own_loss: f64,
-    doubt_loss: (Time, Duration),
-    /// Seconds of the line that its token bucket holds.
-    bucket: f64,
+    beliefs: Beliefs,
     /// Since when there have been signs of congestion.
     suspected: Option<Time>,
-    /// Cuts in a row that ended congestion only for a moment.
-    relapses: u32,
-    next_probe: Time,
+    /// Cuts since the line was last calm.
+    cuts: u32,
 }
 
 impl RateController {
     pub fn new(now: Time, slowest_line_bps: f64, packet_bits: f64) -> Self {
+        let mut beliefs = Beliefs::default();
+        beliefs.available_bps = slowest_line_bps;
         Self {
             state: State::Startup,
             layers: LayerSet::default(),
             changed: now,
+            clock: (now, FleetTime::default()),
             menu: Menu::default(),
             slowest_line_bps,
             packet_bits,
-            available_bps: slowest_line_bps,
-            moved: (now, 0.0),
-            line_bps: 0.0,
-            knows_line: false,
-            own_loss: 0.0,
-            doubt_loss: (now, DOUBT),
-            bucket: 0.0,
+            beliefs,
             suspected: None,
-            relapses: 0,
-            next_probe: now,
+            cuts: 0,
         }
     }
 
     /// Skips startup, as another title has just measured the line.
     pub fn start_from(&mut self, now: Time, line_bps: f64) {
-        (self.available_bps, self.line_bps, self.state) = (line_bps, line_bps, State::Steady);
-        (self.menu, self.next_probe) = (Menu::default(), now + PROBE_PAUSE.0);
+        (self.beliefs.available_bps, self.beliefs.line_bps) = (line_bps, line_bps);
+        (self.state, self.menu) = (State::Steady, Menu::default());
+        self.beliefs.next_probe = now + PROBE_PAUSE.0;
     }
 
     pub fn layers(&self) -> LayerSet {
@@ -138,12 +124,12 @@ impl RateController {
     }
 
     pub fn available_bps(&self) -> f64 {
-        self.available_bps
+        self.beliefs.available_bps
     }
 
     /// The most that its line has carried, once it has looked.
     pub fn line_bps(&self) -> Option<f64> {
-        (self.line_bps > 0.0).then_some(self.line_bps)
+        Some(self.beliefs.line_bps).filter(|bps| *bps > 0.0)
     }
 
     pub fn is_steady(&self) -> bool {
@@ -155,326 +141,416 @@ impl RateController {
         matches!(self.state, State::Startup | State::Search { .. } | State::Drain(_))
     }
 
-    /// Whether multicast is no use for now.
-    pub fn has_given_up(&self) -> bool {
-        matches!(self.state, State::Silent | State::Capped { .. })
+    /// How much unicast is to come beside the layers, if any.
+    pub fn unicast_bps(&self) -> Option<f64> {
+        match self.state {
+            State::CapTest { .. } => Some(CAP_TEST * self.rate()),
+            State::Capped { .. } | State::Silent => Some(f64::MAX),
+            _ => None,
+        }
     }
 
     /// The most that it may take before it next has reason to say so.
     pub fn reach_bps(&self) -> f64 {
         match self.state {
             State::Startup | State::Search { .. } => f64::MAX,
-            State::Silent | State::Capped { .. } => self.slowest_line_bps,
-            _ => 1.3 * self.line_bps.max(self.rate()),
+            State::Silent => self.slowest_line_bps,
+            _ => 1.3 * self.beliefs.line_bps.max(self.rate()),
         }
     }
 
     /// The layers to hold now.
     pub fn decide(&mut self, mut conditions: Conditions<'_>) -> LayerSet {
-        let Conditions { now, menu, settled, silence, .. } = conditions;
+        let Conditions { now, fleet_time, menu, settled, silence, .. } = conditions;
+        let elapsed = (now - std::mem::replace(&mut self.clock, (now, fleet_time)).0).min(SILENCE);
         if std::mem::replace(&mut self.menu, menu) != menu {
-            self.refit(now);
+            self.refit();
         }
-        let is_listening = !self.layers.is_empty() && !self.has_given_up();
-        let outage = if self.line_bps > 0.0 { OUTAGE } else { OUTAGE / 2 };
-        if is_listening && silence > outage + self.packet_time() * 8 {
-            self.enter(now, State::Silent, self.least_layers());
+        let outage = if self.line_bps().is_some() { OUTAGE } else { OUTAGE / 2 };
+        if self.state != State::Silent && silence > outage + self.gauge().packet_time() * 8 {
+            self.enter(State::Silent, self.least_layers());
         }
         // A join that keeps failing must not keep it from seeing congestion.
         let overdue = Some(self.changed + 2 * SLOW_LEAVE).filter(|at| now > *at);
         let since = settled.map(|settled| settled.max(self.changed)).or(overdue);
+        let conditions = &mut conditions;
         match (self.state, since) {
-            (State::Drain(drain), _) => self.drain(drain, &mut conditions),
-            (State::Capped { retry_at }, _) => self.capped(retry_at, since, &mut conditions),
+            (State::Drain(drain), _) => self.drain(drain, conditions),
             (_, None) => {}
-            (State::Startup, Some(since)) => self.startup(now, since, conditions.monitor),
-            (State::Steady, Some(since)) => self.steady(since, &mut conditions),
-            (State::Probe(probe), Some(since)) => self.probe(probe, since, &mut conditions),
+            (State::Startup, Some(since)) => self.startup(since, conditions.monitor),
+            (State::Steady, Some(since)) => self.steady(since, elapsed, conditions),
+            (State::Defer { until }, Some(since)) => self.defer(until, since, conditions.monitor),
+            (State::Probe { origin, previous, step }, Some(since)) => {
+                self.probe((origin, previous), step, since, conditions.monitor);
+            }
             (State::Search { carried_bps }, Some(since)) => {
-                self.search(carried_bps, since, &mut conditions);
+                self.search(carried_bps, since, conditions.monitor);
             }
             (State::Shared { common_test }, Some(since)) => {
-                self.shared(common_test, since, &mut conditions);
+                self.shared(common_test, since, conditions.monitor);
             }
+            (State::CapTest { until_bytes }, _) => self.test_cap(until_bytes, conditions),
+            (State::Capped { within }, Some(since)) => self.capped(within, since, conditions),
             (State::Silent, Some(since)) => {
                 if silence < SILENCE && conditions.monitor.since(since).len() > 0 {
-                    self.restart(now);
+                    self.restart();
                 }
             }
         }
         self.layers
     }
 
-    fn startup(&mut self, now: Time, since: Time, monitor: &mut Monitor) {
-        if let Some(congestion) = self.congestion(monitor, since, self.span(6)) {
-            self.measure_bucket(now, congestion, monitor);
-            return self.cut(now, congestion, None);
+    fn startup(&mut self, since: Time, monitor: &mut Monitor) {
+        if let Some(congestion) = self.congestion(monitor, since, self.gauge().span(6)) {
+            return self.cut(congestion, None);
         }
-        let window = monitor.since(since);
-        if self.suspected.is_some() || window.len() < 2 {
+        if self.suspected.is_some() || monitor.since(since).len() < 2 {
             return;
         }
-        let rate = self.rate();
-        // What an earlier startup or probe found is the likeliest answer.
-        let known = Some(self.line_bps * (1.0 - MARGIN)).filter(|known| rate < 0.9 * known);
-        let layers = self.menu.add(known.unwrap_or(f64::MAX).min(rate * STARTUP_GAIN), self.layers);
-        self.available_bps = self.menu.rate(layers).max(rate);
-        if self.available_bps > rate && (known.is_some() || self.line_bps == 0.0) {
-            self.enter(now, State::Startup, layers);
+        // After an outage, what it had before is the likeliest answer.
+        let most_bps = self.line_bps().unwrap_or(f64::MAX);
+        let layers = self.menu.add(most_bps.min(self.rate() * STARTUP_GAIN), self.layers);
+        self.beliefs.available_bps = self.menu.rate(layers).max(self.rate());
+        if self.beliefs.available_bps > self.rate() {
+            self.enter(State::Startup, layers);
         } else {
-            self.available_bps = rate;
-            self.next_probe = now;
-            self.enter(now, State::Steady, self.layers);
+            self.beliefs.next_probe = self.clock.0;
+            self.enter(State::Steady, self.layers);
         }
     }
 
-    fn steady(&mut self, since: Time, conditions: &mut Conditions<'_>) {
-        let now = conditions.now;
-        if self.own_loss > 1.5 * LOSS && now >= self.doubt_loss.0 {
-            self.own_loss = 0.0;
-        }
-        if let Some(congestion) = self.congestion(conditions.monitor, since, PATIENCE) {
-            self.relapses += 1;
-            return match self.relapses > 2 && congestion.queue > 0.0 {
-                true => self.share(congestion.carried, conditions),
-                false => self.cut(now, congestion, None),
+    fn steady(&mut self, since: Time, elapsed: Duration, conditions: &mut Conditions<'_>) {
+        let now = self.clock.0;
+        self.beliefs.doubt_loss(now);
+        // Where leaves are slow, a cut that is no cure costs too much to try.
+        let patience = if self.menu.leave_delay > 0.0 { self.deference() } else { PATIENCE };
+        if let Some(congestion) = self.congestion(conditions.monitor, since, patience) {
+            self.cuts += 1;
+            return match self.cuts > 2 && congestion.queue > 0.0 && congestion.loss < LOSS {
+                true => self.share(congestion),
+                false => self.cut(congestion, None),
             };
         }
         let window = conditions.monitor.since(since);
-        if self.suspected.is_some() || self.is_queued(window.queue()) {
+        if self.suspected.is_some() || window.len() < 2 {
             return;
         }
-        if let Some(calm) = window.last(2 * PATIENCE) {
-            self.line_bps = self.line_bps.max(self.rate());
-            self.own_loss = self.own_loss.min(calm.loss() + chance(self.own_loss, &calm));
-            self.knows_line |= now - since > 4 * PATIENCE;
-            self.relapses = 0;
+        let (rate, gauge, beliefs) = (self.rate(), self.gauge(), &mut self.beliefs);
+        beliefs.calm += elapsed.as_secs_f64();
+        if let Some(calm) = window.last(2 * STEADY_SPAN).filter(|it| gauge.queued(it) == 0.0) {
+            beliefs.line_bps = beliefs.line_bps.max(rate);
+            beliefs.own_loss = beliefs.own_loss.min(calm.loss() + chance(beliefs.own_loss, &calm));
+
+            self.cuts = 0;
         }
-        if now >= self.next_probe && window.len() >= 2 {
-            let is_cheap = self.has_slowed() && self.menu.leave_delay == 0.0;
-            self.step_up(
-                now,
+        let may_be_capped = beliefs.is_policed || beliefs.own_loss > HEAVY_LOSS;
+        if may_be_capped && rate * (1.0 - beliefs.own_loss) < 0.5 * self.slowest_line_bps {
+            self.enter(State::Capped { within: self.layers }, self.layers);
+        } else if let Some(bytes) = conditions.unicast_bytes
+            && may_be_capped
+            && now >= beliefs.cap_test.at
+        {
+            beliefs.cap_test.put_off(now, PROBE_PAUSE.1);
+            self.enter(
+                State::CapTest { until_bytes: bytes + self.test_bytes() as u64 },
                 self.layers,
-                if is_cheap { PROBE_STEP.1 + self.bucket / 2.0 } else { PROBE_STEP.0 },
             );
+        } else if now >= beliefs.next_probe && window.queue() <= gauge.threshold() {
+            let step = match beliefs.has_slowed_to(rate) {
+                true if rate < 0.5 * self.slowest_line_bps => 1.0,
+                true if self.menu.leave_delay == 0.0 => PROBE_STEP.1 + beliefs.bucket / 2.0,
+                _ => PROBE_STEP.0,
+            };
+            self.step_up(self.layers, step);
         }
     }
 
     /// Tries `step` more than it holds, or the least more that its layers allow.
-    fn step_up(&mut self, now: Time, origin: LayerSet, step: f64) {
-        let rate = self.rate();
-        let most = if self.has_slowed() { self.line_bps * (1.0 - MARGIN) } else { f64::MAX };
+    fn step_up(&mut self, origin: LayerSet, step: f64) {
+        let (rate, menu, held) = (self.rate(), &self.menu, self.layers);
+        let most = if self.beliefs.has_slowed_to(rate) { self.beliefs.line_bps } else { f64::MAX };
         let steps = (0..5).map(|doublings| step * f64::from(1 << doublings));
-        let sets = steps.map(|it| self.menu.step_up(most.min(rate * (1.0 + it)), self.layers));
-        let mut sets = sets.chain([self.menu.settle(most.min(2.0 * rate), self.layers)]);
-        match sets.find(|layers| self.menu.rate(*layers) > rate * (1.0 + 2.0 * MARGIN)) {
-            Some(layers) => {
-                let probe = Probe { origin, previous: self.layers, step };
-                self.enter(now, State::Probe(probe), layers);
-            }
-            None => self.settle(now, self.layers, 0.0),
+        let sets = steps.map(|step| menu.step_up(most.min(rate * (1.0 + step)), held));
+        let mut sets = sets.chain([menu.settle(most.min(2.0 * rate), held)]);
+        match sets.find(|layers| menu.rate(*layers) > rate * (1.0 + 2.0 * MARGIN)) {
+            Some(layers) => self.enter(State::Probe { origin, previous: held, step }, layers),
+            None => self.settle(held, 0.0),
         }
     }
 
-    fn probe(&mut self, probe: Probe, since: Time, conditions: &mut Conditions<'_>) {
-        let (now, rate) = (conditions.now, self.rate());
-        let origin_bps = self.menu.rate(probe.origin);
-        if let Some(congestion) = self.congestion(conditions.monitor, since, self.span(3)) {
-            self.measure_bucket(now, congestion, conditions.monitor);
-            let wasted = (rate - origin_bps) / rate * self.menu.leave_delay;
-            if rate * congestion.carried > origin_bps * (1.0 + 3.0 * MARGIN) {
-                return self.cut(now, congestion, Some(probe.previous));
+    fn probe(
+        &mut self,
+        (origin, previous): (LayerSet, LayerSet),
+        step: f64,
+        since: Time,
+        monitor: &mut Monitor,
+    ) {
+        let (rate, origin_bps, tried) = (self.rate(), self.menu.rate(origin), self.layers);
+        if let Some(congestion) = self.congestion(monitor, since, self.gauge().span(3)) {
+            if congestion.carried_bps > origin_bps * (1.0 + 3.0 * MARGIN) {
+                return self.cut(congestion, Some(previous));
             }
-            self.available_bps = origin_bps;
-            self.settle(now, probe.origin, wasted);
-            if congestion.queue + wasted > TOLERATED_QUEUE {
-                self.begin_drain(now, congestion, (rate, probe.origin), None);
+            let wasted = self.menu.waste(tried, origin);
+            self.beliefs.available_bps = origin_bps;
+            self.settle(
+                origin,
+                if previous == origin {
+                    wasted
+                } else {
+                    2.0 * PROBE_STEP.0 * self.menu.leave_delay
+                },
+            );
+            if congestion.queue > 0.0 && congestion.queue + wasted > TOLERATED_QUEUE {
+                self.begin_drain(congestion, (origin, origin), Next::Defer);
             }
             return;
         }
-        // A step is carried once it would have emptied the bucket, and made a queue twice over.
-        let slack = 1.2 * self.bucket + 3.0 * self.queue_threshold();
-        let hold = Duration::from_secs_f64(slack / (rate / origin_bps - 1.0).max(3.0 * MARGIN));
-        if self.suspected.is_none() && conditions.monitor.since(since).covers(hold) {
-            let has_recovered = self.has_slowed_to(origin_bps) && !self.has_slowed();
-            self.available_bps = rate;
-            match has_recovered {
-                true => self.settle(now, self.layers, 0.0),
-                false => self.step_up(now, probe.origin, (probe.step * PROBE_GAIN).min(1.0)),
+        // A step is carried once it would have emptied the bucket, and made a queue thrice over.
+        let slack = 1.2 * self.beliefs.bucket + 3.0 * self.gauge().threshold();
+        let hold = Duration::from_secs_f64(
+            slack / (rate / origin_bps - 1.0 - 2.0 * MARGIN).max(2.0 * MARGIN),
+        );
+        if self.suspected.is_none() && monitor.since(since).covers(hold) {
+            self.beliefs.available_bps = rate;
+            match self.beliefs.has_slowed_to(origin_bps) && !self.beliefs.has_slowed_to(rate) {
+                true => self.settle(self.layers, 0.0),
+                false => self.step_up(origin, (step * PROBE_GAIN).min(1.0)),
             }
         }
     }
 
-    /// Takes what was carried for what is available, and drains the queue.
-    fn cut(&mut self, now: Time, congestion: Congestion, safe: Option<LayerSet>) {
-        let rate = self.rate();
-        let available = rate * congestion.carried * (1.0 - MARGIN);
-
-        self.available_bps = available;
-        self.line_bps = self.line_bps.max(available);
-        let then = self.menu.settle(available, self.layers);
-        self.pause_probes(now, 0.0);
-        self.begin_drain(now, congestion, (rate, then), safe);
+    /// Takes what was carried for what is available, and drains the queue. `previous` is what was
+    /// carried before a probe, if one was the cause.
+    fn cut(&mut self, congestion: Congestion, previous: Option<LayerSet>) {
+        let available_bps = congestion.carried_bps * (1.0 - MARGIN);
+        self.beliefs.available_bps = available_bps;
+        self.beliefs.line_bps = self.beliefs.line_bps.max(available_bps);
+        let (before, then) = (self.layers, self.menu.settle(available_bps, self.layers));
+        self.beliefs.pause_probes(
+            self.clock,
+            2.0 * PROBE_STEP.0 * self.menu.leave_delay,
+            self.menu.rank(then),
+        );
+        let next = match previous {
+            Some(previous) => Next::Return(previous),
+            None if self.menu.leave_delay == 0.0 && self.menu.rank(before) > 0 => Next::Defer,
+            None => Next::LeaveTop,
+        };
+        self.begin_drain(congestion, (before, then), next);
     }
 
     fn begin_drain(
         &mut self,
-        now: Time,
         congestion: Congestion,
-        (taken_bps, then): (f64, LayerSet),
-        safe: Option<LayerSet>,
+        (before, then): (LayerSet, LayerSet),
+        next: Next,
     ) {
-        let share = (congestion.queue / (DRAIN_TIME + self.menu.leave_delay))
-            .clamp(DRAIN_SHARE.0, DRAIN_SHARE.1);
-        let excess = self.menu.rate(then) - self.available_bps * (1.0 - share);
+        let time = DRAIN_TIME + self.menu.leave_delay;
+        let share = (congestion.queue / time).clamp(DRAIN_SHARE.0, DRAIN_SHARE.1);
+        let excess = self.menu.rate(then) - self.beliefs.available_bps * (1.0 - share);
         let needs_easing = congestion.queue > 0.0 && excess > 0.0;
         let layers = if needs_easing { self.menu.ease(then, excess) } else { then };
-        let drain =
-            Drain { congestion, taken_bps, then, safe, is_halved: false, eased_early: false };
-        self.enter(now, State::Drain(drain), layers);
+        let drain = Drain { congestion, before, then, next, eased_early: false };
+        self.enter(State::Drain(drain), layers);
     }
 
     fn drain(&mut self, mut drain: Drain, conditions: &mut Conditions<'_>) {
-        let (now, Congestion { carried, queue, loss }) = (conditions.now, drain.congestion);
-        let (window, elapsed) = (conditions.monitor.since(self.changed), now - self.changed);
-        // It takes about 16 lost packets to tell that the loss has halved.
-        let excess_loss = loss - self.own_loss;
+        let (Congestion { carried, queue, loss, .. }, gauge) = (drain.congestion, self.gauge());
+        let (window, elapsed) =
+            (conditions.monitor.since(self.changed), self.clock.0 - self.changed);
+        // It takes about 50 lost packets to tell that the loss has halved.
         let span = match queue > 0.0 {
             true => SAMPLE.0 * 3,
-            false => self.packet_time().mul_f64(16.0 / excess_loss.max(0.01)).min(PATIENCE),
+            false => gauge.packet_time().mul_f64(50.0 / loss.max(LOSS)).min(2 * STEADY_SPAN),
         };
         let Some(latest) = window.last(span) else { return };
-        let has_less_loss =
-            queue > 0.0 || latest.loss() - self.own_loss < (excess_loss / 2.0).max(LOSS);
+        let has_less_loss = queue > 0.0 || gauge.loss(&latest) < loss / 2.0;
         let is_early = elapsed < SLOW_LEAVE.mul_f64(0.7);
-        if has_less_loss && latest.queued(self.queue_threshold()) == 0.0 {
-            if is_early || carried < 1.0 - LOSS {
+        if has_less_loss && gauge.queued(&latest) == 0.0 {
+            if carried < 1.0 - LOSS {
                 conditions.gateway.leaves_fast = Some(is_early || drain.eased_early);
             }
-            return self.end_drain(now, drain);
+            self.beliefs.is_policed = queue == 0.0;
+            return self.enter(State::Steady, drain.then);
         }
-        let Some(latest) = window.last(PATIENCE / 2) else { return };
-        let now_carried = self.carried(&latest);
-        drain.eased_early |= is_early && 1.0 - now_carried < (1.0 - carried) / 3.0;
+        let Some(latest) = window.last(STEADY_SPAN / 3) else { return };
+        let is_draining = latest.growth() < -2.0 * MARGIN && !gauge.is_lossy(&latest, LOSS);
+        drain.eased_early |= is_early && is_draining;
         self.state = State::Drain(drain);
-        let is_draining = latest.growth() < -2.0 * MARGIN && has_less_loss;
-        let leave = Duration::from_secs_f64(self.menu.leave_delay + queue);
-        let wait = if drain.safe.is_some() { leave } else { leave.max(SLOW_LEAVE) } + PATIENCE / 2;
-        if elapsed < wait || (is_draining && elapsed < 3 * wait) {
+        let wait = Duration::from_secs_f64(1.15 * self.menu.leave_delay + queue) + STEADY_SPAN / 2;
+        if elapsed < wait || (is_draining && elapsed < 3 * (wait + STEADY_SPAN)) {
             return;
         }
-        let is_queued = latest.queued(self.queue_threshold()) > 0.3;
-        if let Some(safe) = drain.safe.filter(|safe| self.menu.rate(*safe) < self.rate()) {
-            // On a shared link, only giving up the whole of a step frees anything.
-            self.available_bps = self.menu.rate(safe);
-            self.enter(now, State::Drain(Drain { then: safe, safe: None, ..drain }), safe);
-        } else if is_queued && now_carried > 1.0 - 2.0 * LOSS && self.relapses == 0 {
-            // The first measurement may have been a little high.
-            self.relapses += 1;
-            let congestion = Congestion { carried: now_carried, queue: latest.queue(), loss };
-            self.cut(now, congestion, None);
-        } else if is_queued {
-            self.share(now_carried, conditions);
-        } else if latest.loss() > HEAVY_LOSS / 2.0 && !drain.is_halved {
-            self.halve(now, drain);
-        } else {
-            // The loss does not depend on the rate.
-            self.own_loss = window.loss().min(0.9);
-            self.doubt_loss = (now + self.doubt_loss.1, (self.doubt_loss.1 * 2).min(PROBE_PAUSE.1));
-            self.available_bps = drain.taken_bps;
-            self.next_probe = now;
-            self.enter(now, State::Steady, self.menu.settle(drain.taken_bps, self.layers));
+        let (still, is_queued) = (gauge.read(&latest), gauge.queued(&latest) > 0.3);
+        // Channels that are too much for a link overflow its queue for good.
+        let is_overflowing = still.carried < 1.0 - LOSS && (is_queued || loss > HEAVY_LOSS / 2.0);
+        let below = self.menu.below(drain.then);
+        match drain.next {
+            Next::Return(previous) if is_overflowing && self.menu.rate(previous) < self.rate() => {
+                self.fall_back(Drain { next: Next::Defer, before: previous, ..drain }, previous);
+            }
+            Next::Return(_) | Next::Defer if is_overflowing => {
+                self.beliefs.available_bps = self.menu.rate(drain.before);
+                let until = self.clock.0 + self.deference() - PATIENCE - elapsed;
+                let layers = if drain.next == Next::Defer { drain.before } else { drain.then };
+                self.enter(State::Defer { until }, layers);
+            }
+            Next::LeaveTop if is_overflowing && self.menu.rate(below) < self.rate() => {
+                self.fall_back(Drain { next: Next::Share, ..drain }, below);
+            }
+            // Its leaves may be slower than it thinks, or its neighbours' may be.
+            _ if elapsed < SLOW_LEAVE + STEADY_SPAN => {}
+            _ if is_queued && !is_overflowing && self.cuts == 0 => {
+                // The first measurement may have been a little high.
+                self.cuts += 1;
+                self.cut(Congestion { queue: latest.queue().max(queue), ..still }, None);
+            }
+            _ if is_queued => self.share(still),
+            _ => {
+                // The loss does not depend on the rate.
+                self.beliefs.accept_loss(self.clock.0, gauge.own_loss + gauge.loss(&window));
+                let layers = if queue > 0.0 { drain.then } else { drain.before };
+                self.beliefs.available_bps = self.menu.rate(layers);
+                self.beliefs.next_probe = self.clock.0;
+                self.enter(State::Steady, self.menu.settle(self.beliefs.available_bps, layers));
+            }
         }
     }
 
-    /// Gives up enough to leave its highest layer, which a shared link then stops carrying.
-    fn halve(&mut self, now: Time, drain: Drain) {
-        let then = self.menu.settle(self.rate() / 2.0, self.layers);
-        self.available_bps = self.menu.rate(then);
-        self.enter(now, State::Drain(Drain { then, is_halved: true, ..drain }), then);
+    fn defer(&mut self, until: Time, since: Time, monitor: &mut Monitor) {
+        let gauge = self.gauge();
+        let Some(latest) = monitor.since(since).last(STEADY_SPAN / 3) else { return };
+        match gauge.congestion(&latest, LOSS) {
+            None => self.enter(State::Steady, self.layers),
+            Some(congestion) if self.clock.0 >= until || congestion.carried < HEAVY_LOSS => {
+                let (before, below) = (self.layers, self.menu.below(self.layers));
+                let most_bps = congestion.carried_bps.min(self.menu.rate(below));
+                let then = self.menu.settle(most_bps, below);
+                let next = Next::LeaveTop;
+                self.fall_back(Drain { congestion, before, then, next, eased_early: false }, then);
+            }
+            Some(_) => {}
+        }
     }
 
-    fn end_drain(&mut self, now: Time, drain: Drain) {
-        if drain.congestion.queue == 0.0 && self.available_bps < 0.75 * self.slowest_line_bps {
-            return self.enter(now, State::Capped { retry_at: now + RETRY }, LayerSet::default());
+    /// How long congestion that it did not cause must last before it takes that for its own.
+    fn deference(&self) -> Duration {
+        match self.menu.rank(self.layers) {
+            0 => PATIENCE,
+            rank => SLOW_LEAVE + DEFERENCE.0 * rank.min(DEFERENCE.1),
         }
-        if drain.is_halved {
-            self.next_probe = now;
-        }
-        self.enter(now, State::Steady, drain.then);
+    }
+
+    /// Goes on draining with still less.
+    fn fall_back(&mut self, drain: Drain, then: LayerSet) {
+        self.beliefs.available_bps = self.menu.rate(then);
+        let wasted = self.menu.waste(self.layers, then);
+        self.beliefs.pause_probes(self.clock, wasted, self.menu.rank(then));
+        // How soon this takes effect says nothing of its own leaves.
+        let congestion = Congestion { carried: 1.0, ..drain.congestion };
+        self.enter(State::Drain(Drain { then, congestion, ..drain }), then);
     }
 
     /// Accepts that something else is filling the bottleneck.
-    fn share(&mut self, carried: f64, conditions: &Conditions<'_>) {
-        let (now, carried_bps) = (conditions.now, self.rate() * carried);
-        self.relapses = 0;
-        if !self.knows_line {
+    fn share(&mut self, Congestion { carried_bps, carried, loss, .. }: Congestion) {
+        if self.beliefs.calm < if loss > LOSS { KNOWN_AFTER.0 } else { KNOWN_AFTER.1 } {
             let layers = self.menu.step_up(2.0 * self.rate(), self.layers);
-            return self.enter(now, State::Search { carried_bps }, layers);
+            return self.enter(State::Search { carried_bps }, layers);
         }
-        self.available_bps = (FAIR_SHARE * self.line_bps).min(carried_bps);
-        let layers = self.menu.settle(self.available_bps, self.layers);
-        self.enter(now, State::Shared { common_test: conditions.common_test }, layers);
+        let fair_bps = FAIR_SHARE * self.beliefs.line_bps;
+        let is_heavy = carried < 1.0 - HEAVY_LOSS;
+        self.beliefs.available_bps = fair_bps.min(if is_heavy { carried_bps } else { self.rate() });
+        let layers = self.menu.settle(self.beliefs.available_bps, self.layers);
+        self.enter(State::Shared { common_test: self.common_test() }, layers);
     }
 
-    fn search(&mut self, before_bps: f64, since: Time, conditions: &mut Conditions<'_>) {
-        let now = conditions.now;
-        let Some(window) = conditions.monitor.since(since).last(PATIENCE / 2) else { return };
-        let (rate, carried) = (self.rate(), self.carried(&window));
-        let carried_bps = rate * carried;
-        self.line_bps = self.line_bps.max(carried_bps);
-        let layers = self.menu.step_up(rate * (1.0 + carried * carried), self.layers);
-        if self.menu.rate(layers) > rate && (carried > 0.9 || carried_bps > 1.15 * before_bps) {
-            self.enter(now, State::Search { carried_bps }, layers);
+    fn search(&mut self, before_bps: f64, since: Time, monitor: &mut Monitor) {
+        let Some(window) = monitor.since(since).last(STEADY_SPAN / 2) else { return };
+        let (rate, reading) = (self.rate(), self.gauge().read(&window));
+        let Congestion { carried_bps, carried, .. } = reading;
+        self.beliefs.line_bps = self.beliefs.line_bps.max(carried_bps);
+        let layers = self.menu.step_up(rate * (1.0 + carried.max(0.5)), self.layers);
+        if self.menu.rate(layers) > rate && (carried > 0.9 || carried_bps > 1.08 * before_bps) {
+            self.enter(State::Search { carried_bps }, layers);
         } else {
-            self.knows_line = true;
-            self.share(carried, conditions);
+            self.beliefs.calm = f64::MAX;
+            self.share(reading);
         }
     }
 
-    fn shared(&mut self, last_test: u64, since: Time, conditions: &mut Conditions<'_>) {
-        let (now, common_test) = (conditions.now, conditions.common_test);
-        conditions.monitor.accept_standing_delay();
-        let leave = Duration::from_secs_f64(self.menu.leave_delay);
-        let window = conditions.monitor.since(since + leave);
-        let Some(window) = window.last(PATIENCE) else { return };
-        let (rate, carried) = (self.rate(), self.carried(&window));
-        let (loss, is_lossy) = (window.loss() - self.own_loss, self.is_lossy(&window));
-        let fair_bps = FAIR_SHARE * self.line_bps;
+    fn shared(&mut self, last_test: u64, since: Time, monitor: &mut Monitor) {
+        let (now, gauge, common_test) = (self.clock.0, self.gauge(), self.common_test());
+        monitor.accept_standing_delay();
+        // A download lets the queue run out now and then, and channels that are too fast do not.
+        let has_no_pause = gauge.queued(&monitor.since(now - COMMON_TEST)) > 0.98;
+        let settled = since + Duration::from_secs_f64(self.menu.leave_delay);
+        let Some(window) = monitor.since(settled).last(STEADY_SPAN) else { return };
+        let (reading, fair_bps) = (gauge.read(&window), FAIR_SHARE * self.beliefs.line_bps);
+        let available_bps = self.beliefs.available_bps;
         self.state = State::Shared { common_test };
-        if !is_lossy && window.queued(self.queue_threshold()) == 0.0 {
-            self.next_probe = now;
-            return self.enter(now, State::Steady, self.layers);
-        } else if is_lossy && common_test != last_test {
-            let congestion = Congestion { carried, queue: window.queue(), loss: window.loss() };
-            let (taken_bps, then, safe) = (rate, self.layers, None);
+        if gauge.is_calm(&window) {
+            // One more sign of congestion brings it back.
+            self.cuts = 2;
+            self.beliefs.next_probe = now;
+            return self.enter(State::Steady, self.layers);
+        } else if common_test != last_test && has_no_pause && gauge.is_lossy(&window, LOSS) {
+            let (before, then) = (self.layers, self.menu.settle(self.rate() / 2.0, self.layers));
             let drain =
-                Drain { congestion, taken_bps, then, safe, is_halved: false, eased_early: false };
-            return self.halve(now, drain);
-        } else if loss > HEAVY_LOSS {
-            self.available_bps = rate * carried;
-        } else if loss < HEAVY_LOSS / 2.0 && self.available_bps < fair_bps {
-            self.available_bps = fair_bps.min(self.available_bps * 1.3);
-        } else {
-            return;
+                Drain { congestion: reading, before, then, next: Next::Share, eased_early: false };
+            return self.fall_back(drain, then);
         }
-        self.enter(now, self.state, self.menu.settle(self.available_bps, self.layers));
+        // Its share is of what gets through.
+        self.beliefs.available_bps = match reading.loss {
+            loss if loss > HEAVY_LOSS => reading.carried_bps / (1.0 - HEAVY_LOSS / 2.0),
+            loss if loss > HEAVY_LOSS * 0.75 => available_bps,
+            loss => (fair_bps / (1.0 - loss.max(0.0))).min(available_bps * 1.3),
+        };
+        if (self.beliefs.available_bps / available_bps - 1.0).abs() > PROBE_STEP.1 {
+            self.enter(self.state, self.menu.settle(self.beliefs.available_bps, self.layers));
+        } else {
+            self.beliefs.available_bps = available_bps;
+        }
     }
 
-    /// Unicast is filling the line, so only loss says whether multicast is still capped.
-    fn capped(&mut self, retry_at: Time, since: Option<Time>, conditions: &mut Conditions<'_>) {
-        let now = conditions.now;
-        if self.layers.is_empty() {
-            if now >= retry_at {
-                self.enter(now, self.state, self.least_layers());
-            }
-            return;
+    fn test_cap(&mut self, until_bytes: u64, conditions: &mut Conditions<'_>) {
+        let (gauge, window) = (self.gauge(), conditions.monitor.since(self.changed));
+        let is_full = window.last(gauge.span(3)).is_some_and(|latest| !gauge.is_calm(&latest));
+        let test_time = Duration::from_secs_f64(self.test_bytes() * 8.0 / (CAP_TEST * self.rate()));
+        if is_full || self.clock.0 - self.changed > test_time * 2 + STEADY_SPAN / 2 {
+            self.enter(State::Steady, self.layers);
+        } else if conditions.unicast_bytes >= Some(until_bytes) && window.covers(gauge.span(6)) {
+            self.enter(State::Capped { within: self.layers }, self.layers);
         }
-        let window = since.and_then(|since| conditions.monitor.since(since).last(PATIENCE));
-        if window.is_some_and(|window| window.loss() < HEAVY_LOSS / 2.0) {
-            self.restart(now);
-        } else if window.is_some() || now - self.changed > RETRY {
-            self.enter(now, State::Capped { retry_at: now + 2 * RETRY }, LayerSet::default());
+    }
+
+    /// Enough to empty the bucket, and then to cause loss that shows.
+    fn test_bytes(&self) -> f64 {
+        self.rate() / 8.0 * (self.beliefs.bucket + 10.0 * self.gauge().threshold())
+    }
+
+    /// Unicast is filling the line, so only loss says anything of multicast.
+    fn capped(&mut self, within: LayerSet, since: Time, conditions: &mut Conditions<'_>) {
+        let Some(window) = conditions.monitor.since(since).last(STEADY_SPAN) else { return };
+        let (loss, is_trying) = (self.gauge().loss(&window), self.layers != within);
+        if is_trying && loss + self.beliefs.own_loss < HEAVY_LOSS / 2.0 {
+            // The cap has gone, or has risen.
+            (self.beliefs.is_policed, self.beliefs.cap_test) = Default::default();
+            self.beliefs.line_bps = 0.0;
+            self.enter(State::Startup, self.layers);
+        } else if is_trying {
+            self.enter(self.state, within);
+        } else if self.clock.0 - self.changed > 2 * RETRY {
+            let more_bps = (2.0 * self.rate()).max(self.slowest_line_bps);
+            let layers = self.menu.add(more_bps, within);
+            // With nothing more to try, the layers that it has must have stopped losing packets.
+            match layers == within && loss + self.beliefs.own_loss < LOSS {
+                true => self.restart(),
+                false => self.enter(self.state, layers),
+            }
+        } else if loss > HEAVY_LOSS {
+            // It is the line that is full, or a link.
+            self.beliefs.is_policed = false;
+            self.enter(State::Steady, within);
         }
     }
 
@@ -485,135 +561,93 @@ impl RateController {
         since: Time,
         span: Duration,
     ) -> Option<Congestion> {
-        let window = monitor.since(since);
-        let is_lossy = || window.last(span).is_some_and(|latest| self.is_lossy(&latest));
-        if self.suspected.is_none() && (self.is_queued(window.queue()) || is_lossy()) {
+        let (gauge, window) = (self.gauge(), monitor.since(since));
+        // Startup does not know the line's own loss yet, and overshoots by far more than that.
+        let least_loss = if self.state == State::Startup { HEAVY_LOSS / 2.0 } else { LOSS };
+        let is_lossy =
+            || gauge.is_lossy(&window.last(span.min(STEADY_SPAN)).unwrap_or(window), least_loss);
+        if self.suspected.is_none() && (window.queue() > gauge.threshold() || is_lossy()) {
             self.suspected = window.latest();
         }
         let window = monitor.since(self.suspected?);
-        let (is_queued, queue) = (window.queued(self.queue_threshold()) > 0.6, window.queue());
-        if !window.covers(span) {
+        // It is judged by its end, and is forgotten as soon as that is calm.
+        let latest = window.last(span.min(STEADY_SPAN))?;
+        let congestion = gauge.congestion(&latest, least_loss);
+        let is_dire = congestion.is_some_and(|it| it.carried < HEAVY_LOSS);
+        if congestion.is_some() && !is_dire && !window.covers(span) {
             return None;
         }
         self.suspected = None;
-        let is_draining = queue < TOLERATED_QUEUE && window.growth() < -MARGIN / 2.0;
-        ((is_queued && !is_draining) || self.is_lossy(&window)).then(|| Congestion {
-            carried: self.carried(&window),
-            queue: if is_queued { queue.max(self.queue_threshold()) } else { 0.0 },
-            loss: window.loss(),
-        })
+        congestion.inspect(|congestion| self.measure_bucket(*congestion, monitor))
     }
 
-    fn measure_bucket(&mut self, now: Time, congestion: Congestion, monitor: &mut Monitor) {
-        let throughput =
-            self.rate() * congestion.carried * (1.0 - self.own_loss) / self.packet_bits;
-        let burst = monitor.since(now - 3 * PATIENCE).burst(throughput);
-        self.bucket = self.bucket.max(burst).min(DEEPEST_BUCKET);
-    }
-
-    fn settle(&mut self, now: Time, layers: LayerSet, wasted: f64) {
-        self.enter(now, State::Steady, layers);
-        self.pause_probes(now, wasted);
-    }
-
-    /// Probes are rarer the longer that nothing has changed, but a line that has slowed will
-    /// probably recover. `wasted` is the seconds of the line that the last one cost.
-    fn pause_probes(&mut self, now: Time, wasted: f64) {
-        if (self.moved.1 / self.available_bps - 1.0).abs() > 2.0 * PROBE_STEP.0 {
-            self.moved = (now, self.available_bps);
+    /// The first congestion follows a time in which the bucket filled.
+    fn measure_bucket(&mut self, congestion: Congestion, monitor: &mut Monitor) {
+        if self.line_bps().is_some() {
+            return;
         }
-        let age = (now - self.moved.0).as_secs_f64();
-        let pause = if self.has_slowed_to(self.available_bps) { 0.6 * age.sqrt() } else { age };
-        let pause = Duration::from_secs_f64(pause.max(wasted / PROBE_BUDGET));
-        self.next_probe = now + pause.clamp(PROBE_PAUSE.0, PROBE_PAUSE.1);
+        let throughput = congestion.carried_bps * (1.0 - self.beliefs.own_loss) / self.packet_bits;
+        let burst = monitor.since(Time::default()).burst(throughput);
+        self.beliefs.bucket = burst.min(DEEPEST_BUCKET);
     }
 
-    fn restart(&mut self, now: Time) {
-        self.available_bps = self.slowest_line_bps;
-        self.enter(now, State::Startup, self.least_layers());
+    fn settle(&mut self, layers: LayerSet, wasted: f64) {
+        self.enter(State::Steady, layers);
+        self.beliefs.pause_probes(self.clock, wasted, self.menu.rank(layers));
+    }
+
+    fn restart(&mut self) {
+        self.beliefs.is_policed = false;
+        self.enter(State::Startup, self.least_layers());
     }
 
     /// Follows a change in what it may choose from.
-    fn refit(&mut self, now: Time) {
+    fn refit(&mut self) {
+        let layers = self.menu.settle(self.beliefs.available_bps, self.layers);
         match self.state {
-            State::Capped { .. } => {}
-            State::Silent => self.enter(now, State::Silent, self.least_layers()),
-            State::Startup if self.layers.is_empty() => self.restart(now),
+            State::Silent => self.enter(State::Silent, self.least_layers()),
+            State::Startup if self.layers.is_empty() => self.restart(),
+            State::Capped { .. } => self.enter(State::Capped { within: layers }, layers),
+            State::Probe { .. } => self.settle(layers, 0.0),
             State::Drain(drain) => {
-                let then = self.menu.settle(self.available_bps, drain.then);
+                let then = self.menu.settle(self.beliefs.available_bps, drain.then);
                 self.layers = self.menu.settle(self.rate(), self.layers);
-                self.state = State::Drain(Drain { then, safe: None, ..drain });
+                self.state = State::Drain(Drain { then, next: Next::LeaveTop, ..drain });
             }
-            state => {
-                let layers = self.menu.settle(self.available_bps, self.layers);
-                if let State::Probe(_) = state {
-                    self.settle(now, layers, 0.0);
-                } else if layers != self.layers {
-                    self.enter(now, state, layers);
-                }
-            }
+            state if layers != self.layers => self.enter(state, layers),
+            _ => {}
         }
     }
 
-    fn enter(&mut self, now: Time, state: State, layers: LayerSet) {
-        (self.state, self.layers, self.changed, self.suspected) = (state, layers, now, None);
-        let [rate, available, line] =
-            [self.rate(), self.available_bps, self.line_bps].map(|bps| bps / 1e6);
-        let (now, loss) = (now.0.as_secs_f64(), self.own_loss);
+    fn enter(&mut self, state: State, layers: LayerSet) {
+        (self.state, self.layers, self.changed, self.suspected) =
+            (state, layers, self.clock.0, None);
+        let Beliefs { available_bps, line_bps, own_loss, .. } = self.beliefs;
+        let [rate, available, line] = [self.rate(), available_bps, line_bps].map(|bps| bps / 1e6);
+        let now = self.clock.0.0.as_secs_f64();
         tracing::debug!(
-            "{now:.2} s: {rate:.2} of {available:.2} of {line:.2} Mbit/s, loss {loss:.3}, {state:.3?}"
+            "{now:.2} s: {rate:.2} of {available:.2} of {line:.2} Mbit/s, loss {own_loss:.3}, {state:.3?}"
         );
     }
 
-    /// A layer that any line carries.
+    /// A layer that any line carries, and no more than it has lately had.
     fn least_layers(&self) -> LayerSet {
-        self.menu.add(self.slowest_line_bps, LayerSet::default())
+        self.menu.add(self.slowest_line_bps.min(self.beliefs.available_bps), LayerSet::default())
+    }
+
+    fn common_test(&self) -> u64 {
+        self.clock.1.0.as_secs() / COMMON_TEST.as_secs()
     }
 
     fn rate(&self) -> f64 {
         self.menu.rate(self.layers)
     }
 
-    fn has_slowed(&self) -> bool {
-        self.has_slowed_to(self.rate())
+    fn gauge(&self) -> Gauge {
+        Gauge {
+            rate_bps: self.rate(),
+            packet_bits: self.packet_bits,
+            own_loss: self.beliefs.own_loss,
+        }
     }
-
-    fn has_slowed_to(&self, rate_bps: f64) -> bool {
-        rate_bps < self.line_bps * (1.0 - 2.0 * PROBE_STEP.0)
-    }
-
-    fn packet_time(&self) -> Duration {
-        Duration::from_secs_f64(self.packet_bits / self.rate().max(self.packet_bits))
-    }
-
-    /// So many samples' time, or more if that has too few packets to measure a rate by.
-    fn span(&self, samples: u32) -> Duration {
-        (self.packet_time() * 300).clamp(SAMPLE.0 * samples, PATIENCE / 2)
-    }
-
-    /// What the bottleneck carried, as a share of the console's layers.
-    fn carried(&self, window: &Window<'_>) -> f64 {
-        let carried_bps = window.throughput() * self.packet_bits / (1.0 - self.own_loss);
-        (carried_bps / self.rate().max(1.0)).clamp(0.01, 1.0)
-    }
-
-    fn queue_threshold(&self) -> f64 {
-        QUEUE.0.max(QUEUE.1 * self.packet_time().as_secs_f64())
-    }
-
-    fn is_queued(&self, queue: f64) -> bool {
-        queue > self.queue_threshold()
-    }
-
-    fn is_lossy(&self, window: &Window<'_>) -> bool {
-        // Startup does not know the line's own loss yet, and overshoots by far more than that.
-        let least = if self.state == State::Startup { HEAVY_LOSS / 2.0 } else { LOSS };
-        let loss = window.loss();
-        loss - self.own_loss > least + chance(loss, window)
-    }
-}
-
-/// Two standard deviations of the loss that a window shows.
-fn chance(loss: f64, window: &Window<'_>) -> f64 {
-    2.0 * (loss * (1.0 - loss) / window.packets().max(1.0)).sqrt()
 }

@@ -9,16 +9,14 @@ use std::time::Duration;
 use super::channel_map::ChannelMap;
 use super::emitter::{BURST, Emitter, OVERDUE, Turn};
 use super::fitness::Missed;
-use super::output::ChannelOutput;
+use super::output::{ChannelOutput, Unsent};
 use super::peers::SILENCE;
 use super::slewed_clock::SlewedClock;
 use crate::base::blocks::Blocks;
 use crate::base::lock::lock;
 use crate::base::moment::Moment;
 use crate::stats::Stats;
-use tidecast_wire::catalogue::Epoch;
 use tidecast_wire::catalogue::groups::layer_group;
-use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::time::{FleetTime, Time};
 
