@@ -1,10 +1,11 @@
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
-use crate::harness::Workdir;
+use crate::harness::{PATIENCE, Workdir};
 
 #[test]
 fn a_copy_has_the_hash_that_publish_printed() {
@@ -31,15 +32,79 @@ fn a_killed_download_resumes_and_mends_its_partial_file() {
     get.stop(Signal::KILL);
     assert!(!work.path("copy").exists());
 
-    let partial = File::options().write(true).open(work.path("copy.partial")).unwrap();
-    for megabyte in 0..12 {
-        partial.write_all_at(b"rot", megabyte * 1_000_000).unwrap();
+    for name in ["copy.partial", "copy.partial-rows"] {
+        let file = File::options().write(true).open(work.path(name)).unwrap();
+        (0..12).for_each(|megabyte| file.write_all_at(b"rot", megabyte * 1_000_000).unwrap());
     }
     let mut get = work.start("get --fleet fleet patch -o copy");
     get.succeed();
     assert!(get.printed().contains("Resuming with"), "{}", get.printed());
     assert_eq!(work.hash("copy"), object);
-    assert!(!work.path("copy.partial").exists() && !work.path("copy.resume").exists());
+    assert!(fetched(&get.printed()) < 8e6, "{}", get.printed());
+    for name in ["copy.partial", "copy.partial-rows", "copy.resume"] {
+        assert!(!work.path(name).exists(), "{name}");
+    }
+}
+
+/// The bytes that `get` says came by multicast and by unicast.
+fn fetched(printed: &str) -> f64 {
+    let line = printed.lines().find_map(|line| line.split_once("verified in")).unwrap().1;
+    let words: Vec<_> = line.split_whitespace().collect();
+    let bytes = |pair: &[&str]| {
+        let power = ["B", "kB", "MB"].iter().position(|unit| *unit == pair[1])?;
+        Some(pair[0].parse::<f64>().ok()? * 1000_f64.powi(power as i32))
+    };
+    words.windows(2).filter_map(bytes).sum()
+}
+
+#[test]
+fn a_download_that_is_killed_all_through_its_decode_fetches_next_to_nothing_twice() {
+    let (work, _up) = Workdir::with_fleet();
+    let object = work.publish("patch", 110_000_000);
+    let decoded = || fs::metadata(work.path("copy.partial")).map_or(0, |it| it.blocks() * 512);
+    let mut kills = 0;
+    for megabytes in [8, 30, 45, 70, 95] {
+        let mut get = work.start("get --fleet fleet patch -o copy");
+        let began = Instant::now();
+        // The moments are milliseconds apart, so this looks more often than `wait_for` does.
+        while decoded() < megabytes * 1_000_000 && get.is_running() {
+            assert!(began.elapsed() < PATIENCE, "{}", get.printed());
+            thread::sleep(Duration::from_micros(200));
+        }
+        drop(get);
+        kills += u32::from(!work.path("copy").exists());
+    }
+    assert!(kills > 0);
+    let mut get = work.start("get --fleet fleet patch -o copy");
+    get.succeed();
+    assert_eq!(work.hash("copy"), object);
+    assert!(fetched(&get.printed()) < 2e6, "{}", get.printed());
+}
+
+#[test]
+fn a_hotfix_costs_what_changed() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("old", 30_000_000);
+    fs::copy(work.path("old"), work.path("new")).unwrap();
+    let new = File::options().write(true).open(work.path("new")).unwrap();
+    new.write_all_at(&[7; 100_000], 20_000_000).unwrap();
+    work.run("publish --fleet fleet new --name new");
+    let get_new = |copy: &str, options: &str, most: f64| {
+        let mut get = work.start(&format!("get --fleet fleet new -o {copy} {options}"));
+        get.succeed();
+        assert_eq!(work.hash(copy), work.hash("new"));
+        assert!(fetched(&get.printed()) < most, "{copy}: {}", get.printed());
+    };
+    fs::copy(work.path("old"), work.path("replaced")).unwrap();
+    get_new("replaced", "", 1e6);
+    get_new("beside", "--reuse old", 1e6);
+    work.refuse("get --fleet fleet new -o copy --reuse fleet", "not a regular file");
+    for (copy, options) in [("blocks", "--unicast-only"), ("rows", "")] {
+        let mut get = work.start(&format!("get --fleet fleet old -o {copy} --max-rate 40Mbit {options}"));
+        work.wait_for_partial(copy, 18_000_000);
+        get.stop(Signal::INT);
+        get_new(copy, "", 17e6);
+    }
 }
 
 #[test]
@@ -50,6 +115,7 @@ fn a_partial_file_that_is_emptied_is_mended_and_one_that_is_deleted_is_an_error(
         .map(|name| work.start(&format!("get --fleet fleet patch -o {name} --max-rate 8Mbit")));
     work.wait_for_partial("emptied", 1_000_000);
     fs::write(work.path("emptied.partial"), "").unwrap();
+    fs::write(work.path("emptied.partial-rows"), "").unwrap();
     work.wait_for_partial("deleted", 1);
     fs::remove_file(work.path("deleted.partial")).unwrap();
 

@@ -158,11 +158,15 @@ impl Workdir {
         blake3::hash(&fs::read(self.path(name)).unwrap()).to_string()
     }
 
+    /// Waits until a download has stored so many bytes, as blocks or as rows.
     pub fn wait_for_partial(&self, name: &str, bytes: u64) {
-        let partial = self.path(&format!("{name}.partial"));
-        // The file's size on disk would count the room that is reserved ahead.
-        let written = |file: Vec<u8>| file.iter().filter(|byte| **byte != 0).count() as u64;
-        wait_for("part of a download", || fs::read(&partial).map_or(0, written) >= bytes);
+        // A file's size on disk would count the room that is reserved ahead, and its header is no row.
+        let written = |(extension, header): (&str, usize)| {
+            let file = fs::read(self.path(&format!("{name}.{extension}"))).unwrap_or_default();
+            file.iter().skip(header).filter(|byte| **byte != 0).count() as u64
+        };
+        let files = [("partial", 0), ("partial-rows", 1 << 20)];
+        wait_for("part of a download", || files.map(written).iter().sum::<u64>() >= bytes);
     }
 
     pub fn command(&self, arguments: &str) -> Command {

@@ -1,12 +1,13 @@
 //! The console library against a running fleet, as an application would use it.
 
-use std::fs;
 use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle, sleep};
 use std::time::Duration;
+use std::{fs, io};
 
 use tidecast_console::{
-    BlockSet, ConsoleProfile, Control, Download, Error, FileSink, Layout, Line, Options,
+    BlockSet, ConsoleProfile, Control, Download, Error, Event, FileSink, Generation, ReceivedRow, Scratch, SymbolCounts, Layout, Line, Options,
     ProvenBlock, ProvenReader, Sink, SinkError, Summary,
 };
 use tidecast_fabric::FabricSockets;
@@ -28,15 +29,14 @@ pub fn download_of(work: &Workdir, name: &str) -> Download {
     .on_line(&Line::new())
 }
 
-/// Starts a slow download to `copy`, and returns once it has proven a block.
+/// Starts a slow download to `copy`, and returns once it has begun.
 fn start(work: &Workdir) -> (Control, ProvenReader, JoinHandle<Result<Summary, Error>>) {
     let download = download_of(work, "patch");
     let mut sink = FileSink::new(work.path("copy")).unwrap();
     let (control, reader) = (download.control(), sink.reader());
-    let before = reader.proven_bytes();
     control.set_cap(Some(SLOW_BPS));
     let running = thread::spawn(move || download.run(&mut sink, &mut |_| {}));
-    wait_for("a block", || control.progress().proven_bytes > before);
+    wait_for("a packet", || control.progress().multicast_bytes + control.progress().unicast_bytes > 0);
     (control, reader, running)
 }
 
@@ -53,12 +53,14 @@ fn a_paused_download_takes_nothing_and_can_be_read() {
     let (work, _up) = Workdir::with_fleet();
     let object = work.publish("patch", LENGTH);
     let (control, reader, running) = start(&work);
+    control.want([0..1, 20_000_000..20_500_000]);
     wait_for("multicast", || control.progress().multicast_bytes > 0);
+    wait_for("the ranges", || reader.proven_until(20_000_000) >= 20_500_000);
     control.pause();
     wait_for_quiet(&control);
     let paused = control.progress();
     assert_eq!(paused.channels, 0);
-    assert!(paused.proven_bytes < LENGTH as u64 / 2, "{paused:?}");
+    assert!(paused.received_bytes < LENGTH as u64 / 2, "{paused:?}");
     assert_eq!(reader.proven_bytes(), paused.proven_bytes);
 
     let published = fs::read(work.path("patch")).unwrap();
@@ -79,15 +81,15 @@ fn a_cancelled_download_keeps_its_progress() {
     let (work, _up) = Workdir::with_fleet();
     let object = work.publish("patch", LENGTH);
     let (control, _, running) = start(&work);
-    wait_for("a few blocks", || control.progress().proven_bytes > 2_000_000);
+    wait_for("some rows", || control.progress().received_bytes > 2_000_000);
     control.cancel();
     assert!(matches!(running.join().unwrap(), Err(Error::Cancelled)));
-    let kept = control.progress().proven_bytes;
+    let kept = control.progress().received_bytes;
 
     let (control, _, running) = start(&work);
     let resumed = control.progress();
-    assert!(resumed.proven_bytes > kept, "{resumed:?}");
-    assert!(resumed.multicast_bytes + resumed.unicast_bytes < resumed.proven_bytes, "{resumed:?}");
+    assert!(resumed.received_bytes >= kept, "{resumed:?}");
+    assert!(resumed.multicast_bytes + resumed.unicast_bytes < resumed.received_bytes, "{resumed:?}");
     control.set_cap(None);
     running.join().unwrap().unwrap();
     assert_eq!(work.hash("copy"), object);
@@ -96,22 +98,47 @@ fn a_cancelled_download_keeps_its_progress() {
 /// A disk on which each call hangs until the test lets it go on, or drops the gate for good.
 struct HangingDisk {
     sink: FileSink,
-    gate: Receiver<()>,
+    gate: Arc<Mutex<Receiver<()>>>,
+}
+
+struct HangingScratch(Arc<dyn Scratch>, Arc<Mutex<Receiver<()>>>);
+
+impl Scratch for HangingScratch {
+    fn symbols(&self) -> Vec<SymbolCounts> {
+        self.0.symbols()
+    }
+
+    fn keep(&self, row: &ReceivedRow) -> io::Result<()> {
+        let _ = self.1.lock().unwrap().recv();
+        self.0.keep(row)
+    }
+
+    fn read(&self, generation: Generation, each: &mut dyn FnMut(&ReceivedRow)) -> io::Result<()> {
+        self.0.read(generation, each)
+    }
+
+    fn discard(&self, generation: Generation) -> io::Result<()> {
+        self.0.discard(generation)
+    }
 }
 
 impl Sink for HangingDisk {
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
-        let _ = self.gate.recv();
+        let _ = self.gate.lock().unwrap().recv();
         self.sink.open(layout)
     }
 
     fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
-        let _ = self.gate.recv();
+        let _ = self.gate.lock().unwrap().recv();
         self.sink.write(offset, block)
     }
 
     fn finish(&mut self) -> Result<(), SinkError> {
         self.sink.finish()
+    }
+
+    fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
+        Ok(self.sink.scratch(layout)?.map(|it| Arc::new(HangingScratch(it, self.gate.clone())) as _))
     }
 }
 
@@ -120,6 +147,7 @@ fn a_disk_that_hangs_pauses_the_download_and_loses_nothing() {
     let (work, _up) = Workdir::with_fleet();
     let object = work.publish("patch", 120_000_000);
     let (download, (go_on, gate)) = (download_of(&work, "patch"), mpsc::channel());
+    let gate = Arc::new(Mutex::new(gate));
     let mut disk = HangingDisk { sink: FileSink::new(work.path("copy")).unwrap(), gate };
     let control = download.control();
     let running = thread::spawn(move || download.run(&mut disk, &mut |_| {}));
@@ -127,13 +155,53 @@ fn a_disk_that_hangs_pauses_the_download_and_loses_nothing() {
     go_on.send(()).unwrap();
 
     // The network goes on while the first write hangs, but only so far.
-    wait_for("a backlog", || control.progress().proven_bytes > 32 << 20);
+    wait_for("a backlog", || control.progress().received_bytes > 30 << 20);
     wait_for_quiet(&control);
     let paused = control.progress();
     assert!(control.is_waiting_for_sink());
-    assert!(paused.channels == 0 && paused.proven_bytes < 80_000_000, "{paused:?}");
+    assert!(paused.channels == 0 && paused.received_bytes < 80_000_000, "{paused:?}");
 
     drop(go_on);
     running.join().unwrap().unwrap();
     assert_eq!(work.hash("copy"), object);
+}
+
+/// A sink with only the calls that every sink must have.
+struct Memory(Vec<u8>, Option<BlockSet>);
+
+impl Sink for Memory {
+    fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
+        self.0.resize(layout.length() as usize, 0);
+        Ok(self.1.get_or_insert_with(|| BlockSet::empty(layout.blocks())).clone())
+    }
+
+    fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
+        assert!(self.1.as_mut().unwrap().insert(block.index()), "a block came twice");
+        self.0[offset as usize..][..block.data().len()].copy_from_slice(block.data());
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Result<(), SinkError> {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_sink_with_no_scratch_space_gets_multicast_and_resumes() {
+    let (work, _up) = Workdir::with_fleet();
+    let (object, mut sink) = (work.publish("own-storage", LENGTH), Memory(Vec::new(), None));
+    let first = download_of(&work, "own-storage");
+    let control = first.control();
+    let cancelled = first.run(&mut sink, &mut |event| {
+        if matches!(event, Event::Progress(progress) if progress.received_bytes > 15_000_000) {
+            control.cancel();
+        }
+    });
+    assert!(matches!(cancelled, Err(Error::Cancelled)), "{cancelled:?}");
+    assert!(control.progress().multicast_bytes > 10_000_000, "{:?}", control.progress());
+
+    let second = download_of(&work, "own-storage").on_one_thread();
+    let progress = second.run(&mut sink, &mut drop).unwrap().progress;
+    assert!(progress.multicast_bytes + progress.unicast_bytes < 22_000_000, "{progress:?}");
+    assert_eq!(blake3::hash(&sink.0).to_string(), object);
 }

@@ -84,7 +84,7 @@ fn titles_take_turns_under_one_cap() {
     let (line, began) = (capped_line(), Instant::now());
     let start = |name| start(&work, download_of(&work, name).on_line(&line), name);
     let first = start("first");
-    wait_for("a block", || first.control.progress().proven_bytes > 0);
+    wait_for("a block", || first.control.progress().received_bytes > 0);
     let second = start("second");
     wait_for("the second to wait", || second.control.is_waiting_for_turn());
     assert_eq!(second.control.progress().total_bytes, 39_000_000);
@@ -92,8 +92,8 @@ fn titles_take_turns_under_one_cap() {
     // Neither a tiny title nor a wanted range waits for a turn, even once its title has hung up.
     start("tiny").thread.join().unwrap().0.unwrap();
     assert_eq!(work.hash("tiny.copy"), tiny_hash);
-    wait_for("3 s of the cap", || first.control.progress().proven_bytes > 3_000_000);
-    assert_eq!(second.control.progress().proven_bytes, 0);
+    wait_for("3 s of the cap", || first.control.progress().received_bytes > 3_000_000);
+    assert_eq!(second.control.progress().received_bytes, 0);
     second.control.want(Some(1_000_000..1_400_000));
     wait_for("the range", || second.reader.proven_until(1_000_000) >= 1_400_000);
     let mut bytes = vec![0; 400_000];
@@ -103,12 +103,12 @@ fn titles_take_turns_under_one_cap() {
     assert_eq!(second.control.progress().multicast_bytes, 0);
 
     second.control.set_priority(1);
-    wait_for("the line to change hands", || second.control.progress().proven_bytes > 2_000_000);
+    wait_for("the line to change hands", || second.control.progress().received_bytes > 2_000_000);
     assert!(first.control.is_waiting_for_turn() && first.control.progress().channels == 0);
     second.control.pause();
     wait_for("a paused title to give way", || !first.control.is_waiting_for_turn());
     second.control.resume();
-    let proven = first.control.progress().proven_bytes + second.control.progress().proven_bytes;
+    let proven = first.control.progress().received_bytes + second.control.progress().received_bytes;
     assert!(8.0 * (proven as f64) < CAP_BPS as f64 * began.elapsed().as_secs_f64());
 
     line.set_cap(None);
