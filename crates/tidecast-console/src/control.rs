@@ -27,6 +27,7 @@ pub(crate) struct Wishes {
     pub cancelled: bool,
     pub cap_bps: Option<u64>,
     pub priority: i32,
+    pub only_wanted: bool,
     pub wanted: Arc<Vec<Range<u64>>>,
     pub token: Option<Arc<str>>,
 }
@@ -66,6 +67,12 @@ impl Control {
     pub fn want(&self, ranges: impl IntoIterator<Item = Range<u64>>) {
         let ranges = Arc::new(ranges.into_iter().collect());
         self.change(|wishes| wishes.wanted = ranges);
+    }
+
+    /// Fetches nothing but the wanted ranges, as fast as the fleet and other titles allow, or goes
+    /// back to fetching everything. It ends only once it has everything, or is cancelled.
+    pub fn set_only_wanted(&self, only_wanted: bool) {
+        self.change(|wishes| wishes.only_wanted = only_wanted);
     }
 
     /// Of the downloads on one [`crate::Line`], those of the highest priority go first, and among

@@ -192,7 +192,8 @@ impl<'a> Driver<'a> {
     fn share_line(&mut self, control: &Control, wishes: &Wishes, waiting_for_sink: bool) -> Grant {
         let Progress { received_bytes, total_bytes, .. } = self.client.progress();
         let claim = Claim {
-            is_ready: total_bytes > 0 && !wishes.paused,
+            is_ready: total_bytes > 0 && !wishes.paused && !wishes.only_wanted,
+            stands_aside: wishes.only_wanted,
             is_waiting_for_sink: waiting_for_sink,
             is_dormant: self.is_asleep && self.idle_since.is_some(),
             priority: wishes.priority,

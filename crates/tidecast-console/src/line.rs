@@ -28,6 +28,8 @@ pub(crate) const TINY_BYTES: u64 = 2 << 20;
 const CONNECTION_SLOTS: usize = 4;
 /// A connection stops counting after this long, so that a title which never comes holds no other up.
 const SLOT_TIME: Duration = Duration::from_secs(3);
+/// On a line that no download holds, unicast's own congestion control finds the rate.
+const ANY_LINE_BPS: u64 = 10_000_000_000;
 /// How long the line is taken to have the rate that a download last found.
 const RATE_MEMORY: Duration = Duration::from_secs(30);
 
@@ -68,8 +70,10 @@ enum Slot {
 /// What a download tells its line.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Claim {
-    /// Whether it knows its object, and is not paused.
+    /// Whether it knows its object, and is to fetch all of it now.
     pub is_ready: bool,
+    /// Whether it leaves the line even if no other download wants it.
+    pub stands_aside: bool,
     pub is_waiting_for_sink: bool,
     /// Whether it has hung up, and has nothing to fetch.
     pub is_dormant: bool,
@@ -135,6 +139,10 @@ impl Place {
     /// Only the holder gives the line away, so it never has two holders.
     pub fn exchange(&self, now: Time, claim: Claim) -> Grant {
         let mut shared = self.line.shared();
+        if claim.stands_aside && shared.holder == Some(self.id) {
+            shared.release(now);
+            shared.wake_all();
+        }
         let is_holder = shared.holder == Some(self.id);
         let member = shared.members.get_mut(&self.id).expect("a place is on its line");
         let old = std::mem::replace(&mut member.claim, claim);
@@ -151,7 +159,8 @@ impl Place {
             shared.choose_holder(now);
         }
         let said = |claim: Claim| {
-            (claim.is_ready, claim.priority, claim.line_use.wanted_bps, claim.line_use.lent_bps)
+            let LineUse { lacks_wanted, wanted_bps, lent_bps, .. } = claim.line_use;
+            (claim.is_ready, claim.priority, lacks_wanted, wanted_bps, lent_bps)
         };
         let has_moved = shared.review_slot(now, self.id);
         if (has_moved || said(old) != said(claim)) && shared.members.len() > 1 {
@@ -232,6 +241,12 @@ impl Shared {
         let turn = if is_holder && begins.is_none() {
             let (bps, at) = self.carried;
             Turn::Own { others_want_bps, carried_bps: if now - at < RATE_MEMORY { bps } else { 0 } }
+        } else if self.holder.is_none_or(|holder| !self.members[&holder].claim.is_ready) {
+            let fetching =
+                self.members.keys().filter(|other| line_use(**other).lacks_wanted).count();
+            Turn::Waiting {
+                borrowed_bps: self.cap_bps.unwrap_or(ANY_LINE_BPS) / fetching.max(1) as u64,
+            }
         } else {
             let lent_bps = self.holder.map_or(0, |holder| line_use(holder).lent_bps);
             let share = line_use(id).wanted_bps as f64 / others_want_bps.max(1) as f64;

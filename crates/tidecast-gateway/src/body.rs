@@ -1,13 +1,14 @@
 //! Sends an object's bytes in order, while they arrive in any order.
 //!
-//! The next block may be the last that channels bring, hours from now, and a client gives up on a
-//! silent server within a minute. Fetching in order would send everything by unicast. So a response
-//! that is about to reach a missing block holds back what it has left, and *drips* that out. It asks
-//! for a block by unicast only when it is running dry.
+//! A response that wants little of an object, or whose client is slow, has its next bytes fetched by
+//! unicast. Any other waits for channels, which prove their first block hours from now, while a client
+//! gives up on a silent server within a minute. So it holds back what it has left before a missing
+//! block, and *drips* that out. It asks for a block by unicast only when it is running dry.
 //!
 //! A cache in front asks for one *slice* of a title at a time, and its other clients hear nothing
 //! until that is whole. So a slice that has waited for some seconds is fetched too.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -18,11 +19,14 @@ use bytes::Bytes;
 use hyper::body::Frame;
 use tidecast_console::{Name, ProvenReader};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::Gateway;
+use crate::demand::ClientName;
 use crate::object::{Lease, State};
+use crate::pace::Pace;
 use crate::problem::Problem;
+use crate::unread::Ends;
 
 /// What one read of the disk takes in, which is the largest block. A response holds up to three.
 const CHUNK: u64 = 256 << 10;
@@ -39,6 +43,14 @@ const CHANNELS_FIRST: Duration = Duration::from_secs(4);
 /// in each such time, which bounds the unicast at about 3 Mbit/s.
 const SLICE_BYTES: u64 = 2 << 20;
 const SLICE_WAIT: Duration = Duration::from_secs(5);
+/// How far ahead of its client a response has bytes fetched in order, and one whose client is slow.
+const AHEAD: u64 = 8 << 20;
+const SLOW_AHEAD: u64 = 2 << 20;
+/// A shorter response is not worth a trial of its client's pace. A trial has this share of its
+/// response, or these bytes, and begins this soon.
+const SHORTEST_TRIED: u64 = 16 << 20;
+const TRIAL: (u64, u64) = (2000, 2 << 20);
+const TRIAL_BEGINS: Duration = Duration::from_secs(2);
 /// A response ends when it has had nothing to send for this long, and the download knows why.
 const GIVE_UP: Duration = Duration::from_secs(60);
 
@@ -85,8 +97,18 @@ pub(crate) struct Writer {
     name: Name,
     lease: Lease,
     chunks: mpsc::Sender<Bytes>,
-    /// Its ranges, if they are all wanted, so that it has no cause to hold any bytes back.
-    hurried: Option<Vec<Range<u64>>>,
+    ends: Ends,
+    client: ClientName,
+    pace: Pace,
+    /// What it has yet to send of the object.
+    rest: VecDeque<Range<u64>>,
+    /// Whether its bytes are fetched in order even while the object is fetched whole.
+    is_hurried: bool,
+    /// Whether its client is expected to ask for all that follows it.
+    is_scan: bool,
+    began: Instant,
+    /// When it may first ask for a block to drip.
+    wanted_from: Instant,
     last_sent: Instant,
 }
 
@@ -97,18 +119,35 @@ pub(crate) enum Cut {
 }
 
 impl Writer {
+    /// `ranges` are the pieces of the object that it will be given to write.
     pub fn new(
         gateway: Arc<Gateway>,
-        name: Name,
+        (name, ends, client): (Name, Ends, ClientName),
         lease: Lease,
-        hurried: Option<Vec<Range<u64>>>,
+        ranges: Vec<Range<u64>>,
+        is_hurried: bool,
     ) -> (Self, Body) {
-        let (chunks, body) = mpsc::channel(1);
-        lease.want(hurried.clone().unwrap_or_default());
-        (
-            Self { gateway, name, lease, chunks, hurried, last_sent: Instant::now() },
-            Body::Stream(body),
-        )
+        let ((chunks, body), now, object) = (mpsc::channel(1), Instant::now(), lease.object());
+        let is_scan = matches!(&ranges[..], [one] if object.demand().note_request(one));
+        let wanted_from =
+            now + if object.is_large_and_starting() { Duration::ZERO } else { CHANNELS_FIRST };
+        let (pace, rest, last_sent) = (Pace::new(now), ranges.into(), now);
+        let writer = Self {
+            gateway,
+            name,
+            lease,
+            chunks,
+            ends,
+            client,
+            pace,
+            rest,
+            is_hurried,
+            is_scan,
+            began: now,
+            wanted_from,
+            last_sent,
+        };
+        (writer, Body::Stream(body))
     }
 
     pub async fn write(mut self, pieces: Vec<Piece>) -> Result<(), Cut> {
@@ -118,17 +157,17 @@ impl Writer {
         for piece in pieces {
             match piece {
                 Piece::Text(text) => self.send(text.into()).await?,
-                Piece::Object(range) => self.write_range(range, is_slice).await?,
+                Piece::Object(range) if range.is_empty() => {}
+                Piece::Object(_) => self.write_range(is_slice).await?,
             }
         }
         Ok(())
     }
 
-    async fn write_range(&mut self, mut rest: Range<u64>, is_slice: bool) -> Result<(), Cut> {
+    /// Writes the first range of `self.rest`.
+    async fn write_range(&mut self, is_slice: bool) -> Result<(), Cut> {
         let began = Instant::now();
-        let is_cheap = self.lease.object().is_large_and_starting();
-        let wanted_from = began + if is_cheap { Duration::ZERO } else { CHANNELS_FIRST };
-        while !rest.is_empty() {
+        while let Some(rest) = self.rest.front().cloned().filter(|rest| !rest.is_empty()) {
             let State { reader, hindrance, failure, .. } =
                 self.lease.state.borrow_and_update().clone();
             let proven_to = reader.as_ref().map_or(rest.start, |it| it.proven_until(rest.start));
@@ -142,38 +181,89 @@ impl Writer {
                 continue;
             }
             let is_overdue = is_slice && proven_to < rest.end && now - began >= SLICE_WAIT;
-            if is_overdue && self.hurried.is_none() && self.lease.may_hurry_slice(SLICE_WAIT) {
-                self.lease.want(self.hurried.insert(Vec::from([rest.clone()])).clone());
+            if is_overdue && !self.is_hurried {
+                self.is_hurried = self.lease.object().demand().may_hurry_slice(SLICE_WAIT);
             }
+            let is_in_order = self.state_need(reader.as_ref());
             let length = match () {
                 () if proven_to >= rest.end || failure.is_some() => ahead,
-                () if self.hurried.is_some() && ahead > LOW => ahead - LOW,
+                () if is_in_order && ahead > LOW => ahead - LOW,
                 () if ahead > RESERVE => ahead - RESERVE,
                 () if now >= next_drip => ahead.min(DRIP),
                 () => 0,
             };
-            if self.hurried.is_none() {
-                let is_dry = proven_to < rest.end && ahead < LOW && now >= wanted_from;
-                self.lease.want(Vec::from_iter(is_dry.then(|| proven_to..proven_to + 1)));
-            }
             if let Some(reader) = reader.filter(|_| length > 0) {
                 // A read that ends at a block's end checks no block twice.
                 let end = (rest.start + length).min((rest.start / CHUNK + 1) * CHUNK);
                 let bytes = self.read(reader, rest.start..end).await?;
                 self.gateway.metrics.sent_bytes.inc_by(bytes.len() as u64);
-                rest.start += bytes.len() as u64;
+                self.rest[0].start += bytes.len() as u64;
                 self.send(bytes).await?;
             } else if let Some(why) = failure.or(hindrance.filter(|_| now > next_drip + GIVE_UP)) {
                 return Err(Cut::Problem(why));
             } else {
+                let next_look = self.pace.next_look();
                 tokio::select! {
                     _ = self.lease.state.changed() => {}
-                    () = sleep_until(if ahead > 0 { next_drip } else { now + DRIP_INTERVAL }) => {}
+                    () = sleep_until(if ahead > 0 { next_drip.min(next_look) } else { next_look }) => {}
                     () = self.chunks.closed() => return Err(Cut::ClientLeft),
                 }
             }
         }
+        self.rest.pop_front();
         Ok(())
+    }
+
+    /// Tells the object what this response needs, and returns whether that comes in order.
+    fn state_need(&mut self, reader: Option<&ProvenReader>) -> bool {
+        let now = Instant::now();
+        let mut is_slow = self.lease.object().demand().is_slow(&self.client);
+        if now >= self.pace.next_look() && self.pace.look(now, self.ends.unread(), is_slow) {
+            self.lease.object().demand().note_slow(&self.client);
+            is_slow = true;
+        }
+        let gap = |range: &Range<u64>| {
+            reader.map_or(range.start, |it| it.proven_until(range.start))..range.end
+        };
+        let gaps: Vec<_> = self.rest.iter().map(gap).filter(|gap| !gap.is_empty()).collect();
+        let (Some(first), Some(next)) = (gaps.first(), self.rest.front()) else {
+            // A scan's channels go on between its requests, since its lease ends while it awaits them.
+            if !self.is_scan {
+                self.lease.set_awaited(0);
+            }
+            return true;
+        };
+        let lacking: u64 = gaps.iter().map(|gap| gap.end - gap.start).sum();
+        let ahead = if first.end == next.end { first.start - next.start } else { u64::MAX };
+        // A client's limit would let it catch up after a wait, so a trial comes first or not at all.
+        if self.pace.is_untried()
+            && now - self.began < TRIAL_BEGINS
+            && (lacking >= SHORTEST_TRIED && ahead <= RESERVE && !self.is_hurried)
+            && self.lease.is_whole()
+            && self.lease.object().demand().may_begin_trial(&self.client)
+        {
+            self.pace.begin_trial((lacking / TRIAL.0).max(TRIAL.1.min(lacking / 16)));
+        }
+        let awaited = match () {
+            () if is_slow || self.pace.is_paused() => 0,
+            () if self.is_scan => self.lease.object().layout.length() - first.start,
+            () => lacking,
+        };
+        // Whether the object is fetched whole depends on what this response awaits.
+        self.lease.set_awaited(awaited);
+        let window = match self.pace.trial_left() {
+            _ if is_slow => SLOW_AHEAD,
+            _ if self.is_hurried || (awaited > 0 && !self.lease.is_whole()) => AHEAD,
+            0 => 0,
+            left => left + LOW,
+        };
+        let is_dry = ahead < LOW && now >= self.wanted_from;
+        let wants = match window {
+            0 => Vec::from_iter(is_dry.then(|| first.start..first.start + 1)),
+            _ => first_bytes(&self.rest, window),
+        };
+        self.lease.set_wants(wants);
+        window > 0
     }
 
     /// Ends a download under another name of the same bytes, which the fleet has stopped serving, and
@@ -183,7 +273,6 @@ impl Writer {
         self.gateway.note(&object.name, &problem);
         object.fail(problem);
         self.lease = self.gateway.lease(&self.name, object.layout).await.map_err(Cut::Problem)?;
-        self.lease.want(self.hurried.clone().unwrap_or_default());
         Ok(())
     }
 
@@ -203,8 +292,25 @@ impl Writer {
     }
 
     async fn send(&mut self, bytes: Bytes) -> Result<(), Cut> {
+        // A client that has stopped reading must show while the send waits.
+        while self.chunks.capacity() == 0
+            && timeout_at(self.pace.next_look(), self.chunks.reserve()).await.is_err()
+        {
+            self.state_need(self.lease.object().state().reader.as_ref());
+        }
+        self.pace.note_sent(bytes.len() as u64);
         self.chunks.send(bytes).await.map_err(|_| Cut::ClientLeft)?;
         self.last_sent = Instant::now();
         Ok(())
     }
+}
+
+/// The first `most` bytes of `ranges`.
+fn first_bytes(ranges: &VecDeque<Range<u64>>, mut most: u64) -> Vec<Range<u64>> {
+    let cut = |range: &Range<u64>| {
+        let length = most.min(range.end - range.start);
+        most -= length;
+        range.start..range.start + length
+    };
+    ranges.iter().map(cut).filter(|range| !range.is_empty()).collect()
 }

@@ -2,19 +2,23 @@
 //!
 //! A request names a title. `names` asks the fleet which object that is, and `selection` which
 //! of its bytes to send. `store` keeps objects by their hashes, so a response never mixes two.
-//! Each `object` has one download, from which every `body` reads.
+//! Each `object` has one download, from which every `body` reads, and their `demand` decides what it
+//! fetches.
 
 mod body;
+mod demand;
 mod fleet;
 mod hosts;
 mod names;
 mod object;
+mod pace;
 mod problem;
 mod response;
 mod selection;
 mod server;
 mod status;
 mod store;
+mod unread;
 
 pub use fleet::Fleet;
 pub use server::{Gateway, MAX_CONNECTIONS};

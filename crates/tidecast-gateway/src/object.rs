@@ -1,29 +1,26 @@
 //! One object in the store: its download, and what its readers are waiting for.
 
-use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use tidecast_console::{
-    Control, Download, Error, Event, FileSink, Layout, Name, ProvenReader, Sink, SinkError, Wait,
+    Control, Download, Error, Event, FileSink, Layout, Name, Progress, ProvenReader, Sink,
+    SinkError, Wait,
 };
 use tokio::sync::watch;
 
+use crate::demand::{Demand, Need};
 use crate::lock;
 use crate::problem::Problem;
 use crate::status::Metrics;
 
 /// How long to wait for another thread to let go of files, or of the room that they took.
 const LET_GO: Duration = Duration::from_millis(200);
-/// Short ranges are fetched at once, until they add up to this share of the object, or these bytes.
-/// A client that reads a whole title in small pieces then still gets it by multicast.
-const SHORT_RANGES_SHARE: u64 = 400;
-const SHORT_RANGES_BYTES: u64 = 512 << 10;
 
 /// An object this large has 256 blocks or more, and takes most lines several seconds.
 const LARGE_BYTES: u64 = 64 << 20;
@@ -35,7 +32,7 @@ pub(crate) struct Object {
     pub layout: Layout,
     pub control: Control,
     state: watch::Sender<State>,
-    readers: Mutex<Readers>,
+    demand: Mutex<Demand>,
     is_running: AtomicBool,
     is_stopped: AtomicBool,
 }
@@ -45,23 +42,13 @@ pub(crate) struct Object {
 pub(crate) struct State {
     /// Once what was on disk has been proven.
     pub reader: Option<ProvenReader>,
-    /// When that was, and when the last block came.
+    /// When that was, and when anything last came.
     opened: Option<Instant>,
     advanced: Option<Instant>,
     /// Why no block is coming, while the download keeps trying.
     pub hindrance: Option<Problem>,
     /// Why no block will come.
     pub failure: Option<Problem>,
-}
-
-struct Readers {
-    /// What each one wants first, oldest first.
-    wants: BTreeMap<u64, Vec<Range<u64>>>,
-    next_id: u64,
-    last_left: Instant,
-    short_ranges_left: u64,
-    /// When a slice was last fetched for having waited long.
-    slice_hurried: Instant,
 }
 
 /// One response's use of an object, which keeps it in the store and its download running.
@@ -80,21 +67,13 @@ impl Object {
         (download, metrics): (Download, Arc<Metrics>),
         make_room: impl Fn(u64) -> bool + Send + 'static,
     ) -> io::Result<Arc<Self>> {
-        let short_ranges_left = (layout.length() / SHORT_RANGES_SHARE).max(SHORT_RANGES_BYTES);
-        let (wants, last_left) = (BTreeMap::new(), Instant::now());
+        download.control().set_only_wanted(true);
         let object = Arc::new(Self {
             name: name.clone(),
             layout,
             control: download.control(),
             state: watch::Sender::default(),
-            readers: Readers {
-                wants,
-                next_id: 0,
-                last_left,
-                short_ranges_left,
-                slice_hurried: last_left,
-            }
-            .into(),
+            demand: Demand::new(layout.length()).into(),
             is_running: true.into(),
             is_stopped: false.into(),
         });
@@ -112,18 +91,23 @@ impl Object {
     }
 
     pub fn lease(self: &Arc<Self>) -> Lease {
-        let mut readers = lock(&self.readers);
-        let id = readers.next_id;
-        readers.next_id += 1;
-        readers.wants.insert(id, Vec::new());
-        self.control.set_priority(0);
-        Lease { object: self.clone(), id, state: self.state.subscribe() }
+        Lease { object: self.clone(), id: self.demand().join(), state: self.state.subscribe() }
+    }
+
+    pub fn demand(&self) -> MutexGuard<'_, Demand> {
+        lock(&self.demand)
     }
 
     /// Since when nobody has been reading it.
     pub fn idle_since(&self) -> Option<Instant> {
-        let readers = lock(&self.readers);
-        readers.wants.is_empty().then_some(readers.last_left)
+        self.demand().idle_since()
+    }
+
+    /// Tells the download what its readers need now.
+    pub fn steer(&self) {
+        let demand = self.demand();
+        self.control.want(demand.wants());
+        self.control.set_only_wanted(!demand.needs_all(&self.control.progress()));
     }
 
     pub fn is_running(&self) -> bool {
@@ -180,20 +164,25 @@ impl Object {
 
     fn fill(&self, mut sink: FileSink, download: Download, metrics: &Metrics) -> Result<(), Error> {
         let (reader, title) = (sink.reader(), self.name.as_str());
-        let missing_bytes = self.layout.length() - reader.proven_bytes();
+        let is_complete = reader.proven_bytes() == self.layout.length();
         self.state.send_modify(|state| {
             (state.reader, state.opened) = (Some(reader), Some(Instant::now()))
         });
-        if missing_bytes == 0 && sink.confirm()? {
+        if is_complete && sink.confirm()? {
             return Ok(sink.finish()?);
         }
-        tracing::info!(title, hash = %self.layout.object(), missing_bytes, "downloading");
         let download = download.expect_hash(self.layout.object());
-        let mut counted = Default::default();
+        let mut counted = Progress::default();
         let summary = download.run(&mut sink, &mut |event| match event {
-            Event::Progress(progress) => self.state.send_modify(|state| {
-                metrics.advance(std::mem::replace(&mut counted, progress), progress);
-                (state.hindrance, state.advanced) = (None, Some(Instant::now()));
+            Event::Progress(progress) => _ = self.state.send_if_modified(|state| {
+                let last = std::mem::replace(&mut counted, progress);
+                if last.total_bytes == 0 {
+                    let missing_bytes = progress.total_bytes - progress.received_bytes;
+                    tracing::info!(title, hash = %self.layout.object(), missing_bytes, "downloading");
+                }
+                metrics.advance(last, progress);
+                state.advanced = Some(Instant::now());
+                state.hindrance.take().is_some() || progress.proven_bytes != last.proven_bytes
             }),
             Event::Waiting(Wait::Turn) => self.state.send_modify(|state| state.hindrance = None),
             Event::NoMulticast(cause) => tracing::warn!(title, %cause, "no multicast arrives"),
@@ -218,39 +207,31 @@ impl Lease {
         &self.object
     }
 
-    /// Replaces the ranges that this response wants first.
-    pub fn want(&self, ranges: Vec<Range<u64>>) {
-        self.change(|readers| readers.wants.insert(self.id, ranges.clone()) != Some(ranges));
+    /// Says how many bytes its client is waiting for, or will ask for next.
+    pub fn set_awaited(&self, awaited: u64) {
+        self.change(|need| need.awaited = awaited);
     }
 
-    /// Takes `bytes` from the allowance for short ranges, and returns whether it had them.
-    pub fn spend_on_short_ranges(&self, bytes: u64) -> bool {
-        let left = &mut lock(&self.object.readers).short_ranges_left;
-        left.checked_sub(bytes).map(|rest| *left = rest).is_some()
+    /// Replaces the ranges that this response wants by unicast.
+    pub fn set_wants(&self, wants: Vec<Range<u64>>) {
+        self.change(|need| need.wants = wants);
     }
 
-    /// Whether a slice may be fetched now, which one may in each `interval`.
-    pub fn may_hurry_slice(&self, interval: Duration) -> bool {
-        let last = &mut lock(&self.object.readers).slice_hurried;
-        (last.elapsed() >= interval).then(|| *last = Instant::now()).is_some()
-    }
-
-    fn change(&self, is_changed: impl FnOnce(&mut Readers) -> bool) {
-        let mut readers = lock(&self.object.readers);
-        if is_changed(&mut readers) {
-            // Shortest first, so that a long range does not starve a response that needs one block.
-            let mut ranges: Vec<_> = readers.wants.values().flatten().cloned().collect();
-            ranges.sort_by_key(|range| range.end - range.start);
-            self.object.control.want(ranges);
+    fn change(&self, change: impl FnOnce(&mut Need)) {
+        if self.object.demand().change(self.id, change) {
+            self.object.steer();
         }
+    }
+
+    /// Whether the object is being fetched whole, so that responses wait for channels.
+    pub fn is_whole(&self) -> bool {
+        self.object.demand().is_whole(&self.object.control.progress())
     }
 }
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        self.change(|readers| {
-            readers.last_left = Instant::now();
-            readers.wants.remove(&self.id).is_some_and(|wants| !wants.is_empty())
-        });
+        self.object.demand().leave(self.id, &self.object.control.progress());
+        self.object.steer();
     }
 }

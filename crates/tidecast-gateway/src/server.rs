@@ -22,6 +22,7 @@ use crate::object::{Lease, State};
 use crate::problem::Problem;
 use crate::selection::{self, Selection};
 use crate::status::Metrics;
+use crate::unread::Ends;
 use crate::{Fleet, Store, response};
 
 /// Connections served at once. More wait in the kernel's backlog.
@@ -113,13 +114,17 @@ impl Gateway {
 
     async fn converse(self: Arc<Self>, stream: TcpStream) -> hyper::Result<()> {
         let _only_tuning = (stream.set_nodelay(true), set_tcp_user_timeout(&stream, STUCK_MILLIS));
+        let (Ok(gateway), Ok(client)) = (stream.local_addr(), stream.peer_addr()) else {
+            return Ok(());
+        };
         let service = service_fn(|request: Request<_>| async {
             let (head, _) = request.into_parts();
             let (method, path) = (head.method.as_str(), head.uri.path());
-            let response = self.answer(&head).await.unwrap_or_else(|problem| {
-                tracing::info!(method, path, status = problem.status().as_u16(), %problem);
-                response::refusal(&problem)
-            });
+            let response =
+                self.answer(&head, Ends { gateway, client }).await.unwrap_or_else(|problem| {
+                    tracing::info!(method, path, status = problem.status().as_u16(), %problem);
+                    response::refusal(&problem)
+                });
             if own_page(path).is_none() {
                 self.metrics.responses.with_label_values(&[response.status().as_str()]).inc();
             }
@@ -136,7 +141,7 @@ impl Gateway {
             .await
     }
 
-    async fn answer(self: &Arc<Self>, head: &Parts) -> Result<Response<Body>, Problem> {
+    async fn answer(self: &Arc<Self>, head: &Parts, ends: Ends) -> Result<Response<Body>, Problem> {
         self.hosts.check(head)?;
         if head.method != Method::GET && head.method != Method::HEAD {
             return Err(Problem::Method);
@@ -185,9 +190,11 @@ impl Gateway {
         let is_part = matches!(selection, Selection::Ranges(_))
             && ranges.iter().all(|range| *range != (0..layout.length()));
         let is_hurried = is_part
-            && (selection::is_urgent(&head.headers) || lease.spend_on_short_ranges(lacking));
-        let hurried = (is_hurried && lacking > 0).then_some(ranges);
-        let (writer, body) = Writer::new(self.clone(), name.clone(), lease, hurried);
+            && (selection::is_urgent(&head.headers)
+                || lease.object().demand().spend_on_short_ranges(lacking));
+        let client = (ends.client.ip(), head.headers.get(hyper::header::USER_AGENT).cloned());
+        let (writer, body) =
+            Writer::new(self.clone(), (name.clone(), ends, client), lease, ranges, is_hurried);
         *response.body_mut() = body;
         let gateway = self.clone();
         tokio::spawn(async move {

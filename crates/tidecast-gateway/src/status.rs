@@ -82,10 +82,12 @@ impl Metrics {
                 Some(problem) => problem.to_string(),
                 None if state.reader.is_none() => "checking what is on disk".into(),
                 None if object.control.is_waiting_for_turn() => "waiting for its turn".into(),
-                None => format!("on {} channels", object.control.progress().channels),
+                None if object.control.is_decoding() => "decoding".into(),
+                None => format!("on {} layers", object.control.progress().channels),
             };
+            let received = proven.max(object.control.progress().received_bytes);
             let _infallible =
-                writeln!(page, "{}: {proven} of {length} bytes, {doing}", object.name);
+                writeln!(page, "{}: {received} of {length} bytes, {doing}", object.name);
         }
         page
     }

@@ -26,9 +26,9 @@ const OVERHEAD_BYTES: u64 = 16 << 10;
 /// Objects that are open. Each takes a file descriptor, and three threads while it downloads. It is
 /// proven again if it is opened again.
 const MAX_OPEN: usize = 256;
-/// A download that nobody reads lets others go first after this long, and later stops. It does not
-/// stop at once, as many clients read a title with one request after another.
-const IDLE_GIVES_WAY: Duration = Duration::from_secs(3);
+/// An object counts as in use this long after its last response. Its download rests by then, and is
+/// ended after the second time.
+const IN_USE: Duration = Duration::from_secs(3);
 const IDLE_STOPS: Duration = Duration::from_secs(30);
 
 /// A folder of objects.
@@ -111,15 +111,14 @@ impl Store {
     pub(crate) fn review(&self) {
         for (hash, entry) in &mut *lock(&self.entries) {
             let Some(object) = &entry.open else { continue };
+            object.steer();
             let idle = object.idle_since().map_or(Duration::ZERO, |since| since.elapsed());
-            if idle < IDLE_GIVES_WAY {
+            if idle < IN_USE {
                 entry.used = SystemTime::now();
                 let folder = File::open(self.folder.join(hash));
                 let _orders_evictions_only = folder.and_then(|it| it.set_modified(entry.used));
             } else if object.has_failed() || (object.is_running() && idle > IDLE_STOPS) {
                 entry.close();
-            } else {
-                object.control.set_priority(-1);
             }
         }
     }
@@ -215,7 +214,10 @@ fn read_entries(folder: &Path) -> io::Result<Entries> {
         let (hash, metadata) =
             (found.file_name().to_string_lossy().into_owned(), found.metadata()?);
         if metadata.is_dir() && hash.len() == 64 && hash.bytes().all(|it| it.is_ascii_hexdigit()) {
-            let lengths = fs::read_dir(found.path())?.map(|file| Ok(file?.metadata()?.len()));
+            // Rows take the room that is charged for the blocks that they will become.
+            let files = fs::read_dir(found.path())?.flatten();
+            let files = files.filter(|file| file.file_name() != "object.partial-rows");
+            let lengths = files.map(|file| Ok(file.metadata()?.len()));
             let bytes = lengths.sum::<io::Result<u64>>()? + OVERHEAD_BYTES;
             entries.insert(hash, Entry { bytes, used: metadata.modified()?, open: None });
         }

@@ -86,8 +86,8 @@ fn a_hotfix_costs_what_changed() {
     let (work, _up) = Workdir::with_fleet();
     work.publish("old", 30_000_000);
     fs::copy(work.path("old"), work.path("new")).unwrap();
-    let new = File::options().write(true).open(work.path("new")).unwrap();
-    new.write_all_at(&[7; 100_000], 20_000_000).unwrap();
+    let new = File::options().write(true).open(work.path("new"));
+    new.unwrap().write_all_at(&[7; 100_000], 20_000_000).unwrap();
     work.run("publish --fleet fleet new --name new");
     let get_new = |copy: &str, options: &str, most: f64| {
         let mut get = work.start(&format!("get --fleet fleet new -o {copy} {options}"));
@@ -100,7 +100,8 @@ fn a_hotfix_costs_what_changed() {
     get_new("beside", "--reuse old", 1e6);
     work.refuse("get --fleet fleet new -o copy --reuse fleet", "not a regular file");
     for (copy, options) in [("blocks", "--unicast-only"), ("rows", "")] {
-        let mut get = work.start(&format!("get --fleet fleet old -o {copy} --max-rate 40Mbit {options}"));
+        let mut get =
+            work.start(&format!("get --fleet fleet old -o {copy} --max-rate 40Mbit {options}"));
         work.wait_for_partial(copy, 18_000_000);
         get.stop(Signal::INT);
         get_new(copy, "", 17e6);

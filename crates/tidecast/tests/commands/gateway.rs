@@ -5,6 +5,8 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -93,6 +95,17 @@ impl<'a> Gateway<'a> {
         value.unwrap_or_else(|| panic!("no {name} in {all}"))
     }
 
+    /// Waits until the line carries nothing, and returns what it has carried.
+    fn wait_for_quiet(&self) -> u64 {
+        let carried = || self.metric("multicast_bytes_total") + self.metric("unicast_bytes_total");
+        wait_for("the line to go quiet", || {
+            let before = carried();
+            sleep(Duration::from_secs(2));
+            carried() == before
+        });
+        carried()
+    }
+
     /// The values of one field in its log.
     pub fn logged(&self, field: &str) -> Vec<u64> {
         let printed = self.process.printed();
@@ -160,6 +173,52 @@ fn a_slow_download_is_never_silent_and_a_short_range_does_not_wait_for_it() {
     let urgent = gateway.request("patch", &["-r", "70000000-72999999", "-H", "Priority: u=1"]);
     assert!(urgent.body == bytes[70_000_000..73_000_000]);
     assert_eq!(gateway.logged("unicast_bytes"), [0; 0], "the download has ended");
+}
+
+#[test]
+fn a_range_costs_about_that_range_and_a_title_in_pieces_still_comes_by_multicast() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 100_000_000);
+    let (gateway, bytes) = (Gateway::start(&work, ""), fs::read(work.path("patch")).unwrap());
+    let fetch = |start: usize, length: usize| {
+        let part = gateway.request("patch", &["-r", &format!("{start}-{}", start + length - 1)]);
+        assert!(part.body == bytes[start..][..length]);
+    };
+    fetch(90_000_000, 10_000_000);
+    [5, 20, 40].into_iter().for_each(|megabyte| fetch(megabyte * 1_000_000, 1_000_000));
+    gateway.wait_for_quiet();
+    assert_eq!(gateway.metric("multicast_bytes_total"), 0);
+    assert!(gateway.metric("unicast_bytes_total") < 15_000_000);
+
+    (0..45).for_each(|piece| fetch(piece * 2_000_000, 2_000_000));
+    assert!(gateway.metric("multicast_bytes_total") > 40_000_000);
+}
+
+#[test]
+fn a_clients_pause_and_its_limit_reach_the_line() {
+    let (work, _up) = Workdir::with_fleet();
+    let hash = work.publish("paused", 100_000_000);
+    work.publish("limited", 100_000_000);
+    let gateway = Gateway::start(&work, "--max-rate 40Mbit");
+    let mut paused = gateway.begin("paused", &[]);
+    wait_for("multicast", || gateway.metric("multicast_bytes_total") > 12_000_000);
+    paused.signal(Signal::STOP);
+    let at_rest = gateway.wait_for_quiet();
+    assert!(at_rest < 70_000_000, "{at_rest}");
+    paused.signal(Signal::CONT);
+    paused.succeed();
+    assert_eq!(work.hash("paused.copy"), hash);
+
+    let before = gateway.wait_for_quiet();
+    let mut client = TcpStream::connect(gateway.url[7..].trim_end_matches('/')).unwrap();
+    client.write_all(b"GET /limited HTTP/1.0\r\n\r\n").unwrap();
+    for _ in 0..150 {
+        client.read_exact(&mut [0; 40_000]).unwrap();
+        sleep(Duration::from_millis(100));
+    }
+    // The line would have carried 75 MB. The client has taken 6, and buffers hold some more.
+    let carried = gateway.wait_for_quiet() - before;
+    assert!(carried < 30_000_000, "{carried}");
 }
 
 #[test]

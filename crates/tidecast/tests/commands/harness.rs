@@ -198,9 +198,13 @@ impl Running {
         self.child.try_wait().unwrap().is_none()
     }
 
-    pub fn stop(&mut self, signal: Signal) -> ExitStatus {
+    pub fn signal(&mut self, signal: Signal) {
         assert!(self.is_running(), "{}", self.printed());
         kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    pub fn stop(&mut self, signal: Signal) -> ExitStatus {
+        self.signal(signal);
         self.end()
     }
 

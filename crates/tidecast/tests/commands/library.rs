@@ -7,8 +7,9 @@ use std::time::Duration;
 use std::{fs, io};
 
 use tidecast_console::{
-    BlockSet, ConsoleProfile, Control, Download, Error, Event, FileSink, Generation, ReceivedRow, Scratch, SymbolCounts, Layout, Line, Options,
-    ProvenBlock, ProvenReader, Sink, SinkError, Summary,
+    BlockSet, ConsoleProfile, Control, Download, Error, Event, FileSink, Generation, Layout, Line,
+    Options, ProvenBlock, ProvenReader, ReceivedRow, Scratch, Sink, SinkError, Summary,
+    SymbolCounts,
 };
 use tidecast_fabric::FabricSockets;
 
@@ -36,7 +37,9 @@ fn start(work: &Workdir) -> (Control, ProvenReader, JoinHandle<Result<Summary, E
     let (control, reader) = (download.control(), sink.reader());
     control.set_cap(Some(SLOW_BPS));
     let running = thread::spawn(move || download.run(&mut sink, &mut |_| {}));
-    wait_for("a packet", || control.progress().multicast_bytes + control.progress().unicast_bytes > 0);
+    wait_for("a packet", || {
+        control.progress().multicast_bytes + control.progress().unicast_bytes > 0
+    });
     (control, reader, running)
 }
 
@@ -89,7 +92,10 @@ fn a_cancelled_download_keeps_its_progress() {
     let (control, _, running) = start(&work);
     let resumed = control.progress();
     assert!(resumed.received_bytes >= kept, "{resumed:?}");
-    assert!(resumed.multicast_bytes + resumed.unicast_bytes < resumed.received_bytes, "{resumed:?}");
+    assert!(
+        resumed.multicast_bytes + resumed.unicast_bytes < resumed.received_bytes,
+        "{resumed:?}"
+    );
     control.set_cap(None);
     running.join().unwrap().unwrap();
     assert_eq!(work.hash("copy"), object);
@@ -138,7 +144,10 @@ impl Sink for HangingDisk {
     }
 
     fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
-        Ok(self.sink.scratch(layout)?.map(|it| Arc::new(HangingScratch(it, self.gate.clone())) as _))
+        Ok(self
+            .sink
+            .scratch(layout)?
+            .map(|it| Arc::new(HangingScratch(it, self.gate.clone())) as _))
     }
 }
 

@@ -1,0 +1,215 @@
+//! What the responses that read one object ask of its download.
+//!
+//! Channels bring no byte before they have brought them all, and unicast brings just the bytes that
+//! are asked for. So the object is fetched *whole*, by channels, only while that costs at most about
+//! twice what its clients want. Otherwise each response's bytes are fetched in order, by unicast.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::IpAddr;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use hyper::header::HeaderValue;
+use tidecast_console::Progress;
+
+use crate::pace::KEEPING_UP;
+
+/// While the object is fetched whole, short ranges still come at once, until they add up to this
+/// share of the object, or these bytes.
+const SHORT_RANGES: (u64, u64) = (400, 512 << 10);
+/// Adjoining requests are taken for a client that reads the object in pieces once there are this
+/// many, and they add up to this share of it, or these bytes.
+const SCAN_REQUESTS: u32 = 4;
+const SCAN: (u64, u64) = (400, 8 << 20);
+/// Runs of adjoining requests that are remembered.
+const MAX_RUNS: usize = 64;
+/// Channels go on this long after the last response that needed them, for a client's next request.
+const LINGER: Duration = Duration::from_secs(3);
+/// How often a client's pace may be tried.
+const TRIAL_INTERVAL: Duration = Duration::from_secs(30);
+
+pub(crate) struct Demand {
+    length: u64,
+    /// By lease, oldest first.
+    needs: BTreeMap<u64, Need>,
+    next_id: u64,
+    last_left: Instant,
+    lingers_until: Instant,
+    short_ranges_left: u64,
+    /// The latest is last.
+    runs: Vec<Run>,
+    /// When a slice was last fetched for having waited long.
+    slice_hurried: Instant,
+    /// When each client last began a trial, and was last found slow.
+    trials: HashMap<ClientName, Instant>,
+    slow: HashMap<ClientName, Instant>,
+}
+
+/// What one response asks for now.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Need {
+    /// The bytes that it wants by unicast.
+    pub wants: Vec<Range<u64>>,
+    /// The bytes that its client is waiting for, or will ask for next. A slow client waits for none.
+    pub awaited: u64,
+}
+
+/// A client's address and `User-Agent`. A limit on its rate is usually for all its connections.
+pub(crate) type ClientName = (IpAddr, Option<HeaderValue>);
+
+/// The bytes that some adjoining requests have asked for.
+struct Run {
+    bytes: Range<u64>,
+    requests: u32,
+}
+
+impl Demand {
+    pub fn new(length: u64) -> Self {
+        let now = Instant::now();
+        Self {
+            length,
+            needs: BTreeMap::new(),
+            next_id: 0,
+            last_left: now,
+            lingers_until: now,
+            short_ranges_left: (length / SHORT_RANGES.0).max(SHORT_RANGES.1),
+            runs: Vec::new(),
+            slice_hurried: now,
+            trials: HashMap::new(),
+            slow: HashMap::new(),
+        }
+    }
+
+    pub fn join(&mut self) -> u64 {
+        self.next_id += 1;
+        self.needs.insert(self.next_id, Need::default());
+        self.next_id
+    }
+
+    /// Returns whether that is a change.
+    pub fn change(&mut self, id: u64, change: impl FnOnce(&mut Need)) -> bool {
+        let need = self.needs.entry(id).or_default();
+        let old = need.clone();
+        change(need);
+        *need != old
+    }
+
+    pub fn leave(&mut self, id: u64, progress: &Progress) {
+        self.last_left = Instant::now();
+        if self.is_whole(progress) {
+            self.lingers_until = self.last_left + LINGER;
+        }
+        self.needs.remove(&id);
+    }
+
+    /// Since when nobody has been reading the object.
+    pub fn idle_since(&self) -> Option<Instant> {
+        self.needs.is_empty().then_some(self.last_left)
+    }
+
+    /// Whether responses are to wait for channels. What unicast has brought counts too, so that many
+    /// small requests turn to channels in the end.
+    pub fn is_whole(&self, progress: &Progress) -> bool {
+        let awaited = self.needs.values().fold(0, |sum, need| need.awaited.saturating_add(sum));
+        let unreceived = self.length.saturating_sub(progress.received_bytes);
+        awaited > 0 && awaited.saturating_add(progress.unicast_bytes) >= unreceived / 2
+    }
+
+    /// Whether the download is to fetch more than the wanted ranges.
+    pub fn needs_all(&self, progress: &Progress) -> bool {
+        self.is_whole(progress) || Instant::now() < self.lingers_until
+    }
+
+    /// Shortest first, so that a long range does not starve a response that needs one block.
+    pub fn wants(&self) -> Vec<Range<u64>> {
+        let mut ranges: Vec<_> = self.needs.values().flat_map(|need| need.wants.clone()).collect();
+        ranges.sort_by_key(|range| range.end - range.start);
+        ranges
+    }
+
+    /// Notes a request for `range`, and returns whether its client seems to read on to the end.
+    pub fn note_request(&mut self, range: &Range<u64>) -> bool {
+        let mut run = Run { bytes: range.clone(), requests: 1 };
+        for other in self
+            .runs
+            .extract_if(.., |it| it.bytes.start <= range.end && range.start <= it.bytes.end)
+        {
+            let is_repeat = other.bytes.start <= range.start && range.end <= other.bytes.end;
+            run.bytes = run.bytes.start.min(other.bytes.start)..run.bytes.end.max(other.bytes.end);
+            run.requests += other.requests - u32::from(is_repeat);
+        }
+        let is_long = run.bytes.end - run.bytes.start >= (self.length / SCAN.0).max(SCAN.1);
+        let is_scan = is_long && run.requests >= SCAN_REQUESTS;
+        self.runs.drain(..self.runs.len().saturating_sub(MAX_RUNS));
+        self.runs.push(run);
+        is_scan
+    }
+
+    /// Takes `bytes` from the allowance for short ranges, and returns whether it had them.
+    pub fn spend_on_short_ranges(&mut self, bytes: u64) -> bool {
+        self.short_ranges_left
+            .checked_sub(bytes)
+            .map(|rest| self.short_ranges_left = rest)
+            .is_some()
+    }
+
+    /// Whether a slice may be fetched now, which one may in each `interval`.
+    pub fn may_hurry_slice(&mut self, interval: Duration) -> bool {
+        let is_due = self.slice_hurried.elapsed() >= interval;
+        is_due.then(|| self.slice_hurried = Instant::now()).is_some()
+    }
+
+    /// Whether a response may spend unicast on finding out its client's pace.
+    pub fn may_begin_trial(&mut self, client: &ClientName) -> bool {
+        self.trials.retain(|_, at| at.elapsed() < TRIAL_INTERVAL);
+        !self.trials.contains_key(client)
+            && self.trials.insert(client.clone(), Instant::now()).is_none()
+    }
+
+    pub fn note_slow(&mut self, client: &ClientName) {
+        self.slow.retain(|_, at| at.elapsed() < KEEPING_UP);
+        self.slow.insert(client.clone(), Instant::now());
+    }
+
+    pub fn is_slow(&self, client: &ClientName) -> bool {
+        self.slow.get(client).is_some_and(|at| at.elapsed() < KEEPING_UP)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    #[test]
+    fn an_object_is_fetched_whole_once_half_of_what_it_lacks_is_asked_for() {
+        let (mut demand, mut progress) = (Demand::new(100 * MIB), Progress::default());
+        let ask = |demand: &mut Demand, awaited| {
+            let id = demand.join();
+            demand.change(id, |need| need.awaited = awaited);
+            id
+        };
+        ask(&mut demand, 30 * MIB);
+        assert!(!demand.needs_all(&progress));
+        let second = ask(&mut demand, 20 * MIB);
+        assert!(demand.is_whole(&progress));
+        demand.leave(second, &progress);
+        assert!(!demand.is_whole(&progress) && demand.needs_all(&progress), "channels linger");
+        (progress.received_bytes, progress.unicast_bytes) = (14 * MIB, 14 * MIB);
+        assert!(demand.is_whole(&progress));
+    }
+
+    #[test]
+    fn adjoining_requests_in_any_order_are_a_scan_and_scattered_or_repeated_ones_are_not() {
+        let scan_begins = |slices: &[u64]| {
+            let mut demand = Demand::new(1000 * MIB);
+            slices.iter().position(|at| demand.note_request(&(at * 2 * MIB..(at + 1) * 2 * MIB)))
+        };
+        assert_eq!(scan_begins(&[0, 1, 2, 3, 4]), Some(3));
+        assert_eq!(scan_begins(&[1, 3, 0, 4, 2]), Some(4));
+        assert_eq!(scan_begins(&Vec::from_iter((0..200).map(|at| 2 * at))), None);
+        let mut demand = Demand::new(1000 * MIB);
+        assert!((0..9).all(|_| !demand.note_request(&(0..50 * MIB))));
+    }
+}
