@@ -48,6 +48,8 @@ pub(crate) enum Halt {
     Failed(SinkError),
     /// Rows can't be kept anywhere, so the download has to start again without channels.
     NoScratch,
+    /// Rows of a previous version have turned out to count, which only a new client can be told.
+    MoreRows,
 }
 
 /// The network's way to the application.
@@ -152,6 +154,9 @@ impl<'a> Application<'a> {
         Some(match self.storage.as_mut()?.poll(self.sink).transpose()? {
             Ok(Finding::Blocks) => None,
             Ok(Finding::Decoded(generation, outcome)) => Some(Done::Decoded(generation, outcome)),
+            Ok(Finding::Searched) if self.storage.as_ref()?.had_old_rows() => {
+                Some(self.halt(Halt::MoreRows))
+            }
             Ok(Finding::Searched) => Some(Done::Searched(self.storage.as_ref()?.holdings().blocks)),
             Err(error) => Some(self.halt(Halt::Failed(error))),
         })

@@ -225,6 +225,7 @@ impl Download {
         match application.close() {
             None => outcome,
             Some(Halt::Failed(error)) => Err(error.into()),
+            Some(Halt::MoreRows) => self.fetch(sink, events),
             Some(Halt::NoScratch) => {
                 self.settings.uses_channels = false;
                 self.fetch(sink, events)

@@ -30,7 +30,7 @@ pub use tidecast_net::Sockets;
 pub use tidecast_profile::{ConsoleProfile, EdgeAddress, InvalidProfile, LoadError};
 pub use tidecast_receiver::{Event, NoMulticast, PathEstimate, Progress, TimeSpent, Wait};
 pub use tidecast_wire::block_set::BlockSet;
-pub use tidecast_wire::code::{Generation, ReceivedRow, RowId};
+pub use tidecast_wire::code::{Generation, HashList, ReceivedRow, RowId};
 pub use tidecast_wire::ids::{Name, ObjectId};
 pub use tidecast_wire::keys::ChannelKey;
 pub use tidecast_wire::layout::Layout;

@@ -44,6 +44,8 @@ pub struct Storage {
     /// The bytes of the coded rows of each generation.
     row_bytes: Vec<u64>,
     has_rows: bool,
+    /// Whether the scratch space had rows of a previous version when it was opened.
+    had_old_rows: bool,
     blocks: Option<Arc<dyn BlockReader>>,
     old_versions: Vec<Arc<dyn BlockReader>>,
 }
@@ -104,6 +106,7 @@ impl Storage {
             usable: held.clone(),
             held,
             missing,
+            had_old_rows: scratch.as_ref().is_some_and(|scratch| scratch.has_old_rows()),
             scratch,
             _temporary: temporary,
             has_rows: row_bytes.iter().any(|bytes| *bytes > 0),
@@ -126,10 +129,16 @@ impl Storage {
 
     /// Whether [`Self::learn_hashes`] will start a search.
     pub fn has_old_versions(&self) -> bool {
-        !self.old_versions.is_empty()
+        !self.old_versions.is_empty() || self.had_old_rows
+    }
+
+    /// Whether the search adds rows to its [`Self::holdings`], and not only blocks.
+    pub fn had_old_rows(&self) -> bool {
+        self.had_old_rows
     }
 
     pub fn learn_hashes(&mut self, hashes: Arc<HashList>) -> Result<(), SinkError> {
+        self.in_scratch(|scratch| scratch.learn_hashes(&hashes))?;
         self.hashes = Some(hashes);
         if self.has_old_versions() {
             let old_versions = mem::take(&mut self.old_versions);

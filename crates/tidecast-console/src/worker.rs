@@ -133,7 +133,8 @@ impl Shift {
         held: &[BlockIndex],
     ) -> io::Result<Decoded> {
         let Inputs { layout, scratch, blocks, .. } = &self.inputs;
-        decoder.start(generation);
+        let changed = scratch.as_ref().map(|scratch| scratch.changed_spans(generation));
+        decoder.start_changed(generation, &changed.unwrap_or_default());
         let mut bytes = Vec::new();
         for &block in held {
             bytes.resize(layout.block_len(block), 0);

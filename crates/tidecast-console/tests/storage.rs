@@ -364,6 +364,41 @@ fn a_hotfix_costs_the_spans_that_changed() {
 }
 
 #[test]
+fn rows_of_the_previous_version_count_but_for_as_many_as_changed() {
+    let old = Title::new(120 * SPAN + 9);
+    let all: Vec<_> = (0..17).collect();
+    let cases: [(&[usize], u32, u32); 5] = [
+        (&[7], 1000, 984),
+        (&[0, 50, 119], 1000, 952),
+        (&all[1..], 1921 + 8, 1921 - 256),
+        (&all, 1000, 0),
+        (&[7], 40, 0),
+    ];
+    for (spans, held, worth) in cases {
+        let (new, folder) = (old.changed(spans), TempDir::new().unwrap());
+        Run::in_folder(&old, folder.path()).receive(0, held);
+        Run::in_folder(&new, folder.path()).receive(0, 10);
+        let rows = 10 + complete(&new, folder.path()) - (new.rows() - worth);
+        assert!(rows <= SURPLUS, "{spans:?}: {rows} rows too many");
+    }
+}
+
+#[test]
+fn a_second_hotfix_costs_only_the_generations_that_both_changed() {
+    let (first, folder) = (Title::new(400 * SPAN), TempDir::new().unwrap());
+    let generations = first.coding.generations();
+    assert!(generations >= 3);
+    let second = first.changed(&[0, 1]);
+    let third = second.changed(&[generations as usize]);
+    let mut run = Run::in_folder(&first, folder.path());
+    (0..generations).for_each(|generation| run.receive(generation, 500));
+    drop(run);
+    drop(Run::in_folder(&second, folder.path()));
+    let worth = 500 * (generations - 1) - 16;
+    assert!(complete(&third, folder.path()) - (third.rows() - worth) <= generations * SURPLUS);
+}
+
+#[test]
 fn what_another_title_left_gives_its_room_back() {
     let (title, folder) = (Title::new(40 * SPAN), TempDir::new().unwrap());
     let partial = folder.path().join("game.partial");

@@ -8,6 +8,8 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
+use tidecast_wire::code::HashList;
+
 use super::page_cache;
 use super::record::{Claim, Record};
 use crate::work_file::{WorkFile, naming};
@@ -236,6 +238,18 @@ impl Scratch for CheckpointedScratch {
             self.shared.changed.notify_all();
         }
         Ok(())
+    }
+
+    fn has_old_rows(&self) -> bool {
+        self.file.has_old_rows()
+    }
+
+    fn learn_hashes(&self, hashes: &HashList) -> io::Result<()> {
+        self.file.learn_hashes(hashes)
+    }
+
+    fn changed_spans(&self, generation: Generation) -> Vec<u32> {
+        self.file.changed_spans(generation)
     }
 
     fn prefetch(&self, generation: Generation) {

@@ -13,9 +13,12 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
-use tidecast_wire::code::{Coding, ROW_BYTES};
+use tidecast_wire::code::{
+    Coding, HashList, MAX_CHANGED_ROWS, OLD_ROW, OLD_ROW_SURPLUS, ROW_BYTES,
+};
+use tidecast_wire::proof::{NO_SIBLING, Node};
 
-use super::format::{self, Format, HEADER_LEN, MAX_STORED_ROW, TALLY_LEN, Tally};
+use super::format::{self, Format, HEADER_LEN, MAX_STORED_ROW, SpanBits, TALLY_LEN, Tally};
 use super::{Scratch, SymbolCounts};
 use crate::work_file::{WorkFile, naming};
 use crate::{Generation, Layout, ReceivedRow, lock};
@@ -35,6 +38,8 @@ pub struct ScratchFile {
     format: Format,
     coding: Coding,
     symbol_size: u16,
+    /// The hash list of the version that the rows are of, while that is not this one.
+    old_hashes: Mutex<Option<HashList>>,
     regions: Vec<Mutex<Region>>,
 }
 
@@ -50,7 +55,8 @@ struct Region {
 }
 
 impl ScratchFile {
-    /// Opens or creates `path`, and keeps the rows that it has of this object.
+    /// Opens or creates `path`, and keeps the rows that it has of this object or of an earlier
+    /// version of the same length.
     ///
     /// It fails with [`ErrorKind::ResourceBusy`] if another download is using `path`.
     pub fn open(path: impl AsRef<Path>, layout: &Layout) -> io::Result<Self> {
@@ -61,14 +67,25 @@ impl ScratchFile {
         let mut header = [0; HEADER_LEN];
         let named =
             file.file().read_exact_at(&mut header, 0).ok().and(format::read_header(&header));
-        if named.is_some_and(|named| named != (layout.object(), layout.length())) {
+        let (format, coding) = (Format::new(layout), Coding::new(layout));
+        let other = named.filter(|named| *named != (layout.object(), layout.length()));
+        let old_hashes =
+            other.filter(|(_, length)| *length == layout.length()).and_then(|(object, length)| {
+                let mut nodes = vec![NO_SIBLING; HashList::len_of(layout)];
+                file.file().read_exact_at(nodes.as_flattened_mut(), format.hash_list).ok()?;
+                let old = Layout::new(object, length, layout.block_log2()).ok()?;
+                HashList::prove(&old, nodes).ok().filter(|list| !list.nodes().is_empty())
+            });
+        if other.is_some() && old_hashes.is_none() {
             file.file().set_len(0).map_err(naming("can't empty", file.path()))?;
         }
-        let (format, coding) = (Format::new(layout), Coding::new(layout));
-        let symbol_size = layout.symbol_size() as u16;
-        let mut scratch = Self { file, format, coding, symbol_size, regions: Vec::new() };
+        let (symbol_size, old_hashes) = (layout.symbol_size() as u16, old_hashes.into());
+        let mut scratch =
+            Self { file, format, coding, symbol_size, old_hashes, regions: Vec::new() };
         scratch.regions = (0..coding.generations()).map(|it| scratch.recover(it).into()).collect();
-        scratch.write(&format::header(layout), 0)?;
+        if !scratch.has_old_rows() {
+            scratch.write(&format::header(layout), 0)?;
+        }
         Ok(scratch)
     }
 
@@ -115,7 +132,10 @@ impl ScratchFile {
             .unwrap_or_default();
         let rest = region.start + u64::from(tally.bytes)..region.end;
         let end = self.scan(generation, rest, &mut |row| tally.count(row));
-        Region { tally: Tally { bytes: (end - region.start) as u32, ..tally }, ..Region::default() }
+        Region {
+            tally: Tally { bytes: tally.old_bytes.max((end - region.start) as u32), ..tally },
+            ..Region::default()
+        }
     }
 
     /// Gives `each` the rows in `range`, and returns where the last one ends.
@@ -125,7 +145,7 @@ impl ScratchFile {
         &self,
         generation: Generation,
         range: Range<u64>,
-        each: &mut dyn FnMut(&ReceivedRow),
+        each: &mut dyn FnMut(&mut ReceivedRow),
     ) -> u64 {
         let mut row = ReceivedRow { generation, id: 0, symbol_size: 0, columns: 0, bytes: vec![] };
         let (mut buffer, mut offset, mut end) = (Vec::new(), range.start, range.start);
@@ -152,7 +172,7 @@ impl ScratchFile {
                 at += taken;
                 end = offset + at as u64;
                 if self.fit_symbols(&mut row) {
-                    each(&row);
+                    each(&mut row);
                 }
             }
             offset += if length == 0 { PAGE } else { at } as u64;
@@ -167,6 +187,34 @@ impl ScratchFile {
             (row.symbol_size, row.columns) = (self.symbol_size, u16::MAX >> (16 - columns));
         }
         row.symbol_size == self.symbol_size
+    }
+
+    /// Keeps what is of use of a generation's rows, given the old and the new hash of each span.
+    fn carry_over(&self, generation: Generation, old: &[Node], new: &[Node]) -> io::Result<()> {
+        let (mut changed, mut changed_rows) = (SpanBits::default(), 0);
+        for (place, span) in self.coding.spans_of(generation).enumerate() {
+            if old[span as usize] != new[span as usize] {
+                changed[place / 8] |= 1 << (place % 8);
+                changed_rows +=
+                    self.coding.blocks_in(span).map(|it| self.coding.rows_in(it)).sum::<u32>();
+            }
+        }
+        if changed_rows == 0 {
+            return Ok(());
+        }
+        let mut region = lock(&self.regions[generation as usize]);
+        let Tally { bytes, symbols, old_bytes, .. } = region.tally;
+        let columns = &symbols[..ROW_BYTES.div_ceil(self.symbol_size.into())];
+        let are_enough =
+            columns.iter().all(|count| *count >= changed_rows + OLD_ROW_SURPLUS as u32);
+        if old_bytes > 0 || changed_rows as usize > MAX_CHANGED_ROWS || !are_enough {
+            drop(region);
+            return self.discard(generation);
+        }
+        let rows = self.coding.rows(generation);
+        let symbols = symbols.map(|count| count.min(rows).saturating_sub(changed_rows));
+        region.tally = Tally { bytes, symbols, old_bytes: bytes, changed };
+        Ok(())
     }
 
     /// Sets room aside up to `end` of a region, but none past what the generation should need.
@@ -208,7 +256,36 @@ impl ScratchFile {
 
 impl Scratch for ScratchFile {
     fn symbols(&self) -> Vec<SymbolCounts> {
-        self.regions.iter().map(|region| lock(region).tally.symbols).collect()
+        let counts = self.regions.iter().map(|region| lock(region).tally.symbols);
+        if self.has_old_rows() { vec![[0; 16]; self.regions.len()] } else { counts.collect() }
+    }
+
+    fn has_old_rows(&self) -> bool {
+        lock(&self.old_hashes).is_some()
+    }
+
+    fn learn_hashes(&self, hashes: &HashList) -> io::Result<()> {
+        let mut old_hashes = lock(&self.old_hashes);
+        if let Some(old) = &*old_hashes {
+            for generation in 0..self.coding.generations() {
+                self.carry_over(generation, old.nodes(), hashes.nodes())?;
+            }
+            // The tallies must say which rows are old before the header stops saying that all are.
+            self.sync()?;
+            self.file.file().sync_data().map_err(naming("can't sync", self.file.path()))?;
+            self.write(&format::header(hashes.layout()), 0)?;
+        }
+        *old_hashes = None;
+        self.write(hashes.nodes().as_flattened(), self.format.hash_list)
+    }
+
+    fn changed_spans(&self, generation: Generation) -> Vec<u32> {
+        let changed = lock(&self.regions[generation as usize]).tally.changed;
+        let spans = self.coding.spans_of(generation).enumerate();
+        spans
+            .filter(|(place, _)| changed[place / 8] >> (place % 8) & 1 == 1)
+            .map(|(_, span)| span)
+            .collect()
     }
 
     fn keep(&self, row: &ReceivedRow) -> io::Result<()> {
@@ -246,7 +323,13 @@ impl Scratch for ScratchFile {
     }
 
     fn read(&self, generation: Generation, each: &mut dyn FnMut(&ReceivedRow)) -> io::Result<()> {
-        self.scan(generation, self.used(generation), each);
+        let Range { start, end } = self.used(generation);
+        let old_end = start + u64::from(lock(&self.regions[generation as usize]).tally.old_bytes);
+        self.scan(generation, start..old_end, &mut |row| {
+            row.id |= OLD_ROW;
+            each(row);
+        });
+        self.scan(generation, old_end..end, &mut |row| each(row));
         Ok(())
     }
 

@@ -1,4 +1,5 @@
-//! The bytes of a scratch file: a header, a tally for each generation, then a region for each.
+//! The bytes of a scratch file: a header, a tally for each generation, the object's hash list, then a
+//! region for each generation.
 //!
 //! A region holds its generation's rows end to end, each behind a row header. Every header and tally
 //! ends in a checksum, so damage to one affects no other. Integers are big-endian.
@@ -6,7 +7,7 @@
 //! | Part | Fields |
 //! |---|---|
 //! | Header | [`MAGIC`], which ends in the version; the object's hash; its length (8) |
-//! | Tally | the region's bytes that it covers (4); the symbol size (2); symbols in each column (4 each) |
+//! | Tally | the region's bytes that it covers (4), and those that are old (4); a bit for each changed span (24); the symbol size (2); symbols in each column (4 each) |
 //! | Row header | [`MARKER`]; the row's id (8); its symbol size (2), columns (2) and length (2) |
 
 use std::ops::Range;
@@ -22,7 +23,8 @@ const MAGIC: &[u8; 16] = b"tidecast-rows-1\n";
 const MARKER: &[u8; 4] = b"\xf1row";
 const CHECKSUM_LEN: usize = 8;
 pub const HEADER_LEN: usize = MAGIC.len() + 32 + 8 + CHECKSUM_LEN;
-pub const TALLY_LEN: usize = 4 + 2 + size_of::<SymbolCounts>() + CHECKSUM_LEN;
+pub const TALLY_LEN: usize =
+    8 + size_of::<SpanBits>() + 2 + size_of::<SymbolCounts>() + CHECKSUM_LEN;
 const ROW_HEADER_LEN: usize = MARKER.len() + 14 + CHECKSUM_LEN;
 /// The most that one row takes in a region.
 pub const MAX_STORED_ROW: usize = ROW_HEADER_LEN + ROW_BYTES;
@@ -33,15 +35,22 @@ const ALIGNMENT: u64 = 1 << 20;
 #[derive(Clone, Copy)]
 pub struct Format {
     length: u64,
+    pub hash_list: u64,
     first_region: u64,
     region_len: u64,
 }
+
+/// A bit for each span of a generation, the first span's being the lowest of the first byte.
+pub type SpanBits = [u8; 24];
 
 /// What the start of a region holds.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Tally {
     pub bytes: u32,
     pub symbols: SymbolCounts,
+    /// The region's first bytes, whose rows are of a version in which the `changed` spans differ.
+    pub old_bytes: u32,
+    pub changed: SpanBits,
 }
 
 impl Tally {
@@ -69,9 +78,11 @@ impl Format {
         let coding = Coding::new(layout);
         let most_rows = (0..coding.generations()).map(|generation| coding.rows(generation)).max();
         let rows_len = u64::from(most_rows.unwrap_or(0)) * MAX_STORED_ROW as u64;
+        let hash_list = Self::tally_offset(coding.generations());
         Self {
             length: layout.length(),
-            first_region: Self::tally_offset(coding.generations()).next_multiple_of(ALIGNMENT),
+            hash_list,
+            first_region: (hash_list + 32 * u64::from(coding.spans())).next_multiple_of(ALIGNMENT),
             // The slack is for rows that rot, and takes no room until it is used.
             region_len: (rows_len + rows_len / 2 + ALIGNMENT).next_multiple_of(ALIGNMENT),
         }
@@ -87,12 +98,18 @@ impl Format {
     }
 
     pub fn tally(&self, generation: Generation, symbol_size: u16, tally: &Tally) -> Vec<u8> {
-        let mut bytes = [&tally.bytes.to_be_bytes()[..], &symbol_size.to_be_bytes()].concat();
+        let mut bytes = [
+            &tally.bytes.to_be_bytes()[..],
+            &tally.old_bytes.to_be_bytes(),
+            &tally.changed,
+            &symbol_size.to_be_bytes(),
+        ]
+        .concat();
         bytes.extend(tally.symbols.iter().flat_map(|count| count.to_be_bytes()));
         sealed(self.seed(generation), bytes)
     }
 
-    /// An undamaged tally of symbols of this size.
+    /// An undamaged tally. One of another symbol size covers nothing.
     pub fn read_tally(
         &self,
         generation: Generation,
@@ -100,9 +117,13 @@ impl Format {
         bytes: &[u8],
     ) -> Option<Tally> {
         let (covered, rest) = opened(self.seed(generation), bytes)?.split_first_chunk()?;
-        let counts = rest.strip_prefix(&symbol_size.to_be_bytes())?.as_chunks().0;
-        let symbols = std::array::from_fn(|column| u32::from_be_bytes(counts[column]));
-        Some(Tally { bytes: u32::from_be_bytes(*covered), symbols })
+        let (old_bytes, rest) = rest.split_first_chunk()?;
+        let (&changed, rest) = rest.split_first_chunk()?;
+        let old = Tally { old_bytes: u32::from_be_bytes(*old_bytes), changed, ..Tally::default() };
+        let Some(counts) = rest.strip_prefix(&symbol_size.to_be_bytes()) else { return Some(old) };
+        let symbols =
+            std::array::from_fn(|column| u32::from_be_bytes(counts.as_chunks().0[column]));
+        Some(Tally { bytes: u32::from_be_bytes(*covered), symbols, ..old })
     }
 
     pub fn row_header(&self, row: &ReceivedRow) -> [u8; ROW_HEADER_LEN] {

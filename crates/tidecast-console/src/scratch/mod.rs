@@ -9,6 +9,8 @@ use std::io;
 pub use file::ScratchFile;
 pub(crate) use temporary::TemporaryScratch;
 
+use tidecast_wire::code::HashList;
+
 use crate::{Generation, ReceivedRow};
 
 /// How many coded symbols a generation has in each column.
@@ -38,6 +40,25 @@ pub trait Scratch: Send + Sync {
     /// would survive a power cut.
     fn release(&self, generation: Generation) -> io::Result<()> {
         self.discard(generation)
+    }
+
+    /// Whether it has rows of a previous version, which [`Self::learn_hashes`] may find a use for.
+    /// Until then, it is given no row.
+    fn has_old_rows(&self) -> bool {
+        false
+    }
+
+    /// Shows it the object's hash list, by which it can tell what a later version has changed.
+    fn learn_hashes(&self, hashes: &HashList) -> io::Result<()> {
+        let _ = hashes;
+        Ok(())
+    }
+
+    /// The spans of a generation that have changed since the version of its old rows, whose ids
+    /// have [`OLD_ROW`](tidecast_wire::code::OLD_ROW) set.
+    fn changed_spans(&self, generation: Generation) -> Vec<u32> {
+        let _ = generation;
+        Vec::new()
     }
 
     /// A hint that a generation will be read soon.

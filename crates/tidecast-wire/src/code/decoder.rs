@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
+use super::changes::Changes;
 use super::program::{CELL_BYTES, Cell, Cells, NO_SYMBOL, Program};
 use super::solver::Solver;
 use super::{Coding, Equations, Generation, HashList, ROW_BYTES, ReceivedRow, RowId};
@@ -39,6 +40,7 @@ pub struct Decoder {
     /// The code for each size of generation so far.
     codes: BTreeMap<u32, Equations>,
     generation: Generation,
+    changes: Changes,
     columns: Vec<Column>,
     /// The columns that have been added of each row.
     added: HashMap<RowId, u16>,
@@ -57,6 +59,7 @@ impl Decoder {
             hashes,
             codes: BTreeMap::new(),
             generation: 0,
+            changes: Changes::default(),
             columns: Vec::new(),
             added: HashMap::new(),
             held: Vec::new(),
@@ -66,10 +69,23 @@ impl Decoder {
 
     /// Forgets what was added, and begins on a generation, which must be one of the object's.
     pub fn start(&mut self, generation: Generation) {
+        self.start_changed(generation, &[]);
+    }
+
+    /// The same for a generation in which these spans differ from the previous version. Rows whose
+    /// ids have [`OLD_ROW`](super::OLD_ROW) set are then taken for that version's.
+    pub fn start_changed(&mut self, generation: Generation, spans: &[u32]) {
         let (rows, size) = (self.coding.rows(generation), self.layout.symbol_size());
         self.codes.entry(rows).or_insert_with(|| Equations::new(rows));
-        if self.columns.is_empty() {
-            let room = self.coding.rows(0) as usize + MOST_SURPLUS;
+        let blocks = spans.iter().flat_map(|&span| self.coding.blocks_in(span));
+        let changed: Vec<_> = blocks.flat_map(|block| self.coding.rows_of(block)).collect();
+        self.changes = match changed.len() {
+            0 => Changes::default(),
+            _ => Changes::new(&self.codes[&rows], &changed),
+        };
+        let room = self.coding.rows(0) as usize + changed.len() + MOST_SURPLUS;
+        if self.columns.first().is_none_or(|column| column.room < room) {
+            self.columns.clear();
             let lengths = (0..ROW_BYTES).step_by(size).map(|start| size.min(ROW_BYTES - start));
             self.columns = lengths.map(|length| Column::new(length, room)).collect();
         }
@@ -136,7 +152,7 @@ impl Decoder {
             let mut workspace = locked(&self.workspaces).pop().unwrap_or_default();
             workspace.solved.clear();
             while let Some(column) = { locked(&columns).next() } {
-                if let Err(rows) = workspace.decode(equations, &encode, column) {
+                if let Err(rows) = workspace.decode((equations, &self.changes), &encode, column) {
                     short.fetch_max(rows, Ordering::Relaxed);
                 }
                 column.clear();
@@ -259,13 +275,13 @@ struct Workspace {
 impl Workspace {
     fn decode(
         &mut self,
-        equations: &Equations,
+        (equations, changes): (&Equations, &Changes),
         encode: &Program,
         column: &mut Column,
     ) -> Result<(), u32> {
         if self.solved.is_empty() || self.solved != column.ids {
             self.solved.clear();
-            self.solver.solve(equations, &column.ids)?;
+            self.solver.solve_changed(equations, changes, &column.ids)?;
             self.solved.extend(&column.ids);
         }
         for symbols in column.cells.chunks_mut(column.room) {

@@ -5,6 +5,7 @@
 //! of those. A console gives the symbols that it got to a [`Decoder`], which rebuilds the
 //! generation and proves it with the [`HashList`].
 
+mod changes;
 mod coding;
 mod decoder;
 mod equations;
@@ -15,6 +16,7 @@ mod program;
 mod row;
 mod solver;
 
+pub use changes::{MAX_CHANGED_ROWS, OLD_ROW, OLD_ROW_SURPLUS};
 pub use coding::Coding;
 pub use decoder::{Decoded, Decoder, Solved};
 pub use equations::Equations;

@@ -9,6 +9,7 @@
 use std::ops::Range;
 
 use super::RowId;
+use super::changes::{Changes, OLD_ROW};
 use super::equations::{Equations, Unknown};
 use super::program::{Cell, Cells, Index, NO_SYMBOL, Program};
 
@@ -42,16 +43,35 @@ pub(super) struct Solver {
 impl Solver {
     /// Prepares for the rows `ids`, or says how many more it needs at least.
     pub fn solve(&mut self, equations: &Equations, ids: &[RowId]) -> Result<(), u32> {
-        if ids.len() < equations.source_rows() {
-            return Err((equations.source_rows() - ids.len()) as u32);
+        self.solve_changed(equations, &Changes::default(), ids)
+    }
+
+    /// The same, where some of the rows may be the previous version's.
+    pub fn solve_changed(
+        &mut self,
+        equations: &Equations,
+        changes: &Changes,
+        ids: &[RowId],
+    ) -> Result<(), u32> {
+        let differences = changes.unknowns(ids);
+        let usable = ids.iter().filter(|id| differences > 0 || *id & OLD_ROW == 0).count();
+        if usable < equations.source_rows() + differences {
+            return Err((equations.source_rows() + differences - usable) as u32);
         }
         self.received = ids.len();
         self.terms.clear();
-        ids.iter().for_each(|&id| self.terms.push(|terms| equations.push_terms(id, terms)));
+        for &id in ids {
+            self.terms.push(|terms| match (id & OLD_ROW, differences) {
+                (0, _) => equations.push_terms(id, terms),
+                (_, 0) => {}
+                _ => changes.push_terms(equations, id, terms),
+            });
+        }
         equations.sparse.iter().for_each(|check| self.terms.push(|terms| terms.extend(check)));
-        self.uses.transpose(&self.terms, equations.precoded_rows());
-        self.peel(equations.precoded_rows());
-        let sums = self.write_passes(equations);
+        let unknowns = equations.precoded_rows() + differences;
+        self.uses.transpose(&self.terms, unknowns);
+        self.peel(equations.precoded_rows(), unknowns);
+        let sums = self.write_passes(equations, unknowns);
         self.eliminate(sums)
     }
 
@@ -66,11 +86,14 @@ impl Solver {
         }
     }
 
-    fn peel(&mut self, unknowns: usize) {
+    /// The unknowns past the precoded rows are in too many equations to peel, so they start inactive.
+    fn peel(&mut self, precoded_rows: usize, unknowns: usize) {
         let mut peeling = Peeling::new(&self.terms, unknowns);
         let mut is_pivot = vec![false; self.terms.len()];
         self.pivots.clear();
         self.inactive.clear();
+        self.inactive.extend(precoded_rows as Unknown..unknowns as Unknown);
+        self.inactive.iter().for_each(|&unknown| peeling.close(unknown, self.uses.get(unknown)));
         while self.pivots.len() + self.inactive.len() < unknowns {
             let unknown = match peeling.next_single() {
                 Some((equation, unknown)) => {
@@ -91,7 +114,7 @@ impl Solver {
     }
 
     /// Writes both passes, and returns the slots in which the first leaves the unused equations.
-    fn write_passes(&mut self, equations: &Equations) -> Range<usize> {
+    fn write_passes(&mut self, equations: &Equations, unknowns: usize) -> Range<usize> {
         let received = self.received;
         let symbol =
             |equation: Index| if usize::from(equation) < received { equation } else { NO_SYMBOL };
@@ -101,7 +124,7 @@ impl Solver {
             self.second.push(unknown, symbol(equation), others);
         }
         self.first.clone_from(&self.second);
-        let runs = equations.precoded_rows()..equations.precoded_rows() + equations.runs().len();
+        let runs = unknowns..unknowns + equations.runs().len();
         for (slot, run) in runs.clone().zip(equations.runs()) {
             self.first.push(slot as Index, NO_SYMBOL, run);
         }

@@ -36,7 +36,7 @@ fn a_killed_download_resumes_and_mends_its_partial_file() {
         let file = File::options().write(true).open(work.path(name)).unwrap();
         (0..12).for_each(|megabyte| file.write_all_at(b"rot", megabyte * 1_000_000).unwrap());
     }
-    let mut get = work.start("get --fleet fleet patch -o copy");
+    let mut get = work.start("get --fleet fleet patch -o copy --max-rate 16Mbit");
     get.succeed();
     assert!(get.printed().contains("Resuming with"), "{}", get.printed());
     assert_eq!(work.hash("copy"), object);
@@ -104,7 +104,7 @@ fn a_hotfix_costs_what_changed() {
             work.start(&format!("get --fleet fleet old -o {copy} --max-rate 40Mbit {options}"));
         work.wait_for_partial(copy, 18_000_000);
         get.stop(Signal::INT);
-        get_new(copy, "", 17e6);
+        get_new(copy, "--max-rate 40Mbit", 17e6);
     }
 }
 
