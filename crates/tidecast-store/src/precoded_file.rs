@@ -24,8 +24,8 @@ use crate::{ReadError, lock};
 const PAGE: u64 = 4096;
 const ROW: u64 = ROW_BYTES as u64;
 const CHECK_BYTES: usize = size_of::<RowCheck>();
-/// Rows in each read of a generation that is being checked.
-const ROWS_CHECKED_AT_ONCE: usize = 64;
+/// Rows in each read or write of a whole generation.
+const ROWS_AT_ONCE: usize = 64;
 
 /// An open file of precoded rows. It may be empty, or have holes or rot.
 pub(crate) struct PrecodedFile {
@@ -117,9 +117,9 @@ impl PrecodedFile {
     pub fn is_sound(&self, generation: Generation) -> bool {
         let Ok(checks) = self.read_checks(generation, Wait::ForDisk) else { return false };
         let (object, start) = (self.layout.object(), precoded_offset(&self.layout, generation));
-        let mut buffer = vec![[0; ROW_BYTES]; ROWS_CHECKED_AT_ONCE.min(checks.len())];
-        let firsts = (0_u16..).step_by(ROWS_CHECKED_AT_ONCE);
-        checks.chunks(ROWS_CHECKED_AT_ONCE).zip(firsts).all(|(checks, first)| {
+        let mut buffer = vec![[0; ROW_BYTES]; ROWS_AT_ONCE.min(checks.len())];
+        let firsts = (0_u16..).step_by(ROWS_AT_ONCE);
+        checks.chunks(ROWS_AT_ONCE).zip(firsts).all(|(checks, first)| {
             let rows = &mut buffer[..checks.len()];
             let check = |(row, place)| RowCheck::of(object, generation, place, row);
             self.file.read_exact_at(rows.as_flattened_mut(), start + u64::from(first) * ROW).is_ok()
@@ -154,10 +154,13 @@ impl PrecodedFile {
     fn write(&self, generation: Generation, rows: &[Row], checks: &[RowCheck]) -> io::Result<()> {
         let start = precoded_offset(&self.layout, generation);
         let checks: Vec<_> = checks.iter().flat_map(|check| check.0.to_le_bytes()).collect();
-        self.file.write_all_at(rows.as_flattened(), start)?;
+        let offsets = (start..).step_by(ROWS_AT_ONCE * ROW_BYTES);
+        for (rows, offset) in rows.chunks(ROWS_AT_ONCE).zip(offsets) {
+            self.file.write_all_at(rows.as_flattened(), offset)?;
+            uncache(&self.file, offset..offset + rows.len() as u64 * ROW);
+        }
         self.file.write_all_at(&checks, self.checks_offset(generation))?;
         lock(&self.checks[generation as usize]).take();
-        uncache(&self.file, start..start + rows.len() as u64 * ROW);
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! Which precoded rows XOR to each row, and which XOR to zero. Every choice here is in the format.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use super::solver::Solver;
 use super::{MAX_ROWS, RowId};
@@ -44,12 +45,18 @@ pub struct Equations {
 }
 
 impl Equations {
-    /// The code for `rows` source rows, from 1 to [`MAX_ROWS`]. It takes some milliseconds.
+    /// The code for `rows` source rows, from 1 to [`MAX_ROWS`]. The first call for a size takes some
+    /// milliseconds, to search for its salt.
     pub fn new(rows: u32) -> Self {
+        static SALTS: [OnceLock<u64>; MAX_ROWS as usize] = [const { OnceLock::new() }; _];
         assert!((1..=MAX_ROWS).contains(&rows), "a generation can't have {rows} rows");
-        let (ids, mut solver) = ((0..rows.into()).collect::<Vec<_>>(), Solver::default());
-        let mut salted = (0..).map(|salt| Self::salted(rows as usize, salt));
-        salted.find(|equations| solver.solve(equations, &ids).is_ok()).expect("salts are endless")
+        let search = || {
+            let ids = Vec::from_iter(0..rows.into());
+            (0..)
+                .find(|&salt| Self::salted(rows as usize, salt).lacking(&ids) == 0)
+                .expect("salts are endless")
+        };
+        Self::salted(rows as usize, *SALTS[rows as usize - 1].get_or_init(search))
     }
 
     fn salted(source_rows: usize, salt: u64) -> Self {

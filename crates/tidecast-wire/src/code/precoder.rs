@@ -14,7 +14,7 @@ pub struct Precoder {
     object: ObjectId,
     coding: Coding,
     /// The code for each size of generation, of which an object has at most three.
-    codes: BTreeMap<u32, (Equations, Solver)>,
+    codes: BTreeMap<u32, Equations>,
 }
 
 impl Precoder {
@@ -22,19 +22,14 @@ impl Precoder {
     pub fn new(layout: &Layout) -> Self {
         let (coding, mut codes) = (Coding::new(layout), BTreeMap::new());
         for rows in (0..coding.generations()).map(|generation| coding.rows(generation)) {
-            codes.entry(rows).or_insert_with(|| {
-                let (equations, mut solver) = (Equations::new(rows), Solver::default());
-                let ids: Vec<_> = (0..rows.into()).collect();
-                solver.solve(&equations, &ids).expect("the source rows fix the precoded rows");
-                (equations, solver)
-            });
+            codes.entry(rows).or_insert_with(|| Equations::new(rows));
         }
         Self { object: layout.object(), coding, codes }
     }
 
     /// A generation's code.
     pub fn equations(&self, generation: Generation) -> &Equations {
-        &self.codes[&self.coding.rows(generation)].0
+        &self.codes[&self.coding.rows(generation)]
     }
 
     /// The precoded rows that make the row `id` of a generation.
@@ -50,8 +45,10 @@ impl Precoder {
         generation: Generation,
         rows: &mut Vec<Row>,
     ) -> Result<Vec<RowCheck>, Rotten> {
-        let (equations, solver) = &self.codes[&self.coding.rows(generation)];
+        let (equations, mut solver) = (self.equations(generation), Solver::default());
         assert_eq!(rows.len(), equations.source_rows(), "the generation has another size");
+        let ids = Vec::from_iter(0..rows.len() as RowId);
+        solver.solve(equations, &ids).expect("the source rows fix the precoded rows");
         let source: Vec<_> = rows.iter().map(crc).collect();
         let (mut symbols, mut slots) = (vec![Cell::ZERO; rows.len()], Vec::new());
         rows.reserve_exact(equations.precoded_rows() - rows.len());
