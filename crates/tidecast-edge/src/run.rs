@@ -39,9 +39,11 @@ const STRAYS: usize = 1024;
 /// Proven blocks that are kept, for each shard and for channels. A channel holds those that it needs
 /// and unicast reads the page cache, so this mostly keeps buffers in use.
 const CACHE_BYTES: usize = 4 << 20;
-/// Reads under way at once, for each shard and for channels. Channels have threads of their own,
-/// so that their reads never queue behind unicast's.
-const DISK_THREADS: usize = 4;
+/// Blocks that each shard reads at once.
+const UNICAST_READS: usize = 4;
+/// Rows that are read from the disk at once. Channels have threads of their own, so that they never
+/// queue behind unicast. At a millisecond a read, these make 2 Gbit/s.
+const CHANNEL_READS: usize = 16;
 /// How long a stopping edge waits for its consoles to be told, and then for them to hear.
 const DRAIN_LIMIT: Duration = Duration::from_secs(5);
 const DRAIN_SETTLE: Duration = Duration::from_millis(400);
@@ -186,7 +188,7 @@ fn start_shards(
             index,
             siblings: siblings.clone(),
             server: Server::new(context.shared.clone(), settings),
-            disk: start_disk("unicast-disk", context)?,
+            disk: start_disk("unicast-disk", UNICAST_READS, context)?,
             tokens: Tokens { configured: config.token_keys(), wall_clock: 0 },
         };
         spawn(format!("shard-{index}"), move || {
@@ -206,7 +208,7 @@ fn start_senders(
 ) -> Result<Vec<Thread>, Error> {
     let addresses = [config.console_address].into_iter().chain(config.ipv6_address);
     let sources = Vec::from_iter(addresses.map(|address| address.ip()));
-    let disk = start_disk("channel-disk", context)?;
+    let disk = start_disk("channel-disk", CHANNEL_READS, context)?;
     let (mut channel_sender, first) =
         ChannelSender::new(config.id, &sources, context.shared.clone());
     let count = shards(config).div_ceil(2).min(MAX_TRANSMITTERS);
@@ -238,9 +240,9 @@ fn start_senders(
     Ok(threads)
 }
 
-fn start_disk(name: &str, context: &Context) -> Result<Disk, Error> {
+fn start_disk(name: &str, threads: usize, context: &Context) -> Result<Disk, Error> {
     let cache = BlockCache::new(context.store.clone(), context.fingerprints.clone(), CACHE_BYTES);
-    Disk::start(name, cache, DISK_THREADS).map_err(cannot("start a thread"))
+    Disk::start(name, cache, threads).map_err(cannot("start a thread"))
 }
 
 fn shards(config: &EdgeConfig) -> usize {

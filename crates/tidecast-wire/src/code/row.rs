@@ -51,7 +51,7 @@ pub struct CodedRow {
     object: ObjectId,
     generation: Generation,
     id: RowId,
-    bytes: Box<Row>,
+    bytes: Box<Aligned>,
 }
 
 impl CodedRow {
@@ -72,12 +72,12 @@ impl CodedRow {
 
     /// Its bytes.
     pub fn bytes(&self) -> &Row {
-        &self.bytes
+        &self.bytes.0
     }
 
     /// What a console holds if it gets the symbols in the mask `columns`.
     pub fn received(&self, symbol_size: usize, columns: u16) -> ReceivedRow {
-        let symbols = self.bytes.chunks(symbol_size).enumerate();
+        let symbols = self.bytes().chunks(symbol_size).enumerate();
         let (mut bytes, mut held) = (Vec::with_capacity(ROW_BYTES), 0);
         for (column, symbol) in symbols.filter(|(column, _)| columns >> column & 1 == 1) {
             bytes.extend_from_slice(symbol);
@@ -141,10 +141,10 @@ impl RowSum {
         &self,
         mut precoded: impl FnMut(u16) -> (&'a Row, RowCheck),
     ) -> Result<CodedRow, Rotten> {
-        let (mut sum, mut checks) = (zeros(), 0);
+        let (mut sum, mut checks) = (Box::new(Aligned::ZERO), 0);
         for &place in &self.terms {
             let (row, check) = precoded(place);
-            add(&mut sum, row);
+            add(&mut sum.0, row);
             checks ^= check.0;
         }
         self.check(sum, checks)
@@ -155,20 +155,20 @@ impl RowSum {
         &self,
         mut read: impl FnMut(u16, &mut Row) -> Result<RowCheck, E>,
     ) -> Result<Result<CodedRow, Rotten>, E> {
-        let (mut sum, mut term) = (zeros(), [0; ROW_BYTES]);
-        let mut checks = read(self.terms[0], &mut sum)?.0;
+        let (mut sum, mut term) = (Box::new(Aligned::ZERO), Aligned::ZERO);
+        let mut checks = read(self.terms[0], &mut sum.0)?.0;
         for &place in &self.terms[1..] {
-            checks ^= read(place, &mut term)?.0;
-            add(&mut sum, &term);
+            checks ^= read(place, &mut term.0)?.0;
+            add(&mut sum.0, &term.0);
         }
         Ok(self.check(sum, checks))
     }
 
     /// The sum is checked, not its terms, so bytes that change while they are read are caught too.
-    fn check(&self, bytes: Box<Row>, checks: u64) -> Result<CodedRow, Rotten> {
+    fn check(&self, bytes: Box<Aligned>, checks: u64) -> Result<CodedRow, Rotten> {
         let Self { object, generation, id, .. } = *self;
         let places = self.terms.iter().map(|&place| place_hash(object, generation, place));
-        if crc(&bytes) != places.fold(checks, |sum, place| sum ^ place) {
+        if crc(&bytes.0) != places.fold(checks, |sum, place| sum ^ place) {
             return Err(Rotten);
         }
         Ok(CodedRow { object, generation, id, bytes })
@@ -184,8 +184,13 @@ pub fn push_rows(rows: &mut Vec<Row>, bytes: &[u8]) {
     }
 }
 
-fn zeros() -> Box<Row> {
-    vec![0; ROW_BYTES].try_into().expect("it has a row's length")
+/// A row that starts on a cache line, so that no vector that is read or written spans two.
+#[derive(Clone, PartialEq, Eq)]
+#[repr(align(64))]
+struct Aligned(Row);
+
+impl Aligned {
+    const ZERO: Self = Self([0; ROW_BYTES]);
 }
 
 fn add(sum: &mut Row, row: &Row) {
