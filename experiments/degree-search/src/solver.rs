@@ -1,0 +1,297 @@
+//! Works out, from rows' ids alone, the XORs that turn those rows into the precoded rows.
+//!
+//! This is inactivation decoding. An equation with one unknown left gives that unknown, which may
+//! leave others with one: that is peeling. When there is no such equation, an unknown is set aside
+//! as inactive, and peeling goes on. A first pass of XORs takes the inactive unknowns for zero. The
+//! equations that peeling did not use are then a small dense system in the inactive unknowns alone.
+//! Once that is solved, a second pass uses their true values.
+
+use super::RowId;
+use super::equations::{DENSE_CHECKS, Equations, Unknown};
+use super::program::{Cell, Cells, Index, NO_SYMBOL, Program};
+
+/// Bytes of the masks in which the inactive unknowns are traced through the first pass.
+const MASK_BYTES: usize = 64;
+
+/// Finds and runs the XORs for one set of rows. It keeps its memory from one set to the next.
+#[derive(Default)]
+pub(super) struct Solver {
+    /// The unknowns of each row received, and then of each sparse check.
+    terms: Lists,
+    /// The equations that each unknown is in.
+    uses: Lists,
+    /// How many of the equations are rows received.
+    received: usize,
+    /// Each equation that peeling used, in order, with the unknown that it gave.
+    pivots: Vec<(Index, Unknown)>,
+    inactive: Vec<Unknown>,
+    /// The equations that peeling did not use.
+    unused: Vec<Index>,
+    /// The first pass, which ends by summing the equations that peeling did not use.
+    first: Program,
+    /// Solves the dense system.
+    dense: Program,
+    second: Program,
+    /// How many slots the programs use. The precoded rows end up in the first.
+    slots: usize,
+    masks: Vec<Cell<MASK_BYTES>>,
+}
+
+impl Solver {
+    /// Prepares for the rows `ids`, or says how many more it needs at least.
+    pub fn solve(&mut self, equations: &Equations, ids: &[RowId]) -> Result<(), u32> {
+        if ids.len() < equations.source_rows() {
+            return Err((equations.source_rows() - ids.len()) as u32);
+        }
+        self.received = ids.len();
+        self.terms.clear();
+        ids.iter().for_each(|&id| self.terms.push(|terms| equations.push_terms(id, terms)));
+        equations.sparse.iter().for_each(|check| self.terms.push(|terms| terms.extend(check)));
+        self.uses.transpose(&self.terms, equations.precoded_rows());
+        self.peel(equations.precoded_rows());
+        let sums = self.write_passes(equations);
+        self.eliminate(sums)
+    }
+
+    /// Sets the first of `slots` to one slice of the precoded rows, from that slice of the rows.
+    pub fn run(&self, symbols: &[Cell], slots: &mut Vec<Cell>) {
+        if slots.len() < self.slots {
+            slots.resize(self.slots, Cell::ZERO);
+        }
+        self.inactive.iter().for_each(|&unknown| slots[usize::from(unknown)] = Cell::ZERO);
+        for program in [&self.first, &self.dense, &self.second] {
+            program.run(Cells::Solve { symbols, slots });
+        }
+    }
+
+    fn peel(&mut self, unknowns: usize) {
+        let mut peeling = Peeling::new(&self.terms, unknowns);
+        let mut is_pivot = vec![false; self.terms.len()];
+        self.pivots.clear();
+        self.inactive.clear();
+        while self.pivots.len() + self.inactive.len() < unknowns {
+            let unknown = match peeling.next_single() {
+                Some((equation, unknown)) => {
+                    is_pivot[usize::from(equation)] = true;
+                    self.pivots.push((equation, unknown));
+                    unknown
+                }
+                None => {
+                    let unknown = peeling.best_to_inactivate(&self.terms, &self.uses);
+                    self.inactive.push(unknown);
+                    unknown
+                }
+            };
+            peeling.close(unknown, self.uses.get(unknown));
+        }
+        self.unused.clear();
+        self.unused.extend((0..is_pivot.len() as Index).filter(|&at| !is_pivot[usize::from(at)]));
+    }
+
+    /// Writes both passes, and returns the slots in which the first leaves the unused equations.
+    fn write_passes(&mut self, equations: &Equations) -> std::ops::Range<usize> {
+        let received = self.received;
+        let symbol =
+            |equation: Index| if usize::from(equation) < received { equation } else { NO_SYMBOL };
+        self.second.clear();
+        for &(equation, unknown) in &self.pivots {
+            let others = self.terms.get(equation).iter().copied().filter(|&term| term != unknown);
+            self.second.push(unknown, symbol(equation), others);
+        }
+        self.first.clone_from(&self.second);
+        let unknowns = equations.precoded_rows();
+        let runs = unknowns..unknowns + equations.dense.len();
+        for (slot, start) in runs.clone().zip((0..unknowns).step_by(equations.run_len())) {
+            let run = start as Index..unknowns.min(start + equations.run_len()) as Index;
+            self.first.push(slot as Index, NO_SYMBOL, run);
+        }
+        let sums = runs.end..runs.end + self.unused.len() + DENSE_CHECKS;
+        let mut targets = sums.clone().map(|slot| slot as Index);
+        for (&equation, slot) in self.unused.iter().zip(&mut targets) {
+            self.first.push(slot, symbol(equation), self.terms.get(equation).iter().copied());
+        }
+        for (check, slot) in targets.enumerate() {
+            let covered =
+                runs.clone().zip(&equations.dense).filter(|(_, bits)| *bits >> check & 1 == 1);
+            self.first.push(slot, NO_SYMBOL, covered.map(|(run, _)| run as Index));
+        }
+        self.slots = sums.end;
+        sums
+    }
+
+    /// Writes the program that solves the dense system, by Gaussian elimination.
+    fn eliminate(&mut self, sums: std::ops::Range<usize>) -> Result<(), u32> {
+        let words = self.inactive.len().div_ceil(8 * MASK_BYTES).max(1) * MASK_BYTES / 8;
+        let mut matrix = vec![0_u64; sums.len() * words];
+        // The first pass, run on one bit for each inactive unknown, shows which each sum has.
+        self.masks.resize(self.slots, Cell::ZERO);
+        for first in (0..self.inactive.len()).step_by(8 * MASK_BYTES) {
+            for (bit, &unknown) in self.inactive.iter().enumerate() {
+                let mask = &mut self.masks[usize::from(unknown)];
+                *mask = Cell::ZERO;
+                if let Some(byte) = bit.checked_sub(first).and_then(|bit| mask.0.get_mut(bit / 8)) {
+                    *byte = 1 << (bit % 8);
+                }
+            }
+            self.first.run(Cells::Solve { symbols: &[], slots: &mut self.masks });
+            for (row, mask) in matrix.chunks_mut(words).zip(&self.masks[sums.clone()]) {
+                let mask = mask.0.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
+                row[first / 64..].iter_mut().zip(mask).for_each(|(word, mask)| *word = mask);
+            }
+        }
+        self.dense.clear();
+        let used_words = self.inactive.len().div_ceil(64);
+        let slot = |row: usize| (sums.start + row) as Index;
+        let mut leaders: Vec<Option<usize>> = vec![None; self.inactive.len()];
+        let (mut lacking, mut terms) = (self.inactive.len(), Vec::new());
+        for row in 0..sums.len() {
+            let (earlier, rest) = matrix.split_at_mut(row * words);
+            let mask = &mut rest[..used_words];
+            terms.clear();
+            terms.push(slot(row));
+            while let Some(bit) = { bits(mask).next() }.filter(|_| lacking > 0) {
+                let Some(leader) = leaders[bit] else {
+                    leaders[bit] = Some(row);
+                    lacking -= 1;
+                    self.dense.push(slot(row), NO_SYMBOL, terms.iter().copied());
+                    break;
+                };
+                mask.iter_mut()
+                    .zip(&earlier[leader * words..])
+                    .for_each(|(word, its)| *word ^= its);
+                terms.push(slot(leader));
+            }
+        }
+        if lacking > 0 {
+            return Err(lacking as u32);
+        }
+        for (&unknown, row) in self.inactive.iter().zip(leaders).rev() {
+            let row = row.expect("no unknown lacks a row");
+            let later =
+                bits(&matrix[row * words..][..used_words]).skip(1).map(|bit| self.inactive[bit]);
+            self.dense.push(unknown, NO_SYMBOL, later.chain([slot(row)]));
+        }
+        Ok(())
+    }
+
+    /// How many unknowns were set aside, and how many cells a run reads.
+    #[allow(dead_code)]
+    pub fn cost(&self) -> (usize, usize) {
+        (self.inactive.len(), self.first.reads() + self.dense.reads() + self.second.reads())
+    }
+}
+
+/// The places of the bits that are set, in rising order.
+fn bits(words: &[u64]) -> impl Iterator<Item = usize> + use<'_> {
+    words.iter().enumerate().flat_map(|(index, &word)| {
+        let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
+        rests
+            .take_while(|&rest| rest != 0)
+            .map(move |rest| index * 64 + rest.trailing_zeros() as usize)
+    })
+}
+
+/// The equations' open unknowns: those that are neither solved nor inactive.
+struct Peeling {
+    /// For each equation, how many it has, and the XOR of their numbers, which names the last.
+    open: Vec<(u16, Unknown)>,
+    is_open: Vec<bool>,
+    /// Equations that had one open unknown, and two, when they were put here.
+    singles: Vec<Index>,
+    pairs: Vec<Index>,
+}
+
+impl Peeling {
+    fn new(terms: &Lists, unknowns: usize) -> Self {
+        let all = || (0..terms.len() as Index).map(|equation| (equation, terms.get(equation)));
+        let with =
+            |count| all().filter(|(_, terms)| terms.len() == count).map(|(at, _)| at).collect();
+        let open = all().map(|(_, terms)| (terms.len() as u16, terms.iter().fold(0, |a, b| a ^ b)));
+        Self {
+            open: open.collect(),
+            is_open: vec![true; unknowns],
+            singles: with(1),
+            pairs: with(2),
+        }
+    }
+
+    fn next_single(&mut self) -> Option<(Index, Unknown)> {
+        loop {
+            let equation = self.singles.pop()?;
+            if let (1, unknown) = self.open[usize::from(equation)] {
+                return Some((equation, unknown));
+            }
+        }
+    }
+
+    /// The most used unknown of an equation that has the fewest.
+    fn best_to_inactivate(&mut self, terms: &Lists, uses: &Lists) -> Unknown {
+        let count = |equation: Index| self.open[usize::from(equation)].0;
+        let pair = std::iter::from_fn(|| self.pairs.pop()).find(|&equation| count(equation) == 2);
+        let fewest =
+            || (0..terms.len() as Index).filter(|&at| count(at) > 0).min_by_key(|&at| count(at));
+        let equation = pair.or_else(fewest).expect("every unknown is in a sparse check");
+        let open = terms.get(equation).iter().filter(|&&term| self.is_open[usize::from(term)]);
+        *open.max_by_key(|&&term| uses.get(term).len()).expect("the equation has open unknowns")
+    }
+
+    fn close(&mut self, unknown: Unknown, equations: &[Index]) {
+        self.is_open[usize::from(unknown)] = false;
+        for &equation in equations {
+            let (count, last) = &mut self.open[usize::from(equation)];
+            *count -= 1;
+            *last ^= unknown;
+            match count {
+                1 => self.singles.push(equation),
+                2 => self.pairs.push(equation),
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Lists of numbers, stored end to end.
+#[derive(Default)]
+struct Lists {
+    /// Where each list starts, and then where the last ends.
+    bounds: Vec<u32>,
+    items: Vec<u16>,
+}
+
+impl Lists {
+    fn clear(&mut self) {
+        self.bounds.clear();
+        self.bounds.push(0);
+        self.items.clear();
+    }
+
+    fn push(&mut self, append: impl FnOnce(&mut Vec<u16>)) {
+        append(&mut self.items);
+        self.bounds.push(self.items.len() as u32);
+    }
+
+    fn len(&self) -> usize {
+        self.bounds.len() - 1
+    }
+
+    fn get(&self, list: u16) -> &[u16] {
+        let list = usize::from(list);
+        &self.items[self.bounds[list] as usize..self.bounds[list + 1] as usize]
+    }
+
+    /// Becomes, for each number below `numbers`, the list of the lists of `other` that have it.
+    fn transpose(&mut self, other: &Self, numbers: usize) {
+        self.bounds.clear();
+        self.bounds.resize(numbers + 1, 0);
+        other.items.iter().for_each(|&item| self.bounds[usize::from(item)] += 1);
+        (0..numbers).for_each(|number| self.bounds[number + 1] += self.bounds[number]);
+        self.items.resize(other.items.len(), 0);
+        for list in 0..other.len() as u16 {
+            for &item in other.get(list) {
+                let start = &mut self.bounds[usize::from(item)];
+                *start -= 1;
+                self.items[*start as usize] = list;
+            }
+        }
+    }
+}
