@@ -171,8 +171,8 @@ static void bad_arguments(void) {
     INVALID(tidecast_client_new("x", SIZE_MAX, &other), "length");
     INVALID(tidecast_client_new("x", 1, NULL), "`client` is NULL");
     FAILS(tidecast_client_new(NULL, 0, &other), BAD_PROFILE, "missing field");
-    FAILS(tidecast_client_new("\xff", 1, &other), BAD_PROFILE, "utf-8");
-    FAILS(tidecast_client_new("a = \0", 5, &other), BAD_PROFILE, "line 1");
+    FAILS(tidecast_client_new("\xff", 1, &other), BAD_PROFILE, "not UTF-8");
+    FAILS(tidecast_client_new("a = \1", 5, &other), BAD_PROFILE, "line 1");
     INVALID(tidecast_client_set_cap(NULL, 1), "`client` is NULL");
 
     tidecast_download *download;

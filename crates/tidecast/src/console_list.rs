@@ -41,6 +41,10 @@ fn parse(bytes: &[u8], literal: bool) -> Result<BTreeSet<ConsoleId>> {
     let mut consoles = BTreeSet::new();
     for (number, line) in (1..).zip(decode_text(bytes)?.lines().flat_map(|line| line.split('\r'))) {
         let cell = if literal { line } else { only_cell(line) };
+        // A spreadsheet may name its separator on the first line.
+        if number == 1 && cell == "sep=" && !literal {
+            continue;
+        }
         let console = console_id(cell);
         // An identity has no invisible characters for a mark to hide behind.
         let text = console.as_ref().map_or(cell, ConsoleId::as_str);
@@ -125,6 +129,7 @@ mod tests {
         let utf_16 = "\u{feff}a-1\r\nzoé".encode_utf16().flat_map(u16::to_le_bytes).collect();
         let texts = [
             "a-1\nzoé",
+            "sep=;\na-1\nzoé",
             "\"a-1\"\nzoé;;",
             "\u{feff}zoé\r\n\r\n\u{a0}a-\u{200b}1\t\r\n",
             "a-1\rzoe\u{301}\ra-1\r",
