@@ -77,6 +77,7 @@ it is. Commit 400fe04 is version 0.1.0.
 | [Restoring](restoring.md) | How does a restored fleet keep revoked consoles out? |
 | [Taking edges out](taking-edges-out.md) | When is it safe to stop an edge? |
 | [Publishing](publishing.md) | How does a file get to every edge? |
+| [Whole sources](whole-sources.md) | How does `publish` know that a URL or a pipe gave the right bytes? |
 | [Proofs on disk](proofs-on-disk.md) | How are an object's proofs stored? |
 | [Sick disks](sick-disks.md) | How does an edge judge its disk? |
 
@@ -100,6 +101,8 @@ it is. Commit 400fe04 is version 0.1.0.
 | [Lab consoles](lab-consoles.md), [Lab hosts](lab-hosts.md), [Packet checker](packet-checker.md) | How does the lab run and check a large crowd? |
 | [Audit](audit.md) | What did an independent checker find? |
 | [Flaky tests](flaky-tests.md) | Why did tests fail by chance? |
+| [Loosened tests](loosened-tests.md) | Which bounds were moved to land a change? |
+| [Faults from outside](faults-from-outside.md) | What did ICMP, a new interface, a signal and a bad token break? |
 | [Baseline](baseline.md) | Which early commit are timings compared with? |
 
 ## Designs that were replaced

@@ -37,3 +37,16 @@ and 0.65 times for eight, both far above any line.
 - After a restart, a stored title is proven again before any of it is sent, and the response is silent meanwhile. Keeping the
   checksums on disk would end that for whole titles, but not for partial ones, which are what a restart usually leaves.
 - 900 clients that had stopped reading took 750 MB, as each response holds up to three blocks.
+
+## Hosts, twins, caches and bursts
+
+- **Any `Host` was served**, so a web page that pointed its name at loopback could read titles. Allowing every name without a dot would
+  suit containers, but a home's DNS is not to be trusted either. Only addresses, `localhost` and listed names are served.
+- **Two names with the same bytes share one download**, which ran under the first. When that was put off, the other got 65,536 bytes in
+  90 s. A download for each name would fetch the bytes twice into one file. A response now ends the other name's download and starts its own.
+- **Behind a cache that locks each 1 MiB slice**, a second client heard nothing while the first slice dripped. Fetching every slice at once
+  would send the whole title by unicast. One slice of a title is fetched every 5 s, which is at most 3.4 Mbit/s. That is still far above
+  the goal for unicast, and is the price of such a cache.
+- **50 titles at once** met a limit of 32 downloads, and 29 got 503. The limit is now that on open objects. On a 50 Mbit/s line, 50 files
+  of 2 MiB were all served, in 65 s where the line needs 17 (one run, on a busy machine).
+- **Its own pages** are `/` and `/-/metrics`, since `/metrics` may be a title.

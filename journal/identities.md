@@ -18,3 +18,14 @@ Zero-width spaces, direction marks, no-break spaces and decomposed accents do th
 Two identities that differ only in what no one can see are now one console. That is the price, and an operator who lets players choose their identities
 should compare them the same way. The spelling is applied before a revocation enters the log, not when it is applied, so edges with different Unicode
 tables still agree. Revocations stored by version 1 are respelt once, by the migration.
+
+## Lists that name the wrong console
+
+Version 0.2 refused only the marks of a table. `console-1  # stolen`, several names on a line, `'name'`, `- name` and a spreadsheet's
+`7.65612E+16` were each revoked as they stood, with exit 0, and locked nobody out. Parsing comments and bullets would have been a guess,
+since an identity may hold any of those characters. Allowing only letters and digits would refuse real subjects, such as `auth0|5f7c`,
+`o'neil@example.com` and base64. So a text is refused if it has a space, a mark at either end or the form of a formatted number, and
+`--literal` overrides that.
+
+A spreadsheet also writes 76561198000000001 as 76561198000000000. One such number in a hundred is real, so a list is refused only if all
+its long numbers end in zeros. Leading zeros that a spreadsheet has dropped can't be noticed.

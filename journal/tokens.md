@@ -40,3 +40,13 @@ is 100 to 150 µs more in each pair, but the same build varied by 200 µs, and t
 
 With all 3,700 arrivals a second aimed at one edge on two cores, both builds refused consoles until they came back. Getting 9,000 in took 21,000 refusals before, and 23,000 to 42,000
 after, depending on the key. An edge's share of that rate is 185 a second.
+
+## Two issuers with one key, and other forms of key
+
+Some login services sign for all their customers with common keys, and the fleet stored keys by fingerprint, so a second `--issuer` was
+refused. Naming every key by its issuer too would rename keys in stored logs, whose removals would then miss on replay. Letting the log
+choose a second name on a clash would make an addition that was once rejected succeed on replay. So the command marks the second entry
+as shared, and only that is named by key and issuer. Old entries mean what they meant. Removing one entry warns of the other.
+
+jsonwebtoken has no name for `alg: Ed25519` (RFC 9864), and refuses padded numbers in a JWK. It now only signs and checks signatures, and
+the header, `aud` and `iss` are read here. The tokens of 0.1 are no longer accepted.
