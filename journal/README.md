@@ -74,7 +74,8 @@ it is. Commit 400fe04 is version 0.1.0.
 | [Fleet connections](fleet-connections.md) | How do the log and bulk transfers share a port? |
 | [Log format](log-format.md) | How can the stored log gain fields? |
 | [Old disks](old-disks.md) | How does an edge rejoin when its disk may be out of date? |
-| [Restoring](restoring.md) | How does a restored fleet keep revoked consoles out? |
+| [Restoring](restoring.md), [Holding](holding.md) | How does a restored fleet keep revoked consoles out? |
+| [Old commands](old-commands.md) | How is a paused or cut-off edge kept from undoing or ignoring a change? |
 | [Taking edges out](taking-edges-out.md) | When is it safe to stop an edge? |
 | [Publishing](publishing.md) | How does a file get to every edge? |
 | [Whole sources](whole-sources.md) | How does `publish` know that a URL or a pipe gave the right bytes? |

@@ -14,6 +14,14 @@ groups:
           action: >-
             Run `tidecast status`. Start the edges that are down, or mend the network between them.
             If restarted edges wait for one that is gone for good, run `tidecast continue-without`.
+      - alert: TidecastHeld
+        expr: max by (job) (tidecast_held) == 1
+        labels: { severity: page }
+        annotations:
+          summary: '{{ $labels.job }} may have lost changes, so it serves no console until its operator says.'
+          action: >-
+            Run `tidecast status` to see why. Run `tidecast restore` with each admin's folder, and then
+            `tidecast restore --resume`.
       - alert: TidecastNoEdgeToSpare
         # Some edges are out, and the rest are a majority that one more failure would end.
         expr: >-

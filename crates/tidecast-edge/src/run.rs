@@ -186,7 +186,7 @@ fn start_shards(
             siblings: siblings.clone(),
             server: Server::new(context.shared.clone(), settings),
             disk: start_disk("unicast-disk", context)?,
-            tokens: Tokens { configured: config.token_keys(), wall_clock: 0 },
+            tokens: Tokens { configured: config.token_keys(), ..Tokens::default() },
         };
         spawn(format!("shard-{index}"), move || {
             // On Linux this applies to the calling thread alone.

@@ -6,6 +6,7 @@ use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{Duration, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
+use tidecast_fleet::Fleet;
 use tidecast_net::{Datagram, Socket, Waker, now};
 use tidecast_sender::{Host, Server, shard_of};
 use tidecast_trust::verify_token;
@@ -33,12 +34,16 @@ pub(crate) struct Shard {
     pub tokens: Tokens,
 }
 
-/// Checks consoles' tokens, and tells the fleet's time of day.
+/// Checks consoles' tokens, and tells how the fleet stands as of the shard's present turn.
+#[derive(Default)]
 pub(crate) struct Tokens {
     /// What the edge trusts until the log has keys.
     pub configured: TokenKeys,
-    /// Seconds since 1970, as of the shard's present turn.
+    /// The earliest that the time of day can be, in seconds since 1970.
     pub wall_clock: u64,
+    /// How many seconds later it can be, while the edges' clocks are in dispute.
+    pub doubt: u64,
+    pub is_current: bool,
 }
 
 impl Shard {
@@ -51,8 +56,7 @@ impl Shard {
             }
             let moment = view.moment();
             let began = moment.now;
-            let wall_clock = self.context.fleet.wall_clock().duration_since(SystemTime::UNIX_EPOCH);
-            self.tokens.wall_clock = wall_clock.unwrap_or_default().as_secs();
+            self.tokens.follow(&self.context.fleet, began);
             self.server.handle_timeout(moment, &mut self.disk, &mut self.tokens);
             while let Some(transmit) = self.server.poll_transmit(now(), &mut buffer) {
                 socket.send(transmit.to, &buffer, transmit.segment_size);
@@ -94,14 +98,31 @@ fn cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
+impl Tokens {
+    fn follow(&mut self, fleet: &Fleet, now: Time) {
+        let (earliest, latest) = fleet.wall_clock().into_inner();
+        let seconds = |to: SystemTime, from| to.duration_since(from).unwrap_or_default().as_secs();
+        self.wall_clock = seconds(earliest, SystemTime::UNIX_EPOCH);
+        self.doubt = seconds(latest, earliest);
+        self.is_current = fleet.is_current(now);
+    }
+}
+
 impl Host for Tokens {
     fn verify(&self, token: &str, catalogue: &Catalogue) -> Option<Claims> {
         let verdict =
             verify_token(token, catalogue.token_keys.as_deref().unwrap_or(&self.configured));
-        verdict.inspect_err(|error| tracing::debug!(%error, "refusing a token")).ok()
+        let claims =
+            verdict.inspect_err(|error| tracing::debug!(%error, "refusing a token")).ok()?;
+        // A title is released by the earliest that the time can be, and a token expires by the latest.
+        Some(Claims { expires: claims.expires.saturating_sub(self.doubt), ..claims })
     }
 
     fn wall_clock(&self) -> u64 {
         self.wall_clock
+    }
+
+    fn is_current(&self) -> bool {
+        self.is_current
     }
 }

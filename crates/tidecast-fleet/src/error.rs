@@ -85,6 +85,11 @@ pub enum Rejection {
         /// The object that it names.
         object: ObjectId,
     },
+    /// A later command has edited the same thing, which this names.
+    #[error(
+        "another command has changed {0} since this one began, so this one was not carried out"
+    )]
+    Overtaken(String),
     /// Nothing was ever published under the name.
     #[error("no title is named {:?}", .0.as_str())]
     UnknownTitle(Name),

@@ -1,32 +1,36 @@
 //! The handle through which an edge uses the fleet.
 
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use quinn::{RecvStream, SendStream};
 use tidecast_trust::{Certificate, Credentials, EdgeConfig, KeyAndCertificate, Peer, console_id};
-use tidecast_wire::catalogue::{Catalogue, Title};
-use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
+use tidecast_wire::catalogue::Catalogue;
+use tidecast_wire::ids::{ConsoleId, EdgeId};
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::time::{FleetTime, Time};
-use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
+use tidecast_wire::token::TokenKeys;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::error::{Error, Rejection};
-use crate::log::command::{Command, Revocation};
+use crate::error::Error;
+use crate::log::command::{Command, Edit, HoldReason, Position, Revocation};
+use crate::log::guard::Seen;
 use crate::log::state::State;
 use crate::node::Node;
 use crate::protocol::Change;
 use crate::start;
 use crate::status::FleetStatus;
 use crate::tasks::changes::{CHANGE_TIMEOUT, confirmed, submit};
-use crate::tasks::{certificates, reads, rejoin, revocations};
+use crate::tasks::{certificates, currency, reads, rejoin, revocations};
 use crate::transport::listener::Inbox;
 use crate::transport::service::Service;
+
+/// How long [`Fleet::seen_at_once`] tries for a majority.
+const BRIEF_READ: Duration = Duration::from_millis(100);
 
 /// This edge's part in the fleet. It stops when the last clone is dropped.
 ///
@@ -60,9 +64,14 @@ impl Fleet {
         self.node.clock.at(now)
     }
 
-    /// The median of the wall clocks of this edge and those that it has heard.
-    pub fn wall_clock(&self) -> SystemTime {
-        self.node.mesh.clocks.wall.median(tidecast_net::now())
+    /// The earliest and the latest that the time of day can be, by the edges' wall clocks.
+    pub fn wall_clock(&self) -> RangeInclusive<SystemTime> {
+        self.node.mesh.clocks.wall.bounds(tidecast_net::now())
+    }
+
+    /// Whether the catalogue has every change that was confirmed over two seconds before `now`.
+    pub fn is_current(&self, now: Time) -> bool {
+        currency::is_current(&self.node, now)
     }
 
     /// Sends 1 to [`MAX_DATAGRAM`](crate::MAX_DATAGRAM) bytes to every other edge, unreliably. It never blocks.
@@ -79,75 +88,56 @@ impl Fleet {
         self.node.mesh.open(edge, service).await
     }
 
-    /// Adds a title to the catalogue, which sets its number.
+    /// What a command that begins now has seen: every change that has been confirmed.
+    pub async fn seen(&self) -> Result<Seen, Error> {
+        Ok(Seen(self.current().await?.position().index))
+    }
+
+    /// The same, or with no majority in reach, as much as this edge knows to be committed.
+    pub async fn seen_at_once(&self) -> Seen {
+        timeout(BRIEF_READ, reads::barrier(&self.node)).await.ok();
+        let committed = self.node.store.contents().last_committed();
+        let known = committed.max(self.node.applied.state.borrow().applied);
+        Seen(known.filter(|_| !self.node.gate.is_shut()).map_or(0, |id| id.index))
+    }
+
+    /// Makes an edit, unless another command has edited the same thing since `seen`.
     ///
-    /// If the name already has this object, the title that is there stands, and comes back if it was withdrawn.
-    pub async fn publish(&self, name: Name, title: Title) -> Result<Arc<Title>, Error> {
-        self.command(Command::Publish(name.clone(), title)).await?;
-        let published = self.node.applied.state.borrow().catalogue.titles.get(&name).cloned();
-        Ok(published.ok_or(Rejection::UnknownTitle(name))?)
-    }
-
-    /// Takes a title down. Its name stays bound to its object.
-    pub async fn withdraw(&self, name: Name) -> Result<(), Error> {
-        self.command(Command::Withdraw(name)).await
-    }
-
-    /// Sets a title's release time, in seconds since 1970. A withdrawn title stays withdrawn.
-    pub async fn reschedule(&self, name: Name, release_at: u64) -> Result<(), Error> {
-        self.command(Command::Reschedule(name, release_at)).await
-    }
-
-    /// Replaces the map of the provider's network.
-    pub async fn set_network(&self, map: Arc<NetworkMap>) -> Result<(), Error> {
-        self.command(Command::SetNetwork(map)).await
+    /// If it ends downloads and an edge has missed it, this waits until that edge has stopped its unicast.
+    pub async fn edit(&self, seen: Seen, edit: Edit) -> Result<(), Error> {
+        let can_stop_downloads = edit.can_stop_downloads();
+        let position = self.command(Command::Edits(vec![(seen, edit)])).await?;
+        if can_stop_downloads {
+            sleep(currency::time_to_stop(position)).await;
+        }
+        Ok(())
     }
 
     /// Sets the map, unless the fleet has one.
     pub async fn seed_network(&self, map: Arc<NetworkMap>) -> Result<(), Error> {
-        self.command(Command::SeedNetwork(map)).await
+        self.command(Command::SeedNetwork(map)).await.map(drop)
     }
 
     /// Sets the token keys, unless the fleet has had any.
     pub async fn seed_token_keys(&self, keys: TokenKeys) -> Result<(), Error> {
-        self.command(Command::SeedTokenKeys(keys)).await
+        self.command(Command::SeedTokenKeys(keys)).await.map(drop)
     }
 
-    /// Trusts these token keys too: all of them, or none if one is refused.
-    pub async fn add_token_keys(&self, keys: Vec<TokenKey>) -> Result<(), Error> {
-        self.command(Command::AddTokenKeys(keys)).await
-    }
-
-    /// Stops trusting a token key. Consoles whose tokens it signed get no further channel key.
-    pub async fn remove_token_key(&self, key: Fingerprint) -> Result<(), Error> {
-        self.command(Command::RemoveTokenKey(key)).await
-    }
-
-    /// Revokes consoles, and returns the first epoch that locks them out.
-    ///
-    /// It returns once the epoch before that one is in use, which takes up to `EPOCH_LEAD`.
-    pub async fn revoke(&self, consoles: Vec<ConsoleId>) -> Result<u64, Error> {
-        self.revoke_as(consoles, None).await
-    }
-
-    /// The same, for an admin. The call is queued at once, and dropped if a majority then says that
-    /// the admin's certificate is revoked.
-    pub async fn revoke_as(
+    /// Revokes consoles, and returns once the log has them. Unlike [`Self::edit`], the call is queued even
+    /// with no majority, and is dropped if one then says that the `caller`'s certificate is revoked.
+    pub async fn revoke(
         &self,
+        seen: Seen,
         consoles: Vec<ConsoleId>,
         caller: Option<&Certificate>,
-    ) -> Result<u64, Error> {
-        let position = revocations::revoke(&self.node, spelled_plainly(consoles), caller).await?;
-        revocations::await_lockout(&self.node, position).await
+    ) -> Result<Position, Error> {
+        revocations::revoke(&self.node, seen, &spelled_plainly(consoles), caller).await
     }
 
-    /// Revokes part of a long list. It returns once the log has them, and [`Self::revoke`] ends the list.
-    pub async fn revoke_part(
-        &self,
-        consoles: Vec<ConsoleId>,
-        caller: Option<&Certificate>,
-    ) -> Result<(), Error> {
-        revocations::revoke(&self.node, spelled_plainly(consoles), caller).await.map(drop)
+    /// The first epoch that a revocation locks out. It returns once the epoch before that one is in use,
+    /// which takes up to `EPOCH_LEAD`.
+    pub async fn await_lockout(&self, revocation: Position) -> Result<u64, Error> {
+        revocations::await_lockout(&self.node, revocation).await
     }
 
     /// Up to `most` of the revocations that are in force, in order of identity.
@@ -162,15 +152,9 @@ impl Fleet {
         Ok(consoles.map(|console| state.revocation(console.clone())).collect())
     }
 
-    /// Undoes revocations that [`Self::revocations`] listed. A console that has been revoked again
-    /// since then stays revoked.
-    pub async fn unrevoke(&self, revocations: Vec<Revocation>) -> Result<(), Error> {
-        revocations::undo(&self.node, &revocations).await
-    }
-
     /// Puts numbers in the log, by which an operator can later tell whether it has lost its end.
     pub async fn mark(&self, marks: Vec<u64>) -> Result<(), Error> {
-        self.command(Command::Mark(marks)).await
+        self.command(Command::Mark(marks)).await.map(drop)
     }
 
     /// Those of `marks` that the log lacks.
@@ -178,16 +162,23 @@ impl Fleet {
         Ok(self.current().await?.unmarked(marks).into_iter().collect())
     }
 
-    /// Lets a fleet that was restored from a backup serve consoles.
-    pub async fn resume(&self) -> Result<(), Error> {
-        self.command(Command::Resume).await
+    /// Holds the fleet if its log lacks any of `marks`.
+    pub async fn hold_unless_marked(&self, marks: Vec<u64>) -> Result<(), Error> {
+        let position = self.command(Command::HoldUnlessMarked(marks)).await?;
+        sleep(currency::time_to_stop(position)).await;
+        Ok(())
+    }
+
+    /// Why the fleet is held, if it is, by every change that was confirmed before the call.
+    pub async fn hold(&self) -> Result<Option<HoldReason>, Error> {
+        Ok(self.current().await?.hold())
     }
 
     /// Lets an edge join. It enters the catalogue once it is up and has the log.
     ///
     /// It is refused if the fleet has an edge with that ID and other addresses.
     pub async fn add_edge(&self, peer: Peer) -> Result<(), Error> {
-        self.change(Change::AddEdge(peer.id, (&peer).into())).await
+        self.change(Change::AddEdge(peer.id, (&peer).into())).await.map(drop)
     }
 
     /// Takes an edge out of the fleet. It gets no further key.
@@ -262,12 +253,12 @@ impl Fleet {
         Ok(self.node.applied.state.borrow().clone())
     }
 
-    async fn command(&self, command: Command) -> Result<(), Error> {
+    async fn command(&self, command: Command) -> Result<Position, Error> {
         self.change(Change::Command(command.encode())).await
     }
 
-    async fn change(&self, change: Change) -> Result<(), Error> {
-        confirmed(&self.node, async { Some(submit(&self.node, change).await) }).await.map(drop)
+    async fn change(&self, change: Change) -> Result<Position, Error> {
+        confirmed(&self.node, async { Some(submit(&self.node, change).await) }).await
     }
 }
 

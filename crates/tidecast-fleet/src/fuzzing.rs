@@ -18,6 +18,7 @@ use crate::codec::{decode, encode};
 use crate::log::command::{Command, EncodedCommand, Outcome};
 use crate::log::contents::{Contents, Write};
 use crate::log::disk::{self, FILE_NAME, Opened};
+use crate::log::freshness::Freshness;
 use crate::log::snapshot;
 use crate::log::state::State;
 use crate::log::types::{DiskId, Entry, LogId, NodeId, Types, Vote};
@@ -102,7 +103,7 @@ impl LogFile {
         let revoke =
             |index| entry(index, Command::Revoke(vec!["thief".parse().unwrap(); 20]).encode());
         let first = revoke(0).log_id;
-        let opened = disk::open(dir, EdgeId(0)).unwrap();
+        let opened = open(dir);
         for write in [
             Write::Fleet(DiskId(1)),
             Write::Vote(Vote::new(1, opened.id)),
@@ -116,17 +117,21 @@ impl LogFile {
             wait.recv().unwrap();
         }
         close(opened);
-        let holds = close(disk::open(dir, EdgeId(0)).unwrap());
+        let holds = close(open(dir));
         Self { bytes: fs::read(dir.join(FILE_NAME)).unwrap(), holds }
     }
 
     /// An edge starts from any damaged copy of it, with all that it held or with an empty log.
     pub fn open_damaged(&self, dir: &Path, damaged: &[u8]) {
         fs::write(dir.join(FILE_NAME), damaged).unwrap();
-        let opened = disk::open(dir, EdgeId(0)).unwrap();
+        let opened = open(dir);
         let (fresh, holds) = (opened.fresh, close(opened));
         assert!(fresh || holds == self.holds, "a damaged log was believed");
     }
+}
+
+fn open(dir: &Path) -> Opened {
+    disk::open(dir, EdgeId(0), Freshness::new(Duration::default, Duration::MAX)).unwrap()
 }
 
 /// Returns what the file held when it was opened.

@@ -8,13 +8,15 @@ use openraft::rt::WatchReceiver;
 use openraft::{Raft, RaftMetrics, ServerState};
 use tidecast_trust::Certificate;
 use tidecast_wire::ids::{ConsoleId, EdgeId};
+use tidecast_wire::time::Time;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::clock::Clock;
 use crate::log::applied::Applied;
-use crate::log::command::{Outcome, UndoCounts};
+use crate::log::command::Outcome;
+use crate::log::freshness::Freshness;
+use crate::log::guard::Seen;
 use crate::log::machine::StateMachine;
-use crate::log::origin::Origin;
 use crate::log::store::LogStore;
 use crate::log::types::{Addresses, DiskId, Membership, NodeId, Types};
 use crate::recovery::gate::Gate;
@@ -38,7 +40,11 @@ pub struct Node {
     pub revocations: mpsc::Sender<PendingRevocation>,
     /// Each task that is getting revocations into the log holds a clone.
     pub revocations_under_way: Arc<()>,
-    pub origin: Mutex<Origin>,
+    pub freshness: Arc<Freshness>,
+    /// The last term in which this edge, as the leader, judged the edges' disks.
+    pub judged_term: tokio::sync::Mutex<Option<u64>>,
+    /// The last time at which this edge, as a follower, had all that its leader had committed.
+    pub current_at: Mutex<Option<Time>>,
     /// Held by the leader while it changes the membership.
     pub changing_members: tokio::sync::Mutex<()>,
     pub waiting_for: Mutex<Option<Wait>>,
@@ -51,8 +57,7 @@ pub struct Node {
 
 pub struct PendingRevocation {
     pub consoles: Vec<ConsoleId>,
-    /// The counts of undos that this edge knew when it was asked, if it had caught up.
-    pub undone: Option<UndoCounts>,
+    pub seen: Seen,
     /// The admin who asked, if it came by an admin call.
     pub caller: Option<Certificate>,
     pub committed: oneshot::Sender<Outcome>,

@@ -33,8 +33,6 @@ pub enum Request {
     Raft { fleet: FleetId, to: DiskId, call: RaftCall },
     /// Whether it has revocations queued: `bool`.
     Revoking,
-    /// Where its log came from: `Origin`.
-    Origin,
     /// Whether its build can read a command: `bool`.
     Understands(EncodedCommand),
     /// The operator's order to stop waiting for these edges. Whether the edge goes on because of it: `bool`.

@@ -17,6 +17,7 @@ use crate::error::Error;
 use crate::leader;
 use crate::log::applied::Applied;
 use crate::log::disk::{self, Opened};
+use crate::log::freshness::Freshness;
 use crate::log::machine::StateMachine;
 use crate::log::store::LogStore;
 use crate::node::Node;
@@ -25,8 +26,7 @@ use crate::raft_config::raft_config;
 use crate::raft_network::Network;
 use crate::recovery::gate::Gate;
 use crate::tasks::{
-    certificates, changes, epochs, founding, membership, reads, rejoin, restore, revocations,
-    server,
+    certificates, changes, epochs, founding, membership, reads, rejoin, revocations, server,
 };
 use crate::transport::listener::{Inbox, listen};
 use crate::transport::mesh::Mesh;
@@ -65,7 +65,7 @@ fn run(
         .enable_all()
         .build()
         .map_err(cant_start)?;
-    let mut opened = disk::open(&config.data_dir, config.id)?;
+    let mut opened = disk::open(&config.data_dir, config.id, Freshness::of(config))?;
     let store = LogStore::new(std::mem::take(&mut opened.contents), &opened.writes);
     let outcome = runtime.block_on(async {
         let (node, inbox) = start(config, application, &opened, store).await?;
@@ -120,7 +120,9 @@ async fn start(
         applied,
         revocations,
         revocations_under_way: Arc::default(),
-        origin: Mutex::new(opened.origin),
+        freshness: opened.freshness.clone(),
+        judged_term: tokio::sync::Mutex::default(),
+        current_at: Mutex::default(),
         changing_members: tokio::sync::Mutex::default(),
         given_up: Mutex::default(),
         waiting_for: Mutex::default(),
@@ -132,7 +134,6 @@ async fn start(
     tokio::spawn(certificates::store(node.clone()));
     tokio::spawn(founding::found(node.clone()));
     tokio::spawn(rejoin::rejoin(node.clone()));
-    tokio::spawn(restore::adopt_log(node.clone()));
     tokio::spawn(reads::synchronise(node.clone()));
     tokio::spawn(epochs::commit_epochs(node.clone()));
     tokio::spawn(membership::follow_membership(node.clone()));

@@ -7,6 +7,7 @@ use openraft::Instant;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 
+use crate::log::command::HoldReason;
 use crate::node::Node;
 use crate::raft_config::LEADER_LEASE;
 use crate::tasks::changes::CHANGE_TIMEOUT;
@@ -21,6 +22,8 @@ const DISK_TOLERANCE: Duration = CHANGE_TIMEOUT;
 pub struct FleetStatus {
     /// The edge whose view this is.
     pub edge: EdgeId,
+    /// The random number that its fleet drew when it was founded, in hex.
+    pub fleet_id: Option<String>,
     /// The edge that leads, if this one can reach it, or is it and can reach a majority.
     pub leader: Option<EdgeId>,
     /// Rises with each election.
@@ -38,6 +41,8 @@ pub struct FleetStatus {
     /// Whether the fleet's log contradicts this edge's, whose catalogue is then not the fleet's.
     #[serde(default)]
     pub contradicted: bool,
+    /// Why the fleet is held, if it is.
+    pub hold: Option<HoldReason>,
     /// What keeps this edge from taking part, in words.
     pub waiting_for: Option<String>,
     /// The key epoch in use. With none, this edge has no lease.
@@ -71,8 +76,11 @@ impl FleetStatus {
         let committed = node.applied.state.borrow().membership.membership().clone();
         let votes = committed.get_joint_config().last().is_some_and(|all| all.contains(&node.id));
         let applied = node.applied.state.borrow().position().index;
+        let hold = node.applied.state.borrow().hold().filter(|_| caught_up);
         Self {
             edge: node.id.edge,
+            fleet_id: node.store.fleet().map(|fleet| format!("{:016x}", fleet.0)),
+            hold,
             leader: leader
                 .map(|leader| leader.edge)
                 .filter(in_reach)

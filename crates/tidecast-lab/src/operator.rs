@@ -107,7 +107,7 @@ impl Operator {
     pub fn attend_to_restores(&self, resumes: bool) {
         let revoked = self.revoked.clone();
         self.command(move |session| {
-            for _ in session.statuses(STATUS_INTERVAL).filter(Status::is_held) {
+            for _ in session.statuses(STATUS_INTERVAL).filter(|status| status.hold.is_some()) {
                 let consoles = revoked.lock().unwrap().clone();
                 if !consoles.is_empty()
                     && let Err(error) =
@@ -166,8 +166,10 @@ impl AdminSession {
     }
 
     fn publish(&self, object: &Object, source: &Source) -> Result<(), admin::Error> {
-        let (name, options) =
-            (object.name.clone(), PublishOptions { channels: object.channels, release_at: None });
+        let (name, options) = (
+            object.name.clone(),
+            PublishOptions { channels: object.channels, ..Default::default() },
+        );
         match source {
             Source::File(path) => self.client.publish(path, name, options, &mut |_| {}),
             Source::Held(layout) => self.client.publish_held(*layout, name, options),

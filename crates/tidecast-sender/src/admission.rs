@@ -2,16 +2,26 @@
 
 use std::sync::Arc;
 
-use super::Moment;
 use super::shared::FleetView;
+use super::{Connections, Moment};
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::refusal::Refusal;
 
-/// Whether the edge takes new consoles. One that is out of touch only keeps those that it has.
-pub(super) fn in_service(moment: Moment<'_>, fleet_view: &FleetView) -> Result<(), Refusal> {
+/// Whether the edge takes new consoles.
+pub(super) fn in_service(
+    moment: Moment<'_>,
+    fleet_view: &FleetView,
+    connections: &dyn Connections,
+) -> Result<(), Refusal> {
     keeps_members(moment, fleet_view)?;
-    if fleet_view.in_touch { Ok(()) } else { Err(Refusal::NoQuorum) }
+    if may_be_stale(fleet_view, connections) { Err(Refusal::NoQuorum) } else { Ok(()) }
+}
+
+/// Whether the edge may have missed a withdrawal or a revocation. It then sends no unicast, and keeps
+/// only the members of its channels, whose keys end by themselves.
+pub(super) fn may_be_stale(fleet_view: &FleetView, connections: &dyn Connections) -> bool {
+    !fleet_view.in_touch || !connections.is_current()
 }
 
 fn keeps_members(moment: Moment<'_>, fleet_view: &FleetView) -> Result<(), Refusal> {

@@ -92,4 +92,8 @@ pub trait Connections {
     fn verify(&self, token: &str, catalogue: &Catalogue) -> Option<Claims>;
     /// See [`Host::wall_clock`].
     fn wall_clock(&self) -> u64;
+    /// See [`Host::is_current`].
+    fn is_current(&self) -> bool {
+        true
+    }
 }

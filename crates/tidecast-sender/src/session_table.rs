@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::admission::{in_service, released, standing};
+use super::admission::{in_service, may_be_stale, released, standing};
 use super::channel_map::ChannelMap;
 use super::channels::Urgency;
 use super::fetches::Served;
@@ -221,6 +221,11 @@ impl SessionTable {
             {
                 Err(Refusal::Lost)
             }
+            (Some(Entry::Admitted(session)), Message::Own(Request::Stalled(_)))
+                if session.due().is_some() && may_be_stale(&self.fleet_view, connections) =>
+            {
+                Err(Refusal::NoQuorum)
+            }
             (Some(Entry::Admitted(session)), Message::Own(Request::ReportInterval(interval))) => {
                 return session.contact.expect_reports(interval);
             }
@@ -301,7 +306,10 @@ impl SessionTable {
             self.sweep(moment, connections);
         }
         self.call_silent(moment.now, connections);
-        let next_turn = self.serve_fetches(moment.now, blocks, connections);
+        let next_turn = match may_be_stale(&self.fleet_view, connections) {
+            true => None,
+            false => self.serve_fetches(moment.now, blocks, connections),
+        };
         next_turn.into_iter().chain(self.silence.deadline()).fold(self.last_sweep + tick, Time::min)
     }
 
@@ -315,7 +323,7 @@ impl SessionTable {
     ) -> Result<(), Refusal> {
         self.fleet_view = self.shared.fleet_view();
         // An edge that is alone has only its own wall clock, so it passes no final judgement.
-        in_service(moment, &self.fleet_view)?;
+        in_service(moment, &self.fleet_view, connections)?;
         let (console, token) = Token::accept((token, &name), moment.catalogue, connections)?;
         let title = standing(moment, &self.fleet_view, &console, &name)?;
         released(title, connections.wall_clock())?;
@@ -439,6 +447,7 @@ impl SessionTable {
         let elapsed = moment.now - std::mem::replace(&mut self.last_sweep, moment.now);
         let share = elapsed.div_duration_f64(SWEEP).min(1.0);
         let wall_clock = connections.wall_clock();
+        let is_stale = may_be_stale(&self.fleet_view, connections);
         for _ in 0..(self.entries.len() as f64 * share).ceil() as usize {
             let session_id = self.sweep_from % self.entries.len();
             self.sweep_from = session_id + 1;
@@ -455,6 +464,9 @@ impl SessionTable {
                 }
                 Some(Entry::Admitted(session)) => {
                     match session.standing(moment, &self.fleet_view, wall_clock) {
+                        Ok(()) if is_stale && !session.grants.is_member() => {
+                            self.refuse(moment, session_id, Refusal::NoQuorum, connections)
+                        }
                         Ok(()) => {
                             if let Some(warning) = session.token.take_warning(wall_clock) {
                                 connections.tell(session_id, &ToConsole::Own(warning));

@@ -37,6 +37,7 @@ impl Credentials {
         let stored =
             Revocations::load(&config.data_dir, &config.authority).unwrap_or_else(pass_over);
         let mut revoked = Revocations::load(&folder_of(&config.certificate)?, &config.authority)?;
+        revoked.merge(&Revocations::load_appended(&config.certificate, &config.authority)?);
         revoked.merge(&stored);
         Ok(Self {
             config: config.clone(),

@@ -42,6 +42,9 @@ pub struct EdgeConfig {
     pub threads: Option<usize>,
     /// How often every stored object is checked for rot, read or not. A day, if not given.
     pub scrub_every: Option<Span>,
+    /// How long the edge can be down and still trust that its disk was not rolled back meanwhile.
+    /// 15 minutes, if not given.
+    pub max_outage: Option<Span>,
     /// A file to which every channel key is appended. Only the lab sets it: `edge.toml` can't.
     #[serde(skip)]
     pub key_log: Option<PathBuf>,

@@ -10,7 +10,7 @@ use std::path::Path;
 use pem::{EncodeConfig, LineEnding, Pem};
 use time::OffsetDateTime;
 
-use crate::files::read_text;
+use crate::files::{read_text, write_private};
 use crate::{Authority, Error, Serial};
 
 /// The file's name, in a fleet's folder, an edge's folder and a `data_dir`.
@@ -56,6 +56,18 @@ impl Revocations {
         }
     }
 
+    /// Reads the lists that follow the certificate in an edge's certificate file.
+    pub(crate) fn load_appended(path: &Path, authority: &Authority) -> Result<Self, Error> {
+        let text = read_text(path)?;
+        Self::parse(split_appended(&text).1, authority).map_err(|cause| Error::invalid(path, cause))
+    }
+
+    /// Puts these lists after the certificate in an edge's certificate file, in place of any that it has.
+    /// Whoever installs that file on a restored edge then installs the revocations too.
+    pub(crate) fn append_to(&self, path: &Path) -> Result<(), Error> {
+        write_private(path, &[split_appended(&read_text(path)?).0, &self.to_pem()].concat())
+    }
+
     /// Adds what `other` has, and returns whether any of it is news.
     pub fn merge(&mut self, other: &Self) -> bool {
         let mut is_news = false;
@@ -84,6 +96,10 @@ impl Revocations {
     pub(crate) fn entries(&self) -> BTreeMap<Serial, OffsetDateTime> {
         self.0.iter().flat_map(|list| list.revoked.clone()).collect()
     }
+}
+
+fn split_appended(text: &str) -> (&str, &str) {
+    text.split_at(text.find("-----BEGIN X509 CRL-----").unwrap_or(text.len()))
 }
 
 impl SignedList {

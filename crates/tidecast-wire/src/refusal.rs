@@ -102,8 +102,8 @@ pub enum Refusal {
     #[error("this console's token is not for this title")]
     #[n(22)]
     NotEntitled,
-    /// The fleet can't know who has been revoked since its backup was made.
-    #[error("the fleet was restored from a backup, and waits for its operator")]
+    /// The fleet may have lost changes, so it can't know who is revoked.
+    #[error("the fleet may have been restored from a backup, and waits for its operator")]
     #[n(30)]
     Restored,
 }

@@ -12,6 +12,7 @@ use tidecast_trust::units::Span;
 use tidecast_trust::{CERTIFICATE_LIFE, Certificate, FleetDir, Role, Serial};
 use tidecast_wire::ids::EdgeId;
 
+use crate::record::{Change, Record};
 use crate::{FleetOption, plain_name, print_json, print_table, say};
 
 #[derive(Subcommand)]
@@ -237,7 +238,13 @@ impl IssueAdmin {
             "{} is neither empty nor the folder of {holder}",
             self.dir.display()
         );
-        report_renewal(fleet.issue_admin(&holder, &self.dir, self.life.checked()?)?.certificate())
+        report_renewal(fleet.issue_admin(&holder, &self.dir, self.life.checked()?)?.certificate())?;
+        let client = Client::new(&fleet)?;
+        if is_empty && client.status().can_serve {
+            let theirs = [Record::of(&self.dir)];
+            self.fleet.record().add_with(&theirs, &client, Change::AdminAdded(holder));
+        }
+        Ok(())
     }
 }
 
@@ -309,7 +316,7 @@ pub fn revoke(
         return Ok(());
     }
     fleet.revoke(serials)?;
-    let uninformed = client.spread_revocations(serials, shut_out).context(
+    let uninformed = client.spread_revocations(shut_out).context(
         "the folder has the revocation, but the fleet has not confirmed it. `status` passes it on too",
     )?;
     for edge in uninformed {

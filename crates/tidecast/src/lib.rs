@@ -83,7 +83,7 @@ enum Command {
     Unrevoke(revoke::Consoles),
     /// List the revoked consoles
     Revocations(revoke::Revocations),
-    /// Make good the changes that a fleet has lost, as when its disks were restored from a backup
+    /// Make good the changes that a fleet has lost, as when its disks were restored from a backup, and end a hold
     Restore(restore::Restore),
     /// List, renew or revoke the certificates of edges and admins
     #[command(subcommand)]

@@ -56,10 +56,11 @@ pub struct ContinueWithout {
 
 impl ContinueWithout {
     pub fn run(self) -> Result<()> {
-        self.fleet.client()?.continue_without(self.edges.into_iter().map(EdgeId).collect())?;
-        Ok(say!(
-            "The fleet has a leader again. Check its titles, and repeat any recent revocation."
-        )?)
+        let client = self.fleet.client()?;
+        client.continue_without(self.edges.into_iter().map(EdgeId).collect())?;
+        say!("The fleet has a leader again. Run `tidecast status` with each admin's folder.")?;
+        self.fleet.record().warn_if_lost(&client);
+        Ok(())
     }
 }
 

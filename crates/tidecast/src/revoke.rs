@@ -50,11 +50,12 @@ impl Consoles {
             "that is {count}, and a fleet can hold {MAX_REVOKED}"
         );
         eprintln!("Confirming this can take one key epoch, about 10 s");
-        let epoch = client.revoke(consoles.clone()).with_context(|| {
-            "the fleet did not confirm it. Some may be revoked, and it is safe to run this again"
-        })?;
+        let change = Change::Revoked(consoles.clone());
+        let logged = self.fleet.record().make(&client, change, || client.begin_revoking(&consoles));
+        let epoch = logged.and_then(|position| client.await_lockout(position)).context(
+            "the fleet did not confirm it. Some may be revoked, and it is safe to run this again",
+        )?;
         warn_of_missing_platform(&client, &consoles);
-        self.fleet.record().add(&client, Change::Revoked(consoles));
         if self.file.is_some() {
             say!("Revoked {count}: they have no key for epoch {epoch} or any later one")?;
         }

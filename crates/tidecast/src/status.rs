@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use clap::Args;
 use indicatif::DecimalBytes;
-use tidecast_edge::admin::{self, EdgeReport, EdgeStatus};
+use tidecast_edge::admin::{self, EdgeReport, EdgeStatus, HoldReason};
 use tidecast_trust::units::Span;
 
 use crate::network::print_links;
 use crate::output::counted;
+use crate::restore::Interrupted;
 use crate::titles::print_titles;
 use crate::{FleetOption, print_json, print_table, say};
 
@@ -48,41 +49,42 @@ impl Status {
             sleep(Duration::from_millis(100));
             status = ask();
         }
-        if status.can_serve && status.leader.is_some() {
-            self.look_for_lost_changes(&client, &mut status);
+        let mut reports = status.edges.iter().filter_map(|edge| edge.report.as_ref());
+        if reports.any(|report| report.fleet.caught_up && report.fleet.leader.is_some()) {
+            match self.fleet.record().hold_if_lost(&client) {
+                Ok(lost) if lost.is_empty() => {}
+                Ok(lost) => status = held_for(lost.len(), ask()),
+                Err(error) => {
+                    status.warnings.push(format!("can't look for lost changes: {error:#}"))
+                }
+            }
+        }
+        if Interrupted::find(&self.fleet.record()).is_ok_and(|found| !found.intents.is_empty()) {
+            let advice = "run it again, or have `tidecast restore` finish it";
+            status
+                .warnings
+                .push(format!("a command ended before its change was confirmed: {advice}"));
         }
         if self.json { print_json(&status) } else { print_status(&status) }?;
         let is_well = if self.wait.is_some() { status.ready } else { status.can_serve };
         Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
+}
 
-    /// Disks that were rolled back below the file system leave the edges no sign of it.
-    fn look_for_lost_changes(&self, client: &admin::Client, status: &mut admin::Status) {
-        let lost = match self.fleet.record().lost(client) {
-            Ok(lost) if lost.is_empty() => return,
-            Ok(lost) => counted(lost.len() as u64, "change"),
-            Err(error) => {
-                return status.warnings.push(format!("can't look for lost changes: {error:#}"));
-            }
-        };
-        let loss = format!("has lost {lost} that this folder records");
-        // With no title, it has nothing to let out, and `publish` makes the changes good first.
-        if status.titles.iter().all(|title| title.withdrawn) {
-            status.warnings.push(format!("the fleet {loss}: run `tidecast restore`"));
-        } else {
-            status.ready = false;
-            status
-                .waiting_for
-                .push(format!("the operator to run `tidecast restore`, as it {loss}"));
-        }
-    }
+/// The status of a fleet that has just been held, which not every edge need have applied yet.
+fn held_for(lost: usize, mut status: admin::Status) -> admin::Status {
+    let lost = counted(lost as u64, "change");
+    status.warnings.push(format!("the fleet has lost {lost} that this folder records"));
+    admin::Status { can_serve: false, ready: false, hold: Some(HoldReason::LostChanges), ..status }
 }
 
 fn print_status(status: &admin::Status) -> Result<()> {
     let admin::Status { connections, members, channels, .. } = status;
     match status.key_epoch.filter(|_| status.can_serve) {
         Some(epoch) => say!("The fleet can serve, in key epoch {epoch}")?,
-        None if status.is_held() => say!("The fleet can't serve: it was restored from a backup")?,
+        None if let Some(why) = status.hold => {
+            say!("The fleet can't serve until `tidecast restore --resume`: {why}")?
+        }
         None => say!("The fleet can't serve: that takes a majority of its edges")?,
     }
     let channels = counted(*channels, "channel");

@@ -79,10 +79,10 @@ impl Publish {
         let client = self.fleet.client()?;
         restore::before_change(&self.fleet, &client)?;
         let release_at = self.release.time(&client, &self.name)?;
-        let options = PublishOptions { channels: self.channels, release_at };
+        let options =
+            PublishOptions { channels: self.channels, release_at, seen: Some(client.seen()?) };
         let published = self.publish(&client, options);
         let published = published.with_context(|| format!("can't publish {}", self.source))?;
-        self.fleet.record().add(&client, listed(&published.title));
         if self.json {
             return print_json(&published);
         }
@@ -111,15 +111,23 @@ impl Publish {
             return Err(admin::Error::NameTaken { name, object: title.object }.into());
         }
         let local = self.source.open(&mut Meter::new())?;
-        let mut meter = Meter::new();
+        let (mut meter, record, mut intent) = (Meter::new(), self.fleet.record(), None);
         let outcome =
             client.publish_expecting(&local.path(), expected, name, options, &mut |step| {
                 let stage = match step.stage {
                     Stage::Hashing => "hashing",
                     Stage::Storing => "storing on the edges",
+                    Stage::Listing(object) => {
+                        let (name, object) = (self.name.clone(), object.to_string());
+                        let change =
+                            Change::Listed { name, object, release_at: options.release_at };
+                        return intent = Some(record.intend(&change));
+                    }
                 };
                 meter.show(step.done_bytes, step.total_bytes, stage.into());
             });
+        outcome.iter().for_each(|published| record.add(client, listed(&published.title)));
+        intent.into_iter().for_each(|intent| intent.end(&outcome));
         if matches!(outcome, Ok(_) | Err(admin::Error::UnexpectedHash { .. })) {
             local.discard();
         }
@@ -132,8 +140,14 @@ impl Reschedule {
         let client = self.fleet.client()?;
         restore::before_change(&self.fleet, &client)?;
         let time = self.release.time(&client, &self.name)?.expect("one of the two is required");
-        let title = client.reschedule(self.name, time)?;
-        self.fleet.record().add(&client, listed(&title));
+        let call = || client.reschedule(self.name.clone(), time);
+        let title = match client.list()?.into_iter().find(|title| title.name == self.name) {
+            Some(title) => {
+                let change = listed(&TitleStatus { release_at: Some(time), ..title });
+                self.fleet.record().make(&client, change, call)
+            }
+            None => call().inspect(|title| self.fleet.record().add(&client, listed(title))),
+        }?;
         Ok(say!("{} is {}", title.name, state(&title))?)
     }
 }
@@ -167,8 +181,8 @@ impl List {
 impl Withdraw {
     pub fn run(self) -> Result<()> {
         let client = self.fleet.client()?;
-        client.withdraw(self.name.clone())?;
-        self.fleet.record().add(&client, Change::Withdrawn(self.name.clone()));
+        let change = Change::Withdrawn(self.name.clone());
+        self.fleet.record().make(&client, change, || client.withdraw(self.name.clone()))?;
         Ok(say!("Withdrew {}", self.name)?)
     }
 }

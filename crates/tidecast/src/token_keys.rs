@@ -151,8 +151,7 @@ fn remove(fleet: &FleetOption, key: Fingerprint) -> Result<()> {
     let mut others = client.token_keys()?;
     let removed =
         others.remove(&key).with_context(|| format!("the fleet has no token key {key}"))?;
-    client.remove_token_key(key)?;
-    fleet.record().add(&client, Change::TokenKeyRemoved(key));
+    fleet.record().make(&client, Change::TokenKeyRemoved(key), || client.remove_token_key(key))?;
     others.retain(|_, other| other.public == removed.public);
     for (id, other) in &others {
         let issuer = other.issuer.as_deref().unwrap_or_default();

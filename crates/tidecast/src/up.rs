@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use tidecast_edge::admin::{Client, Health};
+use tidecast_edge::admin::{Client, Health, HoldReason};
 use tidecast_fabric::{Fabric, FreePorts, Node, Options, Topology, edge_address};
 use tidecast_net::Network;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec, Peer};
@@ -18,6 +18,7 @@ use tidecast_wire::catalogue::Provider;
 
 use crate::children::{Children, this_program};
 use crate::interrupt::Interrupt;
+use crate::record::Record;
 use crate::say;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -78,14 +79,17 @@ impl Up {
             }
             sleep(TICK);
         }
+        // The folder has both the disks and the record, so the record can speak for a long outage.
+        let has_lost_nothing = Record::of(&self.dir).hold_if_lost(&client)?.is_empty();
+        if has_lost_nothing && client.status().hold == Some(HoldReason::LongOutage) {
+            client.resume()?;
+        }
         let dir = self.dir.display();
         say!("The fleet is up until Ctrl-C. In another terminal:")?;
         say!("  tidecast publish --fleet {dir} FILE --name NAME")?;
         say!("  tidecast get --fleet {dir} NAME -o COPY")?;
-        if client.status().is_held() {
-            say!(
-                "Its disks are copies, so it serves nothing until `tidecast restore --fleet {dir}`."
-            )?;
+        if let Some(why) = client.status().hold {
+            say!("It serves nothing until `tidecast restore --fleet {dir} --resume`, as {why}.")?;
         }
         // An edge that ends stays down, so that failures can be tried out by hand.
         while !interrupt.happened() {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
-use tidecast_trust::{Certificate, EXPIRY_WARNING, FleetDir, Revocations, Role, Serial};
+use tidecast_trust::{Certificate, EXPIRY_WARNING, FleetDir, Revocations, Role};
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,11 +20,11 @@ pub(super) fn report_request(fleet: &FleetDir, links: bool) -> Request {
     Request::Report { links, revoked: fleet.revocations().unwrap_or_default().to_pem() }
 }
 
-pub(super) async fn spread(
-    fleet: &FleetDir,
-    serials: &[Serial],
-    shut_out: &[EdgeId],
-) -> Result<Vec<EdgeId>, Error> {
+pub(super) async fn spread(fleet: &FleetDir, shut_out: &[EdgeId]) -> Result<Vec<EdgeId>, Error> {
+    let own = &fleet.revocations()?;
+    if *own == Revocations::default() {
+        return Ok(Vec::new());
+    }
     let edges = fleet.edges().iter().map(|edge| edge.id).filter(|id| !shut_out.contains(id));
     let mut lacking = Vec::from_iter(edges);
     let spare = lacking.len().saturating_sub(majority(lacking.len()));
@@ -32,7 +32,7 @@ pub(super) async fn spread(
     let lacks = async |edge| {
         let report = timeout(ANSWER_WAIT, ask_edge::<Report>(fleet, edge, request)).await;
         let stored = report.ok().and_then(|report| fleet.parse_revocations(&report.ok()?.revoked));
-        stored.is_none_or(|stored| !serials.iter().all(|s| stored.contains(s))).then_some(edge)
+        stored.is_none_or(|mut stored| stored.merge(own)).then_some(edge)
     };
     loop {
         lacking = join_all(lacking.into_iter().map(lacks)).await.into_iter().flatten().collect();

@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
-use tidecast_fleet::Revocation;
-use tidecast_trust::{FleetDir, KeyAndCertificate, Peer, Serial};
+use tidecast_fleet::{Position, Revocation, Seen};
+use tidecast_trust::{FleetDir, KeyAndCertificate, Peer};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::link::{FLEET_WAIT, RETRY, ask_all, ask_edge, ask_fleet};
 use super::maintenance::Locks;
 use super::protocol::{
-    Done, Failure, Network, Report, Request, Revocations, Revoked, TrustedKeys, Unmarked,
+    Done, Failure, Lockout, LogEnd, Network, Report, Request, Revocations, TrustedKeys, Unmarked,
 };
 use super::{
     Error, Health, Progress, PublishOptions, Published, Status, Step, TitleStatus, certificates,
@@ -31,7 +31,7 @@ const MARK_BATCH: usize = 100_000;
 /// Runs admin commands against a fleet. Calls block, and several threads may make them at once.
 ///
 /// A command that changes the fleet works with a minority of edges down, is tried for 30 s through
-/// elections, and is safe to run again.
+/// elections, and is safe to run again. It never undoes a command that began after it.
 #[derive(Debug)]
 pub struct Client {
     fleet: FleetDir,
@@ -66,6 +66,7 @@ impl Client {
         options: PublishOptions,
         progress: &mut dyn FnMut(Progress),
     ) -> Result<Published, Error> {
+        let options = self.guarded(options)?;
         self.runtime.block_on(publish::file(&self.fleet, file, expected, name, options, progress))
     }
 
@@ -76,7 +77,22 @@ impl Client {
         name: Name,
         options: PublishOptions,
     ) -> Result<Published, Error> {
-        self.runtime.block_on(publish::held(&self.fleet, layout, name, options))
+        self.runtime.block_on(publish::held(&self.fleet, layout, name, self.guarded(options)?))
+    }
+
+    /// How far the log reaches now, for [`PublishOptions::seen`].
+    pub fn seen(&self) -> Result<Seen, Error> {
+        self.ask(Request::Seen { at_once: false }).map(|LogEnd { seen }| seen)
+    }
+
+    /// Binds a name to an object, with a release time no earlier than this, whether it is listed or not.
+    pub fn reserve(
+        &self,
+        name: Name,
+        object: ObjectId,
+        release_at: Option<u64>,
+    ) -> Result<(), Error> {
+        self.change(Request::Reserve { seen: self.seen()?, name, object, release_at })
     }
 
     /// Asks every edge at once. Dead or frozen edges hold it up by 0.4 s, or 3 s if all are.
@@ -96,7 +112,7 @@ impl Client {
 
     /// Replaces the map. Downloads in progress follow it within a second.
     pub fn set_network(&self, map: NetworkMap) -> Result<(), Error> {
-        self.change(Request::SetNetwork { map: Arc::new(map) })
+        self.change(Request::SetNetwork { seen: self.seen()?, map: Arc::new(map) })
     }
 
     /// The keys that may sign consoles' tokens.
@@ -106,12 +122,12 @@ impl Client {
 
     /// Has every edge trust these keys too.
     pub fn add_token_keys(&self, keys: Vec<TokenKey>) -> Result<(), Error> {
-        self.change(Request::AddTokenKeys { keys })
+        self.change(Request::AddTokenKeys { seen: self.seen()?, keys })
     }
 
     /// Has every edge refuse the tokens that a key signed, on open connections too.
     pub fn remove_token_key(&self, key: Fingerprint) -> Result<(), Error> {
-        self.change(Request::RemoveTokenKey { key })
+        self.change(Request::RemoveTokenKey { seen: self.seen()?, key })
     }
 
     /// Has an edge take up a new key and certificate. That needs no majority, and ends no connection.
@@ -125,13 +141,9 @@ impl Client {
     }
 
     /// Hands the folder's revocations to the edges, until a majority of those that are not `shut_out`
-    /// have these serial numbers on disk. It returns the rest of them, which learn from the others.
-    pub fn spread_revocations(
-        &self,
-        serials: &[Serial],
-        shut_out: &[EdgeId],
-    ) -> Result<Vec<EdgeId>, Error> {
-        self.runtime.block_on(certificates::spread(&self.fleet, serials, shut_out))
+    /// have them on disk. It returns the rest of them, which learn from the others.
+    pub fn spread_revocations(&self, shut_out: &[EdgeId]) -> Result<Vec<EdgeId>, Error> {
+        self.runtime.block_on(certificates::spread(&self.fleet, shut_out))
     }
 
     /// Every title, withdrawn ones too, by name.
@@ -148,35 +160,47 @@ impl Client {
 
     /// Gives a title another release time. Downloads in progress stop if that time is still to come.
     pub fn reschedule(&self, name: Name, release_at: u64) -> Result<TitleStatus, Error> {
-        let title = self.ask(Request::Reschedule { name, release_at })?;
-        publish::as_asked(title, PublishOptions { release_at: Some(release_at), channels: None })
+        let title = self.ask(Request::Reschedule { seen: self.seen()?, name, release_at })?;
+        publish::as_asked(
+            title,
+            PublishOptions { release_at: Some(release_at), ..Default::default() },
+        )
     }
 
     /// Takes a title down, and has the edges free its object.
     pub fn withdraw(&self, name: Name) -> Result<(), Error> {
-        self.change(Request::Withdraw { name })
+        self.change(Request::Withdraw { seen: self.seen()?, name })
     }
 
     /// Removes consoles, and returns the first key epoch that locks them out.
+    pub fn revoke(&self, consoles: Vec<ConsoleId>) -> Result<u64, Error> {
+        self.await_lockout(self.begin_revoking(&consoles)?)
+    }
+
+    /// The first step of [`Self::revoke`], which returns once the log has the consoles.
     ///
     /// It is tried for 90 s, even with every edge down. An edge takes it before it has a quorum, so
     /// that a fleet that comes back commits it ahead of any new key.
-    pub fn revoke(&self, consoles: Vec<ConsoleId>) -> Result<u64, Error> {
-        let mut batches = consoles.chunks(REVOKE_BATCH).map(<[_]>::to_vec);
-        let last =
-            batches.next_back().ok_or_else(|| Error::Refused("no console was named".into()))?;
-        self.runtime.block_on(async {
-            // One at a time, or a long list would wait in the edges' queues for longer than a change may.
-            for (index, consoles) in batches.enumerate() {
-                let request = Request::RevokePart { consoles };
-                let Done {} = match index {
-                    0 => ask_all(&self.fleet, &[], &request).await?,
-                    _ => ask_fleet(&self.fleet, &request).await?,
-                };
-            }
-            let request = Request::Revoke { consoles: last };
-            ask_all(&self.fleet, &[], &request).await.map(|Revoked { epoch }| epoch)
-        })
+    pub fn begin_revoking(&self, consoles: &[ConsoleId]) -> Result<Position, Error> {
+        let LogEnd { seen } = self.ask_all(Request::Seen { at_once: true })?;
+        match self.revoke_in_batches(seen, consoles) {
+            // An edge with no majority may not have heard of an undo that came before this command.
+            Err(Error::Overtaken(_)) => self.revoke_in_batches(self.seen()?, consoles),
+            outcome => outcome,
+        }
+    }
+
+    /// The second step, which takes up to one key epoch.
+    pub fn await_lockout(&self, revocation: Position) -> Result<u64, Error> {
+        self.ask_all(Request::AwaitLockout { revocation }).map(|Lockout { epoch }| epoch)
+    }
+
+    /// One at a time, or a long list would wait in the edges' queues for longer than a change may.
+    fn revoke_in_batches(&self, seen: Seen, consoles: &[ConsoleId]) -> Result<Position, Error> {
+        let batches = consoles.chunks(REVOKE_BATCH);
+        let mut calls = batches.map(|batch| Request::Revoke { seen, consoles: batch.to_vec() });
+        let first = calls.next().ok_or_else(|| Error::Refused("no console was named".into()))?;
+        calls.try_fold(self.ask_all(first)?, |_, call| self.ask(call))
     }
 
     /// The revocations that are in force, in order of identity.
@@ -194,8 +218,10 @@ impl Client {
 
     /// Undoes revocations that [`Self::revocations`] listed, and no later ones of the same consoles.
     pub fn unrevoke(&self, revocations: &[Revocation]) -> Result<(), Error> {
-        let mut batches = revocations.chunks(REVOKE_BATCH);
-        batches.try_for_each(|batch| self.change(Request::Unrevoke { revocations: batch.to_vec() }))
+        let (seen, mut batches) = (self.seen()?, revocations.chunks(REVOKE_BATCH));
+        batches.try_for_each(|batch| {
+            self.change(Request::Unrevoke { seen, revocations: batch.to_vec() })
+        })
     }
 
     /// Puts numbers in the log. A log that has one has every change that was confirmed before it.
@@ -214,9 +240,16 @@ impl Client {
         Ok(lacking)
     }
 
-    /// Lets a fleet that was restored from a backup serve consoles.
+    /// Holds the fleet if its log lacks any of `marks`.
+    pub fn hold_unless_marked(&self, marks: &[u64]) -> Result<(), Error> {
+        let mut batches = marks.chunks(MARK_BATCH).map(<[_]>::to_vec);
+        batches.try_for_each(|marks| self.change(Request::HoldUnlessMarked { marks }))
+    }
+
+    /// Lets a fleet that is held serve consoles, once it knows of the folder's revoked certificates.
     pub fn resume(&self) -> Result<(), Error> {
-        self.change(Request::Resume {})
+        self.spread_revocations(&[])?;
+        self.change(Request::Resume { seen: self.seen()? })
     }
 
     /// Runs `work`, which takes an edge out, unless that would leave the fleet with no majority or a
@@ -281,6 +314,14 @@ impl Client {
         // An edge that is cut off from the others knows of no one who waits for it.
         let request = Request::ContinueWithout { edges: edges.clone() };
         self.runtime.block_on(ask_all(&self.fleet, &edges, &request)).map(|Done {}| ())
+    }
+
+    fn guarded(&self, options: PublishOptions) -> Result<PublishOptions, Error> {
+        Ok(PublishOptions { seen: Some(options.seen.map_or_else(|| self.seen(), Ok)?), ..options })
+    }
+
+    fn ask_all<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
+        self.runtime.block_on(ask_all(&self.fleet, &[], &request))
     }
 
     fn change(&self, request: Request) -> Result<(), Error> {

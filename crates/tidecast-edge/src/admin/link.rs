@@ -89,6 +89,10 @@ pub(super) async fn ask_fleet<T: DeserializeOwned>(
         match outcome {
             Ok(answer) => return Ok(answer),
             Err(Failure::Refused(cause)) => return Err(Error::Refused(cause)),
+            Err(Failure::Overtaken(cause)) => return Err(Error::Overtaken(cause)),
+            Err(Failure::NameTaken { name, object }) => {
+                return Err(Error::NameTaken { name, object: object.to_string() });
+            }
             // During an upgrade, another edge may know the call.
             Err(Failure::Incompatible(cause)) => {
                 incompatible = Some(Error::Incompatible(format!("edge {edge}: {cause}")));
@@ -128,6 +132,7 @@ pub(super) async fn ask_all<T: DeserializeOwned>(
         match outcome {
             Ok(answer) => return Ok(answer),
             Err(Failure::Refused(cause)) => return Err(Error::Refused(cause)),
+            Err(Failure::Overtaken(cause)) => return Err(Error::Overtaken(cause)),
             Err(Failure::Incompatible(cause)) if asked.is_empty() => {
                 return Err(Error::Incompatible(format!("edge {edge}: {cause}")));
             }

@@ -22,7 +22,7 @@ pub use publish::{Progress, Published, Stage};
 pub use report::{EdgeReport, Health, TitleStatus};
 pub use server::serve;
 pub use status::{EdgeStatus, Status};
-pub use tidecast_fleet::{MAX_REVOKED, Revocation};
+pub use tidecast_fleet::{HoldReason, MAX_REVOKED, Position, Revocation, Seen};
 pub use tidecast_sender::links::LinkStatus;
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 
@@ -54,6 +54,9 @@ pub enum Error {
     /// The fleet turned the command down.
     #[error("{0}")]
     Refused(String),
+    /// Another command has changed the same thing since this one began, so this one was not carried out.
+    #[error("{0}")]
+    Overtaken(String),
     /// The edges run a version that does not understand the command, or the other way round.
     #[error("this is Tidecast {VERSION}, and no edge that answers can work with it: {0}")]
     Incompatible(String),

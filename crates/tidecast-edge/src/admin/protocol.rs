@@ -8,9 +8,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidecast_fleet::Revocation;
+use tidecast_fleet::{Position, Revocation, Seen};
 use tidecast_trust::{KeyAndCertificate, Peer};
-use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name};
+use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
@@ -18,6 +18,8 @@ use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 use super::{EdgeReport, LinkStatus, TitleStatus};
 
 /// Every call is safe to repeat. Each comment names the `T` of its [`Answer`].
+///
+/// A call that edits the catalogue says what its command has `seen` of the log. See [`Seen`].
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
     /// [`Done`], if the edge is in touch with a leader.
@@ -31,6 +33,8 @@ pub(super) enum Request {
         #[serde(default)]
         revoked: String,
     },
+    /// [`LogEnd`]. With `at_once`, the edge answers even if it has no majority.
+    Seen { at_once: bool },
     /// [`Prepared`].
     Prepare { name: Name, length: u64, channels: Option<u32> },
     /// `CopyState`, again at each change. The edge fills or checks the object, and keeps it until
@@ -40,24 +44,28 @@ pub(super) enum Request {
     Upload { layout: Layout, runs: Vec<Range<BlockIndex>> },
     /// [`Listed`].
     Publish { name: Name, layout: Layout, options: PublishOptions },
-    /// [`TitleStatus`].
-    Reschedule { name: Name, release_at: u64 },
     /// [`Done`].
-    Withdraw { name: Name },
-    /// [`Revoked`].
-    Revoke { consoles: Vec<ConsoleId> },
-    /// [`Done`], once the log has them. A long list ends with [`Self::Revoke`].
-    RevokePart { consoles: Vec<ConsoleId> },
+    Reserve { seen: Seen, name: Name, object: ObjectId, release_at: Option<u64> },
+    /// [`TitleStatus`].
+    Reschedule { seen: Seen, name: Name, release_at: u64 },
+    /// [`Done`].
+    Withdraw { seen: Seen, name: Name },
+    /// [`Position`], once the log has them.
+    Revoke { seen: Seen, consoles: Vec<ConsoleId> },
+    /// [`Lockout`], once the last epoch before the revocation is in use.
+    AwaitLockout { revocation: Position },
     /// [`Revocations`]: the next of them in order of identity, or none at the end.
     Revocations { after: Option<ConsoleId> },
     /// [`Done`].
-    Unrevoke { revocations: Vec<Revocation> },
+    Unrevoke { seen: Seen, revocations: Vec<Revocation> },
     /// [`Done`].
     Mark { marks: Vec<u64> },
     /// [`Unmarked`].
     Unmarked { marks: Vec<u64> },
     /// [`Done`].
-    Resume {},
+    HoldUnlessMarked { marks: Vec<u64> },
+    /// [`Done`].
+    Resume { seen: Seen },
     /// [`Locked`]. The edge gives its maintenance lock to nobody else until the stream ends.
     Lock {},
     /// [`Done`].
@@ -71,13 +79,13 @@ pub(super) enum Request {
     /// [`Network`].
     Network {},
     /// [`Done`].
-    SetNetwork { map: Arc<NetworkMap> },
+    SetNetwork { seen: Seen, map: Arc<NetworkMap> },
     /// [`TrustedKeys`].
     TokenKeys {},
     /// [`Done`].
-    AddTokenKeys { keys: Vec<TokenKey> },
+    AddTokenKeys { seen: Seen, keys: Vec<TokenKey> },
     /// [`Done`].
-    RemoveTokenKey { key: Fingerprint },
+    RemoveTokenKey { seen: Seen, key: Fingerprint },
     /// [`Done`], once the edge has synced these and shows them.
     InstallCertificate { new: KeyAndCertificate },
 }
@@ -100,8 +108,20 @@ impl Request {
                 | Self::ContinueWithout { .. }
                 | Self::InstallCertificate { .. }
                 | Self::Revoke { .. }
-                | Self::RevokePart { .. }
+                | Self::AwaitLockout { .. }
+                | Self::Seen { .. }
         )
+    }
+
+    /// Whether it changes the log, other than by holding the fleet.
+    pub fn is_a_change(&self) -> bool {
+        match self {
+            Self::Revoke { .. } => true,
+            Self::Revocations { .. } | Self::Unmarked { .. } | Self::HoldUnlessMarked { .. } => {
+                false
+            }
+            _ => self.needs_confirmed_caller(),
+        }
     }
 }
 
@@ -118,6 +138,12 @@ pub(super) enum Failure {
     /// The two builds don't understand each other. Another edge may.
     #[error("{0}")]
     Incompatible(String),
+    /// Another command has changed the same thing since the call's `seen`.
+    #[error("{0}")]
+    Overtaken(String),
+    /// The name is bound to another object.
+    #[error("{name} is already the object {object}")]
+    NameTaken { name: Name, object: ObjectId },
     /// Asking again won't help.
     #[error("{0}")]
     Refused(String),
@@ -165,7 +191,12 @@ pub(super) struct Listed {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Revoked {
+pub(super) struct LogEnd {
+    pub seen: Seen,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Lockout {
     /// The first key epoch that locks the consoles out.
     pub epoch: u64,
 }
@@ -191,7 +222,10 @@ pub(super) struct Locked {
 pub struct PublishOptions {
     /// The most channels that it may have.
     pub channels: Option<u32>,
-    /// Seconds since 1970 before which consoles are told to come back. Without it, a title that is
-    /// already published keeps the time that it has.
+    /// Seconds since 1970 before which consoles are told to come back. Without it, a title that
+    /// is or was published keeps the time that it has.
     pub release_at: Option<u64>,
+    /// What the command had seen when it began, if that was before this call. The publish fails if it
+    /// would undo a later change to the title.
+    pub seen: Option<Seen>,
 }

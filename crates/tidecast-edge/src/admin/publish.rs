@@ -34,13 +34,15 @@ pub struct Progress {
     pub total_bytes: u64,
 }
 
-/// The two passes over the file.
+/// The two passes over the file, and the last step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     /// Reading it for its hash.
     Hashing,
     /// Getting it on to a majority of edges.
     Storing,
+    /// About to ask the log to list this object.
+    Listing(ObjectId),
 }
 
 /// A confirmed publish.
@@ -144,6 +146,8 @@ impl<'a> Publish<'a> {
         let spread = Spread::start(self.fleet, &self.name, layout, &self.prepared.edges);
         let mut held_by = spread.to_majority(source, progress).await?;
         source.map_or(Ok(()), SourceFile::check_unchanged)?;
+        let (stage, total_bytes) = (Stage::Listing(layout.object()), layout.length());
+        progress(Progress { stage, done_bytes: total_bytes, total_bytes });
         let request = Request::Publish { name: self.name.clone(), layout, options: self.options };
         let Listed { title, edges } = ask_fleet(self.fleet, &request).await?;
         let title = as_asked(title, self.options)?;

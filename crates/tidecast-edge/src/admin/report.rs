@@ -58,7 +58,7 @@ pub enum Health {
     Contradicted,
     /// It has been out of touch with a majority for longer than its keys last.
     NoQuorum,
-    /// The fleet was restored from a backup, and serves no console until the operator says.
+    /// The fleet is held, as it may have been restored from a backup. It serves no console until the operator says.
     Restored,
     /// It is sending its consoles to other edges.
     Draining,
@@ -131,10 +131,13 @@ impl EdgeReport {
             titles => Some(format!("it lacks {titles} titles")),
         };
         let waiting = self.fleet.waiting_for.iter().map(|what| format!("waiting for {what}"));
-        let reasons: Vec<_> = self
-            .faults
-            .values()
-            .cloned()
+        let hold = self
+            .fleet
+            .hold
+            .map(|why| format!("the fleet is held, as {why}: run `tidecast restore`"));
+        let reasons: Vec<_> = hold
+            .into_iter()
+            .chain(self.faults.values().cloned())
             .chain(lacking)
             .chain(waiting)
             .chain(self.fleet.clock_fault.clone())

@@ -1,6 +1,6 @@
 //! The state of the whole fleet, put together from what each edge says.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::link::{EDGE_WAIT, ask_edge};
 use super::protocol::{Answer, Report};
-use super::{EdgeReport, Health, LinkStatus, TitleStatus, certificates, majority};
+use super::{EdgeReport, Health, HoldReason, LinkStatus, TitleStatus, certificates, majority};
 use crate::StatsSnapshot;
 
 /// How much longer than the first edge to answer the others may take.
@@ -25,6 +25,8 @@ const STRAGGLER_WAIT: Duration = Duration::from_millis(400);
 pub struct Status {
     /// Whether a majority of the edges are serving consoles.
     pub can_serve: bool,
+    /// Why it serves none until its operator says, if that is so.
+    pub hold: Option<HoldReason>,
     /// Whether it can serve, and waits for nothing.
     pub ready: bool,
     /// The edges that are catching up or filling, those that it can't do without, and the titles
@@ -73,12 +75,6 @@ pub struct EdgeStatus {
 }
 
 impl Status {
-    /// Whether the fleet was restored from a backup, and serves no console until the operator says.
-    pub fn is_held(&self) -> bool {
-        let mut reports = self.edges.iter().filter_map(|edge| edge.report.as_ref());
-        reports.any(|report| report.health == Health::Restored)
-    }
-
     /// Whether an edge takes consoles, and its vote counts.
     pub(super) fn is_dependable(&self, edge: EdgeId) -> bool {
         self.report(edge).is_some_and(|report| {
@@ -116,10 +112,24 @@ impl Status {
                 false => Some(format!("{needed} good copies of {name:?}, which has {copies}")),
             }
         });
-        let held = "the operator to run `tidecast restore`, as the log is from a backup";
-        let edges = self.is_held().then(|| held.to_owned()).into_iter().chain(edges);
+        let held = self.hold.map(|_| "the operator to run `tidecast restore`".to_owned());
+        let edges = held.into_iter().chain(self.split()).chain(edges);
         let spare = self.lack_of_spare().filter(|_| edges.clone().next().is_none());
         edges.chain(spare).chain(titles).collect()
+    }
+
+    /// Which edges are in which fleet, if they are not all in one.
+    fn split(&self) -> Option<String> {
+        let mut fleets = BTreeMap::<_, BTreeSet<_>>::new();
+        for view in self.edges.iter().filter_map(|edge| Some(&edge.report.as_ref()?.fleet)) {
+            view.fleet_id
+                .iter()
+                .for_each(|id| _ = fleets.entry(id).or_default().insert(view.edge.0));
+        }
+        let groups = Vec::from_iter(fleets.values().map(|edges| format!("{edges:?}")));
+        (groups.len() > 1).then(|| {
+            format!("the operator, as the edges {} are separate fleets", groups.join(" and "))
+        })
     }
 
     /// What must mend before another edge can stop, if those that serve are a bare majority or fewer.
@@ -204,17 +214,20 @@ fn merge_titles(mut reports: Vec<&Report>) -> Vec<TitleStatus> {
 fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
     let reports = || edges.iter().filter_map(|edge| edge.report.as_ref());
     let sum = |figure: fn(&StatsSnapshot) -> u64| reports().map(|r| figure(&r.stats)).sum::<u64>();
-    let views = || reports().map(|report| &report.fleet);
+    let views = || reports().map(|report| &report.fleet).filter(|view| !view.contradicted);
     // A leader that has been cut off goes on saying that it leads, but in an older term.
     let newest = views().max_by_key(|view| (view.term, view.leader == Some(view.edge)));
     let voters = views().max_by_key(|view| view.applied).map(|view| view.voters.clone());
     let voters = voters.unwrap_or_default();
     let serving = reports().filter(|r| r.health.takes_consoles() && voters.contains(&r.fleet.edge));
-    let can_serve = serving.count() >= majority(voters.len());
+    let hold = views().filter(|view| view.caught_up).max_by_key(|view| view.applied);
+    let hold = hold.and_then(|view| view.hold);
+    let can_serve = hold.is_none() && serving.count() >= majority(voters.len());
     let sent_bytes = sum(StatsSnapshot::total_sent_bytes);
     let delivered_bytes = sum(StatsSnapshot::total_delivered_bytes);
     let status = Status {
         can_serve,
+        hold,
         ready: false,
         waiting_for: Vec::new(),
         warnings: Vec::new(),

@@ -10,7 +10,7 @@ use crate::harness::{TestFleet, id};
 #[derive(Serialize)]
 enum LaterCall {
     Report { with_history: bool },
-    Withdraw { reason: &'static str, name: &'static str },
+    Withdraw { reason: &'static str, name: &'static str, seen: u64 },
     Preload { name: &'static str },
 }
 
@@ -45,7 +45,8 @@ fn call<T: DeserializeOwned>(fleet: &TestFleet, call: impl Serialize) -> Result<
 fn builds_skip_each_others_fields_and_an_unknown_call_is_named() {
     let fleet = TestFleet::start(1);
     fleet.publish("patch", b"bytes").unwrap();
-    let Done {} = call(&fleet, LaterCall::Withdraw { reason: "a bug", name: "patch" }).unwrap();
+    let Done {} =
+        call(&fleet, LaterCall::Withdraw { reason: "a bug", name: "patch", seen: 99 }).unwrap();
     let report: EarlierReport = call(&fleet, LaterCall::Report { with_history: true }).unwrap();
     assert!(report.titles[0].withdrawn);
 

@@ -12,11 +12,12 @@ use bytes::Bytes;
 use immutable_chunkmap::map::MapS;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::{Epoch, Title};
-use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
+use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::time::FleetTime;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 
+use super::guard::Seen;
 use crate::clock::Era;
 use crate::codec::{self, Malformed};
 use crate::error::Rejection;
@@ -25,29 +26,102 @@ use crate::error::Rejection;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     Epoch(Era, Epoch),
-    Publish(Name, Title),
-    Withdraw(Name),
-    Revoke(Vec<ConsoleId>),
-    /// Revokes consoles, except those whose revocation has been undone since it was made.
+    /// Operators' edits, each with what its command had seen of the log.
+    Edits(Vec<(Seen, Edit)>),
+    /// Passes on the revocations of another history, except those that this one has undone.
     RevokeUnlessUndone(Vec<Revocation>),
-    /// Undoes exactly these revocations, so that a late repeat can't undo a newer one.
-    Unrevoke(Vec<Revocation>),
     /// Gives an edge an IPv6 address for consoles beside its own, or takes it away.
     SetIpv6Address(EdgeId, Option<SocketAddr>),
-    /// Keeps every console out, because the log was restored and may lack changes.
-    Hold,
-    Resume,
+    /// Keeps every console out, because the log may lack changes.
+    HoldFor(HoldReason),
+    /// The same, if the log lacks any of these marks.
+    HoldUnlessMarked(Vec<u64>),
     /// Notes that the log has the changes that an operator's record lists under these numbers.
     Mark(Vec<u64>),
-    /// Sets a title's release time, in seconds since 1970.
-    Reschedule(Name, u64),
-    SetNetwork(Arc<NetworkMap>),
     /// Sets the map only if there is none, so that it can't undo an operator's.
     SeedNetwork(Arc<NetworkMap>),
     /// Sets the token keys only if the log has never had any.
     SeedTokenKeys(TokenKeys),
+
+    // Only the logs of 0.1 and 0.2 hold the rest, which have no guard.
+    Publish(Name, Title),
+    Withdraw(Name),
+    Reschedule(Name, u64),
+    Revoke(Vec<ConsoleId>),
+    Unrevoke(Vec<Revocation>),
+    SetNetwork(Arc<NetworkMap>),
     AddTokenKeys(Vec<TokenKey>),
     RemoveTokenKey(Fingerprint),
+    Hold,
+    Resume,
+}
+
+/// A change that an operator makes to the catalogue. Times are in seconds since 1970.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Edit {
+    /// Lists a title, which sets its number. If the name has this object already, that title stands, and
+    /// comes back if it was withdrawn. It keeps its release time unless this one has another.
+    Publish(Name, Title),
+    /// Binds a name to an object, with a release time no earlier than this, whether it is listed or not.
+    Reserve(Name, ObjectId, Option<u64>),
+    /// Takes a title down. Its name stays bound to its object.
+    Withdraw(Name),
+    /// Sets a title's release time. A withdrawn title stays withdrawn.
+    Reschedule(Name, u64),
+    /// Gives consoles no further key.
+    Revoke(Vec<ConsoleId>),
+    /// Undoes exactly these revocations.
+    Unrevoke(Vec<Revocation>),
+    /// Replaces the map of the provider's network.
+    SetNetwork(Arc<NetworkMap>),
+    /// Trusts these token keys too: all of them, or none if one is refused.
+    AddTokenKeys(Vec<TokenKey>),
+    /// Stops trusting a token key.
+    RemoveTokenKey(Fingerprint),
+    /// Lets a fleet that is held serve consoles.
+    Resume,
+}
+
+impl Edit {
+    /// Whether it can end a download that is in progress.
+    pub(crate) fn can_stop_downloads(&self) -> bool {
+        match self {
+            Self::Publish(_, Title { release_at, .. }) | Self::Reserve(_, _, release_at) => {
+                release_at.is_some()
+            }
+            Self::Withdraw(_)
+            | Self::Reschedule(..)
+            | Self::Revoke(_)
+            | Self::RemoveTokenKey(_) => true,
+            Self::Unrevoke(_) | Self::SetNetwork(_) | Self::AddTokenKeys(_) | Self::Resume => false,
+        }
+    }
+}
+
+/// Why a fleet serves no console until its operator says, from the weakest sign of a loss to the strongest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldReason {
+    /// Most edges were down for so long that their disks may be from backups.
+    LongOutage,
+    /// Most edges have come back without the disks that they had.
+    #[default]
+    LostDisks,
+    /// An operator's record, or an edge that has come back, has a change that the log lacks.
+    LostChanges,
+}
+
+impl fmt::Display for HoldReason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::LongOutage => {
+                "most of its edges were down for longer than `max_outage`, or lost their disks, so \
+                 its log may be from a backup"
+            }
+            Self::LostDisks => "most of its edges lost their disks, so its log may be out of date",
+            Self::LostChanges => "it has lost changes that it had confirmed",
+        })
+    }
 }
 
 impl Command {
@@ -85,7 +159,10 @@ pub type Outcome = Result<Position, Rejection>;
 /// Where a change fell in the log, and among the epochs.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Position {
+    /// Its entry.
     pub index: u64,
+    /// Whether every edge had it when it was confirmed.
+    pub is_everywhere: bool,
     /// The first epoch that is committed after it.
     pub next_epoch: u64,
     /// When the last epoch before it starts.

@@ -27,8 +27,6 @@ pub enum Write {
     /// Removes the entries up to and including this one.
     Purge(LogId),
     Snapshot(Bytes),
-    /// Records that the log is now the edge's own, wherever it came from.
-    Adopt,
 }
 
 impl Contents {
@@ -42,7 +40,6 @@ impl Contents {
             Write::Vote(vote) => self.vote = Some(vote),
             Write::Committed(id) => self.committed = id,
             Write::Snapshot(bytes) => self.snapshot = Some(bytes),
-            Write::Adopt => {}
             Write::Append(entries) => {
                 self.entries.extend(entries.into_iter().map(|entry| (entry.log_id.index, entry)))
             }

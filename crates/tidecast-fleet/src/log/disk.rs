@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{io, thread};
 
 use bytes::Bytes;
@@ -14,14 +15,16 @@ use tidecast_wire::ids::EdgeId;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::contents::{Contents, Write};
-use super::origin::{Origin, Stamp, Stamper};
+use super::freshness::Freshness;
 use super::types::{DiskId, Entry, NodeId};
 use super::version_1;
 use crate::codec::{self, Malformed, encode};
 use crate::error::Error;
 
 pub const FILE_NAME: &str = "fleet-log.redb";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
+/// The key of the time of the last write, since 1970.
+const WRITTEN: &str = "written";
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("facts");
 /// Writes that may wait for the disk. After that, raft waits.
@@ -36,7 +39,7 @@ pub struct Opened {
     pub id: NodeId,
     /// Whether the file was created just now, in which case it can't have forgotten anything.
     pub fresh: bool,
-    pub origin: Origin,
+    pub freshness: Arc<Freshness>,
     pub contents: Contents,
     pub writes: mpsc::Sender<(Write, Synced)>,
     /// Why writes fail, while they do.
@@ -80,23 +83,24 @@ impl Fault {
 }
 
 /// Opens or creates the file. A damaged one is set aside: the fleet knows how to refill an empty disk.
-pub fn open(data_dir: &Path, edge: EdgeId) -> Result<Opened, Error> {
-    let path = data_dir.join(FILE_NAME);
-    let opened = || match load(data_dir, edge) {
+pub fn open(data_dir: &Path, edge: EdgeId, freshness: Freshness) -> Result<Opened, Error> {
+    let (path, freshness) = (data_dir.join(FILE_NAME), Arc::new(freshness));
+    let opened = || match load(data_dir, edge, freshness.clone()) {
         Err(fault) if fault.is_damage() => {
             tracing::error!(path = %path.display(), %fault, "the fleet log is damaged; starting with an empty one");
             fs::rename(&path, path.with_extension("damaged"))?;
-            load(data_dir, edge)
+            load(data_dir, edge, freshness.clone())
         }
         other => other,
     };
     opened().map_err(|fault| Error::Disk { path: path.clone(), cause: fault.to_string() })
 }
 
-fn load(data_dir: &Path, edge: EdgeId) -> Result<Opened, Fault> {
+fn load(data_dir: &Path, edge: EdgeId, freshness: Arc<Freshness>) -> Result<Opened, Fault> {
     DirBuilder::new().recursive(true).mode(0o700).create(data_dir)?;
     let path = data_dir.join(FILE_NAME);
-    OpenOptions::new().create(true).append(true).mode(0o600).open(&path)?;
+    let file = OpenOptions::new().create(true).append(true).mode(0o600).open(&path)?;
+    let modified = file.metadata()?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
     for folder in data_dir.canonicalize()?.ancestors().take(2) {
         File::open(folder)?.sync_all()?;
     }
@@ -113,7 +117,8 @@ fn load(data_dir: &Path, edge: EdgeId) -> Result<Opened, Fault> {
             record(&transaction, &contents.as_writes())?;
             (id, contents)
         }
-        Some(VERSION) => read(&metadata, &entries)?,
+        // Version 3 only adds commands, and the time of the last write.
+        Some(2..=VERSION) => read(&metadata, &entries)?,
         Some(other) => return Err(Fault::Version(other)),
     };
     if id.edge != edge {
@@ -121,18 +126,22 @@ fn load(data_dir: &Path, edge: EdgeId) -> Result<Opened, Fault> {
     }
     transaction.open_table(METADATA)?.insert("version", &*encode(&VERSION))?;
     transaction.open_table(METADATA)?.insert("id", &*encode(&id))?;
-    let mut stamper = Stamper::open(&path, field(&metadata, "stamp")?, version.is_none())?;
-    let origin = stamper.stamp.origin;
-    stamp_and_commit(transaction, stamper.stamp)?;
-    stamper.synced();
+    // For a log from before version 3, the file's own time is all that there is to go by.
+    let written = field(&metadata, WRITTEN)?.unwrap_or(modified);
+    match version {
+        None => _ = freshness.vouch(),
+        Some(_) => freshness.judge(written),
+    }
+    finish(transaction, freshness.time_of_write().or(Some(written)))?;
     let (writes, queue) = mpsc::channel(QUEUE);
     let (failing, failure) = watch::channel(None);
     let (closing, closed) = oneshot::channel();
+    let clock = freshness.clone();
     thread::Builder::new().name("fleet-disk".into()).spawn(move || {
-        write_all(database, path, stamper, queue, failing);
+        write_all(database, path, &clock, queue, failing);
         closing.send(())
     })?;
-    Ok(Opened { id, fresh: version.is_none(), origin, contents, writes, failure, closed })
+    Ok(Opened { id, fresh: version.is_none(), freshness, contents, writes, failure, closed })
 }
 
 fn settings() -> redb::Builder {
@@ -181,20 +190,16 @@ fn field<T: DeserializeOwned>(metadata: &Metadata, name: &str) -> Result<Option<
 fn write_all(
     database: Database,
     path: PathBuf,
-    mut stamper: Stamper,
+    freshness: &Freshness,
     mut queue: mpsc::Receiver<(Write, Synced)>,
     failing: watch::Sender<Option<String>>,
 ) {
     let mut database = Some(database);
     let mut batch = Vec::new();
     while queue.blocking_recv_many(&mut batch, QUEUE) > 0 {
-        if batch.iter().any(|(write, _)| matches!(write, Write::Adopt)) {
-            stamper.stamp.origin = Origin::Own;
-        }
-        let stamp = stamper.next();
         // After an error, redb has to be opened again.
         while let Err(fault) = (database.take().map_or_else(|| Ok(settings().open(&path)?), Ok))
-            .and_then(|open| commit(&open, &batch, stamp).map(|()| database = Some(open)))
+            .and_then(|open| commit(&open, &batch, freshness).map(|()| database = Some(open)))
         {
             let cause = format!("can't write the fleet log {}: {fault}", path.display());
             if failing.send_replace(Some(cause.clone())).as_ref() != Some(&cause) {
@@ -206,19 +211,24 @@ fn write_all(
             thread::sleep(RETRY);
         }
         failing.send_replace(None);
-        stamper.synced();
         batch.drain(..).for_each(|(_, synced)| synced());
     }
 }
 
-fn commit(database: &Database, batch: &[(Write, Synced)], stamp: Stamp) -> Result<(), Fault> {
+fn commit(
+    database: &Database,
+    batch: &[(Write, Synced)],
+    freshness: &Freshness,
+) -> Result<(), Fault> {
     let transaction = database.begin_write()?;
     record(&transaction, batch.iter().map(|(write, _)| write))?;
-    stamp_and_commit(transaction, stamp)
+    finish(transaction, freshness.time_of_write())
 }
 
-fn stamp_and_commit(transaction: WriteTransaction, stamp: Stamp) -> Result<(), Fault> {
-    transaction.open_table(METADATA)?.insert("stamp", &*encode(&stamp))?;
+fn finish(transaction: WriteTransaction, written: Option<Duration>) -> Result<(), Fault> {
+    if let Some(written) = written {
+        transaction.open_table(METADATA)?.insert(WRITTEN, &*encode(&written))?;
+    }
     Ok(transaction.commit()?)
 }
 
@@ -235,7 +245,6 @@ fn record<'a>(
             Write::Vote(vote) => set("vote", &encode(vote))?,
             Write::Committed(id) => set("committed", &encode(id))?,
             Write::Snapshot(bytes) => set("snapshot", bytes)?,
-            Write::Adopt => {}
             Write::Append(appended) => {
                 for entry in appended {
                     entries.insert(entry.log_id.index, &*encode(entry))?;

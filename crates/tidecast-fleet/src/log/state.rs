@@ -1,16 +1,17 @@
 //! What the log's entries do to the catalogue.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use openraft::EntryPayload;
 use openraft::type_config::alias::StoredMembershipOf;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::{Catalogue, Epoch, MAX_CHANNELS, Title};
-use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
+use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::token::{Fingerprint, MAX_TOKEN_KEYS, TokenKey};
 
-use super::command::{Command, Outcome, Position, Revocation, UndoCounts};
+use super::command::{Command, Edit, HoldReason, Outcome, Position, Revocation, UndoCounts};
+use super::guard::{self, Guard, Seen};
 use super::types::{Entry, LogId, Membership, Types};
 use crate::clock::Era;
 use crate::codec::Malformed;
@@ -37,6 +38,14 @@ pub struct State {
     /// The operators' recorded changes that this log has, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub marks: Arc<Vec<u64>>,
+    #[serde(default)]
+    pub guard: Guard,
+    /// The object and release time of each title that a restore has lost, until it is published again.
+    #[serde(default)]
+    pub reserved: Arc<BTreeMap<Name, (ObjectId, Option<u64>)>>,
+    /// It has a meaning only while the catalogue is held.
+    #[serde(default)]
+    pub hold_reason: HoldReason,
 }
 
 fn has_none(undone: &UndoCounts) -> bool {
@@ -52,36 +61,86 @@ impl State {
                 self.set_members(entry.log_id, membership);
                 Ok(())
             }
-            EntryPayload::Normal(command) => self.execute(command.decode()?),
+            EntryPayload::Normal(command) => self.execute(command.decode()?, entry.log_id.index),
         };
         self.applied = Some(entry.log_id);
         Ok(done.map(|()| self.position()))
     }
 
-    fn execute(&mut self, command: Command) -> Result<(), Rejection> {
+    fn execute(&mut self, command: Command, index: u64) -> Result<(), Rejection> {
         match command {
             Command::Epoch(era, epoch) => self.add_epoch(era, epoch),
-            Command::Publish(name, title) => self.publish(name, title)?,
-            Command::Withdraw(name) => self.edit_title(name)?.withdrawn = true,
-            Command::Reschedule(name, at) => self.edit_title(name)?.release_at = Some(at),
-            Command::SetNetwork(map) => self.edit().network = Some(map),
-            Command::SeedNetwork(map) => _ = self.edit().network.get_or_insert(map),
-            Command::Revoke(consoles) => self.revoke(consoles)?,
+            Command::Edits(edits) => edits
+                .into_iter()
+                .try_for_each(|(seen, edit)| self.make_guarded(seen, edit, index))?,
             Command::RevokeUnlessUndone(revocations) => self.revoke_unless_undone(revocations)?,
-            Command::Unrevoke(revocations) => self.unrevoke(revocations)?,
             Command::SetIpv6Address(edge, address) => {
                 let Catalogue { edges, ipv6_edges, .. } = self.edit();
                 ipv6_edges.remove(&edge);
                 ipv6_edges.extend(edges.get(&edge).and(address).map(|address| (edge, address)));
             }
-            Command::Hold => self.edit().held = true,
-            Command::Resume => self.edit().held = false,
+            Command::HoldFor(reason) => self.hold_for(reason, index),
+            Command::HoldUnlessMarked(marks) => {
+                if !self.unmarked(marks).is_empty() {
+                    self.hold_for(HoldReason::LostChanges, index);
+                }
+            }
             Command::Mark(marks) => self.mark(marks),
+            Command::SeedNetwork(map) => _ = self.edit().network.get_or_insert(map),
             Command::SeedTokenKeys(keys) => _ = self.edit().token_keys.get_or_insert(keys.into()),
+
+            Command::Publish(name, title) => self.list(name, title)?,
+            Command::Withdraw(name) => self.make(Edit::Withdraw(name))?,
+            Command::Reschedule(name, at) => self.make(Edit::Reschedule(name, at))?,
+            Command::Revoke(consoles) => self.revoke(consoles)?,
+            Command::Unrevoke(revocations) => self.unrevoke(revocations)?,
+            Command::SetNetwork(map) => self.make(Edit::SetNetwork(map))?,
             Command::AddTokenKeys(keys) => self.add_token_keys(keys)?,
             Command::RemoveTokenKey(key) => self.remove_token_key(key)?,
+            Command::Hold => self.edit().held = true,
+            Command::Resume => self.make(Edit::Resume)?,
         }
         Ok(())
+    }
+
+    /// An edit that another has overtaken succeeds only if things are as it asks already. That is so for a
+    /// retry that follows its own first try.
+    fn make_guarded(&mut self, seen: Seen, mut edit: Edit, index: u64) -> Result<(), Rejection> {
+        self.guard.sift(seen, &mut edit);
+        let Err(subject) = self.guard.admit(seen, &edit, index) else { return self.make(edit) };
+        let mut trial = self.clone();
+        trial.make(edit)?;
+        match (&trial.catalogue, &trial.reserved) == (&self.catalogue, &self.reserved) {
+            true => Ok(()),
+            false => Err(Rejection::Overtaken(subject)),
+        }
+    }
+
+    fn make(&mut self, edit: Edit) -> Result<(), Rejection> {
+        match edit {
+            Edit::Publish(name, title) => self.publish(name, title)?,
+            Edit::Reserve(name, object, release_at) => self.reserve(name, object, release_at)?,
+            Edit::Withdraw(name) => self.edit_title(name)?.withdrawn = true,
+            Edit::Reschedule(name, at) => self.edit_title(name)?.release_at = Some(at),
+            Edit::Revoke(consoles) => self.revoke(consoles)?,
+            Edit::Unrevoke(revocations) => self.unrevoke(revocations)?,
+            Edit::SetNetwork(map) => self.edit().network = Some(map),
+            Edit::AddTokenKeys(keys) => self.add_token_keys(keys)?,
+            Edit::RemoveTokenKey(key) => self.remove_token_key(key)?,
+            Edit::Resume => (self.edit().held, self.hold_reason) = Default::default(),
+        }
+        Ok(())
+    }
+
+    /// Why the fleet is held, if it is.
+    pub fn hold(&self) -> Option<HoldReason> {
+        self.catalogue.held.then_some(self.hold_reason)
+    }
+
+    fn hold_for(&mut self, reason: HoldReason, index: u64) {
+        self.hold_reason = self.hold().map_or(reason, |earlier| earlier.max(reason));
+        self.edit().held = true;
+        self.guard.note(guard::HOLD.into(), index);
     }
 
     /// The position of the last applied entry.
@@ -89,6 +148,7 @@ impl State {
         let last = self.catalogue.epochs.last();
         Position {
             index: self.applied.map_or(0, |id| id.index),
+            is_everywhere: false,
             next_epoch: last.map_or(1, |epoch| epoch.sequence + 1),
             last_epoch_start: last.map(|epoch| epoch.start).unwrap_or_default(),
         }
@@ -142,7 +202,39 @@ impl State {
         epochs.drain(..epochs.len().saturating_sub(EPOCHS_KEPT));
     }
 
+    /// The release time that a name has, unless it is bound to another object.
+    fn release_time(&self, name: &Name, object: ObjectId) -> Result<Option<u64>, Rejection> {
+        let listed = self.catalogue.titles.get(name);
+        let listed = listed.map(|title| (title.layout.object(), title.release_at));
+        match listed.or(self.reserved.get(name).copied()) {
+            Some((bound, _)) if bound != object => {
+                Err(Rejection::NameTaken { name: name.clone(), object: bound })
+            }
+            known => Ok(known.and_then(|(_, release_at)| release_at)),
+        }
+    }
+
     fn publish(&mut self, name: Name, title: Title) -> Result<(), Rejection> {
+        let release_at = title.release_at.or(self.release_time(&name, title.layout.object())?);
+        self.list(name.clone(), title)?;
+        Arc::make_mut(&mut self.reserved).remove(&name);
+        self.edit_title(name)?.release_at = release_at;
+        Ok(())
+    }
+
+    fn reserve(&mut self, name: Name, object: ObjectId, at: Option<u64>) -> Result<(), Rejection> {
+        let release_at = at.max(self.release_time(&name, object)?);
+        if self.catalogue.titles.contains_key(&name) {
+            self.edit_title(name)?.release_at = release_at;
+        } else if self.reserved.len() < MAX_TITLES || self.reserved.contains_key(&name) {
+            Arc::make_mut(&mut self.reserved).insert(name, (object, release_at));
+        } else {
+            return Err(Rejection::TooManyTitles);
+        }
+        Ok(())
+    }
+
+    fn list(&mut self, name: Name, title: Title) -> Result<(), Rejection> {
         let Catalogue { titles, .. } = &*self.catalogue;
         let title = match titles.get(&name) {
             Some(old) if old.layout.object() != title.layout.object() => {

@@ -131,7 +131,9 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     /// Kept only as evidence for recovery. It is not read back: after a restart, a leader says what to apply.
+    /// Raft then counts up again from the snapshot, which must not lower the evidence.
     async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        let committed = committed.max(self.contents().committed);
         self.start(Write::Committed(committed), Box::new(|| ())).await
     }
 

@@ -9,7 +9,7 @@ use openraft::EntryPayload;
 use tidecast_wire::ids::ConsoleId;
 
 use crate::codec::Malformed;
-use crate::log::command::Command;
+use crate::log::command::{Command, Edit};
 use crate::log::contents::Contents;
 use crate::log::snapshot;
 use crate::log::state::State;
@@ -66,6 +66,12 @@ pub fn uncommitted_revocations(own: &Contents) -> BTreeSet<ConsoleId> {
     let first = own.last_committed().map_or(0, |id| id.index + 1);
     let revoked = |entry: &Entry| match &entry.payload {
         EntryPayload::Normal(command) => match command.decode() {
+            Ok(Command::Edits(edits)) => {
+                Vec::from_iter(edits.into_iter().flat_map(|edit| match edit {
+                    (_, Edit::Revoke(consoles)) => consoles,
+                    _ => Vec::new(),
+                }))
+            }
             Ok(Command::Revoke(consoles)) => consoles,
             Ok(Command::RevokeUnlessUndone(list)) => list.into_iter().map(|r| r.console).collect(),
             _ => Vec::new(),

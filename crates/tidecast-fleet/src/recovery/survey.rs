@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 
+use crate::log::command::HoldReason;
 use crate::log::types::{DiskId, FleetId, LogId, Membership, NodeId, Vote};
 
 /// Terms between one fence and the next. No run of elections gets that far.
@@ -16,6 +17,8 @@ pub struct Report {
     pub id: NodeId,
     /// Whether it has been running since it created its disk or caught up with a leader.
     pub remembers: bool,
+    /// Whether it has, or was down too briefly for its disk to be from a backup.
+    pub vouches: bool,
     pub fleet: Option<FleetId>,
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
@@ -90,6 +93,24 @@ pub fn judge(reports: &[Report], absent: &[EdgeId]) -> Verdict {
     }
 }
 
+/// Why a leader must hold the fleet, if it must. The first report is its own.
+///
+/// A confirmed change was on a majority of the voters. It is safe if every majority has one that vouches
+/// for the disk with which it voted.
+pub fn reason_to_hold(reports: &[Report]) -> Option<HoldReason> {
+    let any_majority = |is: &dyn Fn(&NodeId) -> bool| {
+        let mut configs = reports[0].membership.get_joint_config().iter();
+        configs.any(|voters| voters.iter().filter(|voter| is(voter)).count() > voters.len() / 2)
+    };
+    let is_lost =
+        |voter: &NodeId| reports.iter().any(|r| r.id.edge == voter.edge && r.id != *voter);
+    let is_doubtful = |voter: &NodeId| !own_fleet(reports).any(|r| r.id == *voter && r.vouches);
+    match any_majority(&is_lost) {
+        true => Some(HoldReason::LostDisks),
+        false => any_majority(&is_doubtful).then_some(HoldReason::LongOutage),
+    }
+}
+
 /// The voters that did not answer or, if no edge has a log, the configured edges that did not.
 pub fn absent(reports: &[Report], configured: impl Iterator<Item = EdgeId>) -> Vec<EdgeId> {
     let voters: BTreeSet<EdgeId> = match newest(reports) {
@@ -133,7 +154,8 @@ mod tests {
     use crate::log::types::Addresses;
 
     /// Surveys a fleet of one character an edge: `-` is absent, `R` remembers, `L` has restarted level
-    /// with the others, `B` has restarted behind them, and `E` has an empty disk.
+    /// with the others, `O` has too, but after a long time, `B` has restarted behind them, and `E` has an
+    /// empty disk.
     fn survey(fleet: &str) -> Vec<Report> {
         let node = |edge: usize| NodeId { edge: EdgeId(edge as u16), disk: DiskId(1) };
         let address = "127.0.0.1:1".parse().unwrap();
@@ -146,6 +168,7 @@ mod tests {
             Report {
                 id: NodeId { disk: DiskId(if kind == 'E' { 2 } else { 1 }), ..node(edge) },
                 remembers: matches!(kind, 'R' | 'E'),
+                vouches: kind != 'O',
                 fleet: last.map(|_| DiskId(1)),
                 vote: last.map(|_| vote),
                 last,
@@ -191,6 +214,18 @@ mod tests {
         }
         for fleet in ["L--", "L-", "LR--"] {
             assert_eq!(verdict(fleet), Verdict::NoMajority, "{fleet}");
+        }
+    }
+
+    #[test]
+    fn a_fleet_is_held_if_those_that_cant_vouch_for_their_disks_are_a_majority() {
+        let cases = [
+            (None, &["L", "LE", "LLO", "LBE", "RL-", "LLOE", "LLLO-"][..]),
+            (Some(HoldReason::LongOutage), &["O", "OOO", "ROO", "LOE", "RE-", "LLOO-"]),
+            (Some(HoldReason::LostDisks), &["LEE", "REE", "OEE", "RREEE"]),
+        ];
+        for (reason, fleets) in cases {
+            fleets.iter().for_each(|f| assert_eq!(reason_to_hold(&survey(f)), reason, "{f}"));
         }
     }
 

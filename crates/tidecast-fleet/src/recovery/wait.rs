@@ -19,6 +19,8 @@ pub enum Wait {
     Operator(Vec<EdgeId>),
     /// The fleet has gone on without changes that this log holds as committed.
     Contradicted { log: PathBuf, revocations_passed_on: bool },
+    /// This log is of a fleet that was founded beside the one that counts this edge as a member.
+    SecondFleet { log: PathBuf },
 }
 
 impl fmt::Display for Wait {
@@ -46,6 +48,12 @@ impl fmt::Display for Wait {
                     numbers.join(" ")
                 )
             }
+            Self::SecondFleet { log } => write!(
+                f,
+                "the operator: this edge has founded a second fleet, as its edge.toml is out of date. \
+                 Install the current one, delete {} and restart the edge",
+                log.display()
+            ),
             Self::Contradicted { log, revocations_passed_on } => {
                 f.write_str(
                     "the operator: the fleet's log contradicts changes that this edge confirmed. ",

@@ -9,10 +9,10 @@ use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{sleep, timeout};
 
-use super::membership;
+use super::{hold, membership};
 use crate::error::{Error, Rejection};
 use crate::leader::{RETRY, ask_leader, commit, confirm_leadership, prepare_to_append};
-use crate::log::command::{Command, EncodedCommand, Outcome, Position};
+use crate::log::command::{Command, Edit, EncodedCommand, Outcome, Position};
 use crate::log::types::{Addresses, FleetId};
 use crate::node::Node;
 use crate::protocol::{Change, Request, Unavailable, ask, poll};
@@ -68,6 +68,7 @@ async fn ask_everyone(
 }
 
 pub async fn lead_change(node: &Node, change: Change) -> Result<Outcome, Unavailable> {
+    hold::judge_disks(node).await?;
     prepare_to_append(node).await?;
     match change {
         Change::AddEdge(edge, addresses) => membership::add(node, edge, addresses).await,
@@ -78,40 +79,35 @@ pub async fn lead_change(node: &Node, change: Change) -> Result<Outcome, Unavail
             if !outdated.is_empty() {
                 return Ok(Err(Rejection::NeedsUpgrade(outdated)));
             }
-            let outcome = match still_needed(node, command) {
+            let mut outcome = match still_needed(node, command) {
                 Some(command) => commit(node, command).await?,
                 None => Ok(node.applied.state.borrow().position()),
             };
-            if let Ok(position) = &outcome {
-                await_replication(node, position.index).await?;
+            if let Ok(position) = &mut outcome {
+                position.is_everywhere = await_replication(node, position.index).await?;
             }
             Ok(outcome)
         }
     }
 }
 
-/// Drops the revocations that the log knows already, so that a repeated call costs it nothing.
+/// Drops the revocations that the log knows already, so that a retry costs it nothing.
 fn still_needed(node: &Node, command: EncodedCommand) -> Option<EncodedCommand> {
     let state = node.applied.state.borrow().clone();
     let needed = match command.decode() {
-        Ok(Command::Revoke(consoles)) => {
-            sifted(consoles, |console| state.catalogue.revoked.contains(console))
-                .map(Command::Revoke)
+        Ok(Command::Edits(mut edits)) => {
+            edits.iter_mut().for_each(|(seen, edit)| state.guard.sift(*seen, edit));
+            edits
+                .retain(|(_, edit)| !matches!(edit, Edit::Revoke(consoles) if consoles.is_empty()));
+            (!edits.is_empty()).then_some(Command::Edits(edits))
         }
-        Ok(Command::RevokeUnlessUndone(revocations)) => {
-            sifted(revocations, |revocation| state.knows(revocation))
-                .map(Command::RevokeUnlessUndone)
+        Ok(Command::RevokeUnlessUndone(mut revocations)) => {
+            revocations.retain(|revocation| !state.knows(revocation));
+            (!revocations.is_empty()).then_some(Command::RevokeUnlessUndone(revocations))
         }
         _ => return Some(command),
     };
     needed.as_ref().map(Command::encode)
-}
-
-fn sifted<T: Ord>(mut list: Vec<T>, is_known: impl Fn(&T) -> bool) -> Option<Vec<T>> {
-    list.sort_unstable();
-    list.dedup();
-    list.retain(|item| !is_known(item));
-    (!list.is_empty()).then_some(list)
 }
 
 /// The edges that are up and would have to stop at this command.
@@ -126,7 +122,9 @@ async fn cant_read(node: &Node, command: &EncodedCommand) -> Vec<EdgeId> {
 /// Waits for a committed entry to reach every voter that is up, since a bare majority would not
 /// outlast lost disks and absent edges together. It insists on a majority that still holds the
 /// entry now: one that acknowledged it may have come back since with an old disk.
-async fn await_replication(node: &Node, index: u64) -> Result<(), Unavailable> {
+///
+/// Returns whether every voter has it.
+async fn await_replication(node: &Node, index: u64) -> Result<bool, Unavailable> {
     confirm_leadership(node).await?;
     let membership = node.membership();
     let reachable = node.mesh.reachable();
@@ -144,7 +142,9 @@ async fn await_replication(node: &Node, index: u64) -> Result<(), Unavailable> {
                 > voters.len() / 2
         })
     });
-    if held_by_majority { Ok(()) } else { Err(Unavailable::NotLeading) }
+    let held_by_all = node
+        .metrics(|metrics| membership.voter_ids().all(|id| membership::holds(metrics, &id, index)));
+    if held_by_majority { Ok(held_by_all) } else { Err(Unavailable::NotLeading) }
 }
 
 /// Brings the log up to date if this edge's config gives it a new console address.

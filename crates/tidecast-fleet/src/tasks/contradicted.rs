@@ -3,16 +3,21 @@
 use std::sync::Arc;
 
 use openraft::raft::AppendEntriesRequest;
-use tidecast_wire::ids::ConsoleId;
+use tidecast_wire::ids::{ConsoleId, EdgeId};
 use tokio::task::spawn_blocking;
 
+use super::changes::submit;
 use super::revocations;
+use crate::log::command::Command;
 use crate::log::contents::Contents;
 use crate::log::types::{Types, Vote};
 use crate::node::Node;
-use crate::protocol::{Unavailable, stopped};
+use crate::protocol::{Change, Unavailable, stopped};
 use crate::recovery::contradiction::{by_entry, by_snapshot, replay, uncommitted_revocations};
 use crate::recovery::wait::Wait;
+
+/// How many of its newest marks a contradicted edge shows the fleet. A loss is always of the newest.
+const MARKS_SHOWN: usize = 4096;
 
 pub fn check_append(
     node: &Arc<Node>,
@@ -40,6 +45,23 @@ pub async fn check_snapshot(
     conclude(node, vote, found.unwrap_or(false))
 }
 
+/// For a call from another fleet's log, which counts this edge as a member. If this edge's own does not
+/// know the caller, it was founded from a config that is older than that fleet's members.
+pub fn check_other_fleet(node: &Node, caller: EdgeId) {
+    if node.membership().nodes().all(|(member, _)| member.edge != caller) && stand_down(node) {
+        tracing::error!("this edge has founded a second fleet, so it stops serving");
+        node.set_wait(Some(Wait::SecondFleet { log: node.log_file.clone() }));
+    }
+}
+
+/// Takes no further part in the log, and serves no more. Returns whether that is new.
+fn stand_down(node: &Node) -> bool {
+    let is_new = node.gate.shut();
+    node.applied.end_lease();
+    node.raft.runtime_config().elect(false);
+    is_new
+}
+
 /// Raft turns such a leader away, and its log proves nothing.
 fn is_deposed(node: &Node, leader: &Vote) -> bool {
     node.store.contents().vote.is_some_and(|own| leader.leader_id < own.leader_id)
@@ -47,12 +69,10 @@ fn is_deposed(node: &Node, leader: &Vote) -> bool {
 
 fn conclude(node: &Arc<Node>, leader: &Vote, contradicts: bool) -> Result<(), Unavailable> {
     if contradicts {
-        if node.gate.shut() {
+        if stand_down(node) {
             tracing::error!(
                 "the fleet's log contradicts changes that this edge confirmed, so it stops serving"
             );
-            node.applied.end_lease();
-            node.raft.runtime_config().elect(false);
             tokio::spawn(pass_on_revocations(node.clone()));
         }
         return Err(Unavailable::Contradicted);
@@ -77,9 +97,18 @@ async fn pass_on_revocations(node: Arc<Node>) -> Option<()> {
     };
     report(false);
     let own = node.store.contents().clone();
+    hold_if_changes_are_lost(&node, own.clone()).await;
     pass_on(node.clone(), own, |_| true).await?;
     report(true);
     Some(())
+}
+
+/// Holds the fleet if it lacks a recorded change that is in the log `own`. One that has lost only key
+/// epochs, or whose operator has made the loss good already, serves on.
+async fn hold_if_changes_are_lost(node: &Node, own: Contents) -> Option<()> {
+    let marks = spawn_blocking(move || replay(&own, u64::MAX)).await.ok()?.ok()?.marks;
+    let newest = marks[marks.len().saturating_sub(MARKS_SHOWN)..].to_vec();
+    submit(node, Change::Command(Command::HoldUnlessMarked(newest).encode())).await.ok().map(drop)
 }
 
 /// Gives the fleet the chosen revocations of those that are in force at the end of the log `own`.

@@ -13,7 +13,7 @@ use tidecast_wire::secret::Secret;
 use tidecast_wire::time::FleetTime;
 use tokio::time::{sleep, timeout};
 
-use super::{restore, revocations};
+use super::{hold, revocations};
 use crate::clock::{Era, TimedReading};
 use crate::leader::{RETRY, commit, prepare_to_append};
 use crate::log::command::Command;
@@ -55,13 +55,13 @@ fn until_due(node: &Node) -> Option<Duration> {
 }
 
 async fn commit_next(node: &Node) -> Result<(), Unavailable> {
+    hold::judge_disks(node).await?;
     prepare_to_append(node).await?;
     if let Some(end) = last_end(node) {
         if fleet_time(node).is_none() {
             fetch_time(node).await;
         }
         if fleet_time(node).is_none_or(|now| now > end - EPOCH_LEAD + OUTAGE) {
-            restore::hold_if_restored(node).await?;
             sleep(REVOCATIONS_FIRST).await;
             timeout(REVOCATIONS_AT_MOST, revocations::none_queued(node)).await.ok();
         }

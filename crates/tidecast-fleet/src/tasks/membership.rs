@@ -13,6 +13,7 @@ use openraft::{ChangeMembers, RaftMetrics};
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{Instant, sleep};
 
+use super::hold;
 use crate::error::Rejection;
 use crate::leader::{hand_over, with_quorum};
 use crate::log::command::Outcome;
@@ -57,7 +58,10 @@ pub async fn reconcile(node: Arc<Node>) {
         let disks = node.disks.lock().unwrap().clone();
         let next = node.metrics(|metrics| next_step(metrics, &disks));
         let done = match next {
-            Some(step) => edit(&node, step).await.is_err(),
+            // Once empty disks are voters, nothing shows that those before them were lost.
+            Some(step) => {
+                hold::judge_disks(&node).await.is_err() || edit(&node, step).await.is_err()
+            }
             None => true,
         };
         drop(changing);

@@ -3,11 +3,12 @@
 pub mod certificates;
 pub mod changes;
 pub mod contradicted;
+pub mod currency;
 pub mod epochs;
 pub mod founding;
+pub mod hold;
 pub mod membership;
 pub mod reads;
 pub mod rejoin;
-pub mod restore;
 pub mod revocations;
 pub mod server;

@@ -6,8 +6,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use super::hold;
 use crate::clock::{Reading, TimedReading};
 use crate::leader::{RETRY, ask_leader, confirm_leadership};
+use crate::log::contents::Write;
 use crate::node::Node;
 use crate::protocol::{Request, Unavailable};
 
@@ -28,6 +30,7 @@ pub struct QuorumRead {
 pub async fn lead_read(node: &Node) -> Result<QuorumRead, Unavailable> {
     let asked = tidecast_net::now();
     node.clock.at(asked).ok_or(Unavailable::NoTime)?;
+    hold::judge_disks(node).await?;
     let index = confirm_leadership(node).await?;
     Ok(QuorumRead {
         index,
@@ -47,7 +50,7 @@ pub async fn synchronise(node: Arc<Node>) {
             }
             Ok(timed) => {
                 tolerance = QUICK;
-                accept(&node, &timed);
+                accept(&node, &timed).await;
                 if timed.round_trip() > QUICK { READ_EVERY / 5 } else { READ_EVERY }
             }
             Err(_) => Duration::ZERO,
@@ -79,11 +82,15 @@ async fn read(node: &Node) -> Result<TimedReading, Unavailable> {
     Ok(TimedReading { asked, reading, answered })
 }
 
-fn accept(node: &Node, timed: &TimedReading) {
+async fn accept(node: &Node, timed: &TimedReading) {
     if !node.raft.is_leader() {
         node.clock.adjust(timed);
     }
     if node.applied.mark_caught_up() {
         tracing::info!("caught up with the fleet");
+    }
+    // By now the log has the hold, if there is one. Any write records the time.
+    if node.freshness.vouch() {
+        node.store.write(Write::Append(Vec::new())).await.ok();
     }
 }

@@ -135,6 +135,7 @@ pub async fn report(node: &Node) -> Result<Report, Unavailable> {
     Ok(Report {
         id: node.id,
         remembers,
+        vouches: counts && node.freshness.vouches(),
         fleet,
         vote: contents.vote,
         last: last.filter(|_| counts),

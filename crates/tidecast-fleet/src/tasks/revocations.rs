@@ -1,9 +1,9 @@
 //! Revoking consoles. Calls that overlap share one entry.
 //!
 //! A revocation stays queued after its caller has given up, so that it reaches the next leader
-//! before that leader's first epoch. It says how many of the console's revocations this edge knew to be
-//! undone, so that one which comes late can't cancel an undo that the operator has made meanwhile.
+//! before that leader's first epoch.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,11 +13,12 @@ use tidecast_wire::ids::ConsoleId;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
-use super::certificates;
 use super::changes::{confirmed, submit};
+use super::{certificates, currency};
 use crate::error::{Error, Rejection};
 use crate::leader::RETRY;
-use crate::log::command::{Command, Outcome, Position, Revocation};
+use crate::log::command::{Command, Edit, Outcome, Position, Revocation};
+use crate::log::guard::{self, Seen};
 use crate::node::{Node, PendingRevocation};
 use crate::protocol::{Change, Request, poll};
 
@@ -31,56 +32,44 @@ const CLOCK_MARGIN: Duration = Duration::from_millis(250);
 /// Revokes consoles, and returns where the last of them fell in the log.
 pub async fn revoke(
     node: &Node,
-    consoles: Vec<ConsoleId>,
+    seen: Seen,
+    consoles: &[ConsoleId],
     caller: Option<&Certificate>,
 ) -> Result<Position, Error> {
     let mut batches = consoles.chunks(BATCH);
-    let mut position = commit(node, batches.next().unwrap_or_default(), caller).await?;
+    let mut position = commit(node, seen, batches.next().unwrap_or_default(), caller).await?;
     for batch in batches {
-        position = commit(node, batch, caller).await?;
+        position = commit(node, seen, batch, caller).await?;
     }
     Ok(position)
 }
 
-/// Returns the first epoch after `position`, once the epoch before that one is in use.
+/// Returns the first epoch after `position`, once the epoch before that one is in use, and no edge
+/// sends unicast without knowing of it.
 pub async fn await_lockout(node: &Node, position: Position) -> Result<u64, Error> {
-    timeout(EPOCH_LEAD + EPOCH_LENGTH, last_epoch_in_use(node, position))
-        .await
-        .map_err(|_| Error::NoQuorum)?;
-    Ok(position.next_epoch)
+    let in_use = timeout(EPOCH_LEAD + EPOCH_LENGTH, last_epoch_in_use(node, position));
+    let (in_use, ()) = tokio::join!(in_use, sleep(currency::time_to_stop(position)));
+    in_use.map(|()| position.next_epoch).map_err(|_| Error::NoQuorum)
 }
 
 async fn commit(
     node: &Node,
+    seen: Seen,
     consoles: &[ConsoleId],
     caller: Option<&Certificate>,
 ) -> Result<Position, Error> {
-    loop {
-        // An edge that has not caught up knows of no undo, so its counts would pass for old ones.
-        let is_caught_up = *node.applied.caught_up.borrow();
-        let undone = is_caught_up.then(|| node.applied.state.borrow().undone.clone());
-        let ((committed, outcome), caller) = (oneshot::channel(), caller.cloned());
-        let pending = PendingRevocation { consoles: consoles.to_vec(), undone, caller, committed };
-        let position = confirmed(node, async {
-            node.revocations.send(pending).await.ok()?;
-            outcome.await.ok()
-        })
-        .await?;
-        // This edge may have lagged behind an undo. A caller that still waits comes after that.
-        let revoked = node.applied.state.borrow().catalogue.revoked.clone();
-        if consoles.iter().all(|console| revoked.contains(console)) {
-            return Ok(position);
-        }
+    let ((committed, outcome), caller) = (oneshot::channel(), caller.cloned());
+    let pending = PendingRevocation { consoles: consoles.to_vec(), seen, caller, committed };
+    let position = confirmed(node, async {
+        node.revocations.send(pending).await.ok()?;
+        outcome.await.ok()
+    })
+    .await?;
+    let revoked = node.applied.state.borrow().catalogue.revoked.clone();
+    match consoles.iter().find(|console| !revoked.contains(console)) {
+        Some(console) => Err(Rejection::Overtaken(guard::console(console)).into()),
+        None => Ok(position),
     }
-}
-
-/// Undoes revocations. One that is no longer in force is left out.
-pub async fn undo(node: &Node, revocations: &[Revocation]) -> Result<(), Error> {
-    for batch in revocations.chunks(BATCH) {
-        let change = Change::Command(Command::Unrevoke(batch.to_vec()).encode());
-        confirmed(node, async { Some(submit(node, change).await) }).await?;
-    }
-    Ok(())
 }
 
 /// Makes revocations again however long it takes, without waiting for this edge's own catalogue.
@@ -128,20 +117,12 @@ pub async fn submit_queued(node: Arc<Node>, mut queue: mpsc::Receiver<PendingRev
 }
 
 async fn submit_calls(node: &Node, calls: &mut [PendingRevocation]) -> Outcome {
-    let (mut plain, mut counted) = (Vec::new(), Vec::new());
-    for PendingRevocation { consoles, undone, .. } in calls {
-        match undone {
-            Some(undone) => {
-                counted.extend(consoles.drain(..).map(|id| Revocation::under(undone, id)))
-            }
-            None => plain.append(consoles),
-        }
+    let mut lists = BTreeMap::<Seen, BTreeSet<ConsoleId>>::new();
+    for call in calls {
+        lists.entry(call.seen).or_default().extend(call.consoles.drain(..));
     }
-    let submit = |command: Command| submit(node, Change::Command(command.encode()));
-    if !plain.is_empty() {
-        submit(Command::Revoke(plain)).await?;
-    }
-    submit(Command::RevokeUnlessUndone(counted)).await
+    let edits = lists.into_iter().map(|(seen, list)| (seen, Edit::Revoke(Vec::from_iter(list))));
+    submit(node, Change::Command(Command::Edits(edits.collect()).encode())).await
 }
 
 /// Whether this edge has revocations that are not committed yet.

@@ -8,7 +8,7 @@ use serde::Serialize;
 use tidecast_wire::ids::EdgeId;
 use tokio::sync::mpsc;
 
-use super::{certificates, changes, contradicted, reads, rejoin, restore, revocations};
+use super::{certificates, changes, contradicted, currency, reads, rejoin, revocations};
 use crate::error::Error;
 use crate::log::contents::Write;
 use crate::log::snapshot;
@@ -47,7 +47,6 @@ async fn answer(node: &Arc<Node>, Call { from, mut send, mut receive }: Call) ->
             reply(send, node.clock.reading(now, now).ok_or(Unavailable::NoTime)).await
         }
         Request::Revoking => reply(send, Ok(revocations::any_queued(node))).await,
-        Request::Origin => reply(send, Ok(restore::origin(node))).await,
         Request::Understands(command) => reply(send, Ok(command.decode().is_ok())).await,
         Request::ContinueWithout(edges) => reply(send, Ok(rejoin::give_up(node, &edges))).await,
         Request::Redial => {
@@ -102,6 +101,7 @@ async fn admit(
         return Err(Unavailable::Stranger);
     }
     if node.store.fleet().is_some_and(|own| own != fleet) {
+        contradicted::check_other_fleet(node, from);
         return Err(Unavailable::OtherFleet);
     }
     if node.store.contents().fleet != Some(fleet) {
@@ -115,6 +115,7 @@ async fn answer_raft(node: &Arc<Node>, call: RaftCall, send: &mut SendStream) ->
     let Node { raft, gate, .. } = &**node;
     match call {
         RaftCall::Append(request) => {
+            let (committed, arrived) = (request.leader_commit, tidecast_net::now());
             let answer = async {
                 Ok::<StreamAppendResult<Types>, _>(match gate.check_leader(&request.vote)? {
                     Some(higher) => Err(StreamAppendError::HigherVote(higher)),
@@ -124,7 +125,14 @@ async fn answer_raft(node: &Arc<Node>, call: RaftCall, send: &mut SendStream) ->
                     }
                 })
             };
-            reply_from(node, send, answer.await).await
+            let answer = answer.await;
+            if let (Ok(Ok(_)), Some(committed)) = (&answer, committed) {
+                let node = node.clone();
+                tokio::spawn(
+                    async move { currency::follow(&node, committed.index, arrived).await },
+                );
+            }
+            reply_from(node, send, answer).await
         }
         RaftCall::Snapshot(vote, bytes) => {
             let snapshot = snapshot::describe(bytes)?;

@@ -7,6 +7,7 @@ use tidecast_trust::{CERTIFICATE_LIFE, Certificate, Role};
 use tidecast_wire::ids::EdgeId;
 
 use super::cluster::{Cluster, name, until};
+use crate::Seen;
 use crate::{Error, Service, admin_connect};
 
 /// Revokes a certificate, and tells only these edges.
@@ -24,9 +25,12 @@ async fn revoking_every_edges_old_certificate_ends_no_connection_that_is_in_use(
         let new = cluster.dir.renew(Role::Edge(EdgeId(edge)), CERTIFICATE_LIFE).unwrap();
         cluster.edge(edge).install_certificate(new).await.unwrap();
     }
+    // This syncs files, which must not hold up the relays while the connections are watched.
+    cluster.dir.revoke(&old.map(|certificate| certificate.serial)).unwrap();
+    let lists = cluster.dir.revocations().unwrap().to_pem();
     cluster.settle().await;
     let in_use = [0, 1, 2].map(|edge| cluster.edge(edge).node.mesh.control_connections()).concat();
-    old.iter().for_each(|certificate| revoke(&cluster, certificate, &[0, 1, 2]));
+    (0..3).for_each(|edge| cluster.edge(edge).learn_revocations(&lists));
     assert_eq!(in_use.len(), 6);
     for edge in 0..3 {
         let admin = cluster.dir.admin_certificate().unwrap();
@@ -74,7 +78,7 @@ async fn an_edge_that_was_cut_off_does_nothing_for_an_admin_who_was_revoked_mean
     let edge = cluster.edge(2);
     let (confirmed, queued) = tokio::join!(
         edge.confirm_caller(&admin),
-        edge.revoke_as(vec![name("victim")], Some(&admin))
+        edge.revoke(Seen(0), vec![name("victim")], Some(&admin))
     );
     assert!(matches!((confirmed, queued), (Err(Error::NoQuorum), Err(Error::NoQuorum))));
 
@@ -82,7 +86,7 @@ async fn an_edge_that_was_cut_off_does_nothing_for_an_admin_who_was_revoked_mean
     assert!(matches!(edge.confirm_caller(&admin).await, Err(Error::ShutOut(_))));
     cluster.settle().await;
     // This one is behind the admin's in the queue.
-    edge.revoke(vec![name("thief")]).await.unwrap();
+    edge.revoke(Seen(0), vec![name("thief")], None).await.unwrap();
     assert!(cluster.catalogue(2).revoked.into_iter().eq([&name("thief")]));
 }
 

@@ -11,9 +11,7 @@ const TWO_DAYS: i64 = 2 * 24 * 3600;
 
 async fn with_edge_0_ahead_by(seconds: i64) -> Cluster {
     let mut cluster = Cluster::prepare(3);
-    let offset_file = cluster.dir.path().join("offset");
-    std::fs::write(&offset_file, seconds.to_string()).unwrap();
-    cluster.configs.get_mut(&0).unwrap().wall_clock_offset_file = Some(offset_file);
+    cluster.set_clocks(&[0], seconds);
     cluster.run(0..3).await;
     cluster.settle().await;
     cluster
@@ -21,23 +19,43 @@ async fn with_edge_0_ahead_by(seconds: i64) -> Cluster {
 
 fn all_know_the_time(cluster: &Cluster) -> bool {
     let (now, margin) = (SystemTime::now(), Duration::from_secs(5));
-    let right = |edge| (now - margin..now + margin).contains(&cluster.edge(edge).wall_clock());
+    let is_now = |time| (now - margin..now + margin).contains(&time);
+    let right =
+        |edge| <[_; 2]>::from(cluster.edge(edge).wall_clock().into_inner()).into_iter().all(is_now);
     cluster.up().into_iter().all(right)
 }
 
-#[tokio::test]
-async fn a_wall_clock_that_is_ahead_never_counts_even_with_an_edge_down() {
-    let mut cluster = with_edge_0_ahead_by(TWO_DAYS).await;
-    assert!(all_know_the_time(&cluster));
-    assert!(cluster.edge(0).status().clock_fault.unwrap().contains("ahead"));
-    cluster.stop([0, 2]).await;
-    // It has now never heard the third clock.
-    cluster.run([0]).await;
-    until_waiting_for(&cluster, 0, "continue-without").await;
+async fn restart_without_edge_2(cluster: &mut Cluster, edges: &[u16]) {
+    cluster.stop(edges.to_vec()).await;
+    cluster.run(edges.to_vec()).await;
+    for edge in edges {
+        until_waiting_for(cluster, *edge, "continue-without").await;
+    }
     cluster.edge(0).continue_without(vec![EdgeId(2)]).await.unwrap();
     cluster.settle().await;
-    assert!(all_know_the_time(&cluster));
-    assert_eq!(cluster.edge(1).status().clock_fault, None);
+}
+
+#[tokio::test]
+async fn a_wrong_wall_clock_never_counts_even_with_an_edge_down() {
+    async fn wrong_by(seconds: i64, way: &str) {
+        let mut cluster = with_edge_0_ahead_by(seconds).await;
+        until("the wrong clock is outvoted", || all_know_the_time(&cluster)).await;
+        assert!(cluster.edge(0).status().clock_fault.unwrap().contains(way));
+        cluster.stop([2]).await;
+        // It has now never heard the third clock.
+        restart_without_edge_2(&mut cluster, &[0]).await;
+        assert!(all_know_the_time(&cluster));
+        assert_eq!(cluster.edge(1).status().clock_fault, None);
+
+        // Now neither has, and each allows for both clocks.
+        restart_without_edge_2(&mut cluster, &[0, 1]).await;
+        for edge in [0, 1] {
+            let (earliest, latest) = cluster.edge(edge).wall_clock().into_inner();
+            let doubt = latest.duration_since(earliest).unwrap().as_secs();
+            assert!(doubt.abs_diff(seconds.unsigned_abs()) < 5, "{doubt}");
+        }
+    }
+    tokio::join!(wrong_by(TWO_DAYS, "ahead"), wrong_by(-TWO_DAYS, "behind"));
 }
 
 #[tokio::test]

@@ -20,8 +20,7 @@ use tokio::time::sleep;
 
 use super::relay::{Cuts, relay};
 use crate::log::disk::FILE_NAME;
-use crate::log::origin::COUNTER_FOLDER;
-use crate::{Error, Fleet, Inbox};
+use crate::{Edit, Error, Fleet, Inbox, Position, Seen};
 
 /// How long anything that must happen may take. Recovery itself may wait 20 s for absent edges.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -150,16 +149,18 @@ impl Cluster {
         self.running.keys().map(|edge| (*edge, steady_copy(self.log_file(*edge)))).collect()
     }
 
-    /// Rolls disks back below the file system, which leaves the edges no sign of it.
+    /// Rolls disks back, which leaves the edges no sign of it.
     pub fn restore(&self, edges: &[u16], backup: &BTreeMap<u16, Vec<u8>>) {
-        self.copy_back(edges, backup);
-        let counter = |edge: &u16| self.log_file(*edge).with_file_name(COUNTER_FOLDER);
-        edges.iter().for_each(|edge| _ = fs::remove_dir_all(counter(edge)));
+        edges.iter().for_each(|edge| fs::write(self.log_file(*edge), &backup[edge]).unwrap());
     }
 
-    /// Overwrites log files, as a backup program does.
-    pub fn copy_back(&self, edges: &[u16], backup: &BTreeMap<u16, Vec<u8>>) {
-        edges.iter().for_each(|edge| fs::write(self.log_file(*edge), &backup[edge]).unwrap());
+    /// Sets edges' wall clocks so many seconds ahead, if they are started after the first such call.
+    pub fn set_clocks(&mut self, edges: &[u16], seconds: i64) {
+        for edge in edges {
+            let file = self.dir.path().join(format!("offset-{edge}"));
+            fs::write(&file, seconds.to_string()).unwrap();
+            self.configs.get_mut(edge).unwrap().wall_clock_offset_file = Some(file);
+        }
     }
 
     pub fn wipe(&self, edges: &[u16]) {
@@ -193,9 +194,20 @@ impl Cluster {
     /// Publishes a new title through an edge. If that is confirmed, it must never be lost.
     pub async fn publish(&mut self, through: u16) -> Result<Name, Error> {
         let title = name(&format!("title {:x}", rand::random::<u64>()));
-        self.edge(through).publish(title.clone(), title_of(1)).await?;
+        self.edge(through).edit(Seen(0), Edit::Publish(title.clone(), title_of(1))).await?;
         self.confirmed.push(title.clone());
         Ok(title)
+    }
+
+    /// Makes an edit through an edge, as a command that begins now.
+    pub async fn edit(&self, through: u16, edit: Edit) -> Result<(), Error> {
+        self.edge(through).edit(self.edge(through).seen().await?, edit).await
+    }
+
+    /// The same for a revocation. It does not wait for the lockout.
+    pub async fn revoke(&self, through: u16, consoles: &[&str]) -> Result<Position, Error> {
+        let (edge, consoles) = (self.edge(through), consoles.iter().copied().map(name).collect());
+        edge.revoke(edge.seen_at_once().await, consoles, None).await
     }
 
     /// Waits until every running edge serves, and returns the leader.

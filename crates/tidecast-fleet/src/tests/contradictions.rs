@@ -7,16 +7,19 @@ use tidecast_wire::ids::EdgeId;
 use tokio::time::sleep;
 
 use super::cluster::{Cluster, name, title_of, until};
-use crate::Error;
 use crate::leader::{commit, hand_over};
 use crate::log::command::Command;
 use crate::raft_config::SNAPSHOT_EVERY;
+use crate::{Edit, Error, HoldReason, Seen};
 
 /// Leaves edge 0 cut off, as the only holder of the title "lost" and the revocation of "thief", and the
 /// other two waiting for it.
 async fn only_edge_0_holds_a_change() -> Cluster {
     let mut cluster = Cluster::start(3).await;
-    cluster.publish(0).await.unwrap();
+    // More than one call's worth of entries, which raft commits again in steps after a restart.
+    for _ in 0..40 {
+        cluster.publish(0).await.unwrap();
+    }
     cluster.settle().await;
     let backup = cluster.back_up();
     cluster.kill([2]).await;
@@ -25,8 +28,9 @@ async fn only_edge_0_holds_a_change() -> Cluster {
         hand_over(&cluster.edge(cluster.settle().await).node).await;
     }
     cluster.settle().await;
-    cluster.edge(0).publish(name("lost"), title_of(1)).await.unwrap();
-    cluster.edge(0).revoke(vec![name("thief")]).await.unwrap();
+    cluster.edit(0, Edit::Publish(name("lost"), title_of(1))).await.unwrap();
+    cluster.edge(0).mark(vec![7]).await.unwrap();
+    cluster.revoke(0, &["thief"]).await.unwrap();
     cut_off_0_and_restore_1(&mut cluster, &backup).await;
     cluster
 }
@@ -57,6 +61,7 @@ async fn assert_edge_0_stops_and_is_mended(mut cluster: Cluster) {
     until_waiting_for(&cluster, 0, "The fleet now has its revocations").await;
     cluster.settle_among(&[1, 2]).await;
     assert!(cluster.catalogue(2).revoked.contains(&name("thief")));
+    assert_eq!(cluster.edge(2).status().hold, Some(HoldReason::LostChanges));
     cluster.publish(1).await.unwrap();
     let status = cluster.edge(0).status();
     assert_eq!((status.contradicted, status.caught_up, status.epoch), (true, false, None));
@@ -96,6 +101,16 @@ async fn an_edge_that_was_cut_off_and_given_up_stops_serving() {
 }
 
 #[tokio::test]
+async fn so_does_one_that_restarts() {
+    let mut cluster = only_edge_0_holds_a_change().await;
+    cluster.kill([0]).await;
+    continue_without_edge_0(&cluster).await;
+    cluster.heal();
+    cluster.run([0]).await;
+    assert_edge_0_stops_and_is_mended(cluster).await;
+}
+
+#[tokio::test]
 async fn so_does_one_that_restarts_after_the_fleet_has_compacted_its_log() {
     let mut cluster = only_edge_0_holds_a_change().await;
     cluster.kill([0]).await;
@@ -129,7 +144,7 @@ async fn a_revocation_that_a_new_leader_overwrites_is_made_again() {
     let cluster = Cluster::start(3).await;
     let deposed = cluster.settle().await;
     cluster.isolate(&[deposed]);
-    let revoke = Command::Revoke(vec![name("thief")]).encode();
+    let revoke = Command::Edits(vec![(Seen(0), Edit::Revoke(vec![name("thief")]))]).encode();
     commit(&cluster.edge(deposed).node, revoke).await.unwrap_err();
     let leader = cluster.settle_among(&cluster.all_but(&[deposed])).await;
     cluster.heal();

@@ -193,20 +193,3 @@ async fn another_edges_disk_is_refused() {
     let error = Fleet::start(&cluster.configs[&1]).await.err().unwrap();
     assert!(error.to_string().ends_with(&format!("it belongs to edge {}", EdgeId(0))), "{error}");
 }
-
-#[tokio::test]
-async fn a_fleet_is_held_once_restored_disks_are_a_majority() {
-    let mut cluster = Cluster::start(5).await;
-    for (restored, held) in [(&[0, 1][..], false), (&[2, 3, 4], true)] {
-        let backup = cluster.back_up();
-        cluster.publish(0).await.unwrap();
-        cluster.settle().await;
-        cluster.kill(0..5).await;
-        cluster.copy_back(restored, &backup);
-        cluster.run(0..5).await;
-        cluster.settle().await;
-        assert_eq!(cluster.catalogue(0).held, held, "{restored:?}");
-    }
-    cluster.edge(3).resume().await.unwrap();
-    assert!(!cluster.catalogue(3).held);
-}

@@ -10,12 +10,12 @@ use tokio::time::sleep;
 
 use super::cluster::{Cluster, name, until};
 use super::contradictions::until_waiting_for;
-use crate::Error;
 use crate::log::command::Command;
 use crate::log::contents::Write;
 use crate::log::disk;
 use crate::log::types::Entry;
 use crate::tasks::revocations;
+use crate::{Edit, Error};
 
 /// Checks that the edges' clocks agree, and returns how far they are ahead of the boot clock.
 fn clock_offset(cluster: &Cluster, edges: &[u16]) -> f64 {
@@ -101,7 +101,7 @@ async fn with_no_quorum_leases_end_and_a_revocation_precedes_the_next_epoch() {
     let follower = cluster.all_but(&[cluster.settle().await])[0];
     cluster.cut(&cluster.all(), &cluster.all());
     let cut = tidecast_net::now();
-    let refused = cluster.edge(follower).revoke(vec![name("thief")]).await;
+    let refused = cluster.revoke(follower, &["thief"]).await;
     assert!(matches!(refused, Err(Error::NoQuorum)));
     assert!(matches!(cluster.publish(follower).await, Err(Error::NoQuorum)));
     let last = cluster
@@ -133,7 +133,7 @@ async fn a_leader_can_wait_for_the_revocations_of_an_edge_that_is_late_back() {
     let leader = cluster.settle().await;
     let late = cluster.all_but(&[leader])[0];
     cluster.isolate(&[late]);
-    assert!(matches!(cluster.edge(late).revoke(vec![name("thief")]).await, Err(Error::NoQuorum)));
+    assert!(matches!(cluster.revoke(late, &["thief"]).await, Err(Error::NoQuorum)));
     let leader = cluster.settle_among(&cluster.all_but(&[late])).await;
     cluster.heal();
     revocations::none_queued(&cluster.edge(leader).node).await;
@@ -146,19 +146,20 @@ async fn retries_add_nothing_to_the_log() {
     let leader = cluster.settle().await;
     let revocations = || {
         let entries = cluster.edge(leader).node.store.contents().entries.clone();
-        let revokes = |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(command) if matches!(command.decode(), Ok(Command::Revoke(_) | Command::RevokeUnlessUndone(_))));
+        let revokes = |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(command) if matches!(command.decode(), Ok(Command::Edits(_))));
         entries.into_values().filter(revokes).count()
     };
+    let seen = cluster.edge(leader).seen().await.unwrap();
     // Heartbeats are still answered, but no entry is synced.
     let full = cluster.all().into_iter().map(|edge| cluster.edge(edge).node.store.stall());
     let full = join_all(full).await;
     for edge in cluster.all() {
-        let refused = cluster.edge(edge).revoke(vec![name("thief")]).await;
+        let refused = cluster.edge(edge).revoke(seen, vec![name("thief")], None).await;
         assert!(matches!(refused, Err(Error::NoQuorum)));
     }
     drop(full);
     cluster.settle().await;
-    cluster.edge(leader).revoke(vec![name("thief"); 2]).await.unwrap();
+    cluster.edge(leader).revoke(seen, vec![name("thief"); 2], None).await.unwrap();
     assert_eq!(revocations(), 1);
 }
 
@@ -186,10 +187,8 @@ async fn a_leader_whose_disk_hangs_says_so_and_the_fleet_goes_on() {
 #[tokio::test]
 async fn a_whole_restart_skips_every_committed_epoch() {
     let mut cluster = Cluster::start(3).await;
-    assert_eq!(
-        cluster.edge(2).revoke(vec![name("thief")]).await.ok().map(|epoch| epoch > 1),
-        Some(true)
-    );
+    let revocation = cluster.revoke(2, &["thief"]).await.unwrap();
+    assert!(cluster.edge(2).await_lockout(revocation).await.unwrap() > 1);
     cluster.publish(1).await.unwrap();
     let last = cluster.catalogue(1).epochs.last().unwrap().clone();
     // The files as they were while the edges ran, with no clean close.
@@ -263,4 +262,23 @@ async fn edges_restart_one_at_a_time_with_no_lease_lost() {
         cluster.settle().await;
     }
     assert!((clock_offset(&cluster, &cluster.all()) - offset).abs() < 0.1, "fleet time jumped");
+}
+
+#[tokio::test]
+async fn an_edge_that_misses_a_withdrawal_is_no_longer_current_when_that_returns() {
+    let mut cluster = Cluster::start(3).await;
+    for from_everyone in [true, false] {
+        let leader = cluster.settle().await;
+        let (title, missing) =
+            (cluster.publish(leader).await.unwrap(), cluster.all_but(&[leader])[0]);
+        let is_current = |edge| cluster.edge(edge).is_current(tidecast_net::now());
+        until("every edge is current", || (0..3).all(is_current)).await;
+        match from_everyone {
+            true => cluster.isolate(&[missing]),
+            false => cluster.cut(&[leader], &[missing]),
+        }
+        cluster.edit(leader, Edit::Withdraw(title.clone())).await.unwrap();
+        assert!(!cluster.catalogue(missing).titles[&title].withdrawn && !is_current(missing));
+        cluster.heal();
+    }
 }

@@ -4,16 +4,17 @@ use tidecast_wire::ids::EdgeId;
 
 use super::cluster::{Cluster, name, until};
 use super::contradictions::{cut_off_0_and_restore_1, until_waiting_for};
+use crate::Edit;
 use crate::raft_config::SNAPSHOT_EVERY;
 
 async fn revoke(cluster: &Cluster, through: u16, console: &str) {
-    cluster.edge(through).revoke_part(vec![name(console)], None).await.unwrap();
+    cluster.revoke(through, &[console]).await.unwrap();
 }
 
 async fn undo_all(cluster: &Cluster, through: u16) {
     let listed = cluster.edge(through).revocations(None, 100).await.unwrap();
     assert!(!listed.is_empty());
-    cluster.edge(through).unrevoke(listed).await.unwrap();
+    cluster.edit(through, Edit::Unrevoke(listed)).await.unwrap();
 }
 
 async fn revoked(cluster: &Cluster, through: u16) -> Vec<String> {
@@ -26,10 +27,10 @@ async fn a_late_repeat_of_an_undo_leaves_a_newer_revocation_in_force() {
     let cluster = Cluster::start(3).await;
     revoke(&cluster, 0, "thief").await;
     let first = cluster.edge(1).revocations(None, 100).await.unwrap();
-    cluster.edge(1).unrevoke(first.clone()).await.unwrap();
+    cluster.edit(1, Edit::Unrevoke(first.clone())).await.unwrap();
     assert!(revoked(&cluster, 2).await.is_empty());
     revoke(&cluster, 2, "thief").await;
-    cluster.edge(1).unrevoke(first).await.unwrap();
+    cluster.edit(1, Edit::Unrevoke(first)).await.unwrap();
     assert_eq!(revoked(&cluster, 0).await, ["thief"]);
 }
 
@@ -38,7 +39,7 @@ async fn a_revocation_that_waited_on_an_edge_that_was_cut_off_does_not_cancel_an
     let cluster = Cluster::start(3).await;
     let deposed = cluster.settle().await;
     cluster.isolate(&[deposed]);
-    cluster.edge(deposed).revoke(vec![name("typo"), name("thief")]).await.unwrap_err();
+    cluster.revoke(deposed, &["typo", "thief"]).await.unwrap_err();
     let leader = cluster.settle_among(&cluster.all_but(&[deposed])).await;
     revoke(&cluster, leader, "typo").await;
     undo_all(&cluster, leader).await;

@@ -8,7 +8,7 @@ use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
 use tidecast_wire::ids::ObjectId;
 
 use super::cluster::{Cluster, name, title_of, until};
-use crate::{Error, Rejection};
+use crate::{Edit, Error, Rejection, Seen};
 
 #[tokio::test]
 async fn fresh_edges_form_a_fleet() {
@@ -31,22 +31,32 @@ async fn fresh_edges_form_a_fleet() {
 #[tokio::test]
 async fn a_name_never_changes_its_bytes() {
     let cluster = Cluster::start(3).await;
-    let first = cluster.edge(0).publish(name("a"), title_of(1)).await.unwrap();
-    let second = cluster.edge(1).publish(name("b"), title_of(2)).await.unwrap();
+    let publish = async |through, text, object| {
+        let published = cluster.edit(through, Edit::Publish(name(text), title_of(object))).await;
+        published.map(|()| cluster.catalogue(through).titles[&name(text)].clone())
+    };
+    let (first, second) = (publish(0, "a", 1).await.unwrap(), publish(1, "b", 2).await.unwrap());
     assert_eq!((first.number, second.number), (0, 1));
-    assert_eq!(cluster.edge(2).publish(name("a"), title_of(1)).await.unwrap(), first);
+    assert_eq!(publish(2, "a", 1).await.unwrap(), first);
 
-    cluster.edge(1).withdraw(name("a")).await.unwrap();
+    cluster.edit(1, Edit::Withdraw(name("a"))).await.unwrap();
     assert!(cluster.catalogue(1).titles[&name("a")].withdrawn);
     let taken = Rejection::NameTaken { name: name("a"), object: ObjectId([1; 32]) };
-    assert!(
-        matches!(cluster.edge(2).publish(name("a"), title_of(3)).await, Err(Error::Rejected(r)) if r == taken)
-    );
-    assert_eq!(cluster.edge(2).publish(name("a"), title_of(1)).await.unwrap(), first);
-    cluster.edge(1).reschedule(name("b"), 7).await.unwrap();
-    assert_eq!(cluster.catalogue(1).titles[&name("b")].release_at, Some(7));
+    assert!(matches!(publish(2, "a", 3).await, Err(Error::Rejected(r)) if r == taken));
+    assert_eq!(publish(2, "a", 1).await.unwrap(), first);
+    cluster.edit(1, Edit::Reschedule(name("b"), 7)).await.unwrap();
+    cluster.edit(1, Edit::Withdraw(name("b"))).await.unwrap();
+    assert_eq!(publish(0, "b", 2).await.unwrap().release_at, Some(7));
+
+    cluster.edit(0, Edit::Reserve(name("lost"), ObjectId([4; 32]), Some(9))).await.unwrap();
+    cluster.edit(0, Edit::Reserve(name("lost"), ObjectId([4; 32]), Some(8))).await.unwrap();
     assert!(matches!(
-        cluster.edge(0).withdraw(name("c")).await,
+        publish(1, "lost", 5).await,
+        Err(Error::Rejected(Rejection::NameTaken { .. }))
+    ));
+    assert_eq!(publish(1, "lost", 4).await.unwrap().release_at, Some(9));
+    assert!(matches!(
+        cluster.edit(0, Edit::Withdraw(name("c"))).await,
         Err(Error::Rejected(Rejection::UnknownTitle(_)))
     ));
 }
@@ -66,11 +76,13 @@ async fn revoking_returns_once_the_last_epoch_that_a_console_can_know_is_in_use(
     assert!(second.start - now(1) < EPOCH_LEAD + Duration::from_millis(50));
 
     let entries = edge.status().applied;
+    let revoke = async |edge: &crate::Fleet, consoles| {
+        edge.await_lockout(edge.revoke(Seen(entries), consoles, None).await?).await
+    };
     let singly =
-        join_all((0..2000).map(|console| edge.revoke(vec![name(&format!("single {console}"))])));
-    let at_once = cluster
-        .edge(2)
-        .revoke((0..20_000).map(|console| name(&format!("bulk {console}"))).collect());
+        join_all((0..2000).map(|console| revoke(edge, vec![name(&format!("single {console}"))])));
+    let bulk = (0..20_000).map(|console| name(&format!("bulk {console}")));
+    let at_once = revoke(cluster.edge(2), bulk.collect());
     let (singly, at_once) = tokio::join!(singly, at_once);
     assert!(singly.into_iter().chain([at_once]).all(|lockout| lockout.unwrap() == 3));
     for edge in 0..3 {

@@ -7,7 +7,7 @@ use bytes::{Buf, BufMut, Bytes};
 use tidecast_wire::time::{FleetTime, Time};
 
 use crate::clock::{Clock, Era};
-use crate::wall_clock::WallClock;
+use crate::wall_clock::{WallClock, WallReading};
 
 /// The largest payload of a broadcast.
 pub const MAX_DATAGRAM: usize = 1100;
@@ -20,8 +20,8 @@ const DRIFT: i64 = 1000;
 pub struct Datagram {
     /// By the sender's own boot clock.
     pub sent: Time,
-    /// The sender's wall clock, since 1970.
-    pub wall: Duration,
+    /// Zero stands for a median that is not settled.
+    pub wall: WallReading,
     /// A fleet time that the sender had reached, if it knew the time. Zero stands for none.
     pub fleet: Option<(Era, FleetTime)>,
     pub payload: Bytes,
@@ -29,9 +29,10 @@ pub struct Datagram {
 
 impl Datagram {
     pub fn encode(&self) -> Bytes {
-        let mut bytes = Vec::with_capacity(32 + self.payload.len());
+        let mut bytes = Vec::with_capacity(40 + self.payload.len());
         bytes.put_u64(self.sent.0.as_micros() as u64);
-        bytes.put_u64(self.wall.as_micros() as u64);
+        bytes.put_u64(self.wall.own.as_micros() as u64);
+        bytes.put_u64(self.wall.settled.unwrap_or_default().as_micros() as u64);
         let (Era(era), FleetTime(time)) = self.fleet.unwrap_or_default();
         bytes.put_u64(era);
         bytes.put_u64(time.as_micros() as u64);
@@ -41,7 +42,9 @@ impl Datagram {
 
     pub fn decode(mut bytes: Bytes) -> Option<Self> {
         let sent = Time(Duration::from_micros(bytes.try_get_u64().ok()?));
-        let wall = Duration::from_micros(bytes.try_get_u64().ok()?);
+        let own = Duration::from_micros(bytes.try_get_u64().ok()?);
+        let settled = Duration::from_micros(bytes.try_get_u64().ok()?);
+        let wall = WallReading { own, settled: Some(settled).filter(|time| !time.is_zero()) };
         let era = Era(bytes.try_get_u64().ok()?);
         let time = FleetTime(Duration::from_micros(bytes.try_get_u64().ok()?));
         let fleet = Some((era, time)).filter(|fleet| *fleet != Default::default());
@@ -58,7 +61,7 @@ pub struct Clocks {
 impl Clocks {
     pub fn stamp(&self, payload: Bytes) -> Bytes {
         let sent = tidecast_net::now();
-        Datagram { sent, wall: self.wall.own(sent), fleet: self.fleet.at_least(sent), payload }
+        Datagram { sent, wall: self.wall.reading(sent), fleet: self.fleet.at_least(sent), payload }
             .encode()
     }
 }
@@ -115,10 +118,10 @@ mod tests {
         #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 
         #[test]
-        fn any_bytes_are_dropped_or_round_trip(bytes in prop::collection::vec(any::<u8>(), 0..40)) {
+        fn any_bytes_are_dropped_or_round_trip(bytes in prop::collection::vec(any::<u8>(), 0..48)) {
             match Datagram::decode(bytes.clone().into()) {
                 Some(datagram) => prop_assert_eq!(datagram.encode(), bytes),
-                None => prop_assert!(bytes.len() < 32),
+                None => prop_assert!(bytes.len() < 40),
             }
         }
     }

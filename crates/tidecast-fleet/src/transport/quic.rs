@@ -70,8 +70,8 @@ impl Kind {
 
     fn alpn(self) -> Vec<Vec<u8>> {
         vec![match self {
-            Self::Control => b"tidecast-fleet/2".to_vec(),
-            Self::Bulk => b"tidecast-bulk/2".to_vec(),
+            Self::Control => b"tidecast-fleet/3".to_vec(),
+            Self::Bulk => b"tidecast-bulk/3".to_vec(),
         }]
     }
 

@@ -15,6 +15,7 @@ use tidecast_fabric::{Fabric, FabricSockets};
 use tidecast_report::record::EdgeRecord;
 use tidecast_report::scenario::{Action, Disk};
 use tidecast_report::{Scenario, Seeded};
+use tidecast_trust::units::Span;
 use tidecast_trust::{EdgeConfig, FleetDir};
 use tidecast_wire::ids::EdgeId;
 use tokio::runtime::Handle;
@@ -126,6 +127,9 @@ impl Edges {
                 _ => Ok(()),
             }
             .at(&edge.data)?;
+            if let Action::Kill { disk } = action {
+                edge.age_disk(disk == Disk::Old)?;
+            }
         }
         Ok(())
     }
@@ -281,6 +285,13 @@ impl Edge {
         let path = skew_file(&self.config);
         let next = path.with_extension("new");
         fs::write(&next, seconds.to_string()).and_then(|()| fs::rename(next, &path)).at(&path)
+    }
+
+    /// An old disk stands for a backup that is older than `max_outage`, which no run lasts.
+    fn age_disk(&self, is_old: bool) -> Result<(), Error> {
+        let mut config = EdgeConfig::load(&self.config)?;
+        config.max_outage = is_old.then_some(Span(Duration::ZERO));
+        Ok(config.save(&self.config)?)
     }
 
     fn old_disk(&self) -> PathBuf {

@@ -18,6 +18,10 @@ pub trait Host {
     fn verify(&self, token: &str, catalogue: &Catalogue) -> Option<Claims>;
     /// Seconds since 1970, for tokens and release times. It is asked often, so it must be cheap.
     fn wall_clock(&self) -> u64;
+    /// Whether the catalogue is known to be recent. If not, the edge admits nobody and sends no unicast.
+    fn is_current(&self) -> bool {
+        true
+    }
     /// Is shown each step of every session, in order, and can change none of them.
     fn observe(&mut self, _session_id: SessionId, _activity: Activity<'_>) {}
 }
@@ -111,5 +115,9 @@ impl Connections for Hosted<'_> {
 
     fn wall_clock(&self) -> u64 {
         self.host.wall_clock()
+    }
+
+    fn is_current(&self) -> bool {
+        self.host.is_current()
     }
 }

@@ -109,6 +109,25 @@ fn a_revoked_member_is_refused_and_gets_no_further_key() {
 }
 
 #[test]
+fn an_edge_that_may_have_missed_a_change_sends_no_unicast_and_keeps_only_members() {
+    let mut shard = TestShard::new(room_for(3));
+    shard.enrol(0);
+    shard.hello(1, "1");
+    shard.transcript.is_stale = true;
+    for session_id in 0..2 {
+        shard.say(session_id, Request::Allow(u64::MAX));
+        shard.say(session_id, Request::Fetch(vec![Fetch { block: 0, symbols: Vec::new() }; 100]));
+    }
+    let refused = || Told::Refused(Refusal::NoQuorum);
+    assert_eq!(shard.run_until(900), [(1, refused())]);
+    assert_eq!(shard.hello(2, "2"), refused());
+    shard.transcript.is_stale = false;
+    assert!(shard.run_until(1200).contains(&(0, Told::Symbols)));
+    shard.transcript.is_stale = true;
+    assert_eq!(shard.say(0, Request::Stalled(Duration::from_secs(5))), [refused()]);
+}
+
+#[test]
 fn session_tables_share_a_tight_unicast_budget_evenly() {
     let mut shard = TestShard::new(room_for(2));
     for session_id in 0..2 {

@@ -40,6 +40,7 @@ pub struct Transcript {
     /// What tokens say. Any other text is a token for that identity, with no limits.
     pub tokens: BTreeMap<&'static str, Claims>,
     pub wall_clock: u64,
+    pub is_stale: bool,
     /// The channel that was last announced.
     pub channel: Option<ChannelId>,
     announced: Option<IpAddr>,
@@ -111,6 +112,10 @@ impl Connections for Transcript {
 
     fn wall_clock(&self) -> u64 {
         self.wall_clock
+    }
+
+    fn is_current(&self) -> bool {
+        !self.is_stale
     }
 }
 

@@ -123,7 +123,10 @@ impl FleetDir {
         let list = self.signer()?.revoke(entries)?;
         self.learn_revocations(
             &self.parse_revocations(&list).expect("the authority has just signed it"),
-        )
+        )?;
+        let files = self.edges().iter().map(|edge| self.files_of(Role::Edge(edge.id)).0);
+        let revoked = self.revocations()?;
+        files.filter(|file| file.exists()).try_for_each(|file| revoked.append_to(&file))
     }
 
     pub(super) fn signer(&self) -> Result<Signer, Error> {
@@ -140,6 +143,9 @@ impl FleetDir {
         let issued = signer.issue(&role.name(), role, life)?;
         if certificate.parent().is_some_and(Path::exists) {
             issued.write(&certificate, &key)?;
+            if role != Role::Admin {
+                self.revocations()?.append_to(&certificate)?;
+            }
         }
         Ok(issued)
     }

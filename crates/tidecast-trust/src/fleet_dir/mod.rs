@@ -336,6 +336,7 @@ impl FleetDir {
             wall_clock_offset_file: None,
             shared_objects: None,
             scrub_every: None,
+            max_outage: None,
             certificate,
             key,
             token_public_key: self.manifest.token_public_key,

@@ -42,7 +42,7 @@ pub struct Catalogue {
     /// Consoles that get no further key. Copies share what they have in common, so a change to a
     /// million costs as little as one to a few, both to make and to free.
     pub revoked: SetS<ConsoleId>,
-    /// Whether the log was restored from a backup, and no console is served until the operator says.
+    /// Whether the log may have lost changes, so that no console is served until the operator says.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub held: bool,
     /// The provider's network. A fleet has none until its first leader has given it one.

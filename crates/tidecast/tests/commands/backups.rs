@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 use tidecast_console::{Event, FileSink};
 use tidecast_testing::system;
 
-use crate::harness::{Running, Workdir};
+use crate::harness::{Running, Workdir, has_ended, wait_for};
 use crate::library::download_of;
 
 /// Runs `script` for each edge's `$data` and `$backup`, while the fleet is stopped.
@@ -72,7 +72,7 @@ fn a_restored_fleet_serves_nobody_until_it_has_made_good_what_it_lost() {
     ];
     for (edges, script) in restores {
         up = while_stopped(&work, up, edges, script);
-        work.refuse("status --fleet fleet", "it was restored from a backup");
+        work.refuse("status --fleet fleet", "it has lost changes");
         let get = "get --profile fleet/console.toml --token-file old.token recalled -o no --wait";
         work.start(get).wait_to_print("restored from a backup");
 
@@ -95,31 +95,95 @@ fn a_restored_fleet_serves_nobody_until_it_has_made_good_what_it_lost() {
 }
 
 #[test]
-fn one_restored_disk_needs_no_operator_and_a_fleet_founded_again_gets_its_revocations_back() {
+fn one_restored_disk_needs_no_operator_and_a_fleet_founded_again_waits_for_every_record() {
     let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
     let up = while_stopped(&work, up, &[1], "cp -a $data $backup");
-    work.publish("patch", 1000);
-    work.run("revoke --fleet fleet thief");
+    work.write("patch", 1000);
+    work.run("publish --fleet ana patch --name patch");
+    work.run("publish --fleet ana patch --name secret --release-at 2999-01-01T00:00Z");
+    work.run("revoke --fleet ana thief");
     let up = while_stopped(&work, up, &[1], "rm -r $data; cp -a $backup $data");
     work.run("status --fleet fleet --wait 60s");
     work.refuse("get --fleet fleet patch -o copy --console thief", "revoked");
 
+    // The fleet's own folder has made no change, and can still tell.
     let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
-    assert!(work.run("status --fleet fleet --wait 60s").contains("has lost 2 changes"));
+    work.refuse("status --fleet fleet", "has lost 1 change");
     work.publish("patch", 1000);
+    work.refuse("status --fleet fleet --wait 1s", "it has lost changes");
+    work.run("restore --fleet ana");
+    work.write("other", 1000);
+    work.refuse("publish --fleet fleet other --name secret", "never changes its bytes");
+    work.run("publish --fleet fleet patch --name secret");
+    work.run("restore --fleet fleet --resume");
     work.refuse("get --fleet fleet patch -o copy --console thief", "revoked");
+    work.refuse("get --fleet fleet secret -o copy", "not released");
 }
 
 #[test]
-fn a_rollback_that_leaves_the_edges_no_sign_shows_in_status() {
+fn a_long_outage_holds_a_fleet_until_its_own_folder_has_spoken_and_up_does_that_itself() {
+    let (work, mut up) = Workdir::with_fleet();
+    work.publish("patch", 1000);
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    assert!(up.stop(Signal::INT).success());
+    let configs = [0, 1, 2].map(|edge| format!("fleet/edge-{edge}/edge.toml"));
+    for config in &configs {
+        work.tool("sed", &["-i", "1i max_outage = \"0s\"", config]);
+    }
+    let up = work.start_fleet();
+    work.run("get --fleet fleet patch -o copy");
+
+    for edge in &up.children()[1..] {
+        kill_process(*edge, Signal::KILL).unwrap();
+        wait_for("an edge to end", || has_ended(*edge));
+    }
+    let _edges = configs.map(|config| work.start(&format!("edge --config {config}")));
+    wait_for("the hold", || work.start("list --fleet ana").end().success());
+    work.refuse("status --fleet ana", "down for longer than `max_outage`");
+    work.refuse("restore --fleet ana --resume", "can't tell whether admin-ana has been revoked");
+    (0..3).for_each(|edge| assert_eq!(work.health(edge), "restored"));
+    work.run("restore --fleet ana --resume");
+    work.run("get --fleet fleet patch -o another");
+}
+
+#[test]
+fn a_revoked_admin_stays_out_of_a_fleet_that_is_restored_from_before_that() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    let up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
+    work.run("certificate revoke --fleet fleet admin-ana");
+    // Only each edge's certificate file is left to say so.
+    let script = "rm -rf $data/../revoked.crl $data/../../revoked.crl $data; cp -a $backup $data";
+    let _up = while_stopped(&work, up, &[0, 1, 2], script);
+    work.refuse("list --fleet ana", "is revoked");
+}
+
+#[test]
+fn restore_finishes_a_command_that_was_interrupted_unless_a_later_one_has_settled_it() {
     let (work, up) = Workdir::with_fleet();
     work.publish("patch", 1000);
-    let up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
-    work.run("withdraw --fleet fleet patch");
-    let _up =
-        while_stopped(&work, up, &[0, 1, 2], "rm -r $data/fleet-log.writes; cp -a $backup/. $data");
-    work.refuse("status --fleet fleet --wait 1s", "it has lost 1 change");
-    assert_eq!(work.run("restore --fleet fleet"), "Withdrew patch again\n");
-    work.run("status --fleet fleet --wait 60s");
-    work.refuse("get --fleet fleet patch -o copy", "withdrawn");
+    let mut up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
+    let files =
+        || fs::read_dir(work.path("fleet/changes")).unwrap().flatten().map(|file| file.path());
+    let count = |kind: &str| files().filter(|path| path.extension() == Some(kind.as_ref())).count();
+
+    // A revocation is recorded before the wait for its lockout.
+    let revoke = work.start("revoke --fleet fleet thief");
+    wait_for("the record", || count("json") == 2 && count("intent") == 0);
+    drop(revoke);
+    assert!(up.stop(Signal::INT).success());
+    for (console, intents) in [("cheat", 1), ("typo", 2)] {
+        let _revoke = work.start(&format!("revoke --fleet fleet {console}"));
+        wait_for("the intent", || count("intent") == intents);
+    }
+    let up = work.start_fleet();
+    assert!(work.run("status --fleet fleet").contains("before its change was confirmed"));
+    work.run("revoke --fleet fleet typo");
+    work.run("unrevoke --fleet fleet typo");
+
+    let _up = while_stopped(&work, up, &[0, 1, 2], "cp -a $backup/. $data");
+    work.run("restore --fleet fleet --resume");
+    assert_eq!(work.run("revocations --fleet fleet"), "cheat\nthief\n");
+    assert_eq!(count("intent"), 0);
 }

@@ -112,6 +112,7 @@ fn a_fleet_from_init_can_have_every_edge_swapped_for_another() {
         std::fs::remove_dir_all(work.path(&format!("fleet/edge-{edge}/data"))).unwrap();
     }
     let _edges = [start_edge(&work, 2), start_edge(&work, 3)];
+    work.run("restore --fleet fleet --resume");
     work.run("status --fleet fleet --wait 60s");
     assert_eq!(work.status()["titles"], json!([]));
 }

@@ -457,7 +457,8 @@ fn a_name_that_comes_back_with_other_bytes_never_mixes_the_two() {
         let gateway = Gateway::start(&work, "--max-rate 8Mbit");
         let mut cut = gateway.begin("patch", &[]);
         edge.stop(Signal::KILL);
-        fs::remove_dir_all(work.path("fleet/edge-0/data")).unwrap();
+        // The record would keep the name's bytes, so that is lost too.
+        work.tool("rm", &["-r", "fleet/edge-0/data", "fleet/changes"]);
         let _edge = start_edge();
         let new = work.write("other", 3_000_000);
         work.run("publish --fleet fleet other --name patch");

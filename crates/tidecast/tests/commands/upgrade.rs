@@ -18,7 +18,7 @@ fn a_fleet_and_a_partial_download_of_version_1_open_whole() {
     in_private_network(|| {
         let work = unpack(1);
         work.run("check fleet");
-        let edges = start_edges(&work);
+        let edges = restore_edges(&work);
         check_catalogue(&work);
         work.refuse(RESUME, "token");
         fs::write(work.path("player.token"), work.run("token --fleet fleet player")).unwrap();
@@ -31,12 +31,7 @@ fn a_fleet_a_gateways_store_and_a_partial_download_of_version_2_open_whole() {
     in_private_network(|| {
         let work = unpack(2);
         work.run("check fleet ana");
-        let edges = spawn_edges(&work);
-        // Unpacking an archive is restoring a backup, after which a fleet waits for its operator.
-        wait_for("the fleet to answer", || work.start("list --fleet fleet").end().success());
-        let redone = work.run("restore --fleet fleet --resume");
-        assert!(!redone.contains("again"), "the log lacked a change: {redone}");
-        (0..3).for_each(|edge| work.wait_until_serving(edge));
+        let edges = restore_edges(&work);
         check_catalogue(&work);
         let saved = |name| fs::read_to_string(work.path(name)).unwrap();
         let parsed = |text: String| serde_json::from_str::<Value>(&text).unwrap();
@@ -66,7 +61,7 @@ fn a_fleet_of_version_1_gets_new_certificates_and_its_consoles_keep_their_profil
     in_private_network(|| {
         let work = unpack(1);
         work.tool("cp", &["-r", "fleet", "before"]);
-        let edges = start_edges(&work);
+        let edges = restore_edges(&work);
         work.run("certificate renew --fleet fleet");
         work.run("certificate revoke --fleet fleet --superseded");
         let holders = ["admin", "edge-0", "edge-1", "edge-2"];
@@ -116,11 +111,27 @@ fn unpack(version: u32) -> Workdir {
     let archive = format!("{}/tests/fixtures/version-{version}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     fs::copy(archive, work.path("archive")).unwrap();
     system(&format!("tar -C {0} -xf {0}/archive", work.path("").display()));
+    for edge in 0..3 {
+        work.tool(
+            "touch",
+            &["-c", "-d", "yesterday", &format!("fleet/edge-{edge}/data/fleet-log.redb")],
+        );
+    }
     work
 }
 
 fn spawn_edges(work: &Workdir) -> [Running; 3] {
     [0, 1, 2].map(|id| work.start(&format!("edge --config fleet/edge-{id}/edge.toml")))
+}
+
+/// Unpacking an archive is restoring an old backup, after which a fleet waits for its operator.
+fn restore_edges(work: &Workdir) -> [Running; 3] {
+    let edges = spawn_edges(work);
+    wait_for("the fleet to be held", || work.status()["hold"] == "long_outage");
+    let redone = work.run("restore --fleet fleet --resume");
+    assert!(!redone.contains("again"), "the log lacked a change: {redone}");
+    (0..3).for_each(|edge| work.wait_until_serving(edge));
+    edges
 }
 
 fn start_edges(work: &Workdir) -> [Running; 3] {

@@ -1,12 +1,13 @@
 //! The edge's side: answers admin calls, and hands other edges' requests to the store.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, FutureExt};
 use quinn::{RecvStream, SendStream};
 use serde::Serialize;
-use tidecast_fleet::{Fleet, Service, rpc};
+use tidecast_fleet::{Edit, Fleet, Rejection, Seen, Service, rpc};
 use tidecast_store::Store;
 use tidecast_trust::{Certificate, EdgeConfig, Role};
 use tidecast_wire::catalogue::Provider;
@@ -18,8 +19,8 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::protocol::{
-    Answer, Done, Failure, Locked, Network, Report, Request, Revocations, Revoked, TrustedKeys,
-    Unmarked,
+    Answer, Done, Failure, Locked, Lockout, LogEnd, Network, Report, Request, Revocations,
+    TrustedKeys, Unmarked,
 };
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
@@ -61,6 +62,7 @@ pub async fn serve(
         first_token_keys,
         drain,
         maintenance,
+        has_heard_owner: AtomicBool::new(false),
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().seed_log());
@@ -84,6 +86,8 @@ struct Server {
     first_token_keys: TokenKeys,
     drain: watch::Sender<bool>,
     maintenance: Mutex<()>,
+    /// Whether the fleet's own folder has said which certificates are revoked, since this edge started.
+    has_heard_owner: AtomicBool,
 }
 
 impl Server {
@@ -129,15 +133,14 @@ impl Server {
         receive: &mut RecvStream,
     ) {
         let fleet = &self.fleet;
-        if request.needs_confirmed_caller()
-            && let Err(failure) = agreed(fleet.confirm_caller(caller).boxed()).await
-        {
+        if let Err(failure) = self.admit(&request, caller).await {
             return reply::<Done>(send, Err(failure)).await;
         }
         match request {
             Request::Ready {} => reply(send, self.ready()).await,
             Request::Report { links, revoked } => {
                 fleet.learn_revocations(&revoked);
+                self.has_heard_owner.fetch_or(is_owner(caller), Relaxed);
                 let revoked = fleet.credentials().stored_revocations();
                 let draining = *self.drain.borrow();
                 let edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
@@ -145,14 +148,23 @@ impl Server {
                 let links = if links { self.stats.links.statuses() } else { Vec::new() };
                 reply(send, Ok(Report { edge, titles, links, revoked })).await;
             }
-            Request::Network {} => reply(send, self.network().map(|map| Network { map })).await,
-            Request::SetNetwork { map } => confirm(send, fleet.set_network(map).boxed()).await,
-            Request::TokenKeys {} => reply(send, Ok(TrustedKeys { keys: self.token_keys() })).await,
-            Request::AddTokenKeys { keys } => {
-                confirm(send, self.change_token_keys(fleet.add_token_keys(keys).boxed())).await
+            Request::Seen { at_once } => {
+                let seen = match at_once {
+                    true => Ok(fleet.seen_at_once().boxed().await),
+                    false => agreed(fleet.seen().boxed()).await,
+                };
+                reply(send, seen.map(|seen| LogEnd { seen })).await
             }
-            Request::RemoveTokenKey { key } => {
-                confirm(send, self.change_token_keys(fleet.remove_token_key(key).boxed())).await
+            Request::Network {} => reply(send, self.network().map(|map| Network { map })).await,
+            Request::SetNetwork { seen, map } => {
+                confirm(send, self.edit(seen, Edit::SetNetwork(map))).await
+            }
+            Request::TokenKeys {} => reply(send, Ok(TrustedKeys { keys: self.token_keys() })).await,
+            Request::AddTokenKeys { seen, keys } => {
+                confirm(send, self.change_token_keys(seen, Edit::AddTokenKeys(keys))).await
+            }
+            Request::RemoveTokenKey { seen, key } => {
+                confirm(send, self.change_token_keys(seen, Edit::RemoveTokenKey(key))).await
             }
             Request::Prepare { name, length, channels } => {
                 reply(send, self.prepare(name, length, channels).await).await;
@@ -169,30 +181,38 @@ impl Server {
             Request::Publish { name, layout, options } => {
                 reply(send, self.publish(name, layout, options).await).await;
             }
-            Request::Reschedule { name, release_at } => {
-                reply(send, self.reschedule(name, release_at).await).await;
+            Request::Reserve { seen, name, object, release_at } => {
+                confirm(send, self.edit(seen, Edit::Reserve(name, object, release_at))).await
             }
-            Request::Withdraw { name } => confirm(send, fleet.withdraw(name).boxed()).await,
-            Request::Revoke { consoles } => {
-                let epoch = agreed(fleet.revoke_as(consoles, Some(caller)).boxed()).await;
-                reply(send, epoch.map(|epoch| Revoked { epoch })).await
+            Request::Reschedule { seen, name, release_at } => {
+                reply(send, self.reschedule(seen, name, release_at).await).await;
             }
-            Request::RevokePart { consoles } => {
-                confirm(send, fleet.revoke_part(consoles, Some(caller)).boxed()).await
+            Request::Withdraw { seen, name } => {
+                confirm(send, self.edit(seen, Edit::Withdraw(name))).await
+            }
+            Request::Revoke { seen, consoles } => {
+                reply(send, agreed(fleet.revoke(seen, consoles, Some(caller)).boxed()).await).await
+            }
+            Request::AwaitLockout { revocation } => {
+                let epoch = agreed(fleet.await_lockout(revocation).boxed()).await;
+                reply(send, epoch.map(|epoch| Lockout { epoch })).await
             }
             Request::Revocations { after } => {
                 let page = agreed(fleet.revocations(after, REVOCATIONS_PAGE).boxed()).await;
                 reply(send, page.map(|revocations| Revocations { revocations })).await
             }
-            Request::Unrevoke { revocations } => {
-                confirm(send, fleet.unrevoke(revocations).boxed()).await
+            Request::Unrevoke { seen, revocations } => {
+                confirm(send, self.edit(seen, Edit::Unrevoke(revocations))).await
             }
             Request::Mark { marks } => confirm(send, fleet.mark(marks).boxed()).await,
             Request::Unmarked { marks } => {
                 let marks = agreed(fleet.unmarked(marks).boxed()).await;
                 reply(send, marks.map(|marks| Unmarked { marks })).await
             }
-            Request::Resume {} => confirm(send, fleet.resume().boxed()).await,
+            Request::HoldUnlessMarked { marks } => {
+                confirm(send, fleet.hold_unless_marked(marks).boxed()).await
+            }
+            Request::Resume { seen } => confirm(send, self.edit(seen, Edit::Resume)).await,
             Request::AddEdge { peer } => confirm(send, fleet.add_edge(peer).boxed()).await,
             Request::RemoveEdge { edge } => confirm(send, fleet.remove_edge(edge).boxed()).await,
             Request::ContinueWithout { edges } => {
@@ -211,6 +231,33 @@ impl Server {
                 self.drain.send_replace(true);
             }
         }
+    }
+
+    /// A fleet that is held may also have forgotten which admins are revoked. Only its own folder, where
+    /// they were revoked, can tell it, so the other admins wait for that.
+    async fn admit(&self, request: &Request, caller: &Certificate) -> Answer<()> {
+        let needs_majority = request.needs_confirmed_caller();
+        if needs_majority {
+            agreed(self.fleet.confirm_caller(caller).boxed()).await?;
+        }
+        if !request.is_a_change() || is_owner(caller) || self.has_heard_owner.load(Relaxed) {
+            return Ok(());
+        }
+        let hold = match needs_majority {
+            true => agreed(self.fleet.hold().boxed()).await?,
+            false => self.fleet.status().hold,
+        };
+        hold.map_or(Ok(()), |_| {
+            Err(refused(format_args!(
+                "the fleet is held, and can't tell whether {} has been revoked. First run `tidecast \
+                 status` with the fleet's own folder, whose certificate is that of `admin`",
+                caller.holder
+            )))
+        })
+    }
+
+    fn edit(&self, seen: Seen, edit: Edit) -> Change<'_, ()> {
+        self.fleet.edit(seen, edit).boxed()
     }
 
     /// The first leader puts its own config's rates and token key in the log, so that every edge
@@ -248,6 +295,10 @@ impl Server {
     }
 }
 
+fn is_owner(caller: &Certificate) -> bool {
+    caller.holder == Role::Admin.name()
+}
+
 /// A client that has gone away needs no answer, so a failure to send is not one.
 async fn reply<T: Serialize>(send: &mut SendStream, answer: Answer<T>) {
     let _ = rpc::send(send, &answer).await;
@@ -262,6 +313,12 @@ type Change<'a, T> = BoxFuture<'a, Result<T, tidecast_fleet::Error>>;
 
 async fn agreed<T>(change: Change<'_, T>) -> Answer<T> {
     change.await.map_err(|error| match error {
+        tidecast_fleet::Error::Rejected(Rejection::Overtaken(_)) => {
+            Failure::Overtaken(error.to_string())
+        }
+        tidecast_fleet::Error::Rejected(Rejection::NameTaken { name, object }) => {
+            Failure::NameTaken { name, object }
+        }
         tidecast_fleet::Error::Rejected(_)
         | tidecast_fleet::Error::NotWaitingFor(_)
         | tidecast_fleet::Error::ShutOut(_) => refused(error),

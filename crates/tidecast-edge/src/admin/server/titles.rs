@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use quinn::{RecvStream, SendStream};
+use tidecast_fleet::{Edit, Seen};
 use tidecast_sender::plan::{self, Plan};
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::ids::{BlockIndex, EdgeId, Name, ObjectId};
@@ -78,6 +78,7 @@ impl Server {
         layout: Layout,
         options: PublishOptions,
     ) -> Answer<Listed> {
+        let seen = options.seen.ok_or_else(|| refused("a publish must say what it has `seen`"))?;
         let title = match self.title(&name) {
             // A repeat. The log still has the last word, since this edge's catalogue may lag.
             Some(title) if title.layout.stored() == layout => {
@@ -85,18 +86,23 @@ impl Server {
             }
             _ => self.new_title(layout, options).await?,
         };
-        let title = agreed(self.fleet.publish(name.clone(), title).boxed()).await?;
+        agreed(self.edit(seen, Edit::Publish(name.clone(), title))).await?;
         tracing::info!(name = name.as_str(), object = %layout.object(), "published");
-        let title = match options.release_at {
-            Some(time) if title.release_at != Some(time) => self.reschedule(name, time).await?,
-            _ => TitleStatus::new(name, &title),
-        };
-        Ok(Listed { title, edges: self.edges() })
+        Ok(Listed { title: self.edited(name)?, edges: self.edges() })
     }
 
-    pub(super) async fn reschedule(&self, name: Name, release_at: u64) -> Answer<TitleStatus> {
-        agreed(self.fleet.reschedule(name.clone(), release_at).boxed()).await?;
+    pub(super) async fn reschedule(
+        &self,
+        seen: Seen,
+        name: Name,
+        release_at: u64,
+    ) -> Answer<TitleStatus> {
+        agreed(self.edit(seen, Edit::Reschedule(name.clone(), release_at))).await?;
         tracing::info!(name = name.as_str(), release_at, "rescheduled");
+        self.edited(name)
+    }
+
+    fn edited(&self, name: Name) -> Answer<TitleStatus> {
         let title = self.title(&name).ok_or_else(|| Failure::NotNow("it lost its log".into()))?;
         Ok(TitleStatus::new(name, &title))
     }

@@ -1,0 +1,117 @@
+//! A fleet that may have lost confirmed changes is held, and no other is.
+
+use std::fs;
+
+use tidecast_trust::EdgeConfig;
+use tidecast_wire::ids::EdgeId;
+
+use super::cluster::{Cluster, edge_spec, until};
+use super::contradictions::until_waiting_for;
+use crate::{Edit, Error, HoldReason, Rejection};
+
+const MINUTE: i64 = 60;
+const DAY: i64 = 24 * 60 * MINUTE;
+
+/// Starts every edge, and returns the hold that the first catalogue of each shows.
+async fn hold_after_start(cluster: &mut Cluster) -> Option<HoldReason> {
+    cluster.run(cluster.all()).await;
+    for edge in cluster.all() {
+        let mut catalogue = cluster.edge(edge).catalogue();
+        let is_held = catalogue.wait_for(|now| !now.epochs.is_empty()).await.unwrap().held;
+        assert_eq!(is_held, cluster.edge(edge).hold().await.unwrap().is_some());
+    }
+    cluster.settle().await;
+    cluster.edge(0).status().hold
+}
+
+#[tokio::test]
+async fn a_short_outage_heals_and_a_long_one_of_a_majority_waits_for_the_operator() {
+    let mut cluster = Cluster::start(5).await;
+    let outages: [(&[u16], _, _); 3] = [
+        (&[0, 1, 2, 3, 4], 10 * MINUTE, None),
+        (&[0, 1], DAY, None),
+        (&[2, 3, 4], DAY, Some(HoldReason::LongOutage)),
+    ];
+    for (edges, seconds, hold) in outages {
+        cluster.publish(0).await.unwrap();
+        cluster.kill(0..5).await;
+        cluster.set_clocks(edges, seconds);
+        assert_eq!(hold_after_start(&mut cluster).await, hold, "{edges:?}");
+    }
+    cluster.edit(3, Edit::Resume).await.unwrap();
+    cluster.settle().await;
+    cluster.kill(0..5).await;
+    assert_eq!(hold_after_start(&mut cluster).await, None);
+}
+
+#[tokio::test]
+async fn an_old_log_stays_old_through_a_restart_in_which_it_does_not_catch_up() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(0..3).await;
+    cluster.set_clocks(&[0, 1, 2], DAY);
+    for edge in 0..3 {
+        cluster.run([edge]).await;
+        cluster.stop([edge]).await;
+    }
+    assert_eq!(hold_after_start(&mut cluster).await, Some(HoldReason::LongOutage));
+}
+
+#[tokio::test]
+async fn two_lost_disks_beside_a_stale_one_hold_the_fleet_even_if_that_one_ran_throughout() {
+    async fn lose(stale_edge_runs: bool) {
+        let mut cluster = Cluster::start(3).await;
+        cluster.isolate(&[2]);
+        cluster.settle_among(&[0, 1]).await;
+        cluster.revoke(0, &["thief"]).await.unwrap();
+        let stopped = if stale_edge_runs { 0..2 } else { 0..3 };
+        cluster.kill(stopped.clone()).await;
+        cluster.wipe(&[0, 1]);
+        cluster.heal();
+        cluster.run(stopped).await;
+        cluster.settle().await;
+        (0..3).for_each(|e| assert_eq!(cluster.edge(e).status().hold, Some(HoldReason::LostDisks)));
+    }
+    tokio::join!(lose(false), lose(true));
+}
+
+#[tokio::test]
+async fn a_lost_mark_holds_the_fleet_and_an_older_order_to_resume_does_not_end_that() {
+    let cluster = Cluster::start(1).await;
+    let edge = cluster.edge(0);
+    edge.mark(vec![1]).await.unwrap();
+    edge.hold_unless_marked(vec![1]).await.unwrap();
+    assert_eq!(edge.status().hold, None);
+    let seen = edge.seen().await.unwrap();
+    edge.hold_unless_marked(vec![1, 2]).await.unwrap();
+    let resumed = edge.edit(seen, Edit::Resume).await;
+    assert!(matches!(resumed, Err(Error::Rejected(Rejection::Overtaken(_)))));
+    assert_eq!(edge.status().hold, Some(HoldReason::LostChanges));
+}
+
+#[tokio::test]
+async fn a_wiped_founder_that_starts_a_second_fleet_stands_down_when_the_first_calls() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.publish(0).await.unwrap();
+    for edge in [1, 2] {
+        let (id, spec) = (EdgeId(edge), edge_spec());
+        cluster.dir.put_edge(id, &spec).unwrap();
+        cluster.edge(0).add_edge(spec.peer(id)).await.unwrap();
+        cluster.configs.insert(edge, EdgeConfig::load(cluster.dir.edge_config_path(id)).unwrap());
+        cluster.run([edge]).await;
+        cluster.settle().await;
+    }
+    cluster.stop([0]).await;
+    cluster.wipe(&[0]);
+    let pauses = [cluster.pause(1).await, cluster.pause(2).await];
+    cluster.run([0]).await;
+    until("it has founded a fleet", || cluster.edge(0).status().epoch.is_some()).await;
+    drop(pauses);
+    until_waiting_for(&cluster, 0, "founded a second fleet").await;
+    assert_eq!(cluster.edge(0).status().epoch, None);
+
+    cluster.stop([0]).await;
+    fs::remove_file(cluster.log_file(0)).unwrap();
+    cluster.configs.insert(0, EdgeConfig::load(cluster.dir.edge_config_path(EdgeId(0))).unwrap());
+    cluster.run([0]).await;
+    cluster.settle().await;
+}
