@@ -57,6 +57,7 @@ pub struct Entry {
 }
 
 /// The file of a running command's intent, if it could be written. It is locked until the command ends.
+#[derive(Default)]
 pub struct Intent(Option<(PathBuf, File)>);
 
 impl Record {
@@ -72,11 +73,20 @@ impl Record {
         call: impl FnOnce() -> Result<T, admin::Error>,
     ) -> Result<T, admin::Error> {
         let (intent, outcome) = (self.intend(&change), call());
-        if outcome.is_ok() {
-            self.add(client, change);
-        }
-        intent.end(&outcome);
+        self.conclude(client, intent, outcome.as_ref().map(|_| change));
         outcome
+    }
+
+    /// Records the change that an intent has led to. The intent stays if it is not known whether the
+    /// change was made, or if it can't be recorded.
+    pub fn conclude(&self, client: &Client, intent: Intent, made: Result<Change, &admin::Error>) {
+        let is_settled = match made {
+            Ok(change) => self.add_with(&[], client, change),
+            Err(error) => !matches!(error, admin::Error::NoQuorum { .. }),
+        };
+        if let Some((path, _)) = intent.0.as_ref().filter(|_| is_settled) {
+            fs::remove_file(path).ok();
+        }
     }
 
     /// If the file can't be written, [`Self::add`] will say so.
@@ -95,8 +105,8 @@ impl Record {
     }
 
     /// The same, in other records too. The change stands even if this fails, as it does in a read-only
-    /// folder, so a failure is a warning.
-    pub fn add_with(&self, others: &[Self], client: &Client, change: Change) {
+    /// folder, so a failure is a warning. Returns whether it is recorded.
+    pub fn add_with(&self, others: &[Self], client: &Client, change: Change) -> bool {
         let add = || -> Result<()> {
             let mark = rand::random();
             // The mark goes first, or another command could take the change for a lost one.
@@ -104,13 +114,15 @@ impl Record {
             let mut records = [self].into_iter().chain(others);
             records.try_for_each(|record| record.write(&change, mark, CONFIRMED).map(drop))
         };
-        match add() {
+        let added = add();
+        match &added {
             Ok(()) => self.warn_if_lost(client),
             Err(error) => eprintln!(
                 "Warning: the change is made, but it can't be recorded in {}: {error:#}",
                 self.folder.display()
             ),
         }
+        added.is_ok()
     }
 
     /// The changes that the fleet's log lacks, oldest first. If there are any, this holds the fleet.
@@ -165,17 +177,6 @@ impl Record {
         let path = self.folder.join(format!("{time}-{mark:016x}.{kind}"));
         write_private(&path, &(serde_json::to_string(change)? + "\n"))?;
         Ok(path)
-    }
-}
-
-impl Intent {
-    /// Deletes the file, unless the outcome leaves it unknown whether the change was made.
-    pub fn end<T>(self, outcome: &Result<T, admin::Error>) {
-        if let Some((path, _)) = &self.0
-            && !matches!(outcome, Err(admin::Error::NoQuorum { .. }))
-        {
-            fs::remove_file(path).ok();
-        }
     }
 }
 

@@ -10,7 +10,7 @@ use tidecast_wire::ids::Name;
 
 use crate::meter::Meter;
 use crate::output::counted;
-use crate::record::Change;
+use crate::record::{Change, Intent};
 use crate::source::Source;
 use crate::{FleetOption, print_json, print_table, restore, say};
 
@@ -111,7 +111,8 @@ impl Publish {
             return Err(admin::Error::NameTaken { name, object: title.object }.into());
         }
         let local = self.source.open(&mut Meter::new())?;
-        let (mut meter, record, mut intent) = (Meter::new(), self.fleet.record(), None);
+        let (mut meter, record, mut intent) =
+            (Meter::new(), self.fleet.record(), Intent::default());
         let outcome =
             client.publish_expecting(&local.path(), expected, name, options, &mut |step| {
                 let stage = match step.stage {
@@ -121,13 +122,12 @@ impl Publish {
                         let (name, object) = (self.name.clone(), object.to_string());
                         let change =
                             Change::Listed { name, object, release_at: options.release_at };
-                        return intent = Some(record.intend(&change));
+                        return intent = record.intend(&change);
                     }
                 };
                 meter.show(step.done_bytes, step.total_bytes, stage.into());
             });
-        outcome.iter().for_each(|published| record.add(client, listed(&published.title)));
-        intent.into_iter().for_each(|intent| intent.end(&outcome));
+        record.conclude(client, intent, outcome.as_ref().map(|made| listed(&made.title)));
         if matches!(outcome, Ok(_) | Err(admin::Error::UnexpectedHash { .. })) {
             local.discard();
         }

@@ -13,7 +13,7 @@ use tidecast_trust::parse_public_keys;
 use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
 use tidecast_wire::token::TokenKey;
 
-use crate::harness::{Running, Workdir, wait_for};
+use crate::harness::{Running, Workdir, has_ended, wait_for};
 
 const GET: &str = "get --profile fleet/console.toml --token-file token -o copy";
 const NOT_ACCEPTED: &str = "does not accept this console's token";
@@ -401,4 +401,31 @@ fn the_key_is_rotated_under_downloading_consoles_while_an_edge_is_down() {
     give_token(&work, "idle", "1h");
     work.run(&get);
     assert_eq!(keys().as_object().unwrap().len(), 1);
+}
+
+/// Both edges have restarted while the third is down, so nothing says which of their clocks is right.
+#[test]
+fn an_edge_whose_clock_is_behind_takes_no_expired_token() {
+    let (work, up) = Workdir::with_fleet();
+    work.publish("patch", 1000);
+    for (file, life) in [("brief", "1s"), ("lasting", "1d")] {
+        let token = work.run(&format!("token --fleet fleet den --valid-for {life}"));
+        fs::write(work.path(file), token).unwrap();
+    }
+    for edge in &up.children()[1..] {
+        kill_process(*edge, Signal::KILL).unwrap();
+        wait_for("an edge to end", || has_ended(*edge));
+    }
+    fs::write(work.path("fleet/edge-0/clock-offset"), "-600").unwrap();
+    let start = |edge| {
+        let parent = std::process::id();
+        work.start(&format!("lab process lab-edge {parent} fleet/edge-{edge}/edge.toml"))
+    };
+    let _edges = [0, 1].map(start);
+    wait_for("both to wait", || work.status().to_string().matches("continue-without").count() == 2);
+    work.run("continue-without --fleet fleet 2");
+    let get = format!("get --profile {} patch -o copy --token-file", work.profile_for(0));
+    work.run(&format!("{get} lasting"));
+    fs::remove_file(work.path("copy")).unwrap();
+    work.start(&format!("{get} brief")).wait_to_print("has expired");
 }
