@@ -118,7 +118,7 @@ impl Operator {
     pub fn attend_to_restores(&self, resumes: bool) {
         let revoked = self.revoked.clone();
         self.command(move |session| {
-            for _ in session.statuses(STATUS_INTERVAL).filter(Status::is_held) {
+            for _ in session.statuses(STATUS_INTERVAL).filter(|status| status.hold.is_some()) {
                 let consoles = revoked.lock().unwrap().clone();
                 if !consoles.is_empty()
                     && let Err(error) =
@@ -178,8 +178,10 @@ impl AdminSession {
 
     fn publish(&self, object: &Object, source: &Source) -> Result<(), admin::Error> {
         let release_at = object.release_at.map(|_| UNSCHEDULED);
-        let (name, options) =
-            (object.name.clone(), PublishOptions { channels: object.channels, release_at });
+        let (name, options) = (
+            object.name.clone(),
+            PublishOptions { channels: object.channels, release_at, seen: None },
+        );
         match source {
             Source::File(path) => self.client.publish(path, name, options, &mut |_| {}),
             Source::Held(layout) => self.client.publish_held(*layout, name, options),
