@@ -12,6 +12,9 @@ use tidecast_wire::time::Time;
 /// Acknowledgements that are remembered in each round trip.
 const MARKS_PER_ROUND: u32 = 8;
 const MAX_MARKS: usize = 32;
+/// A rate is measured over this long at least. Over one very short round trip, a home's token bucket
+/// passes a burst at the speed of its wire, whatever the line's rate.
+const SHORTEST_SAMPLE: Duration = Duration::from_millis(4);
 
 /// What one acknowledgement showed.
 pub(super) struct Ack {
@@ -49,6 +52,7 @@ pub(super) struct Rounds {
     /// When the newest packet of the acknowledgement being read was sent, and the bytes of all.
     acked: (Time, u64),
     delivered: u64,
+    least_rtt: Duration,
     /// Never empty.
     marks: VecDeque<Mark>,
 }
@@ -71,12 +75,18 @@ impl Rounds {
             ran_out: false,
             acked: Default::default(),
             delivered: 0,
+            least_rtt: Duration::MAX,
             marks: [Mark { at: now, sent: now, delivered: 0 }].into(),
         }
     }
 
     /// Notes that packets go out with next to none in flight, so that the idle time is in no sample.
+    /// On a very short path that happens at each acknowledgement, and is no idle time.
     pub fn on_restart(&mut self, now: Time) {
+        let is_short = |last: &Mark| now - last.at < SHORTEST_SAMPLE;
+        if self.least_rtt < SHORTEST_SAMPLE && self.marks.back().is_some_and(is_short) {
+            return;
+        }
         self.marks.clear();
         self.marks.push_back(Mark { at: now, sent: now, delivered: self.delivered });
     }
@@ -96,6 +106,7 @@ impl Rounds {
         self.round.delivered += bytes;
         self.delivered += bytes;
         let (rtt, rate) = (now - sent, self.sample(now, sent));
+        self.least_rtt = self.least_rtt.min(rtt);
         let ack = Ack { rtt, bytes, rate, round: self.round, ends_round: sent >= self.began };
         if ack.ends_round {
             self.round = Round { app_limited: mem::take(&mut self.ran_out), ..Round::default() };
@@ -105,16 +116,16 @@ impl Rounds {
     }
 
     fn sample(&mut self, now: Time, sent: Time) -> f64 {
-        while self.marks.get(1).is_some_and(|mark| mark.at <= sent) {
+        let from = sent.min(now - SHORTEST_SAMPLE);
+        while self.marks.get(1).is_some_and(|mark| mark.at <= from) {
             self.marks.pop_front();
         }
         let (first, last) = (self.marks[0], self.marks[self.marks.len() - 1]);
-        if now - last.at >= (now - sent) / MARKS_PER_ROUND && self.marks.len() < MAX_MARKS {
+        if now - last.at >= (now - from) / MARKS_PER_ROUND && self.marks.len() < MAX_MARKS {
             self.marks.push_back(Mark { at: now, sent, delivered: self.delivered });
         }
         // Acknowledgements can bunch up, but nothing is delivered faster than it was sent.
-        let span =
-            (now - first.at).max(sent - first.sent).max(now - sent).max(Duration::from_micros(1));
+        let span = (now - first.at).max(sent - first.sent).max(now - from).max(SHORTEST_SAMPLE);
         (self.delivered - first.delivered) as f64 / span.as_secs_f64()
     }
 }

@@ -20,6 +20,7 @@ const TICKS_PER_CONSOLE_WAKE: u32 = 4;
 struct Transfer {
     now: Time,
     ticks: u32,
+    ticks_per_wake: u32,
     rate_bps: u64,
     line: Household,
     console: End,
@@ -41,7 +42,18 @@ impl Transfer {
         let now = now + 3 * kind.delay;
         edge.take::<Request>(now, last).unwrap();
         let (line, (down, up)) = (Household::new(seed, rate_bps, kind), Default::default());
-        Self { now, ticks: 0, rate_bps, line, console, edge, down, up, sent: 0 }
+        Self {
+            now,
+            ticks: 0,
+            ticks_per_wake: TICKS_PER_CONSOLE_WAKE,
+            rate_bps,
+            line,
+            console,
+            edge,
+            down,
+            up,
+            sent: 0,
+        }
     }
 
     /// Runs for `span`, and returns the share of the line that symbols took meanwhile.
@@ -50,7 +62,7 @@ impl Transfer {
         while self.now < end {
             (self.now, self.ticks) = (self.now + EDGE_TICK, self.ticks + 1);
             self.step_edge();
-            if self.ticks.is_multiple_of(TICKS_PER_CONSOLE_WAKE) {
+            if self.ticks.is_multiple_of(self.ticks_per_wake) {
                 self.step_console();
             }
         }
@@ -119,6 +131,23 @@ fn a_long_run_fills_a_shaped_line_on_few_acknowledgements() {
     }
     // One every 25 ms would be 1,600 a line.
     assert!(acknowledgements < 6 * 600, "{acknowledgements}");
+}
+
+#[test]
+fn a_shaped_line_next_to_its_edge_is_not_flooded() {
+    let mut worst = (1.0_f64, 0.0_f64);
+    for (mbit, bucket, micros) in
+        [(20, 26, 0), (20, 26, 500), (3, 20, 0), (3, 170, 0), (100, 5, 100), (100, 50, 1000)]
+    {
+        let (bucket, delay) = (Some(ms(bucket)), Duration::from_micros(micros));
+        let kind = LineKind { bucket, buffer: ms(20), delay, ..line() };
+        let mut transfer = Transfer { ticks_per_wake: 1, ..Transfer::new(0, mbit, &kind) };
+        let share = transfer.run(ms(10_000));
+        let dropped = transfer.line.counters().queue_drops as f64 / transfer.sent as f64;
+        println!("{share:.3} of {mbit} Mbit/s, {bucket:?} at {delay:?}, {dropped:.3} dropped");
+        worst = (worst.0.min(share), worst.1.max(dropped));
+    }
+    assert!(worst.0 > 0.9 && worst.1 < 0.1, "{worst:?}");
 }
 
 #[test]
