@@ -29,6 +29,8 @@ pub const STEADY_SPAN: Duration = millis(1000);
 
 /// Each step of startup adds one layer, and multiplies the rate by up to this.
 pub const STARTUP_GAIN: f64 = 3.1;
+/// A line is full once it carries less than this share.
+pub const FULL: f64 = 0.9;
 /// The share of a measured capacity that is left free, so that a queue drains by itself.
 pub const MARGIN: f64 = 0.005;
 /// Congestion must last this long before a console that did not cause it cuts its rate. The line is
@@ -41,8 +43,9 @@ pub const DEFERENCE: (Duration, u32) = (millis(1200), 3);
 /// A console that meets congestion with loss, or without, knows its line if it has had it to itself
 /// for so many seconds. Otherwise it may only have seen what another download left.
 pub const KNOWN_AFTER: (f64, f64) = (1.5, 15.0);
-/// A queue of up to this many seconds may drain by the margin alone.
-pub const TOLERATED_QUEUE: f64 = 0.03;
+/// A queue of up to this many seconds may drain by the margin alone, and of this share of a leave's
+/// delay more, since draining it sooner takes a leave.
+pub const TOLERATED_QUEUE: (f64, f64) = (0.03, 0.04);
 /// A longer one is drained in this many seconds.
 pub const DRAIN_TIME: f64 = 1.0;
 /// That gives up at least and at most these shares. The least outweighs the error of a measurement.

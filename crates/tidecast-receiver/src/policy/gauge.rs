@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::path::Window;
-use crate::tuning::{LOSS, MARGIN, QUEUE, SAMPLE, STEADY_SPAN, TOLERATED_QUEUE};
+use crate::tuning::{LOSS, MARGIN, QUEUE, SAMPLE, STEADY_SPAN};
 
 /// A rate is measured on this many packets, if they come soon enough.
 const PACKETS: u32 = 300;
@@ -25,6 +25,8 @@ pub(super) struct Gauge {
     pub rate_bps: f64,
     pub packet_bits: f64,
     pub own_loss: f64,
+    /// Seconds of queue that may drain by the margin alone.
+    pub tolerated_queue: f64,
 }
 
 impl Gauge {
@@ -76,7 +78,7 @@ impl Gauge {
     /// The same if it is congestion: loss past `least_loss`, or a queue that will not drain by itself.
     pub fn congestion(&self, window: &Window<'_>, least_loss: f64) -> Option<Congestion> {
         let reading = self.read(window);
-        let is_draining = reading.queue < TOLERATED_QUEUE && window.growth() < -MARGIN / 2.0;
+        let is_draining = reading.queue < self.tolerated_queue && window.growth() < -MARGIN / 2.0;
         let is_queued = reading.queue > 0.0 && !is_draining;
         (is_queued || self.is_lossy(window, least_loss)).then_some(reading)
     }

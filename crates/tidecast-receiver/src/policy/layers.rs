@@ -130,10 +130,10 @@ impl Menu {
         }
     }
 
-    /// Most of `set`, with at least `less_bps` off its rate, such that one join restores it.
+    /// Most of `set`, with about `less_bps` off its rate, such that one join restores it.
     pub fn ease(&self, set: LayerSet, less_bps: f64) -> LayerSet {
         let rate = |layer: LayerIndex| self.rates[usize::from(layer)];
-        let is_enough = |layer: &LayerIndex| rate(*layer) >= less_bps;
+        let is_enough = |layer: &LayerIndex| rate(*layer) >= less_bps / 2.0;
         let is_top_of_its_rate = |layer: &LayerIndex| {
             !set.iter().any(|other| other > *layer && rate(other) == rate(*layer))
         };

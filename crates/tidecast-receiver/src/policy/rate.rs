@@ -83,6 +83,8 @@ pub(crate) struct RateController {
     layers: LayerSet,
     /// When the state or the layers last changed.
     changed: Time,
+    /// When the layers that it has left will be off the line.
+    clear_at: Time,
     clock: (Time, FleetTime),
     menu: Menu,
     slowest_line_bps: f64,
@@ -102,6 +104,7 @@ impl RateController {
             state: State::Startup,
             layers: LayerSet::default(),
             changed: now,
+            clear_at: now,
             clock: (now, FleetTime::default()),
             menu: Menu::default(),
             slowest_line_bps,
@@ -138,7 +141,7 @@ impl RateController {
 
     /// Whether the line is to be over full anyway, so that a join need not wait for a slow leave.
     pub fn may_overfill(&self) -> bool {
-        matches!(self.state, State::Startup | State::Search { .. } | State::Drain(_))
+        !matches!(self.state, State::Steady | State::Probe { .. } | State::Shared { .. })
     }
 
     /// How much unicast is to come beside the layers, if any.
@@ -178,7 +181,9 @@ impl RateController {
             (State::Drain(drain), _) => self.drain(drain, conditions),
             (_, None) => {}
             (State::Startup, Some(since)) => self.startup(since, conditions.monitor),
-            (State::Steady, Some(since)) => self.steady(since, elapsed, conditions),
+            (State::Steady, Some(since)) => {
+                self.steady(since.max(self.clear_at), elapsed, conditions)
+            }
             (State::Defer { until }, Some(since)) => self.defer(until, since, conditions.monitor),
             (State::Probe { origin, previous, step }, Some(since)) => {
                 self.probe((origin, previous), step, since, conditions.monitor);
@@ -201,17 +206,21 @@ impl RateController {
     }
 
     fn startup(&mut self, since: Time, monitor: &mut Monitor) {
-        if let Some(congestion) = self.congestion(monitor, since, self.gauge().span(6)) {
-            return self.cut(congestion, None);
-        }
+        let congestion = self.congestion(monitor, since, self.gauge().span(6));
         if self.suspected.is_some() || monitor.since(since).len() < 2 {
             return;
         }
         // After an outage, what it had before is the likeliest answer.
         let most_bps = self.line_bps().unwrap_or(f64::MAX);
         let layers = self.menu.add(most_bps.min(self.rate() * STARTUP_GAIN), self.layers);
+        let can_rise = self.menu.rate(layers) > self.rate();
+        // Another download makes a queue at any rate, and gives way, so the line is full only once
+        // much is not carried.
+        if let Some(congestion) = congestion.filter(|it| it.carried < FULL || !can_rise) {
+            return self.cut(congestion, None);
+        }
         self.beliefs.available_bps = self.menu.rate(layers).max(self.rate());
-        if self.beliefs.available_bps > self.rate() {
+        if can_rise {
             self.enter(State::Startup, layers);
         } else {
             self.beliefs.next_probe = self.clock.0;
@@ -271,7 +280,8 @@ impl RateController {
         let most = if self.beliefs.has_slowed_to(rate) { self.beliefs.line_bps } else { f64::MAX };
         let steps = (0..5).map(|doublings| step * f64::from(1 << doublings));
         let sets = steps.map(|step| menu.step_up(most.min(rate * (1.0 + step)), held));
-        let mut sets = sets.chain([menu.settle(most.min(2.0 * rate), held)]);
+        let sets = sets.filter(|layers| menu.rate(*layers) > rate * (1.0 + step / 2.0));
+        let mut sets = sets.chain([menu.settle(most.min(rate * (1.0 + step.max(0.3))), held)]);
         match sets.find(|layers| menu.rate(*layers) > rate * (1.0 + 2.0 * MARGIN)) {
             Some(layers) => self.enter(State::Probe { origin, previous: held, step }, layers),
             None => self.settle(held, 0.0),
@@ -300,7 +310,7 @@ impl RateController {
                     2.0 * PROBE_STEP.0 * self.menu.leave_delay
                 },
             );
-            if congestion.queue > 0.0 && congestion.queue + wasted > TOLERATED_QUEUE {
+            if congestion.queue > 0.0 && congestion.queue + wasted > self.gauge().tolerated_queue {
                 self.begin_drain(congestion, (origin, origin), Next::Defer);
             }
             return;
@@ -310,7 +320,7 @@ impl RateController {
         let hold = Duration::from_secs_f64(
             slack / (rate / origin_bps - 1.0 - 2.0 * MARGIN).max(2.0 * MARGIN),
         );
-        if self.suspected.is_none() && monitor.since(since).covers(hold) {
+        if self.suspected.is_none() && monitor.since(since).covers(hold.min(RETRY)) {
             self.beliefs.available_bps = rate;
             match self.beliefs.has_slowed_to(origin_bps) && !self.beliefs.has_slowed_to(rate) {
                 true => self.settle(self.layers, 0.0),
@@ -365,7 +375,7 @@ impl RateController {
         };
         let Some(latest) = window.last(span) else { return };
         let has_less_loss = queue > 0.0 || gauge.loss(&latest) < loss / 2.0;
-        let is_early = elapsed < SLOW_LEAVE.mul_f64(0.7);
+        let is_early = elapsed < SLOW_LEAVE.mul_f64(0.7) + span / 2;
         if has_less_loss && gauge.queued(&latest) == 0.0 {
             if carried < 1.0 - LOSS {
                 conditions.gateway.leaves_fast = Some(is_early || drain.eased_early);
@@ -470,7 +480,7 @@ impl RateController {
         let Congestion { carried_bps, carried, .. } = reading;
         self.beliefs.line_bps = self.beliefs.line_bps.max(carried_bps);
         let layers = self.menu.step_up(rate * (1.0 + carried.max(0.5)), self.layers);
-        if self.menu.rate(layers) > rate && (carried > 0.9 || carried_bps > 1.08 * before_bps) {
+        if self.menu.rate(layers) > rate && (carried > FULL || carried_bps > 1.08 * before_bps) {
             self.enter(State::Search { carried_bps }, layers);
         } else {
             self.beliefs.calm = f64::MAX;
@@ -483,8 +493,9 @@ impl RateController {
         monitor.accept_standing_delay();
         // A download lets the queue run out now and then, and channels that are too fast do not.
         let has_no_pause = gauge.queued(&monitor.since(now - COMMON_TEST)) > 0.98;
-        let settled = since + Duration::from_secs_f64(self.menu.leave_delay);
-        let Some(window) = monitor.since(settled).last(STEADY_SPAN) else { return };
+        let Some(window) = monitor.since(since.max(self.clear_at)).last(STEADY_SPAN) else {
+            return;
+        };
         let (reading, fair_bps) = (gauge.read(&window), FAIR_SHARE * self.beliefs.line_bps);
         let available_bps = self.beliefs.available_bps;
         self.state = State::Shared { common_test };
@@ -541,7 +552,7 @@ impl RateController {
             self.enter(self.state, within);
         } else if self.clock.0 - self.changed > 2 * RETRY {
             let more_bps = (2.0 * self.rate()).max(self.slowest_line_bps);
-            let layers = self.menu.add(more_bps, within);
+            let layers = self.menu.step_up(more_bps, within);
             // With nothing more to try, the layers that it has must have stopped losing packets.
             match layers == within && loss + self.beliefs.own_loss < LOSS {
                 true => self.restart(),
@@ -620,6 +631,9 @@ impl RateController {
     }
 
     fn enter(&mut self, state: State, layers: LayerSet) {
+        if self.menu.waste(self.layers, layers) > 0.0 {
+            self.clear_at = self.clock.0 + Duration::from_secs_f64(self.menu.leave_delay);
+        }
         (self.state, self.layers, self.changed, self.suspected) =
             (state, layers, self.clock.0, None);
         let Beliefs { available_bps, line_bps, own_loss, .. } = self.beliefs;
@@ -648,6 +662,7 @@ impl RateController {
             rate_bps: self.rate(),
             packet_bits: self.packet_bits,
             own_loss: self.beliefs.own_loss,
+            tolerated_queue: TOLERATED_QUEUE.0 + TOLERATED_QUEUE.1 * self.menu.leave_delay,
         }
     }
 }
