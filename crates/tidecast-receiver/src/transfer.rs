@@ -20,7 +20,7 @@ use crate::policy::{
     Conditions, LineUse, Menu, RateController, Turn, Wanted, choose_channel, is_small, is_top_up,
 };
 use crate::stall::STALL;
-use crate::tuning::{MARGIN, SAMPLE, SILENCE};
+use crate::tuning::{FEWEST_PACKETS, MARGIN, SAMPLE, SILENCE};
 
 /// Rows whose buffers are kept for later ones. A fast line's come some hundreds at a time.
 const SPARE_ROWS: usize = 512;
@@ -375,6 +375,8 @@ impl Transfer {
         let rates: Vec<_> = (0..plan.layers.len()).map(rate).collect();
         let mut menu = Menu::new(&rates, plan.ordinary_layers(), self.gateway.max_groups(now));
         (menu.limit_bps, menu.leave_delay) = (limit_bps, self.gateway.leave_delay().as_secs_f64());
+        menu.least_bps =
+            (FEWEST_PACKETS * self.layout.packet_bits() as f64).min(self.lines.0 / 2.0);
         // The spare costs a shared link its whole rate, so it is only for a gateway that needs it.
         if self.gateway.is_small() { menu } else { menu.first(plan.ordinary_layers()) }
     }

@@ -36,10 +36,12 @@ pub const MARGIN: f64 = 0.005;
 /// Congestion must last this long before a console that did not cause it cuts its rate. The line is
 /// full meanwhile, and a neighbour's probe is over sooner.
 pub const PATIENCE: Duration = millis(800);
-/// If that is no cure, the bottleneck may be a shared link, which only its fastest consoles can
-/// relieve. The others wait out a slow leave, and then this long for each layer above theirs, up to
-/// the second figure.
-pub const DEFERENCE: (Duration, u32) = (millis(1200), 3);
+/// If that is no cure, the bottleneck may be a shared link, which is relieved only when all have
+/// left its highest layer. The highest of all is left at once, the next after the first figure,
+/// which outlasts a neighbour's mistake, and each further one after the second more.
+pub const DEFERENCE: (Duration, Duration) = (millis(5500), millis(1500));
+/// A console that gets less than this share waits for nobody.
+pub const DIRE: f64 = 0.5;
 /// A console that meets congestion with loss, or without, knows its line if it has had it to itself
 /// for so many seconds. Otherwise it may only have seen what another download left.
 pub const KNOWN_AFTER: (f64, f64) = (1.5, 15.0);
@@ -68,13 +70,13 @@ pub const PROBE_BUDGET: (f64, f64) = (0.005, 0.02);
 pub const FAIR_SHARE: f64 = 0.53;
 /// Past this loss it gives way even so.
 pub const HEAVY_LOSS: f64 = 0.3;
-/// While congestion has no pause, all consoles test this often, and together, whether they are the cause.
-pub const COMMON_TEST: Duration = millis(10_000);
 /// What a console has found out by one test, it doubts after this long, and later each time.
 pub const DOUBT: Duration = millis(15_000);
 
 // Layers and gateways.
 
+/// Packets a second that a console takes however bad its line. They make a row in under 2 s.
+pub const FEWEST_PACKETS: f64 = 8.0;
 /// A change of layers must pay for itself within this many seconds.
 pub const HORIZON: f64 = 30.0;
 /// Each join or leave must gain this share.

@@ -60,6 +60,12 @@ impl<'a> Window<'a> {
         queued.count() as f64 / self.len().max(1) as f64
     }
 
+    /// Seconds of queue at its shortest and at its longest.
+    pub fn queue_range(&self) -> (f64, f64) {
+        let queues = self.samples.iter().map(|sample| sample.lateness - self.base);
+        queues.fold((f64::MAX, 0.0), |(least, most), queue| (least.min(queue), most.max(queue)))
+    }
+
     /// Seconds that the queue grew by in each second, by least squares.
     pub fn growth(&self) -> f64 {
         let [first, .., last] = self.samples else { return 0.0 };

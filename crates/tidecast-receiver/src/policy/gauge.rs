@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::path::Window;
-use crate::tuning::{LOSS, MARGIN, QUEUE, SAMPLE, STEADY_SPAN};
+use crate::tuning::{HEAVY_LOSS, LOSS, MARGIN, QUEUE, SAMPLE, STEADY_SPAN};
 
 /// A rate is measured on this many packets, if they come soon enough.
 const PACKETS: u32 = 300;
@@ -81,6 +81,15 @@ impl Gauge {
         let is_draining = reading.queue < self.tolerated_queue && window.growth() < -MARGIN / 2.0;
         let is_queued = reading.queue > 0.0 && !is_draining;
         (is_queued || self.is_lossy(window, least_loss)).then_some(reading)
+    }
+
+    /// Whether steady flows are too much for the bottleneck. They keep its queue full or growing,
+    /// where another download lets it fall every few round trips.
+    pub fn is_overflowing(&self, window: &Window<'_>) -> bool {
+        let ((least, most), reading) = (window.queue_range(), self.read(window));
+        let is_full = least > 0.8 * most || window.growth() > LOSS;
+        reading.carried < 1.0 - LOSS
+            && if reading.queue > 0.0 { is_full } else { reading.loss > HEAVY_LOSS / 2.0 }
     }
 
     /// Whether a window has neither a queue nor loss.

@@ -47,6 +47,8 @@ pub(crate) struct Menu {
     /// How many of all the layers are not the spare.
     ordinary: usize,
     max_groups: usize,
+    /// It aims no lower than this, since less would bring too few rows and keys to show progress.
+    pub least_bps: f64,
     /// The most that it may take in all.
     pub limit_bps: f64,
     /// Seconds for which a layer still loads the line after it is left.
@@ -81,7 +83,8 @@ impl Menu {
     /// The most that it can hold without the highest layer of `set`, which a shared link then need not carry.
     pub fn below(&self, set: LayerSet) -> LayerSet {
         let top = set.iter().next_back().unwrap_or(0).max(1);
-        self.first(top).settle(self.rate(set), set)
+        let below = self.first(top).settle(self.rate(set), set);
+        if self.rate(below) < self.least_bps / 2.0 { set } else { below }
     }
 
     /// The seconds of the line that slow leaves waste in going from one set to another.
@@ -119,7 +122,8 @@ impl Menu {
     /// `held` and the largest layer that fits `rate_bps` with it. A gateway that has no room for
     /// that gets what [`Self::step_up`] gives.
     pub fn add(&self, rate_bps: f64, held: LayerSet) -> LayerSet {
-        let room = rate_bps.max(self.rates[0]).min(self.limit_bps) - self.rate(held);
+        let room =
+            rate_bps.max(self.rates[0].max(self.least_bps)).min(self.limit_bps) - self.rate(held);
         let rate = |layer: &LayerIndex| self.rates[usize::from(*layer)];
         let fitting =
             (0..self.layers as LayerIndex).filter(|it| !held.contains(*it) && rate(it) <= room);
@@ -148,7 +152,7 @@ impl Menu {
     /// The set within `rate_bps` that brings most, when each join and leave costs `change_bps`.
     /// It is empty only if the limit leaves no room for any layer.
     fn best(&self, rate_bps: f64, held: LayerSet, change_bps: f64) -> LayerSet {
-        let rate_bps = rate_bps.max(self.rates[0]).min(self.limit_bps);
+        let rate_bps = rate_bps.max(self.rates[0].max(self.least_bps)).min(self.limit_bps);
         let mut sets = vec![(LayerSet::default(), 0.0)];
         for (layer, rate) in (0..).zip(&self.rates[..self.layers]) {
             if !held.contains(layer) && *rate < change_bps {

@@ -42,12 +42,13 @@ enum State {
     Probe { origin: LayerSet, previous: LayerSet, step: f64 },
     /// It takes less than was carried, until the congestion ends.
     Drain(Drain),
-    /// Its cut was no cure, so it has taken that back, and waits for faster consoles to give way.
-    Defer { until: Time },
+    /// Channels have overflowed the bottleneck since `onset`, whatever it took. It leaves its highest
+    /// layer once faster consoles have had time to leave theirs.
+    Defer { onset: Time, has_left: bool },
     /// It has met another download before it knew its line, and pushes until it gains no more.
     Search { carried_bps: f64 },
     /// Something else keeps the bottleneck full.
-    Shared { common_test: u64 },
+    Shared,
     /// It adds some unicast until so many bytes have come, to see whether the line has room for it.
     CapTest { until_bytes: u64 },
     /// Less multicast arrives than the line carries. It holds `within`, and now and then tries more.
@@ -62,20 +63,10 @@ struct Drain {
     /// What it held when it met that, and what it will hold if this ends it.
     before: LayerSet,
     then: LayerSet,
-    next: Next,
+    /// What to hold if it does not, and whether that congestion was its own doing.
+    fallback: (LayerSet, bool),
     /// Whether the cut took effect sooner than a slow leave would.
     eased_early: bool,
-}
-
-/// What to do if a cut is no cure, in case the bottleneck is a shared link.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Next {
-    /// Go back to what was carried before a probe's last step.
-    Return(LayerSet),
-    Defer,
-    /// A link carries a layer until all have left it.
-    LeaveTop,
-    Share,
 }
 
 pub(crate) struct RateController {
@@ -141,7 +132,7 @@ impl RateController {
 
     /// Whether the line is to be over full anyway, so that a join need not wait for a slow leave.
     pub fn may_overfill(&self) -> bool {
-        !matches!(self.state, State::Steady | State::Probe { .. } | State::Shared { .. })
+        !matches!(self.state, State::Steady | State::Probe { .. } | State::Shared)
     }
 
     /// How much unicast is to come beside the layers, if any.
@@ -184,16 +175,16 @@ impl RateController {
             (State::Steady, Some(since)) => {
                 self.steady(since.max(self.clear_at), elapsed, conditions)
             }
-            (State::Defer { until }, Some(since)) => self.defer(until, since, conditions.monitor),
+            (State::Defer { onset, has_left }, Some(since)) => {
+                self.defer(onset, has_left, since, conditions.monitor)
+            }
             (State::Probe { origin, previous, step }, Some(since)) => {
                 self.probe((origin, previous), step, since, conditions.monitor);
             }
             (State::Search { carried_bps }, Some(since)) => {
                 self.search(carried_bps, since, conditions.monitor);
             }
-            (State::Shared { common_test }, Some(since)) => {
-                self.shared(common_test, since, conditions.monitor);
-            }
+            (State::Shared, Some(since)) => self.shared(since, conditions.monitor),
             (State::CapTest { until_bytes }, _) => self.test_cap(until_bytes, conditions),
             (State::Capped { within }, Some(since)) => self.capped(within, since, conditions),
             (State::Silent, Some(since)) => {
@@ -232,7 +223,11 @@ impl RateController {
         let now = self.clock.0;
         self.beliefs.doubt_loss(now);
         // Where leaves are slow, a cut that is no cure costs too much to try.
-        let patience = if self.menu.leave_delay > 0.0 { self.deference() } else { PATIENCE };
+        let patience = if self.menu.leave_delay > 0.0 && self.menu.rank(self.layers) > 0 {
+            PATIENCE + SLOW_LEAVE
+        } else {
+            PATIENCE
+        };
         if let Some(congestion) = self.congestion(conditions.monitor, since, patience) {
             self.cuts += 1;
             return match self.cuts > 2 && congestion.queue > 0.0 && congestion.loss < LOSS {
@@ -311,7 +306,7 @@ impl RateController {
                 },
             );
             if congestion.queue > 0.0 && congestion.queue + wasted > self.gauge().tolerated_queue {
-                self.begin_drain(congestion, (origin, origin), Next::Defer);
+                self.begin_drain(congestion, (origin, origin), (origin, false));
             }
             return;
         }
@@ -334,33 +329,36 @@ impl RateController {
     fn cut(&mut self, congestion: Congestion, previous: Option<LayerSet>) {
         let available_bps = congestion.carried_bps * (1.0 - MARGIN);
         self.beliefs.available_bps = available_bps;
-        self.beliefs.line_bps = self.beliefs.line_bps.max(available_bps);
+        // A line that carries less than any on sale has slowed, and will probably recover.
+        self.beliefs.line_bps =
+            self.beliefs.line_bps.max(available_bps).max(FULL * self.slowest_line_bps);
         let (before, then) = (self.layers, self.menu.settle(available_bps, self.layers));
         self.beliefs.pause_probes(
             self.clock,
             2.0 * PROBE_STEP.0 * self.menu.leave_delay,
             self.menu.rank(then),
         );
-        let next = match previous {
-            Some(previous) => Next::Return(previous),
-            None if self.menu.leave_delay == 0.0 && self.menu.rank(before) > 0 => Next::Defer,
-            None => Next::LeaveTop,
+        let is_cause = previous.is_some() || self.state == State::Startup;
+        let fallback = match previous {
+            Some(previous) => previous,
+            None if is_cause || congestion.carried < DIRE => then,
+            None => before,
         };
-        self.begin_drain(congestion, (before, then), next);
+        self.begin_drain(congestion, (before, then), (fallback, is_cause));
     }
 
     fn begin_drain(
         &mut self,
         congestion: Congestion,
         (before, then): (LayerSet, LayerSet),
-        next: Next,
+        fallback: (LayerSet, bool),
     ) {
         let time = DRAIN_TIME + self.menu.leave_delay;
         let share = (congestion.queue / time).clamp(DRAIN_SHARE.0, DRAIN_SHARE.1);
         let excess = self.menu.rate(then) - self.beliefs.available_bps * (1.0 - share);
         let needs_easing = congestion.queue > 0.0 && excess > 0.0;
         let layers = if needs_easing { self.menu.ease(then, excess) } else { then };
-        let drain = Drain { congestion, before, then, next, eased_early: false };
+        let drain = Drain { congestion, before, then, fallback, eased_early: false };
         self.enter(State::Drain(drain), layers);
     }
 
@@ -392,73 +390,65 @@ impl RateController {
             return;
         }
         let (still, is_queued) = (gauge.read(&latest), gauge.queued(&latest) > 0.3);
-        // Channels that are too much for a link overflow its queue for good.
-        let is_overflowing = still.carried < 1.0 - LOSS && (is_queued || loss > HEAVY_LOSS / 2.0);
-        let below = self.menu.below(drain.then);
-        match drain.next {
-            Next::Return(previous) if is_overflowing && self.menu.rate(previous) < self.rate() => {
-                self.fall_back(Drain { next: Next::Defer, before: previous, ..drain }, previous);
-            }
-            Next::Return(_) | Next::Defer if is_overflowing => {
-                self.beliefs.available_bps = self.menu.rate(drain.before);
-                let until = self.clock.0 + self.deference() - PATIENCE - elapsed;
-                let layers = if drain.next == Next::Defer { drain.before } else { drain.then };
-                self.enter(State::Defer { until }, layers);
-            }
-            Next::LeaveTop if is_overflowing && self.menu.rate(below) < self.rate() => {
-                self.fall_back(Drain { next: Next::Share, ..drain }, below);
-            }
-            // Its leaves may be slower than it thinks, or its neighbours' may be.
-            _ if elapsed < SLOW_LEAVE + STEADY_SPAN => {}
-            _ if is_queued && !is_overflowing && self.cuts == 0 => {
-                // The first measurement may have been a little high.
-                self.cuts += 1;
-                self.cut(Congestion { queue: latest.queue().max(queue), ..still }, None);
-            }
-            _ if is_queued => self.share(still),
-            _ => {
-                // The loss does not depend on the rate.
-                self.beliefs.accept_loss(self.clock.0, gauge.own_loss + gauge.loss(&window));
-                let layers = if queue > 0.0 { drain.then } else { drain.before };
-                self.beliefs.available_bps = self.menu.rate(layers);
-                self.beliefs.next_probe = self.clock.0;
-                self.enter(State::Steady, self.menu.settle(self.beliefs.available_bps, layers));
-            }
+        let (fallback, is_cause) = drain.fallback;
+        if gauge.is_overflowing(&latest) {
+            // A step that raised a link's highest layer must be given up whole.
+            let is_same = self.menu.rank(fallback) == self.menu.rank(drain.before);
+            let layers = if is_cause && is_same { self.menu.below(fallback) } else { fallback };
+            self.give_way(self.changed - PATIENCE, false, layers);
+        } else if elapsed < SLOW_LEAVE + STEADY_SPAN {
+            // Its leaves may be slower than it thinks.
+        } else if is_queued && still.carried > 1.0 - LOSS && self.cuts == 0 {
+            // The first measurement may have been a little high.
+            self.cuts += 1;
+            self.cut(Congestion { queue: latest.queue().max(queue), ..still }, None);
+        } else if is_queued {
+            self.share(still);
+        } else {
+            self.accept_loss(
+                gauge.loss(&window),
+                if queue > 0.0 { drain.then } else { drain.before },
+            );
         }
     }
 
-    fn defer(&mut self, until: Time, since: Time, monitor: &mut Monitor) {
-        let gauge = self.gauge();
-        let Some(latest) = monitor.since(since).last(STEADY_SPAN / 3) else { return };
-        match gauge.congestion(&latest, LOSS) {
-            None => self.enter(State::Steady, self.layers),
-            Some(congestion) if self.clock.0 >= until || congestion.carried < HEAVY_LOSS => {
-                let (before, below) = (self.layers, self.menu.below(self.layers));
-                let most_bps = congestion.carried_bps.min(self.menu.rate(below));
-                let then = self.menu.settle(most_bps, below);
-                let next = Next::LeaveTop;
-                self.fall_back(Drain { congestion, before, then, next, eased_early: false }, then);
-            }
-            Some(_) => {}
+    fn defer(&mut self, onset: Time, has_left: bool, since: Time, monitor: &mut Monitor) {
+        let (now, gauge, window) = (self.clock.0, self.gauge(), monitor.since(since));
+        if window.last(gauge.span(6)).is_some_and(|latest| gauge.is_calm(&latest)) {
+            return self.enter(State::Steady, self.layers);
+        }
+        let Some(latest) = monitor.since(since.max(self.clear_at)).last(STEADY_SPAN) else {
+            return;
+        };
+        let (reading, below) = (gauge.read(&latest), self.menu.below(self.layers));
+        let deference = match self.menu.rank(self.layers) {
+            _ if reading.carried < DIRE => Duration::ZERO,
+            0 => Duration::ZERO,
+            rank => DEFERENCE.0 + DEFERENCE.1 * (rank - 1).min(3),
+        };
+        if !gauge.is_overflowing(&latest) {
+            // Steady takes up whatever is left, a draining queue or another download.
+            self.enter(State::Steady, self.layers);
+        } else if reading.queue == 0.0 && has_left {
+            self.accept_loss(reading.loss, self.layers);
+        } else if now - onset >= deference && below != self.layers {
+            self.give_way(onset, true, below);
         }
     }
 
-    /// How long congestion that it did not cause must last before it takes that for its own.
-    fn deference(&self) -> Duration {
-        match self.menu.rank(self.layers) {
-            0 => PATIENCE,
-            rank => SLOW_LEAVE + DEFERENCE.0 * rank.min(DEFERENCE.1),
-        }
+    fn give_way(&mut self, onset: Time, has_left: bool, layers: LayerSet) {
+        self.beliefs.available_bps = self.menu.rate(layers);
+        let wasted = self.menu.waste(self.layers, layers);
+        self.beliefs.pause_probes(self.clock, wasted, self.menu.rank(layers));
+        self.enter(State::Defer { onset, has_left }, layers);
     }
 
-    /// Goes on draining with still less.
-    fn fall_back(&mut self, drain: Drain, then: LayerSet) {
-        self.beliefs.available_bps = self.menu.rate(then);
-        let wasted = self.menu.waste(self.layers, then);
-        self.beliefs.pause_probes(self.clock, wasted, self.menu.rank(then));
-        // How soon this takes effect says nothing of its own leaves.
-        let congestion = Congestion { carried: 1.0, ..drain.congestion };
-        self.enter(State::Drain(Drain { then, congestion, ..drain }), then);
+    /// The loss does not depend on the rate.
+    fn accept_loss(&mut self, loss: f64, layers: LayerSet) {
+        self.beliefs.accept_loss(self.clock.0, self.beliefs.own_loss + loss);
+        self.beliefs.available_bps = self.menu.rate(layers);
+        self.beliefs.next_probe = self.clock.0;
+        self.enter(State::Steady, self.menu.settle(self.beliefs.available_bps, layers));
     }
 
     /// Accepts that something else is filling the bottleneck.
@@ -471,7 +461,7 @@ impl RateController {
         let is_heavy = carried < 1.0 - HEAVY_LOSS;
         self.beliefs.available_bps = fair_bps.min(if is_heavy { carried_bps } else { self.rate() });
         let layers = self.menu.settle(self.beliefs.available_bps, self.layers);
-        self.enter(State::Shared { common_test: self.common_test() }, layers);
+        self.enter(State::Shared, layers);
     }
 
     fn search(&mut self, before_bps: f64, since: Time, monitor: &mut Monitor) {
@@ -488,30 +478,28 @@ impl RateController {
         }
     }
 
-    fn shared(&mut self, last_test: u64, since: Time, monitor: &mut Monitor) {
-        let (now, gauge, common_test) = (self.clock.0, self.gauge(), self.common_test());
+    fn shared(&mut self, since: Time, monitor: &mut Monitor) {
+        let (now, gauge) = (self.clock.0, self.gauge());
         monitor.accept_standing_delay();
-        // A download lets the queue run out now and then, and channels that are too fast do not.
-        let has_no_pause = gauge.queued(&monitor.since(now - COMMON_TEST)) > 0.98;
+        let long = monitor.since(since.max(self.clear_at)).last(3 * STEADY_SPAN);
+        if long.is_some_and(|long| gauge.is_overflowing(&long)) {
+            return self.give_way(now - 3 * STEADY_SPAN, false, self.layers);
+        }
         let Some(window) = monitor.since(since.max(self.clear_at)).last(STEADY_SPAN) else {
             return;
         };
         let (reading, fair_bps) = (gauge.read(&window), FAIR_SHARE * self.beliefs.line_bps);
         let available_bps = self.beliefs.available_bps;
-        self.state = State::Shared { common_test };
+
         if gauge.is_calm(&window) {
             // One more sign of congestion brings it back.
             self.cuts = 2;
             self.beliefs.next_probe = now;
             return self.enter(State::Steady, self.layers);
-        } else if common_test != last_test && has_no_pause && gauge.is_lossy(&window, LOSS) {
-            let (before, then) = (self.layers, self.menu.settle(self.rate() / 2.0, self.layers));
-            let drain =
-                Drain { congestion: reading, before, then, next: Next::Share, eased_early: false };
-            return self.fall_back(drain, then);
         }
         // Its share is of what gets through.
         self.beliefs.available_bps = match reading.loss {
+            _ if gauge.is_overflowing(&window) => available_bps,
             loss if loss > HEAVY_LOSS => reading.carried_bps / (1.0 - HEAVY_LOSS / 2.0),
             loss if loss > HEAVY_LOSS * 0.75 => available_bps,
             loss => (fair_bps / (1.0 - loss.max(0.0))).min(available_bps * 1.3),
@@ -584,7 +572,7 @@ impl RateController {
         // It is judged by its end, and is forgotten as soon as that is calm.
         let latest = window.last(span.min(STEADY_SPAN))?;
         let congestion = gauge.congestion(&latest, least_loss);
-        let is_dire = congestion.is_some_and(|it| it.carried < HEAVY_LOSS);
+        let is_dire = congestion.is_some_and(|it| it.carried < DIRE);
         if congestion.is_some() && !is_dire && !window.covers(span) {
             return None;
         }
@@ -623,7 +611,8 @@ impl RateController {
             State::Drain(drain) => {
                 let then = self.menu.settle(self.beliefs.available_bps, drain.then);
                 self.layers = self.menu.settle(self.rate(), self.layers);
-                self.state = State::Drain(Drain { then, next: Next::LeaveTop, ..drain });
+                self.state =
+                    State::Drain(Drain { then, fallback: (then, drain.fallback.1), ..drain });
             }
             state if layers != self.layers => self.enter(state, layers),
             _ => {}
@@ -647,10 +636,6 @@ impl RateController {
     /// A layer that any line carries, and no more than it has lately had.
     fn least_layers(&self) -> LayerSet {
         self.menu.add(self.slowest_line_bps.min(self.beliefs.available_bps), LayerSet::default())
-    }
-
-    fn common_test(&self) -> u64 {
-        self.clock.1.0.as_secs() / COMMON_TEST.as_secs()
     }
 
     fn rate(&self) -> f64 {
