@@ -378,7 +378,7 @@ impl RateController {
             if carried < 1.0 - LOSS {
                 conditions.gateway.leaves_fast = Some(is_early || drain.eased_early);
             }
-            self.beliefs.is_policed = queue == 0.0;
+            self.beliefs.is_policed = gauge.queued(&conditions.monitor.since(Time::default())) < 0.02;
             return self.enter(State::Steady, drain.then);
         }
         let Some(latest) = window.last(STEADY_SPAN / 3) else { return };
