@@ -44,7 +44,7 @@ pub const DEFERENCE: (Duration, Duration) = (millis(5500), millis(1500));
 pub const DIRE: f64 = 0.5;
 /// A console that meets congestion with loss, or without, knows its line if it has had it to itself
 /// for so many seconds. Otherwise it may only have seen what another download left.
-pub const KNOWN_AFTER: (f64, f64) = (1.5, 15.0);
+pub const KNOWN_AFTER: (f64, f64) = (1.0, 12.0);
 /// A queue of up to this many seconds may drain by the margin alone, and of this share of a leave's
 /// delay more, since draining it sooner takes a leave.
 pub const TOLERATED_QUEUE: (f64, f64) = (0.03, 0.04);
@@ -67,7 +67,7 @@ pub const PROBE_BUDGET: (f64, f64) = (0.005, 0.02);
 // Sharing.
 
 /// What a console keeps of its line beside another download.
-pub const FAIR_SHARE: f64 = 0.53;
+pub const FAIR_SHARE: f64 = 0.57;
 /// Past this loss it gives way even so.
 pub const HEAVY_LOSS: f64 = 0.3;
 /// What a console has found out by one test, it doubts after this long, and later each time.

@@ -83,11 +83,11 @@ impl Gauge {
         (is_queued || self.is_lossy(window, least_loss)).then_some(reading)
     }
 
-    /// Whether steady flows are too much for the bottleneck. They keep its queue full or growing,
+    /// Whether steady flows are too much for the bottleneck. They keep its queue full,
     /// where another download lets it fall every few round trips.
     pub fn is_overflowing(&self, window: &Window<'_>) -> bool {
         let ((least, most), reading) = (window.queue_range(), self.read(window));
-        let is_full = least > 0.8 * most || window.growth() > LOSS;
+        let is_full = least > 0.8 * most && reading.loss > LOSS;
         reading.carried < 1.0 - LOSS
             && if reading.queue > 0.0 { is_full } else { reading.loss > HEAVY_LOSS / 2.0 }
     }

@@ -45,8 +45,8 @@ enum State {
     /// Channels have overflowed the bottleneck since `onset`, whatever it took. It leaves its highest
     /// layer once faster consoles have had time to leave theirs.
     Defer { onset: Time, has_left: bool },
-    /// It has met another download before it knew its line, and pushes until it gains no more.
-    Search { carried_bps: f64 },
+    /// It may have met another download before it knew its line, and pushes until it gains no more.
+    Search { carried_bps: f64, then_share: bool },
     /// Something else keeps the bottleneck full.
     Shared,
     /// It adds some unicast until so many bytes have come, to see whether the line has room for it.
@@ -181,8 +181,8 @@ impl RateController {
             (State::Probe { origin, previous, step }, Some(since)) => {
                 self.probe((origin, previous), step, since, conditions.monitor);
             }
-            (State::Search { carried_bps }, Some(since)) => {
-                self.search(carried_bps, since, conditions.monitor);
+            (State::Search { carried_bps, then_share }, Some(since)) => {
+                self.search(carried_bps, then_share, since, conditions.monitor);
             }
             (State::Shared, Some(since)) => self.shared(since, conditions.monitor),
             (State::CapTest { until_bytes }, _) => self.test_cap(until_bytes, conditions),
@@ -205,10 +205,13 @@ impl RateController {
         let most_bps = self.line_bps().unwrap_or(f64::MAX);
         let layers = self.menu.add(most_bps.min(self.rate() * STARTUP_GAIN), self.layers);
         let can_rise = self.menu.rate(layers) > self.rate();
-        // Another download makes a queue at any rate, and gives way, so the line is full only once
-        // much is not carried.
-        if let Some(congestion) = congestion.filter(|it| it.carried < FULL || !can_rise) {
-            return self.cut(congestion, None);
+        match congestion {
+            // Another download makes a queue at any rate, and gives way.
+            Some(Congestion { carried, carried_bps, .. }) if carried > FULL && can_rise => {
+                return self.enter(State::Search { carried_bps, then_share: false }, layers);
+            }
+            Some(congestion) => return self.cut(congestion, None),
+            None => {}
         }
         self.beliefs.available_bps = self.menu.rate(layers).max(self.rate());
         if can_rise {
@@ -240,8 +243,8 @@ impl RateController {
             return;
         }
         let (rate, gauge, beliefs) = (self.rate(), self.gauge(), &mut self.beliefs);
-        beliefs.calm += elapsed.as_secs_f64();
-        if let Some(calm) = window.last(2 * STEADY_SPAN).filter(|it| gauge.queued(it) == 0.0) {
+        if let Some(calm) = window.last(2 * STEADY_SPAN).filter(|it| gauge.is_calm(it)) {
+            beliefs.calm += elapsed.as_secs_f64();
             beliefs.line_bps = beliefs.line_bps.max(rate);
             beliefs.own_loss = beliefs.own_loss.min(calm.loss() + chance(beliefs.own_loss, &calm));
 
@@ -338,7 +341,8 @@ impl RateController {
             2.0 * PROBE_STEP.0 * self.menu.leave_delay,
             self.menu.rank(then),
         );
-        let is_cause = previous.is_some() || self.state == State::Startup;
+        let is_cause =
+            previous.is_some() || matches!(self.state, State::Startup | State::Search { .. });
         let fallback = match previous {
             Some(previous) => previous,
             None if is_cause || congestion.carried < DIRE => then,
@@ -378,7 +382,8 @@ impl RateController {
             if carried < 1.0 - LOSS {
                 conditions.gateway.leaves_fast = Some(is_early || drain.eased_early);
             }
-            self.beliefs.is_policed = gauge.queued(&conditions.monitor.since(Time::default())) < 0.02;
+            self.beliefs.is_policed =
+                gauge.queued(&conditions.monitor.since(Time::default())) < 0.02;
             return self.enter(State::Steady, drain.then);
         }
         let Some(latest) = window.last(STEADY_SPAN / 3) else { return };
@@ -427,8 +432,13 @@ impl RateController {
             rank => DEFERENCE.0 + DEFERENCE.1 * (rank - 1).min(3),
         };
         if !gauge.is_overflowing(&latest) {
-            // Steady takes up whatever is left, a draining queue or another download.
-            self.enter(State::Steady, self.layers);
+            match gauge
+                .congestion(&latest, LOSS)
+                .filter(|it| it.queue > 0.0 && latest.growth() > -LOSS)
+            {
+                Some(congestion) => self.share(congestion),
+                None => self.enter(State::Steady, self.layers),
+            }
         } else if reading.queue == 0.0 && has_left {
             self.accept_loss(reading.loss, self.layers);
         } else if now - onset >= deference && below != self.layers {
@@ -455,7 +465,7 @@ impl RateController {
     fn share(&mut self, Congestion { carried_bps, carried, loss, .. }: Congestion) {
         if self.beliefs.calm < if loss > LOSS { KNOWN_AFTER.0 } else { KNOWN_AFTER.1 } {
             let layers = self.menu.step_up(2.0 * self.rate(), self.layers);
-            return self.enter(State::Search { carried_bps }, layers);
+            return self.enter(State::Search { carried_bps, then_share: true }, layers);
         }
         let fair_bps = FAIR_SHARE * self.beliefs.line_bps;
         let is_heavy = carried < 1.0 - HEAVY_LOSS;
@@ -464,18 +474,22 @@ impl RateController {
         self.enter(State::Shared, layers);
     }
 
-    fn search(&mut self, before_bps: f64, since: Time, monitor: &mut Monitor) {
-        let Some(window) = monitor.since(since).last(STEADY_SPAN / 2) else { return };
+    fn search(&mut self, before_bps: f64, then_share: bool, since: Time, monitor: &mut Monitor) {
+        // The other download takes a round trip or two to give way.
+        let queue = Duration::from_secs_f64(monitor.queue().clamp(0.0, 0.5));
+        let Some(window) = monitor.since(since + queue).last(STEADY_SPAN / 3) else { return };
         let (rate, reading) = (self.rate(), self.gauge().read(&window));
         let Congestion { carried_bps, carried, .. } = reading;
         self.beliefs.line_bps = self.beliefs.line_bps.max(carried_bps);
         let layers = self.menu.step_up(rate * (1.0 + carried.max(0.5)), self.layers);
-        if self.menu.rate(layers) > rate && (carried > FULL || carried_bps > 1.08 * before_bps) {
-            self.enter(State::Search { carried_bps }, layers);
-        } else {
-            self.beliefs.calm = f64::MAX;
-            self.share(reading);
+        let can_rise = self.menu.rate(layers) > rate;
+        if (can_rise && carried > FULL) || carried_bps > 1.06 * before_bps {
+            // A line that was full can give more only at another download's cost.
+            let then_share = then_share || carried < FULL;
+            return self.enter(State::Search { carried_bps, then_share }, layers);
         }
+        self.beliefs.calm = f64::MAX;
+        if then_share { self.share(reading) } else { self.cut(reading, None) }
     }
 
     fn shared(&mut self, since: Time, monitor: &mut Monitor) {
