@@ -87,7 +87,7 @@ class Job {
         if (now.proven_bytes == now.total_bytes) return;
         std::fprintf(stderr,
                      "%s: %" PRIu64 " of %" PRIu64 " bytes, %" PRIu64 " by multicast and %" PRIu64 " by unicast\n",
-                     name.c_str(), now.proven_bytes, now.total_bytes, now.multicast_bytes, now.unicast_bytes);
+                     name.c_str(), now.received_bytes, now.total_bytes, now.multicast_bytes, now.unicast_bytes);
     }
 
   private:

@@ -1,11 +1,14 @@
 // Downloads titles from a Tidecast fleet. The manual is c-library.md.
 //
+// Systems    The calls for a receiver and a decoder work on any system. Those for a client, a download
+//            and a file need Linux.
 // Errors     A call that can fail returns a status, and tidecast_last_error() has the message.
 // Pointers   None may be NULL unless its comment says so. Text is UTF-8, and ends in a zero byte.
 // Ownership  Arguments are copied, apart from callbacks and their contexts. What a callback is given
 //            lasts until it returns. Free each handle once, in any order, when no call is using it.
-// Threads    Any thread may make any call, at the same time as others. Callbacks but `read` run on the
-//            thread that runs the download. They may call the library, and must not throw or longjmp.
+// Threads    A receiver or decoder takes one call at a time. Otherwise any thread may make any call, at
+//            the same time as others. Callbacks but `read` run on the thread that made the call. They
+//            may call the library, and must not throw or longjmp.
 // Structs    Fill a struct with zeros, and set its `size` to its sizeof. Later versions add fields,
 //            statuses and kinds of event, so expect values that this header does not have.
 
@@ -105,14 +108,64 @@ typedef int32_t tidecast_event_kind;
 #endif // __STDC_VERSION__ >= 202311L
 #endif // __cplusplus
 
+// The kinds of action. The numbers never change, and a kind that you don't know can be ignored.
+enum tidecast_action_kind
+#if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+  : int32_t
+#endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+ {
+    // Wait for datagrams or a decode, but not past `until`. Pass in all that came, and poll again.
+    TIDECAST_ACTION_KIND_WAIT = 0,
+    // Send `bytes` as one UDP datagram to `address`, always from the same port. It may be dropped.
+    TIDECAST_ACTION_KIND_SEND = 1,
+    // Look `host` up, and give each of its addresses, with `address.port`, to
+    // `tidecast_receiver_add_edge`.
+    TIDECAST_ACTION_KIND_RESOLVE = 2,
+    // Join the group `address` for these `sources`. If it is joined already they replace its sources,
+    // and those that stay must not be interrupted. A join that fails needs no answer.
+    TIDECAST_ACTION_KIND_JOIN = 3,
+    // Leave the group `address`.
+    TIDECAST_ACTION_KIND_LEAVE = 4,
+    // The `title` is known. Before the next poll, pass in what you hold of it, with
+    // `tidecast_receiver_hold_block` and `tidecast_receiver_hold_row`.
+    TIDECAST_ACTION_KIND_OPEN = 5,
+    // Store `bytes`, which are one whole, proven block, at `offset`.
+    TIDECAST_ACTION_KIND_WRITE = 6,
+    // Keep `bytes`, which are a row of at most 16,409 bytes, with the others of its `generation`.
+    TIDECAST_ACTION_KIND_KEEP_ROW = 7,
+    // Decode a `generation` on another thread, and then call `tidecast_receiver_decoded`.
+    TIDECAST_ACTION_KIND_DECODE = 8,
+    // Forget the rows of a `generation`. Sync its blocks first, or a power cut could cost them.
+    TIDECAST_ACTION_KIND_DISCARD_ROWS = 9,
+    // Something has happened that needs no answer: see `event`.
+    TIDECAST_ACTION_KIND_EVENT = 10,
+    // Every block has been proven and handed over.
+    TIDECAST_ACTION_KIND_DONE = 11,
+};
+#ifndef __cplusplus
+#if __STDC_VERSION__ >= 202311L
+typedef enum tidecast_action_kind tidecast_action_kind;
+#else
+typedef int32_t tidecast_action_kind;
+#endif // __STDC_VERSION__ >= 202311L
+#endif // __cplusplus
+
 // A fleet's profile and the console's line to it. A client's downloads take turns on that line.
 typedef struct tidecast_client tidecast_client;
+
+// Decodes one generation at a time, in up to 55 MB. It does not use its receiver, so each thread can
+// have its own.
+typedef struct tidecast_decoder tidecast_decoder;
 
 // One attempt to download a title. It runs once, and a new one resumes from what is stored.
 typedef struct tidecast_download tidecast_download;
 
 // A path to download to, and what is proven of it so far.
 typedef struct tidecast_file tidecast_file;
+
+// One download of one title, with no socket, thread, clock or file. One thread may use it at a time.
+// Times are microseconds on any one clock that never goes back.
+typedef struct tidecast_receiver tidecast_receiver;
 
 // How far a download has come.
 typedef struct tidecast_progress {
@@ -225,6 +278,47 @@ typedef struct tidecast_storage {
     const char *scratch_path;
 } tidecast_storage;
 
+// An IP address and a UDP port. This struct never grows.
+typedef struct tidecast_address {
+    // In network order. An IPv4 address has the first four.
+    uint8_t bytes[16];
+    // 4 or 6.
+    uint16_t version;
+    // In the machine's own order.
+    uint16_t port;
+} tidecast_address;
+
+// One thing to do. Fields that its kind does not name are 0. What it points to lasts until the next
+// `tidecast_receiver_poll`.
+typedef struct tidecast_action {
+    // `sizeof(tidecast_action)`.
+    size_t size;
+    // What to do.
+    tidecast_action_kind kind;
+    // A generation's number, or for `OPEN` how many the title has.
+    uint32_t generation;
+    // A time on your clock, in microseconds.
+    uint64_t until;
+    // A place in the title.
+    uint64_t offset;
+    // A datagram, block or row.
+    const uint8_t *bytes;
+    // How many `bytes` or `sources` there are.
+    size_t length;
+    // The addresses that a group's packets may come from.
+    const struct tidecast_address *sources;
+    // An edge's name in the DNS.
+    const char *host;
+    // What the name stands for.
+    const struct tidecast_title *title;
+    // What happened.
+    const struct tidecast_event *event;
+    // An edge, or a multicast group.
+    struct tidecast_address address;
+    // It is 0.
+    uint32_t reserved;
+} tidecast_action;
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
@@ -324,6 +418,115 @@ tidecast_status tidecast_file_proven_bytes(const struct tidecast_file *file,
 
 // Syncs and frees a file, or does nothing with NULL. An unfinished one stays on disk, to be resumed.
 void tidecast_file_free(struct tidecast_file *file);
+
+// Makes a decoder, at or after the first `DECODE` action. On failure, `*decoder` is NULL.
+tidecast_status tidecast_decoder_new(const struct tidecast_receiver *receiver,
+                                     struct tidecast_decoder **decoder);
+
+// Begins on a generation, and sets `*blocks` to the numbers of its `*count` blocks, which last until
+// the decode ends. Add those of them that you hold, and all of its rows.
+tidecast_status tidecast_decoder_start(struct tidecast_decoder *decoder,
+                                       uint32_t generation,
+                                       const uint32_t **blocks,
+                                       size_t *count);
+
+// Adds a whole block that you hold. One of another generation or length is ignored.
+tidecast_status tidecast_decoder_add_block(struct tidecast_decoder *decoder,
+                                           uint32_t block,
+                                           const uint8_t *bytes,
+                                           size_t length);
+
+// Adds a row as `KEEP_ROW` gave it. One that is damaged, or of another generation, is ignored.
+tidecast_status tidecast_decoder_add_row(struct tidecast_decoder *decoder,
+                                         const uint8_t *bytes,
+                                         size_t length);
+
+// Decodes, and gives `write` each block that was not added, whole and proven, with its offset. It sets
+// `*outcome`, which is for `tidecast_receiver_decoded` whether or not the rows were enough.
+tidecast_status tidecast_decoder_finish(struct tidecast_decoder *decoder,
+                                        void (*write)(void *context,
+                                                      uint64_t offset,
+                                                      const uint8_t *bytes,
+                                                      size_t length),
+                                        void *context,
+                                        uint32_t *outcome);
+
+// Frees a decoder, or does nothing with NULL.
+void tidecast_decoder_free(struct tidecast_decoder *decoder);
+
+// Makes a receiver from the `length` bytes of a profile. Of the options, `on_event` and `old_version`
+// must be NULL. On failure, `*receiver` is NULL.
+tidecast_status tidecast_receiver_new(const char *profile,
+                                      size_t length,
+                                      const struct tidecast_options *options,
+                                      uint64_t now,
+                                      struct tidecast_receiver **receiver);
+
+// Fills `action` with the next thing to do. Do it and poll again, until the action is `DONE` or this
+// fails. It fails as a download would, once the edge has been told.
+tidecast_status tidecast_receiver_poll(struct tidecast_receiver *receiver,
+                                       uint64_t now,
+                                       struct tidecast_action *action);
+
+// Passes in a datagram that came `from` an address to your own port. `arrived` is when it came off the
+// line, if the system tells you: the rate is set by those times.
+tidecast_status tidecast_receiver_unicast(struct tidecast_receiver *receiver,
+                                          uint64_t arrived,
+                                          const struct tidecast_address *from,
+                                          const uint8_t *bytes,
+                                          size_t length);
+
+// Passes in a datagram that came to a group, and overwrites it.
+tidecast_status tidecast_receiver_multicast(struct tidecast_receiver *receiver,
+                                            uint64_t arrived,
+                                            uint8_t *bytes,
+                                            size_t length);
+
+// Adds an edge to try, at any time.
+tidecast_status tidecast_receiver_add_edge(struct tidecast_receiver *receiver,
+                                           uint64_t now,
+                                           const struct tidecast_address *edge);
+
+// Says, after `OPEN`, that you hold a block of a title with this very hash. It is taken on trust.
+tidecast_status tidecast_receiver_hold_block(struct tidecast_receiver *receiver, uint32_t block);
+
+// Passes in, after `OPEN`, a row that an earlier receiver had you keep. One that is damaged or of
+// another title is ignored.
+tidecast_status tidecast_receiver_hold_row(struct tidecast_receiver *receiver,
+                                           const uint8_t *bytes,
+                                           size_t length);
+
+// Answers a `DECODE` action with what `tidecast_decoder_finish` said, once its blocks are stored.
+tidecast_status tidecast_receiver_decoded(struct tidecast_receiver *receiver,
+                                          uint64_t now,
+                                          uint32_t generation,
+                                          uint32_t outcome);
+
+// Limits the download, in bits a second of whole IP packets, or not with 0. While `paused` is not 0,
+// it takes nothing from the line: use that also when your storage falls behind.
+tidecast_status tidecast_receiver_restrain(struct tidecast_receiver *receiver,
+                                           uint64_t bits_per_second,
+                                           uint32_t paused);
+
+// Like `tidecast_download_want`.
+tidecast_status tidecast_receiver_want(struct tidecast_receiver *receiver,
+                                       const struct tidecast_range *ranges,
+                                       size_t count);
+
+// Like `tidecast_download_renew_token`.
+tidecast_status tidecast_receiver_renew_token(struct tidecast_receiver *receiver,
+                                              uint64_t now,
+                                              const char *token);
+
+// Fills `progress`.
+tidecast_status tidecast_receiver_progress(const struct tidecast_receiver *receiver,
+                                           struct tidecast_progress *progress);
+
+// Gives the download up. The next polls say goodbye to the edge, and then fail with `CANCELLED`.
+tidecast_status tidecast_receiver_cancel(struct tidecast_receiver *receiver, uint64_t now);
+
+// Frees a receiver, or does nothing with NULL. Leave the groups that are still joined.
+void tidecast_receiver_free(struct tidecast_receiver *receiver);
 
 // The message of the last call that failed on this thread, in English, or "" if none has. The text
 // lasts until the next failure on this thread, or the thread's end.

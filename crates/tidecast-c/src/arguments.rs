@@ -2,11 +2,9 @@
 //!
 //! Each function trusts a pointer that is not null to lead to what the header says, and no more.
 
-use std::ffi::{CStr, OsStr, c_char};
+use std::ffi::{CStr, c_char};
 use std::fmt::Display;
 use std::mem::MaybeUninit;
-use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
 use std::{ptr, slice};
 
 use crate::status::{Failure, Result, Status};
@@ -43,26 +41,28 @@ pub(crate) unsafe fn text<'a>(start: *const c_char, name: &str) -> Result<&'a st
     bytes.to_str().map_err(|why| invalid(name, format!("is not UTF-8: {why}")))
 }
 
-/// A path need not be UTF-8.
-pub(crate) unsafe fn optional_path(start: *const c_char) -> Option<PathBuf> {
-    // SAFETY: as above.
-    let bytes = unsafe { string(start, "path") }.ok()?.to_bytes();
-    Some(OsStr::from_bytes(bytes).into())
-}
-
 /// An empty array may be null.
 pub(crate) unsafe fn array<'a, T>(start: *const T, count: usize, name: &str) -> Result<&'a [T]> {
     // SAFETY: it has `count` items.
     Ok(unsafe { slice::from_raw_parts(checked_start(start.cast_mut(), count, name)?, count) })
 }
 
+pub(crate) unsafe fn array_mut<'a>(
+    start: *mut u8,
+    length: usize,
+    name: &str,
+) -> Result<&'a mut [u8]> {
+    // SAFETY: it has `length` bytes.
+    Ok(unsafe { slice::from_raw_parts_mut(checked_start(start, length, name)?, length) })
+}
+
 /// Zeroes a buffer, which C need not have filled.
+#[cfg(target_os = "linux")]
 pub(crate) unsafe fn buffer<'a>(start: *mut u8, length: usize, name: &str) -> Result<&'a mut [u8]> {
-    let start = checked_start(start, length, name)?;
     // SAFETY: it has `length` bytes.
     unsafe {
-        start.write_bytes(0, length);
-        Ok(slice::from_raw_parts_mut(start, length))
+        checked_start(start, length, name)?.write_bytes(0, length);
+        array_mut(start, length, name)
     }
 }
 

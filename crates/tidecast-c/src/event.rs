@@ -1,9 +1,9 @@
 //! Tells C what happens during a download.
 
-use std::ffi::{CString, c_char, c_void};
+use std::ffi::{CString, c_char};
 use std::time::Duration;
 
-use tidecast_console as console;
+use tidecast_receiver as receiver;
 
 use crate::status::{Status, c_text};
 
@@ -45,15 +45,14 @@ pub enum EventKind {
     EdgeMisbehaved = 5,
 }
 
-/// The application's callback, and its context.
-pub(crate) struct Listener(
-    pub Option<unsafe extern "C-unwind" fn(*mut c_void, *const Event)>,
-    pub *mut c_void,
-);
+/// An event, and the text that it points to.
+pub(crate) struct Happening {
+    pub event: Event,
+    _message: CString,
+}
 
-impl Listener {
-    pub fn tell(&self, happened: console::Event) {
-        let Self(Some(callback), context) = *self else { return };
+impl Happening {
+    pub fn of(happened: receiver::Event) -> Option<Self> {
         let mut event = Event {
             size: size_of::<Event>(),
             kind: EventKind::Progress,
@@ -67,29 +66,28 @@ impl Listener {
         let milliseconds = |time: Duration| time.as_millis().try_into().unwrap_or(u64::MAX);
         let message: CString;
         (event.kind, message) = match happened {
-            console::Event::Progress(progress) => {
+            receiver::Event::Progress(progress) => {
                 event.proven_bytes = progress.proven_bytes;
                 event.total_bytes = progress.total_bytes;
                 event.received_bytes = progress.received_bytes;
                 (EventKind::Progress, CString::default())
             }
-            console::Event::Refused { reason, retry_after } => {
+            receiver::Event::Refused { reason, retry_after } => {
                 event.reason = reason.map_or(Status::Refused, Status::from);
                 event.milliseconds = retry_after.map_or(0, milliseconds);
                 (EventKind::Refused, reason.map_or_else(|| c_text("the edge is too busy"), c_text))
             }
-            console::Event::Waiting(why) => (EventKind::Waiting, c_text(why)),
-            console::Event::TokenExpiring { left } => {
+            receiver::Event::Waiting(why) => (EventKind::Waiting, c_text(why)),
+            receiver::Event::TokenExpiring { left } => {
                 event.milliseconds = milliseconds(left);
                 (EventKind::TokenExpiring, c_text("the token is about to expire"))
             }
-            console::Event::NoMulticast(why) => (EventKind::NoMulticast, c_text(why)),
-            console::Event::EdgeMisbehaved(how) => (EventKind::EdgeMisbehaved, c_text(how)),
+            receiver::Event::NoMulticast(why) => (EventKind::NoMulticast, c_text(why)),
+            receiver::Event::EdgeMisbehaved(how) => (EventKind::EdgeMisbehaved, c_text(how)),
             // The rest are for the lab and audits.
-            _ => return,
+            _ => return None,
         };
         event.message = message.as_ptr();
-        // SAFETY: the header's rules.
-        unsafe { callback(context, &event) };
+        Some(Self { event, _message: message })
     }
 }

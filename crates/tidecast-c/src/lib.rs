@@ -1,4 +1,4 @@
-//! The C interface of `tidecast-console`. It converts arguments and results, and decides nothing.
+//! The C interface of `tidecast-console` and `tidecast-receiver`. It converts arguments and results, and decides nothing.
 //!
 //! The comments of exported items become `include/tidecast.h`, so they speak of C.
 
@@ -6,13 +6,14 @@
 #![allow(clippy::missing_safety_doc, reason = "the top of the header has the rules for all")]
 
 mod arguments;
-mod client;
-mod control;
-mod download;
 mod event;
-mod file;
+#[cfg(target_os = "linux")]
+mod linux;
+mod options;
+mod portable;
+mod progress;
 mod status;
-mod storage;
+mod title;
 
 use std::ffi::c_char;
 

@@ -3,10 +3,9 @@
 use std::cell::RefCell;
 use std::ffi::{CString, c_char};
 use std::fmt::Display;
-use std::io::{self, ErrorKind};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use tidecast_console::{Error, Refusal, SinkError};
+use tidecast_wire::refusal::Refusal;
 
 /// How a call ended, or why an edge refused. The numbers never change.
 #[repr(i32)]
@@ -71,7 +70,7 @@ pub extern "C" fn tidecast_last_error() -> *const c_char {
     LAST_ERROR.try_with(|last| last.borrow().as_ptr()).unwrap_or(c"".as_ptr())
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Failure(Status, String);
 
 pub(crate) type Result<T> = std::result::Result<T, Failure>;
@@ -107,27 +106,17 @@ pub(crate) fn c_text(text: impl Display) -> CString {
     CString::new(text.to_string().replace('\0', "\\0")).unwrap_or_default()
 }
 
-impl From<Error> for Failure {
-    fn from(error: Error) -> Self {
-        let status = match &error {
-            Error::Refused(reason) => (*reason).into(),
-            Error::Cancelled => Status::Cancelled,
-            Error::UnexpectedHash { .. } => Status::UnexpectedHash,
-            Error::Sink(SinkError::DiskFull { .. }) => Status::DiskFull,
-            Error::Sink(SinkError::Io(cause)) => Status::of_storage(cause),
-            Error::Untrusted(_) => Status::Untrusted,
-            Error::Incompatible => Status::Incompatible,
-            Error::Network(_) => Status::Network,
-        };
-        status.because(error)
-    }
-}
-
-impl Status {
-    pub(crate) fn of_storage(error: &io::Error) -> Self {
-        match error.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::DiskFull,
-            _ => Self::Storage,
+impl From<tidecast_receiver::Failure> for Failure {
+    fn from(failure: tidecast_receiver::Failure) -> Self {
+        use tidecast_receiver::Failure::{Incompatible, Refused, Untrusted};
+        match failure {
+            Refused(reason) => Status::from(reason).because(reason),
+            Untrusted(why) => {
+                Status::Untrusted.because(format!("the edges are not the profile's fleet: {why}"))
+            }
+            Incompatible => {
+                Status::Incompatible.because("the edges speak another version of the protocol")
+            }
         }
     }
 }

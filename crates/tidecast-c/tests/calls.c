@@ -25,7 +25,11 @@ AT(progress, unicast_bytes, 32); AT(progress, waiting_for_turn, 40); AT(progress
 AT(event, kind, 8); AT(event, reason, 12); AT(event, message, 16); AT(event, milliseconds, 24);
 AT(event, proven_bytes, 32); AT(event, total_bytes, 40);
 AT(storage, context, 8); AT(storage, open, 16); AT(storage, write, 24); AT(storage, confirm, 32);
-AT(storage, finish, 40);
+AT(storage, finish, 40); AT(storage, read, 48); AT(storage, scratch_path, 56); AT(options, old_version, 56);
+AT(progress, received_bytes, 48); AT(progress, decoding, 56); AT(event, received_bytes, 48);
+AT(action, kind, 8); AT(action, generation, 12); AT(action, until, 16); AT(action, offset, 24);
+AT(action, bytes, 32); AT(action, length, 40); AT(action, sources, 48); AT(action, host, 56);
+AT(action, title, 64); AT(action, event, 72); AT(action, address, 80); AT(address, version, 16);
 #endif
 
 #define SLOW 8000000
@@ -294,27 +298,40 @@ static void pause_cancel_and_resume(void) {
     OK(tidecast_download_pause(first.download));
     OK(tidecast_client_set_cap(client, 0));
     uint64_t held;
-    AWAIT((held = progress(&first).proven_bytes, nap(2000), held == progress(&first).proven_bytes));
+    AWAIT((held = progress(&first).received_bytes, nap(2000), held == progress(&first).received_bytes));
     CHECK(held < progress(&first).total_bytes / 2);
 
     double began = seconds();
     OK(tidecast_download_set_cap(first.download, SLOW));
     OK(tidecast_download_resume(first.download));
-    AWAIT(progress(&first).proven_bytes > held + 3000000);
+    AWAIT(progress(&first).received_bytes > held + 3000000);
     CHECK((seconds() - began) * SLOW / 8 > 2500000);
     OK(tidecast_download_cancel(first.download));
-    uint64_t kept = finish(&first, TIDECAST_STATUS_CANCELLED, "cancelled").proven_bytes, found;
+    tidecast_progress kept = finish(&first, TIDECAST_STATUS_CANCELLED, "cancelled");
+    uint64_t found;
 
     tidecast_file *file;
     OK(tidecast_file_open("copy", &file));
     OK(tidecast_file_proven_bytes(file, &found));
     tidecast_file_free(file);
-    CHECK(found == kept);
+    CHECK(found == kept.proven_bytes);
     start(&second, "large", "copy");
     // A download outlives its client.
     tidecast_client_free(client), client = NULL;
+    AWAIT(progress(&second).total_bytes > 0);
+    CHECK(progress(&second).received_bytes >= kept.received_bytes);
     finish(&second, TIDECAST_STATUS_OK, "");
     CHECK(same_files("large", "copy"));
+}
+
+static void hotfix(void) {
+    CHECK(system("cp large copy-old && echo changed | dd of=copy-old bs=1M seek=9 conv=notrunc status=none") == 0);
+    job it = {.options.old_version = "copy-old"};
+    tidecast_progress last = finish(start(&it, "large", "copy"), TIDECAST_STATUS_OK, "");
+    CHECK(last.multicast_bytes + last.unicast_bytes < 1000000 && same_files("large", "copy"));
+    tidecast_download *download;
+    it.options.old_version = "absent";
+    FAILS(tidecast_download_new(client, &it.options, &download), STORAGE, "can't reuse absent");
 }
 
 static void several_titles(void) {
@@ -322,7 +339,7 @@ static void several_titles(void) {
     double began = seconds();
     OK(tidecast_client_set_cap(client, SLOW));
     start(&first, "large", "copy");
-    AWAIT(progress(&first).proven_bytes > 0);
+    AWAIT(progress(&first).received_bytes > 0);
     start(&second, "other", "copy-2");
     AWAIT(progress(&second).waiting_for_turn && second.events[TIDECAST_EVENT_KIND_WAITING]);
 
@@ -339,12 +356,12 @@ static void several_titles(void) {
     bytes other = contents("other");
     CHECK(copied == LENGTH && memcmp(buffer, other.start + START, LENGTH) == 0);
     free(other.start);
-    CHECK(progress(&second).proven_bytes < 1000000 && !progress(&first).waiting_for_turn);
+    CHECK(progress(&second).received_bytes < 1000000 && !progress(&first).waiting_for_turn);
     OK(tidecast_download_want(second.download, NULL, 0));
 
     OK(tidecast_download_set_priority(second.download, 1));
-    AWAIT(progress(&first).waiting_for_turn && progress(&second).proven_bytes > 2000000);
-    CHECK(progress(&first).proven_bytes + progress(&second).proven_bytes < (seconds() - began) * SLOW / 8);
+    AWAIT(progress(&first).waiting_for_turn && progress(&second).received_bytes > 2000000);
+    CHECK(progress(&first).received_bytes + progress(&second).received_bytes < (seconds() - began) * SLOW / 8);
     OK(tidecast_client_set_cap(client, 0));
     finish(&first, TIDECAST_STATUS_OK, ""), finish(&second, TIDECAST_STATUS_OK, "");
     CHECK(same_files("large", "copy") && same_files("other", "copy-2"));
@@ -404,7 +421,9 @@ static tidecast_status fill(memory *it, tidecast_storage *storage, tidecast_titl
 
 static void own_storage(void) {
     memory it = {.room = 2, .open_error = EIO, .finish_error = EROFS, .thread = pthread_self()};
-    tidecast_storage storage = {sizeof storage, &it, memory_open, memory_write, memory_confirm, memory_finish};
+    // It has the size that a program built for version 0.2 gives.
+    tidecast_storage storage = {offsetof(tidecast_storage, read), &it, memory_open, memory_write,
+                                memory_confirm, memory_finish, NULL, NULL};
     tidecast_title title = {.size = sizeof title};
     FAILS(fill(&it, &storage, &title), STORAGE, "`open` failed: Input/output error");
     it.open_error = 0;
@@ -421,6 +440,86 @@ static void own_storage(void) {
     storage.write = NULL;
     INVALID(fill(&it, &storage, &title), "`write` is NULL");
     free(small.start), free(it.data.start), free(it.held);
+}
+
+static int memory_read(void *context, uint64_t offset, uint8_t *data, size_t length) {
+    memcpy(data, ((memory *)context)->data.start + offset, length);
+    return 0;
+}
+
+static void cancel_half_way(void *context, const tidecast_event *event) {
+    if (event->received_bytes > 22000000) OK(tidecast_download_cancel(((memory *)context)->download));
+}
+
+// It holds the first third as blocks, and a first download leaves as much again as rows.
+static void own_storage_with_scratch(void) {
+    tidecast_title title = {.size = sizeof title};
+    tidecast_download *question = download_of("large");
+    OK(tidecast_download_look_up(question, &title));
+    tidecast_download_free(question);
+    memory it = {.room = UINT32_MAX, .thread = pthread_self(), .opens = 1, .block_length = title.block_length};
+    it.data = contents("large"), it.held = calloc(title.blocks, 1);
+    size_t kept = title.blocks / 3 * (size_t)title.block_length;
+    memset(it.held, 1, title.blocks / 3), memset(it.data.start + kept, 0, title.length - kept);
+    tidecast_storage storage = {sizeof storage, &it, memory_open, memory_write, NULL, NULL, memory_read, "copy.rows"};
+
+    tidecast_options options = {sizeof options, "large", token, .on_event = cancel_half_way, .context = &it};
+    OK(tidecast_client_set_cap(client, 5 * SLOW));
+    OK(tidecast_download_new(client, &options, &it.download));
+    FAILS(tidecast_download_to_storage(it.download, &storage, NULL), CANCELLED, "cancelled");
+    tidecast_download_free(it.download);
+    CHECK(access("copy.rows", F_OK) == 0);
+
+    tidecast_progress last = {.size = sizeof last};
+    OK(tidecast_download_to_storage(it.download = download_of("large"), &storage, NULL));
+    OK(tidecast_download_progress(it.download, &last));
+    tidecast_download_free(it.download);
+    bytes large = contents("large");
+    CHECK(memcmp(it.data.start, large.start, large.length) == 0 && access("copy.rows", F_OK) != 0);
+    CHECK(last.multicast_bytes + last.unicast_bytes < 14000000);
+    free(large.start), free(it.data.start), free(it.held);
+}
+
+// examples/own_loop.c runs a whole download on a receiver. This has the calls that it leaves out.
+static void receiver_without_a_network(void) {
+    bytes profile = contents("named.toml");
+    tidecast_options options = {.size = sizeof options, .name = "small", .token = token, .on_event = note};
+    tidecast_receiver *it;
+    INVALID(tidecast_receiver_new((char *)profile.start, profile.length, &options, 0, &it), "`on_event`");
+    options.on_event = NULL;
+    OK(tidecast_receiver_new((char *)profile.start, profile.length, &options, 0, &it));
+    free(profile.start);
+
+    tidecast_action action = {0};
+    INVALID(tidecast_receiver_poll(it, 0, &action), "sizeof");
+    action.size = sizeof action;
+    OK(tidecast_receiver_poll(it, 0, &action));
+    CHECK(action.kind == TIDECAST_ACTION_KIND_RESOLVE && strcmp(action.host, "edge.example") == 0);
+    tidecast_address edge = {{192, 0, 2, 1}, 0, action.address.port};
+    INVALID(tidecast_receiver_add_edge(it, 0, &edge), "not 4 or 6");
+    edge.version = 4;
+    OK(tidecast_receiver_add_edge(it, 0, &edge));
+    do OK(tidecast_receiver_poll(it, 0, &action));
+    while (action.kind == TIDECAST_ACTION_KIND_EVENT);
+    CHECK(action.kind == TIDECAST_ACTION_KIND_SEND && action.length >= 1200);
+    CHECK(memcmp(&action.address, &edge, sizeof edge) == 0 && edge.port == 4433);
+
+    tidecast_decoder *decoder;
+    uint8_t noise[1300] = {0x40};
+    OK(tidecast_receiver_unicast(it, 1, &edge, noise, sizeof noise));
+    OK(tidecast_receiver_multicast(it, 1, noise, sizeof noise));
+    OK(tidecast_receiver_multicast(it, 1, NULL, 0));
+    OK(tidecast_receiver_want(it, &(tidecast_range){0, UINT64_MAX}, 1));
+    OK(tidecast_receiver_renew_token(it, 1, token));
+    INVALID(tidecast_receiver_hold_block(it, 0), "after OPEN");
+    INVALID(tidecast_receiver_decoded(it, 1, 0, 0), "awaits no decode");
+    INVALID(tidecast_decoder_new(it, &decoder), "nothing to decode");
+    INVALID(tidecast_decoder_add_row(NULL, noise, 1), "`decoder` is NULL");
+    OK(tidecast_receiver_cancel(it, 2));
+    tidecast_status status;
+    while (!(status = tidecast_receiver_poll(it, 2, &action))) CHECK(action.kind == TIDECAST_ACTION_KIND_SEND);
+    CHECK(status == TIDECAST_STATUS_CANCELLED);
+    tidecast_receiver_free(it), tidecast_receiver_free(NULL), tidecast_decoder_free(NULL);
 }
 
 static void token_renewal(void) {
@@ -480,6 +579,7 @@ int main(void) {
     struct { const char *name; void (*run)(void); } cases[] = {
         CASE(bad_arguments), CASE(pinned_hash), CASE(pause_cancel_and_resume), CASE(several_titles),
         CASE(own_storage), CASE(token_renewal), CASE(refusals), CASE(no_multicast), CASE(empty_title),
+        CASE(hotfix), CASE(own_storage_with_scratch), CASE(receiver_without_a_network),
     };
     token = output_of("cat token");
     for (size_t at = 0; at < sizeof cases / sizeof *cases; at++) {

@@ -7,7 +7,8 @@ use std::sync::{Mutex, MutexGuard, TryLockError};
 
 use tidecast_console::{FileSink, ProvenReader};
 
-use crate::arguments::{self, create, optional_path, required};
+use super::optional_path;
+use crate::arguments::{self, create, required};
 use crate::status::{Failure, Result, Status, free, guard};
 
 /// A path to download to, and what is proven of it so far.

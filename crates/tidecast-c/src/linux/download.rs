@@ -1,72 +1,26 @@
 //! Making a download, and running it.
 
-use std::ffi::{c_char, c_void};
-use std::mem::{MaybeUninit, offset_of};
+use std::ffi::c_void;
+use std::mem::MaybeUninit;
 use std::sync::{Mutex, PoisonError};
 
-use tidecast_console::{self as console, Control, Layout, Name, ObjectId, Sink};
+use tidecast_console::{self as console, Control, Sink};
 
-use crate::arguments::{
-    Growable, create, invalid, optional_path, read_struct, required, size, text, write_struct,
-};
-use crate::client::Client;
-use crate::event::{Event, Listener};
-use crate::file::File;
+use super::client::Client;
+use super::file::File;
+use super::optional_path;
+use super::storage::{OwnStorage, Storage};
+use crate::arguments::{create, read_struct, required, size, text, write_struct};
+use crate::event::{Event, Happening};
+use crate::options::Options;
 use crate::status::{Result, Status, free, guard};
-use crate::storage::{OwnStorage, Storage};
+use crate::title::Title;
 
 /// One attempt to download a title. It runs once, and a new one resumes from what is stored.
 pub struct Download {
     waiting: Mutex<Option<console::Download>>,
     pub(crate) control: Control,
     listener: Listener,
-}
-
-/// What to download, and as whom.
-#[repr(C)]
-pub struct Options {
-    /// `sizeof(tidecast_options)`.
-    pub size: usize,
-    /// The title's name: 1 to 128 bytes, with no control characters.
-    pub name: *const c_char,
-    /// This console's token.
-    pub token: *const c_char,
-    /// The 32 bytes of the BLAKE3 hash that the title must have, or NULL to take the edge's word.
-    pub expected_hash: *const u8,
-    /// Told what happens during the download. It may be NULL.
-    pub on_event: Option<unsafe extern "C-unwind" fn(context: *mut c_void, event: *const Event)>,
-    /// Passed to `on_event`.
-    pub context: *mut c_void,
-    /// If this is not 0, the download joins no multicast group.
-    pub unicast_only: u64,
-    /// The path of an earlier version, whose unchanged parts are then not fetched. It may be NULL.
-    /// The file that `tidecast_download_to_file` replaces is always tried.
-    pub old_version: *const c_char,
-}
-
-/// What a name stands for.
-#[repr(C)]
-pub struct Title {
-    /// `sizeof(tidecast_title)`.
-    pub size: usize,
-    /// Its length in bytes.
-    pub length: u64,
-    /// The bytes in each block but the last, which may be shorter.
-    pub block_length: u32,
-    /// How many blocks it has.
-    pub blocks: u32,
-    /// Its BLAKE3 hash.
-    pub hash: [u8; 32],
-}
-
-// SAFETY: integers and nullable pointers, the last of which is as aligned as any.
-unsafe impl Growable for Options {
-    const FIRST_SIZE: usize = offset_of!(Self, unicast_only) + size_of::<u64>();
-}
-
-// SAFETY: integers that fill whole words.
-unsafe impl Growable for Title {
-    const FIRST_SIZE: usize = offset_of!(Self, hash) + 32;
 }
 
 /// Makes a download that has not started. It can be steered at once. On failure, `*download` is NULL.
@@ -79,16 +33,15 @@ pub unsafe extern "C" fn tidecast_download_new(
     // SAFETY: the header's rules.
     let make = || unsafe {
         let (client, options) = (required(client, "client")?, read_struct(options, "options")?);
-        let name = text(options.name, "name")?.parse::<Name>();
         let mut download = console::Download::new(console::Options {
             profile: client.profile.clone(),
             token: text(options.token, "token")?.to_owned(),
-            name: name.map_err(|why| invalid("name", format!("is bad: {why}")))?,
+            name: options.name()?,
             multicast: options.unicast_only == 0,
         })
         .on_line(&client.line);
-        if let Some(hash) = options.expected_hash.cast::<[u8; 32]>().as_ref() {
-            download = download.expect_hash(ObjectId(*hash));
+        if let Some(hash) = options.expected_hash() {
+            download = download.expect_hash(hash);
         }
         if let Some(path) = optional_path(options.old_version) {
             let unusable =
@@ -164,14 +117,14 @@ unsafe fn run(
     if title.is_null() { Ok(()) } else { unsafe { write_struct(title, (&layout).into(), "title") } }
 }
 
-impl From<&Layout> for Title {
-    fn from(layout: &Layout) -> Self {
-        Self {
-            size: size_of::<Self>(),
-            length: layout.length(),
-            block_length: layout.block_size() as u32,
-            blocks: layout.blocks(),
-            hash: layout.object().0,
+/// The application's callback, and its context.
+struct Listener(Option<unsafe extern "C-unwind" fn(*mut c_void, *const Event)>, *mut c_void);
+
+impl Listener {
+    fn tell(&self, event: console::Event) {
+        if let (Self(Some(callback), context), Some(happening)) = (self, Happening::of(event)) {
+            // SAFETY: the header's rules.
+            unsafe { callback(*context, &happening.event) };
         }
     }
 }

@@ -4,9 +4,9 @@ use std::ffi::c_char;
 use std::mem::MaybeUninit;
 
 use tidecast_console::{ConsoleProfile, Line};
-use tidecast_profile::Network;
 
-use crate::arguments::{array, create, required};
+use crate::arguments::{create, required};
+use crate::options::{cap, read_profile};
 use crate::status::{Status, free, guard};
 
 /// A fleet's profile and the console's line to it. A client's downloads take turns on that line.
@@ -25,15 +25,7 @@ pub unsafe extern "C" fn tidecast_client_new(
 ) -> Status {
     let make = || {
         // SAFETY: the header's rules.
-        let bytes = unsafe { array(profile.cast::<u8>(), length, "profile") }?;
-        let bad = |why: String| Status::BadProfile.because(format!("the profile is bad: {why}"));
-        let text = tidecast_profile::decode_text(bytes).map_err(|why| bad(why.to_string()))?;
-        let profile = text.parse::<ConsoleProfile>().map_err(|why| bad(why.to_string()))?;
-        if let Network::Fabric(_) = profile.network {
-            return Err(bad(
-                "it is for a simulated network: use a fleet from `tidecast init`".into()
-            ));
-        }
+        let profile = unsafe { read_profile(profile, length) }?;
         Ok(Client { profile, line: Line::new() })
     };
     guard(|| create(client, "client", make))
@@ -49,8 +41,4 @@ pub extern "C" fn tidecast_client_set_cap(client: Option<&Client>, bits_per_seco
 #[unsafe(no_mangle)]
 pub extern "C" fn tidecast_client_free(client: Option<Box<Client>>) {
     free(client);
-}
-
-pub(crate) fn cap(bits_per_second: u64) -> Option<u64> {
-    (bits_per_second > 0).then_some(bits_per_second)
 }

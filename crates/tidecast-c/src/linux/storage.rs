@@ -10,9 +10,10 @@ use tidecast_console::{
     BlockReader, BlockSet, Layout, ProvenBlock, Scratch, ScratchFile, Sink, SinkError,
 };
 
-use crate::arguments::{Growable, optional_path, required};
-use crate::download::Title;
+use super::optional_path;
+use crate::arguments::{Growable, required};
 use crate::status::Failure;
+use crate::title::Title;
 
 /// Storage of your own. Each callback returns 0, or an errno value that ends the download. ENOSPC and
 /// EDQUOT become `TIDECAST_STATUS_DISK_FULL`, and the rest `TIDECAST_STATUS_STORAGE`.

@@ -1,0 +1,49 @@
+//! Downloads that bring their own sockets, threads and files, by way of `tidecast-console`.
+
+mod client;
+mod control;
+mod download;
+mod file;
+mod storage;
+
+use std::ffi::{OsStr, c_char};
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+use tidecast_console::{Error, SinkError};
+
+use crate::arguments::string;
+use crate::status::{Failure, Status};
+
+/// A path need not be UTF-8.
+unsafe fn optional_path(start: *const c_char) -> Option<PathBuf> {
+    // SAFETY: it ends in a zero byte.
+    let bytes = unsafe { string(start, "path") }.ok()?.to_bytes();
+    Some(OsStr::from_bytes(bytes).into())
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let status = match &error {
+            Error::Refused(reason) => (*reason).into(),
+            Error::Cancelled => Status::Cancelled,
+            Error::UnexpectedHash { .. } => Status::UnexpectedHash,
+            Error::Sink(SinkError::DiskFull { .. }) => Status::DiskFull,
+            Error::Sink(SinkError::Io(cause)) => Status::of_storage(cause),
+            Error::Untrusted(_) => Status::Untrusted,
+            Error::Incompatible => Status::Incompatible,
+            Error::Network(_) => Status::Network,
+        };
+        status.because(error)
+    }
+}
+
+impl Status {
+    fn of_storage(error: &io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::DiskFull,
+            _ => Self::Storage,
+        }
+    }
+}

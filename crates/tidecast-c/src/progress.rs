@@ -1,0 +1,49 @@
+//! A download's progress, as C sees it.
+
+use std::mem::offset_of;
+
+use crate::arguments::Growable;
+
+/// How far a download has come.
+#[repr(C)]
+pub struct Progress {
+    /// `sizeof(tidecast_progress)`.
+    pub size: usize,
+    /// Bytes proven, those from before a resume included. Most are proven near the end.
+    pub proven_bytes: u64,
+    /// The title's length, or 0 until an edge has told it.
+    pub total_bytes: u64,
+    /// Bytes that this download has received by multicast.
+    pub multicast_bytes: u64,
+    /// Bytes that it has received by unicast.
+    pub unicast_bytes: u64,
+    /// 1 if another of the client's downloads has the line.
+    pub waiting_for_turn: u32,
+    /// 1 if the storage, and not the network, is holding it up.
+    pub waiting_for_storage: u32,
+    /// Bytes proven, or received and waiting to be decoded. Show this in a progress bar.
+    pub received_bytes: u64,
+    /// 1 if it is decoding what it has received.
+    pub decoding: u64,
+}
+
+// SAFETY: integers that fill whole words.
+unsafe impl Growable for Progress {
+    const FIRST_SIZE: usize = offset_of!(Self, waiting_for_storage) + size_of::<u32>();
+}
+
+impl From<tidecast_receiver::Progress> for Progress {
+    fn from(progress: tidecast_receiver::Progress) -> Self {
+        Self {
+            size: size_of::<Self>(),
+            proven_bytes: progress.proven_bytes,
+            total_bytes: progress.total_bytes,
+            multicast_bytes: progress.multicast_bytes,
+            unicast_bytes: progress.unicast_bytes,
+            waiting_for_turn: 0,
+            waiting_for_storage: 0,
+            received_bytes: progress.received_bytes,
+            decoding: 0,
+        }
+    }
+}
