@@ -5,14 +5,13 @@
 // Rows wait in a file for each generation, from which a later run resumes. To stay short, it speaks
 // only IPv4, and does not record which blocks it has, so it fetches those again.
 
+#define _FILE_OFFSET_BITS 64
 #ifdef _WIN32
 #include <winsock2.h>
 #include <ws2tcpip.h>
-#define fseeko _fseeki64
 #define close closesocket
 #else
 #define _DEFAULT_SOURCE
-#define _FILE_OFFSET_BITS 64
 #include <netdb.h>
 #include <netinet/in.h>
 #include <sys/select.h>

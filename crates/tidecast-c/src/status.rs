@@ -10,6 +10,7 @@ use tidecast_wire::refusal::Refusal;
 /// How a call ended, or why an edge refused. The numbers never change.
 #[repr(i32)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "only downloads have some"))]
 pub enum Status {
     /// It succeeded.
     Ok = 0,
