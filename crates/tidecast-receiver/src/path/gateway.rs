@@ -19,18 +19,18 @@ pub(crate) struct Gateway {
     /// The most groups that have delivered at once.
     proven_groups: usize,
     /// The groups that it seems to have room for, and when that is doubted.
-    limit: Option<(usize, Time)>,
+    limit: (usize, Time),
     failures: u32,
 }
 
 impl Gateway {
     pub fn max_groups(&self, now: Time) -> usize {
-        self.limit.filter(|(_, until)| now < *until).map_or(GROUPS.0, |(groups, _)| groups)
+        if now < self.limit.1 { self.limit.0 } else { GROUPS.0 }
     }
 
     /// Whether it has ever refused a group.
     pub fn is_small(&self) -> bool {
-        self.limit.is_some()
+        self.limit.0 > 0
     }
 
     /// How long a group goes on loading the line after a leave. The mistake of waiting is the cheaper.
@@ -60,8 +60,7 @@ impl Gateway {
         }
         self.failures += 1;
         let least = if self.failures < SMALL_GATEWAY_TRIES { GROUPS.1 } else { 1 };
-        self.limit =
-            Some((self.proven_groups.max(least), now + DOUBT * (1 << self.failures.min(6))));
+        self.limit = (self.proven_groups.max(least), now + DOUBT * (1 << self.failures.min(6)));
     }
 }
 
