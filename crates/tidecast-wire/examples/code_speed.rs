@@ -80,7 +80,7 @@ fn decode(decoder: &mut Decoder, layout: &Layout, precoded: &Precoded, loss: f64
             1 << column
         });
         let columns = needed.sum();
-        let row = precoded.row(0, random.random_range(FIRST_CODED_ROW..RowId::MAX));
+        let row = precoded.row(0, random.random_range(FIRST_CODED_ROW..OLD_ROW));
         let row = row.received(layout.symbol_size(), columns);
         adding += timed(|| decoder.add_row(&row)).1;
     }
