@@ -117,6 +117,7 @@ impl Console {
         if self.restraints.frozen {
             return;
         }
+        let _span = tracing::debug_span!("download", console = index).entered();
         let mut client = self.process.take().unwrap_or_else(|| self.start(around));
         let address = console_address(index, self.starts);
         client.restrain(self.restraints.cap_bps, self.restraints.paused);
