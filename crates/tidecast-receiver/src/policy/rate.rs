@@ -439,7 +439,7 @@ impl RateController {
                 Some(congestion) => self.share(congestion),
                 None => self.enter(State::Steady, self.layers),
             }
-        } else if reading.queue == 0.0 && has_left {
+        } else if reading.queue == 0.0 && (has_left || below == self.layers) {
             self.accept_loss(reading.loss, self.layers);
         } else if now - onset >= deference && below != self.layers {
             self.give_way(onset, true, below);
