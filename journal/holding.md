@@ -47,6 +47,12 @@ An intent has no mark, so it can't be told from a lost change, and must not hold
 
 Asking for a newly signed list before `--resume` would shut out an old certificate of `admin` too. It was set aside, as every long power cut would need the authority's key from its safe.
 
+## Epoch numbers
+
+With coded channels, rows and TESLA keys follow from an epoch's number. A restored fleet went back from 11 to 4, so it replayed rows that consoles had, under keys that were public,
+and 2 of 80 consoles in `blackout` never finished. After any gap, the number now jumps to the seconds since 2026. Tens of seconds were suggested first, to match the epochs' own pace.
+But each restart skips the epochs that were committed ahead, so the lost history could have run ahead of that count. Jumping only when the fleet is held would miss a young snapshot.
+
 ## Tests that were replaced
 
 `a_fleet_is_held_once_restored_disks_are_a_majority` and the unit test of the signs gave way to `tests/holds.rs`. In `backups.rs`, a fleet that is founded again, or has lost a recorded change,

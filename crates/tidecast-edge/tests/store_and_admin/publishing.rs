@@ -143,7 +143,7 @@ fn edges_that_share_a_folder_keep_one_copy() {
     fleet.publish_to_all("uploaded", &uploaded);
     assert!(fleet.stored_bytes(0) == uploaded);
 
-    let block_log2 = plan::derive(1 << 20, &fleet.folder.provider(), None).block_log2;
+    let block_log2 = plan::block_log2(1 << 20, &fleet.folder.provider());
     let ones = |_, bytes: &mut [u8]| {
         bytes.fill(1);
         Ok(())

@@ -163,7 +163,7 @@ pub struct Position {
     pub index: u64,
     /// Whether every edge had it when it was confirmed.
     pub is_everywhere: bool,
-    /// The first epoch that is committed after it.
+    /// Every epoch that is committed after it has this number or a higher one.
     pub next_epoch: u64,
     /// When the last epoch before it starts.
     pub last_epoch_start: FleetTime,

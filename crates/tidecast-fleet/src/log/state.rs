@@ -193,7 +193,8 @@ impl State {
 
     fn add_epoch(&mut self, era: Era, epoch: Epoch) {
         // A proposal that timed out can be committed beside its retry. The first one stands.
-        if epoch.sequence != self.position().next_epoch {
+        let overlaps = self.catalogue.epochs.last().is_some_and(|last| epoch.start < last.end);
+        if overlaps || epoch.sequence < self.position().next_epoch {
             return;
         }
         self.era = era;

@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use tempfile::TempDir;
 use tidecast_net::Network;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
-use tidecast_wire::catalogue::{Catalogue, Provider, Title};
+use tidecast_wire::catalogue::{Catalogue, Plan, Provider, Title};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::secret::Secret;
@@ -302,5 +302,5 @@ pub fn name(text: &str) -> Name {
 
 pub fn title_of(object: u8) -> Title {
     let layout = Layout::new(ObjectId([object; 32]), 1 << 20, 16).unwrap();
-    Title { number: u32::MAX, ..Title::new(layout, Vec::new(), Secret::new(rand::random())) }
+    Title { number: u32::MAX, ..Title::new(layout, Plan::default(), Secret::new(rand::random())) }
 }

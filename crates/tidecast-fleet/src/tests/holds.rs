@@ -45,6 +45,21 @@ async fn a_short_outage_heals_and_a_long_one_of_a_majority_waits_for_the_operato
 }
 
 #[tokio::test]
+async fn a_fleet_that_is_rolled_back_uses_no_key_sequence_number_again() {
+    let mut cluster = Cluster::start(3).await;
+    let (backup, mut highest) = (cluster.back_up(), 0);
+    for seconds_later in [0, 30, 60] {
+        cluster.kill(0..3).await;
+        cluster.restore(&[0, 1, 2], &backup);
+        cluster.set_clocks(&[0, 1, 2], seconds_later);
+        cluster.run(0..3).await;
+        cluster.settle().await;
+        assert!(cluster.edge(0).status().epoch.unwrap() > highest);
+        highest = cluster.catalogue(0).epochs.last().unwrap().sequence;
+    }
+}
+
+#[tokio::test]
 async fn an_old_log_stays_old_through_a_restart_in_which_it_does_not_catch_up() {
     let mut cluster = Cluster::start(3).await;
     cluster.kill(0..3).await;

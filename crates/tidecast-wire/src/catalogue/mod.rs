@@ -134,7 +134,7 @@ impl Title {
 /// A span of fleet time, and the secret from which every channel's key for it is derived.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Epoch {
-    /// The key sequence number: from 1, and one more than the last epoch's.
+    /// The key sequence number: from 1, and one more than the last epoch's, or any higher after an outage.
     pub sequence: u64,
     /// When its keys come into use.
     pub start: FleetTime,
