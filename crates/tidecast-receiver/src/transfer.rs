@@ -398,7 +398,8 @@ impl Transfer {
             settled: channel.settled(|layer| held.contains(layer)),
             silence: channel.silence(heard_until),
             fleet_time,
-            unicast_bytes: self.status.spare_unicast.then_some(self.account.unicast_bytes),
+            unicast_bytes: self.account.unicast_bytes,
+            spare_unicast: self.status.spare_unicast,
         });
         let limits = (&self.gateway, self.rate.may_overfill());
         channel.hold(now, |layer| layers.contains(layer), limits, outbox);

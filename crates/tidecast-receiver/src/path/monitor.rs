@@ -4,12 +4,16 @@
 //! between two clocks, and the time that it spent in queues. Only the last of those varies quickly.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
 use super::window::{Sample, Window};
 use crate::tuning::{BASE_MEMORY, CLOCK_DRIFT, SAMPLE, SILENCE};
+
+/// Seconds of delay that are more than another path adds, and less than a jump of the clock.
+const SHIFT: Range<f64> = 0.04..4.0;
 
 /// A channel packet, as rate control sees it.
 #[derive(Clone, Copy, Debug)]
@@ -29,14 +33,22 @@ pub(crate) struct Monitor {
     /// The lateness of a packet that meets no queue.
     base: Option<f64>,
     last_arrival: Time,
+    /// Seconds of queue that the latest packet met.
+    pub last_queue: f64,
 }
 
 impl Monitor {
     pub fn note(&mut self, Arrival { at, lateness, advance }: Arrival) {
-        // Any queue of the console's own has drained, and another sender may have taken over.
-        if at - self.last_arrival > SILENCE / 2 && self.is_dense() {
+        // After a pause another sender may have taken over, by a slightly longer path, or the
+        // fleet's clock may have jumped. Anything in between is a queue.
+        let queue = lateness - self.base.unwrap_or(lateness);
+        if at - self.last_arrival > SILENCE / 2
+            && !SHIFT.contains(&queue)
+            && (queue > SHIFT.end || self.is_dense())
+        {
             self.forget();
         }
+        self.last_queue = queue;
         self.last_arrival = self.last_arrival.max(at);
         let is_full = |open: &mut Sample| {
             let age = at - open.began;
@@ -68,6 +80,11 @@ impl Monitor {
         if last.began - first.began >= BASE_MEMORY - Duration::from_secs(1) {
             self.base = self.samples.iter().map(|sample| sample.lateness).reduce(f64::min);
         }
+    }
+
+    /// Takes so many seconds of what seemed a queue for the path's own delay.
+    pub fn raise_base(&mut self, seconds: f64) {
+        self.base = self.base.map(|base| base + seconds);
     }
 
     /// The samples that began at `time` or later.

@@ -28,8 +28,9 @@ pub(crate) struct Conditions<'a> {
     pub settled: Option<Time>,
     /// How long none of them has brought a packet.
     pub silence: Duration,
-    /// The bytes that have come by unicast, if its links have room for more.
-    pub unicast_bytes: Option<u64>,
+    /// The bytes that have come by unicast, and whether its links have room for more.
+    pub unicast_bytes: u64,
+    pub spare_unicast: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -52,9 +53,11 @@ enum State {
     /// It adds some unicast until so many bytes have come, to see whether the line has room for it.
     CapTest { until_bytes: u64 },
     /// Less multicast arrives than the line carries. It holds `within`, and now and then tries more.
-    Capped { within: LayerSet },
-    /// No multicast arrives. It stays on a little, to notice when some does.
-    Silent,
+    /// So many bytes had come by unicast when it last did.
+    Capped { within: LayerSet, bytes: u64 },
+    /// No multicast arrives. It stays on a little, to notice when some does. If the last packets
+    /// met a long queue, the path is jammed, and unicast would only jam it further.
+    Silent { is_jammed: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -139,7 +142,8 @@ impl RateController {
     pub fn unicast_bps(&self) -> Option<f64> {
         match self.state {
             State::CapTest { .. } => Some(CAP_TEST * self.rate()),
-            State::Capped { .. } | State::Silent => Some(f64::MAX),
+            State::Silent { is_jammed: true } if self.clock.0 - self.changed < 2 * DOUBT => None,
+            State::Capped { .. } | State::Silent { .. } => Some(f64::MAX),
             _ => None,
         }
     }
@@ -148,7 +152,7 @@ impl RateController {
     pub fn reach_bps(&self) -> f64 {
         match self.state {
             State::Startup | State::Search { .. } => f64::MAX,
-            State::Silent => self.slowest_line_bps,
+            State::Silent { .. } => self.slowest_line_bps,
             _ => 1.3 * self.beliefs.line_bps.max(self.rate()),
         }
     }
@@ -161,8 +165,20 @@ impl RateController {
             self.refit();
         }
         let outage = if self.line_bps().is_some() { OUTAGE } else { OUTAGE / 2 };
-        if self.state != State::Silent && silence > outage + self.gauge().packet_time() * 8 {
-            self.enter(State::Silent, self.least_layers());
+        let is_silent = silence > outage + self.gauge().packet_time() * 8;
+        if is_silent && !matches!(self.state, State::Silent { .. }) {
+            let is_jammed =
+                conditions.monitor.last_queue > 2.0 * TOLERATED_QUEUE.0 + self.gauge().threshold();
+            if is_jammed {
+                self.beliefs.available_bps = 0.0;
+            }
+            self.enter(State::Silent { is_jammed }, self.least_layers());
+        }
+        if self.beliefs.own_loss > 0.0
+            && let Some(latest) = conditions.monitor.since(Time::default()).last(STEADY_SPAN)
+        {
+            let own_loss = &mut self.beliefs.own_loss;
+            *own_loss = own_loss.min(latest.loss() + 2.0 * chance(*own_loss, &latest));
         }
         // A join that keeps failing must not keep it from seeing congestion.
         let overdue = Some(self.changed + 2 * SLOW_LEAVE).filter(|at| now > *at);
@@ -176,7 +192,7 @@ impl RateController {
                 self.steady(since.max(self.clear_at), elapsed, conditions)
             }
             (State::Defer { onset, has_left }, Some(since)) => {
-                self.defer(onset, has_left, since, conditions.monitor)
+                self.defer(onset, has_left, since, conditions)
             }
             (State::Probe { origin, previous, step }, Some(since)) => {
                 self.probe((origin, previous), step, since, conditions.monitor);
@@ -186,8 +202,10 @@ impl RateController {
             }
             (State::Shared, Some(since)) => self.shared(since, conditions.monitor),
             (State::CapTest { until_bytes }, _) => self.test_cap(until_bytes, conditions),
-            (State::Capped { within }, Some(since)) => self.capped(within, since, conditions),
-            (State::Silent, Some(since)) => {
+            (State::Capped { within, bytes }, Some(since)) => {
+                self.capped(within, bytes, since, conditions)
+            }
+            (State::Silent { .. }, Some(since)) => {
                 if silence < SILENCE && conditions.monitor.since(since).len() > 0 {
                     self.restart();
                 }
@@ -242,34 +260,44 @@ impl RateController {
         if self.suspected.is_some() || window.len() < 2 {
             return;
         }
-        let (rate, gauge, beliefs) = (self.rate(), self.gauge(), &mut self.beliefs);
-        if let Some(calm) = window.last(2 * STEADY_SPAN).filter(|it| gauge.is_calm(it)) {
+        let (rate, gauge, is_starved) = (self.rate(), self.gauge(), self.is_starved());
+        let beliefs = &mut self.beliefs;
+        if window.last(2 * STEADY_SPAN).is_some_and(|latest| gauge.is_calm(&latest)) {
             beliefs.calm += elapsed.as_secs_f64();
             beliefs.line_bps = beliefs.line_bps.max(rate);
-            beliefs.own_loss = beliefs.own_loss.min(calm.loss() + chance(beliefs.own_loss, &calm));
 
             self.cuts = 0;
         }
         let may_be_capped = beliefs.is_policed || beliefs.own_loss > HEAVY_LOSS;
-        if may_be_capped && rate * (1.0 - beliefs.own_loss) < 0.5 * self.slowest_line_bps {
-            self.enter(State::Capped { within: self.layers }, self.layers);
-        } else if let Some(bytes) = conditions.unicast_bytes
-            && may_be_capped
-            && now >= beliefs.cap_test.at
-        {
+        if may_be_capped && is_starved {
+            self.enter(
+                State::Capped { within: self.layers, bytes: conditions.unicast_bytes },
+                self.layers,
+            );
+        } else if conditions.spare_unicast && may_be_capped && now >= beliefs.cap_test.at {
             beliefs.cap_test.put_off(now, PROBE_PAUSE.1);
             self.enter(
-                State::CapTest { until_bytes: bytes + self.test_bytes() as u64 },
+                State::CapTest { until_bytes: conditions.unicast_bytes + self.test_bytes() as u64 },
                 self.layers,
             );
         } else if now >= beliefs.next_probe && window.queue() <= gauge.threshold() {
             let step = match beliefs.has_slowed_to(rate) {
-                true if rate < 0.5 * self.slowest_line_bps => 1.0,
+                true if is_starved => return self.climb(),
                 true if self.menu.leave_delay == 0.0 => PROBE_STEP.1 + beliefs.bucket / 2.0,
                 _ => PROBE_STEP.0,
             };
             self.step_up(self.layers, step);
         }
+    }
+
+    /// Rises as at the start, which leaves no layer, and so waits for no leave.
+    fn climb(&mut self) {
+        self.enter(State::Startup, self.menu.add(self.rate() * STARTUP_GAIN, self.layers));
+    }
+
+    /// Whether it gets far less than any line on sale carries.
+    fn is_starved(&self) -> bool {
+        self.rate() * (1.0 - self.beliefs.own_loss) < 0.5 * self.slowest_line_bps
     }
 
     /// Tries `step` more than it holds, or the least more that its layers allow.
@@ -299,6 +327,7 @@ impl RateController {
                 return self.cut(congestion, Some(previous));
             }
             let wasted = self.menu.waste(tried, origin);
+            self.beliefs.is_policed = congestion.queue == 0.0 && self.has_no_queue(monitor);
             self.beliefs.available_bps = origin_bps;
             self.settle(
                 origin,
@@ -319,9 +348,10 @@ impl RateController {
             slack / (rate / origin_bps - 1.0 - 2.0 * MARGIN).max(2.0 * MARGIN),
         );
         if self.suspected.is_none() && monitor.since(since).covers(hold.min(RETRY)) {
-            self.beliefs.available_bps = rate;
+            (self.beliefs.available_bps, self.beliefs.is_policed, self.cuts) = (rate, false, 0);
             match self.beliefs.has_slowed_to(origin_bps) && !self.beliefs.has_slowed_to(rate) {
                 true => self.settle(self.layers, 0.0),
+                false if step > 0.1 && STARTUP_GAIN * rate < self.beliefs.line_bps => self.climb(),
                 false => self.step_up(origin, (step * PROBE_GAIN).min(1.0)),
             }
         }
@@ -379,30 +409,43 @@ impl RateController {
         let has_less_loss = queue > 0.0 || gauge.loss(&latest) < loss / 2.0;
         let is_early = elapsed < SLOW_LEAVE.mul_f64(0.7) + span / 2;
         if has_less_loss && gauge.queued(&latest) == 0.0 {
-            if carried < 1.0 - LOSS {
+            // Congestion that it did not cause may have ended by itself.
+            if carried < 1.0 - LOSS && drain.fallback.1 {
                 conditions.gateway.leaves_fast = Some(is_early || drain.eased_early);
             }
+            let is_tested = drain.fallback.1 || self.is_starved();
             self.beliefs.is_policed =
-                gauge.queued(&conditions.monitor.since(Time::default())) < 0.02;
+                is_tested && queue == 0.0 && self.has_no_queue(conditions.monitor);
             return self.enter(State::Steady, drain.then);
         }
         let Some(latest) = window.last(STEADY_SPAN / 3) else { return };
         let is_draining = latest.growth() < -2.0 * MARGIN && !gauge.is_lossy(&latest, LOSS);
         drain.eased_early |= is_early && is_draining;
         self.state = State::Drain(drain);
-        let wait = Duration::from_secs_f64(1.15 * self.menu.leave_delay + queue) + STEADY_SPAN / 2;
+        let wait = Duration::from_secs_f64(1.15 * self.menu.leave_delay + queue.min(1.0))
+            + STEADY_SPAN / 2;
         if elapsed < wait || (is_draining && elapsed < 3 * (wait + STEADY_SPAN)) {
             return;
         }
         let (still, is_queued) = (gauge.read(&latest), gauge.queued(&latest) > 0.3);
         let (fallback, is_cause) = drain.fallback;
-        if gauge.is_overflowing(&latest) {
+        let settled =
+            window.last((elapsed - wait).min(2 * STEADY_SPAN) + STEADY_SPAN / 3).unwrap_or(window);
+        if gauge.is_overflowing(&settled) {
             // A step that raised a link's highest layer must be given up whole.
             let is_same = self.menu.rank(fallback) == self.menu.rank(drain.before);
             let layers = if is_cause && is_same { self.menu.below(fallback) } else { fallback };
             self.give_way(self.changed - PATIENCE, false, layers);
         } else if elapsed < SLOW_LEAVE + STEADY_SPAN {
             // Its leaves may be slower than it thinks.
+        } else if let Some((least, most)) = window.last(2 * STEADY_SPAN).map(|it| it.queue_range())
+            && is_queued
+            && most - least < gauge.threshold()
+            && most < TOLERATED_QUEUE.0
+        {
+            // No queue stays so still when its load changes.
+            conditions.monitor.raise_base(least);
+            self.enter(State::Steady, drain.then);
         } else if is_queued && still.carried > 1.0 - LOSS && self.cuts == 0 {
             // The first measurement may have been a little high.
             self.cuts += 1;
@@ -417,11 +460,18 @@ impl RateController {
         }
     }
 
-    fn defer(&mut self, onset: Time, has_left: bool, since: Time, monitor: &mut Monitor) {
+    fn defer(&mut self, onset: Time, has_left: bool, since: Time, conditions: &mut Conditions<'_>) {
+        let Conditions { monitor, gateway, .. } = conditions;
         let (now, gauge, window) = (self.clock.0, self.gauge(), monitor.since(since));
         if window.last(gauge.span(6)).is_some_and(|latest| gauge.is_calm(&latest)) {
+            if has_left && now - self.changed > SLOW_LEAVE {
+                gateway.leaves_fast = None;
+            }
             return self.enter(State::Steady, self.layers);
         }
+        // Its leaves may be slower than it thinks.
+        let since =
+            if has_left { since.max(self.changed + SLOW_LEAVE - STEADY_SPAN / 2) } else { since };
         let Some(latest) = monitor.since(since.max(self.clear_at)).last(STEADY_SPAN) else {
             return;
         };
@@ -442,12 +492,17 @@ impl RateController {
         } else if reading.queue == 0.0 && (has_left || below == self.layers) {
             self.accept_loss(reading.loss, self.layers);
         } else if now - onset >= deference && below != self.layers {
-            self.give_way(onset, true, below);
+            let is_dire = reading.carried < DIRE && reading.carried_bps < self.menu.rate(below);
+            self.give_way(
+                onset,
+                true,
+                if is_dire { self.menu.settle(reading.carried_bps, below) } else { below },
+            );
         }
     }
 
     fn give_way(&mut self, onset: Time, has_left: bool, layers: LayerSet) {
-        self.beliefs.available_bps = self.menu.rate(layers);
+        (self.beliefs.available_bps, self.beliefs.is_policed) = (self.menu.rate(layers), false);
         let wasted = self.menu.waste(self.layers, layers);
         self.beliefs.pause_probes(self.clock, wasted, self.menu.rank(layers));
         self.enter(State::Defer { onset, has_left }, layers);
@@ -531,9 +586,16 @@ impl RateController {
         let test_time = Duration::from_secs_f64(self.test_bytes() * 8.0 / (CAP_TEST * self.rate()));
         if is_full || self.clock.0 - self.changed > test_time * 2 + STEADY_SPAN / 2 {
             self.enter(State::Steady, self.layers);
-        } else if conditions.unicast_bytes >= Some(until_bytes) && window.covers(gauge.span(6)) {
-            self.enter(State::Capped { within: self.layers }, self.layers);
+        } else if conditions.unicast_bytes >= until_bytes && window.covers(gauge.span(6)) {
+            self.enter(
+                State::Capped { within: self.layers, bytes: conditions.unicast_bytes },
+                self.layers,
+            );
         }
+    }
+
+    fn has_no_queue(&self, monitor: &mut Monitor) -> bool {
+        self.gauge().queued(&monitor.since(Time::default())) < 0.02
     }
 
     /// Enough to empty the bucket, and then to cause loss that shows.
@@ -542,28 +604,36 @@ impl RateController {
     }
 
     /// Unicast is filling the line, so only loss says anything of multicast.
-    fn capped(&mut self, within: LayerSet, since: Time, conditions: &mut Conditions<'_>) {
+    fn capped(
+        &mut self,
+        within: LayerSet,
+        bytes: u64,
+        since: Time,
+        conditions: &mut Conditions<'_>,
+    ) {
         let Some(window) = conditions.monitor.since(since).last(STEADY_SPAN) else { return };
-        let (loss, is_trying) = (self.gauge().loss(&window), self.layers != within);
-        if is_trying && loss + self.beliefs.own_loss < HEAVY_LOSS / 2.0 {
+        let (loss, elapsed) = (self.gauge().loss(&window), self.clock.0 - self.changed);
+        let is_clear = loss + self.beliefs.own_loss < HEAVY_LOSS / 2.0;
+        let more = self.menu.settle((2.0 * self.rate()).max(self.slowest_line_bps), within);
+        let unicast_bps = 8.0 * (conditions.unicast_bytes - bytes) as f64 / elapsed.as_secs_f64();
+        let again = State::Capped { within, bytes: conditions.unicast_bytes };
+        if self.layers != within && !is_clear {
+            self.enter(again, within);
+        } else if self.layers == within && elapsed < 2 * RETRY && loss < HEAVY_LOSS {
+            // It is too soon to try.
+        } else if self.layers != within || (more == within && is_clear) {
             // The cap has gone, or has risen.
             (self.beliefs.is_policed, self.beliefs.cap_test) = Default::default();
-            self.beliefs.line_bps = 0.0;
+            (self.beliefs.line_bps, self.beliefs.own_loss) = (0.0, 0.0);
             self.enter(State::Startup, self.layers);
-        } else if is_trying {
-            self.enter(self.state, within);
-        } else if self.clock.0 - self.changed > 2 * RETRY {
-            let more_bps = (2.0 * self.rate()).max(self.slowest_line_bps);
-            let layers = self.menu.step_up(more_bps, within);
-            // With nothing more to try, the layers that it has must have stopped losing packets.
-            match layers == within && loss + self.beliefs.own_loss < LOSS {
-                true => self.restart(),
-                false => self.enter(self.state, layers),
-            }
-        } else if loss > HEAVY_LOSS {
+        } else if loss >= HEAVY_LOSS
+            || unicast_bps < CAP_TEST * self.rate() * (1.0 - self.beliefs.own_loss)
+        {
             // It is the line that is full, or a link.
-            self.beliefs.is_policed = false;
+            (self.beliefs.is_policed, self.beliefs.next_probe) = (false, self.clock.0);
             self.enter(State::Steady, within);
+        } else {
+            self.enter(again, more);
         }
     }
 
@@ -618,9 +688,11 @@ impl RateController {
     fn refit(&mut self) {
         let layers = self.menu.settle(self.beliefs.available_bps, self.layers);
         match self.state {
-            State::Silent => self.enter(State::Silent, self.least_layers()),
+            State::Silent { .. } => self.enter(self.state, self.least_layers()),
             State::Startup if self.layers.is_empty() => self.restart(),
-            State::Capped { .. } => self.enter(State::Capped { within: layers }, layers),
+            State::Capped { bytes, .. } => {
+                self.enter(State::Capped { within: layers, bytes }, layers)
+            }
             State::Probe { .. } => self.settle(layers, 0.0),
             State::Drain(drain) => {
                 let then = self.menu.settle(self.beliefs.available_bps, drain.then);
