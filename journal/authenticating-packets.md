@@ -25,8 +25,8 @@ Only TESLA was built. The others' times are of their primitives alone.
 - **Intervals follow from packet numbers, not clocks.** A packet must be a pure function of its number, or two senders would reuse a nonce. It is the interval in which the packet is *due*.
   The first sketch had `i * 200 / N`, which for a layer of two packets an epoch puts a packet under a key that went public 2.5 s before.
 - **The chain comes from the descriptor's hash, not from the epoch's secret.** A packet early in an epoch discloses a key of the epoch before. A restored fleet may draw another secret for
-  that epoch, and the same packet key would then seal other bytes. The price is that a restored fleet uses chains again that are already public, for as many epochs as it lost.
-  A forger could spoil generations in that time, and do no more.
+  that epoch, and the same packet key would then seal other bytes. The price was that a restored fleet used chains again that were already public, and sent the same rows again too.
+  Sequence numbers now jump forward after any gap, which mends both.
 - **One chain for all of a channel's layers**, since a slow layer ends a row, and so discloses a key, only every few seconds.
 - **Keys of 8 bytes, and tags of 4.** A key need hold for only some 25 s after its anchor is out, and each step is salted so that work on one helps with no other. A guess at a tag takes a packet on the victim's line, and works about once in 50 million.
   The key rides in the last symbol of a row, so it costs 0.05%.

@@ -39,6 +39,21 @@ channels, and every cache of a title would need to notice the change. So the pla
 Packets that are made up after a stall form a real queue on a full line, and packets that are skipped are time lost. A sender makes up 20 ms at most, at about twice the rate, so that consoles' least delay in a window is soon true again.
 Past that it skips to the present, and not to 20 ms ago, which would add a queue to the loss. The carousel's longer bursts for slow and for crowded transmitters went, since consoles now time packets against the schedule.
 
+## An edge's speed
+
+`send_speed kernel out`, release builds, with all three running at once on a machine at a load of 60 to 75, so that they met the same noise. Each figure is Gbit/s a core: the median of 12 runs, and their range.
+
+| Build | Speed |
+|---|---|
+| The carousel (02b85f4), which gave 7.6 to 8.8 on a quieter machine | 5.7 (5.3 to 6.4) |
+| Rows made 0.2 s ahead | 3.0 (2.8 to 3.4) |
+| Rows made just in time while they come from memory, as built | 3.2 (3.1 to 3.9) |
+
+The goal of 6 is missed: the best single run was 4.9. I expected far more from keeping rows in the cache, since copying was a quarter of the time in user space. Making them 1 ms ahead gained nothing that showed, as the reads of other rows flush the cache.
+
+Of about 38 µs for a row, 12 go to reading 3.6 precoded rows from the page cache, 10 to sending, and 16 to user space, where tags and packet protection take about a quarter each. Mapping the precoded file might save a fifth by arithmetic. It was not tried:
+a bad sector or a withdrawn title would then kill the process with a signal, and the whole file would count as the edge's memory. A title on gigabit lines needs 4.5 Gbit/s at most, from up to three edges.
+
 ## An edge that no console hears
 
 On the carousel a console had several senders, so it could say "I hear others and not this one". Now it has one. Three options:
@@ -57,6 +72,6 @@ An acknowledgement first counted for the sender that the console had last been t
 |---|---|
 | A standby resumes at the number last claimed | It sends within 0.48 s of the last claim and no sooner, and edges with different clocks send the same bytes under each number. |
 | Slow channels wake their transmitter less often | Every packet leaves within 1 ms of its time. |
-| An edge with a hung disk has resigned after 1 s | After 1.5 s, since it now has 0.5 s of rows in hand, and no gap is over 0.6 s. |
+| A disk that answers within 30 ms holds nothing up | One that answers within 150 ms does not, once a read has waited. The first such reads are late, and none is lost. |
 | Plans of segments and tiers | Layers fill 97% of any line, within the limit and the widest path. |
 | Parity, repair, companions, the assembler and laps | Gone with their code. |

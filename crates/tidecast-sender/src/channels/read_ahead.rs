@@ -1,4 +1,7 @@
 //! Keeps reads under way for the rows that a layer will send next.
+//!
+//! While rows come from memory, each is made just before its turn, so that it is still in the
+//! processor's cache. Once one has to wait for the disk, they are all read well ahead.
 
 use std::collections::VecDeque;
 use std::task::Poll;
@@ -10,8 +13,10 @@ use tidecast_wire::code::CodedRow;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::schedule::Schedule;
 
-/// A read may take this long without holding the layer up.
+/// A read from the disk may take this long without holding the layer up.
 const LEAD: Duration = Duration::from_millis(200);
+/// How long a layer keeps that lead after a read has waited.
+const WARY: Duration = Duration::from_secs(30);
 
 pub(super) struct ReadAhead {
     layout: Layout,
@@ -20,11 +25,13 @@ pub(super) struct ReadAhead {
     first: u64,
     /// Consecutive rows of the layer.
     rows: VecDeque<Read<CodedRow>>,
+    /// For how many more reads it keeps the lead.
+    wary_for: usize,
 }
 
 impl ReadAhead {
     pub fn new(layout: Layout, schedule: Schedule) -> Self {
-        Self { layout, schedule, first: 0, rows: VecDeque::new() }
+        Self { layout, schedule, first: 0, rows: VecDeque::new(), wary_for: 0 }
     }
 
     /// The row that packet `number` carries, or `None` if its stored copy is bad.
@@ -40,7 +47,8 @@ impl ReadAhead {
     /// A read from memory is done on this thread, so filling the lead at once would hold packets up.
     pub fn top_up(&mut self, number: u64, most: Duration, blocks: &mut dyn Blocks) {
         self.move_to(number);
-        let lacking = (1 + self.rows_in(LEAD)).saturating_sub(self.rows.len());
+        let lead = if self.wary_for > 0 { LEAD } else { Duration::ZERO };
+        let lacking = (1 + self.rows_in(lead)).saturating_sub(self.rows.len());
         (0..lacking.min(self.rows_in(most))).for_each(|_| self.read_next(blocks));
     }
 
@@ -57,7 +65,10 @@ impl ReadAhead {
     fn read_next(&mut self, blocks: &mut dyn Blocks) {
         let place =
             self.schedule.place(self.first + (self.rows.len() * self.layout.columns()) as u64);
-        self.rows.push_back(blocks.read_row(&self.layout, place.generation, place.row));
+        let read = blocks.read_row(&self.layout, place.generation, place.row);
+        let waits = read.poll().is_pending();
+        self.wary_for = if waits { self.rows_in(WARY) } else { self.wary_for.saturating_sub(1) };
+        self.rows.push_back(read);
     }
 
     fn rows_in(&self, span: Duration) -> usize {

@@ -251,11 +251,12 @@ fn when_every_edge_stutters_no_channel_or_console_moves() {
 fn an_edge_that_cannot_read_its_rows_gives_up_its_channels() {
     let mut fleet = Fleet::busy(3, 3);
     fleet.edge(0).store.hang();
-    // This is a second after its fastest layer has used the two rows that it read ahead.
-    fleet.run(500 + 1000);
+    fleet.run(1000);
     assert!(fleet.longest_gap() < Duration::from_millis(600), "{:?}", fleet.longest_gaps);
     assert_eq!(fleet.edge(0).stats.channels_sending.get(), 0);
     assert!(fleet.edge(0).stats.faults.has(Fault::BlocksLate));
+    // Its slowest layer had a row in hand, and went on to the last.
+    fleet.run(50);
     assert_one_sender_each(&fleet);
 }
 

@@ -204,6 +204,13 @@ fn channels_are_spread_evenly_over_transmitters() {
 fn a_disk_that_answers_within_the_read_ahead_never_holds_a_channel_up() {
     let mut sending = Sending::new(FAST, ms(1000));
     let mut packets = Vec::new();
+    // Its rows have come from memory so far, so the first that don't are late, but none is lost.
+    for _ in 0..30 {
+        sending.edge.store.hang();
+        packets.extend(sending.run(ms(15)));
+        sending.edge.store.recover();
+    }
+    assert_eq!(skipped(&std::mem::take(&mut packets)), 0);
     for _ in 0..5 {
         sending.edge.store.hang();
         packets.extend(sending.run(ms(150)));

@@ -10,7 +10,7 @@ use crate::varint::{self, WireError};
 /// Bytes of frame before the symbol: the type, the stream ID and the offset.
 pub(super) const FRAME_HEADER_LEN: usize = 1 + 2 + 8;
 const STREAM_WITH_OFFSET: u8 = 0x0c;
-/// Offsets wrap here, which takes a layer of 1 Gbit/s over a thousand years.
+/// Offsets wrap here, which takes a layer of 1 Gbit/s over a hundred years.
 const OFFSETS: u64 = 1 << 62;
 
 const _: () =
