@@ -11,11 +11,19 @@ fn worst_stretch(scenario: &Scenario) -> f64 {
     took.as_secs_f64() * scenario.customers[0].rate_bps as f64 / (8.0 * scenario.length as f64)
 }
 
+/// A forger that could send a crowd to unicast would cost the fleet more than it costs any console.
 #[test]
-fn a_flood_of_forgeries_sends_consoles_to_unicast() {
+fn a_flood_of_forgeries_costs_only_its_room_on_the_line() {
     for forged_share in [0.2, 0.5, 1.0] {
-        let stretch = worst_stretch(&Scenario { forged_share, ..Scenario::steady(3, 3) });
-        assert!(stretch < 2.0, "{stretch} with {forged_share} forged");
+        let scenario = Scenario { forged_share, ..Scenario::steady(3, 3) };
+        let stretch = worst_stretch(&scenario);
+        assert!(
+            stretch < 2.0_f64.max(1.2 * (1.0 + forged_share)),
+            "{stretch} with {forged_share} forged"
+        );
+        let unicast: u64 =
+            run(&scenario, false).unwrap().stats.iter().map(|s| s.unicast_bytes).sum();
+        assert!(unicast < 3 * scenario.length / 100, "{unicast} with {forged_share} forged");
     }
 }
 

@@ -69,11 +69,13 @@ impl Authenticator {
         self.waiting.push_back((packet, buffer));
     }
 
-    /// Takes the key that a packet of `interval` disclosed, and judges what it can.
+    /// Takes the key that a packet of `interval` disclosed, and judges what it can. The console's
+    /// layers together bring a packet every `packet_time` seconds.
     pub fn disclose(
         &mut self,
         interval: u64,
         key: ChainKey,
+        packet_time: f64,
         mut each: impl FnMut(&Packet, &[u8], Verdict),
     ) {
         let disclosed = interval.checked_sub(DISCLOSURE_LAG);
@@ -84,7 +86,9 @@ impl Authenticator {
             let Packet { interval: its, layer, number, tag, .. } = *packet;
             let verdict = match self.verifier.verify(its, layer, number, symbol, tag) {
                 Some(false) => Verdict::Forged,
-                Some(true) if self.timing.admits(packet.due, packet.arrived) => Verdict::True,
+                Some(true) if self.timing.admits(packet.due, packet.arrived, packet_time) => {
+                    Verdict::True
+                }
                 Some(true) => Verdict::TooLate,
                 None if its <= disclosed => Verdict::TooLate,
                 // It came before packets that were sent long before it was due.
@@ -100,12 +104,14 @@ impl Authenticator {
 impl Timing {
     /// When the delay jumps, or there is nothing to compare with, one interval's packets are dropped.
     /// The edge's own packets then show the delay, as a forger can't hold them back.
-    fn admits(&mut self, due: Duration, arrived: Time) -> bool {
+    fn admits(&mut self, due: Duration, arrived: Time, packet_time: f64) -> bool {
         if due + INTERVAL < self.newest {
             return false;
         }
         let lateness = arrived.0.as_secs_f64() - due.as_secs_f64();
-        let is_near = |usual: f64| (lateness - usual).abs() <= INTERVAL.as_secs_f64();
+        // The three trunks' packets are due together, and a slow line spreads them out.
+        let slack = INTERVAL.as_secs_f64() + 2.0 * packet_time;
+        let is_near = |usual: f64| (lateness - usual).abs() <= slack;
         if !self.lateness.is_some_and(is_near) {
             let (since, least) = self.doubt.get_or_insert((arrived, lateness));
             *least = least.min(lateness);
@@ -129,7 +135,7 @@ mod tests {
     #[test]
     fn a_packet_that_is_two_intervals_late_is_dropped_until_the_path_proves_that_slow() {
         let (mut timing, millis) = (Timing::default(), Duration::from_millis);
-        let mut admits = |due, delay| timing.admits(millis(due), Time(millis(due + delay)));
+        let mut admits = |due, delay| timing.admits(millis(due), Time(millis(due + delay)), 0.0);
         assert!(!admits(1000, 20) && !admits(950, 120) && admits(1060, 20));
         // Packets may overtake each other a little.
         assert!(admits(1070, 20) && admits(1065, 30));

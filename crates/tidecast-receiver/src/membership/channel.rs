@@ -119,8 +119,9 @@ impl Channel {
     }
 
     fn authenticate(&mut self, interval: u64, key: tesla::ChainKey, listener: &mut impl Listener) {
+        let packet_time = self.layout.packet_bits() as f64 / self.joined_bps().max(1.0);
         let Self { layout, keys, layers, wary_until, .. } = self;
-        self.authenticator.disclose(interval, key, |packet, symbol, verdict| {
+        self.authenticator.disclose(interval, key, packet_time, |packet, symbol, verdict| {
             let Packet { arrived, number, .. } = *packet;
             let is_wary = arrived < *wary_until;
             match (verdict, &mut layers[usize::from(packet.layer)]) {
