@@ -21,6 +21,7 @@ use crate::{Sabotage, Scenario};
 const ELECTION: Duration = Duration::from_millis(600);
 /// How far behind the fleet's clock an edge's reading may be.
 const CLOCK_ERROR: Duration = Duration::from_millis(30);
+const A_YEAR: u64 = 365 * 24 * 3600;
 const EPOCHS_KEPT: usize = 4;
 
 pub(crate) struct Log {
@@ -28,6 +29,8 @@ pub(crate) struct Log {
     history: Vec<(Time, Arc<Catalogue>)>,
     /// One moment on the real clock and the fleet's.
     anchor: Option<(Time, FleetTime)>,
+    /// Whether the fleet's clock has started afresh since the last epoch was committed.
+    has_lost_time: bool,
     /// The leader, and when its election ends.
     leader: Option<(usize, Time)>,
     /// Consoles that the operator has asked to revoke.
@@ -64,6 +67,7 @@ impl Log {
         Self {
             history,
             anchor: None,
+            has_lost_time: false,
             leader: None,
             revoking: Vec::new(),
             remapping: None,
@@ -100,6 +104,7 @@ impl Log {
         let knows_time =
             |e: &usize| running[*e].as_ref().is_some_and(|(r, _)| r.anchor == self.anchor);
         if self.anchor.is_none() || !followers.iter().any(knows_time) {
+            self.has_lost_time = self.anchor.is_some();
             self.anchor = Some((now, self.last_epoch().1));
         }
         self.commit(around);
@@ -133,16 +138,15 @@ impl Log {
         }
         if epoch_due {
             let (start, secret) = (end.max(fleet_now), Secret::new(self.rng.random()));
-            catalogue.epochs.push(Epoch {
-                sequence: last + 1,
-                start,
-                end: start + EPOCH_LENGTH,
-                secret,
-            });
+            // After a gap the fleet skips ahead, past any number that a lost log may have used.
+            let follows = last == 0 || (start == end && !std::mem::take(&mut self.has_lost_time));
+            let sequence =
+                if follows { last + 1 } else { (last + 1).max(A_YEAR + now.0.as_secs()) };
+            catalogue.epochs.push(Epoch { sequence, start, end: start + EPOCH_LENGTH, secret });
             catalogue.epochs.drain(..catalogue.epochs.len().saturating_sub(EPOCHS_KEPT));
             around
                 .checks
-                .trace(now, format_args!("epoch {} starts in {:?}", last + 1, start - fleet_now));
+                .trace(now, format_args!("epoch {} starts in {:?}", sequence, start - fleet_now));
         }
         self.history.push((now, catalogue.into()));
     }
