@@ -34,6 +34,8 @@ pub(crate) struct Load {
     since: (Time, Duration),
     datagrams: u32,
     waited: Duration,
+    /// Whether it has had more unicast to send than it had time for.
+    has_filled_up: bool,
     /// A bit for each recent window, set if it was strained.
     history: u128,
     /// The same for those in which even replacements were too much.
@@ -51,6 +53,7 @@ impl Load {
             since: (now, cpu_time),
             datagrams,
             waited,
+            has_filled_up: false,
             history,
             overrun,
             is_swamped,
@@ -65,6 +68,12 @@ impl Load {
         wait < STALE || !self.is_holding()
     }
 
+    /// Notes that unicast is taking whatever time there is. A full core is then no strain, since
+    /// unicast slows down before anything else does.
+    pub fn note_unicast_backlog(&mut self) {
+        self.has_filled_up = true;
+    }
+
     /// How strained the shard is, while its edge has `connections`. `cpu_time` reads the thread's CPU clock.
     pub fn strain(
         &mut self,
@@ -76,6 +85,7 @@ impl Load {
         if elapsed >= WINDOW {
             let cpu_time = cpu_time();
             let is_busy = cpu_time.saturating_sub(self.since.1).div_duration_f64(elapsed) > BUSIEST;
+            let is_busy = !std::mem::take(&mut self.has_filled_up) && is_busy;
             let waits =
                 |limit| self.datagrams >= FEWEST_DATAGRAMS && self.waited / self.datagrams > limit;
             let (is_late, is_swamped) = (waits(LONGEST_WAIT), waits(REPLACED.1));
@@ -164,6 +174,15 @@ mod tests {
             |window| load.strain(Time(WINDOW * window), 1000, || WINDOW * window) != Strain::None;
         assert_eq!((1..10).position(is_strained), Some(4));
         assert!(!load.note_wait(2 * STALE) && load.note_wait(STALE / 2));
+    }
+
+    #[test]
+    fn a_core_that_unicast_fills_still_takes_newcomers() {
+        let mut load = Load::new(Time::default(), Duration::ZERO);
+        for window in 1..20 {
+            load.note_unicast_backlog();
+            assert_eq!(load.strain(Time(WINDOW * window), 1000, || WINDOW * window), Strain::None);
+        }
     }
 
     #[test]

@@ -64,7 +64,11 @@ impl Shard {
             let connections = self.context.stats.connections.get();
             self.server.set_strain(load.strain(now(), connections, cpu_time));
 
-            let earliest = if self.server.is_behind(began) { began } else { began + WAKE_INTERVAL };
+            let mut earliest = began + WAKE_INTERVAL;
+            if self.server.is_behind(began) {
+                load.note_unicast_backlog();
+                earliest = began;
+            }
             // On a quiet shard, nothing would gather, and the pause would only add a wake.
             if began - std::mem::replace(&mut last_began, began) < 2 * WAKE_INTERVAL {
                 socket.gather(earliest);

@@ -47,6 +47,9 @@ const TIME_TO_MOVE: Duration = Duration::from_millis(4500);
 const WORTH_TELLING: Duration = Duration::from_secs(2);
 /// After an outage, channels have this long to come back before blocks are fetched in their place.
 const RECOVERY: Duration = Duration::from_millis(1500);
+/// A crowd that starts together asks for its hash lists over this share of the download. A large
+/// title's list is over a megabyte, and would otherwise cost an edge more than all the keys.
+const HASHES_WITHIN: f64 = 0.3;
 
 /// What a download is for.
 pub struct Settings {
@@ -60,7 +63,7 @@ pub struct Settings {
     pub hashes: bool,
     /// Whether it puts out [`Event::Key`].
     pub reveal_channel_keys: bool,
-    /// Spreads reports.
+    /// Spreads reports and requests.
     pub seed: u64,
 }
 
@@ -453,6 +456,7 @@ impl DownloadState {
         let allowed = Allowed {
             multicast: self.settings.multicast,
             hashes: self.settings.hashes,
+            hashes_from: HASHES_WITHIN * (self.settings.seed as f64 / u64::MAX as f64),
             cap_bps: self.cap_bps,
             paused: self.paused,
             fetches: self.outbox.connected && now >= self.suspended_until,

@@ -55,6 +55,8 @@ pub(crate) struct Transfer {
 pub(crate) struct Allowed {
     pub multicast: bool,
     pub hashes: bool,
+    /// Without that, it asks for the hash list once it has this share of the title, and some rows.
+    pub hashes_from: f64,
     pub cap_bps: Option<u64>,
     pub paused: bool,
     pub fetches: bool,
@@ -286,8 +288,9 @@ impl Transfer {
 
     /// Tells the application which generations to decode, and gets the list that proves them.
     fn hand_over(&mut self, allowed: Allowed, outbox: &mut Outbox) {
-        let has_rows = self.ledger.received_bytes() > self.ledger.proven_bytes();
-        if outbox.connected && (allowed.hashes || has_rows || !self.ledger.ready.is_empty()) {
+        let from = (allowed.hashes_from * self.layout.length() as f64) as u64;
+        let is_due = self.ledger.received_bytes() > self.ledger.proven_bytes().max(from);
+        if outbox.connected && (allowed.hashes || is_due || !self.ledger.ready.is_empty()) {
             let list = self.fetches.ask_for_hashes(outbox);
             list.into_iter().for_each(|list| outbox.push(Output::Hashes(list)));
         }

@@ -75,6 +75,13 @@ pub struct Settings {
     login_service: Option<PathBuf>,
 }
 
+impl Settings {
+    /// Time enough for the crowd to arrive twice over.
+    fn patience(&self) -> Duration {
+        SETTLE.max(Duration::from_secs_f64(2.0 * self.members as f64 / self.arrivals))
+    }
+}
+
 /// What all stand-ins have done so far, and their packets.
 #[derive(Default)]
 struct Tally {
@@ -117,24 +124,23 @@ pub fn measure(settings: &Settings) -> Outcome<()> {
 
 /// Times the crowd's wait for the release, and then how soon it has its keys.
 fn observe_wait(edge: &Edge, deeds: &Deeds, settings: &Settings) -> Outcome<()> {
-    until_all(&deeds.waiting, settings.members, settings);
+    until_all(&deeds.waiting, settings.members, settings.patience());
     thread::sleep(SETTLE);
+    eprintln!("timing the wait");
     let (waiting, before) = (deeds.waiting.load(Relaxed), edge.cpu()?);
     thread::sleep(WAITING_REPORTS);
     let cores = edge.cpu()?.since(&before).total() / WAITING_REPORTS.as_secs_f64();
     println!("{waiting} wait on {cores:.2} cores for the whole edge");
     let (began, before) = (now(), edge.cpu()?);
     Client::new(&edge.fleet)?.reschedule(edge.title.clone(), 0)?;
-    until_all(&deeds.members, settings.members * 99 / 100, settings);
+    until_all(&deeds.members, settings.members * 99 / 100, 3 * SETTLE);
     let (members, cpu) = (deeds.members.load(Relaxed), edge.cpu()?.since(&before).for_consoles());
     println!("  {members} had keys {:.1?} after the release, for {cpu:.1} s of CPU", now() - began);
     Ok(())
 }
 
-/// Waits until `count` reaches `goal`, or until the crowd has had time to arrive three times over.
-fn until_all(count: &AtomicU64, goal: usize, settings: &Settings) {
-    let patience = Duration::from_secs_f64(3.0 * settings.members as f64 / settings.arrivals);
-    let end = now() + patience.max(SETTLE);
+fn until_all(count: &AtomicU64, goal: usize, patience: Duration) {
+    let end = now() + patience;
     while count.load(Relaxed) < goal as u64 && now() < end {
         thread::sleep(50 * PASS);
     }
@@ -148,7 +154,11 @@ fn observe(edge: &Edge, tally: &Tally, settings: &Settings) -> Outcome<()> {
     if settings.wait {
         observe_wait(edge, deeds, settings)?;
     }
-    until_all(&deeds.members, settings.members, settings);
+    until_all(
+        &deeds.members,
+        settings.members,
+        if settings.wait { SETTLE } else { settings.patience() },
+    );
     let arriving = now() - began;
     thread::sleep(SETTLE);
     let Deeds { reports, ordered_bytes, block_bytes, .. } = deeds;

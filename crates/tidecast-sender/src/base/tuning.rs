@@ -46,6 +46,8 @@ pub const PROMPT_SHARE: f64 = 0.75;
 pub const SMALL_FETCH_BLOCKS: usize = 8;
 /// and the console has had less than so many bytes and this share of the title.
 pub const SMALL_FETCH_BYTES: (u64, f64) = (1 << 20, 0.01);
+/// A member's line is full, so its hash list goes at only this share of its layers' rate.
+pub const HASHES_BESIDE_CHANNEL: f64 = 0.03;
 /// Whatever unicast waits for, it looks again within these bounds. The upper one is how long a
 /// link can idle after it has gained room.
 pub const RECHECK: RangeInclusive<Duration> = millis(1)..=millis(250);

@@ -17,7 +17,8 @@ use tidecast_wire::time::Time;
 use super::connections::Tell;
 use crate::base::blocks::{Blocks, Read};
 use crate::base::tuning::{
-    ENOUGH_COPIES, MOST_COPIES, QUANTUM, READ_AHEAD, SMALL_FETCH_BLOCKS, SMALL_FETCH_BYTES,
+    ENOUGH_COPIES, HASHES_BESIDE_CHANNEL, MOST_COPIES, QUANTUM, READ_AHEAD, SMALL_FETCH_BLOCKS,
+    SMALL_FETCH_BYTES,
 };
 use crate::links::Class;
 
@@ -37,6 +38,8 @@ pub(super) struct Fetches {
     /// The rate that the console has asked for, and the least at which the hash list goes.
     allowed_bps: u64,
     slowest_line_bps: u64,
+    /// The rate of the layers that it is on.
+    pub channel_bps: u64,
     /// Bytes sent on this connection, and in about the last [`READ_AHEAD`], as of when.
     sent: u64,
     recent: (f64, Time),
@@ -59,9 +62,20 @@ pub(super) fn wire_bits(bytes: usize) -> u64 {
 
 impl Fetches {
     pub fn new(layout: Layout, slowest_line_bps: u64) -> Self {
-        let (hashes, blocks, offset, sent, recent, pacer) = Default::default();
+        let (hashes, blocks, offset, channel_bps, sent, recent, pacer) = Default::default();
         let allowed_bps = slowest_line_bps;
-        Self { layout, hashes, blocks, offset, allowed_bps, slowest_line_bps, sent, recent, pacer }
+        Self {
+            layout,
+            hashes,
+            blocks,
+            offset,
+            allowed_bps,
+            slowest_line_bps,
+            channel_bps,
+            sent,
+            recent,
+            pacer,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -82,8 +96,14 @@ impl Fetches {
 
     /// The rate at which it is served, if its links have room.
     pub fn rate_bps(&self) -> u64 {
-        let floor_bps = if self.hashes.is_some() { self.slowest_line_bps } else { 0 };
-        let (rate_bps, block) = (self.allowed_bps.max(floor_bps), self.layout.proven_len(0));
+        let rate_bps = match self.hashes {
+            None => self.allowed_bps,
+            Some(_) if self.channel_bps > 0 && self.blocks.is_empty() => {
+                ((self.channel_bps as f64 * HASHES_BESIDE_CHANNEL) as u64).max(LEAST_ALLOWANCE_BPS)
+            }
+            Some(_) => self.allowed_bps.max(self.slowest_line_bps),
+        };
+        let block = self.layout.proven_len(0);
         let trickle_bps = rate_bps.min(wire_bits(block) / MOST_COPIES.1.as_secs());
         match self.sent as f64 / (block as f64 * f64::from(self.layout.blocks() + 1)) {
             copies if copies < ENOUGH_COPIES.0 => rate_bps,

@@ -379,6 +379,9 @@ impl Session {
     /// Brings its links up to date, and tells the console of any change that it would act on. The
     /// rest can wait for its next keys.
     fn follow_links(&mut self, Context { moment, shared, .. }: Context<'_>, tell: Tell<'_>) {
+        let channel_bps = self.progress.latest().0.channel_bps;
+        let most_bps = if self.grants.is_member() { self.attachment.open_bps() } else { 0 };
+        self.fetches.channel_bps = channel_bps.min(most_bps);
         self.attachment.update(moment.now, self.needs());
         let (layers, opening) = (self.progress.layers(), self.attachment.opening());
         self.grants.allow(layers, opening, shared);

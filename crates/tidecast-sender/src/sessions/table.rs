@@ -159,8 +159,10 @@ impl SessionTable {
 
     /// Starts to load a session that is about to get a message.
     pub fn prefetch(&self, session_id: SessionId) {
-        if let Some(Some(Entry::Admitted(session))) = self.entries.get(session_id) {
-            prefetch(&**session);
+        match self.entries.get(session_id) {
+            Some(Some(Entry::Admitted(session))) => prefetch(&**session),
+            Some(Some(Entry::Waiting(waiter))) => prefetch(&**waiter),
+            _ => {}
         }
     }
 
@@ -406,9 +408,11 @@ impl SessionTable {
                 self.silence.end_sweep(moment.now);
             }
             // Few sessions are in cache, so those that come next start to load.
-            self.prefetch(session_id + 4);
-            if let Some(Some(Entry::Admitted(session))) = self.entries.get(session_id + 2) {
-                session.prefetch_parts();
+            self.prefetch(session_id + 8);
+            match self.entries.get(session_id + 4) {
+                Some(Some(Entry::Admitted(session))) => session.prefetch_parts(),
+                Some(Some(Entry::Waiting(waiter))) => waiter.prefetch_parts(),
+                _ => {}
             }
             self.review_contact(moment.now, session_id, connections);
             if let Err(reason) = self.review(moment, session_id, blocks, connections) {

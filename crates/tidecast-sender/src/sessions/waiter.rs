@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_wire::message::{Notice, Release, ToConsole};
+use tidecast_wire::prefetch::prefetch;
 use tidecast_wire::refusal::Refusal;
 
 use super::admission::{released, standing};
@@ -27,6 +28,12 @@ impl Waiter {
     pub fn new(identity: Identity, place: Arc<Place>, shared: &SharedState) -> Self {
         shared.stats.waiting.add(1);
         Self { identity, place, told: None }
+    }
+
+    /// Starts to load what it keeps elsewhere in memory.
+    pub fn prefetch_parts(&self) {
+        prefetch(self.identity.name.as_str());
+        prefetch(&*self.place);
     }
 
     /// Ends its wait. The caller must give its place to a session, or back.
