@@ -75,7 +75,6 @@ class Contents:
                 return
             self._findings.breach("nonce-reuse", f"{key} number {number} has a second content at {at:.3f}")
         sealed[number] = content
-        # A restored fleet may seal a number again under a new secret, but never with other bytes.
         frames = digest(opened.frames)
         if self._frames[layer.id].setdefault(number, frames) != frames:
             self._findings.breach("offset-conflict", f"{key} number {number} has other bytes at {at:.3f}")

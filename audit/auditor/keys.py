@@ -56,8 +56,8 @@ def load_keys(path: Path) -> list[Key]:
     return [Key(*row) for row in sorted(rows)]
 
 
-def check_keys(keys: list[Key], log_may_rewind: bool, findings: Findings) -> None:
-    """Each secret has one use, and each use one secret."""
+def check_keys(keys: list[Key], findings: Findings) -> None:
+    """Each secret has one use, and each use one secret: even a restored fleet never repeats an epoch."""
     uses: dict[bytes, set[str]] = defaultdict(set)
     secrets: dict[str, set[bytes]] = defaultdict(set)
     strides: dict[bytes, set[float]] = defaultdict(set)
@@ -73,7 +73,7 @@ def check_keys(keys: list[Key], log_may_rewind: bool, findings: Findings) -> Non
         if len(shared) > 1:
             findings.breach("shared-secret", " and ".join(sorted(shared)))
     for use, versions in secrets.items():
-        if len(versions) > 1 and (use.endswith("header") or not log_may_rewind):
+        if len(versions) > 1:
             findings.breach("two-secrets", f"{use} has {len(versions)} secrets")
     for channel, seen in strides.items():
         if len(seen) > 1:

@@ -8,6 +8,7 @@ from .timeline import SLACK_S
 WITH_QUORUM_S = 25.0
 # docs/promises.md allows "a moment more for the log to commit", which may take an election.
 COMMIT_S = 2.0
+MOST_KEYS = 3
 # A console on a busy host reads its packets late. One key too many shows as a whole epoch.
 READ_LATE_S = EPOCH_S / 2
 
@@ -29,7 +30,8 @@ def check_lockouts(
         readable_until = max((last for _, last in earlier.values()), default=0)
         # The rows count any block that a member gets as an opened packet, even by unicast while channels are silent.
         # So where channels stop early, the limit is when its keys were due to end.
-        due = [first + EPOCH_S * (locked_from - sequence) for sequence, (first, _) in earlier.items()]
+        # Sequence numbers jump after an outage, but no more than the lease's epochs can be left unsent.
+        due = [first + EPOCH_S * min(locked_from - sequence, MOST_KEYS) for sequence, (first, _) in earlier.items()]
         cut_short = locked_from not in epochs or epochs[locked_from][0] > readable_until + SLACK_S
         keys_end = max(readable_until, due[-1]) if due and cut_short else readable_until
         sent = f"epochs before {locked_from} were sent until {readable_until:.3f}"

@@ -40,13 +40,12 @@ def audit_run(scenario: Scenario, folder: Path) -> Findings:
     timeline = Timeline(findings)
     packets = audit_capture(scenario, folder, list(objects.values()), report["time_zero_unix_s"], timeline, findings)
     events.check(report["duration_s"], findings)
-    timeline.check_epochs(scenario.may_rewind_log())
+    timeline.check_epochs()
     timeline.check_channels(events, report["channels"]["longest_gap_s"])
     timeline.check_clocks()
     timeline.check_senders(events)
     timeline.check_kept(events)
-    if not scenario.may_rewind_log():
-        check_lockouts(events, rows, timeline.epochs(), findings)
+    check_lockouts(events, rows, timeline.epochs(), findings)
     check_rows(scenario, rows, findings)
     check_report(scenario, report, rows, packets, findings)
     if (folder / "files").is_dir():
@@ -59,7 +58,7 @@ def audit_capture(
 ) -> int:
     """Checks the packets and keys, and returns how many packets there were."""
     keys = load_keys(folder / "keys.jsonl")
-    check_keys(keys, scenario.may_rewind_log(), findings)
+    check_keys(keys, findings)
     keyring, contents, groups = Keyring(keys), Contents(findings), Groups()
     packets = 0
     for packets, datagram in enumerate(datagrams(folder / "channels.pcap"), 1):

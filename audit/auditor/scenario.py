@@ -55,8 +55,3 @@ class Scenario:
     def edges_hit(self, event: Json) -> int:
         edge = event.get("edge", [])
         return self.edges if edge == "all" else len(edge) if isinstance(edge, list) else 1
-
-    def may_rewind_log(self) -> bool:
-        """Whether half the disks are lost at once. docs/internals/recovery.md then lets epochs be committed again."""
-        lost = [event for event in self.events("kill") if event.get("disk", "kept") != "kept"]
-        return any(2 * self.edges_hit(event) >= self.edges for event in lost)

@@ -96,16 +96,11 @@ class Timeline:
         if not key.first_number <= opened.number < key.first_number + layer.packets:
             self._findings.breach("key-range", f"{key} sealed number {opened.number}, another epoch's, at {at:.3f}")
 
-    def check_epochs(self, log_may_rewind: bool) -> None:
+    def check_epochs(self) -> None:
         """No key, and no epoch fleet-wide, outlasts its 10 s or the start of the next."""
         for key, (first, last) in self._used.items():
             if last - first > EPOCH_S + SLACK_S:
                 self._findings.breach("key-too-long", f"{key} was used from {first:.3f} to {last:.3f}")
-        if log_may_rewind:
-            self._findings.note(
-                "not checked: the order of epochs and lockout by epoch, since the scenario loses half the disks at once"
-            )
-            return
         epochs = [(sequence, *used) for sequence, used in self.epochs().items()]
         for index, (sequence, first, last) in enumerate(epochs):
             successor = min((start for _, start, _ in epochs[index + 1 :]), default=last)

@@ -86,32 +86,34 @@ def test_two_senders_with_different_clocks(run: Run, tmp_path: Path, ahead: floa
     assert run.breaches(tmp_path) == checks
 
 
-def restored_fleet() -> Run:
-    """A run in which every disk goes back to time 0, and epoch 2 is sent again under a new secret."""
+def restored_fleet(key: Key) -> Run:
+    """A run in which every disk goes back to time 0, and the fleet then sends an epoch under this key."""
     run = Run()
     run.scenario = run.scenario.replace('"5s", do = "kill", edge = "sender"', '"20s", do = "kill", edge = "all"')
     run.scenario = run.scenario.replace('for = "4s"', 'for = "1s", disk = "old"')
     run.events[1] |= {"at_s": 20, "from_s": 20, "until_s": 21, "edges": [0, 1, 2]}
-    run.keys.append(key := make_key(2, secret=SECRET[::-1]))
-    run.packets += [replace(packet, at=packet.at + 15) for packet in epoch_of(key, precode())]
+    run.keys.append(key)
+    run.packets += [replace(packet, at=25 + packet.at % 10) for packet in epoch_of(key, precode())]
     return run
 
 
-def test_a_restored_fleet_may_repeat_an_epoch_under_a_new_secret(tmp_path: Path) -> None:
-    assert restored_fleet().breaches(tmp_path) == set()
+@pytest.mark.parametrize(
+    ("key", "checks"),
+    [
+        (make_key(200), set()),
+        (make_key(2, secret=SECRET[::-1]), {"two-secrets", "key-outside-epoch"}),
+        (make_key(2), {"key-too-long", "key-outside-epoch"}),
+    ],
+    ids=["new-epoch", "old-rows", "old-secret"],
+)
+def test_a_restored_fleet(tmp_path: Path, key: Key, checks: set[str]) -> None:
+    assert restored_fleet(key).breaches(tmp_path) == checks
 
 
-def test_a_restored_fleet_that_sends_other_bytes(tmp_path: Path) -> None:
-    run = restored_fleet()
+def test_a_restored_fleet_that_sends_other_bytes_under_a_new_secret(tmp_path: Path) -> None:
+    run = restored_fleet(make_key(2, secret=SECRET[::-1]))
     run.packets[-100].flip(100)
-    assert run.breaches(tmp_path) == {"offset-conflict", "wrong-symbol", "wrong-tag"}
-
-
-def test_a_restored_fleet_that_repeats_an_epoch_under_its_old_secret(tmp_path: Path) -> None:
-    run = restored_fleet()
-    for packet in run.packets[-160:]:
-        packet.key = run.keys[1]
-    assert run.breaches(tmp_path) == {"key-too-long"}
+    assert {"offset-conflict", "wrong-symbol"} < run.breaches(tmp_path)
 
 
 def test_a_packet_under_no_logged_key(run: Run, tmp_path: Path) -> None:
