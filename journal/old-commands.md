@@ -31,6 +31,9 @@ Only the last was built.
   then tries once more with a current index. The retry moved from the edge to the command, which knows that it is alive.
 - **Each console has its own index.** One index for all undos is smaller, but an undo of one console would then drop another's queued revocation.
 
+That costs memory. With a million consoles revoked, an edge's peak went from 160 and 167 MB to 250 and 256 MB, and its CPU time from 5.5 and 5.7 s to 6.2 and 6.8 s
+(`scripts/revoke-speed`, two alternating runs on four busy cores). The indexes are never pruned, since a queued revocation has no age at which it may be dropped.
+
 Changes of edges needed nothing: a removed edge's number is never used again, so no later change reverses one.
 
 ## An edge that misses a change

@@ -19,7 +19,7 @@ use crate::rpc;
 use crate::transport::listener::Call;
 
 /// The largest request: a snapshot of a full catalogue.
-const MAX_REQUEST: usize = 512 << 20;
+const MAX_REQUEST: usize = 1 << 30;
 
 /// Answers other edges. QUIC's limit on open streams bounds the tasks.
 pub async fn serve(node: Arc<Node>, mut calls: mpsc::Receiver<Call>) {
