@@ -77,3 +77,9 @@ The benchmark is that of c0c3575, whose product code is 02b85f4's. Stretch inclu
 | `collapse+consoles=20+link=1200` | 2.15, 3.83 | 21.96, 39.08 | 20.4 | 17.7, 51.8 | 1.16, 2.79 |  | 1.2 |
 | `swing+old+consoles=20+link=1200` | 3.20, 8.14 | 23.62, 31.79 | 46.4 | 14.4, 20.4 | 1.17, 8.53 |  | 8.9 |
 | `swing+steps+consoles=20+link=1200+edges=5` | 2.34, 5.12 | 30.08, 39.09 | 5.9 | 45.4, 66.9 | 1.10, 1.26 |  | 9.9 |
+| `swing+consoles=21+link=2500+titles=3+edges=3` | 2.47, 4.36 | 32.91, 49.42 | 4.7 | 48.2, 71.9 | 2.35, 1.88 |  | 1.3 |
+
+Promise 3 broke in the five crowds whose silence is over 10 s. In four of them an edge also refused an honest console as `Misbehaved`.
+
+The first run of the last row gave 213% unicast and a console that never finished. That was the benchmark's fault: all three titles had
+the number 0, and so the same groups. The row above is from c0c3575 with that mended.
