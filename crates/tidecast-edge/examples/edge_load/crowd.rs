@@ -46,8 +46,9 @@ const RETURN: Duration = Duration::from_secs(4);
 #[derive(clap::Args)]
 pub struct Settings {
     members: usize,
-    /// The share of its bytes that a member fetches by unicast, in percent
-    #[arg(long, default_value_t = 0.05)]
+    /// The share of its bytes that a member fetches by unicast, in percent. The default is that of
+    /// `scenarios/changing-morning.toml`
+    #[arg(long, default_value_t = 0.03)]
     unicast: f64,
     /// The share of its reports that come early, to ask for another layer, in percent
     #[arg(long, default_value_t = 20.0)]

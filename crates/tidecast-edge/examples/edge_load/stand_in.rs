@@ -183,7 +183,8 @@ impl StandIn {
         if self.measurements.elapsed_ms == 0 {
             let state = frame::State { channel, sequence: 1, state: ChannelState::Joined };
             self.connection.send(&ToEdge::Draft(Frame::State(state)));
-            self.send(Request::Allow((self.line_bps / 20.0) as u64));
+            // A console fetches mostly at the end, off its channel, and so at its line's rate.
+            self.send(Request::Allow(self.line_bps as u64));
             if self.habits.fetches_hashes {
                 self.send(Request::Hashes { from: 0 });
             }
