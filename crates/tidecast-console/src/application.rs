@@ -152,7 +152,7 @@ impl<'a> Application<'a> {
     /// `None` if the worker had no result, and otherwise what the network should be told of it.
     fn poll_storage(&mut self) -> Option<Option<Done>> {
         Some(match self.storage.as_mut()?.poll(self.sink).transpose()? {
-            Ok(Finding::Blocks) => None,
+            Ok(Finding::Step) => None,
             Ok(Finding::Decoded(generation, outcome)) => Some(Done::Decoded(generation, outcome)),
             Ok(Finding::Searched) if self.storage.as_ref()?.had_old_rows() => {
                 Some(self.halt(Halt::MoreRows))

@@ -52,8 +52,8 @@ pub struct Storage {
 
 /// What work in the background has come to.
 pub enum Finding {
-    /// Some blocks have been written, and more will follow.
-    Blocks,
+    /// A task goes on.
+    Step,
     Decoded(Generation, Decoded),
     /// The old versions have been searched.
     Searched,
@@ -162,7 +162,7 @@ impl Storage {
         if self.blocks.is_none() && self.has_rows {
             self.copy_to_scratch(&block)?;
         }
-        self.write(sink, block)
+        self.write(sink, &self.as_stored(block))
     }
 
     pub fn decode(&mut self, generation: Generation) -> Result<(), SinkError> {
@@ -178,8 +178,16 @@ impl Storage {
         let Some(result) = self.worker.as_ref().and_then(Worker::poll) else { return Ok(None) };
         let finding = match result {
             Yield::Blocks(blocks) => {
-                blocks.into_iter().try_for_each(|block| self.write(sink, block))?;
-                return Ok(Some(Finding::Blocks));
+                for block in blocks {
+                    let block = self.as_stored(block);
+                    self.write(sink, &block)?;
+                    self.worker.as_ref().expect("it has just yielded").recycle(block);
+                }
+                return Ok(Some(Finding::Step));
+            }
+            Yield::Mark(mark) => {
+                drop(mark);
+                return Ok(Some(Finding::Step));
             }
             Yield::Failed(error) => return Err(self.explain(error)),
             Yield::Searched => {
@@ -211,7 +219,7 @@ impl Storage {
             // The sink may have read back a wrong block, so the rows get a try without its blocks.
             self.coding.blocks(generation).for_each(|block| _ = self.usable.remove(block));
             self.decode(generation)?;
-            return Ok(Finding::Blocks);
+            return Ok(Finding::Step);
         }
         if outcome == Decoded::Spoiled {
             self.row_bytes[generation as usize] = 0;
@@ -220,12 +228,17 @@ impl Storage {
         Ok(Finding::Decoded(generation, outcome))
     }
 
-    fn write(&mut self, sink: &mut dyn Sink, block: ProvenBlock) -> Result<(), SinkError> {
-        let (index, block) = (block.index(), block.with_mtu(self.layout.stored().mtu()));
+    /// A sink knows the object by a layout that does not depend on the MTU.
+    fn as_stored(&self, block: ProvenBlock) -> ProvenBlock {
+        block.with_mtu(self.layout.stored().mtu())
+    }
+
+    fn write(&mut self, sink: &mut dyn Sink, block: &ProvenBlock) -> Result<(), SinkError> {
+        let index = block.index();
         if self.held.contains(index) {
             return Ok(());
         }
-        sink.write(self.layout.block_range(index).start, &block)?;
+        sink.write(self.layout.block_range(index).start, block)?;
         self.held.insert(index);
         self.usable.insert(index);
         let generation = self.coding.generation_of(index);

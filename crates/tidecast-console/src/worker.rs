@@ -13,10 +13,14 @@ use tidecast_wire::ids::BlockIndex;
 
 use crate::{BlockReader, BlockSet, Generation, Layout, ProvenBlock, Scratch, lock};
 
-/// Spans that may wait for the sink, for each thread. The next generation is read meanwhile.
-const WAITING_SPANS: usize = 4;
+/// Bytes that may wait for the sink, on one thread and on several. They are written while the next
+/// generation is read.
+const WAITING: (u64, u64) = (1 << 20, 28 << 20);
 
 pub type Wake = Arc<dyn Fn() + Send + Sync>;
+
+/// The buffers of blocks that have been written. Fresh memory would cost a fault for every page.
+type Spare = Arc<Mutex<Vec<Vec<u8>>>>;
 
 pub(crate) enum Task {
     /// Decode a generation from its rows, and from these blocks that the sink holds.
@@ -27,8 +31,14 @@ pub(crate) enum Task {
 
 pub(crate) enum Yield {
     Blocks(Vec<ProvenBlock>),
-    Decoded { generation: Generation, outcome: Decoded, used_blocks: bool },
+    Decoded {
+        generation: Generation,
+        outcome: Decoded,
+        used_blocks: bool,
+    },
     Searched,
+    /// Dropping this tells the worker that everything before it has been dealt with.
+    Mark(Sender<()>),
     Failed(io::Error),
 }
 
@@ -47,6 +57,7 @@ pub(crate) struct Inputs {
 pub(crate) struct Worker {
     channels: Option<(Sender<Task>, Receiver<Yield>)>,
     is_stopped: Arc<AtomicBool>,
+    spare: Spare,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -55,15 +66,19 @@ struct Shift {
     yields: SyncSender<Yield>,
     wake: Wake,
     is_stopped: Arc<AtomicBool>,
+    spare: Spare,
 }
 
 impl Worker {
     /// `wake` is called whenever there is something to [`poll`](Self::poll).
     pub fn start(inputs: Inputs, wake: Wake) -> io::Result<Self> {
         let (tasks, queue) = mpsc::channel();
-        let (yields, results) = mpsc::sync_channel(WAITING_SPANS * inputs.threads);
-        let is_stopped = Arc::new(AtomicBool::new(false));
-        let shift = Shift { inputs, yields, wake, is_stopped: is_stopped.clone() };
+        let waiting = if inputs.threads == 1 { WAITING.0 } else { WAITING.1 };
+        let span_len = Coding::new(&inputs.layout).span_range(0).end.max(1 << 18);
+        let (yields, results) = mpsc::sync_channel((waiting / span_len) as usize);
+        let (is_stopped, spare) = (Arc::new(AtomicBool::new(false)), Spare::default());
+        let shift =
+            Shift { inputs, yields, wake, is_stopped: is_stopped.clone(), spare: spare.clone() };
         let thread = thread::Builder::new().name("decode".into()).spawn(move || {
             let wake = shift.wake.clone();
             // The channel has closed by the time of the wake, so a panic is noticed.
@@ -71,11 +86,16 @@ impl Worker {
             wake();
             outcome.unwrap_or_else(|cause| panic::resume_unwind(cause));
         })?;
-        Ok(Self { channels: Some((tasks, results)), is_stopped, thread: Some(thread) })
+        Ok(Self { channels: Some((tasks, results)), is_stopped, spare, thread: Some(thread) })
     }
 
     pub fn submit(&self, task: Task) {
         let _shows_in_poll = self.channels.as_ref().map(|(tasks, _)| tasks.send(task));
+    }
+
+    /// Takes back a block that it has yielded.
+    pub fn recycle(&self, block: ProvenBlock) {
+        lock(&self.spare).push(block.into_buffer());
     }
 
     pub fn poll(&self) -> Option<Yield> {
@@ -150,11 +170,17 @@ impl Shift {
             Ok(solved) => solved,
             Err(rows) => return Ok(Decoded::Short(rows)),
         };
+        // The last generation's rows must have been released before more room is asked for.
+        let (mark, passed) = mpsc::channel();
+        self.deliver(Yield::Mark(mark));
+        let _is_only_dropped = passed.recv();
         scratch.iter().try_for_each(|scratch| scratch.make_room(generation))?;
         let is_spoiled = AtomicBool::new(false);
-        self.for_each_span(solved.spans().collect(), |span| match solved.prove(span) {
-            Some(blocks) => self.deliver(Yield::Blocks(blocks)),
-            None => is_spoiled.store(true, Ordering::Relaxed),
+        self.for_each_span(solved.spans().collect(), |span| {
+            match solved.prove_in(span, || self.buffer()) {
+                Some(blocks) => self.deliver(Yield::Blocks(blocks)),
+                None => is_spoiled.store(true, Ordering::Relaxed),
+            }
         });
         Ok(if is_spoiled.into_inner() { Decoded::Spoiled } else { Decoded::Proven })
     }
@@ -166,7 +192,10 @@ impl Shift {
         self.for_each_span((0..coding.spans()).filter(is_wanted).collect(), |span| {
             let found = old_versions.iter().find_map(|old| {
                 let read = |block| {
-                    let mut bytes = Vec::with_capacity(layout.block_size() + layout.proof_len());
+                    let mut bytes = self.buffer();
+                    bytes.reserve_exact(
+                        (layout.block_size() + layout.proof_len()).saturating_sub(bytes.len()),
+                    );
                     bytes.resize(layout.block_len(block), 0);
                     old.read_block(layout.block_range(block).start, &mut bytes).then_some(bytes)
                 };
@@ -195,6 +224,10 @@ impl Shift {
             }
             work();
         });
+    }
+
+    fn buffer(&self) -> Vec<u8> {
+        lock(&self.spare).pop().unwrap_or_default()
     }
 
     fn deliver(&self, result: Yield) {

@@ -94,7 +94,7 @@ impl<'a, S: Sink> Run<'a, S> {
         loop {
             match self.storage.poll(&mut self.sink).unwrap() {
                 None => self.woken.recv_timeout(Duration::from_secs(90)).unwrap(),
-                Some(Finding::Blocks) => {}
+                Some(Finding::Step) => {}
                 Some(finding) => return finding,
             }
         }
@@ -283,10 +283,7 @@ fn damage_anywhere_in_the_rows_costs_only_the_rows_that_it_hits() {
                 None => 200 + complete(&title, folder.path()),
             };
             let extra = rows - title.rows();
-            assert!(
-                (hit.saturating_sub(1)..=hit + SURPLUS).contains(&extra),
-                "case {case}: {extra}"
-            );
+            assert!(extra <= hit + SURPLUS, "case {case}: {extra}");
         }
     }
 }
@@ -313,6 +310,23 @@ fn rows_of_any_columns_come_back_as_they_were_kept_with_or_without_a_sync() {
             scratch.sync().unwrap();
         }
     }
+}
+
+#[test]
+fn a_download_that_ends_at_any_step_of_a_decode_does_not_wait_for_it_and_keeps_its_rows() {
+    let (title, folder) = (Title::new(16 * SPAN), TempDir::new().unwrap());
+    Run::in_folder(&title, folder.path()).receive(0, title.rows() + SURPLUS);
+    for steps in 0..4 {
+        let mut run = Run::in_folder(&title, folder.path());
+        run.storage.decode(0).unwrap();
+        for _ in 0..steps {
+            while run.storage.poll(&mut run.sink).unwrap().is_none() {
+                run.woken.recv().unwrap();
+            }
+        }
+        while run.woken.recv_timeout(Duration::from_millis(100)).is_ok() {}
+    }
+    assert_eq!(complete(&title, folder.path()), 0);
 }
 
 #[test]

@@ -21,6 +21,8 @@ const BLOCK_INTERVAL: Duration = Duration::from_millis(500);
 const ROW_INTERVAL: Duration = Duration::from_secs(2);
 /// Past this the download waits for the disk, which is then 1 GiB of the largest blocks behind.
 const MAX_UNCLAIMED: usize = 4096;
+/// Between checkpoints, the disk is given blocks this many bytes at a time.
+const WRITE_OUT: usize = 8 << 20;
 /// One generation in this many may be on disk twice, as rows and as blocks, while the next is written.
 const GENERATIONS_PER_DOUBLE: usize = 100;
 /// With less room than this, which is four of the largest generations, none is on disk twice.
@@ -55,6 +57,8 @@ struct State {
 #[derive(Default)]
 struct Work {
     claims: Vec<Claim>,
+    /// Bytes of their blocks that the disk has not been given.
+    unwritten: usize,
     /// When the first of the claims came, and the first row that is not synced.
     claims_since: Option<Instant>,
     rows_since: Option<Instant>,
@@ -96,7 +100,13 @@ impl Checkpoints {
     pub fn add(&self, block: &ProvenBlock) -> io::Result<()> {
         let mut state = self.shared.wait_until(|state| state.waiting.claims.len() < MAX_UNCLAIMED);
         state.waiting.claims.push(Claim::new(block));
-        if state.waiting.claims_since.is_none() || state.waiting.claims.len() == MAX_UNCLAIMED {
+        let unwritten = state.waiting.unwritten;
+        state.waiting.unwritten += block.data().len();
+        let is_enough = unwritten < WRITE_OUT && state.waiting.unwritten >= WRITE_OUT;
+        if state.waiting.claims_since.is_none()
+            || state.waiting.claims.len() == MAX_UNCLAIMED
+            || is_enough
+        {
             state.waiting.claims_since.get_or_insert_with(Instant::now);
             self.shared.changed.notify_all();
         }
@@ -126,7 +136,7 @@ impl Drop for Checkpoints {
 impl State {
     /// When the next checkpoint starts, if there is work for one.
     fn due(&self) -> Option<Instant> {
-        let Work { claims, claims_since, rows_since, released } = &self.waiting;
+        let Work { claims, claims_since, rows_since, released, .. } = &self.waiting;
         let is_urgent = !released.is_empty() || claims.len() >= MAX_UNCLAIMED;
         let blocks = claims_since.map(|since| since + BLOCK_INTERVAL);
         let first = blocks.into_iter().chain(rows_since.map(|since| since + ROW_INTERVAL)).min();
@@ -150,7 +160,13 @@ impl Shared {
             if let Some(time) =
                 due.checked_duration_since(Instant::now()).filter(|it| !it.is_zero())
             {
-                drop(self.changed.wait_timeout(state, time));
+                if state.waiting.unwritten < WRITE_OUT {
+                    drop(self.changed.wait_timeout(state, time));
+                } else {
+                    state.waiting.unwritten = 0;
+                    drop(state);
+                    page_cache::start_writing(self.data.file());
+                }
                 continue;
             }
             let mut work = mem::take(&mut state.waiting);

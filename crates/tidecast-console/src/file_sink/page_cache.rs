@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 
 use rustix::fs::{Advice, OFlags, fadvise};
@@ -29,6 +30,14 @@ pub fn is_too_large(length: u64) -> bool {
 /// Lets go of the pages that are synced.
 pub fn release(file: &File) {
     let _only_advice = fadvise(file, 0, None, Advice::DontNeed);
+}
+
+/// Has the disk begin on what was written, so that the next sync finds less to wait for.
+#[allow(unsafe_code, reason = "no library wraps this call")]
+pub fn start_writing(file: &File) {
+    // SAFETY: it takes integers, and touches no memory.
+    let _only_advice =
+        unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 /// Reads a file's blocks in rising order, past the page cache.

@@ -5,12 +5,13 @@
 //! - A tally only saves reading its region at a resume. Rows past it are found by reading, and rows
 //!   that it counts wrongly are missed at the decode, and received again.
 
-use std::io::{self, ErrorKind, IoSlice};
+use std::io;
 use std::num::NonZero;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use tidecast_wire::code::{
@@ -19,16 +20,21 @@ use tidecast_wire::code::{
 use tidecast_wire::proof::{NO_SIBLING, Node};
 
 use super::format::{self, Format, HEADER_LEN, MAX_STORED_ROW, SpanBits, TALLY_LEN, Tally};
+use super::scan::Scan;
 use super::{Scratch, SymbolCounts};
 use crate::work_file::{WorkFile, naming};
 use crate::{Generation, Layout, ReceivedRow, lock};
 
 /// Only whole pages are written, since the system would first read a page that is written in part.
 const PAGE: usize = 4096;
+/// Rows are gathered into aligned writes, which cost the system half as much from 64 KiB on. All
+/// generations' buffers together take at most this, and each one is between these sizes.
+const GATHERED: usize = 32 << 20;
+const WRITE: (usize, usize) = (16 << 10, 256 << 10);
+/// Rows stay in memory for no longer than this, while more come.
+const GATHER_TIME: Duration = Duration::from_secs(1);
 /// Room is set aside this much at a time, or else the generations would be interleaved row by row.
 const RESERVATION: u64 = 1 << 20;
-/// One read, which stays in the processor's cache while its rows are checked.
-const READ: usize = 256 << 10;
 /// The system reads ahead no more than its own limit for each piece of advice.
 const READ_AHEAD: u64 = 128 << 10;
 
@@ -41,13 +47,17 @@ pub struct ScratchFile {
     /// The hash list of the version that the rows are of, while that is not this one.
     old_hashes: Mutex<Option<HashList>>,
     regions: Vec<Mutex<Region>>,
+    write_len: usize,
+    last_flush: Mutex<Instant>,
 }
 
 #[derive(Default)]
 struct Region {
     tally: Tally,
-    /// The bytes of its last page, which the next row writes again.
-    last_page: Option<Vec<u8>>,
+    /// Its last bytes, from the start of a page. `None` until it is first added to.
+    tail: Option<Vec<u8>>,
+    /// Whether the file lacks any of those.
+    is_dirty: bool,
     reserved: u64,
     is_prefetched: bool,
     /// How many times it has been emptied.
@@ -58,7 +68,7 @@ impl ScratchFile {
     /// Opens or creates `path`, and keeps the rows that it has of this object or of an earlier
     /// version of the same length.
     ///
-    /// It fails with [`ErrorKind::ResourceBusy`] if another download is using `path`.
+    /// It fails with [`io::ErrorKind::ResourceBusy`] if another download is using `path`.
     pub fn open(path: impl AsRef<Path>, layout: &Layout) -> io::Result<Self> {
         Self::in_file(WorkFile::lock(path.as_ref().to_owned())?, layout)
     }
@@ -80,8 +90,19 @@ impl ScratchFile {
             file.file().set_len(0).map_err(naming("can't empty", file.path()))?;
         }
         let (symbol_size, old_hashes) = (layout.symbol_size() as u16, old_hashes.into());
-        let mut scratch =
-            Self { file, format, coding, symbol_size, old_hashes, regions: Vec::new() };
+        let share = GATHERED / coding.generations().max(1) as usize;
+        let (write_len, last_flush) =
+            (1 << share.clamp(WRITE.0, WRITE.1).ilog2(), Instant::now().into());
+        let mut scratch = Self {
+            file,
+            format,
+            coding,
+            symbol_size,
+            old_hashes,
+            regions: Vec::new(),
+            write_len,
+            last_flush,
+        };
         scratch.regions = (0..coding.generations()).map(|it| scratch.recover(it).into()).collect();
         if !scratch.has_old_rows() {
             scratch.write(&format::header(layout), 0)?;
@@ -91,8 +112,7 @@ impl ScratchFile {
 
     /// Makes every row so far survive a power cut.
     pub fn sync(&self) -> io::Result<()> {
-        let synced: Vec<_> =
-            self.regions.iter().map(lock).map(|region| (region.tally, region.discards)).collect();
+        let synced = self.flush()?;
         self.file.file().sync_data().map_err(naming("can't sync", self.file.path()))?;
         let regions: Vec<_> = self.regions.iter().map(lock).collect();
         let mut tallies = Vec::with_capacity(regions.len() * TALLY_LEN);
@@ -124,6 +144,59 @@ impl ScratchFile {
         }
     }
 
+    /// Writes every row that is still in memory, and returns each region's tally and discards then.
+    fn flush(&self) -> io::Result<Vec<(Tally, u32)>> {
+        *lock(&self.last_flush) = Instant::now();
+        let flush = |generation: Generation| {
+            let mut region = lock(&self.regions[generation as usize]);
+            self.write_tail(generation, &mut region).map(|()| (region.tally, region.discards))
+        };
+        (0..self.coding.generations()).map(flush).collect()
+    }
+
+    /// Writes a region's tail, and keeps only its last page, if that is not full.
+    fn write_tail(&self, generation: Generation, region: &mut Region) -> io::Result<()> {
+        let end = u64::from(region.tally.bytes);
+        if region.is_dirty {
+            self.reserve(generation, region, end);
+        }
+        let (Some(tail), true) = (&mut region.tail, region.is_dirty) else { return Ok(()) };
+        let length = tail.len();
+        tail.resize(length.next_multiple_of(PAGE), 0);
+        let written = self.write(tail, self.format.region(generation).start + end - length as u64);
+        tail.truncate(length);
+        written?;
+        tail.drain(..length - length % PAGE);
+        region.is_dirty = false;
+        Ok(())
+    }
+
+    fn append(
+        &self,
+        generation: Generation,
+        region: &mut Region,
+        mut bytes: &[u8],
+    ) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let end = region.tally.bytes as usize;
+            let tail = region.tail.get_or_insert_with(|| {
+                let mut tail = Vec::with_capacity(self.write_len);
+                tail.resize(end % PAGE, 0);
+                let offset = self.format.region(generation).start + (end - end % PAGE) as u64;
+                let _costs_one_row = self.file.file().read_exact_at(&mut tail, offset);
+                tail
+            });
+            let room = self.write_len - end % self.write_len;
+            let (piece, rest) = bytes.split_at(room.min(bytes.len()));
+            tail.extend_from_slice(piece);
+            (region.tally.bytes, region.is_dirty, bytes) = ((end + piece.len()) as u32, true, rest);
+            if piece.len() == room {
+                self.write_tail(generation, region)?;
+            }
+        }
+        Ok(())
+    }
+
     fn recover(&self, generation: Generation) -> Region {
         let (region, mut bytes) = (self.format.region(generation), [0; TALLY_LEN]);
         let read = self.file.file().read_exact_at(&mut bytes, Format::tally_offset(generation));
@@ -139,45 +212,17 @@ impl ScratchFile {
     }
 
     /// Gives `each` the rows in `range`, and returns where the last one ends.
-    ///
-    /// Bytes that the disk can't read count as damaged.
     fn scan(
         &self,
         generation: Generation,
         range: Range<u64>,
         each: &mut dyn FnMut(&mut ReceivedRow),
     ) -> u64 {
-        let mut row = ReceivedRow { generation, id: 0, symbol_size: 0, columns: 0, bytes: vec![] };
-        let (mut buffer, mut offset, mut end) = (Vec::new(), range.start, range.start);
-        while offset < range.end {
-            // A row's last page is always written, so a hole is in no row.
-            if offset >= end + MAX_STORED_ROW as u64 || offset == range.start {
-                offset = self.file.next_data(offset).unwrap_or(range.end).min(range.end);
+        Scan { file: &self.file, format: &self.format, generation, range }.run(&mut |row| {
+            if self.fit_symbols(row) {
+                each(row);
             }
-            buffer.resize((range.end - offset).min(READ as u64) as usize, 0);
-            let length = match self.file.file().read_at(&mut buffer, offset) {
-                Ok(0) => break,
-                Ok(length) => length,
-                Err(_) => 0,
-            };
-            // A row that this read may have cut is left for the next.
-            let is_last = length < READ;
-            let last_start = if is_last { length } else { length - MAX_STORED_ROW };
-            let mut at = 0;
-            while at < last_start {
-                let Some(taken) = self.format.read_row(&buffer[at..length], &mut row) else {
-                    at += format::next_marker(&buffer[at..length]);
-                    continue;
-                };
-                at += taken;
-                end = offset + at as u64;
-                if self.fit_symbols(&mut row) {
-                    each(&mut row);
-                }
-            }
-            offset += if length == 0 { PAGE } else { at } as u64;
-        }
-        end
+        })
     }
 
     /// Returns whether a row is of use. After a change of the title's MTU, only whole rows are.
@@ -222,7 +267,8 @@ impl ScratchFile {
         let needed = u64::from(self.coding.rows(generation)) * MAX_STORED_ROW as u64;
         let wanted = end.next_multiple_of(RESERVATION).min(needed);
         if wanted > region.reserved && self.regions.len() > 1 {
-            let start = region.reserved.max(region.tally.bytes.into()).min(wanted - 1);
+            let start =
+                region.reserved.max(end.saturating_sub(self.write_len as u64)).min(wanted - 1);
             let offset = self.format.region(generation).start + start;
             // The write that follows reports whatever matters, such as a full disk.
             let _ = fallocate(self.file.file(), FallocateFlags::empty(), offset, wanted - start);
@@ -235,22 +281,15 @@ impl ScratchFile {
         written.map_err(naming("can't write", self.file.path()))
     }
 
-    fn write_pieces(&self, mut pieces: &mut [IoSlice<'_>], mut offset: u64) -> io::Result<()> {
-        while !pieces.is_empty() {
-            let file = self.file.file();
-            let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, pieces, offset))?;
-            if written == 0 {
-                return Err(ErrorKind::WriteZero.into());
-            }
-            IoSlice::advance_slices(&mut pieces, written);
-            offset += written as u64;
-        }
-        Ok(())
-    }
-
     fn used(&self, generation: Generation) -> Range<u64> {
         let start = self.format.region(generation).start;
         start..start + self.bytes_of(generation)
+    }
+}
+
+impl Drop for ScratchFile {
+    fn drop(&mut self) {
+        let _costs_only_the_last_rows = self.flush();
     }
 }
 
@@ -295,36 +334,22 @@ impl Scratch for ScratchFile {
             self.discard(row.generation)?;
         }
         let mut region = lock(&self.regions[row.generation as usize]);
-        let (header, start) = (self.format.row_header(row), region.tally.bytes as usize);
-        let end = start + header.len() + row.bytes.len();
-        self.reserve(row.generation, &mut region, end as u64);
-
-        let offset = room.start + (start - start % PAGE) as u64;
-        let mut page = region.last_page.take().unwrap_or_else(|| {
-            let mut page = vec![0; start % PAGE];
-            let _costs_one_row = self.file.file().read_exact_at(&mut page, offset);
-            page
-        });
-        let zeros = &[0; PAGE][..end.next_multiple_of(PAGE) - end];
-        let mut pieces = [&page[..], &header, &row.bytes, zeros].map(IoSlice::new);
-        self.write_pieces(&mut pieces, offset).map_err(naming("can't write", self.file.path()))?;
-
-        if row.bytes.len() >= end % PAGE {
-            page.clear();
-            page.reserve_exact(end % PAGE);
-            page.extend_from_slice(&row.bytes[row.bytes.len() - end % PAGE..]);
-        } else {
-            page = [&page[..], &header, &row.bytes].concat();
-            page.drain(..page.len() - end % PAGE);
-        }
-        (region.last_page, region.tally.bytes) = (Some(page), end as u32);
+        self.append(row.generation, &mut region, &self.format.row_header(row))?;
+        self.append(row.generation, &mut region, &row.bytes)?;
         region.tally.count(row);
-        Ok(())
+        drop(region);
+        let is_due = lock(&self.last_flush).elapsed() >= GATHER_TIME;
+        if is_due { self.flush().map(drop) } else { Ok(()) }
     }
 
     fn read(&self, generation: Generation, each: &mut dyn FnMut(&ReceivedRow)) -> io::Result<()> {
-        let Range { start, end } = self.used(generation);
-        let old_end = start + u64::from(lock(&self.regions[generation as usize]).tally.old_bytes);
+        let mut region = lock(&self.regions[generation as usize]);
+        self.write_tail(generation, &mut region)?;
+        region.tail = None;
+        let start = self.format.region(generation).start;
+        let [old_end, end] =
+            [region.tally.old_bytes, region.tally.bytes].map(|it| start + u64::from(it));
+        drop(region);
         self.scan(generation, start..old_end, &mut |row| {
             row.id |= OLD_ROW;
             each(row);

@@ -2,6 +2,7 @@
 
 mod file;
 mod format;
+mod scan;
 mod temporary;
 
 use std::io;

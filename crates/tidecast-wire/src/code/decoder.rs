@@ -199,9 +199,16 @@ impl Solved<'_> {
 
     /// The blocks of one of [`Self::spans`] that were not added, or `None` if it is spoiled.
     pub fn prove(&self, span: u32) -> Option<Vec<ProvenBlock>> {
+        self.prove_in(span, Vec::new)
+    }
+
+    /// The same, in the buffers that `spare` gives, such as those of blocks that have been stored.
+    pub fn prove_in(&self, span: u32, spare: impl Fn() -> Vec<u8>) -> Option<Vec<ProvenBlock>> {
         let Decoder { layout, coding, hashes, columns, .. } = self.0;
         let gather = |block| {
-            let mut bytes = Vec::with_capacity(layout.block_size() + layout.proof_len());
+            let mut bytes = spare();
+            bytes.clear();
+            bytes.reserve_exact(layout.block_size() + layout.proof_len());
             for row in coding.rows_of(block) {
                 columns.iter().for_each(|column| column.append_to(row as usize, &mut bytes));
             }
