@@ -190,10 +190,13 @@ impl<'a> Driver<'a> {
 
     /// Passes on what the application and the line allow.
     fn share_line(&mut self, control: &Control, wishes: &Wishes, waiting_for_sink: bool) -> Grant {
-        let Progress { received_bytes, total_bytes, .. } = self.client.progress();
+        let Progress { received_bytes, total_bytes, channels, .. } = self.client.progress();
+        let has_all = total_bytes > 0 && received_bytes == total_bytes;
+        // The next title can have the line while this one is only decoding.
+        let stands_aside = wishes.only_wanted || (has_all && channels == 0 && self.decodes > 0);
         let claim = Claim {
-            is_ready: total_bytes > 0 && !wishes.paused && !wishes.only_wanted,
-            stands_aside: wishes.only_wanted,
+            is_ready: total_bytes > 0 && !wishes.paused && !stands_aside,
+            stands_aside,
             is_waiting_for_sink: waiting_for_sink,
             is_dormant: self.is_asleep && self.idle_since.is_some(),
             priority: wishes.priority,
@@ -219,7 +222,7 @@ impl<'a> Driver<'a> {
             self.tell(Event::Waiting(Wait::Turn));
         }
         let is_fetching = self.client.line_use().lacks_wanted && !wishes.paused;
-        let is_idle = is_queued && total_bytes > 0 && !is_fetching;
+        let is_idle = is_queued && total_bytes > 0 && !is_fetching && !has_all;
         self.idle_since = is_idle.then(|| self.idle_since.unwrap_or_else(now));
         grant
     }
