@@ -15,6 +15,7 @@ use tidecast_console::{
 use tidecast_fabric::FabricSockets;
 use tidecast_report::ObjectBytes;
 
+use super::decode_slots::DecodeSlots;
 use super::eavesdrop::eavesdrop;
 use super::event_log::{self, ConsoleSetup, EventLog, ExpectedBytes, LogEntry};
 use super::recorder::Recorder;
@@ -63,6 +64,7 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
         expected: Arc::new(Published(expected)),
         precoded,
         copy,
+        slots: setup.decode_slots,
         stall: Stall(setup.stall_file),
         held: None,
     };
@@ -106,6 +108,7 @@ struct CheckingSink<'a> {
     expected: Arc<Published>,
     precoded: PrecodedCopy,
     copy: Option<File>,
+    slots: DecodeSlots,
     stall: Stall,
     held: Option<BlockSet>,
 }
@@ -155,7 +158,7 @@ impl Sink for CheckingSink<'_> {
         let path = self.path.with_extension("rows");
         let rows = DigestScratch::open(&path, self.precoded.clone(), layout.symbol_size())?;
         let (recorder, stall) = (self.recorder.clone(), self.stall.clone());
-        Ok(Some(Arc::new(WatchedScratch { rows, recorder, stall })))
+        Ok(Some(Arc::new(WatchedScratch { rows, slots: self.slots.clone(), recorder, stall })))
     }
 
     fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {
@@ -166,6 +169,7 @@ impl Sink for CheckingSink<'_> {
 /// Scratch space that stalls with its application, and logs what each decode found and took.
 struct WatchedScratch {
     rows: DigestScratch,
+    slots: DecodeSlots,
     recorder: Recorder,
     stall: Stall,
 }
@@ -180,7 +184,14 @@ impl Scratch for WatchedScratch {
         self.rows.keep(row)
     }
 
+    /// A decode asks this first, before it takes its memory.
+    fn changed_spans(&self, _: Generation) -> Vec<u32> {
+        let _read_reports_a_failure = self.slots.enter();
+        Vec::new()
+    }
+
     fn read(&self, generation: Generation, each: &mut dyn FnMut(&ReceivedRow)) -> io::Result<()> {
+        self.slots.enter()?;
         self.rows.read(generation, each)?;
         match self.rows.take_bad_rows() {
             0 => {}

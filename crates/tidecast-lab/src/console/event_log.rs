@@ -18,6 +18,7 @@ use tidecast_wire::ids::{BlockIndex, Name};
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::time::Time;
 
+use super::decode_slots::DecodeSlots;
 use crate::precoded::PrecodedCopy;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -73,6 +74,7 @@ pub(super) struct ConsoleSetup {
     pub multicast: bool,
     pub niceness: i32,
     pub decoding_threads: NonZero<usize>,
+    pub decode_slots: DecodeSlots,
     pub expected: ExpectedBytes,
     pub precoded: PrecodedCopy,
     pub copy: Option<PathBuf>,

@@ -14,6 +14,7 @@ use tidecast_report::scenario::Action;
 use tidecast_report::{Population, Scenario};
 use tidecast_trust::{ConsoleProfile, TokenIssuer};
 
+use super::decode_slots::DecodeSlots;
 use super::event_log::{ConsoleSetup, EventLog, ExpectedBytes, LogEntry};
 use crate::child::{self, Part, Process};
 use crate::log::Log;
@@ -25,6 +26,9 @@ use crate::usage::cores;
 const MAX_THREADS: usize = 4;
 /// The cores that a real console decodes on.
 const CONSOLE_CORES: usize = 4;
+/// Enough to keep every core busy, though decodes also wait for their sinks.
+const DECODES_PER_CORE: usize = 4;
+const ONE: NonZero<usize> = NonZero::<usize>::MIN;
 /// A crowd together weighs with the scheduler as this many ordinary processes on each core.
 const CROWD_WEIGHT: f64 = 8.0;
 /// Tokens outlive any run, and any clock that an event skews.
@@ -134,13 +138,21 @@ impl LaunchSetup {
         let mut profile = self.profile.clone();
         profile.network = self.fabric.console_network(number as usize);
         let stalls = self.scenario.events.iter().any(|event| event.action == Action::StallReader);
+        let slots = NonZero::new(DECODES_PER_CORE * cores()).unwrap_or(ONE);
+        let console_cores = NonZero::new(CONSOLE_CORES.min(cores())).unwrap_or(ONE);
         Ok(ConsoleSetup {
             profile,
             token: self.tokens.issue(&name, TOKEN_LIFE),
             object: object.name.clone(),
             multicast: self.multicast,
             niceness,
-            decoding_threads: decoding_threads(self.own.len()),
+            // In a crowd that has to take turns, more threads would only wait for each other.
+            decoding_threads: if self.own.len() <= slots.get() { console_cores } else { ONE },
+            decode_slots: DecodeSlots {
+                folder: self.event_logs.clone(),
+                count: slots,
+                own: number as usize,
+            },
             precoded: self.precoded[console.object].clone(),
             expected: match &object.file {
                 Some(file) => ExpectedBytes::File(std::path::absolute(file)?),
@@ -157,12 +169,6 @@ impl LaunchSetup {
 fn share_addresses() {
     // Where this is not allowed, consoles only take more CPU.
     let _ = personality::get().and_then(|now| personality::set(now | Persona::ADDR_NO_RANDOMIZE));
-}
-
-/// In a large crowd some console is always decoding, so more threads would only wait for each other.
-fn decoding_threads(consoles: usize) -> NonZero<usize> {
-    let threads = if consoles <= CONSOLE_CORES * cores() { CONSOLE_CORES.min(cores()) } else { 1 };
-    NonZero::new(threads).expect("there is a core")
 }
 
 /// Real consoles take no processor time from edges or the network. Each step of niceness divides

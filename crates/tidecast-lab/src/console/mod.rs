@@ -5,6 +5,7 @@
 mod application;
 mod builder;
 mod crowd;
+mod decode_slots;
 mod eavesdrop;
 mod event_log;
 mod launcher;
