@@ -21,7 +21,7 @@ A console must fill 90% of its line with channels from 15 to 25 s after the last
 controller on layers failed 12 of 60. The traces showed states that never ended, as had been feared:
 
 - A brief burst of loss was taken for a policer. The test for a cap on multicast then passed, as the console was under its line, and it stayed on unicast.
-- A token bucket made the line seem 12% faster than it was. The console then went round sharing, probing and overshooting every 4.7 s.
+- A console took its line for 12% faster than it was. It then went round sharing, probing and overshooting every 4.7 s.
 - In the `faults` trial, a console with only one layer deferred to its neighbours for good, having no layer to give up.
 
 ## A forgery under a key that has just been disclosed
@@ -38,7 +38,7 @@ a console passes as authentic with the edges' own. A wrong row can't cause a wro
 
 The last step cost a line of 400 kbit/s a quarter of its packets (stretch 1.73, from 1.30), because the three trunks' packets are due at the same
 instant and the line spreads them over 56 ms. The allowance now grows by two packets' time. The seeds that still fail have half as many forgeries as true
-packets on a line that overflows, where the delay really does fall by 50 ms between two true packets that get through. An absolute clock would
+packets. Their lines overflow, and the delay probably does fall by 50 ms between two true packets that get through. An absolute clock would
 close that, and would drop every packet behind a queue of over 100 ms.
 
 ## Other findings
