@@ -137,3 +137,14 @@ fn a_very_slow_line_is_filled_however_late_packets_are_handed_over() {
     println!("{stretches:.3?}");
     assert!(stretches.iter().sum::<f64>() / 12.0 < 1.19, "{stretches:.3?}");
 }
+
+/// With few layers, the least step up from the lowest doubles the rate.
+#[test]
+fn a_console_leaves_its_lowest_layer_once_its_application_lifts_a_cap() {
+    let (at, lasts) = (Duration::from_secs(1), Duration::from_secs(6));
+    let faults = vec![Fault { at, lasts, trouble: Trouble::CapDownload(0, 250_000) }];
+    let mut scenario = Scenario { channels: Some(6), faults, ..Scenario::steady(3, 1) };
+    scenario.provider.fastest_line_bps = 8_000_000;
+    let stretch = worst_stretch(&scenario);
+    assert!(stretch < 2.0, "{stretch}");
+}

@@ -304,7 +304,7 @@ impl RateController {
     fn step_up(&mut self, origin: LayerSet, step: f64) {
         let (rate, menu, held) = (self.rate(), &self.menu, self.layers);
         let most = if self.beliefs.has_slowed_to(rate) { self.beliefs.line_bps } else { f64::MAX };
-        let steps = (0..5).map(|doublings| step * f64::from(1 << doublings));
+        let steps = (0..6).map(|doublings| step * f64::from(1 << doublings));
         let sets = steps.map(|step| menu.step_up(most.min(rate * (1.0 + step)), held));
         let sets = sets.filter(|layers| menu.rate(*layers) > rate * (1.0 + step / 2.0));
         let mut sets = sets.chain([menu.settle(most.min(rate * (1.0 + step.max(0.3))), held)]);
