@@ -35,7 +35,7 @@ pub(crate) fn client(
 ) -> ClientConfig {
     tls.alpn_protocols = vec![ALPN.to_vec()];
     let mut transport = transport(CONSOLE_WINDOW, side_channel);
-    transport.max_concurrent_bidi_streams(0u8.into()).max_concurrent_uni_streams(1u8.into());
+    transport.max_concurrent_bidi_streams(0u8.into()).max_concurrent_uni_streams(2u8.into());
     // Prompt acknowledgements let a console time the queues on its path.
     let mut prompt = AckFrequencyConfig::default();
     prompt.ack_eliciting_threshold(0u8.into());

@@ -3,16 +3,20 @@
 //! Keys and refusals go on the control stream, which has priority, so they never wait behind blocks.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use quinn_proto::{ConnectionHandle, Dir, Event, Side, StreamEvent};
-use tidecast_wire::message::{Addition, MAX_NOTICE_LEN, MAX_REQUEST_LEN, Message, ToConsole};
+use tidecast_wire::message::{
+    Addition, CALM_REPORTS, MAX_NOTICE_LEN, MAX_REQUEST_LEN, Message, ToConsole,
+};
 use tidecast_wire::time::Time;
 use tidecast_wire::varint::WireError;
 
 use crate::acks::{AckHold, AckWait};
 use crate::congestion::SideChannel;
+use crate::hearing::Hearing;
 use crate::last_flight::LastFlight;
 use crate::pacing::{MAX_BATCH, Pacing};
 use crate::stream::Stream;
@@ -41,6 +45,9 @@ pub struct Connection {
     /// Only a console uses the one, and only an edge the other.
     ack_hold: AckHold,
     pub(crate) ack_wait: AckWait,
+    hearing: Hearing,
+    /// Whether the edge has dropped a data stream since that was last asked.
+    data_dropped: bool,
     last_flight: LastFlight,
     /// When the edge next asks for an acknowledgement of its data, unless a packet comes first.
     ping_at: Option<Time>,
@@ -56,6 +63,8 @@ pub struct Connection {
     /// Bytes of IP packets that have been sent.
     sent_bytes: u64,
     last_sent: Time,
+    /// [`Self::requests_sent`] as of then.
+    requests: u64,
     /// Until when the peer has been told to hold off.
     held_until: Time,
 }
@@ -71,6 +80,8 @@ impl Connection {
             acknowledged: false,
             ack_hold: AckHold::default(),
             ack_wait: AckWait::default(),
+            hearing: Hearing::default(),
+            data_dropped: false,
             last_flight,
             control,
             data,
@@ -82,6 +93,7 @@ impl Connection {
             blocked: false,
             sent_bytes: 0,
             last_sent: Time::default(),
+            requests: 0,
             held_until: Time::default(),
         }
     }
@@ -133,6 +145,32 @@ impl Connection {
         self.held_until = until;
     }
 
+    /// When most of what the console is sent will seem not to arrive, if nothing more comes from it.
+    pub fn deafness(&self, now: Time) -> Range<Time> {
+        self.hearing
+            .deafness(now, if now < self.held_until { CALM_REPORTS } else { Duration::ZERO })
+    }
+
+    /// Gives up all data that has not been delivered, which would otherwise fill every packet until
+    /// it was. Later data goes on a new stream.
+    pub fn drop_data(&mut self) {
+        (self.data_out, self.data_next, self.dirty) = (Bytes::new(), Vec::new(), true);
+        if let Some(id) = self.data.id.take() {
+            // It can only fail for a stream that has ended.
+            let _ = self.quic.send_stream(id).reset(0u8.into());
+        }
+    }
+
+    /// Whether the edge has given up data since the last call. Ask before [`Self::receive`].
+    pub fn take_data_dropped(&mut self) -> bool {
+        let has_reset =
+            |id| self.quic.recv_stream(id).received_reset().is_ok_and(|it| it.is_some());
+        if self.data.id.is_some_and(has_reset) {
+            (self.data, self.data_dropped) = (Stream::default(), true);
+        }
+        std::mem::take(&mut self.data_dropped)
+    }
+
     /// Asks the peer for an acknowledgement, without waiting for QUIC's timer, which backs off.
     pub fn ping(&mut self) {
         self.dirty = true;
@@ -152,9 +190,19 @@ impl Connection {
                     }
                     ConnectionEvent::Connected
                 }
-                Event::Stream(StreamEvent::Opened { dir }) => {
-                    let stream = if dir == Dir::Bi { &mut self.control } else { &mut self.data };
-                    stream.id = stream.id.or(self.quic.streams().accept(dir));
+                Event::Stream(StreamEvent::Opened { dir: Dir::Bi }) => {
+                    self.control.id = self.control.id.or(self.quic.streams().accept(Dir::Bi));
+                    ConnectionEvent::Readable
+                }
+                Event::Stream(StreamEvent::Opened { dir: Dir::Uni }) => {
+                    while let Some(id) = self.quic.streams().accept(Dir::Uni) {
+                        // A new stream can overtake word that the last was given up.
+                        if let Some(old) = std::mem::take(&mut self.data).id {
+                            self.data_dropped = true;
+                            let _ = self.quic.recv_stream(old).stop(0u8.into());
+                        }
+                        self.data.id = Some(id);
+                    }
                     ConnectionEvent::Readable
                 }
                 Event::Stream(StreamEvent::Readable { .. }) | Event::DatagramReceived => {
@@ -248,10 +296,13 @@ impl Connection {
         message.encode(&mut self.data_next);
     }
 
-    /// Notes a packet that QUIC has read, and whether it acknowledged anything new.
-    pub(crate) fn note_packet(&mut self, arrived: Time, bytes: usize, acknowledged: bool) {
+    /// Notes a packet that QUIC has read, and the bytes that it showed to be delivered and lost.
+    pub(crate) fn note_packet(&mut self, arrived: Time, bytes: usize, (acked, lost): (u64, u64)) {
         (self.dirty, self.ping_at) = (true, None);
-        self.acknowledged |= acknowledged;
+        if acked > 0 {
+            self.acknowledged = true;
+            self.hearing.on_ack(arrived, acked, lost);
+        }
         if self.quic.side() == Side::Client {
             self.ack_hold.on_packet(arrived, bytes);
         }
@@ -316,7 +367,13 @@ impl Connection {
         self.last_sent = now;
         match self.quic.side() {
             Side::Client => self.ack_hold.on_sent(now),
-            Side::Server => self.ack_wait.on_sent(now, sent.size),
+            Side::Server => {
+                self.ack_wait.on_sent(now, sent.size);
+                let requests = self.requests_sent();
+                if std::mem::replace(&mut self.requests, requests) < requests {
+                    self.hearing.on_sent(now);
+                }
+            }
         }
         self.last_flight.note_sent(now, to, &buffer[..segment_size]);
         Some(transmit)

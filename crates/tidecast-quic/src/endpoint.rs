@@ -186,8 +186,10 @@ impl Endpoint {
     /// Gives a connection its datagram.
     pub fn deliver(&mut self, connection: &mut Connection, delivery: Delivery) {
         let Delivery { event, arrived, bytes } = delivery;
+        // Another connection's timer may have found a loss since the last packet.
+        self.side_channel.take_outcome();
         connection.quic.handle_event(event);
-        connection.note_packet(arrived, bytes, self.side_channel.take_acknowledged());
+        connection.note_packet(arrived, bytes, self.side_channel.take_outcome());
         if let Some(time) = self.side_channel.take_coast() {
             connection.coast(arrived, time);
         }

@@ -12,6 +12,7 @@ mod connection;
 mod connection_id;
 mod endpoint;
 mod event;
+mod hearing;
 mod last_flight;
 mod pacing;
 mod stream;

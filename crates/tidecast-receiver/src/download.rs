@@ -293,6 +293,11 @@ impl DownloadState {
         self.reporter.disconnected();
         self.stall.disconnected();
         self.outbox.disconnect();
+        self.forget_fetches();
+    }
+
+    /// Nothing more will come of what it has asked for by unicast.
+    pub(crate) fn forget_fetches(&mut self) {
         if let Some(transfer) = &mut self.transfer {
             transfer.fetches.disconnected();
         }

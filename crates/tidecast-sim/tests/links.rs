@@ -118,3 +118,22 @@ fn a_large_crowd_with_slow_leaves_hears_its_edge_through_a_link_that_all_but_fai
     }
     run(&scenario, false).unwrap();
 }
+
+/// The map has the link at a hundred times what it carries, and nobody is on a channel. The run
+/// fails if any console is silent for 10 s.
+#[test]
+fn unicast_does_not_bury_a_link_that_collapses() {
+    let (link_bps, factor) = (40_000_000, 0.01);
+    let trouble = Trouble::Backbone(Change::Rate { factor });
+    let fault = Fault { at: Duration::from_secs(10), lasts: Duration::from_secs(25), trouble };
+    let mut scenario = Scenario {
+        faults: vec![fault],
+        symmetric: true,
+        backbone_buffer: Duration::from_millis(200),
+        length: 2_000_000,
+        ..Scenario::steady(3, 80)
+    };
+    (scenario.provider.backbone_bps, scenario.provider.narrowest_link_bps) = (link_bps, link_bps);
+    scenario.customers.iter_mut().for_each(|customer| customer.multicast = false);
+    run(&scenario, false).unwrap();
+}

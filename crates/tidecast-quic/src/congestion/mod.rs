@@ -11,7 +11,7 @@ mod silence;
 
 use std::any::Any;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use quinn_proto::RttEstimator;
@@ -40,7 +40,9 @@ pub(crate) struct SideChannel {
     next_extra: AtomicU64,
     /// The window at `now`, or zero. quinn asks for it twice for each packet.
     window: AtomicU64,
-    acknowledged: AtomicBool,
+    /// Bytes since they were last taken.
+    acknowledged: AtomicU64,
+    lost: AtomicU64,
 }
 
 impl SideChannel {
@@ -52,11 +54,9 @@ impl SideChannel {
         self.window.store(0, Relaxed);
     }
 
-    /// Whether a packet has been acknowledged for the first time since the last call.
-    pub fn take_acknowledged(&self) -> bool {
-        let acknowledged = self.acknowledged.load(Relaxed);
-        self.acknowledged.store(false, Relaxed);
-        acknowledged
+    /// The bytes that have been acknowledged for the first time since the last call, and those found lost.
+    pub fn take_outcome(&self) -> (u64, u64) {
+        (self.acknowledged.swap(0, Relaxed), self.lost.swap(0, Relaxed))
     }
 
     /// How long the controller will coast for, if it has begun to since the last call.
@@ -120,7 +120,7 @@ impl congestion::Controller for Controller {
     fn on_ack(&mut self, _: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
         self.rounds.on_packet_acked(clock::time(sent), bytes);
         self.model.smoothed_rtt = rtt.get();
-        self.side_channel.acknowledged.store(true, Relaxed);
+        self.side_channel.acknowledged.fetch_add(bytes, Relaxed);
     }
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, app_limited: bool, _: Option<u64>) {
@@ -138,6 +138,7 @@ impl congestion::Controller for Controller {
     fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, lost_bytes: u64) {
         self.in_flight = self.in_flight.saturating_sub(lost_bytes);
         self.rounds.on_loss(lost_bytes);
+        self.side_channel.lost.fetch_add(lost_bytes, Relaxed);
     }
 
     fn on_mtu_update(&mut self, mtu: u16) {

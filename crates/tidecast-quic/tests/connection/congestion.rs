@@ -58,7 +58,7 @@ impl Transfer {
 
     /// Runs for `span`, and returns the share of the line that symbols took meanwhile.
     fn run(&mut self, span: Duration) -> f64 {
-        let (end, before) = (self.now + span, self.console.symbol_bytes);
+        let (end, before) = (self.now + span, self.console.block_bytes);
         while self.now < end {
             (self.now, self.ticks) = (self.now + EDGE_TICK, self.ticks + 1);
             self.step_edge();
@@ -66,7 +66,7 @@ impl Transfer {
                 self.step_console();
             }
         }
-        let bits = 8 * (self.console.symbol_bytes - before);
+        let bits = 8 * (self.console.block_bytes - before);
         bits as f64 / span.as_secs_f64() / self.rate_bps as f64
     }
 

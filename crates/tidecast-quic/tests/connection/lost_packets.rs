@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 use quinn_proto::crypto::rustls::QuicServerConfig;
 use quinn_proto::{DatagramEvent, ServerConfig};
 use tidecast_quic::{Arrival, ConnectionEvent};
-use tidecast_wire::message::{Notice, Request};
+use tidecast_wire::message::{Notice, Request, ToConsole};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
-use crate::{ADDRESS, End, dialled};
+use crate::{ADDRESS, End, Flight, dialled};
 
 const COMPLAINT: Request = Request::Stalled(Duration::from_secs(6));
 
@@ -91,4 +91,33 @@ fn a_console_learns_that_its_edge_speaks_another_version() {
     };
     endpoint.deliver(&mut connection, event);
     assert!(matches!(connection.poll(), Some(ConnectionEvent::Incompatible)));
+}
+
+#[test]
+fn a_console_that_acknowledges_nothing_is_deaf_and_learns_that_its_data_was_given_up() {
+    for hears_reset in [true, false] {
+        let (mut console, mut edge, mut now) = half_connected(Duration::from_millis(20));
+        edge.take::<Request>(now, console.send(now)).unwrap();
+        let block = ToConsole::Block { block: 0, offset: 0, bytes: &[0; 3000] };
+        edge.connection.as_mut().unwrap().send_data(&block);
+        let Flight(mut packets) = edge.send(now);
+        packets.truncate(1);
+        console.take::<Notice>(now, Flight(packets)).unwrap();
+        let connection = edge.connection.as_mut().unwrap();
+        let is_deaf =
+            |seconds| connection.deafness(now).contains(&(now + Duration::from_secs(seconds)));
+        assert_eq!([1, 2].map(is_deaf), [false, true]);
+
+        connection.drop_data();
+        now += Duration::from_millis(20);
+        let reset = edge.send(now);
+        assert!(reset.0.concat().len() < 1500, "nothing of the block is sent again");
+        if hears_reset {
+            console.take::<Notice>(now, reset).unwrap();
+        }
+        edge.connection.as_mut().unwrap().send_data(&block);
+        now += Duration::from_millis(20);
+        console.take::<Notice>(now, edge.send(now)).unwrap();
+        assert_eq!((console.data_drops, console.block_bytes), (1, 3000));
+    }
 }

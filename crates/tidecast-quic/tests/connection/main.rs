@@ -20,13 +20,19 @@ struct Flight(Vec<Vec<u8>>);
 struct End {
     endpoint: Endpoint,
     connection: Option<Connection>,
-    /// Bytes of symbols that it has read.
-    symbol_bytes: usize,
+    /// Bytes of blocks that it has read.
+    block_bytes: usize,
+    data_drops: usize,
 }
 
 impl End {
     fn edge(tls: rustls::ServerConfig) -> Self {
-        Self { endpoint: Endpoint::edge(tls, 0, 1, [1; 32]), connection: None, symbol_bytes: 0 }
+        Self {
+            endpoint: Endpoint::edge(tls, 0, 1, [1; 32]),
+            connection: None,
+            block_bytes: 0,
+            data_drops: 0,
+        }
     }
 
     fn tell(&mut self, own: impl Addition) {
@@ -58,9 +64,10 @@ impl End {
         let (connection, mut heard) = (self.connection.as_mut().unwrap(), Vec::new());
         while let Some(event) = connection.poll() {
             if matches!(event, ConnectionEvent::Readable) {
+                self.data_drops += usize::from(connection.take_data_dropped());
                 let mut keep = |message: Message<'_, Own>| match message {
                     Message::Own(own) => heard.push(own),
-                    Message::Block { bytes, .. } => self.symbol_bytes += bytes.len(),
+                    Message::Block { bytes, .. } => self.block_bytes += bytes.len(),
                     _ => {}
                 };
                 connection.receive(&mut keep)?;
@@ -90,5 +97,5 @@ fn dialled() -> (End, rustls::ServerConfig) {
     let tls = EdgeConfig::load(fleet.edge_config_path(EdgeId(0))).unwrap().console_tls().unwrap();
     let mut endpoint = Endpoint::console(fleet.console_profile().tls(), FLEET_SERVER_NAME, [2; 32]);
     let connection = endpoint.connect(Time::default(), ADDRESS).ok();
-    (End { endpoint, connection, symbol_bytes: 0 }, tls)
+    (End { endpoint, connection, block_bytes: 0, data_drops: 0 }, tls)
 }

@@ -418,6 +418,9 @@ fn read_events(
     while let Some(event) = connection.poll() {
         match event {
             ConnectionEvent::Readable => {
+                if connection.take_data_dropped() {
+                    download.forget_fetches();
+                }
                 let mut fault = None;
                 let read = connection.receive::<Notice>(&mut |message| {
                     if let Err(error) = download.hear_edge(now, message) {

@@ -119,6 +119,8 @@ pub const PATIENCE_IN_OUTAGE: Duration = millis(80_000);
 /// the rest will soon be silent too.
 pub const FEWEST_FOR_OUTAGE: usize = 16;
 pub const OUTAGE_ONE_IN: usize = 8;
+/// A link is jammed while this many consoles below it are deaf, and one in so many of all.
+pub const JAMMED: (u32, u32) = (8, 3);
 /// An outage is over once it has not shown for this long, so that stragglers can come back.
 /// Consoles that are heard hold off only for the second time.
 pub const OUTAGE_LINGERS: (Duration, Duration) = (millis(10_000), millis(3000));

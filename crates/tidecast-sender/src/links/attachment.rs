@@ -27,6 +27,7 @@ pub(crate) struct Attachment {
     counted: (Needs, u32),
     opening: Opening,
     has_spare_unicast: bool,
+    is_jammed: bool,
     fair_rate_bps: u64,
     /// The turn that it has booked at the edge's port, and in what class.
     booking: (Ticket, Class),
@@ -51,6 +52,8 @@ pub(crate) struct Needs {
     pub demand_bps: u64,
     /// Whether those are all that it gets.
     pub relies_on_unicast: bool,
+    /// Whether it acknowledges little of what it is sent, or is holding off because it did.
+    pub is_deaf: bool,
     pub reception: Reception,
 }
 
@@ -82,6 +85,7 @@ impl Attachment {
             counted: Default::default(),
             opening: Opening::default(),
             has_spare_unicast: false,
+            is_jammed: false,
             fair_rate_bps: u64::MAX,
             booking: (Ticket::default(), Class::Bulk),
         };
@@ -119,6 +123,11 @@ impl Attachment {
 
     pub fn has_spare_unicast(&self) -> bool {
         self.has_spare_unicast
+    }
+
+    /// Whether many consoles are deaf below one of its links.
+    pub fn is_jammed(&self) -> bool {
+        self.is_jammed
     }
 
     /// What an even turn gives it on the tightest of its links.
@@ -172,7 +181,7 @@ impl Attachment {
     fn count_on_hops(&mut self, now: Time, needs: Needs) -> Opening {
         let mut part = self.part(needs);
         let mut opening = [LayerIndex::MAX; MAX_CHANNELS];
-        (self.has_spare_unicast, self.fair_rate_bps) = (true, u64::MAX);
+        (self.has_spare_unicast, self.is_jammed, self.fair_rate_bps) = (true, false, u64::MAX);
         for hop in &mut self.hops {
             let mut state = self.table.state(hop.link);
             let before = hop.part.replace(part);
@@ -183,6 +192,7 @@ impl Attachment {
             let here = state.opening(now, &self.title);
             opening = std::array::from_fn(|channel| opening[channel].min(here[channel]));
             self.has_spare_unicast &= state.has_spare_unicast();
+            self.is_jammed |= state.is_jammed();
             self.fair_rate_bps = self.fair_rate_bps.min(state.fair_rate_bps());
             // Links above see only what this one lets through.
             part.title.wanted = part.title.wanted.min(opening[0]);
@@ -206,6 +216,7 @@ impl Attachment {
                 relying: (demand_bps > 0 && needs.relies_on_unicast).into(),
                 demand_bps,
                 unicast_bps: 0,
+                deaf: needs.is_deaf.into(),
             },
             title: TitleUsage {
                 crowd: (layers > 0).into(),

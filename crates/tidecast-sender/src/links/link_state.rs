@@ -15,7 +15,7 @@ use super::status::LinkStatus;
 use super::usage::{LinkUsage, TitleUsage};
 use crate::base::tally::Tally;
 use crate::base::tuning::{
-    BURST, BUSY_REVIEW, EVEN_SHARE, HANDSHAKE_SHARE, IDLE_REVIEW, LINK_MEMORY,
+    BURST, BUSY_REVIEW, EVEN_SHARE, HANDSHAKE_SHARE, IDLE_REVIEW, JAMMED, LINK_MEMORY,
 };
 
 /// What an edge sends for a handshake, its test of the packet size, an offer and the first keys.
@@ -116,6 +116,11 @@ impl LinkState {
         self.unicast_bps / u64::from(self.total.fetching.max(1)) >= self.slowest_line_bps
     }
 
+    /// Whether so many of its consoles are deaf that the fault is not in their own lines.
+    pub fn is_jammed(&self) -> bool {
+        self.total.deaf >= JAMMED.0.max(self.total.consoles / JAMMED.1)
+    }
+
     /// The share of the demand for unicast that there is room for.
     pub fn met(&self) -> f64 {
         (self.unicast_bps as f64 / self.total.demand_bps.max(1) as f64).min(1.0)
@@ -127,13 +132,15 @@ impl LinkState {
     }
 
     pub fn has_room_for_handshake(&self, now: Time) -> bool {
-        self.handshakes.free_at() <= now + BURST
+        self.handshakes.free_at() <= if self.is_jammed() { now } else { now + BURST }
     }
 
-    /// Charges for a handshake, which does not wait, to the unicast that does.
+    /// Charges for a handshake, which does not wait, to the unicast that does. A jammed link takes
+    /// few, since its consoles would all try other edges, and find them no better.
     pub fn charge_handshake(&mut self, now: Time) {
         let rate_bps = self.rate_bps as f64 * HANDSHAKE_SHARE / self.edges();
-        self.handshakes.spend(now, time_to_send(HANDSHAKE_BITS, rate_bps as u64), BURST);
+        let cost = time_to_send(HANDSHAKE_BITS, rate_bps as u64);
+        self.handshakes.spend(now, if self.is_jammed() { cost.max(BURST) } else { cost }, BURST);
         if self.own.fetching > 0 {
             self.queue.book(now, Class::Bulk, HANDSHAKE_BITS);
         }
@@ -157,6 +164,7 @@ impl LinkState {
     ) -> Option<(LinkUsage, Vec<(u32, TitleUsage)>)> {
         let (then, consoles_then) = self.reviewed;
         let is_busy = self.own.consoles > consoles_then + consoles_then / 4
+            || self.own.deaf > 0
             || self.own.demand_bps > self.queue.rate_bps()
             || self.multicast_bps.saturating_add(self.total.demand_bps) > self.rate_bps / 2;
         if now - then < if is_busy { BUSY_REVIEW } else { IDLE_REVIEW } {
@@ -198,13 +206,13 @@ impl LinkState {
     }
 
     fn divide(&mut self, now: Time) {
-        let had_spare = self.has_spare_unicast();
+        let signs = (self.has_spare_unicast(), self.is_jammed());
         self.total = self.own;
         self.others.values().for_each(|(_, usage)| self.total.add(usage));
         let titles = Vec::from_iter(self.titles.values().map(|t| (t.cost.clone(), t.total())));
         let division = divide((self.rate_bps, self.has_multicast), &self.total, &titles);
         (self.multicast_bps, self.unicast_bps) = (division.multicast_bps, division.unicast_bps);
-        self.has_news |= had_spare != self.has_spare_unicast();
+        self.has_news |= signs != (self.has_spare_unicast(), self.is_jammed());
         for (title, opening) in self.titles.values_mut().zip(division.openings) {
             let opening = (title.wanted.consoles() > 0).then_some(opening);
             self.has_news |= mem::replace(&mut title.opening, opening) != opening;

@@ -31,6 +31,9 @@ pub struct LinkUsage {
     /// The rate at which they have been sent unicast lately.
     #[n(7)]
     pub unicast_bps: u64,
+    /// How many acknowledge little of what they are sent.
+    #[n(8)]
+    pub deaf: u32,
 }
 
 /// One edge's consoles of one title below one link.
@@ -68,6 +71,7 @@ impl LinkUsage {
             slowed: counts(self.slowed, other.slowed),
             fetching: counts(self.fetching, other.fetching),
             relying: counts(self.relying, other.relying),
+            deaf: counts(self.deaf, other.deaf),
             demand_bps: rates(self.demand_bps, other.demand_bps),
             unicast_bps: rates(self.unicast_bps, other.unicast_bps),
         };

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::mem;
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use tidecast_quic::Connection;
 use tidecast_wire::prefetch::prefetch;
@@ -14,14 +15,21 @@ use crate::sessions::SessionId;
 #[derive(Default)]
 pub(super) struct ConnectionTable {
     entries: Vec<Option<Box<Entry>>>,
-    /// The session table asks for each twice a second, and most connections are out of cache.
-    addresses: Vec<Option<SocketAddr>>,
+    summaries: Vec<Option<Summary>>,
     /// Connections that may have something to read, or have ended.
     unread: Vec<SessionId>,
     /// Connections that may have something to send.
     unsent: Vec<SessionId>,
     /// Timers that are not their entry's `timer` or `later_timer` are stale.
     timers: BinaryHeap<Reverse<(Time, SessionId)>>,
+}
+
+/// What the session table asks about every connection twice a second. It is kept apart, since most
+/// connections are idle and out of cache.
+#[derive(Clone)]
+pub(super) struct Summary {
+    pub address: SocketAddr,
+    pub deafness: Range<Time>,
 }
 
 pub(super) struct Entry {
@@ -43,9 +51,10 @@ impl ConnectionTable {
         let session_id = connection.handle().0;
         if self.entries.len() <= session_id {
             self.entries.resize_with(session_id + 1, || None);
-            self.addresses.resize(session_id + 1, None);
+            self.summaries.resize(session_id + 1, None);
         }
-        self.addresses[session_id] = Some(connection.remote_address());
+        let address = connection.remote_address();
+        self.summaries[session_id] = Some(Summary { address, deafness: Range::default() });
         let (closing, unread, unsent, timer, later_timer) = Default::default();
         let entry = Entry {
             connection,
@@ -63,13 +72,13 @@ impl ConnectionTable {
     }
 
     pub fn remove(&mut self, session_id: SessionId) -> Option<Box<Entry>> {
-        *self.addresses.get_mut(session_id)? = None;
+        *self.summaries.get_mut(session_id)? = None;
         self.entries[session_id].take()
     }
 
-    /// Where a console was when it last had its turn to send.
-    pub fn address(&self, session_id: SessionId) -> Option<SocketAddr> {
-        *self.addresses.get(session_id)?
+    /// A connection as it was when it last had its turn to send.
+    pub fn summary(&self, session_id: SessionId) -> Option<&Summary> {
+        self.summaries.get(session_id)?.as_ref()
     }
 
     pub fn get_mut(&mut self, session_id: SessionId) -> Option<&mut Entry> {
@@ -113,11 +122,13 @@ impl ConnectionTable {
     }
 
     /// Notes that this connection has sent all that it can.
-    pub fn pop_unsent(&mut self) {
+    pub fn pop_unsent(&mut self, now: Time) {
         let Some(session_id) = self.unsent.pop() else { return };
         let Some(entry) = &mut self.entries[session_id] else { return };
         entry.unsent = false;
-        self.addresses[session_id] = Some(entry.connection.remote_address());
+        let (address, deafness) =
+            (entry.connection.remote_address(), entry.connection.deafness(now));
+        self.summaries[session_id] = Some(Summary { address, deafness });
         // Its timers have now run, and may have ended it.
         if entry.connection.is_over() {
             self.mark_unread(session_id);

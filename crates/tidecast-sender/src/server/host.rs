@@ -79,12 +79,22 @@ impl Connections for Hosted<'_> {
         }
     }
 
+    fn is_deaf(&self, session_id: SessionId, now: Time) -> bool {
+        self.table.summary(session_id).is_some_and(|summary| summary.deafness.contains(&now))
+    }
+
+    fn drop_data(&mut self, session_id: SessionId) {
+        if let Some(entry) = self.table.mark_unsent(session_id) {
+            entry.connection.drop_data();
+        }
+    }
+
     fn last_heard(&mut self, session_id: SessionId) -> Time {
         self.table.get_mut(session_id).map_or(Time::default(), |entry| entry.heard)
     }
 
     fn address(&self, session_id: SessionId) -> Option<SocketAddr> {
-        self.table.address(session_id)
+        self.table.summary(session_id).map(|summary| summary.address)
     }
 
     fn close(&mut self, session_id: SessionId) {

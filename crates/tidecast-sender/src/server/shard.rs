@@ -191,7 +191,7 @@ impl Server {
             {
                 return Some(transmit);
             }
-            self.connections.pop_unsent();
+            self.connections.pop_unsent(now);
         }
         self.endpoint.poll_transmit(buffer)
     }

@@ -27,6 +27,12 @@ pub trait Connections {
     fn sent_bits(&mut self, session_id: SessionId) -> u64;
     /// Notes that the console has been told to hold off until then, and will be slow to acknowledge.
     fn expect_silence(&mut self, session_id: SessionId, until: Time);
+    /// Whether most of what the console is sent seems not to arrive.
+    fn is_deaf(&self, _session_id: SessionId, _now: Time) -> bool {
+        false
+    }
+    /// Gives up what has not been delivered on the data stream. The console asks for it again.
+    fn drop_data(&mut self, _session_id: SessionId) {}
     /// When the last packet came from the console.
     fn last_heard(&mut self, session_id: SessionId) -> Time;
     /// The console's address. At its hello, the handshake has proven it. It can change later.

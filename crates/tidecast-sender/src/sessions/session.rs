@@ -22,7 +22,7 @@ use super::grants::Grants;
 use super::identity::Identity;
 use super::keyring::Keyring;
 use super::progress::Progress;
-use super::silence::Contact;
+use super::silence::{Contact, hold_off};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
@@ -65,6 +65,8 @@ struct Turn {
     paid_bits: u64,
     /// When it was last served, or began to wait.
     since: Time,
+    /// Whether the present data stream has carried anything.
+    has_sent: bool,
 }
 
 /// What a session acts on, besides its own state.
@@ -199,6 +201,10 @@ impl Session {
             {
                 return Err(Refusal::Lost);
             }
+            // It would not ask if word to hold off had reached it.
+            Message::Own(Request::Stalled(_)) if now < self.contact.jammed_until => {
+                tell(ToConsole::Own(hold_off()))
+            }
             Message::Own(Request::Stalled(waited)) => answer_complaint(waited, shared, tell),
             _ => return Err(Refusal::Misbehaved),
         }
@@ -211,8 +217,13 @@ impl Session {
         let Context { moment, shared, fleet_view } = context;
         if !Arc::ptr_eq(&fleet_view.links, self.attachment.table()) || address != self.address {
             let (links, title) = (fleet_view.links.clone(), self.grants.title());
-            self.attachment =
-                Attachment::new(moment.now, links, (address, self.stack), title, self.needs());
+            self.attachment = Attachment::new(
+                moment.now,
+                links,
+                (address, self.stack),
+                title,
+                self.needs(moment.now),
+            );
             (self.address, self.turn.bytes) = (address, 0);
         }
         self.follow_links(context, tell);
@@ -227,6 +238,17 @@ impl Session {
         if let Some(sources) = fleet_view.sources.get(&self.grants.title().number) {
             self.grants.follow_sources((sources, self.stack), least, tell);
         }
+    }
+
+    /// Forgets its fetches, if any data has been sent since the last call. The caller must then
+    /// drop that data, which tells the console to ask again.
+    pub fn drop_fetches(&mut self) -> bool {
+        let has_sent = std::mem::take(&mut self.turn.has_sent);
+        if has_sent {
+            self.fetches.cancel();
+            self.fetches.push_hashes(u32::MAX);
+        }
+        has_sent
     }
 
     /// When its own rate allows its next turn of unicast, if it has fetches waiting.
@@ -244,6 +266,9 @@ impl Session {
     ) -> Time {
         // The longer that a stream has been full or a read has taken, the longer it is likely to.
         let later = now + ((now - self.turn.since) / 4).clamp(*RECHECK.start(), *RECHECK.end());
+        if now < self.contact.jammed_until {
+            return self.contact.jammed_until;
+        }
         if self.fetches.is_empty() || !connections.has_room(session_id) {
             return later;
         }
@@ -259,13 +284,14 @@ impl Session {
         let send: Tell<'_> = &mut |data| connections.send_data(session_id, &data);
         let served = self.fetches.serve(now, self.turn.bytes, blocks, send);
         let bytes = served.hash_bytes + served.block_bytes;
+        self.turn.has_sent |= bytes > 0;
         shared.stats.unicast_bytes.add(bytes as u64);
         shared.stats.delivered_bytes.add(bytes as u64);
         if self.grants.is_member() {
             shared.stats.unicast_repair_bytes.add(served.block_bytes as u64);
         }
         if self.fetches.is_empty() {
-            self.attachment.update(now, self.needs());
+            self.attachment.update(now, self.needs(now));
         }
         self.turn.bytes = if served.is_waiting { self.turn.bytes.saturating_sub(bytes) } else { 0 };
         if served.is_waiting && bytes == 0 {
@@ -358,7 +384,7 @@ impl Session {
         }
     }
 
-    fn needs(&self) -> Needs {
+    fn needs(&self, now: Time) -> Needs {
         let lines = self.attachment.table().map.description();
         let line_bps = self.progress.line_bps().unwrap_or(lines.fastest_line_bps);
         let line_bps = line_bps.clamp(lines.slowest_line_bps, lines.fastest_line_bps);
@@ -372,6 +398,7 @@ impl Session {
             relies_on_unicast: is_fetching
                 && self.fetches.class() == Class::Bulk
                 && (!self.grants.is_member() || self.progress.is_silent()),
+            is_deaf: self.contact.is_deaf || now < self.contact.jammed_until,
             reception: self.progress.reception,
         }
     }
@@ -382,7 +409,8 @@ impl Session {
         let channel_bps = self.progress.latest().0.channel_bps;
         let most_bps = if self.grants.is_member() { self.attachment.open_bps() } else { 0 };
         self.fetches.channel_bps = channel_bps.min(most_bps);
-        self.attachment.update(moment.now, self.needs());
+        self.attachment.update(moment.now, self.needs(moment.now));
+        self.contact.is_link_jammed = self.attachment.is_jammed();
         let (layers, opening) = (self.progress.layers(), self.attachment.opening());
         self.grants.allow(layers, opening, shared);
         let (told, told_spare, then) = self.told;

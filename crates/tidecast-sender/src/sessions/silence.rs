@@ -4,6 +4,7 @@
 //! that arrives tells the console why it waits and draws a packet back, and then gives their places
 //! up. When many are silent, the fault is the edge's own or the network's. It then tells every
 //! console to hold off, and keeps their connections, which would cost a handshake each to rebuild.
+//! It does the same, and takes back their data, for consoles that a jammed link keeps from hearing it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,6 +22,12 @@ use crate::base::tuning::{
 /// One console's part of it.
 pub(super) struct Contact {
     pub heard: Time,
+    /// Whether most of what it is sent seems not to arrive, and whether that is so of many below
+    /// one of its links. Trying harder would then only jam that link further.
+    pub is_deaf: bool,
+    pub is_link_jammed: bool,
+    /// Until when it is sent no data for that reason.
+    pub jammed_until: Time,
     /// Whether it has sent something since the last look, at a time when the edge was swamped.
     pub sent_in_flood: bool,
     /// The interval between reports that it says it keeps.
@@ -34,8 +41,18 @@ pub(super) struct Contact {
 impl Contact {
     pub fn new(now: Time) -> Self {
         let (told, held_until) = Default::default();
-        let (sent_in_flood, is_called) = Default::default();
-        Self { heard: now, sent_in_flood, expected: CALM_REPORTS, told, held_until, is_called }
+        let (is_deaf, is_link_jammed, jammed_until, sent_in_flood, is_called) = Default::default();
+        Self {
+            heard: now,
+            is_deaf,
+            is_link_jammed,
+            jammed_until,
+            sent_in_flood,
+            expected: CALM_REPORTS,
+            told,
+            held_until,
+            is_called,
+        }
     }
 
     /// Takes in how far apart it says its reports will be.
@@ -96,7 +113,9 @@ impl Silence {
     pub fn review(&mut self, now: Time, session_id: SessionId, contact: &mut Contact) -> Verdict {
         let silent = contact.is_silent(now);
         let held = now < contact.held_until;
+        let is_jammed = contact.is_deaf && contact.is_link_jammed;
         let outage = std::mem::take(&mut contact.sent_in_flood)
+            || is_jammed
             || (silent && now < self.outage_until)
             || self.is_total_outage(now);
         self.counted = (self.counted.0 + 1, self.counted.1 + usize::from(silent));
@@ -110,6 +129,9 @@ impl Silence {
         }
         if outage && now + HOLD >= contact.held_until + REMINDER {
             (contact.told, contact.held_until) = (now, now + HOLD);
+            if is_jammed {
+                contact.jammed_until = contact.held_until;
+            }
             return Verdict::Hold;
         }
         if silent && !outage && !held {

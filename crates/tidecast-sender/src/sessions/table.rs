@@ -478,9 +478,13 @@ impl SessionTable {
             // Its few packets may be bare acknowledgements.
             session.contact.heard = session.contact.heard.max(connections.last_heard(session_id));
         }
+        session.contact.is_deaf = connections.is_deaf(session_id, now);
         match self.silence.review(now, session_id, &mut session.contact) {
             Verdict::Nothing => {}
             Verdict::Hold => {
+                if now < session.contact.jammed_until && session.drop_fetches() {
+                    connections.drop_data(session_id);
+                }
                 connections.expect_silence(session_id, now + HOLD);
                 connections.tell(session_id, &ToConsole::Own(hold_off()));
             }

@@ -116,3 +116,17 @@ fn an_empty_file_is_a_title_like_any_other() {
     work.run("withdraw --fleet fleet nothing");
     work.refuse("get --fleet fleet nothing -o other", "withdrawn");
 }
+
+#[test]
+fn a_waiting_console_is_counted_and_hears_of_an_earlier_release_at_once() {
+    let (work, _up) = Workdir::with_fleet();
+    let object = work.write("patch", 300_000);
+    work.run("publish --fleet fleet patch --name patch --release-in 5h");
+    let mut get = work.start("get --fleet fleet patch -o copy --wait");
+    get.wait_to_print("released in 5 hours");
+    assert_eq!(work.status()["waiting"], 1);
+
+    work.run("reschedule --fleet fleet patch --release-in 0s");
+    get.succeed();
+    assert_eq!((work.hash("copy"), &work.status()["waiting"]), (object, &0.into()));
+}
