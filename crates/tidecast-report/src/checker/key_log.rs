@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::Plan;
 use tidecast_wire::ids::{ChannelIndex, LayerIndex};
 use tidecast_wire::layout::Layout;
+use tidecast_wire::schedule::Schedule;
 use tidecast_wire::tesla::{ChainKey, DISCLOSURE_LAG, INTERVALS};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -36,9 +37,10 @@ pub struct LoggedKey {
     /// The key.
     #[serde(flatten)]
     pub row: KeyRow,
-    pub(super) layout: Layout,
-    pub(super) plan: Plan,
-    pub(super) channel: ChannelIndex,
+    /// The object.
+    pub layout: Layout,
+    plan: Plan,
+    channel: ChannelIndex,
     pub(super) layer: LayerIndex,
     /// The keys that the epoch discloses from the one before, then its own, end to end.
     #[serde(with = "hex")]
@@ -49,6 +51,11 @@ pub struct LoggedKey {
 }
 
 impl LoggedKey {
+    /// The layer's schedule.
+    pub fn schedule(&self) -> Schedule {
+        Schedule::new(&self.layout, &self.plan, self.channel, self.layer)
+    }
+
     fn parse(text: &[u8]) -> Option<Self> {
         let key = Self { digest: xxh3_64(text), ..serde_json::from_slice(text).ok()? };
         let is_whole = key.plan.check(&key.layout).is_ok()

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use tidecast_wire::code::{Generation, Precoded, ROW_BYTES, Row, RowId};
 use tidecast_wire::ids::{ChannelId, ObjectId, split_layer_id};
 use tidecast_wire::packet::tagged_symbol;
-use tidecast_wire::schedule::Schedule;
 use tidecast_wire::tesla::{ChainKey, DISCLOSURE_LAG, INTERVALS, Tagger};
 
 use super::findings::Unchecked;
@@ -56,8 +55,7 @@ impl Reference {
         if !payload.first().is_some_and(|kind| STREAM_FRAMES.contains(kind)) {
             return Err(Unchecked::UnknownFrame);
         }
-        let LoggedKey { layout, plan, channel, layer, .. } = key;
-        let schedule = Schedule::new(layout, plan, *channel, *layer);
+        let (LoggedKey { layout, layer, .. }, schedule) = (key, key.schedule());
         let sent = tagged_symbol(layout, ChannelId(key.row.channel_id), number, payload);
         // No byte is right in a frame that is out of its place or its epoch, or of no published object.
         let in_epoch = schedule.sequence(number) == key.row.key_sequence;

@@ -35,6 +35,7 @@ fn consoles_resume_and_complete_through_troubles_of_their_own() {
     let lab = Lab::new(&(small_scenario(3, "8MiB", "60s") + &events));
     lab.play();
     assert_eq!((lab.rows_with("complete").len(), lab.rows_with("killed").len()), (11, 1));
+    assert_eq!(lab.figure("consoles.bad_rows"), 0.0);
     for row in lab.rows_with("complete") {
         assert_eq!(row["delivered_bytes"], 8 << 20, "a resumed console took a block twice");
     }
