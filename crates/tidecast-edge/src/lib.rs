@@ -13,13 +13,16 @@ mod key_log;
 mod link_metrics;
 mod load;
 pub mod metrics;
+mod relay_metrics;
 mod run;
 mod sender;
 mod shard;
 mod traffic;
 
 pub use block_cache::BlockCache;
+pub use data_dir::lock as lock_data_dir;
 pub use disk::Disk;
 pub use fingerprints::Fingerprints;
-pub use run::{Error, run};
+pub use run::{Error, run, start_unicast_disk};
+pub use shard::{Surroundings, start_shards};
 pub use tidecast_sender::stats::{self, Stats, StatsSnapshot};

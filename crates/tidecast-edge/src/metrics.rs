@@ -21,7 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::Stats;
-use crate::admin::{EdgeReport, Health, LinkStatus, TitleStatus};
+use crate::admin::{EdgeReport, Health, LinkStatus, RelayStatus, TitleStatus};
 use crate::stats::Kind::{self, Counter, Gauge};
 
 /// Connections served at once. More wait in the kernel's backlog.
@@ -89,6 +89,7 @@ impl Edge {
                     &report,
                     &TitleStatus::gather(&self.fleet, &self.store),
                     &self.stats.links.statuses(),
+                    &self.stats.relays.statuses(&self.fleet.catalogue().borrow().clone()),
                 ) {
                     Ok(text) => (StatusCode::OK, text),
                     Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, format!("{error}\n")),
@@ -103,6 +104,7 @@ fn render(
     report: &EdgeReport,
     titles: &[TitleStatus],
     links: &[LinkStatus],
+    relays: &[RelayStatus],
 ) -> prometheus::Result<String> {
     let registry = Registry::new_custom(Some("tidecast".into()), None)?;
     for (name, help, kind, value) in figures(report) {
@@ -154,6 +156,7 @@ fn render(
     let build = labelled("build_info", "Always 1. The label is this edge's version.", "version")?;
     build.with_label_values(&[&report.version]).set(1);
     crate::link_metrics::register(&registry, links)?;
+    crate::relay_metrics::register(&registry, relays)?;
     TextEncoder::new().encode_to_string(&registry.gather())
 }
 

@@ -3,13 +3,13 @@
 use std::io;
 use std::net::IpAddr;
 use std::num::NonZero;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use tidecast_fleet::Fleet;
-use tidecast_net::{Socket, Sockets};
+use tidecast_net::Sockets;
 use tidecast_sender::{ChannelSender, Limits, Server, ServerConfig, SharedState};
 use tidecast_store::Store;
 use tidecast_trust::EdgeConfig;
@@ -22,8 +22,8 @@ use crate::context::Context;
 use crate::disk::Disk;
 use crate::key_log::KeyLog;
 use crate::sender::{self, ChannelSocket};
-use crate::shard::{Shard, Tokens};
-use crate::{BlockCache, Stats, admin, data_dir, metrics, traffic};
+use crate::shard::{self, InFleet};
+use crate::{BlockCache, Fingerprints, Stats, admin, data_dir, metrics, traffic};
 
 /// Connections where the config sets no limit. They take about 6 GB.
 const MAX_CONNECTIONS: u32 = 130_000;
@@ -31,11 +31,6 @@ const MAX_CONNECTIONS: u32 = 130_000;
 const MAX_SHARDS: usize = 64;
 /// A core sends over 5 Gbit/s of channels, so more threads than this only wake more often.
 const MAX_TRANSMITTERS: usize = 8;
-/// Shards give way to an edge's other threads, so consoles can't crowd out channels, heartbeats
-/// or the log. This much niceness gives a shard a quarter of a core that it shares.
-const SHARD_NICENESS: i32 = 5;
-/// Datagrams that may wait to be passed from one shard to another.
-const STRAYS: usize = 1024;
 /// Proven blocks that are kept, for each shard and for channels. A channel holds those that it needs
 /// and unicast reads the page cache, so this mostly keeps buffers in use.
 const CACHE_BYTES: usize = 4 << 20;
@@ -73,7 +68,7 @@ pub fn run(
     sockets: &dyn Sockets,
     ready: impl FnOnce() + Send + 'static,
 ) -> Result<(), Error> {
-    let _only_user = data_dir::lock(&config.data_dir)
+    let _only_user = data_dir::lock(&config.data_dir, "edge")
         .map_err(cannot(format!("use {}", config.data_dir.display())))?;
     let workers = shards(&config).min(8);
     let runtime =
@@ -178,26 +173,15 @@ fn start_shards(
         None => sockets.edge(&config.network, address, count as u8),
     };
     let sockets = sockets.map_err(cannot("listen for consoles"))?;
-    let (queues, strays): (Vec<_>, Vec<_>) = (0..count).map(|_| mpsc::sync_channel(STRAYS)).unzip();
-    let siblings: Vec<_> = queues.into_iter().zip(sockets.iter().map(Socket::waker)).collect();
-    let start = |(index, (socket, strays))| {
+    let make = |shard| {
         let settings =
-            ServerConfig { tls: tls.clone(), shard: index, shards: count, seed: rand::random() };
-        let shard = Shard {
-            context: context.clone(),
-            index,
-            siblings: siblings.clone(),
-            server: Server::new(context.shared.clone(), settings),
-            disk: start_disk("unicast-disk", UNICAST_READS, context)?,
-            tokens: Tokens { configured: config.token_keys(), ..Tokens::default() },
-        };
-        spawn(format!("shard-{index}"), move || {
-            // On Linux this applies to the calling thread alone.
-            rustix::process::nice(SHARD_NICENESS)?;
-            shard.run(socket, &strays)
-        })
+            ServerConfig { tls: tls.clone(), shard, shards: count, seed: rand::random() };
+        let server = Server::new(context.shared.clone(), settings);
+        let disk = start_unicast_disk(&context.store, &context.fingerprints)?;
+        Ok((server, disk, InFleet::new(&context.fleet, config.token_keys())))
     };
-    sockets.into_iter().zip(strays).enumerate().map(start).collect()
+    shard::start_shards(sockets, (&context.stats, &context.stop), make)
+        .map_err(cannot("start a thread"))
 }
 
 fn start_senders(
@@ -208,7 +192,9 @@ fn start_senders(
 ) -> Result<Vec<Thread>, Error> {
     let addresses = [config.console_address].into_iter().chain(config.ipv6_address);
     let sources = Vec::from_iter(addresses.map(|address| address.ip()));
-    let disk = start_disk("channel-disk", CHANNEL_READS, context)?;
+    let cache = BlockCache::new(context.store.clone(), context.fingerprints.clone(), CACHE_BYTES);
+    let disk =
+        Disk::start("channel-disk", cache, CHANNEL_READS).map_err(cannot("start a thread"))?;
     let (mut channel_sender, first) =
         ChannelSender::new(config.id, &sources, context.shared.clone());
     let count = shards(config).div_ceil(2).min(MAX_TRANSMITTERS);
@@ -240,9 +226,10 @@ fn start_senders(
     Ok(threads)
 }
 
-fn start_disk(name: &str, threads: usize, context: &Context) -> Result<Disk, Error> {
-    let cache = BlockCache::new(context.store.clone(), context.fingerprints.clone(), CACHE_BYTES);
-    Disk::start(name, cache, threads).map_err(cannot("start a thread"))
+/// Starts the threads that read for one shard.
+pub fn start_unicast_disk(store: &Store, fingerprints: &Fingerprints) -> io::Result<Disk> {
+    let cache = BlockCache::new(store.clone(), fingerprints.clone(), CACHE_BYTES);
+    Disk::start("unicast-disk", cache, UNICAST_READS)
 }
 
 fn shards(config: &EdgeConfig) -> usize {

@@ -2,41 +2,108 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::mpsc::{Receiver, SyncSender};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
 use tidecast_fleet::Fleet;
 use tidecast_net::{Datagram, Socket, Waker, now};
-use tidecast_sender::{Host, Server, shard_of};
+use tidecast_sender::{Host, Moment, Server, Service, shard_of};
 use tidecast_trust::verify_token;
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::time::Time;
 use tidecast_wire::token::{Claims, TokenKeys};
 
-use crate::context::{Context, View};
+use crate::Stats;
+use crate::context::View;
 use crate::disk::Disk;
 use crate::load::Load;
 
 /// The least time between wakes. QUIC's pacer sends no more than 2 ms of a window at once.
 const WAKE_INTERVAL: Duration = Duration::from_millis(2);
+/// Shards give way to an edge's other threads, so consoles can't crowd out channels, heartbeats
+/// or the log. This much niceness gives a shard a quarter of a core that it shares.
+const SHARD_NICENESS: i32 = 5;
+/// Datagrams that may wait to be passed from one shard to another.
+const STRAYS: usize = 1024;
 
 /// A datagram that arrived at the wrong shard.
-pub(crate) type Stray = (Time, SocketAddr, Vec<u8>);
+type Stray = (Time, SocketAddr, Vec<u8>);
 
-pub(crate) struct Shard {
-    pub context: Context,
-    pub index: usize,
+/// What a shard's server is told of the world outside it.
+pub trait Surroundings: Send + 'static {
+    /// Begins a turn.
+    fn turn(&mut self) -> (Moment<'_>, &mut dyn Host);
+
+    /// The host as of the last turn.
+    fn host(&mut self) -> &mut dyn Host;
+}
+
+/// Starts a thread for each socket, which runs until `stop` is set. `make` gives each its parts.
+pub fn start_shards<S: Service + Send + 'static, W: Surroundings>(
+    sockets: Vec<Socket>,
+    (stats, stop): (&Arc<Stats>, &Arc<AtomicBool>),
+    mut make: impl FnMut(usize) -> io::Result<(Server<S>, Disk, W)>,
+) -> io::Result<Vec<JoinHandle<io::Result<()>>>> {
+    let (queues, strays): (Vec<_>, Vec<_>) =
+        sockets.iter().map(|_| mpsc::sync_channel(STRAYS)).unzip();
+    let siblings: Vec<_> = queues.into_iter().zip(sockets.iter().map(Socket::waker)).collect();
+    let start = |(index, (socket, strays))| {
+        let (server, disk, surroundings) = make(index)?;
+        let (siblings, stats, stop) = (siblings.clone(), stats.clone(), stop.clone());
+        let shard = Shard { index, siblings, server, disk, surroundings, stats, stop };
+        thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
+            // On Linux this applies to the calling thread alone.
+            rustix::process::nice(SHARD_NICENESS)?;
+            shard.run(socket, &strays)
+        })
+    };
+    sockets.into_iter().zip(strays).enumerate().map(start).collect()
+}
+
+struct Shard<S, W> {
+    index: usize,
     /// Every shard's queue of strays, and the waker of its socket.
-    pub siblings: Vec<(SyncSender<Stray>, Waker)>,
-    pub server: Server,
-    pub disk: Disk,
-    pub tokens: Tokens,
+    siblings: Vec<(SyncSender<Stray>, Waker)>,
+    server: Server<S>,
+    disk: Disk,
+    surroundings: W,
+    stats: Arc<Stats>,
+    stop: Arc<AtomicBool>,
+}
+
+/// An edge's surroundings.
+pub(crate) struct InFleet {
+    fleet: Fleet,
+    view: View,
+    tokens: Tokens,
+}
+
+impl InFleet {
+    pub fn new(fleet: &Fleet, configured: TokenKeys) -> Self {
+        let tokens = Tokens { configured, ..Tokens::default() };
+        Self { fleet: fleet.clone(), view: View::new(fleet), tokens }
+    }
+}
+
+impl Surroundings for InFleet {
+    fn turn(&mut self) -> (Moment<'_>, &mut dyn Host) {
+        let moment = self.view.moment();
+        self.tokens.follow(&self.fleet, moment.now);
+        (moment, &mut self.tokens)
+    }
+
+    fn host(&mut self) -> &mut dyn Host {
+        &mut self.tokens
+    }
 }
 
 /// Checks consoles' tokens, and tells how the fleet stands as of the shard's present turn.
 #[derive(Default)]
-pub(crate) struct Tokens {
+struct Tokens {
     /// What the edge trusts until the log has keys.
     pub configured: TokenKeys,
     /// The earliest that the time of day can be, in seconds since 1970.
@@ -46,22 +113,21 @@ pub(crate) struct Tokens {
     pub is_current: bool,
 }
 
-impl Shard {
-    pub fn run(mut self, mut socket: Socket, strays: &Receiver<Stray>) -> io::Result<()> {
-        let (mut view, mut buffer) = (View::new(&self.context.fleet), Vec::new());
+impl<S: Service, W: Surroundings> Shard<S, W> {
+    fn run(mut self, mut socket: Socket, strays: &Receiver<Stray>) -> io::Result<()> {
+        let mut buffer = Vec::new();
         let (mut last_began, mut load) = (now(), Load::new(now(), cpu_time()));
-        while !self.context.is_stopping() {
+        while !self.stop.load(Relaxed) {
             for (arrived, from, datagram) in strays.try_iter() {
-                self.server.handle_datagram(arrived, from, &datagram, &mut self.tokens);
+                self.server.handle_datagram(arrived, from, &datagram, self.surroundings.host());
             }
-            let moment = view.moment();
+            let (moment, host) = self.surroundings.turn();
             let began = moment.now;
-            self.tokens.follow(&self.context.fleet, began);
-            self.server.handle_timeout(moment, &mut self.disk, &mut self.tokens);
+            self.server.handle_timeout(moment, &mut self.disk, host);
             while let Some(transmit) = self.server.poll_transmit(now(), &mut buffer) {
                 socket.send(transmit.to, &buffer, transmit.segment_size);
             }
-            let connections = self.context.stats.connections.get();
+            let connections = self.stats.connections.get();
             self.server.set_strain(load.strain(now(), connections, cpu_time));
 
             let mut earliest = began + WAKE_INTERVAL;
@@ -88,10 +154,12 @@ impl Shard {
                 let (queue, waker) = &self.siblings[owner];
                 match queue.try_send((*arrived, *from, bytes.to_vec())) {
                     Ok(()) => waker.wake(),
-                    Err(_) => self.context.stats.dropped_datagrams.add(1),
+                    Err(_) => self.stats.dropped_datagrams.add(1),
                 }
             }
-            _ if is_fresh => self.server.handle_datagram(*arrived, *from, bytes, &mut self.tokens),
+            _ if is_fresh => {
+                self.server.handle_datagram(*arrived, *from, bytes, self.surroundings.host())
+            }
             _ => self.server.shed_datagram(*arrived, *from, bytes),
         }
     }

@@ -84,7 +84,8 @@ impl Fabric {
             let hosts = console_hosts.clone().map(|host| (host as u16, weights[host]));
             let mut directory = Directory::new(&self.topology, hosts);
             // What a relay sends crosses shared links, which only the edges' hosts model.
-            for (edge, &line) in (self.topology.edges..).zip(&self.topology.relays) {
+            let Topology { edges, relays, relay_uplinks, .. } = &self.topology;
+            for (edge, &line) in (*edges..).zip(relays).chain((*edges..).zip(relay_uplinks)) {
                 directory.move_line(line, self.host_of_edge(edge) as u16);
             }
             Arc::new(directory)

@@ -26,6 +26,8 @@ pub struct Topology {
     /// The line of each relay. A relay fills itself through that line as a console would. It also serves, at the line's
     /// rate, the lines below its link, to which relay `n` is edge number `edges + n`.
     pub relays: Vec<u32>,
+    /// The line on which each relay reports to its edge, since a line has only one socket.
+    pub relay_uplinks: Vec<u32>,
     /// Members and pauses are counted over aligned runs of this many groups. It is a power of two.
     pub groups_per_channel: u32,
     /// The shared links. The first is the backbone.
@@ -150,12 +152,13 @@ pub struct Line {
 impl Default for Topology {
     /// One edge, and nothing below it.
     fn default() -> Self {
-        let (links, line_kinds, lines, relays) = Default::default();
+        let (links, line_kinds, lines, relays, relay_uplinks) = Default::default();
         Self {
             seed: 0,
             edges: 1,
             port_bps: None,
             relays,
+            relay_uplinks,
             groups_per_channel: 1,
             links,
             line_kinds,
@@ -181,9 +184,13 @@ impl Topology {
             format!("there must be an edge, and at most {MAX_EDGES} edges and relays")
         })?;
         require(self.port_bps != Some(0), || "the edges' ports have no rate".into())?;
-        require(self.relays.iter().all(|&line| (line as usize) < self.lines.len()), || {
-            "a relay names a line that does not exist".into()
-        })?;
+        require(
+            self.relays
+                .iter()
+                .chain(&self.relay_uplinks)
+                .all(|&line| (line as usize) < self.lines.len()),
+            || "a relay names a line that does not exist".into(),
+        )?;
         require(self.groups_per_channel.is_power_of_two(), || {
             "the groups of a channel must be a power of two".into()
         })?;

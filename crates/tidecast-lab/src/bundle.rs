@@ -20,8 +20,7 @@ use crate::error::{At, Error};
 pub fn prepare(scenario: &Scenario, dir: &Path) -> Result<(), Error> {
     let edges = vec![edge_spec(0, (Ipv4Addr::LOCALHOST, 1).into())];
     let spec = FleetSpec { edges, network: Network::default(), provider: scenario.provider() };
-    FleetDir::create(dir, &spec)?;
-    Ok(())
+    crate::relays::prepare(scenario, &FleetDir::create(dir, &spec)?)
 }
 
 /// Makes this host's copy in `dir`, with an edge at each of `peer_addresses`.

@@ -13,7 +13,7 @@ use std::time::Duration;
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
 
 use crate::error::{At, Error};
-use crate::{console, edges, fabric};
+use crate::{console, edges, fabric, relays};
 
 /// What a child of the lab plays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +22,8 @@ pub enum Part {
     Console,
     /// An edge.
     Edge,
+    /// A relay.
+    Relay,
     /// This host's fabric node.
     Fabric,
 }
@@ -32,6 +34,7 @@ impl Part {
         match self {
             Self::Console => c"lab-console",
             Self::Edge => c"lab-edge",
+            Self::Relay => c"lab-relay",
             Self::Fabric => c"lab-fabric",
         }
     }
@@ -41,7 +44,7 @@ impl FromStr for Part {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let mut parts = [Self::Console, Self::Edge, Self::Fabric].into_iter();
+        let mut parts = [Self::Console, Self::Edge, Self::Relay, Self::Fabric].into_iter();
         let part = parts.find(|part| part.title().to_bytes() == text.as_bytes());
         part.ok_or_else(|| format!("the lab has no part {text:?}"))
     }
@@ -57,6 +60,7 @@ pub fn child_main(part: Part, parent: i32, file: &Path) -> Result<(), Error> {
     match part {
         Part::Console => console::main(file),
         Part::Edge => edges::main(file),
+        Part::Relay => relays::main(file),
         Part::Fabric => fabric::main(file),
     }
 }

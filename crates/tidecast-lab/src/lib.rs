@@ -18,6 +18,7 @@ mod objects;
 mod operator;
 mod play;
 mod precoded;
+mod relays;
 mod run;
 mod usage;
 

@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tidecast_report::scenario::{Action, Disk};
+use tidecast_report::scenario::{Action, Disk, Target};
 use tidecast_report::{ObjectBytes, Scenario};
 use tidecast_sender::plan;
 use tidecast_wire::catalogue::Provider;
@@ -29,7 +29,7 @@ pub(crate) fn events_touch_disks(scenario: &Scenario) -> bool {
         matches!(
             event.action,
             Action::Corrupt { .. } | Action::Kill { disk: Disk::Empty | Disk::Old }
-        )
+        ) && matches!(event.target, Target::Edge(_))
     })
 }
 

@@ -104,6 +104,10 @@ impl Operator {
         });
     }
 
+    pub fn status(&self) -> Status {
+        self.client.status()
+    }
+
     pub fn watch(&self) {
         self.command(|session| {
             for status in session.statuses(STATUS_INTERVAL) {

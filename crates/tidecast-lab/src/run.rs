@@ -21,6 +21,7 @@ use crate::log::Log;
 use crate::objects::Source;
 use crate::operator::Operator;
 use crate::play::{Host, Input};
+use crate::relays::Relays;
 use crate::{bundle, objects};
 
 /// Room for each log of a run on one machine.
@@ -109,11 +110,6 @@ pub fn run(
     progress: Option<&mut dyn FnMut(Progress)>,
 ) -> Result<Record, Error> {
     let scenario = Arc::new(options.scenario.clone());
-    if !scenario.relays.is_empty() {
-        let problem =
-            "the scenario has a [[relay]], and this version of Tidecast has no relay to run";
-        return Err(Error::Setup(problem.to_owned()));
-    }
     let hosts = match &options.place {
         Some(place) => Hosts::resolve(&place.hosts, place.index, scenario.fleet.edges)?,
         None => Hosts::alone(scenario.fleet.edges)?,
@@ -192,6 +188,9 @@ pub fn run(
         log_bytes,
         runtime: runtime.handle(),
     })?;
+    let map = fabric::with_relays(map, &scenario, &bundle)?;
+    let relays =
+        Relays::new((&scenario, &fabric, hosts.me), (&bundle, &fleet), (&logs, log_bytes))?;
     let event_logs = scratch.path().join("event_logs");
     fs::create_dir(&event_logs).at(&event_logs)?;
     let launch = LaunchSetup {
@@ -219,6 +218,7 @@ pub fn run(
         runs_edges,
         operator,
         edges,
+        relays,
         node,
         exchange,
         inputs,

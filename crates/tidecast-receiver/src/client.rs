@@ -19,6 +19,7 @@ use crate::download::{DownloadState, Settings};
 use crate::event::{Event, Progress, TimeSpent};
 use crate::outbox::Output;
 use crate::policy::{LineUse, Turn};
+use crate::relay_link::RelayLink;
 
 /// What a [`Client`] downloads, from where, and as whom.
 pub struct Config {
@@ -54,6 +55,7 @@ pub struct Config {
 pub struct Client {
     download: DownloadState,
     connections: Connections,
+    relay: RelayLink,
     /// When the download next has something to do.
     due: Time,
 }
@@ -73,12 +75,13 @@ impl Client {
             seed,
         } = config;
         let mut rng = StdRng::from_seed(seed);
-        let endpoint = Endpoint::console(tls, &server_name, rng.random());
+        let endpoint = Endpoint::console(tls.clone(), &server_name, rng.random());
         let settings =
             Settings { token, name, multicast, hashes, reveal_channel_keys, seed: rng.random() };
         Self {
             download: DownloadState::new(now, settings),
             connections: Connections::new(now, endpoint, &edges, &mut rng),
+            relay: RelayLink::new(tls, rng.random()),
             due: now,
         }
     }
@@ -95,7 +98,9 @@ impl Client {
     /// off the line, which may be well before it was read.
     pub fn handle_unicast(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
         self.download.count_unicast(datagram);
-        self.connections.handle_datagram(arrived, from, datagram);
+        if !self.relay.handle_datagram(arrived, from, datagram) {
+            self.connections.handle_datagram(arrived, from, datagram);
+        }
     }
 
     /// Takes in a datagram from a joined group, and overwrites it.
@@ -105,11 +110,12 @@ impl Client {
 
     /// Acts on what has arrived, and does what is due.
     pub fn handle_timeout(&mut self, now: Time) {
-        let Self { download, connections, due } = self;
+        let Self { download, connections, relay, due } = self;
         if download.is_finished() {
             return;
         }
         connections.read(now, download);
+        relay.read(now, download);
         download.finish_if_complete(now);
         if !download.is_finished() {
             *due = download.run(now);
@@ -130,12 +136,18 @@ impl Client {
     /// Puts the next datagrams to send in `buffer`.
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
         self.connections.obey(now, &mut self.download);
-        self.connections.poll_transmit(now, buffer)
+        self.relay.obey(now, &mut self.download);
+        self.connections
+            .poll_transmit(now, buffer)
+            .or_else(|| self.relay.poll_transmit(now, buffer))
     }
 
     /// When [`Self::handle_timeout`] is due if nothing arrives first.
     pub fn poll_timeout(&self) -> Time {
-        self.connections.deadline().map_or(self.due, |deadline| deadline.min(self.due))
+        [self.connections.deadline(), self.relay.deadline()]
+            .into_iter()
+            .flatten()
+            .fold(self.due, Time::min)
     }
 
     /// Answers [`Output::Opened`] with what the application already holds.
@@ -206,6 +218,7 @@ impl Client {
     /// Closes its connections. [`Self::poll_transmit`] then has the datagrams that say so.
     pub fn close(&mut self, now: Time) {
         self.connections.close(now);
+        self.relay.close(now);
     }
 
     /// How far it has come.

@@ -6,6 +6,7 @@
 
 mod dispatch;
 mod offers;
+mod relays;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -434,7 +435,9 @@ impl DownloadState {
     /// Takes back its fetches, and sends none until a moment after the last such call. Channels
     /// that fell silent with unicast come back with it, and a crowd's fetches would only crowd them.
     pub(crate) fn suspend_fetches(&mut self, now: Time) {
-        if let Some(transfer) = self.transfer.as_mut().filter(|t| t.account.channel_packets > 0) {
+        if let Some(transfer) = self.transfer.as_mut().filter(|t| t.account.channel_packets > 0)
+            && !transfer.fetches.sources.is_independent(now)
+        {
             self.suspended_until = now + RECOVERY;
             transfer.fetches.cancel(&mut self.outbox);
         }
@@ -458,13 +461,14 @@ impl DownloadState {
     }
 
     fn run_transfer(&mut self, now: Time) -> Option<Time> {
+        let has_relay = self.sources().is_some_and(|sources| sources.is_independent(now));
         let allowed = Allowed {
             multicast: self.settings.multicast,
             hashes: self.settings.hashes,
             hashes_from: HASHES_WITHIN * (self.settings.seed as f64 / u64::MAX as f64),
             cap_bps: self.cap_bps,
             paused: self.paused,
-            fetches: self.outbox.connected && now >= self.suspended_until,
+            fetches: has_relay || self.outbox.connected && now >= self.suspended_until,
         };
         let waited = self.waited(now);
         let (transfer, outbox) = (self.transfer.as_mut()?, &mut self.outbox);

@@ -15,6 +15,7 @@ mod membership;
 mod outbox;
 mod path;
 mod policy;
+mod relay_link;
 mod release;
 mod reporter;
 mod stall;

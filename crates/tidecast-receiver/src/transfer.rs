@@ -10,7 +10,7 @@ use tidecast_wire::message::{ChannelStatus, MAX_FETCHES, Measurements, Offer};
 use tidecast_wire::time::Time;
 
 use crate::account::Account;
-use crate::blocks::{Fetches, Holdings, Ledger};
+use crate::blocks::{Fetches, Holdings, Ledger, Source};
 use crate::edge_fault::EdgeFault;
 use crate::event::{Event, PathEstimate, Progress, TimeSpent};
 use crate::membership::{Channel, Heard, Listener, Membership};
@@ -73,7 +73,7 @@ impl Transfer {
             layout,
             lines: (slowest, slowest.max(offer.fastest_line_bps as f64)),
             status: offer.channel_status.clone(),
-            fetches: Fetches::new(layout, ledger.coding.generations()),
+            fetches: Fetches::new(layout, ledger.coding.generations(), slowest),
             ledger,
             membership: Membership::new(layout, usable_plan(&layout, offer)),
             monitor: Monitor::default(),
@@ -105,6 +105,7 @@ impl Transfer {
     }
 
     pub fn take_status(&mut self, status: ChannelStatus) {
+        self.fetches.sources.has_relays = status.has_relays;
         self.status = status;
         self.hurry();
     }
@@ -131,7 +132,7 @@ impl Transfer {
     pub fn hear_block(
         &mut self,
         now: Time,
-        place: (BlockIndex, u32),
+        place: (Source, BlockIndex, u32),
         piece: &[u8],
         outbox: &mut Outbox,
     ) -> Result<(), EdgeFault> {
@@ -196,7 +197,10 @@ impl Transfer {
         }
         let watch = self.membership.granted().map(|_| now + SILENCE / 4);
         let retry = Some(self.membership.refused_until).filter(|until| *until > now);
-        [watch, retry, self.membership.deadline()].into_iter().flatten().min()
+        [watch, retry, self.membership.deadline(), self.fetches.sources.deadline(now)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Whether it is owed no block, as it is decoding or waiting for its turn.
@@ -451,7 +455,7 @@ impl Transfer {
                 self.fetches.order_any(1, &self.ledger);
             }
         }
-        self.fetches.send(allowance_bps, outbox);
+        self.fetches.send(now, allowance_bps, outbox);
     }
 
     fn account_for(&mut self, now: Time, outbox: &mut Outbox) {

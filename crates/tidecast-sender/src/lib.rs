@@ -23,5 +23,7 @@ pub use channels::heartbeat;
 pub use channels::shared::{Limits, SharedState};
 pub use channels::{ChannelOutput, ChannelSender, Transmitter, Unsent};
 pub use server::{Activity, Host, Server, ServerConfig};
-pub use sessions::{Connections, SessionId, SessionTable, Strain};
+pub use sessions::{
+    Connections, CurrentLease, Service, SessionId, SessionTable, Strain, TicketTable,
+};
 pub use tidecast_quic::{Transmit, shard_of};

@@ -9,7 +9,7 @@ use tidecast_wire::refusal::Refusal;
 pub use crate::base::count::Count;
 use crate::base::faults::Faults;
 use crate::base::lock::lock;
-use crate::links::LiveLinks;
+use crate::links::{LiveLinks, Relays};
 
 /// Whether a figure only rises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +31,8 @@ macro_rules! stats {
             refusals_by_reason: Mutex<BTreeMap<String, u64>>,
             /// How its consoles' links fare.
             pub links: LiveLinks,
+            /// The relays that are up.
+            pub relays: Relays,
         }
 
         /// [`Stats`] at one moment.

@@ -43,7 +43,8 @@ pub fn import(
     let failed = Error::writing(&folder.path, stored_bytes(&shape));
     let scratch = tempfile::Builder::new().prefix("import").tempdir_in(&folder.path);
     let scratch = scratch.map_err(&failed)?;
-    let Files { source: files, precoded } = allocate(scratch.path(), &shape).map_err(&failed)?;
+    let Files { source: files, precoded } =
+        allocate(scratch.path(), &shape, true).map_err(&failed)?;
     let copy = |offset: u64, bytes: &mut [u8]| {
         read(offset, bytes)?;
         files.data.write_all_at(bytes, offset)?;
@@ -71,13 +72,15 @@ pub fn import(
 
 /// The file of a whole copy's precoded rows, in the store whose folder is `root`.
 pub fn precoded_path(root: &Path, layout: &Layout) -> PathBuf {
-    Folder { path: root.join(VERSION) }.whole(layout).join(PRECODED)
+    Folder { path: root.join(VERSION), precodes: true }.whole(layout).join(PRECODED)
 }
 
 /// A folder of copies. Several processes may use one at once.
 #[derive(Debug)]
 pub(crate) struct Folder {
     pub path: PathBuf,
+    /// Whether a new copy gets room for precoded rows.
+    pub precodes: bool,
 }
 
 impl Folder {
@@ -88,7 +91,7 @@ impl Folder {
         for folder in root.ancestors().take(3).filter(|folder| folder.is_dir()) {
             sync_folder(folder).map_err(Error::at(folder))?;
         }
-        Ok(Self { path })
+        Ok(Self { path, precodes: true })
     }
 
     /// The copies found here, whole or partial.
@@ -112,7 +115,8 @@ impl Folder {
                 fs::rename(&whole, &partial)?;
             }
             fs::create_dir_all(&partial)?;
-            let files = allocate(&partial, layout).inspect_err(|_| drop(remove(&partial)))?;
+            let files = allocate(&partial, layout, self.precodes)
+                .inspect_err(|_| drop(remove(&partial)))?;
             // Tells the other edges that share the folder that this partial copy is in use.
             files.source.data.lock_shared()?;
             Ok((files, false))
@@ -198,11 +202,13 @@ fn has_full_length(folder: &Path, layout: &Layout) -> bool {
 }
 
 /// Opens a copy's files, creating them and reserving their room if they are short.
-fn allocate(folder: &Path, layout: &Layout) -> io::Result<Files> {
+fn allocate(folder: &Path, layout: &Layout, precodes: bool) -> io::Result<Files> {
     let files = open_files(folder, layout, true)?;
     reserve(&files.source.data, layout.length())?;
     reserve(&files.source.proofs, proof_offset(layout, layout.blocks()))?;
-    files.precoded.reserve()?;
+    if precodes {
+        files.precoded.reserve()?;
+    }
     Ok(files)
 }
 

@@ -21,6 +21,7 @@ mod peers;
 mod precode;
 mod precoded_file;
 mod read_times;
+mod replica;
 mod scrub;
 mod source;
 mod store;
@@ -36,6 +37,7 @@ pub use folder::{import, precoded_path};
 pub use hold::{CopyCheck, CopyState, Hold};
 pub use object::StoredObject;
 pub use precoded_file::precoded_offset;
+pub use replica::Replica;
 pub use source::SourceFile;
 pub use store::{Store, StoreStatus};
 

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use quinn::{RecvStream, SendStream};
 use serde::{Deserialize, Serialize};
@@ -101,17 +102,26 @@ impl Store {
     /// Opens the edge's folder of objects, and the copies in it.
     pub fn open(config: &EdgeConfig) -> Result<Self, Error> {
         let root = config.shared_objects.clone().unwrap_or_else(|| config.data_dir.join("objects"));
+        let owner = (config.id, config.data_dir.clone(), config.shared_objects.is_some());
+        Self::on_disk(Disk::open(&root)?, owner, config.scrub_every.map(|span| span.0))
+    }
+
+    pub(crate) fn on_disk(
+        disk: Disk,
+        (edge, data_dir, folder_is_shared): (EdgeId, PathBuf, bool),
+        scrub_every: Option<Duration>,
+    ) -> Result<Self, Error> {
         let store = Self(Arc::new(Shared {
-            edge: config.id,
-            disk: Arc::new(Disk::open(&root)?),
+            edge,
+            disk: Arc::new(disk),
             disk_health: Mutex::default(),
-            data_dir: config.data_dir.clone(),
-            folder_is_shared: config.shared_objects.is_some(),
+            data_dir,
+            folder_is_shared,
             entries: Mutex::default(),
             reshaping: Mutex::default(),
             changed: Notify::new(),
             fill_slots: Semaphore::new(peers::FILL_SLOTS),
-            scrubs: scrub::Routine::new(config.scrub_every.map(|span| span.0)),
+            scrubs: scrub::Routine::new(scrub_every),
         }));
         for layout in store.0.disk.folder.list()? {
             // One unusable copy must not keep the edge from serving the others.
@@ -180,7 +190,7 @@ impl Store {
         lock(&self.0.entries)
     }
 
-    fn hold_now(&self, layout: &Layout) -> Result<Hold, Error> {
+    pub(crate) fn hold_now(&self, layout: &Layout) -> Result<Hold, Error> {
         let _reshaping = lock(&self.0.reshaping);
         let known = self.copy(layout).inspect(|object| object.reopen());
         // A publish gets a fresh try at a copy that has failed, without waiting for the upkeep.

@@ -18,6 +18,7 @@ mod key_file;
 mod map_file;
 mod provider;
 mod public_keys;
+mod relay_config;
 mod revocations;
 mod role;
 mod tls;
@@ -32,8 +33,9 @@ pub use error::Error;
 pub use files::{parse_toml, read_text, read_toml, write_private};
 pub use fleet_dir::{EdgeSpec, FleetDir, FleetSpec};
 pub use identity::console_id;
-pub use map_file::{parse_map, spell_map};
+pub use map_file::{parse_map, spell_map, spell_relay};
 pub use public_keys::{PublicKeys, parse_public_keys};
+pub use relay_config::{RelayConfig, RelayIdentity};
 pub use revocations::{ForeignList, Revocations};
 pub use role::{Role, edge_server_name, role_of};
 pub use tidecast_profile::{

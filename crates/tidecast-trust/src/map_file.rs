@@ -1,14 +1,16 @@
 //! The TOML file in which an operator describes the provider's network.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::Name;
 use tidecast_wire::network_map::{
-    Description, Link, LinkIndex, MapError, NetworkMap, Part, Prefix,
+    Description, Link, LinkIndex, MapError, NetworkMap, Part, Prefix, Relay,
 };
+use tidecast_wire::relay::RelayKey;
 use toml::Spanned;
 
 use crate::units::Rate;
@@ -23,6 +25,19 @@ struct MapFile {
     fastest_line: Option<Spanned<Rate>>,
     #[serde(default, rename = "link")]
     links: Vec<LinkTable>,
+    #[serde(default, rename = "relay", skip_serializing_if = "Vec::is_empty")]
+    relays: Vec<RelayTable>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RelayTable {
+    name: Spanned<Name>,
+    link: Name,
+    address: SocketAddr,
+    rate: Rate,
+    key: RelayKey,
+    title_prefix: Option<Name>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,7 +55,8 @@ struct LinkTable {
 /// `lines_bps` stands for the slowest and the fastest line where the file leaves them out.
 pub fn parse_map(path: &Path, text: &str, lines_bps: (u64, u64)) -> Result<NetworkMap, Error> {
     let file: MapFile = parse_toml(path, text)?;
-    file.describe(lines_bps).and_then(NetworkMap::try_from).map_err(|MapError { part, cause }| {
+    let map = file.describe(lines_bps).and_then(NetworkMap::try_from);
+    map.and_then(|map| map.with_relays(file.relays()?)).map_err(|MapError { part, cause }| {
         let line = 1 + text[..file.span_of(part).start].matches('\n').count();
         Error::invalid(path, format!("line {line}: {cause}"))
     })
@@ -61,8 +77,19 @@ pub fn spell_map(map: &NetworkMap) -> String {
         slowest_line: Some(unplaced(Rate(description.slowest_line_bps))),
         fastest_line: Some(unplaced(Rate(description.fastest_line_bps))),
         links: description.links.iter().map(table).collect(),
+        relays: map
+            .relays()
+            .iter()
+            .map(|it| RelayTable::new(it, &map.link(it.link).name))
+            .collect(),
     };
     toml::to_string(&file).expect("every field has a TOML form")
+}
+
+/// A relay at the link of this name, as a table to add to a map's text.
+pub fn spell_relay(relay: &Relay, link: &Name) -> String {
+    let table = toml::to_string(&RelayTable::new(relay, link));
+    format!("[[relay]]\n{}", table.expect("every field has a TOML form"))
 }
 
 fn unplaced<T>(value: T) -> Spanned<T> {
@@ -83,6 +110,27 @@ impl MapFile {
         })
     }
 
+    fn relays(&self) -> Result<Vec<Relay>, MapError> {
+        let links: BTreeMap<_, _> =
+            self.links.iter().map(|link| link.name.get_ref()).zip(0..).collect();
+        let relay = |(place, table): (usize, &RelayTable)| {
+            let RelayTable { name, link, address, rate, key, title_prefix } = table;
+            let missing = || MapError {
+                part: Part::Relay(place),
+                cause: format!("no link is named \"{link}\""),
+            };
+            Ok(Relay {
+                name: name.get_ref().clone(),
+                link: *links.get(link).ok_or_else(missing)?,
+                address: *address,
+                rate_bps: rate.0,
+                key: *key,
+                title_prefix: title_prefix.clone(),
+            })
+        };
+        self.relays.iter().enumerate().map(relay).collect()
+    }
+
     fn span_of(&self, part: Part) -> Range<usize> {
         match part {
             Part::Lines => self
@@ -91,6 +139,7 @@ impl MapFile {
                 .or(self.fastest_line.as_ref())
                 .map_or(0..0, Spanned::span),
             Part::Links => 0..0,
+            Part::Relay(relay) => self.relays[relay].name.span(),
             Part::Name(link) => self.links[link].name.span(),
             Part::Parent(link) => {
                 self.links[link].parent.as_ref().unwrap_or(&self.links[link].name).span()
@@ -123,5 +172,19 @@ impl LinkTable {
             prefixes: prefixes.collect::<Result<_, _>>()?,
             multicast: self.multicast.unwrap_or(true),
         })
+    }
+}
+
+impl RelayTable {
+    fn new(relay: &Relay, link: &Name) -> Self {
+        let Relay { name, address, rate_bps, key, title_prefix, .. } = relay.clone();
+        Self {
+            name: unplaced(name),
+            link: link.clone(),
+            address,
+            rate: Rate(rate_bps),
+            key,
+            title_prefix,
+        }
     }
 }

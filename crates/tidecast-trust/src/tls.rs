@@ -152,7 +152,10 @@ pub(crate) fn client(authority: &Authority, shown: Arc<Shown>) -> ClientConfig {
 }
 
 /// Shows an identity, and demands a certificate from `clients_from` if there is one.
-pub(crate) fn server(shown: Arc<Shown>, clients_from: Option<&Authority>) -> ServerConfig {
+pub(crate) fn server(
+    shown: Arc<dyn ResolvesServerCert>,
+    clients_from: Option<&Authority>,
+) -> ServerConfig {
     let verifier = clients_from.map_or_else(WebPkiClientVerifier::no_client_auth, member_verifier);
     let mut config = ServerConfig::builder_with_details(provider(), Arc::new(StoppedClock))
         .with_protocol_versions(&[&rustls::version::TLS13])

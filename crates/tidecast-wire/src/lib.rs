@@ -17,6 +17,7 @@ pub mod packet;
 pub mod prefetch;
 pub mod proof;
 pub mod refusal;
+pub mod relay;
 pub mod schedule;
 pub mod secret;
 pub mod tagged;

@@ -13,6 +13,7 @@ use crate::frame::Frame;
 use crate::ids::{BlockIndex, ChannelId, ChannelIndex, Name};
 use crate::layout::Layout;
 use crate::refusal::Refusal;
+use crate::relay::{RelayNotice, RelayRequest};
 use crate::tagged;
 use crate::tesla::Anchor;
 use crate::time::FleetTime;
@@ -131,6 +132,9 @@ pub enum Request {
     /// Replaces the hello's token with another for the same identity.
     #[n(20)]
     RenewToken(#[n(0)] String),
+    /// Concerns relays.
+    #[n(30)]
+    Relay(#[n(0)] RelayRequest),
 }
 
 /// How a download is going. Counts are totals since it began, on any connection.
@@ -261,6 +265,9 @@ pub enum Notice {
     /// Says that the console's token expires this long from now, by the fleet's time of day.
     #[n(20)]
     TokenExpiring(#[n(0)] Duration),
+    /// Concerns relays.
+    #[n(30)]
+    Relay(#[n(0)] RelayNotice),
 }
 
 /// When a title is released.
@@ -322,6 +329,9 @@ pub struct ChannelStatus {
     /// Whether there is room for bulk unicast.
     #[n(2)]
     pub spare_unicast: bool,
+    /// Whether a relay near the console holds the title.
+    #[cbor(n(3), default)]
+    pub has_relays: bool,
 }
 
 /// Tidecast's additions in one direction.

@@ -7,13 +7,13 @@ use anyhow::{Context, Result};
 use clap::Args;
 use rustix::net::netdevice::name_to_index;
 use tidecast_net::Network;
-use tidecast_trust::{ConsoleProfile, EdgeConfig, FleetDir, read_toml};
+use tidecast_trust::{ConsoleProfile, EdgeConfig, FleetDir, RelayConfig, read_toml};
 
 use crate::say;
 
 #[derive(Args)]
 pub struct Check {
-    /// An edge.toml, a console.toml, a fleet.toml, or a fleet's folder with all that it holds
+    /// An edge.toml, a relay.toml, a console.toml, a fleet.toml, or a fleet's folder with all that it holds
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
 }
@@ -31,6 +31,14 @@ fn check(path: &Path) -> Result<()> {
     let keys: toml::Table = read_toml(path)?;
     if keys.contains_key("next_edge_id") {
         check_fleet(&FleetDir::open(path.parent().unwrap_or(path))?)
+    } else if keys.contains_key("listen") {
+        let config = RelayConfig::load(path)?;
+        Ok(say!(
+            "{}: a relay on {}, with the key {}",
+            path.display(),
+            config.listen,
+            config.identity()?.key
+        )?)
     } else if keys.contains_key("edges") {
         let edges = ConsoleProfile::load(path)?.edges;
         let edges = Vec::from_iter(edges.iter().map(ToString::to_string)).join(", ");

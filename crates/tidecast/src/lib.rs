@@ -19,6 +19,7 @@ mod meter;
 mod network;
 mod output;
 mod record;
+mod relay;
 mod restore;
 mod revoke;
 mod source;
@@ -72,6 +73,10 @@ enum Command {
     Check(check::Check),
     /// Run one edge, until SIGTERM drains it
     Edge(edge::Edge),
+    /// Make a relay's folder, and print its entry for the map
+    InitRelay(relay::InitRelay),
+    /// Run one relay, which serves nearby homes that channels don't reach
+    Relay(relay::Relay),
     /// Issue console tokens
     Token(token::Token),
     /// Change or show the keys that may sign console tokens
@@ -133,6 +138,8 @@ impl Command {
             Self::Init(command) => command.run()?,
             Self::Check(command) => command.run()?,
             Self::Edge(command) => command.run()?,
+            Self::InitRelay(command) => command.run()?,
+            Self::Relay(command) => command.run()?,
             Self::Token(command) => command.run()?,
             Self::TokenKey(command) => command.run()?,
             Self::Certificate(command) => command.run()?,

@@ -49,10 +49,12 @@ impl Network {
                     parse_map(&file, &text, (lines.slowest_line_bps, lines.fastest_line_bps))?;
                 let links = &map.description().links;
                 let prefixes: usize = links.iter().map(|link| link.prefixes.len()).sum();
-                let links = links.len();
+                let (links, relays) = (links.len(), map.relays().len());
                 client.set_network(map)?;
                 fleet.record().add(&client, Change::NetworkSet);
-                say!("The map is in effect. Links: {links}. Prefixes: {prefixes}.")?;
+                say!(
+                    "The map is in effect. Links: {links}. Prefixes: {prefixes}. Relays: {relays}."
+                )?;
             }
         }
         Ok(())

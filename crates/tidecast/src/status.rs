@@ -12,6 +12,7 @@ use tidecast_trust::units::Span;
 
 use crate::network::print_links;
 use crate::output::counted;
+use crate::relay::print_relays;
 use crate::restore::Interrupted;
 use crate::titles::print_titles;
 use crate::{FleetOption, print_json, print_table, say};
@@ -129,6 +130,10 @@ fn print_status(status: &admin::Status) -> Result<()> {
                 counted(withdrawn.len() as u64, "withdrawn title")
             )?;
         }
+    }
+    if !status.relays.is_empty() {
+        say!("")?;
+        print_relays(&status.relays)?;
     }
     if let Some(links) = &status.links {
         say!("")?;

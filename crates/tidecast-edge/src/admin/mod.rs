@@ -23,7 +23,7 @@ pub use report::{EdgeReport, Health, TitleStatus};
 pub use server::serve;
 pub use status::{EdgeStatus, Status};
 pub use tidecast_fleet::{HoldReason, MAX_REVOKED, Position, Revocation, Seen};
-pub use tidecast_sender::links::LinkStatus;
+pub use tidecast_sender::links::{LinkStatus, RelayStatus};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -15,7 +15,7 @@ use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 
-use super::{EdgeReport, LinkStatus, TitleStatus};
+use super::{EdgeReport, LinkStatus, RelayStatus, TitleStatus};
 
 /// Every call is safe to repeat. Each comment names the `T` of its [`Answer`].
 ///
@@ -158,6 +158,8 @@ pub(super) struct Report {
     pub titles: Vec<TitleStatus>,
     #[serde(default)]
     pub links: Vec<LinkStatus>,
+    #[serde(default)]
+    pub relays: Vec<RelayStatus>,
     /// The revoked certificates that the edge has on disk, in PEM.
     #[serde(default)]
     pub revoked: String,

@@ -14,7 +14,9 @@ use tokio::time::{Instant, timeout_at};
 
 use super::link::{EDGE_WAIT, ask_edge};
 use super::protocol::{Answer, Report};
-use super::{EdgeReport, Health, HoldReason, LinkStatus, TitleStatus, certificates, majority};
+use super::{
+    EdgeReport, Health, HoldReason, LinkStatus, RelayStatus, TitleStatus, certificates, majority,
+};
 use crate::StatsSnapshot;
 
 /// How much longer than the first edge to answer the others may take.
@@ -58,6 +60,8 @@ pub struct Status {
     pub edges: Vec<EdgeStatus>,
     /// Every title, by name.
     pub titles: Vec<TitleStatus>,
+    /// Every relay in the map.
+    pub relays: Vec<RelayStatus>,
     /// If they were asked for, the links that have had consoles, worst first.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub links: Option<Vec<LinkStatus>>,
@@ -174,6 +178,7 @@ pub(super) async fn gather(fleet: &FleetDir, links: bool) -> Status {
 
     let warnings = certificates::review(fleet, &Vec::from_iter(replies.values().flatten()));
     let titles = merge_titles(replies.values().flatten().collect());
+    let relays = best_known_relays(replies.values().flatten());
     let lists = replies.values_mut().flatten().map(|report| std::mem::take(&mut report.links));
     let links = links.then(|| LinkStatus::merge(lists));
     let edges = fleet.admin_addresses().into_iter().map(|(id, address)| {
@@ -184,9 +189,24 @@ pub(super) async fn gather(fleet: &FleetDir, links: bool) -> Status {
         };
         EdgeStatus { id, address, report, error }
     });
-    let mut status = Status { links, ..summarise(edges.collect(), titles) };
+    let mut status = Status { links, relays, ..summarise(edges.collect(), titles) };
     status.warnings.extend(warnings);
+    let down = status.relays.iter().filter(|relay| relay.state.is_none()).count();
+    status.warnings.extend(
+        (down > 0).then(|| format!("relays that are down: {down} of {}", status.relays.len())),
+    );
     status
+}
+
+/// The relays as the edge that hears of most has them. One that has just started knows of few.
+fn best_known_relays<'a>(reports: impl Iterator<Item = &'a Report>) -> Vec<RelayStatus> {
+    let up = |report: &&Report| {
+        (
+            report.relays.iter().filter(|relay| relay.state.is_some()).count(),
+            report.edge.fleet.applied,
+        )
+    };
+    reports.max_by_key(up).map(|report| report.relays.clone()).unwrap_or_default()
 }
 
 /// The titles as the edge with the most of the log has them, with every edge's copies.
@@ -245,6 +265,7 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
         backbone_saved_bytes: delivered_bytes.saturating_sub(sent_bytes),
         edges,
         titles,
+        relays: Vec::new(),
         links: None,
     };
     let (waiting_for, warnings) = (status.shortcomings(), status.risks());

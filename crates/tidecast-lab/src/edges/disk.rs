@@ -32,7 +32,7 @@ pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 /// Copies the files below `from` that `wanted` accepts, by their paths within it.
-pub(super) fn copy(from: &Path, to: &Path, wanted: impl Fn(&Path) -> bool) -> io::Result<()> {
+pub(crate) fn copy(from: &Path, to: &Path, wanted: impl Fn(&Path) -> bool) -> io::Result<()> {
     for file in files_in(from)? {
         let within = file.strip_prefix(from).map_err(io::Error::other)?;
         if wanted(within) {
@@ -45,7 +45,7 @@ pub(super) fn copy(from: &Path, to: &Path, wanted: impl Fn(&Path) -> bool) -> io
 }
 
 /// Flips a bit in `share` of the pieces of the files below `folder`.
-pub(super) fn corrupt(folder: &Path, share: f64, dice: Seeded) -> io::Result<()> {
+pub(crate) fn corrupt(folder: &Path, share: f64, dice: Seeded) -> io::Result<()> {
     let mut files = Vec::new();
     for path in files_in(folder)? {
         files.extend(if_present(File::options().read(true).write(true).open(path))?);

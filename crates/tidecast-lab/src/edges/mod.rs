@@ -1,6 +1,6 @@
 //! This host's edges: their configs, their processes and what events do to them.
 
-mod disk;
+pub(crate) mod disk;
 mod relay;
 
 use std::collections::BTreeMap;

@@ -1,15 +1,20 @@
 //! What an operator knows of a scenario's network. It has nothing of crowds' homes, or of events.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use tidecast_fabric::Fabric;
 use tidecast_report::Scenario;
+use tidecast_trust::RelayConfig;
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::ids::Name;
-use tidecast_wire::network_map::{Description, Link, LinkIndex, MAX_LINK_NAME, NetworkMap, Prefix};
+use tidecast_wire::network_map::{
+    Description, Link, LinkIndex, MAX_LINK_NAME, NetworkMap, Prefix, Relay,
+};
 
-use super::topology::all_copies;
+use super::topology::{all_copies, index_of};
 use crate::error::{Error, cannot};
+use crate::relays;
 
 /// The tree of links with their configured rates, the addresses below each, and the lines on sale.
 pub(crate) fn network_map(scenario: &Scenario, fabric: &Fabric) -> Result<NetworkMap, Error> {
@@ -29,6 +34,29 @@ pub(crate) fn network_map(scenario: &Scenario, fabric: &Fabric) -> Result<Networ
     let Provider { slowest_line_bps, fastest_line_bps, .. } = scenario.provider();
     let description = Description { slowest_line_bps, fastest_line_bps, links: links.collect() };
     description.try_into().map_err(cannot("describe the links to the fleet"))
+}
+
+/// The same map with the scenario's relays, whose keys are in `bundle`.
+pub(crate) fn with_relays(
+    map: NetworkMap,
+    scenario: &Scenario,
+    bundle: &Path,
+) -> Result<NetworkMap, Error> {
+    let relay = |index: usize| {
+        let config = RelayConfig::load(relays::config_path(bundle, index))?;
+        let (relay, key) = (scenario.relays[index], config.identity()?.key);
+        let link = index_of(scenario, relay.under) as LinkIndex;
+        Ok(Relay {
+            name: relays::name(index),
+            link,
+            address: config.listen,
+            rate_bps: relay.rate_bps,
+            key,
+            title_prefix: None,
+        })
+    };
+    let relays = (0..scenario.relays.len()).map(relay).collect::<Result<_, Error>>()?;
+    map.with_relays(relays).map_err(cannot("describe the relays to the fleet"))
 }
 
 /// A copy whose name is too long for a map, or is another's, goes by its number. No scenario's name has a slash.

@@ -66,7 +66,8 @@ impl Measured {
         record.edge_unicast_bytes =
             edges.iter().flat_map(|sent| seconds().map(move |second| at(sent, second))).sum();
         let first_line: u32 = scenario.crowds.iter().map(|crowd| crowd.consoles).sum();
-        for line in counters.lines.iter().filter(|line| line.line >= first_line) {
+        let filling = first_line..first_line + relays.len() as u32;
+        for line in counters.lines.iter().filter(|line| filling.contains(&line.line)) {
             let relay = (line.line - first_line) as u16;
             record.relays.push(RelayRecord {
                 relay,

@@ -23,7 +23,7 @@ use crate::clock::Clock;
 use crate::error::{At, Error};
 use crate::log::Log;
 use crate::precoded::PrecodedCopy;
-pub(crate) use map::network_map;
+pub(crate) use map::{network_map, with_relays};
 pub(crate) use measured::Measured;
 pub(crate) use node::main;
 pub(crate) use topology::lay_out;

@@ -39,10 +39,14 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
         edges: scenario.fleet.edges.into(),
         port_bps: scenario.fleet.port_rate.map(|rate| rate.0),
         relays: (population.consoles.len() as u32..).take(relays.len()).collect(),
+        relay_uplinks: (population.consoles.len() as u32..)
+            .skip(relays.len())
+            .take(relays.len())
+            .collect(),
         groups_per_channel: MAX_LAYERS as u32,
         links: all_copies(scenario).map(link).collect(),
         line_kinds: kinds.chain([port]).collect(),
-        lines: lines.chain(relays).collect(),
+        lines: lines.chain(relays.clone()).chain(relays).collect(),
     };
     let mut fabric = Fabric::across(topology, hosts.fabric_addresses(), hosts.edge_hosts);
     fabric.placement.weights.clone_from(&hosts.weights);
@@ -63,7 +67,7 @@ pub(super) fn indices_of(scenario: &Scenario, copies: &Copies) -> Vec<usize> {
         .collect()
 }
 
-fn index_of(scenario: &Scenario, copy: LinkCopy) -> usize {
+pub(super) fn index_of(scenario: &Scenario, copy: LinkCopy) -> usize {
     scenario.links[..copy.link].iter().map(|link| link.count as usize).sum::<usize>()
         + copy.copy as usize
 }

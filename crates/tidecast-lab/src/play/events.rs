@@ -78,6 +78,9 @@ impl Player {
         if let Target::Edge(_) = event.target {
             return self.host.edges.begin(index, event.action, &hit.edges);
         }
+        if let Target::Relay(relays) = &event.target {
+            return self.host.relays.begin(index, event.action, relays);
+        }
         self.crowd.hit(&hit.consoles, event, false)?;
         if event.action == Action::Revoke && !hit.consoles.is_empty() {
             let name =
@@ -92,6 +95,7 @@ impl Player {
         if let Target::Edge(_) = event.target {
             self.host.edges.end(index)?;
         }
+        self.host.relays.end(index)?;
         self.host.node.end(index)?;
         for hit in self.host.record.events.iter_mut().filter(|hit| hit.event == index) {
             self.crowd.hit(&hit.consoles, &event, true)?;

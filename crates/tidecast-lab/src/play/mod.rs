@@ -19,6 +19,7 @@ use crate::exchange::{Exchange, Fact};
 use crate::fabric::FabricNode;
 use crate::objects::Source;
 use crate::operator::Operator;
+use crate::relays::Relays;
 use crate::run::Progress;
 use crate::usage::HostLoad;
 
@@ -56,6 +57,7 @@ pub(crate) struct Host {
     pub runs_edges: bool,
     pub operator: Operator,
     pub edges: Edges,
+    pub relays: Relays,
     pub node: FabricNode,
     pub exchange: Exchange,
     pub inputs: mpsc::Receiver<Input>,
@@ -108,6 +110,7 @@ impl Host {
         }
         std::thread::sleep(clock.zero - tidecast_net::now());
         self.edges.measure(None);
+        self.relays.start_rest()?;
         if self.runs_edges {
             self.operator.watch();
         }
@@ -150,6 +153,10 @@ impl Host {
         play.finish()
     }
 
+    fn find_crashes(&mut self) -> Result<Vec<String>, Error> {
+        Ok([self.edges.find_crashes()?, self.relays.find_crashes()?].concat())
+    }
+
     fn uses_old_disks(&self) -> bool {
         self.scenario.events.iter().any(|event| event.action == Action::Kill { disk: Disk::Old })
     }
@@ -162,15 +169,11 @@ impl Host {
                 objects.filter(|(object, _)| object.publish_at.is_none()).collect(),
             );
         }
+        let mut is_in_head_start = false;
         loop {
             match self.inputs.recv_timeout(CHECK_INTERVAL) {
                 Ok(Input::FleetUp) => self.exchange.tell(Fact::FleetUp),
-                Ok(Input::Heard(Fact::FleetUp)) => {
-                    if self.uses_old_disks() {
-                        self.edges.snapshot_disks()?;
-                    }
-                    self.exchange.tell(Fact::Ready);
-                }
+                Ok(Input::Heard(Fact::FleetUp)) => is_in_head_start = true,
                 Ok(Input::Heard(Fact::TimeZero(second))) => {
                     return Clock::starting_at(second, self.record.run.hosts as usize);
                 }
@@ -180,7 +183,15 @@ impl Host {
                 Ok(Input::Interrupted) => return Err(Error::Interrupted),
                 _ => {}
             }
-            if let Some(crash) = self.edges.find_crashes()?.pop() {
+            if is_in_head_start && self.relays.give_head_start(|| self.operator.status())? {
+                is_in_head_start = false;
+                if self.uses_old_disks() {
+                    self.edges.snapshot_disks()?;
+                    self.relays.snapshot_disks()?;
+                }
+                self.exchange.tell(Fact::Ready);
+            }
+            if let Some(crash) = self.find_crashes()?.pop() {
                 return Err(Error::Start(crash));
             }
         }
@@ -251,7 +262,7 @@ impl Player {
 
     fn check(&mut self, due: Duration) -> Result<(), Error> {
         self.host.edges.measure(Some(due.saturating_sub(CHECK_INTERVAL).as_secs() as usize));
-        for crash in self.host.edges.find_crashes()? {
+        for crash in self.host.find_crashes()? {
             self.void(crash);
         }
         self.host.node.check()?;
@@ -298,6 +309,7 @@ impl Player {
             Ok(measured) => measured.add_to(&mut record, &host.scenario, clock),
             Err(error) => record.void.push(error.to_string()),
         }
+        host.relays.finish(&mut record.relays);
         Ok(record)
     }
 }

@@ -1,4 +1,5 @@
-//! Blocks and the hash list, as they are ordered from an edge and come back in pieces.
+//! Blocks and the hash list, as they are ordered and come back in pieces. Blocks come from whichever
+//! source [`Sources`] chooses, and the hash list from the edge.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use tidecast_wire::proof::{Node, ProvenBlock};
 use tidecast_wire::time::Time;
 
 use super::ledger::Ledger;
+use super::sources::{Orders, Source, Sources};
 use crate::edge_fault::EdgeFault;
 use crate::outbox::Outbox;
 
@@ -24,6 +26,9 @@ const UNAVAILABLE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Fetches {
     layout: Layout,
+    pub sources: Sources,
+    /// The source that has the orders.
+    source: Option<Source>,
     on_order: BTreeSet<BlockIndex>,
     /// Their rows, by generation.
     ordered_rows: Vec<u32>,
@@ -31,12 +36,12 @@ pub(crate) struct Fetches {
     /// Where the search for blocks to order goes on.
     cursor: BlockIndex,
     resting_until: Time,
-    /// The block that is arriving, and its bytes so far.
-    partial: (Option<BlockIndex>, Vec<u8>),
+    /// The block that is arriving from the edge and from the relay, and its bytes so far.
+    partial: [(Option<BlockIndex>, Vec<u8>); 2],
     spare: Vec<u8>,
     /// Bytes that came lately, as of a time.
     recent: (f64, Time),
-    /// What the present edge has been told it may send.
+    /// What that source has been told it may send.
     allowed_bps: Option<f64>,
     hashes: Hashes,
 }
@@ -48,9 +53,11 @@ enum Hashes {
 }
 
 impl Fetches {
-    pub fn new(layout: Layout, generations: Generation) -> Self {
+    pub fn new(layout: Layout, generations: Generation, slowest_line_bps: f64) -> Self {
         Self {
             layout,
+            sources: Sources::new(layout, slowest_line_bps),
+            source: None,
             on_order: BTreeSet::new(),
             ordered_rows: vec![0; generations as usize],
             unsent: Vec::new(),
@@ -125,14 +132,23 @@ impl Fetches {
     }
 
     /// Sends the orders that have built up, and the pace at which to answer them.
-    pub fn send(&mut self, allowance_bps: f64, outbox: &mut Outbox) {
+    pub fn send(&mut self, now: Time, allowance_bps: f64, outbox: &mut Outbox) {
+        let source =
+            self.sources.choose(now, Orders { any: self.on_order() > 0, allowance_bps }, outbox);
+        if source != self.source {
+            self.recall(outbox);
+            let unsent = BTreeSet::from_iter(self.unsent.iter().copied());
+            self.unsent.splice(..0, self.on_order.difference(&unsent).copied());
+            (self.source, self.allowed_bps, self.partial[1].0) = (source, None, None);
+        }
+        let Some(source) = source else { return };
         let has_moved = |told: f64| (allowance_bps - told).abs() > 0.05 * told;
         if self.on_order() > 0 && self.allowed_bps.is_none_or(has_moved) {
             self.allowed_bps = Some(allowance_bps);
-            outbox.send(Request::Allow(allowance_bps as u64));
+            self.sources.send(source, Request::Allow(allowance_bps as u64), outbox);
         }
         if !self.unsent.is_empty() {
-            outbox.send(Request::Fetch(std::mem::take(&mut self.unsent)));
+            self.sources.send(source, Request::Fetch(std::mem::take(&mut self.unsent)), outbox);
         }
     }
 
@@ -149,32 +165,37 @@ impl Fetches {
 
     /// Takes its orders back.
     pub fn cancel(&mut self, outbox: &mut Outbox) {
-        if self.on_order() > self.unsent.len() {
-            outbox.send(Request::CancelFetches);
-        }
+        self.recall(outbox);
         self.forget_orders();
     }
 
     /// Forgets what the last edge was asked.
     pub fn disconnected(&mut self) {
-        self.forget_orders();
-        (self.allowed_bps, self.partial.0) = (None, None);
+        if self.source == Some(Source::Edge) {
+            self.forget_orders();
+            self.allowed_bps = None;
+        }
+        self.partial[0].0 = None;
+        self.sources.edge_lost();
         if let Hashes::Partial(bytes, is_asked) = &mut self.hashes {
             bytes.truncate(bytes.len() - bytes.len() % size_of::<Node>());
             *is_asked = false;
         }
     }
 
+    /// The edge has dropped an order.
     pub fn unavailable(&mut self, now: Time, block: BlockIndex, ledger: &Ledger) {
-        self.close(block, ledger);
-        self.resting_until = now + UNAVAILABLE;
+        if self.source == Some(Source::Edge) {
+            self.close(block, ledger);
+            self.resting_until = now + UNAVAILABLE;
+        }
     }
 
     /// Takes in a piece of a block, and returns the block if that ends it.
     pub fn hear_block(
         &mut self,
         now: Time,
-        (block, offset): (BlockIndex, u32),
+        (source, block, offset): (Source, BlockIndex, u32),
         piece: &[u8],
         ledger: &Ledger,
     ) -> Result<Option<ProvenBlock>, EdgeFault> {
@@ -182,8 +203,11 @@ impl Fetches {
         if block >= self.layout.blocks() || end > self.layout.proven_len(block) {
             return Err(EdgeFault("sent bytes that the object does not have"));
         }
+        if !self.sources.hear(now, source, piece.len()) {
+            return Err(EdgeFault("sent more than it was asked for"));
+        }
         self.recent = (self.recent_bytes(now) + piece.len() as f64, now);
-        let (arriving, bytes) = &mut self.partial;
+        let (arriving, bytes) = &mut self.partial[usize::from(source != Source::Edge)];
         if offset == 0 {
             *arriving = Some(block);
             bytes.clear();
@@ -198,9 +222,10 @@ impl Fetches {
         }
         let bytes = std::mem::replace(bytes, std::mem::take(&mut self.spare));
         *arriving = None;
+        let proven = ProvenBlock::prove(&self.layout.stored(), block, bytes)
+            .map_err(|_| EdgeFault("sent a block that is not the object's"))?;
         self.close(block, ledger);
-        let proven = ProvenBlock::prove(&self.layout.stored(), block, bytes);
-        proven.map(Some).map_err(|_| EdgeFault("sent a block that is not the object's"))
+        Ok(Some(proven))
     }
 
     /// Takes in a piece of the hash list, and returns the list if that ends it.
@@ -228,6 +253,12 @@ impl Fetches {
         self.spare = block.into_buffer();
     }
 
+    fn recall(&mut self, outbox: &mut Outbox) {
+        if let Some(source) = self.source.filter(|_| self.on_order() > self.unsent.len()) {
+            self.sources.send(source, Request::CancelFetches, outbox);
+        }
+    }
+
     fn lacks(&self, generation: Generation, ledger: &Ledger) -> bool {
         ledger.needed(generation) > self.ordered_rows[generation as usize]
     }
@@ -239,6 +270,7 @@ impl Fetches {
     fn close(&mut self, block: BlockIndex, ledger: &Ledger) {
         if self.on_order.remove(&block) {
             *self.rows_of(block, ledger) -= ledger.coding.rows_in(block);
+            self.unsent.retain(|unsent| *unsent != block);
         }
     }
 

@@ -1,8 +1,13 @@
-//! What a console holds of its object, and what it has asked its edge for.
+//! What a console holds of its object, and what it has ordered from a relay or its edge.
 
 mod fetches;
 mod ledger;
+mod pace;
+mod sources;
+#[cfg(test)]
+mod sources_tests;
 
 pub(crate) use fetches::Fetches;
 pub use ledger::Holdings;
 pub(crate) use ledger::Ledger;
+pub(crate) use sources::{RelayFault, Source, Sources};

@@ -163,6 +163,9 @@ impl Connections {
         let fault = read_events(now, connection, download);
         if connection.take_acknowledged() {
             self.retries.answered(now, connection.round_trip());
+            if let Some(sources) = download.sources() {
+                sources.round_trip = connection.round_trip();
+            }
         }
         if let Some(fault) = fault {
             tracing::debug!(fault, "moving to another edge");

@@ -5,8 +5,10 @@ use std::time::Duration;
 use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::keys::CHANNEL_SUITE;
 use tidecast_wire::message::{Message, Notice, ToConsole};
+use tidecast_wire::relay::RelayNotice;
 use tidecast_wire::time::Time;
 
+use crate::blocks::Source;
 use crate::edge_fault::{EdgeFault, check_channel_status};
 use crate::outbox::Outbox;
 use crate::transfer::Transfer;
@@ -25,10 +27,14 @@ pub(super) fn dispatch(
 ) -> Result<(), EdgeFault> {
     match message {
         Message::Block { block, offset, bytes } => {
-            transfer.hear_block(now, (block, offset), bytes, outbox)?;
+            transfer.hear_block(now, (Source::Edge, block, offset), bytes, outbox)?;
         }
         Message::Hashes { first, bytes } => {
             transfer.hear_hashes(first, bytes, outbox)?;
+        }
+        Message::Own(Notice::Relay(RelayNotice::Named(relays))) => {
+            transfer.fetches.sources.name(now, relays);
+            transfer.hurry();
         }
         Message::Own(Notice::Unavailable(block)) => {
             transfer.fetches.unavailable(now, block, &transfer.ledger);

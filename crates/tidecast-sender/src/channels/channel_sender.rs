@@ -141,6 +141,7 @@ impl ChannelSender {
                 );
             }
             Item::Link(item) => self.links.hear(now, from, &item),
+            Item::Relay(item) => self.shared.stats.relays.hear(now, from, item),
             Item::Reach { source, reach } => {
                 self.hear_reach(now, source, reach);
             }
@@ -212,6 +213,8 @@ impl ChannelSender {
             });
             let links = self.links.run(moment, self.peers.is_certain());
             demand_items.extend(links.into_iter().map(Item::Link));
+            let relays = self.shared.stats.relays.review(now, moment.catalogue.network.as_ref());
+            demand_items.extend(relays.into_iter().map(Item::Relay));
         }
         if beat || moved {
             self.publish_fleet_view(moment);

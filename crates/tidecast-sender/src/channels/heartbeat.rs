@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use minicbor::{Decode, Encode};
 
 use super::reach::Reach;
-use crate::links::LinkItem;
+use crate::links::{LinkItem, RelayItem};
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
 use tidecast_wire::tagged;
 use tidecast_wire::varint::{Reader, WireError};
@@ -108,6 +108,9 @@ pub enum Item {
         #[n(1)]
         reach: Reach,
     },
+    /// A relay that reports to it.
+    #[n(10)]
+    Relay(#[n(0)] RelayItem),
 }
 
 impl Item {
@@ -117,7 +120,7 @@ impl Item {
             Self::Members { title, channel, .. }
             | Self::Sending { title, channel, .. }
             | Self::Abandoned { title, channel } => Some((title, channel)),
-            Self::Edge { .. } | Self::Link(_) | Self::Reach { .. } => None,
+            Self::Edge { .. } | Self::Link(_) | Self::Relay(_) | Self::Reach { .. } => None,
         }
     }
 }

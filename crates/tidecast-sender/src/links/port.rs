@@ -71,11 +71,11 @@ impl Port {
         }
     }
 
-    pub(super) fn book(&self, now: Time, class: Class, bits: u64) -> Ticket {
+    pub fn book(&self, now: Time, class: Class, bits: u64) -> Ticket {
         lock(&self.0).queue.book(now, class, bits)
     }
 
-    pub(super) fn turn(&self, now: Time, class: Class, ticket: Ticket) -> Time {
+    pub fn turn(&self, now: Time, class: Class, ticket: Ticket) -> Time {
         lock(&self.0).queue.turn(now, class, ticket)
     }
 }

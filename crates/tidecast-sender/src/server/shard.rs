@@ -19,7 +19,7 @@ use super::waiting_list::WaitingList;
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::channels::shared::SharedState;
-use crate::sessions::{SessionId, SessionTable, Strain};
+use crate::sessions::{Service, SessionId, SessionTable, Strain};
 
 /// A full shard spends a handshake on 200 reasoned refusals a second, unless it is out of CPU.
 /// The rest are bare.
@@ -50,11 +50,11 @@ pub struct ServerConfig {
 /// 1. Call [`Self::handle_timeout`].
 /// 2. Send every [`Self::poll_transmit`].
 /// 3. Wait for datagrams until [`Self::poll_timeout`], and pass each to [`Self::handle_datagram`].
-pub struct Server {
+pub struct Server<S = SessionTable> {
     shared: Arc<SharedState>,
     endpoint: Endpoint,
     connections: ConnectionTable,
-    sessions: SessionTable,
+    sessions: S,
     sessions_due: Time,
     control_bytes: usize,
     handshakes: usize,
@@ -67,14 +67,25 @@ pub struct Server {
 }
 
 impl Server {
-    /// A server with no connections.
+    /// An edge's server, with no connections.
     pub fn new(shared: Arc<SharedState>, config: ServerConfig) -> Self {
+        Self::offering(shared, config, SessionTable::new)
+    }
+}
+
+impl<S: Service> Server<S> {
+    /// A server with no connections, for the service that is made from its shared state and a seed.
+    pub fn offering(
+        shared: Arc<SharedState>,
+        config: ServerConfig,
+        service: impl FnOnce(Arc<SharedState>, u64) -> S,
+    ) -> Self {
         let ServerConfig { tls, shard, shards, seed } = config;
         let mut rng = StdRng::from_seed(seed);
         Self {
             endpoint: Endpoint::edge(tls, shard, shards, rng.random()),
             connections: ConnectionTable::default(),
-            sessions: SessionTable::new(shared.clone(), rng.random()),
+            sessions: service(shared.clone(), rng.random()),
             sessions_due: Time::default(),
             shared,
             control_bytes: 0,

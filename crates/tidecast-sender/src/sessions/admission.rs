@@ -54,8 +54,9 @@ pub(super) fn standing<'a>(
 }
 
 /// Whether a title's release time has come, by the fleet's wall clock in seconds since 1970.
-pub(super) fn released(title: &Title, wall_clock: u64) -> Result<(), Refusal> {
-    if title.release_at.is_some_and(|at| wall_clock < at) {
+/// A relay need not wait for it.
+pub(super) fn released(title: &Title, identity: &Identity, wall_clock: u64) -> Result<(), Refusal> {
+    if title.release_at.is_some_and(|at| wall_clock < at) && !identity.is_relay() {
         Err(Refusal::NotReleased)
     } else {
         Ok(())

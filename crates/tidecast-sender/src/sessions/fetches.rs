@@ -12,6 +12,7 @@ use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{MAX_FETCHES, Notice, ToConsole};
 use tidecast_wire::pacer::{Pacer, time_to_send};
 use tidecast_wire::proof::{Node, ProvenBlock};
+use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
 use super::connections::Tell;
@@ -131,11 +132,18 @@ impl Fetches {
         self.hashes = from.map(|from| (from, None));
     }
 
-    /// Queues a block of the title, unless it is one too many.
-    pub fn push(&mut self, block: BlockIndex) -> bool {
-        let has_room = self.blocks.len() < MAX_FETCHES;
-        self.blocks.extend(has_room.then_some((block, None)));
-        has_room
+    /// Queues the blocks of a fetch, and says which are too many.
+    pub fn push_all(&mut self, blocks: Vec<BlockIndex>, tell: Tell<'_>) -> Result<(), Refusal> {
+        for block in blocks {
+            if block >= self.layout.blocks() {
+                return Err(Refusal::Misbehaved);
+            } else if self.blocks.len() < MAX_FETCHES {
+                self.blocks.push_back((block, None));
+            } else {
+                tell(ToConsole::Own(Notice::Unavailable(block)));
+            }
+        }
+        Ok(())
     }
 
     pub fn cancel(&mut self) {

@@ -6,8 +6,10 @@ use std::time::Duration;
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::message::Notice;
+use tidecast_wire::network_map::Relay;
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
+use tidecast_wire::relay::RelayKey;
 use tidecast_wire::token::{Claims, Fingerprint};
 
 use super::connections::Connections;
@@ -20,10 +22,18 @@ const WARNING_SECONDS: u64 = 60;
 pub(super) struct Identity {
     pub console: ConsoleId,
     pub name: Name,
-    key: Fingerprint,
+    voucher: Voucher,
     expires: u64,
     is_warned: bool,
     renewals: Pacer,
+}
+
+/// What vouches for an identity.
+enum Voucher {
+    /// The key that signed its token.
+    TokenKey(Fingerprint),
+    /// The map, which lists it as a relay.
+    Map(Box<RelayKey>),
 }
 
 impl Identity {
@@ -33,11 +43,21 @@ impl Identity {
         catalogue: &Catalogue,
         connections: &dyn Connections,
     ) -> Result<Self, Refusal> {
+        let (is_warned, renewals) = Default::default();
+        if let Some(key) = RelayKey::of_credential(token) {
+            let console = relay_for(key, &name, catalogue)?.identity();
+            let voucher = Voucher::Map(key.into());
+            return Ok(Self { console, name, voucher, expires: u64::MAX, is_warned, renewals });
+        }
         let claims = connections.verify(token, catalogue).ok_or(Refusal::BadToken)?;
         claims.check_time(connections.wall_clock())?;
         claims.check_title(&name)?;
         let Claims { console, key, expires, .. } = claims;
-        Ok(Self { console, name, key, expires, is_warned: false, renewals: Pacer::default() })
+        Ok(Self { console, name, voucher: Voucher::TokenKey(key), expires, is_warned, renewals })
+    }
+
+    pub fn is_relay(&self) -> bool {
+        matches!(self.voucher, Voucher::Map(_))
     }
 
     /// Replaces its token. A console that shows another identity, or too many tokens, is refused,
@@ -61,7 +81,11 @@ impl Identity {
 
     /// Whether its token is still good, at this many seconds since 1970.
     pub fn check(&self, catalogue: &Catalogue, wall_clock: u64) -> Result<(), Refusal> {
-        if catalogue.token_keys.as_ref().is_some_and(|keys| !keys.contains_key(&self.key)) {
+        let key = match &self.voucher {
+            Voucher::TokenKey(key) => key,
+            Voucher::Map(key) => return relay_for(**key, &self.name, catalogue).map(drop),
+        };
+        if catalogue.token_keys.as_ref().is_some_and(|keys| !keys.contains_key(key)) {
             Err(Refusal::BadToken)
         } else if wall_clock >= self.expires {
             Err(Refusal::TokenExpired)
@@ -76,4 +100,15 @@ impl Identity {
         (left <= WARNING_SECONDS && !std::mem::replace(&mut self.is_warned, true))
             .then(|| Notice::TokenExpiring(Duration::from_secs(left)))
     }
+}
+
+/// The map's relay with this key, if it may hold this title.
+fn relay_for<'a>(
+    key: RelayKey,
+    title: &Name,
+    catalogue: &'a Catalogue,
+) -> Result<&'a Relay, Refusal> {
+    let relay =
+        catalogue.network.as_ref().and_then(|map| map.relay(key)).ok_or(Refusal::BadToken)?;
+    if relay.may_hold(title) { Ok(relay) } else { Err(Refusal::NotEntitled) }
 }

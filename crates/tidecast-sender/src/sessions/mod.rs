@@ -3,7 +3,9 @@
 //! A [`SessionTable`] checks each console's `identity` and gives it a `session`, or makes it a
 //! `waiter` until its title is released. A session has the console's `grants` of channels, its
 //! `fetches` by unicast, and its `progress`. The table gives the sessions `turns` of unicast, and
-//! watches for their `silence`.
+//! watches for their `silence`. A relay that reports to the edge has a `relay_session`.
+//!
+//! A relay itself runs a [`TicketTable`], which has only fetches and turns.
 
 mod admission;
 mod connections;
@@ -12,13 +14,18 @@ mod grants;
 mod identity;
 mod keyring;
 mod progress;
+mod relay_session;
+mod service;
 mod session;
 mod silence;
 mod strain;
 mod table;
+mod ticket_table;
 mod turns;
 mod waiter;
 
 pub use connections::{Connections, SessionId};
+pub use service::Service;
 pub use strain::Strain;
 pub use table::SessionTable;
+pub use ticket_table::{CurrentLease, TicketTable};

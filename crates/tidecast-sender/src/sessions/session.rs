@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Stack};
 use tidecast_wire::frame::Frame;
-use tidecast_wire::ids::{BlockIndex, ChannelIndex};
+use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::message::{
     ChannelStatus, Measurements, Message, Notice, Offer, Request, TOO_LONG, ToConsole, ToEdge,
 };
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::prefetch::prefetch;
 use tidecast_wire::refusal::Refusal;
+use tidecast_wire::relay::RelayRequest;
 use tidecast_wire::time::Time;
 
 use super::admission::{edges, released, standing};
@@ -22,6 +23,7 @@ use super::grants::Grants;
 use super::identity::Identity;
 use super::keyring::Keyring;
 use super::progress::Progress;
+use super::relay_session::{NearRelays, name_relays};
 use super::silence::{Contact, hold_off};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
@@ -46,10 +48,11 @@ pub(super) struct Session {
     fetches: Fetches,
     progress: Progress,
     attachment: Attachment,
+    relays: NearRelays,
     turn: Turn,
     pub contact: Contact,
     /// What its last channel status said, and when.
-    told: (Opening, bool, Time),
+    told: (Opening, (bool, bool), Time),
     /// When it was invited to another edge.
     invited: Option<Time>,
     joins: Pacer,
@@ -111,6 +114,7 @@ impl Session {
             progress,
             attachment: Attachment::new(now, links, (address, stack), title, needs),
             grants: Grants::new(keyring),
+            relays: NearRelays::default(),
             turn: Turn::default(),
             contact: Contact::new(now),
             told: Default::default(),
@@ -118,6 +122,7 @@ impl Session {
             joins: Pacer::default(),
             messages: Pacer::default(),
         };
+        session.follow_relays(shared);
         let channel_status = session.channel_status(moment);
         tell(ToConsole::Own(Notice::Offer(Box::new(Offer {
             layout: session.grants.title().layout,
@@ -153,7 +158,7 @@ impl Session {
         let title = standing(context.moment, context.fleet_view, &self.identity)?;
         self.identity.check(context.moment.catalogue, wall_clock)?;
         if title.release_at != self.release_at {
-            released(title, wall_clock)?;
+            released(title, &self.identity, wall_clock)?;
             self.release_at = title.release_at;
         }
         if self.place.is_lost() { Err(Refusal::Superseded) } else { Ok(()) }
@@ -190,7 +195,16 @@ impl Session {
                 self.contact.expect_reports(interval)
             }
             Message::Own(Request::Hashes { from }) => self.fetches.push_hashes(from),
-            Message::Own(Request::Fetch(blocks)) => self.fetch(blocks, tell)?,
+            Message::Own(Request::Fetch(blocks)) => self.fetches.push_all(blocks, tell)?,
+            Message::Own(Request::Relay(RelayRequest::Name { current })) => {
+                let (who, title) = ((&self.identity, self.address), self.grants.title());
+                tell(ToConsole::Own(name_relays(
+                    who,
+                    (title, current),
+                    moment,
+                    &shared.stats.relays,
+                )));
+            }
             Message::Own(Request::Allow(bps)) => self
                 .fetches
                 .allow(now, bps.min(fleet_view.links.map.description().fastest_line_bps)),
@@ -311,17 +325,6 @@ impl Session {
         self.attachment.book(now, &shared.port, self.fetches.class(), bits + unpaid_bits.min(bits));
     }
 
-    fn fetch(&mut self, blocks: Vec<BlockIndex>, tell: Tell<'_>) -> Result<(), Refusal> {
-        for block in blocks {
-            if block >= self.grants.title().layout.blocks() {
-                return Err(Refusal::Misbehaved);
-            } else if !self.fetches.push(block) {
-                tell(ToConsole::Own(Notice::Unavailable(block)));
-            }
-        }
-        Ok(())
-    }
-
     fn join(
         &mut self,
         channel: ChannelIndex,
@@ -413,9 +416,10 @@ impl Session {
         self.contact.is_link_jammed = self.attachment.is_jammed();
         let (layers, opening) = (self.progress.layers(), self.attachment.opening());
         self.grants.allow(layers, opening, shared);
+        self.follow_relays(shared);
         let (told, told_spare, then) = self.told;
         let usable = |opening: Opening| opening.map(|open| open.min(layers.max(1)));
-        let wait = match (opening, self.attachment.has_spare_unicast()) {
+        let wait = match (opening, self.unicast()) {
             _ if usable(opening) != usable(told) => STATUS_INTERVAL,
             news if news != (told, told_spare) => EPOCH_LENGTH,
             _ => return,
@@ -425,16 +429,33 @@ impl Session {
         }
     }
 
+    fn follow_relays(&mut self, shared: &SharedState) {
+        self.relays.update(
+            (&self.identity, self.address),
+            self.grants.title(),
+            &shared.stats.relays,
+        );
+    }
+
+    /// Whether it may take bulk unicast, and whether a relay would send that.
+    fn unicast(&self) -> (bool, bool) {
+        (self.attachment.has_spare_unicast() || self.relays.has_any, self.relays.has_any)
+    }
+
     fn send_channel_status(&mut self, moment: Moment<'_>, tell: Tell<'_>) {
         tell(ToConsole::Own(Notice::ChannelStatus(self.channel_status(moment))));
     }
 
     fn channel_status(&mut self, moment: Moment<'_>) -> ChannelStatus {
-        let (opening, spare_unicast) =
-            (self.attachment.opening(), self.attachment.has_spare_unicast());
-        self.told = (opening, spare_unicast, moment.now);
+        let (opening, (spare_unicast, has_relays)) = (self.attachment.opening(), self.unicast());
+        self.told = (opening, (spare_unicast, has_relays), moment.now);
         let open_layers = opening[..self.grants.title().plan.channels.len()].to_vec();
-        ChannelStatus { at: moment.fleet_now.unwrap_or_default(), open_layers, spare_unicast }
+        ChannelStatus {
+            at: moment.fleet_now.unwrap_or_default(),
+            open_layers,
+            spare_unicast,
+            has_relays,
+        }
     }
 
     fn log_outcome(&self, refusal: Option<Refusal>) {

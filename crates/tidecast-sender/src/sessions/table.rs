@@ -14,12 +14,14 @@ use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge, WAITIN
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::prefetch::prefetch;
 use tidecast_wire::refusal::Refusal;
+use tidecast_wire::relay::RelayRequest;
 use tidecast_wire::time::Time;
 
 use super::admission::{edges, in_service, may_be_stale, released, standing};
 use super::connections::{Connections, SessionId, Tell};
 use super::identity::Identity;
 use super::keyring::Keyring;
+use super::relay_session::RelaySession;
 use super::session::{Context, Session, answer_complaint};
 use super::silence::{Silence, Verdict, hold_off};
 use super::strain::Strain;
@@ -70,6 +72,7 @@ enum Entry {
     },
     Waiting(Box<Waiter>),
     Admitted(Box<Session>),
+    Relay(Box<RelaySession>),
 }
 
 impl SessionTable {
@@ -188,6 +191,19 @@ impl SessionTable {
                     .and_then(|()| Identity::accept((&token, name), moment.catalogue, connections))
                     .and_then(|who| self.admit(moment, (session_id, who), blocks, connections))
             }
+            (
+                Some(entry @ Entry::Unadmitted { .. }),
+                Message::Own(Request::Relay(RelayRequest::Hello(credential))),
+            ) => in_service(moment, &self.fleet_view, connections)
+                .and_then(|()| RelaySession::accept(&credential, moment))
+                .map(|relay| *entry = Entry::Relay(relay.into())),
+            (Some(Entry::Relay(relay)), message) => {
+                in_service(moment, &self.fleet_view, connections).and_then(|()| {
+                    let heard = (message, address_of(session_id, connections));
+                    let tell: Tell<'_> = &mut |reply| connections.tell(session_id, &reply);
+                    relay.hear(heard, moment, &self.shared.stats.relays, tell)
+                })
+            }
             // A complaint overtakes a hello that was lost.
             (Some(Entry::Unadmitted { .. }), Message::Own(Request::Stalled(waited))) => {
                 let tell: Tell<'_> = &mut |busy| connections.tell(session_id, &busy);
@@ -206,6 +222,12 @@ impl SessionTable {
                 if session.due().is_some() && may_be_stale(&self.fleet_view, connections) =>
             {
                 Err(Refusal::NoQuorum)
+            }
+            // It gives no ticket, as it sends no block.
+            (Some(Entry::Admitted(_)), Message::Own(Request::Relay(_)))
+                if may_be_stale(&self.fleet_view, connections) =>
+            {
+                return;
             }
             (Some(Entry::Admitted(session)), message) => {
                 session.standing(context, connections.wall_clock()).and_then(|()| {
@@ -351,7 +373,7 @@ impl SessionTable {
         connections: &dyn Connections,
     ) -> Result<&'a Arc<Title>, Refusal> {
         let title = standing(moment, &self.fleet_view, identity)?;
-        released(title, connections.wall_clock())?;
+        released(title, identity, connections.wall_clock())?;
         if self.fleet_view.sources.contains_key(&title.number) && blocks.holds(&title.layout) {
             Ok(title)
         } else if self.shared.stats.faults.is_lost(&identity.name) {
@@ -440,6 +462,9 @@ impl SessionTable {
                 {
                     return self.end_wait(moment, session_id, blocks, connections);
                 }
+            }
+            Some(Entry::Relay(relay)) if relay.is_silent(moment.now) => {
+                return Err(Refusal::Misbehaved);
             }
             Some(Entry::Unadmitted { until, .. }) if *until <= moment.now => {
                 self.disconnect(session_id);

@@ -55,7 +55,7 @@ impl Waiter {
             return Err(Refusal::Superseded);
         }
         let (reason, at) = match standing(moment, fleet_view, &self.identity) {
-            Ok(title) if released(title, wall_clock).is_ok() => return Ok(true),
+            Ok(title) if released(title, &self.identity, wall_clock).is_ok() => return Ok(true),
             Ok(title) => (Refusal::NotReleased, title.release_at),
             Err(Refusal::UnknownTitle) => (Refusal::UnknownTitle, None),
             Err(reason) => return Err(reason),

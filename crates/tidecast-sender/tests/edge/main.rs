@@ -7,6 +7,7 @@ mod links;
 mod pacing;
 mod reach;
 mod recorder;
+mod relays;
 mod session_table;
 mod test_shard;
 mod tokens;

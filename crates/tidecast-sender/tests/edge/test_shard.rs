@@ -13,6 +13,7 @@ use tidecast_wire::message::{
     ChannelStatus, Measurements, Message, Notice, Request, ToConsole, ToEdge,
 };
 use tidecast_wire::refusal::Refusal;
+use tidecast_wire::relay::RelayNotice;
 use tidecast_wire::time::Time;
 use tidecast_wire::token::Claims;
 
@@ -53,6 +54,7 @@ pub struct Transcript {
     pub statuses: BTreeMap<SessionId, ChannelStatus>,
     /// What was sent of blocks and of the hash list, end to end.
     pub data: Vec<u8>,
+    pub of_relays: Vec<RelayNotice>,
 }
 
 impl Transcript {
@@ -71,6 +73,7 @@ impl Connections for Transcript {
             Message::Own(Notice::TokenExpiring(_)) => Told::TokenExpiring,
             Message::Draft(Frame::Key(key)) => Told::Key(key.sequence),
             Message::Own(Notice::Unavailable(_)) => Told::Unavailable,
+            Message::Own(Notice::Relay(notice)) => return self.of_relays.push(notice.clone()),
             Message::Own(Notice::ChannelStatus(status)) => {
                 return drop(self.statuses.insert(session_id, status.clone()));
             }

@@ -3,16 +3,20 @@
 //! It is one CBOR array: the version, the slowest and the fastest line, and the links. A link is an
 //! array of its name, parent, rate, multicast flag and prefixes. A prefix is a byte string of 4 or
 //! 16 address bytes and a length. With no field names, the largest map takes under 4 MB.
+//!
+//! That is version 1. A map with relays is an array of the number 2, its links as a byte string of
+//! version 1, and its relays.
 
 use std::net::IpAddr;
 
 use bytes::Bytes;
-use minicbor::bytes::ByteVec;
+use minicbor::bytes::{ByteSlice, ByteVec};
 
-use super::{Description, Link, LinkIndex, NetworkMap, Prefix};
+use super::{Description, Link, LinkIndex, NetworkMap, Prefix, Relay};
 use crate::ids::Name;
 
 const VERSION: u8 = 1;
+const WITH_RELAYS: u8 = 2;
 
 type Row = (Name, Option<LinkIndex>, u64, bool, Vec<ByteVec>);
 type Encoded = (u8, u64, u64, Vec<Row>);
@@ -59,7 +63,12 @@ fn decode(bytes: &[u8]) -> Option<Description> {
 
 impl From<NetworkMap> for Bytes {
     fn from(map: NetworkMap) -> Self {
-        encode(&map.description).into()
+        let links = encode(&map.description);
+        if map.relays().is_empty() {
+            return links.into();
+        }
+        let encoded = (WITH_RELAYS, ByteVec::from(links), map.relays());
+        minicbor::to_vec(encoded).expect("a vector takes any value").into()
     }
 }
 
@@ -67,8 +76,14 @@ impl TryFrom<Bytes> for NetworkMap {
     type Error = String;
 
     fn try_from(bytes: Bytes) -> Result<Self, String> {
-        let description = decode(&bytes).ok_or("the network map is not a map of version 1")?;
-        Self::try_from(description).map_err(|error| error.cause)
+        let (links, relays) = match minicbor::decode::<(u8, &ByteSlice, Vec<Relay>)>(&bytes) {
+            Ok((WITH_RELAYS, links, relays)) => (&links[..], relays),
+            _ => (&bytes[..], Vec::new()),
+        };
+        let description = decode(links).ok_or("the network map is not a map of version 1 or 2")?;
+        Self::try_from(description)
+            .and_then(|map| map.with_relays(relays))
+            .map_err(|error| error.cause)
     }
 }
 
@@ -77,7 +92,7 @@ mod tests {
     use std::net::Ipv6Addr;
 
     use super::*;
-    use crate::network_map::{MAX_LINK_NAME, MAX_LINKS, MAX_PREFIXES};
+    use crate::network_map::{MAX_LINK_NAME, MAX_LINKS, MAX_PREFIXES, MAX_RELAYS};
 
     #[test]
     fn the_largest_map_takes_under_4_mb_and_reads_back() {
@@ -96,6 +111,19 @@ mod tests {
         let bytes = Bytes::from(map.clone());
         assert!(bytes.len() < 4_000_000, "{}", bytes.len());
         assert!(NetworkMap::try_from(bytes.slice(..1000)).is_err());
+        assert!(NetworkMap::try_from(bytes) == Ok(map.clone()));
+
+        let relay = |index: usize| Relay {
+            name: format!("{index:MAX_LINK_NAME$}").parse().unwrap(),
+            link: MAX_LINKS as LinkIndex - 1,
+            address: (Ipv6Addr::from_bits(u128::MAX / 2 - index as u128), 4433).into(),
+            rate_bps: u64::MAX,
+            key: format!("{index:064x}").parse().unwrap(),
+            title_prefix: "t".repeat(MAX_LINK_NAME).parse().ok(),
+        };
+        let map = map.with_relays((0..MAX_RELAYS).map(relay).collect()).unwrap();
+        let bytes = Bytes::from(map.clone());
+        assert!(bytes.len() < 4 << 20, "{}", bytes.len());
         assert!(NetworkMap::try_from(bytes) == Ok(map));
     }
 }

@@ -4,6 +4,7 @@
 //! the link that everything from the edges crosses.
 
 mod encoding;
+mod relays;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -12,6 +13,8 @@ use std::ops::Range;
 pub use ipnet::IpNet as Prefix;
 use serde::{Deserialize, Serialize};
 
+use self::relays::Relays;
+pub use self::relays::{MAX_RELAYS, Relay};
 use crate::catalogue::Provider;
 use crate::ids::Name;
 
@@ -36,6 +39,7 @@ pub struct NetworkMap {
     root: LinkIndex,
     by_prefix: BTreeMap<Prefix, LinkIndex>,
     prefix_lengths: BTreeSet<u8>,
+    relays: Relays,
 }
 
 /// A map before it is checked.
@@ -89,6 +93,8 @@ pub enum Part {
     Rate(usize),
     /// One of a link's prefixes.
     Prefix(usize, usize),
+    /// A relay.
+    Relay(usize),
 }
 
 impl NetworkMap {
@@ -115,7 +121,7 @@ impl NetworkMap {
         &self.description
     }
 
-    /// A short hash, by which edges check that they speak of the same map.
+    /// A short hash, by which edges check that they speak of the same links.
     pub fn digest(&self) -> u32 {
         self.digest
     }
@@ -185,6 +191,7 @@ impl TryFrom<Description> for NetworkMap {
             root,
             by_prefix,
             prefix_lengths,
+            relays: Relays::default(),
         })
     }
 }

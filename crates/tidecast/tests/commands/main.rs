@@ -14,6 +14,7 @@ mod missing_multicast;
 mod real_homes;
 mod real_multicast;
 mod regions;
+mod relays;
 mod releases;
 mod revocations;
 mod setup;

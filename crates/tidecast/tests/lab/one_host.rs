@@ -82,8 +82,18 @@ fn an_edge_sends_no_faster_than_its_port() {
 }
 
 #[test]
-fn a_scenario_with_relays_is_refused() {
-    let lab = Lab::new(include_str!("../../../../scenarios/relay-morning.toml"));
-    let said = lab.expect(2, "run scenario.toml --out out").stderr;
-    assert!(String::from_utf8_lossy(&said).contains("has no relay to run"));
+fn relays_serve_homes_without_multicast_through_their_faults() {
+    let homes = small_scenario(3, "8MiB", "90s") + "multicast = false\n";
+    let relays = "[[relay]]\nunder = 'backbone'\ncount = 3\nrate = '400Mbit'\nhead_start = '60s'\n";
+    let faults = events(&[
+        "at = '2s'; do = 'kill'; relay = 0; for = '1s'; disk = 'empty'",
+        "at = '4s'; do = 'pause'; relay = 1",
+    ]);
+    let lab = Lab::new(&[homes, relays.into(), faults].concat());
+    lab.play();
+    assert_eq!(lab.rows_with("complete").len(), 12);
+    assert!(lab.figure("edge_unicast_share") < 0.1);
+    assert!(lab.figure("relays.served_bytes") > 0.9 * 12.0 * f64::from(8 << 20));
+    assert!(lab.figure("relays.fill_multicast_bytes") > 3.0 * f64::from(8 << 20));
+    assert!(lab.figure("relays.cpu_s") > 0.0);
 }

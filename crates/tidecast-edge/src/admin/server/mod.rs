@@ -146,7 +146,9 @@ impl Server {
                 let edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
                 let titles = TitleStatus::gather(fleet, &self.store);
                 let links = if links { self.stats.links.statuses() } else { Vec::new() };
-                reply(send, Ok(Report { edge, titles, links, revoked })).await;
+                let catalogue = self.fleet.catalogue().borrow().clone();
+                let relays = self.stats.relays.statuses(&catalogue);
+                reply(send, Ok(Report { edge, titles, links, relays, revoked })).await;
             }
             Request::Seen { at_once } => {
                 let seen = match at_once {

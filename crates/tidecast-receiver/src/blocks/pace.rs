@@ -1,0 +1,93 @@
+//! Tells a slow relay from a slow line. Only another source can show which it is.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidecast_wire::time::Time;
+
+/// A source is judged this often, by its rate over the last so many steps.
+const STEP: Duration = Duration::from_millis(250);
+const STEPS: usize = 5;
+/// A source is slow below this share of the rate that is expected.
+const SLOW: f64 = 0.5;
+/// The next source shows that the last was at fault if it is this many times as fast.
+const BETTER: f64 = 1.5;
+/// With each step, what is expected falls by the first factor towards what comes, and rises by the
+/// second towards the slowest line on sale.
+const DRIFT: (f64, f64) = (0.98, 1.003);
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Verdict {
+    Fine,
+    /// Another source should be tried.
+    Slow,
+    /// This source is no faster than the one that was left for it.
+    LineIsSlow,
+}
+
+pub(super) struct Pace {
+    slowest_line_bps: f64,
+    expected_bps: f64,
+    /// The rate of the relay that it has just left for being slow.
+    left_bps: Option<f64>,
+    /// Each step's start, its bytes, and the least rate that was allowed in it. The last is under way.
+    steps: VecDeque<(Time, usize, f64)>,
+}
+
+impl Pace {
+    pub fn new(slowest_line_bps: f64) -> Self {
+        Self {
+            slowest_line_bps,
+            expected_bps: slowest_line_bps,
+            left_bps: None,
+            steps: VecDeque::new(),
+        }
+    }
+
+    pub fn restart(&mut self, now: Time) {
+        self.steps.clear();
+        self.steps.push_back((now, 0, f64::MAX));
+    }
+
+    pub fn count(&mut self, bytes: usize) {
+        self.steps.back_mut().into_iter().for_each(|step| step.1 += bytes);
+    }
+
+    /// Judges the source at the end of each step. An edge's unicast is scarce, so with no other
+    /// relay to try, one is left only if it is slow for any line.
+    pub fn judge(
+        &mut self,
+        now: Time,
+        allowance_bps: f64,
+        (is_relay, has_other): (bool, bool),
+    ) -> Option<Verdict> {
+        let step = self.steps.back_mut()?;
+        step.2 = step.2.min(allowance_bps);
+        if now - step.0 < STEP {
+            return None;
+        }
+        self.steps.push_back((now, 0, f64::MAX));
+        if self.steps.len() <= STEPS {
+            return None;
+        }
+        let bytes: usize = self.steps.iter().map(|step| step.1).sum();
+        let allowed_bps = self.steps.iter().map(|step| step.2).fold(f64::MAX, f64::min);
+        let (since, ..) = self.steps.pop_front()?;
+        let rate_bps = 8.0 * bytes as f64 / (now - since).as_secs_f64();
+        let is_below = |bps: f64| is_relay && rate_bps < SLOW * bps.min(allowed_bps);
+        let is_poor = is_below(self.expected_bps.min(self.slowest_line_bps));
+        let is_no_better =
+            self.left_bps.take().is_some_and(|left_bps| rate_bps < BETTER * left_bps);
+        Some(if is_no_better && !is_poor {
+            self.expected_bps = rate_bps;
+            Verdict::LineIsSlow
+        } else if is_poor || has_other && is_below(self.expected_bps) {
+            self.left_bps = Some(rate_bps);
+            Verdict::Slow
+        } else {
+            let least_bps = (self.expected_bps * DRIFT.1).min(self.slowest_line_bps);
+            self.expected_bps = rate_bps.max(self.expected_bps * DRIFT.0).max(least_bps);
+            Verdict::Fine
+        })
+    }
+}

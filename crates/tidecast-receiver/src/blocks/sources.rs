@@ -1,0 +1,301 @@
+//! Which source of blocks takes a console's orders: a relay that its edge has named, or the edge.
+//!
+//! A relay that fails in any way is rested, and the next is dialled. Orders wait for that only a
+//! moment, and then go to the edge until some relay has accepted the console.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tidecast_wire::layout::Layout;
+use tidecast_wire::message::Request;
+use tidecast_wire::pacer::time_to_send;
+use tidecast_wire::relay::{MAX_NAMED_RELAYS, NamedRelay, RelayKey, RelayRequest, TICKET_LEAD};
+use tidecast_wire::time::Time;
+
+use super::pace::{Pace, Verdict};
+use crate::outbox::Outbox;
+
+/// A relay that owes blocks is dead once it has sent nothing for this long, besides the time that
+/// so many bits take at the rate allowed.
+const SILENCE: (Duration, u64) = (Duration::from_millis(1100), 24_000);
+/// How long a relay has to accept a console, besides three round trips.
+const ACCEPTANCE: Duration = Duration::from_millis(700);
+/// How long orders wait for a relay. With [`SILENCE`], this bounds what a failure costs.
+const GRACE: Duration = Duration::from_millis(1400);
+/// How often the edge is asked for fresh tickets while a relay is wanted.
+const RENEWAL: Duration = Duration::from_secs(5);
+/// A relay is hung up on after this long with no orders. Its ticket lasts longer.
+const IDLE: Duration = Duration::from_secs(5);
+/// A relay that has failed rests about this long, doubled for each failure in a row up to so many.
+const REST: (Duration, u32) = (Duration::from_secs(4), 3);
+const LIARS_REST: Duration = Duration::from_secs(600);
+/// How often a console looks whether a relay's time is up.
+const WATCH: Duration = Duration::from_millis(100);
+
+/// Who answers orders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    Edge,
+    /// The relay of the dial that has this number.
+    Relay(u32),
+}
+
+/// Why a relay is left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RelayFault {
+    /// It is dead, full, filling or damaged.
+    Unavailable,
+    Slow,
+    /// It sent what no correct relay would.
+    Lied,
+}
+
+/// What the console has on order, and the most that it allows.
+#[derive(Clone, Copy)]
+pub(super) struct Orders {
+    pub any: bool,
+    pub allowance_bps: f64,
+}
+
+pub(crate) struct Sources {
+    layout: Layout,
+    /// Whether the edge has said that there are relays, and the round trip to it.
+    pub has_relays: bool,
+    pub round_trip: Duration,
+    named: Vec<NamedRelay>,
+    named_at: Option<Time>,
+    next_asking: Time,
+    rests: BTreeMap<RelayKey, Rest>,
+    visit: Option<Visit>,
+    dials: u32,
+    /// The source that was last chosen, and since when orders have had none.
+    chosen: Option<Source>,
+    waiting_since: Option<Time>,
+    last_wanted: Time,
+    pace: Pace,
+}
+
+struct Rest {
+    until: Time,
+    fault: RelayFault,
+    failures: u32,
+}
+
+/// The relay that is being dialled or used.
+struct Visit {
+    relay: NamedRelay,
+    is_accepted: bool,
+    /// When it was dialled, last sent a piece, or last owed nothing.
+    heard: Time,
+    /// The bytes that have been ordered from it and have not come. It may send no others.
+    owed: u64,
+    requests: VecDeque<Request>,
+}
+
+impl Sources {
+    pub(super) fn new(layout: Layout, slowest_line_bps: f64) -> Self {
+        let (named, named_at, rests, visit, chosen, waiting_since) = Default::default();
+        Self {
+            layout: layout.stored(),
+            has_relays: false,
+            round_trip: Duration::ZERO,
+            named,
+            named_at,
+            next_asking: Time::default(),
+            rests,
+            visit,
+            dials: 0,
+            chosen,
+            waiting_since,
+            last_wanted: Time::default(),
+            pace: Pace::new(slowest_line_bps),
+        }
+    }
+
+    /// The relay to be connected to, and the number of that dial.
+    pub fn relay(&self) -> Option<(u32, &NamedRelay)> {
+        self.visit.as_ref().map(|visit| (self.dials, &visit.relay))
+    }
+
+    pub fn poll_request(&mut self) -> Option<Request> {
+        self.visit.as_mut()?.requests.pop_front()
+    }
+
+    /// Whether blocks can come with no edge for now.
+    pub fn is_independent(&self, now: Time) -> bool {
+        self.visit.is_some() || self.candidate(now).is_some()
+    }
+
+    pub fn deadline(&self, now: Time) -> Option<Time> {
+        (self.visit.is_some() || self.waiting_since.is_some()).then_some(now + WATCH)
+    }
+
+    /// Takes in the edge's answer.
+    pub fn name(&mut self, now: Time, mut named: Vec<NamedRelay>) {
+        named.truncate(MAX_NAMED_RELAYS);
+        self.rests.retain(|_, rest| now - rest.until < LIARS_REST);
+        if let Some(visit) = &mut self.visit {
+            match named
+                .iter()
+                .find(|it| (it.key, it.address) == (visit.relay.key, visit.relay.address))
+            {
+                Some(renewed) if *renewed != visit.relay => visit.show(*renewed, self.layout),
+                Some(_) => {}
+                None => self.visit = None,
+            }
+        }
+        (self.named, self.named_at) = (named, Some(now));
+    }
+
+    pub fn accepted(&mut self, now: Time) {
+        if let Some(visit) = self.visit.as_mut().filter(|visit| !visit.is_accepted) {
+            (visit.is_accepted, visit.heard) = (true, now);
+        }
+    }
+
+    /// Leaves the relay, and rests it.
+    pub fn fail(&mut self, now: Time, fault: RelayFault) {
+        let Some(Visit { relay, .. }) = self.visit.take() else { return };
+        tracing::debug!(relay = %relay.address, ?fault, "leaving a relay");
+        let failures = self.rests.get(&relay.key).map_or(0, |rest| rest.failures);
+        // Tickets differ at random, so a crowd does not come back together.
+        let spread = 0.5 + f32::from(relay.ticket.tag[0]) / 256.0;
+        let rest = match fault {
+            RelayFault::Lied => LIARS_REST,
+            _ => (REST.0 * (1 << failures.min(REST.1))).mul_f32(spread),
+        };
+        self.rests.insert(relay.key, Rest { until: now + rest, fault, failures: failures + 1 });
+    }
+
+    /// A new edge must be asked again, as the last may have left a question unanswered.
+    pub(super) fn edge_lost(&mut self) {
+        self.next_asking = Time::default();
+    }
+
+    /// Counts a piece of a block, and returns whether its source had been asked for so much.
+    pub(super) fn hear(&mut self, now: Time, source: Source, bytes: usize) -> bool {
+        if self.chosen == Some(source) {
+            self.pace.count(bytes);
+        }
+        let Some(visit) = self.visit.as_mut().filter(|_| source != Source::Edge) else {
+            return true;
+        };
+        visit.heard = now;
+        visit.owed.checked_sub(bytes as u64).map(|owed| visit.owed = owed).is_some()
+    }
+
+    pub(super) fn send(&mut self, source: Source, request: Request, outbox: &mut Outbox) {
+        match &mut self.visit {
+            _ if source == Source::Edge => outbox.send(request),
+            Some(visit) if source == Source::Relay(self.dials) => {
+                if let Request::Fetch(blocks) = &request {
+                    visit.owed +=
+                        blocks.iter().map(|it| self.layout.proven_len(*it) as u64).sum::<u64>();
+                }
+                visit.requests.push_back(request);
+            }
+            _ => {}
+        }
+    }
+
+    /// The source that is to have the orders now, unless they are to wait.
+    pub(super) fn choose(
+        &mut self,
+        now: Time,
+        orders: Orders,
+        outbox: &mut Outbox,
+    ) -> Option<Source> {
+        let rested = now - self.last_wanted;
+        if rested > IDLE {
+            (self.visit, self.chosen) = (None, None);
+        }
+        // No source is to blame for a time with no orders, or one that the console slept through.
+        if !orders.any || rested > SILENCE.0 / 2 {
+            self.visit.iter_mut().for_each(|visit| visit.heard = now);
+            self.waiting_since = None;
+            self.pace.restart(now);
+        }
+        if !orders.any {
+            return self.chosen;
+        }
+        self.last_wanted = now;
+        self.judge(now, orders.allowance_bps);
+        let is_asking = self.ask(now, outbox);
+        if self.visit.is_none()
+            && let Some(&relay) = self.candidate(now)
+        {
+            let (is_accepted, owed, requests) = Default::default();
+            self.visit
+                .insert(Visit { relay, is_accepted, heard: now, owed, requests })
+                .show(relay, self.layout);
+            self.dials += 1;
+        }
+        let may_wait = self.chosen != Some(Source::Edge)
+            && (is_asking || self.visit.is_some())
+            && now - self.waiting_since.unwrap_or(now) < GRACE;
+        let source = match &self.visit {
+            Some(visit) if visit.is_accepted => Some(Source::Relay(self.dials)),
+            _ => (!may_wait).then_some(Source::Edge),
+        };
+        self.waiting_since = source.is_none().then(|| self.waiting_since.unwrap_or(now));
+        if std::mem::replace(&mut self.chosen, source) != source {
+            self.pace.restart(now);
+        }
+        source
+    }
+
+    /// Asks the edge for relays if that is due. Returns whether it has no fresh answer yet.
+    fn ask(&mut self, now: Time, outbox: &mut Outbox) -> bool {
+        let has_use = self.has_relays || self.visit.is_some();
+        if has_use && outbox.connected && now >= self.next_asking {
+            self.next_asking = now + RENEWAL;
+            let current = self.visit.as_ref().map(|visit| visit.relay.key);
+            outbox.send(Request::Relay(RelayRequest::Name { current }));
+        }
+        has_use && !self.has_fresh_tickets(now)
+    }
+
+    fn judge(&mut self, now: Time, allowance_bps: f64) {
+        if let Some(visit) = &self.visit {
+            let patience = match visit.is_accepted {
+                true => SILENCE.0 + time_to_send(SILENCE.1, allowance_bps as u64),
+                false => ACCEPTANCE + 3 * self.round_trip,
+            };
+            if now - visit.heard > patience {
+                return self.fail(now, RelayFault::Unavailable);
+            }
+        }
+        let Some(source) = self.chosen else { return };
+        let (is_relay, has_other) = (source != Source::Edge, self.candidate(now).is_some());
+        match self.pace.judge(now, allowance_bps, (is_relay, has_other)) {
+            Some(Verdict::Slow) => self.fail(now, RelayFault::Slow),
+            Some(Verdict::LineIsSlow) => {
+                self.rests.retain(|_, rest| rest.fault != RelayFault::Slow)
+            }
+            Some(Verdict::Fine) if is_relay => {
+                self.visit.iter().for_each(|visit| _ = self.rests.remove(&visit.relay.key));
+            }
+            _ => {}
+        }
+    }
+
+    fn has_fresh_tickets(&self, now: Time) -> bool {
+        self.named_at.is_some_and(|at| now - at < TICKET_LEAD - GRACE)
+    }
+
+    /// The best relay to dial next.
+    fn candidate(&self, now: Time) -> Option<&NamedRelay> {
+        let current = self.visit.as_ref().map(|visit| visit.relay.key);
+        let is_free =
+            |key| current != Some(key) && self.rests.get(&key).is_none_or(|rest| now >= rest.until);
+        self.named.iter().find(|relay| is_free(relay.key)).filter(|_| self.has_fresh_tickets(now))
+    }
+}
+
+impl Visit {
+    fn show(&mut self, relay: NamedRelay, layout: Layout) {
+        self.relay = relay;
+        self.requests
+            .push_back(Request::Relay(RelayRequest::Show { layout, ticket: relay.ticket }));
+    }
+}

@@ -1,0 +1,199 @@
+//! A download on unicast, between relays that fail in each way and an edge that does not.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidecast_wire::block_set::BlockSet;
+use tidecast_wire::catalogue::Plan;
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::message::{ChannelStatus, Message, Notice, Offer, Request, ToConsole};
+use tidecast_wire::proof::{ProvenBlock, lone_block_hash, prove_all};
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::relay::{NamedRelay, RelayKey, RelayNotice, RelayRequest, Ticket};
+use tidecast_wire::time::Time;
+
+use crate::{Command, DownloadState, Output, Settings};
+
+/// The line carries a block in each tick, and so the object in 20 s.
+const TICK: Duration = Duration::from_millis(20);
+const BLOCKS: u32 = 1000;
+const LINE_BPS: u64 = (8 << 14) * 50;
+/// When a relay that was well begins to fail.
+const ONSET: u32 = 250;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Well,
+    Absent,
+    Full,
+    Dies,
+    Slows,
+    Rots,
+    Lies,
+    /// It sends one true block over and over.
+    Repeats,
+}
+
+#[derive(Debug)]
+struct Outcome {
+    lost: Duration,
+    from_edge: u32,
+}
+
+fn obey(request: Request, orders: &mut VecDeque<BlockIndex>) {
+    match request {
+        Request::Fetch(blocks) => orders.extend(blocks),
+        Request::CancelFetches => orders.clear(),
+        _ => {}
+    }
+}
+
+fn whole(block: &ProvenBlock) -> ToConsole<'_> {
+    Message::Block { block: block.index(), offset: 0, bytes: block.bytes() }
+}
+
+/// Downloads on a line that, after the onset, carries a block in one of so many ticks.
+fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
+    let object = Vec::from_iter((0..BLOCKS << 14).map(|place| (place >> 14) as u8));
+    let layout = Layout::new(lone_block_hash(&object), object.len() as u64, 14).unwrap();
+    let (blocks, mut now) = (prove_all(&layout, &object).unwrap(), Time(Duration::from_secs(100)));
+    let (token, name) = ("token".into(), "patch".parse().unwrap());
+    let settings = Settings {
+        token,
+        name,
+        multicast: false,
+        hashes: false,
+        reveal_channel_keys: false,
+        seed: 1,
+    };
+    let mut download = DownloadState::new(now, settings);
+    download.connected(now);
+    let offer = Offer {
+        layout,
+        plan: Plan::default(),
+        slowest_line_bps: LINE_BPS / 2,
+        fastest_line_bps: 2 * LINE_BPS,
+        edges: Vec::new(),
+        now: Default::default(),
+        channel_status: ChannelStatus { has_relays: true, ..ChannelStatus::default() },
+    };
+    download.hear_edge(now, Message::Own(Notice::Offer(offer.into()))).unwrap();
+    download.resume(BlockSet::empty(BLOCKS).into());
+    let named = (0..kinds.len() as u8).map(|index| NamedRelay {
+        address: ([192, 0, 2, index], 4433).into(),
+        key: RelayKey([index; 32]),
+        ticket: Ticket { sequence: 1, holder: 1, tag: [128; 16] },
+    });
+    let (mut at_edge, mut at_relay, mut from_edge) = (VecDeque::new(), (0, VecDeque::new()), 0);
+    let mut chances = 0;
+    for tick in 0..100 * BLOCKS {
+        now += TICK;
+        download.run(now);
+        download.finish_if_complete(now);
+        while let Some(output) = download.poll() {
+            match output {
+                Output::Block(block) => {
+                    assert!(block.data() == blocks[block.index() as usize].data())
+                }
+                Output::Finished(Ok(_)) => {
+                    return Outcome { lost: TICK * slowdown * (chances - BLOCKS), from_edge };
+                }
+                _ => {}
+            }
+        }
+        while let Some(command) = download.poll_command() {
+            match command {
+                Command::Send(Message::Own(Request::Relay(_))) => {
+                    let answer = Notice::Relay(RelayNotice::Named(named.clone().collect()));
+                    download.hear_edge(now, Message::Own(answer)).unwrap();
+                }
+                Command::Send(Message::Own(request)) => obey(request, &mut at_edge),
+                _ => {}
+            }
+        }
+        let has_room = tick < ONSET || tick % slowdown == 0;
+        chances += u32::from(has_room);
+        let relay = download.sources().unwrap().relay();
+        let relay = relay.map(|(dial, relay)| (dial, kinds[usize::from(relay.key.0[0])]));
+        if let Some(block) = has_room.then(|| at_edge.pop_front()).flatten() {
+            from_edge += 1;
+            download.hear_edge(now, whole(&blocks[block as usize])).unwrap();
+        }
+        let Some((dial, kind)) = relay else { continue };
+        let kind = if tick < ONSET && !matches!(kind, Kind::Absent | Kind::Full) {
+            Kind::Well
+        } else {
+            kind
+        };
+        if at_relay.0 != dial {
+            at_relay = (dial, VecDeque::new());
+        }
+        while let Some(request) = download.sources().unwrap().poll_request() {
+            let answer = match (request, kind) {
+                (_, Kind::Absent | Kind::Dies) => continue,
+                (_, Kind::Full) => Notice::Refused {
+                    reason: Refusal::Overloaded,
+                    retry_after: TICK,
+                    edges: Vec::new(),
+                },
+                (Request::Relay(RelayRequest::Show { .. }), _) => {
+                    Notice::Relay(RelayNotice::Accepted)
+                }
+                (request, _) => {
+                    obey(request, &mut at_relay.1);
+                    continue;
+                }
+            };
+            download.hear_relay(now, dial, Ok(Message::Own(answer)));
+        }
+        let sends = has_room && kind != Kind::Dies && (kind != Kind::Slows || tick % 20 == 0);
+        let Some(block) = sends.then(|| at_relay.1.pop_front()).flatten() else { continue };
+        let wrong = vec![0xff; layout.proven_len(block)];
+        let message = match kind {
+            Kind::Rots => Message::Own(Notice::Unavailable(block)),
+            Kind::Lies => Message::Block { block, offset: 0, bytes: &wrong },
+            Kind::Repeats => {
+                at_relay.1.push_back(block);
+                whole(&blocks[0])
+            }
+            _ => whole(&blocks[block as usize]),
+        };
+        download.hear_relay(now, dial, Ok(message));
+    }
+    panic!("{kinds:?}: it never finished");
+}
+
+const FAULTS: [Kind; 7] =
+    [Kind::Absent, Kind::Full, Kind::Dies, Kind::Slows, Kind::Rots, Kind::Lies, Kind::Repeats];
+const MOST_LOST: Duration = Duration::from_secs(3);
+
+#[test]
+fn a_failed_relay_costs_under_3_s_and_the_next_takes_over_without_the_edge() {
+    for fault in FAULTS {
+        let outcome = download(&[fault, Kind::Well], 1);
+        assert!(outcome.lost < MOST_LOST && outcome.from_edge == 0, "{fault:?}: {outcome:?}");
+    }
+}
+
+#[test]
+fn the_edge_takes_over_within_3_s_once_every_relay_has_failed() {
+    for fault in FAULTS {
+        for kinds in [&[fault][..], &[fault, Kind::Absent, Kind::Absent, Kind::Full]] {
+            let outcome = download(kinds, 1);
+            assert!(
+                outcome.lost < MOST_LOST && outcome.from_edge > BLOCKS / 2,
+                "{kinds:?}: {outcome:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_line_that_slows_does_not_send_its_console_to_the_edge_for_long() {
+    for kinds in [&[Kind::Well][..], &[Kind::Well; 3]] {
+        assert_eq!(download(kinds, 3).from_edge, 0, "{kinds:?}");
+        let outcome = download(kinds, 10);
+        assert!(outcome.from_edge < BLOCKS / 20, "{kinds:?}: {outcome:?}");
+    }
+}

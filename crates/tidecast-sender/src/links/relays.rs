@@ -1,0 +1,190 @@
+//! What an edge knows of the relays, and which of them a console should use.
+//!
+//! Each relay reports to one edge, which tells the others every few seconds, and at once of a
+//! change that bears on their choices.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use tidecast_wire::catalogue::{Catalogue, Title};
+use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
+use tidecast_wire::network_map::{NetworkMap, Relay};
+use tidecast_wire::relay::{MAX_NAMED_RELAYS, RelayKey, RelayState};
+use tidecast_wire::time::Time;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::base::count::Count;
+use crate::base::lock::lock;
+
+/// A relay that has not reported to its edge for this long is down.
+const RELAY_SILENCE: Duration = Duration::from_millis(3500);
+/// How often an edge tells the others of its relays, and how long they believe it.
+const REPEAT: Duration = Duration::from_secs(5);
+const MEMORY: Duration = Duration::from_secs(12);
+/// A relay that sends this share of its port's rate is named after those that have room.
+const BUSY_FILL: f64 = 0.8;
+
+/// What one edge tells the others of a relay that reports to it.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(map)]
+pub struct RelayItem {
+    #[n(0)]
+    key: RelayKey,
+    /// `None` once it has fallen silent.
+    #[n(1)]
+    state: Option<RelayState>,
+}
+
+/// One relay, for an operator to see.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RelayStatus {
+    /// Its name in the map.
+    pub name: Name,
+    /// The link at whose lower end it sits.
+    pub link: Name,
+    /// Where consoles reach it.
+    pub address: SocketAddr,
+    /// What its port carries.
+    pub rate_bps: u64,
+    /// The titles that it can serve.
+    pub titles: Vec<Name>,
+    /// What it last reported, unless it is down.
+    pub state: Option<RelayState>,
+}
+
+/// The relays that are up.
+#[derive(Debug, Default)]
+pub struct Relays {
+    /// Rises whenever a console might gain its first relay or lose its last.
+    version: Count,
+    table: Mutex<Table>,
+}
+
+#[derive(Debug, Default)]
+struct Table {
+    map: Option<Arc<NetworkMap>>,
+    up: BTreeMap<RelayKey, Known>,
+}
+
+#[derive(Debug)]
+struct Known {
+    state: RelayState,
+    heard: Time,
+    /// The edge that it reports to, unless that is this one.
+    edge: Option<EdgeId>,
+    /// When the other edges are next told.
+    next_telling: Time,
+}
+
+impl Relays {
+    /// Every relay in the map.
+    pub fn statuses(&self, catalogue: &Catalogue) -> Vec<RelayStatus> {
+        let Some(map) = catalogue.network.as_ref().filter(|map| !map.relays().is_empty()) else {
+            return Vec::new();
+        };
+        let names: BTreeMap<_, _> =
+            catalogue.titles.iter().map(|(name, title)| (title.number, name)).collect();
+        let status = |relay: &Relay| {
+            let state = lock(&self.table).up.get(&relay.key).map(|known| known.state.clone());
+            let numbers = state.iter().flat_map(|state| &state.titles);
+            RelayStatus {
+                name: relay.name.clone(),
+                link: map.link(relay.link).name.clone(),
+                address: relay.address,
+                rate_bps: relay.rate_bps,
+                titles: numbers.filter_map(|number| names.get(number).copied().cloned()).collect(),
+                state,
+            }
+        };
+        map.relays().iter().map(status).collect()
+    }
+
+    pub(crate) fn version(&self) -> u64 {
+        self.version.get()
+    }
+
+    /// Takes in a relay's report, which came through another `edge` or straight to this one.
+    pub(crate) fn note(&self, now: Time, edge: Option<EdgeId>, key: RelayKey, state: RelayState) {
+        let Table { map, up } = &mut *lock(&self.table);
+        let Some(relay) = map.as_ref().and_then(|map| map.relay(key)) else { return };
+        let same = up.get(&key).filter(|known| known.state.titles == state.titles);
+        self.version.add(same.is_none().into());
+        let told = same.filter(|known| {
+            known.edge.is_none() && is_busy(relay, &known.state) == is_busy(relay, &state)
+        });
+        let next_telling = told.map_or(now, |known| known.next_telling);
+        up.insert(key, Known { state, heard: now, edge, next_telling });
+    }
+
+    pub(crate) fn hear(&self, now: Time, from: EdgeId, RelayItem { key, state }: RelayItem) {
+        if let Some(state) = state {
+            return self.note(now, Some(from), key, state);
+        }
+        // It may have moved to another edge.
+        let up = &mut lock(&self.table).up;
+        if up.get(&key).is_some_and(|known| known.edge == Some(from)) {
+            up.remove(&key);
+            self.version.add(1);
+        }
+    }
+
+    /// Follows the map, forgets the silent, and returns what the other edges should be told.
+    pub(crate) fn review(&self, now: Time, map: Option<&Arc<NetworkMap>>) -> Vec<RelayItem> {
+        let (table, mut items) = (&mut *lock(&self.table), Vec::new());
+        let (before, is_same_map) =
+            (table.up.len(), table.map.as_ref().map(Arc::as_ptr) == map.map(Arc::as_ptr));
+        table.map = map.cloned();
+        table.up.retain(|&key, known| {
+            let is_up = now - known.heard < known.edge.map_or(RELAY_SILENCE, |_| MEMORY);
+            if known.edge.is_none() && (!is_up || now >= known.next_telling) {
+                known.next_telling = now + REPEAT;
+                items.push(RelayItem { key, state: is_up.then(|| known.state.clone()) });
+            }
+            is_up
+        });
+        self.version.add((!is_same_map || table.up.len() < before).into());
+        items
+    }
+
+    /// The relays that a console should try for a title, in order: the nearest that have room, with
+    /// consoles spread over equals by their ports' rates. Each console has an order of its own, so
+    /// those that lose one relay don't all go to the same next.
+    pub(crate) fn choose(
+        &self,
+        (console, address): (&ConsoleId, IpAddr),
+        (name, title): (&Name, &Title),
+        current: Option<RelayKey>,
+    ) -> Vec<(RelayKey, SocketAddr)> {
+        let Table { map, up } = &*lock(&self.table);
+        let Some(map) = map.as_ref().filter(|map| !map.relays().is_empty()) else {
+            return Vec::new();
+        };
+        let seed = xxh3_64(console.as_str().as_bytes());
+        let rank = |(distance, relay): (usize, &Relay)| {
+            let state = up.get(&relay.key).map(|known| &known.state);
+            let state = state.filter(|state| state.titles.contains(&title.number));
+            let is_current = current == Some(relay.key);
+            // Weighted rendezvous hashing.
+            let draw = (xxh3_64_with_seed(&relay.key.0, seed) as f64 + 1.0) / u64::MAX as f64;
+            let order = (!is_current, state.is_some_and(|it| is_busy(relay, it)), distance);
+            ((state.is_some() || is_current)
+                && relay.may_hold(name)
+                && relay.address.is_ipv6() == address.is_ipv6())
+            .then(|| ((order, -draw.ln() / relay.rate_bps as f64), (relay.key, relay.address)))
+        };
+        let links = map.path(map.link_of(address)).enumerate();
+        let near =
+            links.flat_map(|(distance, link)| map.relays_at(link).map(move |it| (distance, it)));
+        let mut ranked: Vec<_> = near.filter_map(rank).collect();
+        ranked.sort_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+        ranked.into_iter().take(MAX_NAMED_RELAYS).map(|(_, relay)| relay).collect()
+    }
+}
+
+fn is_busy(relay: &Relay, state: &RelayState) -> bool {
+    state.sent_bps as f64 > BUSY_FILL * relay.rate_bps as f64
+}

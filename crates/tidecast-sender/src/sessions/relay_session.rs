@@ -1,0 +1,149 @@
+//! An edge's dealings with relays: the leases of those that report to it, and consoles' tickets.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_wire::catalogue::{Catalogue, Epoch, Title};
+use tidecast_wire::ids::Name;
+use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge};
+use tidecast_wire::network_map::Relay;
+use tidecast_wire::pacer::Pacer;
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::relay::{
+    Lease, ListedTitle, MAX_RELAY_TITLES, NamedRelay, RELAY_REPORTS, RelayKey, RelayNotice,
+    RelayRequest, TICKET_LEAD, TicketKey,
+};
+use tidecast_wire::time::Time;
+
+use super::admission::edges;
+use super::connections::Tell;
+use super::identity::Identity;
+use crate::base::moment::Moment;
+use crate::base::tuning::HELLO_PATIENCE;
+use crate::links::Relays;
+
+/// A relay may report at twice the usual pace, and this far ahead of that.
+const REPORT_BURST: Duration = Duration::from_secs(10);
+
+/// A relay that reports to this edge.
+pub(super) struct RelaySession {
+    key: RelayKey,
+    heard: Time,
+    reports: Pacer,
+    told: Option<Vec<ListedTitle>>,
+}
+
+impl RelaySession {
+    pub fn accept(credential: &str, moment: Moment<'_>) -> Result<Self, Refusal> {
+        let key = listed(credential, moment.catalogue).ok_or(Refusal::BadToken)?.key;
+        Ok(Self { key, heard: moment.now, reports: Pacer::default(), told: None })
+    }
+
+    pub fn is_silent(&self, now: Time) -> bool {
+        now - self.heard > HELLO_PATIENCE
+    }
+
+    /// Answers a report with a lease, and with the titles if they have changed.
+    pub fn hear(
+        &mut self,
+        (message, address): (ToEdge<'_>, IpAddr),
+        moment: Moment<'_>,
+        relays: &Relays,
+        tell: Tell<'_>,
+    ) -> Result<(), Refusal> {
+        let Message::Own(Request::Relay(RelayRequest::Report { sent, state })) = message else {
+            return Err(Refusal::Misbehaved);
+        };
+        if state.titles.len() > MAX_RELAY_TITLES
+            || !self.reports.try_spend(moment.now, RELAY_REPORTS / 2, REPORT_BURST)
+        {
+            return Err(Refusal::Misbehaved);
+        }
+        let Moment { now, catalogue, .. } = moment;
+        let map = catalogue.network.as_ref().ok_or(Refusal::BadToken)?;
+        let relay = map.relay(self.key).ok_or(Refusal::BadToken)?;
+        let (fleet_now, _) = moment.lease().ok_or(Refusal::NoQuorum)?;
+        self.heard = now;
+        relays.note(now, None, self.key, state);
+
+        let mut send = |notice| tell(ToConsole::Own(Notice::Relay(notice)));
+        let titles = titles_for(relay, catalogue);
+        if self.told.as_ref() != Some(&titles) {
+            send(RelayNotice::Titles(self.told.insert(titles).clone()));
+        }
+        let lend =
+            |epoch: &Epoch| (TicketKey::new(epoch, self.key), sent + (epoch.end - fleet_now));
+        send(RelayNotice::Lease(Box::new(Lease {
+            keys: catalogue.epochs.iter().filter(|epoch| epoch.end > fleet_now).map(lend).collect(),
+            port_bps: relay.rate_bps,
+            slowest_line_bps: map.description().slowest_line_bps,
+            fastest_line_bps: map.description().fastest_line_bps,
+            edges: edges(moment, address),
+        })));
+        Ok(())
+    }
+}
+
+/// Whether one console has any relay, as of a version of the edge's knowledge.
+#[derive(Default)]
+pub(super) struct NearRelays {
+    checked: Option<(u64, IpAddr)>,
+    pub has_any: bool,
+}
+
+impl NearRelays {
+    pub fn update(&mut self, who: (&Identity, IpAddr), title: &Title, relays: &Relays) {
+        let now = Some((relays.version(), who.1));
+        if std::mem::replace(&mut self.checked, now) != now {
+            self.has_any = !choose(who, title, None, relays).is_empty();
+        }
+    }
+}
+
+/// A console's relays, with its tickets. Its standing must have been checked at this moment.
+pub(super) fn name_relays(
+    who: (&Identity, IpAddr),
+    (title, current): (&Title, Option<RelayKey>),
+    moment: Moment<'_>,
+    relays: &Relays,
+) -> Notice {
+    let epoch = moment.lease().and_then(|(now, _)| {
+        moment.catalogue.epoch_at(now + TICKET_LEAD).or(moment.catalogue.epochs.last())
+    });
+    let name = |(key, address)| {
+        let ticket = TicketKey::new(epoch?, key).issue(&who.0.console, &title.layout);
+        Some(NamedRelay { address, key, ticket })
+    };
+    let named = choose(who, title, current, relays).into_iter().filter_map(name);
+    Notice::Relay(RelayNotice::Named(named.collect()))
+}
+
+/// A relay fills from the fleet alone, as it may do so under embargo.
+fn choose(
+    (identity, address): (&Identity, IpAddr),
+    title: &Title,
+    current: Option<RelayKey>,
+    relays: &Relays,
+) -> Vec<(RelayKey, SocketAddr)> {
+    match identity.is_relay() {
+        true => Vec::new(),
+        false => relays.choose((&identity.console, address), (&identity.name, title), current),
+    }
+}
+
+fn listed<'a>(credential: &str, catalogue: &'a Catalogue) -> Option<&'a Relay> {
+    catalogue.network.as_ref()?.relay(RelayKey::of_credential(credential)?)
+}
+
+fn titles_for(relay: &Relay, catalogue: &Catalogue) -> Vec<ListedTitle> {
+    let allowed = |(name, title): &(&Name, &Arc<Title>)| !title.withdrawn && relay.may_hold(name);
+    let mut titles: Vec<_> = catalogue.titles.iter().filter(allowed).collect();
+    titles.sort_by_key(|(_, title)| std::cmp::Reverse(title.number));
+    let titles = titles.into_iter().take(MAX_RELAY_TITLES).map(|(name, title)| ListedTitle {
+        number: title.number,
+        name: name.clone(),
+        layout: title.layout.stored(),
+    });
+    titles.collect()
+}

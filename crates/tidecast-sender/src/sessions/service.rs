@@ -1,0 +1,124 @@
+//! What a server offers above QUIC: an edge's sessions, or a relay's.
+
+use std::net::IpAddr;
+
+use tidecast_quic::Availability;
+use tidecast_wire::message::ToEdge;
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
+
+use super::connections::{Connections, SessionId};
+use super::strain::Strain;
+use super::table::SessionTable;
+use crate::base::blocks::Blocks;
+use crate::base::moment::Moment;
+
+/// The consoles of one [`Server`](crate::Server). [`SessionTable`] describes each method.
+#[expect(missing_docs, reason = "they would repeat the session table's")]
+pub trait Service {
+    fn set_strain(&mut self, strain: Strain);
+    fn set_backlog(&mut self, _has_backlog: bool) {}
+    fn note_flood(&mut self, _session_id: SessionId) {}
+    fn prefetch(&self, _session_id: SessionId) {}
+    fn availability(&self, now: Time, address: IpAddr) -> Availability;
+    fn is_strained(&self) -> bool;
+    fn is_full(&self) -> bool;
+    fn afford_handshake(&self, _now: Time, _address: IpAddr) -> bool {
+        true
+    }
+    fn connect(&mut self, now: Time, session_id: SessionId);
+    fn disconnect(&mut self, session_id: SessionId);
+    fn hear(
+        &mut self,
+        moment: Moment<'_>,
+        session_id: SessionId,
+        message: ToEdge<'_>,
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    );
+    fn refuse(
+        &mut self,
+        moment: Moment<'_>,
+        session_id: SessionId,
+        reason: Refusal,
+        connections: &mut dyn Connections,
+    );
+    fn run(
+        &mut self,
+        moment: Moment<'_>,
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) -> Time;
+}
+
+impl Service for SessionTable {
+    fn set_strain(&mut self, strain: Strain) {
+        self.set_strain(strain);
+    }
+
+    fn set_backlog(&mut self, has_backlog: bool) {
+        self.set_backlog(has_backlog);
+    }
+
+    fn note_flood(&mut self, session_id: SessionId) {
+        self.note_flood(session_id);
+    }
+
+    fn prefetch(&self, session_id: SessionId) {
+        self.prefetch(session_id);
+    }
+
+    fn availability(&self, now: Time, address: IpAddr) -> Availability {
+        self.availability(now, address)
+    }
+
+    fn is_strained(&self) -> bool {
+        self.is_strained()
+    }
+
+    fn is_full(&self) -> bool {
+        self.is_full()
+    }
+
+    fn afford_handshake(&self, now: Time, address: IpAddr) -> bool {
+        self.afford_handshake(now, address)
+    }
+
+    fn connect(&mut self, now: Time, session_id: SessionId) {
+        self.connect(now, session_id);
+    }
+
+    fn disconnect(&mut self, session_id: SessionId) {
+        self.disconnect(session_id);
+    }
+
+    fn hear(
+        &mut self,
+        moment: Moment<'_>,
+        session_id: SessionId,
+        message: ToEdge<'_>,
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) {
+        self.hear(moment, session_id, message, blocks, connections);
+    }
+
+    fn refuse(
+        &mut self,
+        moment: Moment<'_>,
+        session_id: SessionId,
+        reason: Refusal,
+        connections: &mut dyn Connections,
+    ) {
+        self.refuse(moment, session_id, reason, connections);
+    }
+
+    fn run(
+        &mut self,
+        moment: Moment<'_>,
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) -> Time {
+        self.run(moment, blocks, connections)
+    }
+}

@@ -1,0 +1,336 @@
+//! Serves a share of a relay's consoles: checks their tickets, and takes them in turn.
+
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tidecast_quic::Availability;
+use tidecast_wire::ids::ConsoleId;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge};
+use tidecast_wire::pacer::Pacer;
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::relay::{Lease, RelayNotice, RelayRequest, Ticket};
+use tidecast_wire::time::Time;
+
+use super::connections::{Connections, SessionId, Tell};
+use super::fetches::{Fetches, wire_bits};
+use super::service::Service;
+use super::strain::Strain;
+use super::turns::Turns;
+use crate::base::blocks::Blocks;
+use crate::base::lock::lock;
+use crate::base::moment::Moment;
+use crate::base::places::Place;
+use crate::base::tuning::{HELLO_PATIENCE, MESSAGE_COST, RECHECK};
+use crate::channels::shared::SharedState;
+use crate::links::{self, Class};
+
+/// How often every console's ticket is looked at.
+const SWEEP: Duration = Duration::from_millis(250);
+/// Turns in one call, so that a busy table still hears its consoles.
+const TURNS_AT_ONCE: usize = 128;
+/// How long a console has to read a refusal.
+const FAREWELL: Duration = Duration::from_secs(1);
+
+/// A relay's latest lease. Clones share it.
+#[derive(Clone, Default)]
+pub struct CurrentLease(Arc<Mutex<Arc<Lease>>>);
+
+impl CurrentLease {
+    /// Replaces it.
+    pub fn set(&self, lease: Lease) {
+        *lock(&self.0) = lease.into();
+    }
+
+    fn get(&self) -> Arc<Lease> {
+        lock(&self.0).clone()
+    }
+}
+
+/// The consoles of one of a relay's threads. None is sent a byte without a ticket whose epoch
+/// has yet to end.
+pub struct TicketTable {
+    shared: Arc<SharedState>,
+    current_lease: CurrentLease,
+    lease: Arc<Lease>,
+    entries: Vec<Option<Entry>>,
+    turns: Turns,
+    next_sweep: Time,
+    strain: Strain,
+}
+
+struct Entry {
+    /// When its ticket ends, or else its time to show one or to read its refusal.
+    until: Time,
+    is_refused: bool,
+    /// A ticket that is newer than the relay's lease.
+    unchecked: Option<(Layout, Ticket)>,
+    messages: Pacer,
+    visit: Option<Box<Visit>>,
+}
+
+/// A console that has been admitted.
+struct Visit {
+    layout: Layout,
+    place: (ConsoleId, Arc<Place>),
+    fetches: Fetches,
+    /// The turn that it has booked at the port, and that turn's bytes.
+    booking: Option<(links::Ticket, usize)>,
+    last_served: Time,
+}
+
+impl TicketTable {
+    /// A table with no consoles.
+    pub fn new(shared: Arc<SharedState>, current_lease: CurrentLease) -> Self {
+        let (lease, entries, turns, next_sweep) = Default::default();
+        Self { shared, current_lease, lease, entries, turns, next_sweep, strain: Strain::None }
+    }
+
+    /// It takes as many consoles as its port can give the slowest line's rate.
+    fn most_consoles(&self) -> u64 {
+        let Lease { port_bps, slowest_line_bps, .. } = *self.lease;
+        port_bps.div_ceil(slowest_line_bps.max(1)).min(self.shared.limits.connections)
+    }
+
+    fn check_ticket(
+        &mut self,
+        (now, session_id): (Time, SessionId),
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) -> Result<(), Refusal> {
+        let (room, lease) = ((&self.shared.stats.connections, self.most_consoles()), &self.lease);
+        let Some(entry) = &mut self.entries[session_id] else { return Ok(()) };
+        let Some((layout, ticket)) = entry.unchecked else { return Ok(()) };
+        let Some((key, end)) = lease.keys.iter().find(|(key, _)| key.sequence == ticket.sequence)
+        else {
+            return Ok(());
+        };
+        entry.unchecked = None;
+        if !key.has_signed(&ticket, &layout)
+            || entry.visit.as_ref().is_some_and(|it| it.layout != layout)
+        {
+            return Err(Refusal::BadToken);
+        } else if now >= *end {
+            return Err(Refusal::TokenExpired);
+        } else if !blocks.holds(&layout) {
+            return Err(Refusal::Filling);
+        }
+        if entry.visit.is_none() {
+            let holder = ticket.holder.to_string().parse().expect("a number is a valid name");
+            let place = self.shared.places.take(&holder, room).ok_or(Refusal::Overloaded)?;
+            entry.visit = Some(Box::new(Visit {
+                layout,
+                place: (holder, place),
+                fetches: Fetches::new(layout, lease.slowest_line_bps),
+                booking: None,
+                last_served: now,
+            }));
+            connections.tell(session_id, &ToConsole::Own(Notice::Relay(RelayNotice::Accepted)));
+        }
+        entry.until = *end;
+        Ok(())
+    }
+
+    fn sweep(
+        &mut self,
+        moment: Moment<'_>,
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) {
+        self.lease = self.current_lease.get();
+        for session_id in 0..self.entries.len() {
+            let checked = self.check_ticket((moment.now, session_id), blocks, connections);
+            let Some(Entry { until, visit, .. }) = &self.entries[session_id] else { continue };
+            let reason = match (checked, visit) {
+                (Err(reason), _) => reason,
+                (_, Some(visit)) if visit.place.1.is_lost() => Refusal::Superseded,
+                _ if moment.now < *until => continue,
+                (_, Some(_)) => Refusal::TokenExpired,
+                (_, None) => {
+                    self.disconnect(session_id);
+                    connections.close(session_id);
+                    continue;
+                }
+            };
+            self.refuse(moment, session_id, reason, connections);
+        }
+    }
+
+    fn queue(&mut self, earliest: Time, session_id: SessionId) {
+        if let Some(Entry { visit: Some(visit), .. }) = &self.entries[session_id]
+            && !visit.fetches.is_empty()
+        {
+            self.turns.push(session_id, visit.fetches.due().max(earliest));
+        }
+    }
+}
+
+impl Visit {
+    fn hear(
+        &mut self,
+        now: Time,
+        request: Request,
+        lease: &Lease,
+        tell: Tell<'_>,
+    ) -> Result<(), Refusal> {
+        if self.fetches.is_empty() {
+            self.last_served = now;
+        }
+        match request {
+            Request::Fetch(blocks) => self.fetches.push_all(blocks, tell)?,
+            Request::Allow(bps) => self.fetches.allow(now, bps.min(lease.fastest_line_bps)),
+            Request::CancelFetches => self.fetches.cancel(),
+            _ => return Err(Refusal::Misbehaved),
+        }
+        Ok(())
+    }
+
+    /// Books a turn at the port, and takes it if it has come. Returns when to call again at the soonest.
+    fn serve(
+        &mut self,
+        (now, session_id): (Time, SessionId),
+        (shared, fair_bps): (&SharedState, u64),
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) -> Time {
+        let later = now + ((now - self.last_served) / 4).clamp(*RECHECK.start(), *RECHECK.end());
+        if self.fetches.is_empty() || !connections.has_room(session_id) {
+            return later;
+        }
+        let (place, bytes) = *self.booking.get_or_insert_with(|| {
+            let bytes = self.fetches.quantum(fair_bps);
+            (shared.port.book(now, Class::Bulk, wire_bits(bytes)), bytes)
+        });
+        let turn = shared.port.turn(now, Class::Bulk, place);
+        if turn > now {
+            self.last_served = turn;
+            return turn;
+        }
+        connections.expect_data(session_id, bytes);
+        let send: Tell<'_> = &mut |data| connections.send_data(session_id, &data);
+        let served = self.fetches.serve(now, bytes, blocks, send);
+        shared.stats.unicast_bytes.add(served.block_bytes as u64);
+        self.booking = served.is_waiting.then_some((place, bytes - served.block_bytes));
+        if served.is_waiting && served.block_bytes == 0 {
+            return later;
+        }
+        self.last_served = now;
+        now
+    }
+}
+
+impl Service for TicketTable {
+    fn set_strain(&mut self, strain: Strain) {
+        self.strain = strain;
+    }
+
+    fn is_strained(&self) -> bool {
+        self.strain != Strain::None
+    }
+
+    fn is_full(&self) -> bool {
+        self.is_strained() || self.shared.stats.connections.get() >= self.most_consoles()
+    }
+
+    fn availability(&self, _: Time, _: IpAddr) -> Availability {
+        if self.is_full() { Availability::Full(Duration::ZERO) } else { Availability::Open }
+    }
+
+    fn connect(&mut self, now: Time, session_id: SessionId) {
+        self.disconnect(session_id);
+        if self.entries.len() <= session_id {
+            self.entries.resize_with(session_id + 1, || None);
+        }
+        let (is_refused, unchecked, messages, visit) = Default::default();
+        let until = now + HELLO_PATIENCE;
+        self.entries[session_id] = Some(Entry { until, is_refused, unchecked, messages, visit });
+    }
+
+    fn disconnect(&mut self, session_id: SessionId) {
+        let entry = self.entries.get_mut(session_id).and_then(Option::take);
+        if let Some((holder, place)) = entry.and_then(|entry| entry.visit).map(|visit| visit.place)
+        {
+            self.shared.places.give_back(holder, &place, &self.shared.stats.connections);
+        }
+    }
+
+    fn hear(
+        &mut self,
+        moment: Moment<'_>,
+        session_id: SessionId,
+        message: ToEdge<'_>,
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) {
+        let now = moment.now;
+        let Some(Some(entry @ Entry { is_refused: false, .. })) = self.entries.get_mut(session_id)
+        else {
+            return;
+        };
+        let outcome = match (message, &mut entry.visit) {
+            _ if !entry.messages.try_spend(now, MESSAGE_COST.0, MESSAGE_COST.1) => {
+                Err(Refusal::Misbehaved)
+            }
+            (Message::Own(Request::Relay(RelayRequest::Show { layout, ticket })), _) => {
+                entry.unchecked = Some((layout.stored(), ticket));
+                self.check_ticket((now, session_id), blocks, connections)
+            }
+            (Message::Own(request), Some(visit)) => {
+                visit.hear(now, request, &self.lease, &mut |reply| {
+                    connections.tell(session_id, &reply)
+                })
+            }
+            _ => Err(Refusal::Misbehaved),
+        };
+        match outcome {
+            Ok(()) => self.queue(now, session_id),
+            Err(reason) => self.refuse(moment, session_id, reason, connections),
+        }
+    }
+
+    fn refuse(
+        &mut self,
+        moment: Moment<'_>,
+        session_id: SessionId,
+        reason: Refusal,
+        connections: &mut dyn Connections,
+    ) {
+        if let Some(Some(Entry { is_refused: false, .. })) = self.entries.get(session_id) {
+            self.connect(moment.now, session_id);
+            let entry = self.entries[session_id].as_mut().expect("it has just been made");
+            (entry.is_refused, entry.until) = (true, moment.now + FAREWELL);
+            self.shared.stats.count_refusal(reason);
+            let refusal =
+                Notice::Refused { reason, retry_after: Duration::ZERO, edges: Vec::new() };
+            connections.tell(session_id, &ToConsole::Own(refusal));
+        }
+    }
+
+    fn run(
+        &mut self,
+        moment: Moment<'_>,
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) -> Time {
+        let now = moment.now;
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP;
+            self.sweep(moment, blocks, connections);
+            self.shared.port.set_rate(self.lease.port_bps);
+            self.shared.port.review(now, 0);
+        }
+        let fair_bps = self.lease.port_bps / self.shared.stats.connections.get().max(1);
+        for _ in 0..TURNS_AT_ONCE {
+            let Some(session_id) = self.turns.pop(now) else { break };
+            if let Some(Entry { visit: Some(visit), until, .. }) = &mut self.entries[session_id]
+                && now < *until
+            {
+                let again =
+                    visit.serve((now, session_id), (&self.shared, fair_bps), blocks, connections);
+                self.queue(again, session_id);
+            }
+        }
+        self.turns.next().map_or(self.next_sweep, |turn| turn.min(self.next_sweep))
+    }
+}

@@ -1,0 +1,244 @@
+//! What an edge gives relays and their consoles, and what a relay then serves.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use tidecast_sender::{CurrentLease, Service, SessionId, SharedState, TicketTable};
+use tidecast_wire::catalogue::Provider;
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::message::{Message, Request};
+use tidecast_wire::network_map::{NetworkMap, Relay};
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::relay::{
+    CREDENTIAL_TEXT, NamedRelay, RelayKey, RelayNotice, RelayRequest, RelayState,
+};
+use tidecast_wire::token::Claims;
+
+use crate::test_shard::{TestShard, Told, Transcript};
+use crate::{Edge, LINE_BPS, moment, room_for};
+
+const PROVIDER: Provider = Provider {
+    slowest_line_bps: LINE_BPS,
+    fastest_line_bps: LINE_BPS,
+    backbone_bps: 100 * LINE_BPS,
+    narrowest_link_bps: 10 * LINE_BPS,
+};
+/// The first relay's session at the edge.
+const RELAY: SessionId = 1000;
+
+fn key_and_credential(relay: usize) -> (RelayKey, String) {
+    let pair = Ed25519KeyPair::from_seed_unchecked(&[relay as u8; 32]).unwrap();
+    let key = RelayKey(pair.public_key().as_ref().try_into().unwrap());
+    (key, key.credential(pair.sign(CREDENTIAL_TEXT).as_ref()))
+}
+
+/// A relay with a port of so many lines, at link 0 (the backbone) or 1 (the consoles' own).
+fn relay(index: usize, link: u16, lines: u64) -> Relay {
+    Relay {
+        name: index.to_string().parse().unwrap(),
+        link,
+        address: ([203, 0, 113, index as u8], 4433).into(),
+        rate_bps: lines * LINE_BPS,
+        key: key_and_credential(index).0,
+        title_prefix: None,
+    }
+}
+
+fn set_relays(edge: &mut Edge, relays: Vec<Relay>) {
+    let map = NetworkMap::simplest(&PROVIDER).unwrap().with_relays(relays).unwrap();
+    edge.catalogue.network = Some(map.into());
+}
+
+fn edge_with(relays: Vec<Relay>) -> TestShard {
+    let (mut shard, count) = (TestShard::new(room_for(1000)), relays.len());
+    set_relays(&mut shard.edge, relays);
+    shard.run_until(200);
+    for index in 0..count {
+        shard.session_tables[index % 2].connect(shard.edge.now, RELAY + index);
+        let hello = RelayRequest::Hello(key_and_credential(index).1);
+        assert_eq!(shard.say(RELAY + index, Request::Relay(hello)), []);
+        report(&mut shard, index, 0);
+    }
+    shard
+}
+
+fn ask(shard: &mut TestShard, session_id: SessionId, request: RelayRequest) -> Vec<RelayNotice> {
+    shard.transcript.of_relays.clear();
+    shard.say(session_id, Request::Relay(request));
+    std::mem::take(&mut shard.transcript.of_relays)
+}
+
+fn report(shard: &mut TestShard, relay: usize, sent_bps: u64) -> Vec<RelayNotice> {
+    let state = RelayState { titles: vec![0], sent_bps, ..RelayState::default() };
+    ask(shard, RELAY + relay, RelayRequest::Report { sent: shard.edge.now, state })
+}
+
+fn named(shard: &mut TestShard, console: SessionId) -> Vec<NamedRelay> {
+    match ask(shard, console, RelayRequest::Name { current: None }).pop() {
+        Some(RelayNotice::Named(relays)) => relays,
+        _ => Vec::new(),
+    }
+}
+
+/// Relay 0's own table of consoles.
+struct Serving {
+    table: TicketTable,
+    lease: CurrentLease,
+    transcript: Transcript,
+}
+
+impl Serving {
+    fn new() -> Self {
+        let lease = CurrentLease::default();
+        let table = TicketTable::new(
+            SharedState::new(Arc::default(), room_for(99), PROVIDER),
+            lease.clone(),
+        );
+        Self { table, lease, transcript: Transcript::default() }
+    }
+
+    fn renew_lease(&mut self, shard: &mut TestShard) {
+        if let Some(RelayNotice::Lease(lease)) = report(shard, 0, 0).pop() {
+            self.lease.set(*lease);
+        }
+    }
+
+    fn say(&mut self, edge: &mut Edge, console: SessionId, request: Request) -> Vec<Told> {
+        let (moment, transcript) = (moment(edge.now, &edge.catalogue), &mut self.transcript);
+        self.table.run(moment, &mut edge.store, transcript);
+        self.table.hear(moment, console, Message::Own(request), &mut edge.store, transcript);
+        self.table.run(moment, &mut edge.store, transcript);
+        transcript.told.drain(..).map(|(_, told)| told).collect()
+    }
+
+    fn show(&mut self, shard: &mut TestShard, console: SessionId, named: NamedRelay) -> Vec<Told> {
+        let show = RelayRequest::Show { layout: shard.title().layout, ticket: named.ticket };
+        self.say(&mut shard.edge, console, Request::Relay(show))
+    }
+}
+
+/// The last second in which a console gets a block from a relay, if `change` comes in second 41.
+/// It ignores its edge's refusals, and shows its last ticket on a new connection every second.
+fn last_block(change: fn(&mut TestShard)) -> u64 {
+    let (mut shard, mut serving) = (edge_with(vec![relay(0, 1, 10)]), Serving::new());
+    let claims = Claims { expires: 100, ..Claims::unlimited("0".parse().unwrap()) };
+    shard.transcript.tokens.insert("0", claims);
+    assert_eq!(shard.hello(0, "0"), Told::Offer);
+    let (mut ticket, mut served) = (None, Vec::new());
+    for second in 1..90 {
+        shard.run_until(1000 * second);
+        serving.renew_lease(&mut shard);
+        ticket = named(&mut shard, 0).pop().or(ticket);
+        serving.table.connect(shard.edge.now, 0);
+        serving.show(&mut shard, 0, ticket.unwrap());
+        if serving.say(&mut shard.edge, 0, Request::Fetch(vec![0])).contains(&Told::Block) {
+            served.push(second);
+        }
+        if second == 41 {
+            change(&mut shard);
+        }
+    }
+    assert!(served.iter().copied().eq(1..=served.len() as u64), "{served:?}");
+    served.len() as u64
+}
+
+#[test]
+fn a_relay_serves_a_console_for_under_30_s_once_its_edge_would_not() {
+    assert_eq!(last_block(|_| {}), 89);
+    let changes: [fn(&mut TestShard); 6] = [
+        |shard| shard.revoke("0"),
+        |shard| shard.transcript.wall_clock = 100,
+        |shard| shard.title().withdrawn = true,
+        |shard| shard.title().release_at = Some(50),
+        |shard| shard.transcript.is_stale = true,
+        |shard| set_relays(&mut shard.edge, Vec::new()),
+    ];
+    assert_eq!(changes.map(last_block), [59; 6]);
+}
+
+#[test]
+fn a_relay_refuses_a_console_with_no_ticket_or_another_relays_and_one_too_many() {
+    let (mut shard, mut serving) =
+        (edge_with(vec![relay(0, 1, 1), relay(1, 0, 1)]), Serving::new());
+    shard.run_until(1000);
+    serving.renew_lease(&mut shard);
+    shard.hello(0, "0");
+    let [own, other] = named(&mut shard, 0).try_into().unwrap();
+    (0..4).for_each(|console| serving.table.connect(shard.edge.now, console));
+    let told = serving.say(&mut shard.edge, 0, Request::Fetch(vec![0]));
+    assert_eq!(told, [Told::Refused(Refusal::Misbehaved)]);
+    assert_eq!(serving.show(&mut shard, 1, other), [Told::Refused(Refusal::BadToken)]);
+    assert_eq!(serving.show(&mut shard, 2, own), []);
+    assert_eq!(serving.show(&mut shard, 3, own), [Told::Refused(Refusal::Overloaded)]);
+    assert_eq!(serving.transcript.of_relays, [RelayNotice::Accepted]);
+}
+
+#[test]
+fn a_relay_gets_its_own_titles_under_embargo_and_only_while_the_map_lists_it() {
+    let limited = Relay { title_prefix: "other".parse().ok(), ..relay(1, 1, 1) };
+    let mut shard = edge_with(vec![relay(0, 1, 1), limited]);
+    shard.title().release_at = Some(50);
+    let credential = |relay| key_and_credential(relay).1;
+    assert_eq!(shard.hello(0, &credential(0)), Told::Offer);
+    assert_eq!(shard.say(0, Request::Join(0)), [Told::Key(1), Told::Key(2)]);
+    assert_eq!(named(&mut shard, 0), []);
+    assert_eq!(shard.hello(1, &credential(1)), Told::Refused(Refusal::NotEntitled));
+    assert_eq!(shard.hello(2, &credential(2)), Told::Refused(Refusal::BadToken));
+    assert_eq!(shard.hello(3, "console"), Told::Wait(Some(50)));
+    set_relays(&mut shard.edge, Vec::new());
+    assert_eq!(shard.say(0, Request::Fetch(vec![0])), [Told::Refused(Refusal::BadToken)]);
+    assert_eq!(report(&mut shard, 0, 0), []);
+}
+
+#[test]
+fn consoles_get_the_nearest_relays_with_room_spread_by_their_ports() {
+    let mut shard = edge_with(vec![relay(0, 1, 30), relay(1, 1, 10), relay(2, 0, 1000)]);
+    (0..400).for_each(|console| _ = shard.hello(console, &console.to_string()));
+    let orders = |shard: &mut TestShard| {
+        let mut counts = BTreeMap::<String, u32>::new();
+        for console in 0..400 {
+            let last_digit = |it: NamedRelay| it.address.ip().to_string().pop().unwrap();
+            *counts
+                .entry(named(shard, console).into_iter().map(last_digit).collect())
+                .or_default() += 1;
+        }
+        counts
+    };
+    let counts = orders(&mut shard);
+    assert!(
+        (270..330).contains(&counts["012"]) && counts["012"] + counts["102"] == 400,
+        "{counts:?}"
+    );
+    shard.run_until(1000);
+    report(&mut shard, 0, 29 * LINE_BPS);
+    assert_eq!(orders(&mut shard), [("120".into(), 400)].into());
+    shard.run_until(2000);
+    report(&mut shard, 2, 0);
+    shard.run_until(5000);
+    assert_eq!(orders(&mut shard), [("2".into(), 400)].into());
+}
+
+#[test]
+fn other_edges_hear_at_once_that_a_relay_is_up_or_down_and_seldom_otherwise() {
+    let (mut shard, mut other) = (edge_with(vec![relay(0, 1, 1)]), Edge::new(1, room_for(1)));
+    set_relays(&mut other, vec![relay(0, 1, 1)]);
+    let mut up_at = Vec::new();
+    for tenth in 3..300 {
+        if tenth % 10 == 0 && tenth <= 200 {
+            report(&mut shard, 0, tenth);
+        }
+        (0..10).for_each(|_| other.tick());
+        shard.run_until(100 * tenth);
+        for heartbeat in shard.edge.heartbeats.drain(..) {
+            other.channel_sender.hear(other.now, EdgeId(1), &heartbeat);
+        }
+        let state = other.stats.relays.statuses(&other.catalogue).remove(0).state;
+        up_at.extend(state.map(|state| (Duration::from_millis(100 * tenth), state.sent_bps)));
+    }
+    let (first, last) = (up_at[0].0, up_at[up_at.len() - 1].0);
+    assert!(first.as_millis() <= 400 && last.as_secs() == 23, "{first:?} to {last:?}");
+    up_at.dedup_by_key(|(_, said)| *said);
+    assert_eq!(up_at.len(), 5, "{up_at:?}");
+}

@@ -1,0 +1,107 @@
+//! The relays in a map.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use minicbor::{Decode, Encode};
+
+use super::{LinkIndex, MAX_LINK_NAME, MapError, NetworkMap, Part, fault};
+use crate::ids::{ConsoleId, Name};
+use crate::relay::RelayKey;
+
+/// The most relays in a map.
+pub const MAX_RELAYS: usize = 2048;
+
+/// A machine that serves the homes below one link by unicast.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Relay {
+    /// Unique among the map's relays.
+    #[n(0)]
+    pub name: Name,
+    /// It sits at the lower end of this link.
+    #[n(1)]
+    pub link: LinkIndex,
+    /// Where consoles reach it.
+    #[n(2)]
+    pub address: SocketAddr,
+    /// What its port carries.
+    #[n(3)]
+    pub rate_bps: u64,
+    /// What edges and consoles know it by.
+    #[n(4)]
+    pub key: RelayKey,
+    /// It gets only titles whose names start with this.
+    #[n(5)]
+    pub title_prefix: Option<Name>,
+}
+
+impl Relay {
+    /// Whether it may hold a title.
+    pub fn may_hold(&self, title: &Name) -> bool {
+        self.title_prefix.as_ref().is_none_or(|prefix| title.as_str().starts_with(prefix.as_str()))
+    }
+
+    /// Its identity while it fills. No token's identity has a no-break space, so none can pose as it.
+    pub fn identity(&self) -> ConsoleId {
+        format!("relay\u{a0}{}", self.name).parse().expect("a relay's name is short")
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Relays {
+    pub all: Vec<Relay>,
+    by_key: BTreeMap<RelayKey, usize>,
+    by_link: BTreeMap<LinkIndex, Vec<usize>>,
+}
+
+impl NetworkMap {
+    /// The same links, with these relays.
+    pub fn with_relays(self, all: Vec<Relay>) -> Result<Self, MapError> {
+        let (mut relays, mut names, mut addresses) =
+            (Relays::default(), BTreeSet::new(), BTreeSet::new());
+        for (place, relay) in all.iter().enumerate() {
+            let Relay { name, link, address, .. } = relay;
+            let is_long = |name: &Name| name.as_str().len() > MAX_LINK_NAME;
+            let cause = if place == MAX_RELAYS {
+                format!("a map has at most {MAX_RELAYS} relays")
+            } else if is_long(name) || relay.title_prefix.as_ref().is_some_and(is_long) {
+                format!("a relay's name and title prefix take at most {MAX_LINK_NAME} bytes each")
+            } else if !names.insert(name) {
+                format!("an earlier relay is named \"{name}\" too")
+            } else if !self.indices().contains(link) {
+                format!("the link of \"{name}\" is not in the map")
+            } else if relay.rate_bps == 0 {
+                format!("the rate of \"{name}\" must be above 0")
+            } else if address.ip().is_unspecified()
+                || address.ip().is_multicast()
+                || address.port() == 0
+            {
+                format!("{address} is not an address at which a relay can be reached")
+            } else if !addresses.insert(address) {
+                format!("an earlier relay is at {address} too")
+            } else if relays.by_key.insert(relay.key, place).is_some() {
+                format!("an earlier relay has the key of \"{name}\" too")
+            } else {
+                relays.by_link.entry(*link).or_default().push(place);
+                continue;
+            };
+            return fault(Part::Relay(place), cause);
+        }
+        Ok(Self { relays: Relays { all, ..relays }, ..self })
+    }
+
+    /// Its relays.
+    pub fn relays(&self) -> &[Relay] {
+        &self.relays.all
+    }
+
+    /// The relay that has a key.
+    pub fn relay(&self, key: RelayKey) -> Option<&Relay> {
+        self.relays.by_key.get(&key).map(|place| &self.relays.all[*place])
+    }
+
+    /// The relays at the lower end of a link.
+    pub fn relays_at(&self, link: LinkIndex) -> impl Iterator<Item = &Relay> {
+        self.relays.by_link.get(&link).into_iter().flatten().map(|place| &self.relays.all[*place])
+    }
+}

@@ -1,0 +1,329 @@
+//! What relays, their consoles and the edges say to each other.
+//!
+//! A relay is known by its public key, which the operator's map lists. For each key epoch, edges
+//! derive a [`TicketKey`] that is that relay's alone. They sign consoles' [`Ticket`]s with it, and
+//! lend it to the relay until the epoch ends.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::str::FromStr;
+use std::time::Duration;
+
+use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use crate::catalogue::Epoch;
+use crate::ids::{ConsoleId, Name};
+use crate::layout::Layout;
+use crate::secret::Secret;
+use crate::time::Time;
+
+/// The most titles that a relay is offered, and so holds. They are the newest.
+pub const MAX_RELAY_TITLES: usize = 128;
+/// The most relays that an edge names to a console.
+pub const MAX_NAMED_RELAYS: usize = 4;
+/// A ticket is for the epoch that will be in use this long after it is issued. So it lasts that
+/// long at least, and its relay has had some seconds to learn the key.
+pub const TICKET_LEAD: Duration = Duration::from_secs(11);
+/// The time between a relay's reports to its edge.
+pub const RELAY_REPORTS: Duration = Duration::from_secs(1);
+/// What a relay signs to make its credential.
+pub const CREDENTIAL_TEXT: &[u8] = b"tidecast relay credential 1";
+
+const CREDENTIAL_PREFIX: &str = "relay-1:";
+/// What comes before an Ed25519 key in a `SubjectPublicKeyInfo` (RFC 8410, section 4).
+const KEY_INFO_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+
+/// A relay's Ed25519 public key.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(transparent)]
+#[serde(transparent)]
+pub struct RelayKey(
+    #[cbor(with = "minicbor::bytes")]
+    #[serde(with = "hex")]
+    pub [u8; 32],
+);
+
+impl RelayKey {
+    /// What its relay shows to edges in place of a token, given its signature of [`CREDENTIAL_TEXT`].
+    pub fn credential(&self, signature: &[u8]) -> String {
+        format!("{CREDENTIAL_PREFIX}{self}:{}", hex::encode(signature))
+    }
+
+    /// The key whose holder made a credential.
+    pub fn of_credential(credential: &str) -> Option<Self> {
+        let (key, signature) = credential.strip_prefix(CREDENTIAL_PREFIX)?.split_once(':')?;
+        let (key, signature) = (key.parse::<Self>().ok()?, hex::decode(signature).ok()?);
+        UnparsedPublicKey::new(&ED25519, key.0).verify(CREDENTIAL_TEXT, &signature).ok()?;
+        Some(key)
+    }
+
+    /// The key as its relay shows it in TLS (RFC 7250).
+    pub fn key_info(&self) -> Vec<u8> {
+        [KEY_INFO_PREFIX, &self.0].concat()
+    }
+}
+
+impl fmt::Display for RelayKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&hex::encode(self.0))
+    }
+}
+
+impl FromStr for RelayKey {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self).map_err(|_| "a relay's key is 64 hex digits")
+    }
+}
+
+/// Lets one console fetch one object from one relay, until a key epoch ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub struct Ticket {
+    /// The epoch's sequence number.
+    #[n(0)]
+    pub sequence: u64,
+    /// Stands for the console's identity, which the relay is not told.
+    #[n(1)]
+    pub holder: u64,
+    /// The edge's signature.
+    #[cbor(n(2), with = "minicbor::bytes")]
+    pub tag: [u8; 16],
+}
+
+/// Signs and checks one relay's tickets for one epoch.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(map)]
+pub struct TicketKey {
+    /// The epoch's sequence number.
+    #[n(0)]
+    pub sequence: u64,
+    #[cbor(n(1), with = "secret_bytes")]
+    secret: Secret,
+}
+
+impl TicketKey {
+    /// A relay's key for an epoch. It tells nothing of the epoch's secret or of any other key.
+    pub fn new(epoch: &Epoch, relay: RelayKey) -> Self {
+        let secret = Secret::derive("tidecast ticket key 1", &[epoch.secret.expose(), &relay.0]);
+        Self { sequence: epoch.sequence, secret }
+    }
+
+    /// A console's ticket for an object.
+    pub fn issue(&self, console: &ConsoleId, layout: &Layout) -> Ticket {
+        let hash = blake3::keyed_hash(self.secret.expose(), console.as_str().as_bytes());
+        let holder = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
+        Ticket { sequence: self.sequence, holder, tag: self.tag(holder, layout) }
+    }
+
+    /// Whether it has signed this ticket for this object.
+    pub fn has_signed(&self, ticket: &Ticket, layout: &Layout) -> bool {
+        let tag = self.tag(ticket.holder, layout);
+        ticket.sequence == self.sequence
+            && aws_lc_rs::constant_time::verify_slices_are_equal(&tag, &ticket.tag).is_ok()
+    }
+
+    fn tag(&self, holder: u64, layout: &Layout) -> [u8; 16] {
+        let parts: [&[u8]; 3] = [self.secret.expose(), &holder.to_le_bytes(), &layout.object().0];
+        *Secret::derive("tidecast ticket 1", &parts)
+            .expose()
+            .first_chunk()
+            .expect("it has 32 bytes")
+    }
+}
+
+/// What a console or a relay says about relays.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(map)]
+pub enum RelayRequest {
+    /// A console asks its edge for its relays and fresh tickets.
+    #[n(0)]
+    Name {
+        /// The relay that serves it now. That is named too, for as long as the map allows.
+        #[n(0)]
+        current: Option<RelayKey>,
+    },
+    /// A console's first message to a relay, and each renewal.
+    #[n(1)]
+    Show {
+        /// The object.
+        #[n(0)]
+        layout: Layout,
+        /// Its ticket for that.
+        #[n(1)]
+        ticket: Ticket,
+    },
+    /// A relay's first message to its edge, with its credential.
+    #[n(2)]
+    Hello(#[n(0)] String),
+    /// A relay's periodic report, which is answered with a lease.
+    #[n(3)]
+    Report {
+        /// The relay's own clock.
+        #[n(0)]
+        sent: Time,
+        /// How it fares.
+        #[n(1)]
+        state: RelayState,
+    },
+}
+
+/// What an edge or a relay says about relays.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(map)]
+pub enum RelayNotice {
+    /// A console's relays, the best first.
+    #[n(0)]
+    Named(#[n(0)] Vec<NamedRelay>),
+    /// The relay has accepted the console's first ticket, and will answer fetches.
+    #[n(1)]
+    Accepted,
+    /// The titles that a relay should hold, the newest first. It is sent whenever they change.
+    #[n(2)]
+    Titles(#[n(0)] Vec<ListedTitle>),
+    /// The answer to a relay's report.
+    #[n(3)]
+    Lease(#[n(0)] Box<Lease>),
+}
+
+/// A relay, as a console is told of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub struct NamedRelay {
+    /// Where it serves.
+    #[n(0)]
+    pub address: SocketAddr,
+    /// The key that it must show.
+    #[n(1)]
+    pub key: RelayKey,
+    /// What the console must show.
+    #[n(2)]
+    pub ticket: Ticket,
+}
+
+/// A title, as a relay is told of it.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub struct ListedTitle {
+    /// Its number in the catalogue.
+    #[n(0)]
+    pub number: u32,
+    /// Its name.
+    #[n(1)]
+    pub name: Name,
+    /// Its object.
+    #[n(2)]
+    pub layout: Layout,
+}
+
+/// What lets a relay serve for the next few seconds.
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+#[cbor(map)]
+pub struct Lease {
+    /// Each key, and when its epoch ends by the relay's clock. That is counted from the time in the
+    /// report, so no delay on the way can make a key last longer.
+    #[n(0)]
+    pub keys: Vec<(TicketKey, Time)>,
+    /// What the map says that the relay's port carries.
+    #[n(1)]
+    pub port_bps: u64,
+    /// The slowest line on sale.
+    #[n(2)]
+    pub slowest_line_bps: u64,
+    /// The fastest.
+    #[n(3)]
+    pub fastest_line_bps: u64,
+    /// The fleet's edges.
+    #[n(4)]
+    pub edges: Vec<SocketAddr>,
+}
+
+/// How a relay fares, by its own word.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct RelayState {
+    /// The numbers of the titles that it can serve.
+    #[n(0)]
+    pub titles: Vec<u32>,
+    /// How many more it is to fetch.
+    #[n(1)]
+    pub titles_lacking: u32,
+    /// How many more it has no room for.
+    #[n(2)]
+    pub titles_left_out: u32,
+    /// The consoles that it is serving.
+    #[n(3)]
+    pub consoles: u32,
+    /// The rate of the blocks that it has sent since its last report.
+    #[n(4)]
+    pub sent_bps: u64,
+    /// The room that its copies take.
+    #[n(5)]
+    pub stored_bytes: u64,
+    /// Blocks that are known to be bad, and are not yet mended.
+    #[n(6)]
+    pub damaged_blocks: u64,
+    /// Whether its last try to store a title failed.
+    #[n(7)]
+    pub disk_failing: bool,
+}
+
+mod secret_bytes {
+    use minicbor::decode::Error as DecodeError;
+    use minicbor::encode::{Error as EncodeError, Write};
+    use minicbor::{Decoder, Encoder, bytes};
+
+    use crate::secret::Secret;
+
+    pub fn encode<C, W: Write>(
+        secret: &Secret,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), EncodeError<W::Error>> {
+        bytes::encode(secret.expose(), encoder, context)
+    }
+
+    pub fn decode<C>(decoder: &mut Decoder<'_>, context: &mut C) -> Result<Secret, DecodeError> {
+        bytes::decode(decoder, context).map(Secret::new)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+
+    use super::*;
+    use crate::ids::ObjectId;
+
+    fn key(sequence: u8, relay: u8) -> TicketKey {
+        let ((start, end), secret) = (Default::default(), Secret::new([sequence; 32]));
+        let epoch = Epoch { sequence: sequence.into(), start, end, secret };
+        TicketKey::new(&epoch, RelayKey([relay; 32]))
+    }
+
+    #[test]
+    fn a_ticket_is_good_for_one_epoch_relay_object_and_holder() {
+        let layout = |object| Layout::new(ObjectId([object; 32]), 1 << 20, 14).unwrap();
+        let ticket = key(1, 1).issue(&"console".parse().unwrap(), &layout(1));
+        assert!(key(1, 1).has_signed(&ticket, &layout(1)));
+        assert!(!key(2, 1).has_signed(&Ticket { sequence: 2, ..ticket }, &layout(1)));
+        assert!(!key(1, 2).has_signed(&ticket, &layout(1)));
+        assert!(!key(1, 1).has_signed(&ticket, &layout(2)));
+        assert!(!key(1, 1).has_signed(&Ticket { holder: !ticket.holder, ..ticket }, &layout(1)));
+    }
+
+    #[test]
+    fn only_a_keys_holder_can_make_its_credential() {
+        let [own, other] =
+            [1, 2].map(|seed| Ed25519KeyPair::from_seed_unchecked(&[seed; 32]).unwrap());
+        let key = RelayKey(own.public_key().as_ref().try_into().unwrap());
+        let signed_by = |pair: &Ed25519KeyPair| key.credential(pair.sign(CREDENTIAL_TEXT).as_ref());
+        assert_eq!(RelayKey::of_credential(&signed_by(&own)), Some(key));
+        assert_eq!(RelayKey::of_credential(&signed_by(&other)), None);
+    }
+}

@@ -1,0 +1,167 @@
+//! Relays on the kernel's network, between network namespaces around a bridge that has no link out.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::bridge::{Bridge, RECEIVED, SENT};
+use crate::harness::{Running, Workdir, wait_for};
+
+const OBJECT: u64 = 24 << 20;
+const EDGE: u8 = 1;
+const RELAYS: [u8; 2] = [5, 6];
+const LINKS: &str = "[[link]]\nname = 'backbone'\nrate = '200Mbit'\n";
+
+#[test]
+fn a_home_without_multicast_goes_on_at_another_relay_and_last_at_its_edge() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, _edge) = start_fleet(bridge, "1GB");
+        let mut relays = RELAYS.map(|host| bridge.on_new_host(host, || start_relay(&work, host)));
+        let hash = work.write("patch", OBJECT as usize);
+        work.run("publish --fleet fleet patch --name patch --release-in 1h");
+        (0..2).for_each(|relay| wait_to_hold(&work, relay, &["patch"]));
+        assert!(edge_unicast(&work) < OBJECT / 4, "they filled by unicast");
+
+        work.run("reschedule --fleet fleet patch --release-in 0s");
+        let (before, get) = (edge_unicast(&work), "get --fleet fleet patch --console home -o copy");
+        let mut console =
+            bridge.on_new_host(11, || work.start(&format!("{get} --max-rate 10Mbit")));
+        bridge.drop_channels_at(11);
+        for _ in RELAYS {
+            let serves = |relay: &usize| bridge.bytes(RELAYS[*relay], SENT) > OBJECT / 4;
+            let mut in_use = None;
+            wait_for("a relay to serve", || {
+                in_use = (0..2).filter(serves).find(|relay| relays[*relay].is_running());
+                in_use.is_some()
+            });
+            assert!(
+                edge_unicast(&work) - before < OBJECT / 8,
+                "the edge served in a relay's place"
+            );
+            relays[in_use.unwrap()].stop(Signal::KILL);
+        }
+        console.succeed();
+        assert_eq!(work.hash("copy"), hash);
+        assert!(edge_unicast(&work) - before > OBJECT / 4);
+        wait_for("the relays to show as down", || {
+            work.run("status --fleet fleet").contains("relays that are down: 2 of 2")
+        });
+    });
+}
+
+#[test]
+fn a_relay_resumes_heals_keeps_to_its_size_and_follows_the_map() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, _edge) = start_fleet(bridge, "60MB");
+        let host = RELAYS[0];
+        let hash = work.publish("old", OBJECT as usize);
+        let (_relay, before_restart) = bridge.on_new_host(host, || {
+            let mut first = start_relay(&work, host);
+            let rows = work.path("relay-5/data/rows");
+            let written =
+                || fs::read(&rows).unwrap_or_default().iter().filter(|it| **it != 0).count();
+            wait_for("part of a fill", || written() as u64 > OBJECT / 2);
+            first.stop(Signal::KILL);
+            (start_relay(&work, host), written() as u64)
+        });
+        wait_to_hold(&work, 0, &["old"]);
+        assert!(bridge.bytes(host, RECEIVED) < OBJECT + before_restart, "it started again");
+
+        let [copy] = &copies(&work)[..] else { panic!("it has one copy") };
+        let data = File::options().write(true).open(copy.join("data")).unwrap();
+        (0..3).for_each(|place| data.write_all_at(b"rotten", place * OBJECT / 3).unwrap());
+        let get = |host: u8, title: &str| {
+            let get =
+                format!("get --fleet fleet {title} --console {host} -o {host} --unicast-only");
+            let before = edge_unicast(&work);
+            bridge.on_new_host(host, || work.start(&get)).succeed();
+            (work.hash(&host.to_string()), edge_unicast(&work) - before)
+        };
+        assert_eq!(get(11, "old").0, hash);
+        wait_for("the rot to be healed", || work.hash(copy.join("data").to_str().unwrap()) == hash);
+        assert!(
+            matches!(get(12, "old"), (got, from_edge) if got == hash && from_edge < OBJECT / 2)
+        );
+
+        work.publish("new", OBJECT as usize);
+        wait_to_hold(&work, 0, &["new"]);
+        assert_eq!(state(&work, 0)["state"]["titles_left_out"], 1);
+        assert!(copies(&work).len() == 1 && !copy.exists());
+        work.run("withdraw --fleet fleet new");
+        wait_to_hold(&work, 0, &["old"]);
+        assert_eq!(copies(&work), std::slice::from_ref(copy));
+
+        fs::write(work.path("map.toml"), LINKS).unwrap();
+        work.run("network set --fleet fleet map.toml");
+        assert!(matches!(get(13, "old"), (got, from_edge) if got == hash && from_edge >= OBJECT));
+    });
+}
+
+#[test]
+fn a_wrong_relay_in_a_map_is_named_with_its_line() {
+    let work = Workdir::new();
+    work.run("init --dir fleet --backbone 1Gbit 192.0.2.1");
+    let entry = init_relay(&work, 5, "1GB");
+    assert!(work.run("check relay-5/relay.toml").contains("a relay on 192.0.2.5:4433"));
+    for (relays, cause) in [
+        (entry.replace("backbone", "north"), "line 6: no link is named \"north\""),
+        (entry.replace("192.0.2.5", "0.0.0.0"), "line 6: 0.0.0.0:4433 is not an address"),
+        (
+            entry.clone() + &entry.replace("relay-5", "b").replace(":4433", ":1"),
+            "an earlier relay has the key of \"b\" too",
+        ),
+        (entry.repeat(2), "line 13: an earlier relay is named \"relay-5\" too"),
+    ] {
+        fs::write(work.path("map.toml"), LINKS.to_owned() + &relays).unwrap();
+        work.refuse("network set --fleet fleet map.toml", cause);
+    }
+}
+
+/// One edge, whose map has two relays of this size.
+fn start_fleet(bridge: &Bridge, size: &str) -> (Workdir, Running) {
+    let work = Workdir::new();
+    let rates = "--backbone 200Mbit --slowest-line 10Mbit --fastest-line 40Mbit";
+    work.run(&format!("init --dir fleet {rates} --interface eth0 {}", bridge.address(EDGE)));
+    let edge = bridge.on_new_host(EDGE, || work.start("edge --config fleet/edge-0/edge.toml"));
+    work.wait_until_serving(0);
+    let relays = RELAYS.map(|host| init_relay(&work, host, size)).concat();
+    fs::write(work.path("map.toml"), LINKS.to_owned() + &relays).unwrap();
+    work.run("network set --fleet fleet map.toml");
+    assert!(work.run("network show --fleet fleet").ends_with(&relays));
+    (work, edge)
+}
+
+/// Returns its entry for the map.
+fn init_relay(work: &Workdir, host: u8, size: &str) -> String {
+    let place = format!("--link backbone --address 192.0.2.{host}:4433 --rate 1Gbit --size {size}");
+    work.run(&format!("init-relay --fleet fleet relay-{host} {place} --out relay-{host}"))
+}
+
+fn start_relay(work: &Workdir, host: u8) -> Running {
+    work.start(&format!("relay --config relay-{host}/relay.toml"))
+}
+
+fn state(work: &Workdir, relay: usize) -> Value {
+    work.status()["relays"][relay].take()
+}
+
+fn wait_to_hold(work: &Workdir, relay: usize, titles: &[&str]) {
+    wait_for("a relay to fill", || state(work, relay)["titles"] == Value::from(titles));
+}
+
+fn copies(work: &Workdir) -> Vec<PathBuf> {
+    let folder = fs::read_dir(work.path("relay-5/data/objects/v1")).unwrap();
+    folder.map(|entry| entry.unwrap().path()).collect()
+}
+
+fn edge_unicast(work: &Workdir) -> u64 {
+    let mut bytes = None;
+    wait_for("the edge to answer", || {
+        bytes = work.status()["edges"][0]["report"]["stats"]["unicast_bytes"].as_u64();
+        bytes.is_some()
+    });
+    bytes.unwrap()
+}
