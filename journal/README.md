@@ -54,6 +54,12 @@ it is. Commit 400fe04 is version 0.1.0.
 | [Catching up](catching-up.md) | When does a console below a narrow link fill its idle line by unicast? |
 | [Many titles](many-titles.md) | What happens to titles with few consoles? Its first section was replaced by link allocation. |
 
+## Relays
+
+| Entry | Question |
+|---|---|
+| [Relays](relays.md) | Where do homes without multicast get their bytes, and how do the promises hold there? |
+
 ## Overload and scale
 
 | Entry | Question |

@@ -176,3 +176,35 @@ groups:
           action: >-
             Look for a fault or other traffic on that link. If the map is wrong, correct it with
             `tidecast network set`.
+
+  # Every edge reports every relay, and one that has just started knows of few.
+  - name: tidecast-relays
+    rules:
+      - alert: TidecastRelayDown
+        expr: max by (job, relay) (tidecast_relay_up) == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: The relay {{ $labels.relay }} reports to no edge.
+          action: Read `journalctl -u tidecast-relay` on its host. Its consoles use other relays or the edges meanwhile.
+      - alert: TidecastRelayLacksTitles
+        expr: max by (job, relay) (tidecast_relay_titles_lacking) > 0
+        for: 2h
+        labels: { severity: ticket }
+        annotations:
+          summary: The relay {{ $labels.relay }} is slow to fetch its titles.
+          action: Read its log, which says whether multicast reaches it.
+      - alert: TidecastRelayDiskFailing
+        expr: max by (job, relay) (tidecast_relay_disk_failing) == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The relay {{ $labels.relay }} can't store a title.
+          action: Lower `size` in its relay.toml to what its disk has room for, or replace the disk.
+      - alert: TidecastRelayFull
+        expr: max by (job, relay) (tidecast_relay_sent_bps / tidecast_relay_rate_bps) > 0.8
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: The port of the relay {{ $labels.relay }} is full.
+          action: Add a relay at its link, or find out why the homes there get no multicast.

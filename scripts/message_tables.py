@@ -20,8 +20,8 @@ NAMES = {
     r"u\d+|usize|BlockIndex|ChannelIndex|LayerIndex|LinkIndex|EdgeId|Generation": "integer",
     r"bool": "boolean",
     r"String|Name": "text",
-    r"ObjectId|ChannelId": "bytes",
-    r"Duration|FleetTime": "time",
+    r"ObjectId|ChannelId|RelayKey|Secret": "bytes",
+    r"Duration|FleetTime|Time": "time",
     r"IpAddr": "address",
     r"SocketAddr": "endpoint",
 }

@@ -195,3 +195,25 @@ tests:
             exp_annotations:
               summary: Most consoles below north get under half of their best rate.
               action: Look for a fault or other traffic on that link. If the map is wrong, correct it with `tidecast network set`.
+
+  - name: a relay that is down, one in trouble, and one that a single edge has not heard of
+    interval: 1m
+    input_series:
+      - { series: 'tidecast_relay_up{job="tidecast",instance="a",relay="dead"}', values: 0x130 }
+      - { series: 'tidecast_relay_up{job="tidecast",instance="a",relay="well"}', values: 0x130 }
+      - { series: 'tidecast_relay_up{job="tidecast",instance="b",relay="well"}', values: 1x130 }
+      - { series: 'tidecast_relay_titles_lacking{job="tidecast",instance="b",relay="well"}', values: 0x100 1x30 }
+      - { series: 'tidecast_relay_sent_bps{job="tidecast",instance="b",relay="well"}', values: 70x130 }
+      - { series: 'tidecast_relay_rate_bps{job="tidecast",instance="b",relay="well"}', values: 100x130 }
+      - { series: 'tidecast_relay_titles_lacking{job="tidecast",instance="b",relay="ill"}', values: 1x130 }
+      - { series: 'tidecast_relay_disk_failing{job="tidecast",instance="b",relay="ill"}', values: 1x130 }
+      - { series: 'tidecast_relay_sent_bps{job="tidecast",instance="b",relay="ill"}', values: 85x130 }
+      - { series: 'tidecast_relay_rate_bps{job="tidecast",instance="b",relay="ill"}', values: 100x130 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 125m
+        exp_samples:
+          - { labels: '{alertname="TidecastRelayDown",job="tidecast",relay="dead"}', value: 1 }
+          - { labels: '{alertname="TidecastRelayLacksTitles",job="tidecast",relay="ill"}', value: 1 }
+          - { labels: '{alertname="TidecastRelayDiskFailing",job="tidecast",relay="ill"}', value: 1 }
+          - { labels: '{alertname="TidecastRelayFull",job="tidecast",relay="ill"}', value: 1 }

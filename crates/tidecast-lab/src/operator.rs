@@ -111,7 +111,7 @@ impl Operator {
     pub fn watch(&self) {
         self.command(|session| {
             for status in session.statuses(STATUS_INTERVAL) {
-                session.inputs.send(Input::Status(status)).ok()?;
+                session.inputs.send(Input::Status(status.into())).ok()?;
             }
             None
         });

@@ -32,7 +32,7 @@ pub(crate) enum Input {
     Launched(Launched),
     Heard(Fact),
     FleetUp,
-    Status(Status),
+    Status(Box<Status>),
     Leader {
         event: usize,
         edge: u16,

@@ -32,6 +32,7 @@ const BUSY_FILL: f64 = 0.8;
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[cbor(map)]
 pub struct RelayItem {
+    /// The relay.
     #[n(0)]
     key: RelayKey,
     /// `None` once it has fallen silent.

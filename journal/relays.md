@@ -1,0 +1,32 @@
+# Relays
+
+## The problem
+
+One home in a hundred without multicast wants 1,420 Gbit/s from the edges, and real networks have far more such homes. Their bytes have to come from below the backbone.
+
+## Choices
+
+These were settled by argument. Only the chosen design was built, so none has figures for the options that lost.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What carries blocks | The edge's own QUIC server, with another table of sessions behind a trait. The shard loop, the congestion control, the disk threads and `Fetch` are the same code | HTTPS would also reach homes that block UDP, and is still wanted. It needs a second client in the console, and the fabric carries only UDP |
+| How a relay is known | Its public key is in the map. Consoles pin it as a raw public key, and edges check one signature | A certificate from the authority would be accepted by the edges' TLS for peers, leaving one check of its role between a stolen relay and the log. It would also expire, and need revoking. A console token with a special claim would let any platform's login service lift an embargo |
+| Tickets | A keyed hash, under a key that is derived from the epoch's secret and the relay's key | With a public-key signature a relay would need the fleet's time to judge a ticket's end, and would go on serving with no edge |
+| When a relay's keys end | Its report has its own clock, and the edge answers with that plus the time left | With a bare "time left", a relay that was paused would read an old answer and serve for that long again |
+| Who renews tickets | The console asks every 5 s while it has orders | Sending them with each key would cost every member about 300 bytes an epoch for something that four in five never use, and consoles on unicast get no keys |
+| Which fetches go to a relay | All blocks. The hash list comes from the edge | A rule for what counts as bulk. A top-up now waits for one question and one handshake instead |
+| Who knows that a relay is up | It reports to one edge each second. That edge tells the others every 5 s, and at once of a change | Putting it in the log would make each relay's restart a commit |
+| Mending rot | A download by unicast for up to 1% of a copy, and from the channels above that | A relay has no peers to ask, by design |
+
+## What a failed relay costs
+
+`sources_tests.rs` plays seven kinds of failure against the console's state machine, with another relay behind and with none.
+
+The first version judged a relay's rate over separate spans of 1.5 s. A relay that slowed to a twentieth in the middle of a span passed that span, and with no other relay
+to try it cost 5.3 s. The span now slides, in steps of 250 ms.
+
+A slow relay and a slow line look alike, and a rule that left every slow relay would send each home whose line dips to the edges. So the console tries one other source, and if that is
+no faster it blames the line and goes back.
+
+The first draft closed an order before it proved the block. That was harmless while a wrong block ended the connection and all its orders, but orders now outlive their source.
