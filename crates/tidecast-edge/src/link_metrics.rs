@@ -8,7 +8,7 @@ const WORST_LINKS: usize = 50;
 
 type Figure<T> = (&'static str, &'static str, fn(&LinkStatus) -> T);
 
-const GAUGES: [Figure<f64>; 7] = [
+const GAUGES: [Figure<f64>; 8] = [
     ("consoles", "Consoles below the link, on any edge.", |link| link.consoles.into()),
     ("consoles_receiving_multicast", "Those that get most bytes from channels.", |link| {
         link.receiving_multicast.into()
@@ -22,6 +22,7 @@ const GAUGES: [Figure<f64>; 7] = [
     ("rate_bps", "The link's rate in the map.", |link| link.rate_bps as f64),
     ("multicast_bps", "The channels with members below it.", |link| link.multicast_bps as f64),
     ("unicast_bps", "Unicast sent down it, by any edge.", |link| link.unicast_bps as f64),
+    ("relay_bps", "What relays send to consoles below it.", |link| link.relay_bps as f64),
 ];
 const COUNTERS: [Figure<u64>; 2] = [
     ("completed_total", "Downloads below it that finished on this edge.", |link| link.completed),
@@ -50,12 +51,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn ten_thousand_links_make_450_series() {
+    fn ten_thousand_links_make_500_series() {
         let link = |n: u32| LinkStatus::idle(format!("\"{n}\\").parse().unwrap(), 1, 1, 0);
         let registry = Registry::new();
         register(&registry, &(0..10_000).map(link).collect::<Vec<_>>()).unwrap();
         let text = prometheus::TextEncoder::new().encode_to_string(&registry.gather()).unwrap();
-        assert_eq!(text.lines().filter(|line| line.starts_with("link_")).count(), 450);
+        assert_eq!(text.lines().filter(|line| line.starts_with("link_")).count(), 500);
         assert!(text.contains(r#"link_completed_total{link="\"49\\"} 1"#), "{text}");
     }
 }

@@ -94,6 +94,9 @@ pub struct Ticket {
     /// The edge's signature.
     #[cbor(n(2), with = "minicbor::bytes")]
     pub tag: [u8; 16],
+    /// The console's share of the links between the relay and it.
+    #[n(3)]
+    pub rate_bps: u64,
 }
 
 /// Signs and checks one relay's tickets for one epoch.
@@ -115,21 +118,27 @@ impl TicketKey {
     }
 
     /// A console's ticket for an object.
-    pub fn issue(&self, console: &ConsoleId, layout: &Layout) -> Ticket {
+    pub fn issue(&self, console: &ConsoleId, layout: &Layout, rate_bps: u64) -> Ticket {
         let hash = blake3::keyed_hash(self.secret.expose(), console.as_str().as_bytes());
         let holder = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
-        Ticket { sequence: self.sequence, holder, tag: self.tag(holder, layout) }
+        Ticket {
+            sequence: self.sequence,
+            holder,
+            tag: self.tag([holder, rate_bps], layout),
+            rate_bps,
+        }
     }
 
     /// Whether it has signed this ticket for this object.
     pub fn has_signed(&self, ticket: &Ticket, layout: &Layout) -> bool {
-        let tag = self.tag(ticket.holder, layout);
+        let tag = self.tag([ticket.holder, ticket.rate_bps], layout);
         ticket.sequence == self.sequence
             && aws_lc_rs::constant_time::verify_slices_are_equal(&tag, &ticket.tag).is_ok()
     }
 
-    fn tag(&self, holder: u64, layout: &Layout) -> [u8; 16] {
-        let parts: [&[u8]; 3] = [self.secret.expose(), &holder.to_le_bytes(), &layout.object().0];
+    fn tag(&self, terms: [u64; 2], layout: &Layout) -> [u8; 16] {
+        let terms = terms.map(u64::to_le_bytes);
+        let parts: [&[u8]; 3] = [self.secret.expose(), terms.as_flattened(), &layout.object().0];
         *Secret::derive("tidecast ticket 1", &parts)
             .expose()
             .first_chunk()
@@ -307,9 +316,10 @@ mod tests {
     }
 
     #[test]
-    fn a_ticket_is_good_for_one_epoch_relay_object_and_holder() {
+    fn a_ticket_is_good_for_one_epoch_relay_object_holder_and_rate() {
         let layout = |object| Layout::new(ObjectId([object; 32]), 1 << 20, 14).unwrap();
-        let ticket = key(1, 1).issue(&"console".parse().unwrap(), &layout(1));
+        let ticket = key(1, 1).issue(&"console".parse().unwrap(), &layout(1), 1);
+        assert!(!key(1, 1).has_signed(&Ticket { rate_bps: 2, ..ticket }, &layout(1)));
         assert!(key(1, 1).has_signed(&ticket, &layout(1)));
         assert!(!key(2, 1).has_signed(&Ticket { sequence: 2, ..ticket }, &layout(1)));
         assert!(!key(1, 2).has_signed(&ticket, &layout(1)));

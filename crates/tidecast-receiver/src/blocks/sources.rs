@@ -28,6 +28,8 @@ const RENEWAL: Duration = Duration::from_secs(5);
 const IDLE: Duration = Duration::from_secs(5);
 /// A relay that has failed rests about this long, doubled for each failure in a row up to so many.
 const REST: (Duration, u32) = (Duration::from_secs(4), 3);
+/// A slow one rests this many times as long, since only using it shows whether it still is.
+const SLOW_RESTS: u32 = 8;
 const LIARS_REST: Duration = Duration::from_secs(600);
 /// How often a console looks whether a relay's time is up.
 const WATCH: Duration = Duration::from_millis(100);
@@ -160,9 +162,11 @@ impl Sources {
         let failures = self.rests.get(&relay.key).map_or(0, |rest| rest.failures);
         // Tickets differ at random, so a crowd does not come back together.
         let spread = 0.5 + f32::from(relay.ticket.tag[0]) / 256.0;
+        let rest = (REST.0 * (1 << failures.min(REST.1))).mul_f32(spread);
         let rest = match fault {
             RelayFault::Lied => LIARS_REST,
-            _ => (REST.0 * (1 << failures.min(REST.1))).mul_f32(spread),
+            RelayFault::Slow => rest * SLOW_RESTS,
+            RelayFault::Unavailable => rest,
         };
         self.rests.insert(relay.key, Rest { until: now + rest, fault, failures: failures + 1 });
     }
@@ -255,8 +259,9 @@ impl Sources {
         has_use && !self.has_fresh_tickets(now)
     }
 
-    fn judge(&mut self, now: Time, allowance_bps: f64) {
+    fn judge(&mut self, now: Time, mut allowance_bps: f64) {
         if let Some(visit) = &self.visit {
+            allowance_bps = allowance_bps.min(visit.relay.ticket.rate_bps as f64);
             let patience = match visit.is_accepted {
                 true => SILENCE.0 + time_to_send(SILENCE.1, allowance_bps as u64),
                 false => ACCEPTANCE + 3 * self.round_trip,

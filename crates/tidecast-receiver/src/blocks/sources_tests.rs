@@ -83,7 +83,7 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
     let named = (0..kinds.len() as u8).map(|index| NamedRelay {
         address: ([192, 0, 2, index], 4433).into(),
         key: RelayKey([index; 32]),
-        ticket: Ticket { sequence: 1, holder: 1, tag: [128; 16] },
+        ticket: Ticket { sequence: 1, holder: 1, rate_bps: u64::MAX, tag: [128; 16] },
     });
     let (mut at_edge, mut at_relay, mut from_edge) = (VecDeque::new(), (0, VecDeque::new()), 0);
     let mut chances = 0;

@@ -55,6 +55,15 @@ pub(crate) struct Needs {
     /// Whether it acknowledges little of what it is sent, or is holding off because it did.
     pub is_deaf: bool,
     pub reception: Reception,
+    /// Set while it gets most of its bytes from a relay.
+    pub relayed: Option<Relayed>,
+}
+
+/// A console's use of a relay, which loads only the links below the relay's own.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Relayed {
+    pub link: LinkIndex,
+    pub rate_bps: u64,
 }
 
 /// How a console has lately got most of its bytes. Only operators go by this.
@@ -135,6 +144,14 @@ impl Attachment {
         self.fair_rate_bps
     }
 
+    /// Its share of the links below a relay's.
+    pub fn relay_share_bps(&self, relays_link: LinkIndex) -> u64 {
+        let below = self.hops.iter().take_while(|hop| hop.link != relays_link);
+        let share =
+            |hop: &Hop| self.table.state(hop.link).relay_share_bps(2 * self.counted.0.line_bps);
+        below.map(share).fold(u64::MAX, u64::min)
+    }
+
     /// Counts the console anew and finds out what its links allow, if either may have changed.
     pub fn update(&mut self, now: Time, needs: Needs) {
         if self.counted != (needs, self.version()) || needs.demand_bps > 0 {
@@ -182,7 +199,15 @@ impl Attachment {
         let mut part = self.part(needs);
         let mut opening = [LayerIndex::MAX; MAX_CHANNELS];
         (self.has_spare_unicast, self.is_jammed, self.fair_rate_bps) = (true, false, u64::MAX);
+        let from_edge = part.link;
+        if needs.relayed.is_some() {
+            part.link =
+                LinkUsage { fetching: 1, relying: 1, demand_bps: 2 * needs.line_bps, ..from_edge };
+        }
         for hop in &mut self.hops {
+            if needs.relayed.is_some_and(|relayed| relayed.link == hop.link) {
+                part.link = from_edge;
+            }
             let mut state = self.table.state(hop.link);
             let before = hop.part.replace(part);
             if before != Some(part) {
@@ -217,6 +242,7 @@ impl Attachment {
                 demand_bps,
                 unicast_bps: 0,
                 deaf: needs.is_deaf.into(),
+                relay_bps: needs.relayed.map_or(0, |relayed| relayed.rate_bps),
             },
             title: TitleUsage {
                 crowd: (layers > 0).into(),

@@ -131,6 +131,13 @@ impl LinkState {
         self.queue.rate_bps() / u64::from(self.own.fetching.max(1))
     }
 
+    /// What a relay may send down it to a console that could take `demand_bps`: an even share, or
+    /// more while the others can't take theirs.
+    pub fn relay_share_bps(&self, demand_bps: u64) -> u64 {
+        let even_bps = self.unicast_bps / u64::from(self.total.fetching.max(1));
+        even_bps.max((demand_bps as f64 * self.met()) as u64)
+    }
+
     pub fn has_room_for_handshake(&self, now: Time) -> bool {
         self.handshakes.free_at() <= if self.is_jammed() { now } else { now + BURST }
     }
@@ -201,6 +208,7 @@ impl LinkState {
             slowed: total.slowed,
             multicast_bps: self.multicast_bps,
             unicast_bps: total.unicast_bps,
+            relay_bps: total.relay_bps,
             ..idle
         })
     }

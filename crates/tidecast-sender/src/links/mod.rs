@@ -17,11 +17,12 @@ mod status;
 mod table;
 mod usage;
 
-pub(crate) use attachment::{Attachment, Needs, Reception};
+pub(crate) use attachment::{Attachment, Needs, Reception, Relayed};
 pub(crate) use division::Opening;
 pub(crate) use home::EdgeLoads;
 pub(crate) use port::Port;
 pub(crate) use queue::{Class, Ticket};
+pub(crate) use relays::Choice;
 pub use relays::{RelayItem, RelayStatus, Relays};
 pub use review::LinkItem;
 pub(crate) use review::LinkReview;

@@ -12,7 +12,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
-use tidecast_wire::network_map::{NetworkMap, Relay};
+use tidecast_wire::network_map::{LinkIndex, NetworkMap, Relay};
 use tidecast_wire::relay::{MAX_NAMED_RELAYS, RelayKey, RelayState};
 use tidecast_wire::time::Time;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -56,6 +56,9 @@ pub struct RelayStatus {
     /// What it last reported, unless it is down.
     pub state: Option<RelayState>,
 }
+
+/// A relay's key, address and link.
+pub(crate) type Choice = (RelayKey, SocketAddr, LinkIndex);
 
 /// The relays that are up.
 #[derive(Debug, Default)]
@@ -159,7 +162,7 @@ impl Relays {
         (console, address): (&ConsoleId, IpAddr),
         (name, title): (&Name, &Title),
         current: Option<RelayKey>,
-    ) -> Vec<(RelayKey, SocketAddr)> {
+    ) -> Vec<Choice> {
         let Table { map, up } = &*lock(&self.table);
         let Some(map) = map.as_ref().filter(|map| !map.relays().is_empty()) else {
             return Vec::new();
@@ -175,7 +178,12 @@ impl Relays {
             ((state.is_some() || is_current)
                 && relay.may_hold(name)
                 && relay.address.is_ipv6() == address.is_ipv6())
-            .then(|| ((order, -draw.ln() / relay.rate_bps as f64), (relay.key, relay.address)))
+            .then(|| {
+                (
+                    (order, -draw.ln() / relay.rate_bps as f64),
+                    (relay.key, relay.address, relay.link),
+                )
+            })
         };
         let links = map.path(map.link_of(address)).enumerate();
         let near =

@@ -26,6 +26,9 @@ pub struct LinkStatus {
     pub multicast_bps: u64,
     /// The rate of the unicast sent down it.
     pub unicast_bps: u64,
+    /// The rate at which relays send to the consoles below it.
+    #[serde(default)]
+    pub relay_bps: u64,
     /// Downloads that finished on this edge since the map was set.
     pub completed: u64,
     /// Downloads that left this edge unfinished.
@@ -65,6 +68,7 @@ impl LinkStatus {
             slowed: 0,
             multicast_bps: 0,
             unicast_bps: 0,
+            relay_bps: 0,
             completed,
             failed,
         }

@@ -34,6 +34,9 @@ pub struct LinkUsage {
     /// How many acknowledge little of what they are sent.
     #[n(8)]
     pub deaf: u32,
+    /// The rate at which relays have been sending to them.
+    #[cbor(n(9), default)]
+    pub relay_bps: u64,
 }
 
 /// One edge's consoles of one title below one link.
@@ -74,6 +77,7 @@ impl LinkUsage {
             deaf: counts(self.deaf, other.deaf),
             demand_bps: rates(self.demand_bps, other.demand_bps),
             unicast_bps: rates(self.unicast_bps, other.unicast_bps),
+            relay_bps: rates(self.relay_bps, other.relay_bps),
         };
     }
 }

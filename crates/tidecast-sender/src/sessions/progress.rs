@@ -23,6 +23,8 @@ pub(super) struct Progress {
     recent_bytes: [f64; 2],
     /// The rate at which bytes came between its last two reports.
     rate_bps: u64,
+    /// The part of that which came by unicast.
+    pub unicast_bps: u64,
     pub reception: Reception,
 }
 
@@ -33,6 +35,7 @@ impl Progress {
             at: now,
             recent_bytes: [0.0; 2],
             rate_bps: 0,
+            unicast_bps: 0,
             reception: Reception::Unknown,
         }
     }
@@ -52,6 +55,7 @@ impl Progress {
         let by_unicast = new.unicast_bytes.saturating_sub(old.unicast_bytes);
         let bits = 8.0 * (by_channels as f64 + by_unicast as f64);
         self.rate_bps = (bits / elapsed.max(PROMPT_REPORTS).as_secs_f64()) as u64;
+        self.unicast_bps = (self.rate_bps as f64 * 8.0 * by_unicast as f64 / bits.max(1.0)) as u64;
         let kept = (-elapsed.div_duration_f64(MEMORY)).exp();
         let [channels, unicast] = &mut self.recent_bytes;
         (*channels, *unicast) =

@@ -1,13 +1,13 @@
 //! An edge's dealings with relays: the leases of those that report to it, and consoles' tickets.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_wire::catalogue::{Catalogue, Epoch, Title};
 use tidecast_wire::ids::Name;
 use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge};
-use tidecast_wire::network_map::Relay;
+use tidecast_wire::network_map::{LinkIndex, Relay};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::{
@@ -21,10 +21,12 @@ use super::connections::Tell;
 use super::identity::Identity;
 use crate::base::moment::Moment;
 use crate::base::tuning::HELLO_PATIENCE;
-use crate::links::Relays;
+use crate::links::{Attachment, Choice, Relays};
 
 /// A relay may report at twice the usual pace, and this far ahead of that.
 const REPORT_BURST: Duration = Duration::from_secs(10);
+/// A console that uses a relay asks for tickets more often than this.
+const IN_USE: Duration = Duration::from_secs(7);
 
 /// A relay that reports to this edge.
 pub(super) struct RelaySession {
@@ -85,38 +87,50 @@ impl RelaySession {
     }
 }
 
-/// Whether one console has any relay, as of a version of the edge's knowledge.
+/// One console's relays.
 #[derive(Default)]
 pub(super) struct NearRelays {
-    checked: Option<(u64, IpAddr)>,
+    /// Whether it has any, as of a version of the edge's knowledge and an address.
     pub has_any: bool,
+    checked: Option<(u64, IpAddr)>,
+    /// The link of the relay that it is taken to be using, and when it last asked for tickets.
+    in_use: Option<(LinkIndex, Time)>,
 }
 
 impl NearRelays {
-    pub fn update(&mut self, who: (&Identity, IpAddr), title: &Title, relays: &Relays) {
-        let now = Some((relays.version(), who.1));
-        if std::mem::replace(&mut self.checked, now) != now {
+    pub fn update(&mut self, now: Time, who: (&Identity, IpAddr), title: &Title, relays: &Relays) {
+        self.in_use.take_if(|(_, asked)| now - *asked > IN_USE);
+        let state = Some((relays.version(), who.1));
+        if std::mem::replace(&mut self.checked, state) != state {
             self.has_any = !choose(who, title, None, relays).is_empty();
         }
     }
-}
 
-/// A console's relays, with its tickets. Its standing must have been checked at this moment.
-pub(super) fn name_relays(
-    who: (&Identity, IpAddr),
-    (title, current): (&Title, Option<RelayKey>),
-    moment: Moment<'_>,
-    relays: &Relays,
-) -> Notice {
-    let epoch = moment.lease().and_then(|(now, _)| {
-        moment.catalogue.epoch_at(now + TICKET_LEAD).or(moment.catalogue.epochs.last())
-    });
-    let name = |(key, address)| {
-        let ticket = TicketKey::new(epoch?, key).issue(&who.0.console, &title.layout);
-        Some(NamedRelay { address, key, ticket })
-    };
-    let named = choose(who, title, current, relays).into_iter().filter_map(name);
-    Notice::Relay(RelayNotice::Named(named.collect()))
+    pub fn link_in_use(&self) -> Option<LinkIndex> {
+        self.in_use.map(|(link, _)| link)
+    }
+
+    /// Names them, with tickets. The console's standing must have been checked at this moment.
+    pub fn name(
+        &mut self,
+        (identity, address, attachment): (&Identity, IpAddr, &Attachment),
+        (title, current): (&Title, Option<RelayKey>),
+        moment: Moment<'_>,
+        relays: &Relays,
+    ) -> Notice {
+        let epoch = moment.lease().and_then(|(now, _)| {
+            moment.catalogue.epoch_at(now + TICKET_LEAD).or(moment.catalogue.epochs.last())
+        });
+        let chosen = choose((identity, address), title, current, relays);
+        self.in_use = chosen.first().map(|(.., link)| (*link, moment.now));
+        let name = |(key, address, link)| {
+            let share_bps = attachment.relay_share_bps(link);
+            let ticket =
+                TicketKey::new(epoch?, key).issue(&identity.console, &title.layout, share_bps);
+            Some(NamedRelay { address, key, ticket })
+        };
+        Notice::Relay(RelayNotice::Named(chosen.into_iter().filter_map(name).collect()))
+    }
 }
 
 /// A relay fills from the fleet alone, as it may do so under embargo.
@@ -125,7 +139,7 @@ fn choose(
     title: &Title,
     current: Option<RelayKey>,
     relays: &Relays,
-) -> Vec<(RelayKey, SocketAddr)> {
+) -> Vec<Choice> {
     match identity.is_relay() {
         true => Vec::new(),
         false => relays.choose((&identity.console, address), (&identity.name, title), current),

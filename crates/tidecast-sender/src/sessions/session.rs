@@ -23,7 +23,7 @@ use super::grants::Grants;
 use super::identity::Identity;
 use super::keyring::Keyring;
 use super::progress::Progress;
-use super::relay_session::{NearRelays, name_relays};
+use super::relay_session::NearRelays;
 use super::silence::{Contact, hold_off};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
@@ -34,7 +34,7 @@ use crate::base::tuning::{
 };
 use crate::channels::Urgency;
 use crate::channels::shared::{FleetView, SharedState};
-use crate::links::{Attachment, Class, Needs, Opening};
+use crate::links::{Attachment, Class, Needs, Opening, Reception, Relayed};
 
 pub(super) struct Session {
     pub identity: Identity,
@@ -122,7 +122,7 @@ impl Session {
             joins: Pacer::default(),
             messages: Pacer::default(),
         };
-        session.follow_relays(shared);
+        session.follow_relays(now, shared);
         let channel_status = session.channel_status(moment);
         tell(ToConsole::Own(Notice::Offer(Box::new(Offer {
             layout: session.grants.title().layout,
@@ -197,8 +197,9 @@ impl Session {
             Message::Own(Request::Hashes { from }) => self.fetches.push_hashes(from),
             Message::Own(Request::Fetch(blocks)) => self.fetches.push_all(blocks, tell)?,
             Message::Own(Request::Relay(RelayRequest::Name { current })) => {
-                let (who, title) = ((&self.identity, self.address), self.grants.title());
-                tell(ToConsole::Own(name_relays(
+                let (who, title) =
+                    ((&self.identity, self.address, &self.attachment), self.grants.title());
+                tell(ToConsole::Own(self.relays.name(
                     who,
                     (title, current),
                     moment,
@@ -392,16 +393,19 @@ impl Session {
         let line_bps = self.progress.line_bps().unwrap_or(lines.fastest_line_bps);
         let line_bps = line_bps.clamp(lines.slowest_line_bps, lines.fastest_line_bps);
         let is_fetching = !self.fetches.is_empty();
+        let is_unreached = !self.grants.is_member() || self.progress.is_silent();
+        let relay = self.relays.link_in_use().filter(|_| {
+            !is_fetching && (is_unreached || self.progress.reception == Reception::Unreached)
+        });
         Needs {
             layers: self.progress.layers(),
             channels: self.grants.channels(),
             line_bps,
             // A console on unicast may allow any rate, and leave the rest to congestion control.
             demand_bps: if is_fetching { self.fetches.rate_bps().min(2 * line_bps) } else { 0 },
-            relies_on_unicast: is_fetching
-                && self.fetches.class() == Class::Bulk
-                && (!self.grants.is_member() || self.progress.is_silent()),
             is_deaf: self.contact.is_deaf || now < self.contact.jammed_until,
+            relies_on_unicast: is_fetching && self.fetches.class() == Class::Bulk && is_unreached,
+            relayed: relay.map(|link| Relayed { link, rate_bps: self.progress.unicast_bps }),
             reception: self.progress.reception,
         }
     }
@@ -416,7 +420,7 @@ impl Session {
         self.contact.is_link_jammed = self.attachment.is_jammed();
         let (layers, opening) = (self.progress.layers(), self.attachment.opening());
         self.grants.allow(layers, opening, shared);
-        self.follow_relays(shared);
+        self.follow_relays(moment.now, shared);
         let (told, told_spare, then) = self.told;
         let usable = |opening: Opening| opening.map(|open| open.min(layers.max(1)));
         let wait = match (opening, self.unicast()) {
@@ -429,8 +433,9 @@ impl Session {
         }
     }
 
-    fn follow_relays(&mut self, shared: &SharedState) {
+    fn follow_relays(&mut self, now: Time, shared: &SharedState) {
         self.relays.update(
+            now,
             (&self.identity, self.address),
             self.grants.title(),
             &shared.stats.relays,

@@ -75,6 +75,9 @@ struct Visit {
     layout: Layout,
     place: (ConsoleId, Arc<Place>),
     fetches: Fetches,
+    /// The rates that the console asks for, and that its ticket allows.
+    asked_bps: u64,
+    ticket_bps: u64,
     /// The turn that it has booked at the port, and that turn's bytes.
     booking: Option<(links::Ticket, usize)>,
     last_served: Time,
@@ -123,10 +126,16 @@ impl TicketTable {
                 layout,
                 place: (holder, place),
                 fetches: Fetches::new(layout, lease.slowest_line_bps),
+                asked_bps: lease.slowest_line_bps,
+                ticket_bps: 0,
                 booking: None,
                 last_served: now,
             }));
             connections.tell(session_id, &ToConsole::Own(Notice::Relay(RelayNotice::Accepted)));
+        }
+        if let Some(visit) = &mut entry.visit {
+            visit.ticket_bps = ticket.rate_bps.min(lease.fastest_line_bps);
+            visit.set_rate(now);
         }
         entry.until = *end;
         Ok(())
@@ -167,23 +176,24 @@ impl TicketTable {
 }
 
 impl Visit {
-    fn hear(
-        &mut self,
-        now: Time,
-        request: Request,
-        lease: &Lease,
-        tell: Tell<'_>,
-    ) -> Result<(), Refusal> {
+    fn hear(&mut self, now: Time, request: Request, tell: Tell<'_>) -> Result<(), Refusal> {
         if self.fetches.is_empty() {
             self.last_served = now;
         }
         match request {
             Request::Fetch(blocks) => self.fetches.push_all(blocks, tell)?,
-            Request::Allow(bps) => self.fetches.allow(now, bps.min(lease.fastest_line_bps)),
+            Request::Allow(bps) => {
+                self.asked_bps = bps;
+                self.set_rate(now);
+            }
             Request::CancelFetches => self.fetches.cancel(),
             _ => return Err(Refusal::Misbehaved),
         }
         Ok(())
+    }
+
+    fn set_rate(&mut self, now: Time) {
+        self.fetches.allow(now, self.asked_bps.min(self.ticket_bps));
     }
 
     /// Books a turn at the port, and takes it if it has come. Returns when to call again at the soonest.
@@ -277,9 +287,7 @@ impl Service for TicketTable {
                 self.check_ticket((now, session_id), blocks, connections)
             }
             (Message::Own(request), Some(visit)) => {
-                visit.hear(now, request, &self.lease, &mut |reply| {
-                    connections.tell(session_id, &reply)
-                })
+                visit.hear(now, request, &mut |reply| connections.tell(session_id, &reply))
             }
             _ => Err(Refusal::Misbehaved),
         };

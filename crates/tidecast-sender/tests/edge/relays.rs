@@ -242,3 +242,36 @@ fn other_edges_hear_at_once_that_a_relay_is_up_or_down_and_seldom_otherwise() {
     up_at.dedup_by_key(|(_, said)| *said);
     assert_eq!(up_at.len(), 5, "{up_at:?}");
 }
+
+#[test]
+fn a_relay_keeps_its_consoles_to_their_shares_of_the_links_below_it() {
+    let (mut shard, mut serving) =
+        (edge_with(vec![relay(0, 0, 100), relay(1, 1, 100)]), Serving::new());
+    (0..40).for_each(|console| _ = shard.hello(console, &console.to_string()));
+    let mut tickets = Vec::new();
+    for second in 1..=3 {
+        shard.run_until(1000 * second);
+        serving.renew_lease(&mut shard);
+        report(&mut shard, 1, 0);
+        for console in 0..40 {
+            let current = Some(key_and_credential(0).0);
+            tickets = ask(&mut shard, console, RelayRequest::Name { current });
+        }
+    }
+    let [RelayNotice::Named(named)] = &tickets[..] else { panic!("{tickets:?}") };
+    assert!(
+        (0.23..0.25).contains(&(named[0].ticket.rate_bps as f64 / LINE_BPS as f64)),
+        "{named:?}"
+    );
+    assert_eq!(named[1].ticket.rate_bps, u64::MAX);
+
+    serving.table.connect(shard.edge.now, 0);
+    serving.show(&mut shard, 0, named[0]);
+    serving.say(&mut shard.edge, 0, Request::Fetch((0..64).collect()));
+    for millis in (3010..=8000).step_by(10) {
+        shard.run_until(millis);
+        serving.say(&mut shard.edge, 0, Request::Allow(u64::MAX));
+    }
+    let lines = 8.0 * serving.transcript.data.len() as f64 / 5.0 / LINE_BPS as f64;
+    assert!((0.22..0.25).contains(&lines), "{lines}");
+}
