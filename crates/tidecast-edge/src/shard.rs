@@ -35,6 +35,9 @@ type Stray = (Time, SocketAddr, Vec<u8>);
 
 /// What a shard's server is told of the world outside it.
 pub trait Surroundings: Send + 'static {
+    /// How far shards give way to the process's other threads.
+    const NICENESS: i32 = 0;
+
     /// Begins a turn.
     fn turn(&mut self) -> (Moment<'_>, &mut dyn Host);
 
@@ -57,7 +60,7 @@ pub fn start_shards<S: Service + Send + 'static, W: Surroundings>(
         let shard = Shard { index, siblings, server, disk, surroundings, stats, stop };
         thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
             // On Linux this applies to the calling thread alone.
-            rustix::process::nice(SHARD_NICENESS)?;
+            rustix::process::nice(W::NICENESS)?;
             shard.run(socket, &strays)
         })
     };
@@ -90,6 +93,8 @@ impl InFleet {
 }
 
 impl Surroundings for InFleet {
+    const NICENESS: i32 = SHARD_NICENESS;
+
     fn turn(&mut self) -> (Moment<'_>, &mut dyn Host) {
         let moment = self.view.moment();
         self.tokens.follow(&self.fleet, moment.now);
