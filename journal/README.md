@@ -39,6 +39,9 @@ it is. Commit 400fe04 is version 0.1.0.
 | [Last blocks](last-blocks.md), [Small gaps](small-gaps.md) | When is unicast worth more than waiting for a channel? |
 | [Unicast congestion control](unicast-congestion-control.md) | Which controller runs on its QUIC connection? |
 | [File sink](file-sink.md) | How does a download resume safely? |
+| [Scratch space](scratch-space.md) | Where do coded rows wait, and what does their decode cost? |
+| [Hotfixes](hotfixes.md) | How do an old version's blocks and rows count towards a new one? |
+| [Ranges and pace](gateway-ranges.md) | When does the gateway use channels, and how does it see a client's pause or limit? |
 | [Several titles](several-titles.md) | How do a console's own downloads share its line? |
 | [HTTP gateway](http-gateway.md) | How is a file served in order, when its blocks come in any order? |
 | [C library](c-library.md) | What shape does it have, and why did it crash under Valgrind? |

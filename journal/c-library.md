@@ -21,3 +21,19 @@ that the program starts with, but passes that call through, so the address was s
 So no memory was corrupt, but no SDK engineer could have used Valgrind on a program with the library in it. The feature
 `use-libc-auxv` has `rustix` ask libc instead (fe9d65a). Valgrind then reported the unset padding in a request to join a group, which
 is now a field. CI runs the example under Valgrind, and fails on any error or leak.
+
+## A receiver for C
+
+A console maker brings its own sockets, threads and storage, so `Client` itself is offered to C.
+
+- **One queue of actions.** Rust callers poll outputs, transmits and the deadline apart, and must close in a set order. In C that is
+  one call, `tidecast_receiver_poll`, which also splits batched datagrams and says goodbye to the edge. Callbacks were the other option.
+  They would let a program call the receiver from inside itself, which Rust's aliasing rules forbid.
+- **Rows are opaque bytes with a checksum** that covers the title's hash. A program then needs no notion of columns, and a row that
+  is torn, rotten or another title's is ignored. The price is that a resume reads every row once.
+- **The decoder is a handle of its own**, so that each thread can have one.
+- **Windows is the other system**, since MinGW is one Debian package. The earlier check only type-checked two crates, with the C
+  build scripts stubbed out. Now AWS-LC is compiled and the example is linked. It has not been run on Windows.
+
+Valgrind reported an uninitialised jump in the receiver's `Gateway::max_groups`. The optimiser had compared the time inside an
+`Option<(usize, Time)>` before its tag, which is harmless. A plain pair removed the report, so the library still needs no suppression.

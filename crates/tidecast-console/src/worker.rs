@@ -15,7 +15,7 @@ use crate::{BlockReader, BlockSet, Generation, Layout, ProvenBlock, Scratch, loc
 
 /// Bytes that may wait for the sink, on one thread and on several. They are written while the next
 /// generation is read.
-const WAITING: (u64, u64) = (1 << 20, 28 << 20);
+const WAITING: (u64, u64) = (1 << 20, 8 << 20);
 
 pub type Wake = Arc<dyn Fn() + Send + Sync>;
 

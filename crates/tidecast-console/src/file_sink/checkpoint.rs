@@ -47,7 +47,7 @@ struct State {
     /// Whether synced data leaves the page cache.
     bypasses_cache: bool,
     waiting: Work,
-    /// How many generations the running checkpoint will free.
+    /// How many generations the running checkpoint has yet to free.
     running: Option<usize>,
     is_flushing: bool,
     is_ending: bool,
@@ -205,9 +205,16 @@ impl Shared {
             }
             self.record.claim(&work.claims).map_err(naming("can't write", self.record.0.path()))?;
         }
-        let Some(scratch) = scratch else { return Ok(()) };
-        work.released.iter().try_for_each(|generation| scratch.discard(*generation))?;
-        if work.rows_since.is_some() {
+        if let Some(scratch) = &scratch {
+            work.released.iter().try_for_each(|generation| scratch.discard(*generation))?;
+        }
+        // The next decode need not wait for the record, as the hash list proves whole spans without it.
+        lock(&self.state).running = Some(0);
+        self.changed.notify_all();
+        if !work.claims.is_empty() {
+            self.record.0.file().sync_data().map_err(naming("can't sync", self.record.0.path()))?;
+        }
+        if let (Some(scratch), Some(_)) = (scratch, work.rows_since) {
             scratch.sync()?;
             if bypasses_cache {
                 scratch.leave_cache();

@@ -65,13 +65,12 @@ impl Record {
         slot(layout, layout.blocks()).saturating_sub(self.0.taken())
     }
 
-    /// Durably claims blocks whose bytes are already synced.
+    /// Claims blocks whose bytes are already synced.
     pub fn claim(&self, claims: &[Claim]) -> io::Result<()> {
         let file = self.0.file();
         claims
             .iter()
-            .try_for_each(|claim| file.write_all_at(claim.proof.as_flattened(), claim.offset))?;
-        file.sync_data()
+            .try_for_each(|claim| file.write_all_at(claim.proof.as_flattened(), claim.offset))
     }
 
     /// What a block's slot holds, if anything. An object of one block has an empty proof.

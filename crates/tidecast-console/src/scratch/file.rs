@@ -29,8 +29,8 @@ use crate::{Generation, Layout, ReceivedRow, lock};
 const PAGE: usize = 4096;
 /// Rows are gathered into aligned writes, which cost the system half as much from 64 KiB on. All
 /// generations' buffers together take at most this, and each one is between these sizes.
-const GATHERED: usize = 32 << 20;
-const WRITE: (usize, usize) = (16 << 10, 256 << 10);
+const GATHERED: usize = 16 << 20;
+const WRITE: (usize, usize) = (16 << 10, 128 << 10);
 /// Rows stay in memory for no longer than this, while more come.
 const GATHER_TIME: Duration = Duration::from_secs(1);
 /// Room is set aside this much at a time, or else the generations would be interleaved row by row.

@@ -210,6 +210,8 @@ fn a_sink_with_no_scratch_space_gets_multicast_and_resumes() {
     assert!(control.progress().multicast_bytes > 10_000_000, "{:?}", control.progress());
 
     let second = download_of(&work, "own-storage").on_one_thread();
+    // On an open line, what is still on its way at the end would hide what was saved.
+    second.control().set_cap(Some(5 * SLOW_BPS));
     let progress = second.run(&mut sink, &mut drop).unwrap().progress;
     assert!(progress.multicast_bytes + progress.unicast_bytes < 22_000_000, "{progress:?}");
     assert_eq!(blake3::hash(&sink.0).to_string(), object);
