@@ -43,3 +43,6 @@ Any key of the new epoch opens that, and nothing opens it sooner. It costs 8 byt
 Rows now come from precoded data and from equations that are drawn at random for each size of generation. So the digest covers a title's own equations and geometry, the rows of a small made-up object, and each layer's first and last packets.
 That takes 1 ms for a tiny title and 20 ms for 48 GB. Checking every title at start would freeze an edge that has hundreds, and waiting for one check in each review would keep it unready for seconds.
 So an edge checks one in each heartbeat, and any other as soon as it is wanted.
+
+The digest speaks for a build, and not for the rows on its disk. Rows that an earlier code had precoded still passed their checks, so an edge could have sealed other bytes once their object was published again.
+Each row's check is now keyed with a digest of the code too, so such rows count as rotten and are precoded again.

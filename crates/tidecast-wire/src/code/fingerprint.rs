@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use super::{Coding, Equations, FIRST_CODED_ROW, Precoded, RowId};
+use super::{Coding, Equations, FIRST_CODED_ROW, MAX_ROWS, Precoded, RowId};
+use crate::descriptor::FORMAT_VERSION;
 use crate::layout::{BLOCK_LOG2, Layout};
 use crate::proof::lone_block_hash;
 
@@ -24,6 +25,11 @@ static SMALL_OBJECT: LazyLock<blake3::Hash> = LazyLock::new(|| {
     digest.finalize()
 });
 
+/// A digest of this build's code for any object. Stored rows are checked under it, since those that
+/// another code precoded would give other packets under the same nonces.
+pub(super) static OWN_CODE: LazyLock<blake3::Hash> =
+    LazyLock::new(|| blake3::hash(&with_equations(vec![FORMAT_VERSION], [1, 100, MAX_ROWS])));
+
 /// A digest of how this build deals an object into generations, and of their equations.
 pub(crate) fn fingerprint(layout: &Layout) -> blake3::Hash {
     let coding = Coding::new(layout);
@@ -33,7 +39,15 @@ pub(crate) fn fingerprint(layout: &Layout) -> blake3::Hash {
     }
     let sizes = (0..coding.generations()).map(|generation| coding.rows(generation));
     numbers.extend(sizes.clone().map(u64::from));
-    for equations in BTreeSet::from_iter(sizes).into_iter().map(Equations::new) {
+    blake3::keyed_hash(
+        SMALL_OBJECT.as_bytes(),
+        &with_equations(numbers, BTreeSet::from_iter(sizes)),
+    )
+}
+
+/// The bytes of some numbers, and of the equations for generations of these sizes.
+fn with_equations(mut numbers: Vec<u64>, sizes: impl IntoIterator<Item = u32>) -> Vec<u8> {
+    for equations in sizes.into_iter().map(Equations::new) {
         let ids = (0..SAMPLED_ROWS).map(|n| FIRST_CODED_ROW + n * n).chain(0..SAMPLED_ROWS);
         let checks = equations.sparse.iter().chain(&equations.dense).cloned();
         for terms in ids.map(|id| equations.terms(id)).chain(checks) {
@@ -42,6 +56,5 @@ pub(crate) fn fingerprint(layout: &Layout) -> blake3::Hash {
         }
         numbers.push(equations.runs().len() as u64);
     }
-    let bytes: Vec<_> = numbers.into_iter().flat_map(u64::to_be_bytes).collect();
-    blake3::keyed_hash(SMALL_OBJECT.as_bytes(), &bytes)
+    numbers.into_iter().flat_map(u64::to_be_bytes).collect()
 }

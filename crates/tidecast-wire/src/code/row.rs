@@ -4,6 +4,7 @@ use std::fmt;
 
 use crc_fast::CrcAlgorithm;
 
+use super::fingerprint::OWN_CODE;
 use super::program::vectorised;
 use super::{Equations, Generation, MAX_COLUMNS, ROW_BYTES, Row, RowId};
 use crate::ids::ObjectId;
@@ -96,7 +97,7 @@ impl fmt::Debug for CodedRow {
 
 /// What is stored beside a precoded row to show that it has not changed or moved.
 ///
-/// It is the row's CRC-64, XORed with a hash of its object and place. A CRC is linear, so the checks
+/// It is the row's CRC-64, XORed with a hash of its object, place and code. A CRC is linear, so the checks
 /// of several rows give the check of their XOR, and an edge checks one row for each that it sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RowCheck(pub u64);
@@ -207,6 +208,26 @@ pub(super) fn crc(row: &Row) -> u64 {
 
 fn place_hash(object: ObjectId, generation: Generation, place: u16) -> u64 {
     let place = u64::from(generation) << 16 | u64::from(place);
-    let hash = blake3::keyed_hash(&object.0, &place.to_le_bytes());
+    let mut input = [0; 24];
+    input[..8].copy_from_slice(&place.to_le_bytes());
+    input[8..].copy_from_slice(&OWN_CODE.as_bytes()[..16]);
+    let hash = blake3::keyed_hash(&object.0, &input);
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_that_was_stored_under_another_code_is_rotten() {
+        let (object, row) = (ObjectId([1; 32]), [7; ROW_BYTES]);
+        let under = |code: &[u8]| {
+            let hash = blake3::keyed_hash(&object.0, &[&[0; 8], &code[..16]].concat());
+            RowCheck(crc(&row) ^ u64::from_le_bytes(*hash.as_bytes().first_chunk().unwrap()))
+        };
+        let sum = RowSum { object, generation: 0, id: 0, terms: vec![0] };
+        assert!(sum.make(|_| (&row, under(OWN_CODE.as_bytes()))).is_ok());
+        assert_eq!(sum.make(|_| (&row, under(&[9; 16]))), Err(Rotten));
+    }
 }
