@@ -39,6 +39,20 @@ channels, and every cache of a title would need to notice the change. So the pla
 Packets that are made up after a stall form a real queue on a full line, and packets that are skipped are time lost. A sender makes up 20 ms at most, at about twice the rate, so that consoles' least delay in a window is soon true again.
 Past that it skips to the present, and not to 20 ms ago, which would add a queue to the loss. The carousel's longer bursts for slow and for crowded transmitters went, since consoles now time packets against the schedule.
 
+## Shorter bursts, tried and not kept
+
+A 50 Mbit/s line with no bucket and a queue of two packets overflows on bursts of 1 ms. Two homes on kernel multicast fetched 48 MiB, once for each build, on a busy machine.
+
+| Time between bursts | Worst stretch | Dropped on the line |
+|---|---|---|
+| 1 ms, as built | 2.51 | 7% |
+| 250 µs | 2.19 | 12% |
+| 250 µs, with rates rounded so that doubling layers fall in each other's gaps | 2.22 | 15% |
+| 100 µs, with the same rates | 2.38 | 11% |
+
+Ten runs of 64 MiB at 1 ms gave 2.1 to 2.9, so none of these is a clear gain, and each costs several times the sends. Those ten were meant as the comparison itself: my edit missed the constant, and the builds were the same.
+With 250 µs the line carried 35 Mbit/s at first and 20 by the end, so the rate controller may give back what smoother packets gain.
+
 ## An edge's speed
 
 `send_speed kernel out`, release builds, with all three running at once on a machine at a load of 60 to 75, so that they met the same noise. Each figure is Gbit/s a core: the median of 12 runs, and their range.

@@ -28,7 +28,7 @@ pub struct Publish {
     name: Name,
     #[command(flatten)]
     release: Release,
-    /// The most channels that it may have
+    /// The most multicast groups that its channels may use
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     channels: Option<u32>,
     /// Print the title as JSON
