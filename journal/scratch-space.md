@@ -76,7 +76,8 @@ Memory decided the rest. A real `get` of 2.5 GB at 1 Gbit/s peaked at 152 and 15
 about 48 MB at that rate. With a queue of 8 MiB and writes of 128 KiB, a `get` of 1.7 GB peaked at 114 MB. That gives back part of the gain above.
 
 With 7.2 GB, a limit of 1 GB on memory and its cache, and a load average of 180, receiving took 0.82 CPU s/GB. The decode took 24.2 s and
-3.7 CPU s/GB, and the files took 1.020 times the title. The whole `get` of 2.5 GB took 5.1 CPU s/GB in a build with debug assertions,
+3.7 CPU s/GB, and the files took 1.020 times the title. The final code, at a load average of 47, took 0.86 CPU s/GB to receive, and 22.9 s,
+3.4 CPU s/GB and 77 MB to decode. Just before, the disk read and wrote 0.66 GB/s, at which one read and one write take 21.9 s. The whole `get` of 2.5 GB took 5.1 CPU s/GB in a build with debug assertions,
 and 1.022 times the title. **So the targets for time and CPU were missed on this machine**, and those for memory and disk were met. A title
 under about 2 GB takes more than 1.03, as one generation is over 2% of it.
 
