@@ -82,7 +82,50 @@ It found no fault in the product. To see that it can fail, it was run through tw
 The old mix `blackout` did find a regression. A fleet whose disks are all old is now held, and the lab had no operator to resume it, so 71 of 80 consoles
 were refused until the time limit. Since accd821 the lab resumes the fleet. The mix was not changed.
 
+## Coded channels
+
+The audit's code for rows follows `docs/internals/code.md` alone, and matched its vectors and the first capture with no correction. The code for frames and tags is less independent:
+I wrote it after reading the Rust, and then compared it with `docs/internals/packets.md`, which lacked nothing.
+
+Solving for 16 KiB rows in Python would take minutes. But the code only XORs, and a CRC is linear, so the audit solves for each symbol's CRC-32, by plain Gaussian elimination. That
+catches accidents, which is its job. A coded stream can't be checked without its object, so `--capture` now keeps the objects.
+
+**Can the checks fail?** Besides the breaches planted in made-up records, I built the product with its check of precoded rows and its check of tags both turned off.
+
+| Run of that build | The lab | The audit |
+|---|---|---|
+| `rot`: precoded rows rot under two overlapping senders | 320 reused nonces, 12,600 wrong offsets, 25,119 bad rows | The same 320, and 2,510 wrong symbols |
+| `clocks`: a forger at 5% | 27,648 bad rows | `bad-row` for all 24 consoles |
+
+Even then no wrong byte reached an application.
+
+**It found one fault in the product.** In `blackout`, a fleet restored from old disks went from key sequence 11 back to 4. That was harmless on a carousel, and the audit excused it. But rows now follow
+from the sequence, so the channels sent the same rows again, under chain keys that were already public. Two of 80 consoles received 35 MB each of a 19 MB title and did not finish.
+Sequences now jump ahead after any gap, and the excuse is gone from the audit.
+
+**Bounds that changed.** Keys now come 15 s before their epoch, so the audit's bounds on a lease and on lockout with a quorum went from 19 s to 25 s. The promise's 30 s is unchanged.
+"Double rate" can't be told from a layer that starts, so that check now looks for two edges that send side by side for 3 s. The tests of parity, proofs, companions and FIN went with those formats,
+and those of rows, tags, disclosed keys, clocks and restores replace them.
+
 ## The latest full run
+
+This was spread over several commits up to b2e29f0, in the dev profile, on a machine of 32 cores that others kept at a load average of 40 to 600. So its stretches mean little.
+No run showed a reused nonce, a wrong symbol, tag or byte, an accepted forgery or a leaked secret.
+
+| What | Result |
+|---|---|
+| The 22 fixed mixes | Clean in their last runs. Four failed at first, as below |
+| Random mixes 1 to 10; both command-line drills; both SDK drills | Clean |
+| Worst figures in the clean runs | Silence 8.87 s in `queue` (limit 10). Gap at a failover 0.77 s (1). Lockout on the wire 26.44 s (25, and 2 to commit). Senders of one key 18 ms apart (150) |
+| `blackout`, first run | **Failed**, by the fault above |
+| `crash-loop`, first run | **Failed**: lockout on the wire took 27.18 s, for a revocation just after an edge was killed. The lab itself played events 0.9 s late. A run under less load was clean, but only 3 s of the promise's 30 were left |
+| `last-edge`, `many-down`, first runs | Their 12 and 15 edges did not all come up within 180 s, with seven runs at once at a load average of several hundred |
+| `failover`, captured, on four shared cores | **Broke promise 3**: 43 of 400 consoles waited over 10 s, and up to 18 s, [for the host to decode](lab-on-coded-channels.md#memory-what-i-missed). Its packets were clean |
+| `failover`, `rotation` and `overload` at 297e421, uncaptured, on idle machines of 8 cores | Exit 0 |
+
+`implosion` was not audited. For a console that gets everything by unicast, from an edge or a relay, the lab does not time the lockout. Only the drills do, and they have no relay.
+
+## The last full run on the carousel
 
 This was on 45b24fe. Scenarios ran on machines of 8 cores, and the SDK drills and the simulation on one of 32. Over 11 million packets showed no reused nonce,
 wrong byte, leaked secret or late lockout.

@@ -1,0 +1,63 @@
+# How thousands of lab consoles decode real bytes on one host
+
+## The problem
+
+On a carousel a lab console compared each block with the published object and kept nothing. On a fountain it must hold nearly the whole title as
+coded rows before it can decode. `implosion` would need 168 GB of scratch space, and `full-size` 1.15 TB. And the lab's stretch is worth
+nothing unless it includes a real decode.
+
+## Scratch space
+
+| Option | Disk on a host | Verdict |
+|---|---|---|
+| Each console has the library's own scratch file | The title, for each console | Does not fit |
+| One store of rows, keyed by content | All that the channels sent during the run: by arithmetic, 62 GB or more for `full-size`, and growing with the run | Not built |
+| A digest of each row, and the rows made again from one precoded copy | The copy, which edges share, and 16 bytes for each row of each console | Chosen |
+
+A row that does not match its digest goes to the decoder with its bytes inverted, so the library meets what it would have met, and the row is counted in
+`bad_rows`. The copy is checked against the published bytes before time 0, by making every source row from it.
+
+In a release profile of `smoke`, making rows and their digests took 6.5% of a console's CPU. That stands in for reading them from a disk. The
+decoding thread as a whole took 43%.
+
+## Memory: what I missed
+
+I reasoned that a decode is over in a tenth of a second, so few would overlap. That holds only while the host has CPU to spare. Once consoles finish faster
+than it decodes, all of them slow down together, and each holds a generation. `implosion` was killed for memory on a machine of 32 GB.
+
+Consoles now take one of four slots for each core before they decode. The decoder fills its memory before it asks for any row, so the slot is taken at its first
+call to scratch space. These are single runs of 300 consoles that finish 16 MiB together, on four cores of a machine with a load average of 90 to 220:
+
+| Build | Private memory of all processes at the peak | Stretch: median, p99 | Consoles' CPU, s a GB |
+|---|---|---|---|
+| 02b85f4, release | 622 MB | 1.12, 1.32 | 7.9 |
+| Coded, dev profile, with no slots | 4,754 MB | 1.33, 1.41 | 12.6 |
+| The same, with slots | 821 MB | 1.40, 1.61 | 12.1 |
+
+The stretches show a starved host and not the product, and the load differed between the runs. But slots may well lengthen the tail on such a host, since a
+console that finds them all taken waits for one particular slot. **A coded run needs more cores than a carousel's, and needs them at its end.** On a starved host the wait to
+decode counts as silence: `failover` on those four cores broke promise 3 that way, with 18 s, and passes on an idle machine of eight.
+
+## The packet checker
+
+[The old checker](packet-checker.md) kept a digest of every packet, and saved memory because laps repeat. A fountain never repeats, so `full-size` would have taken
+over 500 MB. It had also declined to recompute packets, so as not to trust the code that it checks. But a coded byte can be compared with nothing else.
+
+So the checker now recomputes every byte, and the Python audit is what checks the format itself. A packet that is right is named by its key alone, so right packets are kept as runs of
+numbers, and only a faulty one has a digest. Records hold all their runs. That removed the hosts' exchange at the end of a run, and the rule that a long overlap voids it.
+`check_speed` gave 6.9 to 7.8 Gbit/s a core in the dev profile on a busy machine, where the old checker had 17 in a release build.
+
+## The forger
+
+The first forger moved each packet one number on, which gives it a false tag. That can't test the hard half of TESLA, so a packet that discloses a key is now moved back instead, and
+tagged rightly under that key. Thirty consoles with 2 to 10% loss, spells and reordering, under 30% forgeries, accepted none.
+
+## Stalled readers
+
+Events reach an application on its sink's thread, so a stalled sink made keys look late. Joins and keys are now timed on the network's thread, and progress still on the
+application's, since a stalled reader is not excused.
+
+## Slow hosts
+
+In the run of two million, seven starved machines delayed the multicast that they forwarded. A node now calls itself slow for 30 s once it reads a peer's frame 50 ms late,
+and then forwards only to hosts that are no better. It goes by the last hop alone, or every host below a slow one would look slow too. This has unit tests, and has not met a starved machine yet.
