@@ -109,7 +109,7 @@ and those of rows, tags, disclosed keys, clocks and restores replace them.
 
 ## The latest full run
 
-This was spread over several commits up to b2e29f0, in the dev profile, on a machine of 32 cores that others kept at a load average of 40 to 600. So its stretches mean little.
+This was spread over several commits up to b2e29f0 (and a few later for `relays`), in the dev profile, on a machine of 32 cores that others kept at a load average of 40 to 600. So its stretches mean little.
 No run showed a reused nonce, a wrong symbol, tag or byte, an accepted forgery or a leaked secret.
 
 | What | Result |
