@@ -14,8 +14,9 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::catalogue::Epoch;
-use crate::ids::{ConsoleId, Name};
+use crate::ids::{BlockIndex, ConsoleId, Name};
 use crate::layout::Layout;
+use crate::proof::Node;
 use crate::secret::Secret;
 use crate::time::Time;
 
@@ -282,6 +283,15 @@ pub struct RelayState {
     pub disk_failing: bool,
 }
 
+/// How much of a block and its proof a relay sends, after the `last` whole block on a connection.
+/// It leaves out the end of the proof, which is the same from where the two blocks' paths meet.
+pub fn relayed_len(layout: &Layout, block: BlockIndex, last: Option<BlockIndex>) -> usize {
+    let levels = |last: BlockIndex| (BlockIndex::BITS - (block ^ last).leading_zeros()) as usize;
+    last.map_or(layout.proven_len(block), |last| {
+        layout.block_len(block) + levels(last) * size_of::<Node>()
+    })
+}
+
 mod secret_bytes {
     use minicbor::decode::Error as DecodeError;
     use minicbor::encode::{Error as EncodeError, Write};
@@ -308,6 +318,7 @@ mod tests {
 
     use super::*;
     use crate::ids::ObjectId;
+    use crate::proof::{lone_block_hash, prove_all};
 
     fn key(sequence: u8, relay: u8) -> TicketKey {
         let ((start, end), secret) = (Default::default(), Secret::new([sequence; 32]));
@@ -325,6 +336,21 @@ mod tests {
         assert!(!key(1, 2).has_signed(&ticket, &layout(1)));
         assert!(!key(1, 1).has_signed(&ticket, &layout(2)));
         assert!(!key(1, 1).has_signed(&Ticket { holder: !ticket.holder, ..ticket }, &layout(1)));
+    }
+
+    #[test]
+    fn what_a_relay_leaves_out_of_a_proof_is_in_the_last() {
+        let object = Vec::from_iter((0..21 << 14 | 5).map(|place: u32| (place >> 14) as u8));
+        let layout = Layout::new(lone_block_hash(&object), object.len() as u64, 14).unwrap();
+        let blocks = prove_all(&layout, &object).unwrap();
+        for (block, last) in
+            blocks.iter().flat_map(|block| blocks.iter().map(move |it| (block, it)))
+        {
+            let left_out =
+                &block.bytes()[relayed_len(&layout, block.index(), Some(last.index()))..];
+            assert!(last.proof().as_flattened().ends_with(left_out), "{block:?} after {last:?}");
+        }
+        assert_eq!(relayed_len(&layout, 1, Some(0)), (1 << 14) + 32);
     }
 
     #[test]

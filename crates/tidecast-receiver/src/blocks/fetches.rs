@@ -10,6 +10,7 @@ use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{MAX_FETCHES, Request};
 use tidecast_wire::proof::{Node, ProvenBlock};
+use tidecast_wire::relay::relayed_len;
 use tidecast_wire::time::Time;
 
 use super::ledger::Ledger;
@@ -38,6 +39,8 @@ pub(crate) struct Fetches {
     resting_until: Time,
     /// The block that is arriving from the edge and from the relay, and its bytes so far.
     partial: [(Option<BlockIndex>, Vec<u8>); 2],
+    /// The last block from the present relay, and its proof.
+    last_relayed: Option<(BlockIndex, Vec<u8>)>,
     spare: Vec<u8>,
     /// Bytes that came lately, as of a time.
     recent: (f64, Time),
@@ -64,6 +67,7 @@ impl Fetches {
             cursor: 0,
             resting_until: Time::default(),
             partial: Default::default(),
+            last_relayed: None,
             spare: Vec::new(),
             recent: Default::default(),
             allowed_bps: None,
@@ -140,6 +144,7 @@ impl Fetches {
             let unsent = BTreeSet::from_iter(self.unsent.iter().copied());
             self.unsent.splice(..0, self.on_order.difference(&unsent).copied());
             (self.source, self.allowed_bps, self.partial[1].0) = (source, None, None);
+            self.last_relayed = None;
         }
         let Some(source) = source else { return };
         let has_moved = |told: f64| (allowance_bps - told).abs() > 0.05 * told;
@@ -200,10 +205,14 @@ impl Fetches {
         ledger: &Ledger,
     ) -> Result<Option<ProvenBlock>, EdgeFault> {
         let end = offset as usize + piece.len();
-        if block >= self.layout.blocks() || end > self.layout.proven_len(block) {
+        let last = self.last_relayed.as_ref().filter(|_| source != Source::Edge);
+        let length = (block < self.layout.blocks())
+            .then(|| relayed_len(&self.layout, block, last.map(|last| last.0)));
+        let Some(length) = length.filter(|length| end <= *length) else {
             return Err(EdgeFault("sent bytes that the object does not have"));
-        }
-        if !self.sources.hear(now, source, piece.len()) {
+        };
+        let left_out = if end == length { self.layout.proven_len(block) - length } else { 0 };
+        if !self.sources.hear(now, source, piece.len() + left_out) {
             return Err(EdgeFault("sent more than it was asked for"));
         }
         self.recent = (self.recent_bytes(now) + piece.len() as f64, now);
@@ -217,13 +226,17 @@ impl Fetches {
             return Err(EdgeFault("sent a block's pieces out of order"));
         }
         bytes.extend_from_slice(piece);
-        if end < self.layout.proven_len(block) {
+        if end < length {
             return Ok(None);
         }
+        bytes.extend(last.iter().flat_map(|(_, proof)| &proof[proof.len() - left_out..]));
         let bytes = std::mem::replace(bytes, std::mem::take(&mut self.spare));
         *arriving = None;
         let proven = ProvenBlock::prove(&self.layout.stored(), block, bytes)
             .map_err(|_| EdgeFault("sent a block that is not the object's"))?;
+        if source != Source::Edge {
+            self.last_relayed = Some((block, proven.proof().as_flattened().to_vec()));
+        }
         self.close(block, ledger);
         Ok(Some(proven))
     }

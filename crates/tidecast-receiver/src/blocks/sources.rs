@@ -181,10 +181,13 @@ impl Sources {
         if self.chosen == Some(source) {
             self.pace.count(bytes);
         }
+
         let Some(visit) = self.visit.as_mut().filter(|_| source != Source::Edge) else {
             return true;
         };
-        visit.heard = now;
+        if bytes > 0 {
+            visit.heard = now;
+        }
         visit.owed.checked_sub(bytes as u64).map(|owed| visit.owed = owed).is_some()
     }
 

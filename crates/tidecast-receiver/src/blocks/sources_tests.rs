@@ -10,7 +10,7 @@ use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{ChannelStatus, Message, Notice, Offer, Request, ToConsole};
 use tidecast_wire::proof::{ProvenBlock, lone_block_hash, prove_all};
 use tidecast_wire::refusal::Refusal;
-use tidecast_wire::relay::{NamedRelay, RelayKey, RelayNotice, RelayRequest, Ticket};
+use tidecast_wire::relay::{NamedRelay, RelayKey, RelayNotice, RelayRequest, Ticket, relayed_len};
 use tidecast_wire::time::Time;
 
 use crate::{Command, DownloadState, Output, Settings};
@@ -86,7 +86,7 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
         ticket: Ticket { sequence: 1, holder: 1, rate_bps: u64::MAX, tag: [128; 16] },
     });
     let (mut at_edge, mut at_relay, mut from_edge) = (VecDeque::new(), (0, VecDeque::new()), 0);
-    let mut chances = 0;
+    let (mut chances, mut last) = (0, None);
     for tick in 0..100 * BLOCKS {
         now += TICK;
         download.run(now);
@@ -127,7 +127,7 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
             kind
         };
         if at_relay.0 != dial {
-            at_relay = (dial, VecDeque::new());
+            (at_relay, last) = ((dial, VecDeque::new()), None);
         }
         while let Some(request) = download.sources().unwrap().poll_request() {
             let answer = match (request, kind) {
@@ -149,15 +149,18 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
         }
         let sends = has_room && kind != Kind::Dies && (kind != Kind::Slows || tick % 20 == 0);
         let Some(block) = sends.then(|| at_relay.1.pop_front()).flatten() else { continue };
-        let wrong = vec![0xff; layout.proven_len(block)];
+        let sent = if kind == Kind::Repeats { 0 } else { block };
+        let bytes =
+            &blocks[sent as usize].bytes()[..relayed_len(&layout, sent, last.replace(sent))];
+        let wrong = vec![0xfe; bytes.len()];
         let message = match kind {
             Kind::Rots => Message::Own(Notice::Unavailable(block)),
             Kind::Lies => Message::Block { block, offset: 0, bytes: &wrong },
             Kind::Repeats => {
                 at_relay.1.push_back(block);
-                whole(&blocks[0])
+                Message::Block { block: 0, offset: 0, bytes }
             }
-            _ => whole(&blocks[block as usize]),
+            _ => Message::Block { block, offset: 0, bytes },
         };
         download.hear_relay(now, dial, Ok(message));
     }

@@ -13,6 +13,7 @@ use tidecast_wire::message::{MAX_FETCHES, Notice, ToConsole};
 use tidecast_wire::pacer::{Pacer, time_to_send};
 use tidecast_wire::proof::{Node, ProvenBlock};
 use tidecast_wire::refusal::Refusal;
+use tidecast_wire::relay::relayed_len;
 use tidecast_wire::time::Time;
 
 use super::connections::Tell;
@@ -36,6 +37,9 @@ pub(super) struct Fetches {
     blocks: VecDeque<(BlockIndex, Option<Read<Arc<ProvenBlock>>>)>,
     /// How many bytes of the first block have gone.
     offset: usize,
+    /// Whether it shortens proofs, as a relay does, and if so the last block that has gone whole.
+    pub shortens_proofs: bool,
+    last: Option<BlockIndex>,
     /// The rate that the console has asked for, and the least at which the hash list goes.
     allowed_bps: u64,
     slowest_line_bps: u64,
@@ -67,6 +71,8 @@ impl Fetches {
         let allowed_bps = slowest_line_bps;
         Self {
             layout,
+            shortens_proofs: false,
+            last: None,
             hashes,
             blocks,
             offset,
@@ -226,7 +232,7 @@ impl Fetches {
         while served.block_bytes < bytes
             && let Some(&(block, ref read)) = self.blocks.front()
         {
-            let length = self.layout.proven_len(block);
+            let length = relayed_len(&self.layout, block, self.last);
             let range = self.offset..length.min(self.offset + bytes - served.block_bytes);
             let piece = match read.as_ref().map(Read::poll) {
                 None => store.cached_piece(&self.layout, block, range.clone()),
@@ -253,6 +259,7 @@ impl Fetches {
             self.offset = range.end % length;
             if self.offset == 0 {
                 self.blocks.pop_front();
+                self.last = self.shortens_proofs.then_some(block);
             }
         }
         false

@@ -122,10 +122,12 @@ impl TicketTable {
         if entry.visit.is_none() {
             let holder = ticket.holder.to_string().parse().expect("a number is a valid name");
             let place = self.shared.places.take(&holder, room).ok_or(Refusal::Overloaded)?;
+            let mut fetches = Fetches::new(layout, lease.slowest_line_bps);
+            fetches.shortens_proofs = true;
             entry.visit = Some(Box::new(Visit {
                 layout,
                 place: (holder, place),
-                fetches: Fetches::new(layout, lease.slowest_line_bps),
+                fetches,
                 asked_bps: lease.slowest_line_bps,
                 ticket_bps: 0,
                 booking: None,
