@@ -87,7 +87,7 @@ impl Edge {
             ("/metrics", _) => {
                 match render(
                     &report,
-                    &TitleStatus::gather(&self.fleet, &self.store),
+                    &TitleStatus::gather(&self.fleet, &self.store, &self.stats),
                     &self.stats.links.statuses(),
                     &self.stats.relays.statuses(&self.fleet.catalogue().borrow().clone()),
                 ) {
@@ -143,6 +143,18 @@ fn render(
     for title in titles.iter().filter(|title| !title.withdrawn) {
         held.with_label_values(&[title.name.as_str()]).set(title.held_by.len() as i64);
     }
+    let consoles = labelled("title_consoles", "Consoles downloading the title here.", "title")?;
+    let completed = IntCounterVec::new(
+        Opts::new("title_completed_total", "Those that have finished."),
+        &["title"],
+    )?;
+    for title in
+        titles.iter().filter(|title| !title.withdrawn && title.consoles + title.completed > 0)
+    {
+        consoles.with_label_values(&[title.name.as_str()]).set(title.consoles as i64);
+        completed.with_label_values(&[title.name.as_str()]).inc_by(title.completed);
+    }
+    registry.register(Box::new(completed))?;
     let faults = labelled("fault", "1 while this edge has the fault.", "fault")?;
     for name in Fault::ALL.iter().map(|fault| fault.name()) {
         faults.with_label_values(&[name]).set(report.faults.contains_key(name).into());

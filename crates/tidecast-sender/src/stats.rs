@@ -11,6 +11,15 @@ use crate::base::faults::Faults;
 use crate::base::lock::lock;
 use crate::links::{LiveLinks, Relays};
 
+/// One title's downloads on one edge. Relays' fills are not among them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Downloads {
+    /// Consoles that are being served it.
+    pub consoles: u64,
+    /// Those that have finished since the edge started.
+    pub completed: u64,
+}
+
 /// Whether a figure only rises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -28,6 +37,8 @@ macro_rules! stats {
             $(#[doc = $help] pub $name: Count,)*
             /// What keeps it from doing all of its work.
             pub faults: Faults,
+            /// By title number.
+            downloads: Mutex<BTreeMap<u32, Downloads>>,
             refusals_by_reason: Mutex<BTreeMap<String, u64>>,
             /// How its consoles' links fare.
             pub links: LiveLinks,
@@ -102,7 +113,7 @@ stats! {
     Counter control_bytes,
     /// Consoles that were invited to move to their links' home edges.
     Counter invitations,
-    /// Bytes that this edge's consoles received, by their reports and its own unicast.
+    /// Bytes that this edge's consoles received, by its own unicast and their reports of channels and relays.
     Counter delivered_bytes,
     /// Bytes of channel packets and unicast that it sent before it last started.
     Gauge earlier_sent_bytes,
@@ -114,6 +125,24 @@ stats! {
     Counter dropped_messages,
     /// Heartbeats from edges that could not be read.
     Counter dropped_heartbeats,
+}
+
+impl Stats {
+    /// The downloads of the title that has this number.
+    pub fn downloads(&self, title: u32) -> Downloads {
+        lock(&self.downloads).get(&title).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn begin_download(&self, title: u32) {
+        lock(&self.downloads).entry(title).or_default().consoles += 1;
+    }
+
+    pub(crate) fn end_download(&self, title: u32, is_complete: bool) {
+        lock(&self.downloads).entry(title).and_modify(|downloads| {
+            downloads.consoles -= 1;
+            downloads.completed += u64::from(is_complete);
+        });
+    }
 }
 
 impl StatsSnapshot {

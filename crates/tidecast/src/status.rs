@@ -131,6 +131,16 @@ fn print_status(status: &admin::Status) -> Result<()> {
             )?;
         }
     }
+    let in_demand =
+        status.titles.iter().filter(|it| !it.withdrawn && it.consoles + it.completed > 0);
+    let downloads = Vec::from_iter(
+        in_demand
+            .map(|it| [it.name.to_string(), it.consoles.to_string(), it.completed.to_string()]),
+    );
+    if !downloads.is_empty() {
+        say!("")?;
+        print_table(["TITLE", "DOWNLOADING", "COMPLETED"], downloads.into_iter())?;
+    }
     if !status.relays.is_empty() {
         say!("")?;
         print_relays(&status.relays)?;

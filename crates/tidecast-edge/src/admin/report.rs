@@ -88,6 +88,12 @@ pub struct TitleStatus {
     pub damaged_on: Vec<EdgeId>,
     /// Whether a block of it is on no edge, so that it must be published again.
     pub lost: bool,
+    /// Consoles that are downloading it.
+    #[serde(default)]
+    pub consoles: u64,
+    /// Downloads that have finished since each edge started.
+    #[serde(default)]
+    pub completed: u64,
 }
 
 impl EdgeReport {
@@ -165,7 +171,7 @@ impl Health {
 
 impl TitleStatus {
     /// Every title in this edge's catalogue, held by this edge or by none, if that catalogue is the fleet's.
-    pub(crate) fn gather(fleet: &Fleet, store: &Store) -> Vec<Self> {
+    pub(crate) fn gather(fleet: &Fleet, store: &Store, stats: &Stats) -> Vec<Self> {
         let (FleetStatus { edge, contradicted, .. }, catalogue) =
             (fleet.status(), fleet.catalogue().borrow().clone());
         if contradicted {
@@ -173,8 +179,11 @@ impl TitleStatus {
         }
         let lost = store.lost_objects().borrow().clone();
         let titles = catalogue.titles.iter().map(|(name, title)| {
-            let copy = store.object(&title.layout.stored());
+            let (copy, downloads) =
+                (store.object(&title.layout.stored()), stats.downloads(title.number));
             Self {
+                consoles: downloads.consoles,
+                completed: downloads.completed,
                 held_by: copy.iter().map(|_| edge).collect(),
                 damaged_on: copy.iter().filter(|copy| !copy.is_sound()).map(|_| edge).collect(),
                 lost: !title.withdrawn && lost.contains(&title.layout.stored()),
@@ -195,6 +204,8 @@ impl TitleStatus {
             held_by: Vec::new(),
             damaged_on: Vec::new(),
             lost: false,
+            consoles: 0,
+            completed: 0,
         }
     }
 

@@ -219,6 +219,8 @@ fn merge_titles(mut reports: Vec<&Report>) -> Vec<TitleStatus> {
                 known.held_by.extend(&title.held_by);
                 known.damaged_on.extend(&title.damaged_on);
                 known.lost |= title.lost;
+                known.consoles += title.consoles;
+                known.completed += title.completed;
             }
             Some(_) => {}
             None => drop(titles.insert(title.name.clone(), title.clone())),

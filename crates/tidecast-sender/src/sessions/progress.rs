@@ -41,14 +41,20 @@ impl Progress {
     }
 
     /// Takes in a report of a console that has had layers of `open_bps` open to it. Returns the bytes
-    /// that channels have brought since the last.
-    pub fn report(&mut self, now: Time, new: Measurements, layout: &Layout, open_bps: u64) -> u64 {
+    /// that channels and unicast have brought since the last.
+    pub fn report(
+        &mut self,
+        now: Time,
+        new: Measurements,
+        layout: &Layout,
+        open_bps: u64,
+    ) -> (u64, u64) {
         let elapsed = now - std::mem::replace(&mut self.at, now);
         // Totals that go back to an earlier connection were counted there.
         let is_first_stay = Duration::from_millis(new.elapsed_ms) < elapsed + PROMPT_REPORTS;
         let Some(old) = self.latest.replace(new).or(is_first_stay.then(Measurements::default))
         else {
-            return 0;
+            return (0, 0);
         };
         let packets = new.channel_packets.saturating_sub(old.channel_packets);
         let by_channels = packets.saturating_mul(layout.symbol_size() as u64);
@@ -69,7 +75,7 @@ impl Progress {
             _ => Reception::Channels,
         };
         // A false report can only flatter this figure.
-        by_channels.min(layout.length())
+        (by_channels.min(layout.length()), by_unicast.min(layout.length()))
     }
 
     /// How many of a channel's first layers it would use.

@@ -101,6 +101,9 @@ impl Session {
         let Context { moment, shared, fleet_view } = context;
         let (title, links, now) = (keyring.title(), fleet_view.links.clone(), moment.now);
         shared.demand().title(title).receivers += 1;
+        if !identity.is_relay() {
+            shared.stats.begin_download(title.number);
+        }
         let (stack, progress) = (moment.catalogue.stack_of(address), Progress::new(now));
         let needs = Needs { layers: progress.layers(), ..Needs::default() };
         let lines = fleet_view.links.map.description();
@@ -141,6 +144,9 @@ impl Session {
         self.log_outcome(refusal);
         self.grants.abandon(shared);
         shared.demand().title(self.grants.title()).receivers -= 1;
+        if !self.identity.is_relay() {
+            shared.stats.end_download(self.grants.title().number, self.progress.is_complete());
+        }
         shared.places.give_back(self.identity.console, &self.place, &shared.stats.connections);
     }
 
@@ -357,10 +363,11 @@ impl Session {
         let Context { moment, shared, fleet_view } = context;
         let (layout, open_bps) = (self.grants.title().layout, self.attachment.open_bps());
         shared.stats.reports.add(1);
-        shared
-            .stats
-            .delivered_bytes
-            .add(self.progress.report(moment.now, measured, &layout, open_bps));
+        let (by_channels, by_unicast) =
+            self.progress.report(moment.now, measured, &layout, open_bps);
+        // The edge has already counted its own unicast.
+        let by_relay = if self.needs(moment.now).relayed.is_some() { by_unicast } else { 0 };
+        shared.stats.delivered_bytes.add(by_channels + by_relay);
         if measured.silent
             && let Some(sources) = fleet_view.sources.get(&self.grants.title().number)
         {

@@ -41,11 +41,18 @@ fn a_home_without_multicast_goes_on_at_another_relay_and_last_at_its_edge() {
                 edge_unicast(&work) - before < OBJECT / 8,
                 "the edge served in a relay's place"
             );
+            wait_for("the link to show what relays send", || {
+                let status = work.run("status --fleet fleet --links --json");
+                serde_json::from_str::<Value>(&status).unwrap()["links"][0]["relay_bps"].as_u64()
+                    > Some(1_000_000)
+            });
             relays[in_use.unwrap()].stop(Signal::KILL);
         }
         console.succeed();
         assert_eq!(work.hash("copy"), hash);
         assert!(edge_unicast(&work) - before > OBJECT / 4);
+        wait_for("the download to be counted", || work.status()["titles"][0]["completed"] == 1);
+        assert_eq!(work.status()["titles"][0]["consoles"], 0);
         wait_for("the relays to show as down", || {
             work.run("status --fleet fleet").contains("relays that are down: 2 of 2")
         });

@@ -144,7 +144,7 @@ impl Server {
                 let revoked = fleet.credentials().stored_revocations();
                 let draining = *self.drain.borrow();
                 let edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
-                let titles = TitleStatus::gather(fleet, &self.store);
+                let titles = TitleStatus::gather(fleet, &self.store, &self.stats);
                 let links = if links { self.stats.links.statuses() } else { Vec::new() };
                 let catalogue = self.fleet.catalogue().borrow().clone();
                 let relays = self.stats.relays.statuses(&catalogue);
