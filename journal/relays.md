@@ -24,9 +24,34 @@ These were settled by argument. Only the chosen design was built, so none has fi
 `sources_tests.rs` plays seven kinds of failure against the console's state machine, with another relay behind and with none.
 
 The first version judged a relay's rate over separate spans of 1.5 s. A relay that slowed to a twentieth in the middle of a span passed that span, and with no other relay
-to try it cost 5.3 s. The span now slides, in steps of 250 ms.
+to try it cost 5.3 s. The span now slides, in steps of 250 ms, which alone gave 3.7 s: the console went back to the slow relay after 4 s and again after 8.
+A slow relay now rests eight times as long, unless the one that took its place fails outright.
 
 A slow relay and a slow line look alike, and a rule that left every slow relay would send each home whose line dips to the edges. So the console tries one other source, and if that is
 no faster it blames the line and goes back.
 
 The first draft closed an order before it proved the block. That was harmless while a wrong block ended the connection and all its orders, but orders now outlive their source.
+
+## The links below a relay
+
+The first version left these to congestion control, so relays' unicast would have competed with channels on a narrow access link. The edge now counts a relayed console's demand on the links
+below its relay, and signs its share into the ticket. The share is the larger of an even one and a proportional one. A proportional share alone follows the console's last rate, so one bad
+round would have taken many to undo. No scenario has a narrow link below a relay yet, so only a test of the state machines checks this.
+
+## Where the time goes
+
+On the virtual clock, one console took 100 MB in 16 KiB blocks from an edge, with the homes of `relay-morning.toml` and two seeds. The figure is the time beyond 1.065 times the bare bytes, which is what headers and proofs take.
+
+| Home | Extra time |
+|---|---|
+| No multicast, 12 or 25 Mbit/s | 1.7 to 1.9 s |
+| Wi-Fi that passes 300 kbit/s of multicast, 6 or 16 Mbit/s | 7.8 to 9.1 s |
+| The same Wi-Fi at 16 Mbit/s, told to use no multicast | 0.5 to 0.9 s |
+
+So the transport is near its floor, and the rest is the time that rate control takes to give up on the channels.
+
+A proof is 2.7% of a 16 KiB block. A relay now leaves out the levels that the last block's proof had. In the lab, a home's 50 MB title went from 53.25 MB on its line to 52.23. Edges still send whole proofs,
+since they should send next to no blocks.
+
+The first run of `relay-morning.toml` shared its cores with a load average of 200 or more, and homes on relays had a median stretch of 2.4. No promise broke. The shard loop had brought along the niceness with which an edge's
+shards give way to its channels, and a relay has none to give way to. That is gone, though its part in the figure was not measured.

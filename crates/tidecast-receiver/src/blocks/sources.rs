@@ -157,7 +157,11 @@ impl Sources {
 
     /// Leaves the relay, and rests it.
     pub fn fail(&mut self, now: Time, fault: RelayFault) {
-        let Some(Visit { relay, .. }) = self.visit.take() else { return };
+        let Some(Visit { relay, is_accepted, .. }) = self.visit.take() else { return };
+        // One that was left for this one may only have had a bad moment, and comes before the edge.
+        if is_accepted && fault != RelayFault::Slow {
+            self.pardon_slow();
+        }
         tracing::debug!(relay = %relay.address, ?fault, "leaving a relay");
         let failures = self.rests.get(&relay.key).map_or(0, |rest| rest.failures);
         // Tickets differ at random, so a crowd does not come back together.
@@ -277,14 +281,16 @@ impl Sources {
         let (is_relay, has_other) = (source != Source::Edge, self.candidate(now).is_some());
         match self.pace.judge(now, allowance_bps, (is_relay, has_other)) {
             Some(Verdict::Slow) => self.fail(now, RelayFault::Slow),
-            Some(Verdict::LineIsSlow) => {
-                self.rests.retain(|_, rest| rest.fault != RelayFault::Slow)
-            }
+            Some(Verdict::LineIsSlow) => self.pardon_slow(),
             Some(Verdict::Fine) if is_relay => {
                 self.visit.iter().for_each(|visit| _ = self.rests.remove(&visit.relay.key));
             }
             _ => {}
         }
+    }
+
+    fn pardon_slow(&mut self) {
+        self.rests.retain(|_, rest| rest.fault != RelayFault::Slow);
     }
 
     fn has_fresh_tickets(&self, now: Time) -> bool {

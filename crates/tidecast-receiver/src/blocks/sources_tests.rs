@@ -33,6 +33,10 @@ enum Kind {
     Lies,
     /// It sends one true block over and over.
     Repeats,
+    /// It is slow for 3 s.
+    Falters,
+    /// It dies 5 s after the onset.
+    DiesLater,
 }
 
 #[derive(Debug)]
@@ -126,6 +130,11 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
         } else {
             kind
         };
+        let kind = match kind {
+            Kind::Falters if tick < ONSET + 150 => Kind::Slows,
+            Kind::DiesLater if tick >= 2 * ONSET => Kind::Dies,
+            kind => kind,
+        };
         if at_relay.0 != dial {
             (at_relay, last) = ((dial, VecDeque::new()), None);
         }
@@ -199,4 +208,9 @@ fn a_line_that_slows_does_not_send_its_console_to_the_edge_for_long() {
         let outcome = download(kinds, 10);
         assert!(outcome.from_edge < BLOCKS / 20, "{kinds:?}: {outcome:?}");
     }
+}
+
+#[test]
+fn a_relay_that_was_slow_for_a_moment_comes_before_the_edge() {
+    assert_eq!(download(&[Kind::Falters, Kind::DiesLater], 1).from_edge, 0);
 }
