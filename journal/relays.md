@@ -36,7 +36,8 @@ The first draft closed an order before it proved the block. That was harmless wh
 
 The first version left these to congestion control, so relays' unicast would have competed with channels on a narrow access link. The edge now counts a relayed console's demand on the links
 below its relay, and signs its share into the ticket. The share is the larger of an even one and a proportional one. A proportional share alone follows the console's last rate, so one bad
-round would have taken many to undo. No scenario has a narrow link below a relay yet, so only a test of the state machines checks this.
+round would have taken many to undo. In one lab run, 6 homes on channels and 12 on relays, whose lines add up to 139 Mbit/s, shared a link of 80. The link was 84% full, homes on channels had
+stretches of 1.16 to 1.50, and the edges sent 0.5% of the bytes. Its queue still dropped 16,643 packets, probably because a home's first ticket is issued before it is counted. There is no run without the shares to compare with.
 
 ## Where the time goes
 
