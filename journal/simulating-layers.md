@@ -61,3 +61,19 @@ close that, and would drop every packet behind a queue of over 100 ms.
 | `seeds_that_once_broke_a_promise_keep_them_all` | It gains 35353, 60778, 61700 and 66492 | 0.2.0 left those failing |
 | `companions.rs` | Now `lossy_lines.rs`, with the same bounds | |
 | The examples `homes` and `shared_link` | Removed | [The benchmark of the real length](real-length.md) has their homes and links, and takes any length |
+
+## Changes to the controller that these tests led to
+
+They were tuned on the tests named, so those tests are no independent evidence for them.
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| Startup's drain ignores the unknown leave delay, and its first steps don't wait for samples | At 2 Mbit/s, a move to the home edge costs 0.2% and not 2%, and 5% late copies cost 8.4% and not 19% | None seen on five kinds of home |
+| The first drain gives up 30% | Cubic, already filling a 20 ms queue, kept 36% or more on six of eight lines, up from three | None seen |
+| A still queue is taken for the path's delay only under 12 ms | With the row above, the two other lines go from 7 and 8% to 33 and 38%. Alone it changed nothing | None seen |
+| The fair share is 53% and not 57% | The least of the eight goes to 36% | Beside BBR throughout, the stretch goes from 1.04 (worst 1.19) to 1.09 (1.28), measured together with the rows above and below |
+| A console shares only once cuts have taken it under 92% of its line | Late copies cost under 8% | Not measured alone |
+| A probe's waste counts as a share of the line, not of the slowed rate | 14 to 11 failures in 150 recovery seeds | The worst console below a deep swing went from 1.81 to 1.88 |
+
+Sharing after two cuts and not three was tried too. It gained nothing once the other changes were in, and made late copies cost 11%.
+Beside Cubic on a queue of 10 ms, the other download still got as little as 5%.
