@@ -144,11 +144,9 @@ impl Decoder {
         let equations = &self.codes[&self.coding.rows(self.generation)];
         let mut encode = Program::default();
         let blocks = self.missing_spans().flat_map(|span| self.coding.blocks_in(span));
-        let ids = blocks.flat_map(|block| self.coding.rows_of(block));
-        let mut rows: Vec<_> = ids.map(|id| (id as u16, equations.terms(id.into()))).collect();
-        // In order of degree, the processor can predict where each sum ends.
-        rows.sort_by_key(|(_, terms)| terms.len());
-        rows.into_iter().for_each(|(id, terms)| encode.push(id, NO_SYMBOL, terms));
+        for id in blocks.flat_map(|block| self.coding.rows_of(block)) {
+            encode.push(id as u16, NO_SYMBOL, equations.terms(id.into()));
+        }
         let (columns, short) = (Mutex::new(self.columns.iter_mut()), AtomicU32::new(0));
         spread(&|| {
             let mut workspace = locked(&self.workspaces).pop().unwrap_or_default();
