@@ -1,6 +1,8 @@
 use std::fs;
 
 use tidecast_edge::admin::Health;
+use tidecast_store::Wait;
+use tidecast_wire::code::{FIRST_CODED_ROW, Precoded};
 
 use crate::harness::{TestFleet, eventually, random};
 
@@ -24,6 +26,33 @@ fn a_block_that_is_bad_everywhere_shows_as_lost_until_it_is_published_again() {
             && fleet.full_status().titles[0].damaged_on.is_empty()
     });
     (0..3).for_each(|edge| assert!(fleet.stored_bytes(edge) == bytes));
+}
+
+#[test]
+fn precoded_rows_are_ready_at_publishing_and_come_back_after_rot_or_deletion() {
+    let fleet = TestFleet::start(1);
+    let bytes = random(3_000_000, 42);
+    let layout = fleet.publish_to_all("patch", &bytes);
+    let (object, truth) =
+        (fleet.edge(0).store.object(&layout).unwrap(), Precoded::of(&layout, &bytes));
+    let makes_every_row = || {
+        (FIRST_CODED_ROW..FIRST_CODED_ROW + 500).all(|id| {
+            let row = object.read_row(0, id, Wait::ForDisk);
+            row.inspect(|row| assert_eq!(*row, truth.row(0, id))).is_ok()
+        })
+    };
+    assert!(makes_every_row());
+    let path = fleet.copies(0)[0].join("precoded-1");
+    let sound = fs::read(&path).unwrap();
+
+    fleet.flip_bit(0, "precoded-1", 1_000_000);
+    assert!(!makes_every_row());
+    eventually("the rot is mended", || fleet.edge(0).store.status().mended_generations == 1);
+    assert!(makes_every_row());
+
+    fs::remove_file(&path).unwrap();
+    eventually("the file is back", || fs::read(&path).is_ok_and(|now| now == sound));
+    eventually("it is in use", makes_every_row);
 }
 
 #[test]
