@@ -120,7 +120,9 @@ impl Solver {
             |equation: Index| if usize::from(equation) < received { equation } else { NO_SYMBOL };
         self.second.clear();
         for &(equation, unknown) in &self.pivots {
-            let others = self.terms.get(equation).iter().copied().filter(|&term| term != unknown);
+            // The last term takes the unknown's place, which needs no branch.
+            let (&last, rest) = self.terms.get(equation).split_last().expect("it has the unknown");
+            let others = rest.iter().map(|&term| if term == unknown { last } else { term });
             self.second.push(unknown, symbol(equation), others);
         }
         self.first.clone_from(&self.second);
@@ -212,15 +214,18 @@ struct Peeling {
     open: Vec<(u16, Unknown)>,
     is_open: Vec<bool>,
     /// Equations that had one open unknown, and two, when they were put here.
-    singles: Vec<Index>,
-    pairs: Vec<Index>,
+    singles: Stack,
+    pairs: Stack,
 }
 
 impl Peeling {
     fn new(terms: &Lists, unknowns: usize) -> Self {
         let all = || (0..terms.len() as Index).map(|equation| (equation, terms.get(equation)));
-        let with =
-            |count| all().filter(|(_, terms)| terms.len() == count).map(|(at, _)| at).collect();
+        let with = |count| {
+            let mut stack = Stack { items: vec![0; terms.len() + 1], len: 0 };
+            all().for_each(|(equation, terms)| stack.push_if(terms.len() == count, equation));
+            stack
+        };
         let open = all().map(|(_, terms)| (terms.len() as u16, terms.iter().fold(0, |a, b| a ^ b)));
         Self {
             open: open.collect(),
@@ -258,12 +263,27 @@ impl Peeling {
             let (count, last) = &mut self.open[usize::from(equation)];
             *count -= 1;
             *last ^= unknown;
-            match count {
-                1 => self.singles.push(equation),
-                2 => self.pairs.push(equation),
-                _ => {}
-            }
+            self.singles.push_if(*count == 1, equation);
+            self.pairs.push_if(*count == 2, equation);
         }
+    }
+}
+
+/// A stack with room for every equation. Whether to push is a coin toss, so it must not be a branch.
+struct Stack {
+    items: Vec<Index>,
+    len: usize,
+}
+
+impl Stack {
+    fn push_if(&mut self, condition: bool, equation: Index) {
+        self.items[self.len] = equation;
+        self.len += usize::from(condition);
+    }
+
+    fn pop(&mut self) -> Option<Index> {
+        self.len = self.len.checked_sub(1)?;
+        Some(self.items[self.len])
     }
 }
 
