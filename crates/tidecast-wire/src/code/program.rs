@@ -8,7 +8,7 @@ use crate::prefetch::prefetch;
 /// How far ahead a step's symbol is loaded into cache.
 const STEPS_AHEAD: usize = 16;
 /// Bytes of each symbol in a slice.
-pub(super) const CELL_BYTES: usize = 256;
+pub(super) const CELL_BYTES: usize = 128;
 
 /// One symbol's bytes in one slice.
 #[derive(Clone, Copy)]
