@@ -12,11 +12,13 @@ pub const MAX_DATAGRAM: usize = 1 << 16;
 /// Makes an unbound, non-blocking socket for the family of `address`, with buffers of up to `buffer` bytes.
 pub(crate) fn open(address: SocketAddr, buffer: usize) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
-    // Only a privileged process may pass `rmem_max`. Any other gets as much as that allows.
+    // Only a privileged process may pass `rmem_max` and `wmem_max`. Any other gets what those allow.
     if setsockopt(&socket, sockopt::RcvBufForce, &buffer).is_err() {
         socket.set_recv_buffer_size(buffer)?;
     }
-    socket.set_send_buffer_size(buffer)?;
+    if setsockopt(&socket, sockopt::SndBufForce, &buffer).is_err() {
+        socket.set_send_buffer_size(buffer)?;
+    }
     Ok(socket)
 }
 

@@ -20,6 +20,21 @@ pub(super) struct Congestion {
     pub loss: f64,
 }
 
+impl Congestion {
+    /// The capacity that this and an earlier reading at a lower rate point to.
+    ///
+    /// Beside another flow of rate `y`, a bottleneck of capacity `c` carries `c x / (x + y)` of a
+    /// flow of rate `x`. Two readings give both unknowns. One that gave way in between would make
+    /// `c` seem too large, so that is bounded.
+    pub fn capacity_bps(&self, earlier: &Self) -> f64 {
+        let [(x1, d1), (x2, d2)] =
+            [earlier, self].map(|it| (it.carried / it.carried_bps, 1.0 / it.carried_bps));
+        let inverse = d2 - x2 * (d1 - d2) / (x1 - x2).max(f64::MIN_POSITIVE);
+        let most_bps = self.carried_bps * (2.0 - self.carried).min(1.5);
+        (1.0 / inverse.max(1.0 / most_bps)).max(self.carried_bps).max(earlier.carried_bps)
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Gauge {
     pub rate_bps: f64,

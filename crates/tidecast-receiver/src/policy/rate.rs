@@ -47,7 +47,8 @@ enum State {
     /// layer once faster consoles have had time to leave theirs.
     Defer { onset: Time, has_left: bool },
     /// It may have met another download before it knew its line, and pushes until it gains no more.
-    Search { carried_bps: f64, then_share: bool },
+    /// `last` is what its last step showed.
+    Search { last: Congestion, then_share: bool },
     /// Something else keeps the bottleneck full.
     Shared,
     /// It adds some unicast until so many bytes have come, to see whether the line has room for it.
@@ -197,8 +198,8 @@ impl RateController {
             (State::Probe { origin, previous, step }, Some(since)) => {
                 self.probe((origin, previous), step, since, conditions.monitor);
             }
-            (State::Search { carried_bps, then_share }, Some(since)) => {
-                self.search(carried_bps, then_share, since, conditions.monitor);
+            (State::Search { last, then_share }, Some(since)) => {
+                self.search(last, then_share, since, conditions.monitor);
             }
             (State::Shared, Some(since)) => self.shared(since, conditions.monitor),
             (State::CapTest { until_bytes }, _) => self.test_cap(until_bytes, conditions),
@@ -225,8 +226,8 @@ impl RateController {
         let can_rise = self.menu.rate(layers) > self.rate();
         match congestion {
             // Another download makes a queue at any rate, and gives way.
-            Some(Congestion { carried, carried_bps, .. }) if carried > FULL && can_rise => {
-                return self.enter(State::Search { carried_bps, then_share: false }, layers);
+            Some(last) if last.carried > FULL && can_rise => {
+                return self.enter(State::Search { last, then_share: false }, layers);
             }
             Some(congestion) => return self.cut(congestion, None),
             None => {}
@@ -349,9 +350,13 @@ impl RateController {
         );
         if self.suspected.is_none() && monitor.since(since).covers(hold.min(RETRY)) {
             (self.beliefs.available_bps, self.beliefs.is_policed, self.cuts) = (rate, false, 0);
-            match self.beliefs.has_slowed_to(origin_bps) && !self.beliefs.has_slowed_to(rate) {
+            let is_back = rate > (1.0 - PROBE_STEP.0) * self.beliefs.line_bps;
+            match self.beliefs.has_slowed_to(origin_bps) && is_back && self.menu.leave_delay > 0.0 {
                 true => self.settle(self.layers, 0.0),
                 false if step > 0.1 && STARTUP_GAIN * rate < self.beliefs.line_bps => self.climb(),
+                false if self.beliefs.has_slowed_to(origin_bps) && is_back => {
+                    self.step_up(self.layers, PROBE_STEP.0)
+                }
                 false => self.step_up(origin, (step * PROBE_GAIN).min(1.0)),
             }
         }
@@ -517,10 +522,11 @@ impl RateController {
     }
 
     /// Accepts that something else is filling the bottleneck.
-    fn share(&mut self, Congestion { carried_bps, carried, loss, .. }: Congestion) {
+    fn share(&mut self, last: Congestion) {
+        let Congestion { carried_bps, carried, loss, .. } = last;
         if self.beliefs.calm < if loss > LOSS { KNOWN_AFTER.0 } else { KNOWN_AFTER.1 } {
             let layers = self.menu.step_up(2.0 * self.rate(), self.layers);
-            return self.enter(State::Search { carried_bps, then_share: true }, layers);
+            return self.enter(State::Search { last, then_share: true }, layers);
         }
         let fair_bps = FAIR_SHARE * self.beliefs.line_bps;
         let is_heavy = carried < 1.0 - HEAVY_LOSS;
@@ -529,22 +535,25 @@ impl RateController {
         self.enter(State::Shared, layers);
     }
 
-    fn search(&mut self, before_bps: f64, then_share: bool, since: Time, monitor: &mut Monitor) {
+    fn search(&mut self, last: Congestion, then_share: bool, since: Time, monitor: &mut Monitor) {
         // The other download takes a round trip or two to give way.
         let queue = Duration::from_secs_f64(monitor.queue().clamp(0.0, 0.5));
-        let Some(window) = monitor.since(since + queue).last(STEADY_SPAN / 3) else { return };
+        let Some(window) = monitor.since(since + queue).last(STEADY_SPAN / 2) else { return };
         let (rate, reading) = (self.rate(), self.gauge().read(&window));
-        let Congestion { carried_bps, carried, .. } = reading;
-        self.beliefs.line_bps = self.beliefs.line_bps.max(carried_bps);
-        let layers = self.menu.step_up(rate * (1.0 + carried.max(0.5)), self.layers);
-        let can_rise = self.menu.rate(layers) > rate;
-        if (can_rise && carried > FULL) || carried_bps > 1.06 * before_bps {
-            // A line that was full can give more only at another download's cost.
-            let then_share = then_share || carried < FULL;
-            return self.enter(State::Search { carried_bps, then_share }, layers);
+        let layers = self.menu.step_up(2.0 * rate, self.layers);
+        let gain = reading.carried_bps / last.carried_bps;
+        // A line that was full can give more only at another download's cost.
+        let then_share = then_share || (reading.carried < FULL && gain > 1.0 + PROBE_STEP.1);
+        let is_measured = reading.carried < FULL && (last.carried < FULL || !then_share);
+        if self.menu.rate(layers) > rate && !is_measured {
+            return self.enter(State::Search { last: reading, then_share }, layers);
         }
         self.beliefs.calm = f64::MAX;
-        if then_share { self.share(reading) } else { self.cut(reading, None) }
+        if !then_share {
+            return self.cut(reading, None);
+        }
+        self.beliefs.line_bps = self.beliefs.line_bps.max(reading.capacity_bps(&last));
+        self.share(Congestion { carried: 1.0, ..reading });
     }
 
     fn shared(&mut self, since: Time, monitor: &mut Monitor) {
