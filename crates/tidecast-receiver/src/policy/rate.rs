@@ -217,7 +217,9 @@ impl RateController {
 
     fn startup(&mut self, since: Time, monitor: &mut Monitor) {
         let congestion = self.congestion(monitor, since, self.gauge().span(6));
-        if self.suspected.is_some() || monitor.since(since).len() < 2 {
+        // Any line carries the slowest on sale, so a first startup need not wait until it is near that.
+        let is_safe = self.line_bps().is_none() && 2.0 * self.rate() <= self.slowest_line_bps;
+        if self.suspected.is_some() || (monitor.since(since).len() < 2 && !is_safe) {
             return;
         }
         // After an outage, what it had before is the likeliest answer.
@@ -392,7 +394,9 @@ impl RateController {
         (before, then): (LayerSet, LayerSet),
         fallback: (LayerSet, bool),
     ) {
-        let time = DRAIN_TIME + self.menu.leave_delay;
+        // Startup's overshoot fills the whole queue, and nothing is known yet of leaves.
+        let time =
+            DRAIN_TIME + if self.state == State::Startup { 0.0 } else { self.menu.leave_delay };
         let share = (congestion.queue / time).clamp(DRAIN_SHARE.0, DRAIN_SHARE.1);
         let excess = self.menu.rate(then) - self.beliefs.available_bps * (1.0 - share);
         let needs_easing = congestion.queue > 0.0 && excess > 0.0;
