@@ -67,7 +67,7 @@ pub const PROBE_BUDGET: (f64, f64) = (0.005, 0.02);
 // Sharing.
 
 /// What a console keeps of its line beside another download.
-pub const FAIR_SHARE: f64 = 0.57;
+pub const FAIR_SHARE: f64 = 0.53;
 /// Past this loss it gives way even so.
 pub const HEAVY_LOSS: f64 = 0.3;
 /// What a console has found out by one test, it doubts after this long, and later each time.

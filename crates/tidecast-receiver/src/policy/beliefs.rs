@@ -29,6 +29,8 @@ pub(super) struct Beliefs {
     /// The most that has been carried, and for how many seconds the line has been calm.
     pub line_bps: f64,
     pub calm: f64,
+    /// Whether it has ever made room for a queue to drain.
+    pub has_drained: bool,
     /// Seconds of the line that its token bucket holds.
     pub bucket: f64,
     /// What the line loses at any rate.

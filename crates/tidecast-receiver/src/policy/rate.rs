@@ -254,7 +254,9 @@ impl RateController {
         };
         if let Some(congestion) = self.congestion(conditions.monitor, since, patience) {
             self.cuts += 1;
-            return match self.cuts > 2 && congestion.queue > 0.0 && congestion.loss < LOSS {
+            // Cuts converge beside a small steady flow, and another download takes up each one.
+            let is_losing = self.cuts > 2 && self.beliefs.has_slowed_to(congestion.carried_bps);
+            return match is_losing && congestion.queue > 0.0 && congestion.loss < LOSS {
                 true => self.share(congestion),
                 false => self.cut(congestion, None),
             };
@@ -397,9 +399,16 @@ impl RateController {
         // Startup's overshoot fills the whole queue, and nothing is known yet of leaves.
         let time =
             DRAIN_TIME + if self.state == State::Startup { 0.0 } else { self.menu.leave_delay };
-        let share = (congestion.queue / time).clamp(DRAIN_SHARE.0, DRAIN_SHARE.1);
+        // A queue that has been full since before the first packet passes for the path's own delay.
+        let is_first = !std::mem::replace(&mut self.beliefs.has_drained, true)
+            && congestion.queue < TOLERATED_QUEUE.0;
+        let share = if is_first {
+            DRAIN_SHARE.1
+        } else {
+            (congestion.queue / time).clamp(DRAIN_SHARE.0, DRAIN_SHARE.1)
+        };
         let excess = self.menu.rate(then) - self.beliefs.available_bps * (1.0 - share);
-        let needs_easing = congestion.queue > 0.0 && excess > 0.0;
+        let needs_easing = (is_first || congestion.queue > 0.0) && excess > 0.0;
         let layers = if needs_easing { self.menu.ease(then, excess) } else { then };
         let drain = Drain { congestion, before, then, fallback, eased_early: false };
         self.enter(State::Drain(drain), layers);
@@ -450,7 +459,7 @@ impl RateController {
         } else if let Some((least, most)) = window.last(2 * STEADY_SPAN).map(|it| it.queue_range())
             && is_queued
             && most - least < gauge.threshold()
-            && most < TOLERATED_QUEUE.0
+            && most < 2.0 * gauge.threshold()
         {
             // No queue stays so still when its load changes.
             conditions.monitor.raise_base(least);
