@@ -69,6 +69,8 @@ impl Beliefs {
         let age = (now - self.moved.0).as_secs_f64();
         let pause = match self.has_slowed_to(self.available_bps) {
             true => {
+                // A probe at a small part of the line wastes only that part.
+                let wasted = wasted.min(1.0) * self.available_bps / self.line_bps;
                 (0.5 * age.sqrt()).max((wasted / PROBE_BUDGET.1).min(2.0 * DOUBT.as_secs_f64()))
             }
             false => (1.5 * age).max(wasted / PROBE_BUDGET.0),
