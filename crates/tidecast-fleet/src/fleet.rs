@@ -17,8 +17,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::error::Error;
-use crate::log::command::{Command, Edit, HoldReason, Position, Revocation};
-use crate::log::guard::Seen;
+use crate::log::command::{Command, Edit, HoldReason, Position, Revocation, Seen};
 use crate::log::state::State;
 use crate::node::Node;
 use crate::protocol::Change;

@@ -13,9 +13,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::clock::Clock;
 use crate::log::applied::Applied;
-use crate::log::command::Outcome;
+use crate::log::command::{Outcome, Seen};
 use crate::log::freshness::Freshness;
-use crate::log::guard::Seen;
 use crate::log::machine::StateMachine;
 use crate::log::store::LogStore;
 use crate::log::types::{Addresses, DiskId, Membership, NodeId, Types};

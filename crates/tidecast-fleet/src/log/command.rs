@@ -17,7 +17,6 @@ use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::time::FleetTime;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 
-use super::guard::Seen;
 use crate::clock::Era;
 use crate::codec::{self, Malformed};
 use crate::error::Rejection;
@@ -55,6 +54,11 @@ pub enum Command {
     Hold,
     Resume,
 }
+
+/// The index of a log entry that was committed before a command sent its edit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Seen(pub u64);
 
 /// A change that an operator makes to the catalogue. Times are in seconds since 1970.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,12 +7,7 @@ use immutable_chunkmap::map::MapS;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::ConsoleId;
 
-use super::command::Edit;
-
-/// The index of a log entry that was committed before a command sent its edit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Seen(pub u64);
+use super::command::{Edit, Seen};
 
 /// The index of the last edit of each title, console and token key, of the map, and of the hold.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -10,8 +10,8 @@ use tidecast_wire::catalogue::{Catalogue, Epoch, MAX_CHANNELS, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::token::{Fingerprint, MAX_TOKEN_KEYS, TokenKey};
 
-use super::command::{Command, Edit, HoldReason, Outcome, Position, Revocation, UndoCounts};
-use super::guard::{self, Guard, Seen};
+use super::command::{Command, Edit, HoldReason, Outcome, Position, Revocation, Seen, UndoCounts};
+use super::guard::{self, Guard};
 use super::types::{Entry, LogId, Membership, Types};
 use crate::clock::Era;
 use crate::codec::Malformed;

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::rejoin::{SURVEY_EVERY, survey};
+use super::rejoin::SURVEY_EVERY;
+use super::reports::survey;
 use crate::log::contents::Write;
 use crate::log::types::{Addresses, NodeId};
 use crate::node::Node;

@@ -3,13 +3,12 @@
 //! A leader has every change that was confirmed in its own term, so a loss can only come with a new leader.
 //! Each one therefore judges the edges' disks before it does anything else.
 
+use super::reports::survey;
 use crate::leader::{commit, prepare_to_append};
 use crate::log::command::Command;
 use crate::node::Node;
 use crate::protocol::Unavailable;
 use crate::recovery::survey::reason_to_hold;
-
-use super::rejoin::survey;
 
 /// Returns once this leader has judged the disks in its present term, and has held the fleet if it must.
 pub async fn judge_disks(node: &Node) -> Result<(), Unavailable> {

@@ -10,5 +10,6 @@ pub mod hold;
 pub mod membership;
 pub mod reads;
 pub mod rejoin;
+pub mod reports;
 pub mod revocations;
 pub mod server;

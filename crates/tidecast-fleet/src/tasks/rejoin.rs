@@ -7,13 +7,13 @@ use tidecast_wire::ids::EdgeId;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::reads::lead_read;
+use super::reports::survey;
 use crate::error::{Error, edge_list};
 use crate::leader::{RETRY, ask_leader};
-use crate::log::types::peer_addresses;
 use crate::node::Node;
-use crate::protocol::{Request, Unavailable, poll, stopped};
+use crate::protocol::{Request, poll};
 use crate::raft_config::VOTE_TIMEOUT;
-use crate::recovery::survey::{self, Floor, Report, Verdict, absent, judge, lost_disk};
+use crate::recovery::survey::{Floor, Verdict, absent, judge, lost_disk};
 use crate::recovery::wait::Wait;
 
 /// The pause between surveys.
@@ -105,42 +105,4 @@ pub fn give_up(node: &Node, edges: &[EdgeId]) -> bool {
         None => !given_up.is_empty() && !*node.applied.caught_up.borrow(),
         Some(_) => false,
     }
-}
-
-/// This edge's report, then those of the others that answer.
-pub async fn survey(node: &Node) -> Result<Vec<Report>, Unavailable> {
-    let mut reports = vec![report(node).await?];
-    let answers = poll::<Report>(&node.mesh, &Request::Report).await;
-    reports.extend(
-        answers
-            .into_iter()
-            .filter(|(edge, report, _)| report.id.edge == *edge)
-            .map(|(_, report, _)| report),
-    );
-    // An old disk does not know of edges that were added since.
-    node.mesh.include(peer_addresses(&survey::newest(&reports).membership));
-    Ok(reports)
-}
-
-pub async fn report(node: &Node) -> Result<Report, Unavailable> {
-    let remembers = node.gate.remembers();
-    let effective =
-        node.raft.with_raft_state(|state| state.membership_state.effective().membership().clone());
-    let membership = effective.await.map_err(stopped)?;
-    let (fleet, last) = (node.store.fleet(), node.store.last_log_id());
-    // No floor may rest on a log that will never be replicated.
-    let counts = !node.gate.is_shut();
-    let fence = node.gate.fence();
-    let contents = node.store.contents();
-    Ok(Report {
-        id: node.id,
-        remembers,
-        vouches: counts && node.freshness.vouches(),
-        fleet,
-        vote: contents.vote,
-        last: last.filter(|_| counts),
-        committed: contents.committed.filter(|_| counts),
-        membership,
-        fence,
-    })
 }

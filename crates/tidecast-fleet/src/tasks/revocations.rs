@@ -17,8 +17,8 @@ use super::changes::{confirmed, submit};
 use super::{certificates, currency};
 use crate::error::{Error, Rejection};
 use crate::leader::RETRY;
-use crate::log::command::{Command, Edit, Outcome, Position, Revocation};
-use crate::log::guard::{self, Seen};
+use crate::log::command::{Command, Edit, Outcome, Position, Revocation, Seen};
+use crate::log::guard;
 use crate::node::{Node, PendingRevocation};
 use crate::protocol::{Change, Request, poll};
 

@@ -8,7 +8,7 @@ use serde::Serialize;
 use tidecast_wire::ids::EdgeId;
 use tokio::sync::mpsc;
 
-use super::{certificates, changes, contradicted, currency, reads, rejoin, revocations};
+use super::{certificates, changes, contradicted, currency, reads, rejoin, reports, revocations};
 use crate::error::Error;
 use crate::log::contents::Write;
 use crate::log::snapshot;
@@ -42,7 +42,7 @@ async fn answer(node: &Arc<Node>, Call { from, mut send, mut receive }: Call) ->
     receive.read_to_end(0).await.ok();
     let (send, now) = (&mut send, tidecast_net::now());
     match request {
-        Request::Report => reply(send, rejoin::report(node).await).await,
+        Request::Report => reply(send, reports::report(node).await).await,
         Request::Clock => {
             reply(send, node.clock.reading(now, now).ok_or(Unavailable::NoTime)).await
         }
