@@ -30,9 +30,9 @@ def check_rows(scenario: Scenario, rows: list[Json], findings: Findings) -> None
 
 
 def lockout(row: Json) -> float:
-    if row["revoked_s"] is None or row["last_decrypt_s"] is None:
+    if row["revoked_s"] is None:
         return 0
-    return float(max(0, row["last_decrypt_s"] - row["revoked_s"]))
+    return float(max(0, max(row["last_decrypt_s"] or 0, row["last_block_s"] or 0) - row["revoked_s"]))
 
 
 def check_promises(row: Json, findings: Findings) -> None:
@@ -46,7 +46,7 @@ def check_promises(row: Json, findings: Findings) -> None:
         if (row[field] or 0) > limit:
             findings.breach(check, f"{row['console']} has {field} = {row[field]}")
     if lockout(row) > LOCKOUT_S:
-        evidence = f"{row['console']}, revoked at {row['revoked_s']}, opened a packet at {row['last_decrypt_s']}"
+        evidence = f"{row['console']}, revoked at {row['revoked_s']}, was served for {lockout(row):.2f} s more"
         findings.breach("late-lockout", evidence)
 
 

@@ -89,7 +89,8 @@ def two_epochs() -> list[Packet]:
 def two_rows() -> list[Json]:
     zeros = ("start_s", "wrong_bytes", "unicast_bytes", "refusals", "peak_private_bytes", "evictions", "bad_rows")
     common: Json = dict.fromkeys((*zeros, "opened_after_lockout", "switches_without_key", "delivered_bytes"), 0)
-    common |= dict.fromkeys(("revoked_s", "last_decrypt_s", "last_locked_out_s", "start_delay_s", "stretch"))
+    common |= dict.fromkeys(("revoked_s", "last_decrypt_s", "last_locked_out_s", "last_block_s"))
+    common |= dict.fromkeys(("start_delay_s", "stretch"))
     common |= {"crowd": "homes", "object": "patch", "line_bps": 16000, "ideal_s": 20, "end_s": 22}
     common |= {"longest_silence_s": 1, "longest_wait_s": 12, "multicast_bytes": 2 * SIZE}
     return [

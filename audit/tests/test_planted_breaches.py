@@ -297,6 +297,7 @@ def test_a_packet_over_the_mtu(run: Run, tmp_path: Path) -> None:
         (0, "refusals", 1, "report-disagrees"),
         (1, "console", "homes-0", "roll-call"),
         (1, "last_decrypt_s", 33.1, "late-lockout"),
+        (1, "last_block_s", 33.1, "late-lockout"),
         (1, "opened_after_lockout", 1, "opened-after-lockout"),
     ],
 )

@@ -3,17 +3,19 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::{io, thread};
 
-use tidecast_net::{KernelSockets, Sockets, now};
+use tidecast_net::{KernelSockets, Network, Sockets, now};
 use tidecast_profile::FLEET_SERVER_NAME;
 use tidecast_receiver::{Client, Config, Failure};
 use tidecast_wire::message::ALPN;
 
 use crate::application::{Application, Halt, Jobs};
-use crate::driver::{Driver, Observer};
+use crate::driver::{Driver, Observer, WAS_TUNNELLED};
 use crate::resolver::Resolver;
 use crate::storage::Settings;
+use crate::streams::Streams;
 use crate::{
     BlockReader, BlockSet, ConsoleProfile, Control, Event, Layout, Line, Name, ObjectId, Progress,
     ProvenBlock, Refusal, Sink, SinkError, TimeSpent,
@@ -212,9 +214,19 @@ impl Download {
             let socket = self.sockets.console(&profile.network, first_address(profile)?)?;
             let resolver = Resolver::new(now(), profile, socket.waker());
             let place = self.line.join(now(), socket.waker());
-            let client = Client::new(now(), config);
-            Driver::new(client, resolver, jobs, place, self.expected, &mut self.observer)
-                .run(socket, &self.control)
+            let mut client = Client::new(now(), config);
+            if matches!(profile.network, Network::Kernel { .. }) {
+                client.allow_https(WAS_TUNNELLED.load(Relaxed));
+            }
+            Driver::new(
+                client,
+                (resolver, Streams::new(socket.waker())),
+                jobs,
+                place,
+                self.expected,
+                &mut self.observer,
+            )
+            .run(socket, &self.control)
         };
         let mut application = Application::new(sink, events, &self.settings, &self.control);
         let outcome = if self.on_one_thread {

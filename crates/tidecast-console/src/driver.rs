@@ -4,6 +4,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidecast_net::{Socket, now};
@@ -17,6 +18,7 @@ use crate::diagnosis::Diagnosis;
 use crate::intake::Intake;
 use crate::line::{Claim, Grant, Place, TINY_BYTES};
 use crate::resolver::Resolver;
+use crate::streams::Streams;
 use crate::{Control, Error, Event, Layout, ObjectId, Progress, Summary, Wait};
 
 /// How often a download that waits for its sink looks whether it has caught up.
@@ -30,11 +32,15 @@ const LONG_SLEEP: Duration = Duration::from_secs(60);
 /// How often a download that waits to connect looks whether another's slot has run out.
 const SLOT_POLL: Duration = Duration::from_millis(250);
 
+/// Whether the process's last download needed HTTPS. The next then does not wait for UDP to fail.
+pub(crate) static WAS_TUNNELLED: AtomicBool = AtomicBool::new(false);
+
 pub(crate) type Observer = Box<dyn FnMut(&Event) + Send>;
 
 pub(crate) struct Driver<'a> {
     client: Client,
     resolver: Resolver,
+    streams: Streams,
     /// Whether no edge has served or refused it yet, or none answers now.
     is_searching: bool,
     jobs: &'a mut dyn Jobs,
@@ -75,7 +81,7 @@ enum Stage {
 impl<'a> Driver<'a> {
     pub fn new(
         client: Client,
-        resolver: Resolver,
+        (resolver, streams): (Resolver, Streams),
         jobs: &'a mut dyn Jobs,
         place: Place,
         expected: Option<ObjectId>,
@@ -86,6 +92,7 @@ impl<'a> Driver<'a> {
         Self {
             client,
             resolver,
+            streams,
             is_searching: true,
             jobs,
             place,
@@ -185,6 +192,8 @@ impl<'a> Driver<'a> {
                     self.client.handle_unicast(datagram.arrived, datagram.from, datagram.bytes);
                 }
             })?;
+            self.streams
+                .receive(&mut |stream, bytes| self.client.handle_stream(now(), stream, bytes));
         }
     }
 
@@ -300,7 +309,11 @@ impl<'a> Driver<'a> {
 
     fn tell(&mut self, event: Event) {
         match event {
-            Event::Progress(_) | Event::Refused { .. } => self.is_searching = false,
+            Event::Progress(_) | Event::Refused { .. } => {
+                if std::mem::take(&mut self.is_searching) {
+                    WAS_TUNNELLED.store(self.client.is_tunnelled(), Relaxed);
+                }
+            }
             Event::Waiting(Wait::NoAnswer { .. } | Wait::NoHandshake) => self.is_searching = true,
             _ => {}
         }
@@ -370,6 +383,11 @@ impl<'a> Driver<'a> {
         while let Some(transmit) = self.client.poll_transmit(now(), &mut self.buffer) {
             socket.send(transmit.to, &self.buffer, transmit.segment_size);
             self.diagnosis.sent(now(), socket.counters());
+        }
+        while let Some(command) = self.client.poll_stream() {
+            if let Err(stream) = self.streams.obey(command) {
+                self.client.handle_stream(now(), stream, None);
+            }
         }
     }
 }

@@ -15,6 +15,7 @@ mod sink;
 /// What a download does with its sink. It is public for tests and benchmarks that need no fleet.
 #[doc(hidden)]
 pub mod storage;
+mod streams;
 mod work_file;
 mod worker;
 

@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use tidecast_fleet::Fleet;
-use tidecast_net::Sockets;
+use tidecast_net::{Network, Sockets};
 use tidecast_sender::{ChannelSender, Limits, Server, ServerConfig, SharedState};
 use tidecast_store::Store;
 use tidecast_trust::EdgeConfig;
@@ -20,9 +20,10 @@ use tokio::sync::watch;
 use crate::admin::EdgeReport;
 use crate::context::Context;
 use crate::disk::Disk;
+use crate::https::{HttpsLimits, HttpsServer, tunnels};
 use crate::key_log::KeyLog;
 use crate::sender::{self, ChannelSocket};
-use crate::shard::{self, InFleet};
+use crate::shard::{self, InFleet, Surroundings};
 use crate::{BlockCache, Fingerprints, Stats, admin, data_dir, metrics, traffic};
 
 /// Connections where the config sets no limit. They take about 6 GB.
@@ -107,7 +108,7 @@ async fn serve(
     let context = Context { fleet, store, fingerprints, shared, stats, draining, stop };
     let Context { fleet, store, stats, draining, shared, .. } = context.clone();
 
-    let mut threads = start_shards(config, sockets, &context)?;
+    let (_tunnels, mut threads) = start_shards(config, sockets, &context)?;
     threads.extend(start_senders(config, sockets, &context, inbox.datagrams)?);
     if let Some(address) = config.metrics_listen {
         let listener = TcpListener::bind(address)
@@ -165,7 +166,7 @@ fn start_shards(
     config: &EdgeConfig,
     sockets: &dyn Sockets,
     context: &Context,
-) -> Result<Vec<Thread>, Error> {
+) -> Result<(Option<HttpsServer>, Vec<Thread>), Error> {
     let (address, count) = (config.console_address, shards(config));
     let tls = context.fleet.credentials().console_tls();
     let sockets = match config.ipv6_address {
@@ -173,6 +174,22 @@ fn start_shards(
         None => sockets.edge(&config.network, address, count as u8),
     };
     let sockets = sockets.map_err(cannot("listen for consoles"))?;
+    let (tunnels, sockets) = match config.network {
+        Network::Fabric(_) => (None, sockets),
+        Network::Kernel { .. } => {
+            let addresses = [address].into_iter().chain(config.ipv6_address);
+            let connections = config.max_connections.unwrap_or(MAX_CONNECTIONS).into();
+            let limits = HttpsLimits {
+                threads: count.div_ceil(4),
+                niceness: InFleet::NICENESS,
+                connections,
+            };
+            let started = tunnels::start((addresses, sockets), (tls.clone(), limits));
+            started
+                .map(|(server, sockets)| (Some(server), sockets))
+                .map_err(cannot("listen for consoles"))?
+        }
+    };
     let make = |shard| {
         let settings =
             ServerConfig { tls: tls.clone(), shard, shards: count, seed: rand::random() };
@@ -180,8 +197,8 @@ fn start_shards(
         let disk = start_unicast_disk(&context.store, &context.fingerprints)?;
         Ok((server, disk, InFleet::new(&context.fleet, config.token_keys())))
     };
-    shard::start_shards(sockets, (&context.stats, &context.stop), make)
-        .map_err(cannot("start a thread"))
+    let threads = shard::start_shards(sockets, (&context.stats, &context.stop), make);
+    Ok((tunnels, threads.map_err(cannot("start a thread"))?))
 }
 
 fn start_senders(

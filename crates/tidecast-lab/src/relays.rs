@@ -56,7 +56,7 @@ pub(crate) fn name(relay: usize) -> Name {
 pub(crate) fn prepare(scenario: &Scenario, bundle: &FleetDir) -> Result<(), Error> {
     for relay in 0..scenario.relays.len() {
         let settings =
-            (edge_address(usize::from(scenario.fleet.edges) + relay), "data".into(), SIZE);
+            ((edge_address(usize::from(scenario.fleet.edges) + relay), None), "data".into(), SIZE);
         let folder = bundle.path().join(name(relay).as_str());
         RelayConfig::create(&folder, &bundle.console_profile(), settings)?;
     }

@@ -67,6 +67,14 @@ impl Socket {
         Ok(Self { transport: Box::new(transport), waker: Waker::new()?, behind: false })
     }
 
+    /// The same socket, on a transport that is built around its own.
+    pub fn wrap<T: Transport + 'static>(
+        self,
+        around: impl FnOnce(Box<dyn Transport>) -> T,
+    ) -> Self {
+        Self { transport: Box::new(around(self.transport)), ..self }
+    }
+
     /// Marks what it sends with a Differentiated Services code point.
     pub fn set_dscp(&self, dscp: u8) -> io::Result<()> {
         self.transport.set_dscp(dscp)

@@ -24,7 +24,7 @@ const ARENA_BYTES: usize = 16 << 10;
 /// Asks whether an edge is there. It is shaped like a long header of a reserved version (RFC 9000,
 /// section 15), and the answer is no longer, so it can't amplify an attack. It is the same in
 /// every version, so that a console gets far enough to learn that its edge speaks another.
-const PROBE: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1?";
+pub const PROBE: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1?";
 /// An answer differs from it only in its last byte.
 const PROBE_STEM: &[u8] = PROBE.split_at(PROBE.len() - 1).0;
 /// Answers to strangers that may wait to be sent.
@@ -93,7 +93,8 @@ impl Availability {
         }
     }
 
-    fn from_answer(datagram: &[u8]) -> Option<Self> {
+    /// What a datagram says, if it is the answer to a probe.
+    pub fn from_answer(datagram: &[u8]) -> Option<Self> {
         match *datagram.strip_prefix(PROBE_STEM)? {
             [b'!'] => Some(Self::Open),
             [b'~'] => Some(Self::Congested),

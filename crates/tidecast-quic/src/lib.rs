@@ -21,7 +21,7 @@ use std::net::SocketAddr;
 
 pub use connection::Connection;
 pub use connection_id::shard_of;
-pub use endpoint::{Arrival, Availability, Delivery, Endpoint};
+pub use endpoint::{Arrival, Availability, Delivery, Endpoint, PROBE};
 pub use event::ConnectionEvent;
 pub use quinn_proto::{ConnectionHandle, Incoming};
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tidecast_quic::{Endpoint, Transmit};
+use tidecast_quic::{Availability, Endpoint, PROBE, Transmit};
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::code::{Decoded, Generation, ReceivedRow};
 use tidecast_wire::ids::Name;
@@ -17,6 +17,7 @@ use crate::blocks::Holdings;
 use crate::connections::Connections;
 use crate::download::{DownloadState, Settings};
 use crate::event::{Event, Progress, TimeSpent};
+use crate::https::{Heard, StreamCommand, StreamId, Streams, Tunnels};
 use crate::outbox::Output;
 use crate::policy::{LineUse, Turn};
 use crate::relay_link::RelayLink;
@@ -56,6 +57,8 @@ pub struct Client {
     download: DownloadState,
     connections: Connections,
     relay: RelayLink,
+    tunnels: Tunnels,
+    streams: Streams,
     /// When the download next has something to do.
     due: Time,
 }
@@ -81,9 +84,23 @@ impl Client {
         Self {
             download: DownloadState::new(now, settings),
             connections: Connections::new(now, endpoint, &edges, &mut rng),
-            relay: RelayLink::new(tls, rng.random()),
+            relay: RelayLink::new(tls.clone(), rng.random()),
+            tunnels: Tunnels::new(tls, server_name, rng.random()),
+            streams: Streams::default(),
             due: now,
         }
+    }
+
+    /// Lets it use HTTPS, for caches and for when UDP gets no answer. With `doubts_udp`, it tries
+    /// both from the start. The caller must then carry out every [`Self::poll_stream`] after it has
+    /// sent its datagrams, and pass what arrives to [`Self::handle_stream`].
+    pub fn allow_https(&mut self, doubts_udp: bool) {
+        (self.streams.are_allowed, self.tunnels.doubts_udp) = (true, doubts_udp);
+    }
+
+    /// Whether it reaches its edge over HTTPS.
+    pub fn is_tunnelled(&self) -> bool {
+        self.tunnels.are_in_use()
     }
 
     /// Adds edges to try, such as those that a host name has turned out to stand for.
@@ -99,8 +116,26 @@ impl Client {
     pub fn handle_unicast(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
         self.download.count_unicast(datagram);
         if !self.relay.handle_datagram(arrived, from, datagram) {
+            let is_probe_answer = Availability::from_answer(datagram).is_some();
+            self.tunnels.heard_udp(from, is_probe_answer, &mut self.streams);
             self.connections.handle_datagram(arrived, from, datagram);
         }
+    }
+
+    /// Takes in a stream's next bytes, or `None` once it has failed or ended.
+    pub fn handle_stream(&mut self, now: Time, stream: StreamId, bytes: Option<&[u8]>) {
+        let Self { download, connections, relay, tunnels, streams, .. } = self;
+        bytes.inspect(|bytes| download.count_unicast(bytes));
+        relay.handle_stream(now, (stream, bytes), download);
+        tunnels.receive(now, (stream, bytes), streams, &mut |edge, heard| match heard {
+            Heard::Accepted => connections.redial(now, edge),
+            Heard::Datagram(datagram) => connections.handle_datagram(now, edge, datagram),
+        });
+    }
+
+    /// The next thing to do with a stream.
+    pub fn poll_stream(&mut self) -> Option<StreamCommand> {
+        self.streams.commands.pop_front()
     }
 
     /// Takes in a datagram from a joined group, and overwrites it.
@@ -110,7 +145,7 @@ impl Client {
 
     /// Acts on what has arrived, and does what is due.
     pub fn handle_timeout(&mut self, now: Time) {
-        let Self { download, connections, relay, due } = self;
+        let Self { download, connections, relay, due, .. } = self;
         if download.is_finished() {
             return;
         }
@@ -121,6 +156,7 @@ impl Client {
             *due = download.run(now);
             connections.obey(now, download);
             connections.dial(now, download);
+            self.tunnels.doubts_udp |= download.reaches_no_edge && self.streams.are_allowed;
         }
     }
 
@@ -135,11 +171,19 @@ impl Client {
 
     /// Puts the next datagrams to send in `buffer`.
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        self.connections.obey(now, &mut self.download);
-        self.relay.obey(now, &mut self.download);
-        self.connections
-            .poll_transmit(now, buffer)
-            .or_else(|| self.relay.poll_transmit(now, buffer))
+        let Self { download, connections, relay, tunnels, streams, .. } = self;
+        connections.obey(now, download);
+        relay.obey(now, download, (streams, tunnels.are_in_use()));
+        while let Some(transmit) = connections.poll_transmit(now, buffer) {
+            if !tunnels.send(transmit.to, buffer.chunks(transmit.segment_size), streams) {
+                return Some(transmit);
+            }
+        }
+        if let Some(edge) = tunnels.run(now, streams) {
+            PROBE.clone_into(buffer);
+            return Some(Transmit { to: edge, segment_size: PROBE.len() });
+        }
+        relay.poll_transmit(now, buffer)
     }
 
     /// When [`Self::handle_timeout`] is due if nothing arrives first.
@@ -153,6 +197,7 @@ impl Client {
     /// Answers [`Output::Opened`] with what the application already holds.
     pub fn resume(&mut self, holdings: Holdings) {
         self.download.resume(holdings);
+        self.download.sources().into_iter().for_each(|it| it.has_https = self.streams.are_allowed);
         self.due = Time::default();
     }
 
@@ -218,7 +263,7 @@ impl Client {
     /// Closes its connections. [`Self::poll_transmit`] then has the datagrams that say so.
     pub fn close(&mut self, now: Time) {
         self.connections.close(now);
-        self.relay.close(now);
+        self.relay.close(now, &mut self.streams);
     }
 
     /// How far it has come.

@@ -106,6 +106,7 @@ pub struct DownloadState {
     congested_at: Time,
     /// What the application was last told of its wait, and when it last had a block or a refusal then.
     told: Option<(Wait, Time)>,
+    pub(crate) reaches_no_edge: bool,
     dropped_packets: u64,
 }
 
@@ -140,6 +141,7 @@ impl DownloadState {
             suspended_until: now,
             congested_at: now,
             told: None,
+            reaches_no_edge: false,
             dropped_packets: 0,
         }
     }
@@ -419,6 +421,8 @@ impl DownloadState {
     /// Tells the application why it waits, if it does, and has not been told since its last news.
     pub(crate) fn note_wait(&mut self, now: Time, wait: Option<Wait>) {
         let news = self.last_news();
+        self.reaches_no_edge = matches!(wait, Some(Wait::NoAnswer { .. } | Wait::NoHandshake))
+            && now - news >= WORTH_TELLING;
         if let Some(wait) = wait.filter(|_| now - news >= WORTH_TELLING)
             && self.told.replace((wait, news)) != Some((wait, news))
         {

@@ -2,9 +2,10 @@
 //!
 //! Its `uplink` reports to one edge, which answers with a lease and the titles to hold. Its `stock`
 //! decides which of those it has room for, and a `fill` downloads each as a console would. An
-//! edge's shards then serve the blocks to consoles that show a ticket.
+//! edge's shards then serve the blocks to consoles that show a ticket, and `https` serves them too.
 
 mod fill;
+mod https;
 mod run;
 mod stock;
 mod uplink;

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use tidecast_console::ConsoleProfile;
 use tidecast_edge::{
-    Fingerprints, Stats, Surroundings, lock_data_dir, start_shards, start_unicast_disk,
+    BlockCache, Fingerprints, HttpsLimits, HttpsServer, Stats, Surroundings, lock_data_dir,
+    start_shards, start_unicast_disk,
 };
 use tidecast_net::{Network, Sockets, now};
 use tidecast_sender::{
-    CurrentLease, Host, Limits, Moment, Server, ServerConfig, SharedState, TicketTable,
+    CurrentLease, Holders, Host, Limits, Moment, Server, ServerConfig, SharedState, TicketTable,
 };
 use tidecast_store::Store;
 use tidecast_trust::{RelayConfig, RelayIdentity};
@@ -22,6 +23,7 @@ use tidecast_wire::token::Claims;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::fill::Filler;
+use crate::https::Chunks;
 use crate::stock::Stock;
 use crate::uplink::Uplink;
 
@@ -29,6 +31,8 @@ use crate::uplink::Uplink;
 const MAX_CONSOLES: u64 = 100_000;
 /// A connection ID's first byte names its shard.
 const MAX_SHARDS: usize = 64;
+/// Proven blocks that are kept for each thread of HTTPS, which mostly reads the page cache.
+const CACHE_BYTES: usize = 4 << 20;
 const POLL: Duration = Duration::from_millis(100);
 
 /// Why a relay could not start, or had to stop.
@@ -83,7 +87,8 @@ async fn serve(
     // Tools send SIGHUP freely, and it would end the relay if it were not caught.
     let _hangup = catch(SignalKind::hangup())?;
 
-    let (RelayIdentity { key, credential, tls }, profile) = (config.identity()?, config.profile()?);
+    let (RelayIdentity { key, credential, tls, https }, profile) =
+        (config.identity()?, config.profile()?);
     let Networks { serving, filling, reporting } = networks.unwrap_or_else(|| {
         let [serving, filling, reporting] = [(); 3].map(|()| profile.network.clone());
         Networks { serving, filling, reporting }
@@ -101,7 +106,10 @@ async fn serve(
 
     let cores = || thread::available_parallelism().map_or(1, NonZero::get);
     let shards = config.threads.map_or_else(cores, |it| it.get().into()).min(MAX_SHARDS);
-    let listening = sockets.edge(&serving, config.listen, shards as u8);
+    let listening = match config.listen_ipv6 {
+        Some(ipv6) => sockets.dual_stack_edge(&serving, [config.listen, ipv6], shards as u8),
+        None => sockets.edge(&serving, config.listen, shards as u8),
+    };
     let listening = listening.map_err(cannot(format!("listen on {}", config.listen)))?;
     let shared =
         SharedState::new(stats.clone(), Limits { members: 0, connections: MAX_CONSOLES }, NO_LINKS);
@@ -113,6 +121,25 @@ async fn serve(
     };
     let mut threads =
         start_shards(listening, (&stats, &stop), make).map_err(cannot("start a thread"))?;
+
+    let chunks = Arc::new(Chunks {
+        holders: Holders::new(shared, lease.clone()),
+        blocks: BlockCache::new(store, fingerprints, shards * CACHE_BYTES),
+        stats: stats.clone(),
+    });
+    let _https = match serving {
+        Network::Fabric(_) => None,
+        Network::Kernel { .. } => {
+            let limits = HttpsLimits { threads: shards, niceness: 0, connections: MAX_CONSOLES };
+            let (addresses, chunks) =
+                ([config.listen].into_iter().chain(config.listen_ipv6), chunks.clone());
+            let answer = move |request, _| chunks.clone().answer(request);
+            Some(
+                HttpsServer::start(addresses, (https, limits), answer)
+                    .map_err(cannot("serve HTTPS"))?,
+            )
+        }
+    };
 
     let uplink = Uplink {
         profile: on(reporting),
@@ -137,6 +164,7 @@ async fn serve(
 
     while !threads.iter().any(JoinHandle::is_finished) {
         stock.steer();
+        chunks.holders.sweep(now());
         tokio::select! {
             _ = terminate.recv() => break,
             _ = interrupt.recv() => break,

@@ -146,6 +146,8 @@ pub struct Revocation {
     pub last_decrypt: Option<Duration>,
     /// The last time that one did not.
     pub last_locked_out: Option<Duration>,
+    /// The last time that it got a block that it needed, from any source.
+    pub last_block: Option<Duration>,
     /// Packets that it opened after the operator asked, by key sequence number.
     pub opened: BTreeMap<u64, u64>,
 }

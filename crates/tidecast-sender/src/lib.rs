@@ -24,6 +24,7 @@ pub use channels::shared::{Limits, SharedState};
 pub use channels::{ChannelOutput, ChannelSender, Transmitter, Unsent};
 pub use server::{Activity, Host, Server, ServerConfig};
 pub use sessions::{
-    Connections, CurrentLease, Service, SessionId, SessionTable, Strain, TicketTable,
+    Connections, CurrentLease, Holders, Permit, Service, SessionId, SessionTable, Strain,
+    TicketTable,
 };
 pub use tidecast_quic::{Transmit, shard_of};

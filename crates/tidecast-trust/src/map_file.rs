@@ -35,8 +35,10 @@ struct RelayTable {
     name: Spanned<Name>,
     link: Name,
     address: SocketAddr,
+    ipv6_address: Option<SocketAddr>,
     rate: Rate,
     key: RelayKey,
+    origin: Option<RelayKey>,
     title_prefix: Option<Name>,
 }
 
@@ -114,7 +116,8 @@ impl MapFile {
         let links: BTreeMap<_, _> =
             self.links.iter().map(|link| link.name.get_ref()).zip(0..).collect();
         let relay = |(place, table): (usize, &RelayTable)| {
-            let RelayTable { name, link, address, rate, key, title_prefix } = table;
+            let RelayTable { name, link, address, ipv6_address, rate, key, origin, title_prefix } =
+                table;
             let missing = || MapError {
                 part: Part::Relay(place),
                 cause: format!("no link is named \"{link}\""),
@@ -123,6 +126,8 @@ impl MapFile {
                 name: name.get_ref().clone(),
                 link: *links.get(link).ok_or_else(missing)?,
                 address: *address,
+                ipv6_address: *ipv6_address,
+                origin: *origin,
                 rate_bps: rate.0,
                 key: *key,
                 title_prefix: title_prefix.clone(),
@@ -177,13 +182,16 @@ impl LinkTable {
 
 impl RelayTable {
     fn new(relay: &Relay, link: &Name) -> Self {
-        let Relay { name, address, rate_bps, key, title_prefix, .. } = relay.clone();
+        let Relay { name, address, ipv6_address, rate_bps, key, origin, title_prefix, .. } =
+            relay.clone();
         Self {
             name: unplaced(name),
             link: link.clone(),
             address,
+            ipv6_address,
             rate: Rate(rate_bps),
             key,
+            origin,
             title_prefix,
         }
     }

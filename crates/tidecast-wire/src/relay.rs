@@ -17,6 +17,7 @@ use crate::catalogue::Epoch;
 use crate::ids::{BlockIndex, ConsoleId, Name};
 use crate::layout::Layout;
 use crate::proof::Node;
+use crate::refusal::Refusal;
 use crate::secret::Secret;
 use crate::time::Time;
 
@@ -29,6 +30,8 @@ pub const MAX_NAMED_RELAYS: usize = 4;
 pub const TICKET_LEAD: Duration = Duration::from_secs(11);
 /// The time between a relay's reports to its edge.
 pub const RELAY_REPORTS: Duration = Duration::from_secs(1);
+/// The name that TLS needs, though a relay is known by its key alone.
+pub const RELAY_SERVER_NAME: &str = "relay";
 /// What a relay signs to make its credential.
 pub const CREDENTIAL_TEXT: &[u8] = b"tidecast relay credential 1";
 
@@ -157,6 +160,9 @@ pub enum RelayRequest {
         /// The relay that serves it now. That is named too, for as long as the map allows.
         #[n(0)]
         current: Option<RelayKey>,
+        /// Whether it can use HTTPS, and so a cache.
+        #[cbor(n(1), default)]
+        https: bool,
     },
     /// A console's first message to a relay, and each renewal.
     #[n(1)]
@@ -214,6 +220,9 @@ pub struct NamedRelay {
     /// What the console must show.
     #[n(2)]
     pub ticket: Ticket,
+    /// Whether it is a cache, which serves only HTTPS.
+    #[cbor(n(3), default)]
+    pub is_cache: bool,
 }
 
 /// A title, as a relay is told of it.
@@ -251,6 +260,28 @@ pub struct Lease {
     /// The fleet's edges.
     #[n(4)]
     pub edges: Vec<SocketAddr>,
+}
+
+impl Lease {
+    /// When a ticket ends, if it is good for an object now. `None` if the lease lacks its key.
+    pub fn check(
+        &self,
+        now: Time,
+        ticket: &Ticket,
+        layout: &Layout,
+    ) -> Option<Result<Time, Refusal>> {
+        let (key, end) = self.keys.iter().find(|(key, _)| key.sequence == ticket.sequence)?;
+        Some(match key.has_signed(ticket, layout) {
+            true if now < *end => Ok(*end),
+            true => Err(Refusal::TokenExpired),
+            false => Err(Refusal::BadToken),
+        })
+    }
+
+    /// A relay takes as many consoles as its port can give the slowest line's rate.
+    pub fn most_consoles(&self) -> u64 {
+        self.port_bps.div_ceil(self.slowest_line_bps.max(1))
+    }
 }
 
 /// How a relay fares, by its own word.

@@ -75,6 +75,8 @@ enum Command {
     Edge(edge::Edge),
     /// Make a relay's folder, and print its entry for the map
     InitRelay(relay::InitRelay),
+    /// Make the nginx config of a cache in front of a relay, and print its entry for the map
+    InitCache(relay::InitCache),
     /// Run one relay, which serves nearby homes that channels don't reach
     Relay(relay::Relay),
     /// Issue console tokens
@@ -139,6 +141,7 @@ impl Command {
             Self::Check(command) => command.run()?,
             Self::Edge(command) => command.run()?,
             Self::InitRelay(command) => command.run()?,
+            Self::InitCache(command) => command.run()?,
             Self::Relay(command) => command.run()?,
             Self::Token(command) => command.run()?,
             Self::TokenKey(command) => command.run()?,

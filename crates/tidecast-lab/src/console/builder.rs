@@ -79,6 +79,7 @@ impl RecordBuilder {
             LogEntry::Received(bytes) => {
                 monitor.verified(at);
                 self.received_bytes = bytes;
+                record.revocation.iter_mut().for_each(|it| it.last_block = Some(at));
                 // Until its library lets go, progress on a channel stands for a packet that opened.
                 let in_use = self.epochs.iter().rev().find(|&(_, &starts)| starts <= at);
                 if let Some((&sequence, _)) = in_use.filter(|_| !self.joined.is_empty()) {

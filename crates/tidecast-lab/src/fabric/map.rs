@@ -53,6 +53,8 @@ pub(crate) fn with_relays(
             rate_bps: relay.rate_bps,
             key,
             title_prefix: None,
+            ipv6_address: None,
+            origin: None,
         })
     };
     let relays = (0..scenario.relays.len()).map(relay).collect::<Result<_, Error>>()?;

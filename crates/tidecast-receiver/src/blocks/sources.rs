@@ -30,6 +30,8 @@ const IDLE: Duration = Duration::from_secs(5);
 const REST: (Duration, u32) = (Duration::from_secs(4), 3);
 /// A slow one rests this many times as long, since only using it shows whether it still is.
 const SLOW_RESTS: u32 = 8;
+/// A relay that works is left for a better one, unless that has failed so many times in a row.
+const RETURNS: u32 = 3;
 const LIARS_REST: Duration = Duration::from_secs(600);
 /// How often a console looks whether a relay's time is up.
 const WATCH: Duration = Duration::from_millis(100);
@@ -60,7 +62,9 @@ pub(super) struct Orders {
 }
 
 pub(crate) struct Sources {
-    layout: Layout,
+    pub layout: Layout,
+    /// Whether it can use a cache.
+    pub has_https: bool,
     /// Whether the edge has said that there are relays, and the round trip to it.
     pub has_relays: bool,
     pub round_trip: Duration,
@@ -99,6 +103,7 @@ impl Sources {
         let (named, named_at, rests, visit, chosen, waiting_since) = Default::default();
         Self {
             layout: layout.stored(),
+            has_https: false,
             has_relays: false,
             round_trip: Duration::ZERO,
             named,
@@ -132,10 +137,19 @@ impl Sources {
         (self.visit.is_some() || self.waiting_since.is_some()).then_some(now + WATCH)
     }
 
-    /// Takes in the edge's answer.
+    /// Takes in the edge's answer, which now and then puts a better relay before the present one.
     pub fn name(&mut self, now: Time, mut named: Vec<NamedRelay>) {
         named.truncate(MAX_NAMED_RELAYS);
+        named.retain(|relay| self.has_https || !relay.is_cache);
         self.rests.retain(|_, rest| now - rest.until < LIARS_REST);
+        let current = self.visit.as_ref().map(|visit| visit.relay.key);
+        let mut better = named.iter().take_while(|it| Some(it.key) != current);
+        let is_worth_a_try = |it: &NamedRelay| {
+            self.rests.get(&it.key).is_none_or(|rest| now >= rest.until && rest.failures < RETURNS)
+        };
+        if better.any(is_worth_a_try) {
+            self.visit = None;
+        }
         if let Some(visit) = &mut self.visit {
             match named
                 .iter()
@@ -261,7 +275,7 @@ impl Sources {
         if has_use && outbox.connected && now >= self.next_asking {
             self.next_asking = now + RENEWAL;
             let current = self.visit.as_ref().map(|visit| visit.relay.key);
-            outbox.send(Request::Relay(RelayRequest::Name { current }));
+            outbox.send(Request::Relay(RelayRequest::Name { current, https: self.has_https }));
         }
         has_use && !self.has_fresh_tickets(now)
     }

@@ -21,6 +21,8 @@ const BLOCKS: u32 = 1000;
 const LINE_BPS: u64 = (8 << 14) * 50;
 /// When a relay that was well begins to fail.
 const ONSET: u32 = 250;
+/// From when the edge no longer names the present relay first.
+const RETURN: u32 = 700;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Kind {
@@ -88,6 +90,7 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
         address: ([192, 0, 2, index], 4433).into(),
         key: RelayKey([index; 32]),
         ticket: Ticket { sequence: 1, holder: 1, rate_bps: u64::MAX, tag: [128; 16] },
+        is_cache: false,
     });
     let (mut at_edge, mut at_relay, mut from_edge) = (VecDeque::new(), (0, VecDeque::new()), 0);
     let (mut chances, mut last) = (0, None);
@@ -108,8 +111,12 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
         }
         while let Some(command) = download.poll_command() {
             match command {
-                Command::Send(Message::Own(Request::Relay(_))) => {
-                    let answer = Notice::Relay(RelayNotice::Named(named.clone().collect()));
+                Command::Send(Message::Own(Request::Relay(RelayRequest::Name {
+                    current, ..
+                }))) => {
+                    let mut named = Vec::from_iter(named.clone());
+                    named.sort_by_key(|it| Some(it.key) != current.filter(|_| tick < RETURN));
+                    let answer = Notice::Relay(RelayNotice::Named(named));
                     download.hear_edge(now, Message::Own(answer)).unwrap();
                 }
                 Command::Send(Message::Own(request)) => obey(request, &mut at_edge),

@@ -202,6 +202,15 @@ impl Connections {
         }
     }
 
+    /// A new way to an edge has opened. A handshake can't change its way, so it begins again.
+    pub fn redial(&mut self, now: Time, edge: SocketAddr) {
+        if self.dialer.need().is_some() {
+            let stale = self.attempts.extract_if(.., |it| it.connection.remote_address() == edge);
+            stale.for_each(|attempt| self.endpoint.close(now, attempt.connection));
+            self.shake_hands(now, edge);
+        }
+    }
+
     /// A block has come.
     pub fn served(&mut self) {
         self.fruitless = 0;

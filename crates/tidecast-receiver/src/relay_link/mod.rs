@@ -1,4 +1,4 @@
-//! Keeps a connection to whichever relay a download wants.
+//! Keeps a connection to whichever relay a download wants, by QUIC or by HTTPS.
 
 mod pinned;
 
@@ -8,28 +8,27 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tidecast_quic::{Arrival, Connection, ConnectionEvent, Endpoint, Transmit};
 use tidecast_wire::message::{Message, Notice};
+use tidecast_wire::relay::RELAY_SERVER_NAME;
 use tidecast_wire::time::Time;
 
+use self::pinned::{Form, pinned};
 use crate::blocks::RelayFault;
 use crate::download::DownloadState;
-
-/// TLS needs a name, though a relay is known by its key alone.
-const SERVER_NAME: &str = "relay";
+use crate::https::{BlockRequests, StreamId, Streams};
 
 pub(crate) struct RelayLink {
     tls: rustls::ClientConfig,
     rng: StdRng,
     /// The last dial that it was asked for, which stays made once it is closed.
     dial: Option<u32>,
-    open: Option<Box<Open>>,
+    open: Option<(u32, Open)>,
     /// The endpoint of a connection that has ended, until it has said so.
     closing: Option<Box<Endpoint>>,
 }
 
-struct Open {
-    dial: u32,
-    endpoint: Endpoint,
-    connection: Connection,
+enum Open {
+    Quic(Box<Endpoint>, Box<Connection>),
+    Https(Box<BlockRequests>),
 }
 
 impl RelayLink {
@@ -39,19 +38,36 @@ impl RelayLink {
 
     /// Takes in a datagram if it is from the relay, and returns whether it is.
     pub fn handle_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) -> bool {
-        let Some(open) = self.open.as_mut().filter(|it| it.connection.remote_address() == from)
-        else {
-            return false;
-        };
-        if let Arrival::ForConnection(_, delivery) = open.endpoint.handle(arrived, from, datagram) {
-            open.endpoint.deliver(&mut open.connection, delivery);
+        let Some((_, Open::Quic(endpoint, connection))) = &mut self.open else { return false };
+        let is_its_own = connection.remote_address() == from;
+        if is_its_own
+            && let Arrival::ForConnection(_, delivery) = endpoint.handle(arrived, from, datagram)
+        {
+            endpoint.deliver(connection, delivery);
         }
-        true
+        is_its_own
+    }
+
+    /// Takes in a stream's bytes, or its end, if it is the relay's.
+    pub fn handle_stream(
+        &mut self,
+        now: Time,
+        (stream, bytes): (StreamId, Option<&[u8]>),
+        download: &mut DownloadState,
+    ) {
+        if let Some((dial, Open::Https(requests))) = &mut self.open
+            && requests.stream == stream
+            && let Err(fault) = bytes.ok_or(RelayFault::Unavailable).and_then(|bytes| {
+                requests.receive(bytes, &mut |it| download.hear_relay(now, *dial, Ok(it)))
+            })
+        {
+            download.hear_relay(now, *dial, Err(fault));
+        }
     }
 
     /// Passes on what has arrived.
     pub fn read(&mut self, now: Time, download: &mut DownloadState) {
-        let Some(Open { dial, connection, .. }) = self.open.as_deref_mut() else { return };
+        let Some((dial, Open::Quic(_, connection))) = &mut self.open else { return };
         while let Some(event) = connection.poll() {
             match event {
                 ConnectionEvent::Connected => {}
@@ -68,25 +84,42 @@ impl RelayLink {
     }
 
     /// Dials, hangs up and sends, as the download wants.
-    pub fn obey(&mut self, now: Time, download: &mut DownloadState) {
+    pub fn obey(
+        &mut self,
+        now: Time,
+        download: &mut DownloadState,
+        (streams, is_udp_blocked): (&mut Streams, bool),
+    ) {
         let Some(sources) = download.sources() else { return };
         let wanted = sources.relay().map(|(dial, relay)| (dial, *relay));
         if wanted.map(|(dial, _)| dial) != self.dial {
             self.dial = wanted.map(|(dial, _)| dial);
-            self.close(now);
+            self.close(now, streams);
             let Some((dial, relay)) = wanted else { return };
-            let tls = pinned::pinned(&self.tls, relay.key);
-            let mut endpoint = Endpoint::console(tls, SERVER_NAME, self.rng.random());
-            match endpoint.connect(now, relay.address) {
-                Ok(connection) => self.open = Some(Box::new(Open { dial, endpoint, connection })),
-                Err(_) => sources.fail(now, RelayFault::Unavailable),
-            }
+            let open = if relay.is_cache || is_udp_blocked {
+                let tls = pinned(&self.tls, relay.key, Form::Certificate);
+                Open::Https(BlockRequests::new(&relay, sources.layout, tls, streams).into())
+            } else {
+                let tls = pinned(&self.tls, relay.key, Form::RawKey);
+                let mut endpoint = Endpoint::console(tls, RELAY_SERVER_NAME, self.rng.random());
+                match endpoint.connect(now, relay.address) {
+                    Ok(connection) => Open::Quic(endpoint.into(), connection.into()),
+                    Err(_) => return sources.fail(now, RelayFault::Unavailable),
+                }
+            };
+            self.open = Some((dial, open));
         }
-        // QUIC holds these back until the relay has shown its key.
-        while let Some(open) = &mut self.open
-            && let Some(request) = sources.poll_request()
-        {
-            open.connection.send(&Message::Own(request));
+        // TLS holds these back until the relay has shown its key.
+        let requests = std::iter::from_fn(|| sources.poll_request());
+        match &mut self.open {
+            Some((_, Open::Quic(_, connection))) => {
+                requests.for_each(|request| _ = connection.send(&Message::Own(request)))
+            }
+            Some((_, Open::Https(https))) => {
+                requests.for_each(|request| https.take(request));
+                https.send(now, streams);
+            }
+            None => {}
         }
     }
 
@@ -95,18 +128,25 @@ impl RelayLink {
             return Some(transmit);
         }
         self.closing = None;
-        let Open { endpoint, connection, .. } = self.open.as_deref_mut()?;
+        let Some((_, Open::Quic(endpoint, connection))) = &mut self.open else { return None };
         endpoint.transmit(now, connection, buffer)
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.open.as_ref()?.connection.deadline()
+        match &self.open.as_ref()?.1 {
+            Open::Quic(_, connection) => connection.deadline(),
+            Open::Https(requests) => requests.deadline(),
+        }
     }
 
-    pub fn close(&mut self, now: Time) {
-        if let Some(Open { mut endpoint, connection, .. }) = self.open.take().map(|open| *open) {
-            endpoint.close(now, connection);
-            self.closing = Some(endpoint.into());
+    pub fn close(&mut self, now: Time, streams: &mut Streams) {
+        match self.open.take() {
+            Some((_, Open::Quic(mut endpoint, connection))) => {
+                endpoint.close(now, *connection);
+                self.closing = Some(endpoint);
+            }
+            Some((_, Open::Https(requests))) => streams.close(requests.stream),
+            None => {}
         }
     }
 }

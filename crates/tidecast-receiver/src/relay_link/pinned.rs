@@ -1,26 +1,37 @@
-//! TLS that accepts only the key that the edge has named for a relay (RFC 7250).
+//! TLS that accepts only the key that the edge has named for a relay.
 
 use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::ParsedCertificate;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, Error, PeerIncompatible, SignatureScheme,
 };
 use tidecast_wire::relay::RelayKey;
 
+/// How a server shows its key.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Form {
+    /// By itself (RFC 7250).
+    RawKey,
+    /// In a certificate, as HTTP servers must. Nothing else in that is believed.
+    Certificate,
+}
+
 /// The same settings as `tls`, for a server that has `key`.
-pub(super) fn pinned(tls: &ClientConfig, key: RelayKey) -> ClientConfig {
+pub(super) fn pinned(tls: &ClientConfig, key: RelayKey, form: Form) -> ClientConfig {
     let algorithms = tls.crypto_provider().signature_verification_algorithms;
     let mut tls = tls.clone();
-    tls.dangerous().set_certificate_verifier(Arc::new(Pinned { key, algorithms }));
+    tls.dangerous().set_certificate_verifier(Arc::new(Pinned { key, form, algorithms }));
     tls
 }
 
 #[derive(Debug)]
 struct Pinned {
     key: RelayKey,
+    form: Form,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -33,7 +44,13 @@ impl ServerCertVerifier for Pinned {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        match shown[..] == self.key.key_info() {
+        let shown = match self.form {
+            Form::RawKey => shown.to_vec(),
+            Form::Certificate => {
+                ParsedCertificate::try_from(shown)?.subject_public_key_info().to_vec()
+            }
+        };
+        match shown == self.key.key_info() {
             true => Ok(ServerCertVerified::assertion()),
             false => Err(CertificateError::UnknownIssuer.into()),
         }
@@ -67,6 +84,6 @@ impl ServerCertVerifier for Pinned {
     }
 
     fn requires_raw_public_keys(&self) -> bool {
-        true
+        self.form == Form::RawKey
     }
 }

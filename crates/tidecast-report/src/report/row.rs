@@ -76,6 +76,8 @@ pub struct Row {
     pub last_decrypt_s: Option<f64>,
     /// If revoked, when one last did not.
     pub last_locked_out_s: Option<f64>,
+    /// If revoked, when it last got a block that it needed, from a channel, a relay or an edge.
+    pub last_block_s: Option<f64>,
     /// Packets that it opened from the epoch that should lock it out, or a later one.
     pub opened_after_lockout: u64,
     /// Key switches that found it running and joined, with no key.
@@ -162,6 +164,7 @@ impl Row {
             revoked_s: revocation.map(|revocation| seconds(revocation.asked)),
             last_decrypt_s: revocation.and_then(|revocation| revocation.last_decrypt).map(seconds),
             last_locked_out_s: revocation.and_then(|it| it.last_locked_out).map(seconds),
+            last_block_s: revocation.and_then(|it| it.last_block).map(seconds),
             opened_after_lockout: revocation.map_or(0, opened_after_lockout),
             switches_without_key: seen.keyless_switches(|at| effects.stopped(at)),
             evictions: seen.evictions,

@@ -53,10 +53,12 @@ pub(super) const PROMISES: [Promise; 7] = [
     },
     Promise {
         path: "promises.longest_lockout_s",
-        words: "Seconds that a removed console could still read its channel",
+        words: "Seconds that a removed console could still read its channel or get blocks",
         limit: 30.0,
         host_can_break: true,
-        tested: |_, rows| rows.iter().any(|row| row.last_locked_out_s.is_some()),
+        tested: |_, rows| {
+            rows.iter().any(|row| row.last_locked_out_s.or(row.last_block_s).is_some())
+        },
     },
     Promise {
         path: "promises.opened_after_lockout",

@@ -147,7 +147,7 @@ fn consoles_jsonl_has_every_field_of_the_contract() {
         "start_s": 0.0, "end_s": 40.0, "outcome": "complete", "wrong_bytes": 0, "stretch": 2.0,
         "multicast_bytes": 1_000_000, "unicast_bytes": 10_000, "longest_silence_s": 0.2,
         "longest_wait_s": 0.2, "refusals": 0, "peak_private_bytes": 0, "revoked_s": null,
-        "last_decrypt_s": null, "last_locked_out_s": null,
+        "last_decrypt_s": null, "last_locked_out_s": null, "last_block_s": null,
     });
     for (field, value) in expected.as_object().unwrap() {
         assert_eq!(row.get(field), Some(value), "{field}");

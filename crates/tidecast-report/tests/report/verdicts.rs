@@ -47,6 +47,7 @@ fn revoke(run: &mut Record, last_decrypt: f64, opened_in_epoch: u64) {
         locked_out_from: Some(3),
         last_decrypt: Some(s(last_decrypt)),
         last_locked_out: Some(s(65.0)),
+        last_block: None,
         opened: [(1, 500), (opened_in_epoch, 7)].into(),
     });
 }
@@ -55,6 +56,20 @@ fn revoke(run: &mut Record, last_decrypt: f64, opened_in_epoch: u64) {
 fn a_late_lockout_is_caught() {
     assert_eq!(report("", |run| revoke(run, 35.0, 2)).exit_code(), 0);
     assert_caught(&report("", |run| revoke(run, 35.1, 2)), "promises.longest_lockout_s");
+}
+
+#[test]
+fn a_late_block_by_unicast_is_caught() {
+    let served_until = |at| {
+        report("", |run| {
+            let revocation =
+                Revocation { asked: s(5.0), last_block: Some(s(at)), ..Revocation::default() };
+            (run.consoles[3].outcome, run.consoles[3].revocation) =
+                (Outcome::Revoked, Some(revocation));
+        })
+    };
+    assert_eq!(served_until(35.0).exit_code(), 0);
+    assert_caught(&served_until(35.1), "promises.longest_lockout_s");
 }
 
 #[test]

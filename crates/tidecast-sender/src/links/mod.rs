@@ -22,7 +22,7 @@ pub(crate) use division::Opening;
 pub(crate) use home::EdgeLoads;
 pub(crate) use port::Port;
 pub(crate) use queue::{Class, Ticket};
-pub(crate) use relays::Choice;
+pub(crate) use relays::{Asking, Choice};
 pub use relays::{RelayItem, RelayStatus, Relays};
 pub use review::LinkItem;
 pub(crate) use review::LinkReview;

@@ -27,6 +27,9 @@ const REPEAT: Duration = Duration::from_secs(5);
 const MEMORY: Duration = Duration::from_secs(12);
 /// A relay that sends this share of its port's rate is named after those that have room.
 const BUSY_FILL: f64 = 0.8;
+/// A console's own relay is named first, except in one of so many spans of this length. Consoles thus
+/// return to a better relay a few at a time, and stop when it says that it is busy.
+const RETURN: (Duration, u64) = (Duration::from_secs(5), 8);
 
 /// What one edge tells the others of a relay that reports to it.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -57,8 +60,22 @@ pub struct RelayStatus {
     pub state: Option<RelayState>,
 }
 
-/// A relay's key, address and link.
-pub(crate) type Choice = (RelayKey, SocketAddr, LinkIndex);
+/// A console's request for relays.
+#[derive(Clone, Copy)]
+pub(crate) struct Asking {
+    pub now: Time,
+    /// The relay that serves it, and whether it can use a cache.
+    pub current: Option<RelayKey>,
+    pub https: bool,
+}
+
+/// A relay for a console.
+pub(crate) struct Choice {
+    pub key: RelayKey,
+    pub address: SocketAddr,
+    pub link: LinkIndex,
+    pub origin: Option<RelayKey>,
+}
 
 /// The relays that are up.
 #[derive(Debug, Default)]
@@ -85,7 +102,7 @@ struct Known {
 }
 
 impl Relays {
-    /// Every relay in the map.
+    /// Every relay in the map, but for caches, which make no reports.
     pub fn statuses(&self, catalogue: &Catalogue) -> Vec<RelayStatus> {
         let Some(map) = catalogue.network.as_ref().filter(|map| !map.relays().is_empty()) else {
             return Vec::new();
@@ -104,7 +121,7 @@ impl Relays {
                 state,
             }
         };
-        map.relays().iter().map(status).collect()
+        map.relays().iter().filter(|relay| relay.origin.is_none()).map(status).collect()
     }
 
     pub(crate) fn version(&self) -> u64 {
@@ -161,36 +178,43 @@ impl Relays {
         &self,
         (console, address): (&ConsoleId, IpAddr),
         (name, title): (&Name, &Title),
-        current: Option<RelayKey>,
+        Asking { current, https, now }: Asking,
     ) -> Vec<Choice> {
         let Table { map, up } = &*lock(&self.table);
         let Some(map) = map.as_ref().filter(|map| !map.relays().is_empty()) else {
             return Vec::new();
         };
         let seed = xxh3_64(console.as_str().as_bytes());
+        let round = (now.0.as_secs() / RETURN.0.as_secs()).wrapping_add(seed);
+        let stays = current.filter(|_| !round.is_multiple_of(RETURN.1));
         let rank = |(distance, relay): (usize, &Relay)| {
-            let state = up.get(&relay.key).map(|known| &known.state);
+            let &Relay { key, link, origin, .. } = relay;
+            let address = relay.addresses().find(|it| it.is_ipv6() == address.is_ipv6())?;
+            let state = up.get(&origin.unwrap_or(key)).map(|known| &known.state);
             let state = state.filter(|state| state.titles.contains(&title.number));
-            let is_current = current == Some(relay.key);
+            let is_current = current == Some(key);
+            // A cache's load is not known, and a console is part of its own relay's.
+            let is_full =
+                origin.is_none() && !is_current && state.is_some_and(|it| is_busy(relay, it));
             // Weighted rendezvous hashing.
-            let draw = (xxh3_64_with_seed(&relay.key.0, seed) as f64 + 1.0) / u64::MAX as f64;
-            let order = (!is_current, state.is_some_and(|it| is_busy(relay, it)), distance);
-            ((state.is_some() || is_current)
-                && relay.may_hold(name)
-                && relay.address.is_ipv6() == address.is_ipv6())
-            .then(|| {
-                (
-                    (order, -draw.ln() / relay.rate_bps as f64),
-                    (relay.key, relay.address, relay.link),
-                )
-            })
+            let draw = (xxh3_64_with_seed(&key.0, seed) as f64 + 1.0) / u64::MAX as f64;
+            let order =
+                ((stays != Some(key), is_full, distance), -draw.ln() / relay.rate_bps as f64);
+            let may_hold = relay.may_hold(name)
+                && origin.is_none_or(|origin| {
+                    https && map.relay(origin).is_some_and(|it| it.may_hold(name))
+                });
+            ((state.is_some() || is_current) && may_hold)
+                .then_some((order, Choice { key, address, link, origin }))
         };
         let links = map.path(map.link_of(address)).enumerate();
         let near =
             links.flat_map(|(distance, link)| map.relays_at(link).map(move |it| (distance, it)));
         let mut ranked: Vec<_> = near.filter_map(rank).collect();
         ranked.sort_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-        ranked.into_iter().take(MAX_NAMED_RELAYS).map(|(_, relay)| relay).collect()
+        let mut others = 0..MAX_NAMED_RELAYS - usize::from(current.is_some());
+        ranked.retain(|(_, relay)| current == Some(relay.key) || others.next().is_some());
+        ranked.into_iter().map(|(_, relay)| relay).collect()
     }
 }
 

@@ -11,6 +11,7 @@ mod admission;
 mod connections;
 mod fetches;
 mod grants;
+mod holders;
 mod identity;
 mod keyring;
 mod progress;
@@ -25,6 +26,7 @@ mod turns;
 mod waiter;
 
 pub use connections::{Connections, SessionId};
+pub use holders::{Holders, Permit};
 pub use service::Service;
 pub use strain::Strain;
 pub use table::SessionTable;

@@ -21,7 +21,7 @@ use super::connections::Tell;
 use super::identity::Identity;
 use crate::base::moment::Moment;
 use crate::base::tuning::HELLO_PATIENCE;
-use crate::links::{Attachment, Choice, Relays};
+use crate::links::{Asking, Attachment, Choice, Relays};
 
 /// A relay may report at twice the usual pace, and this far ahead of that.
 const REPORT_BURST: Duration = Duration::from_secs(10);
@@ -102,7 +102,8 @@ impl NearRelays {
         self.in_use.take_if(|(_, asked)| now - *asked > IN_USE);
         let state = Some((relays.version(), who.1));
         if std::mem::replace(&mut self.checked, state) != state {
-            self.has_any = !choose(who, title, None, relays).is_empty();
+            self.has_any =
+                !choose(who, title, Asking { current: None, https: true, now }, relays).is_empty();
         }
     }
 
@@ -114,20 +115,23 @@ impl NearRelays {
     pub fn name(
         &mut self,
         (identity, address, attachment): (&Identity, IpAddr, &Attachment),
-        (title, current): (&Title, Option<RelayKey>),
+        (title, asking): (&Title, Asking),
         moment: Moment<'_>,
         relays: &Relays,
     ) -> Notice {
         let epoch = moment.lease().and_then(|(now, _)| {
             moment.catalogue.epoch_at(now + TICKET_LEAD).or(moment.catalogue.epochs.last())
         });
-        let chosen = choose((identity, address), title, current, relays);
-        self.in_use = chosen.first().map(|(.., link)| (*link, moment.now));
-        let name = |(key, address, link)| {
+        let chosen = choose((identity, address), title, asking, relays);
+        self.in_use = chosen.first().map(|choice| (choice.link, moment.now));
+        let name = |Choice { key, address, link, origin }| {
             let share_bps = attachment.relay_share_bps(link);
-            let ticket =
-                TicketKey::new(epoch?, key).issue(&identity.console, &title.layout, share_bps);
-            Some(NamedRelay { address, key, ticket })
+            let ticket = TicketKey::new(epoch?, origin.unwrap_or(key)).issue(
+                &identity.console,
+                &title.layout,
+                share_bps,
+            );
+            Some(NamedRelay { address, key, ticket, is_cache: origin.is_some() })
         };
         Notice::Relay(RelayNotice::Named(chosen.into_iter().filter_map(name).collect()))
     }
@@ -137,12 +141,12 @@ impl NearRelays {
 fn choose(
     (identity, address): (&Identity, IpAddr),
     title: &Title,
-    current: Option<RelayKey>,
+    asking: Asking,
     relays: &Relays,
 ) -> Vec<Choice> {
     match identity.is_relay() {
         true => Vec::new(),
-        false => relays.choose((&identity.console, address), (&identity.name, title), current),
+        false => relays.choose((&identity.console, address), (&identity.name, title), asking),
     }
 }
 

@@ -34,7 +34,7 @@ use crate::base::tuning::{
 };
 use crate::channels::Urgency;
 use crate::channels::shared::{FleetView, SharedState};
-use crate::links::{Attachment, Class, Needs, Opening, Reception, Relayed};
+use crate::links::{Asking, Attachment, Class, Needs, Opening, Reception, Relayed};
 
 pub(super) struct Session {
     pub identity: Identity,
@@ -202,12 +202,12 @@ impl Session {
             }
             Message::Own(Request::Hashes { from }) => self.fetches.push_hashes(from),
             Message::Own(Request::Fetch(blocks)) => self.fetches.push_all(blocks, tell)?,
-            Message::Own(Request::Relay(RelayRequest::Name { current })) => {
+            Message::Own(Request::Relay(RelayRequest::Name { current, https })) => {
                 let (who, title) =
                     ((&self.identity, self.address, &self.attachment), self.grants.title());
                 tell(ToConsole::Own(self.relays.name(
                     who,
-                    (title, current),
+                    (title, Asking { current, https, now }),
                     moment,
                     &shared.stats.relays,
                 )));

@@ -43,7 +43,7 @@ impl CurrentLease {
         *lock(&self.0) = lease.into();
     }
 
-    fn get(&self) -> Arc<Lease> {
+    pub(super) fn get(&self) -> Arc<Lease> {
         lock(&self.0).clone()
     }
 }
@@ -90,10 +90,8 @@ impl TicketTable {
         Self { shared, current_lease, lease, entries, turns, next_sweep, strain: Strain::None }
     }
 
-    /// It takes as many consoles as its port can give the slowest line's rate.
     fn most_consoles(&self) -> u64 {
-        let Lease { port_bps, slowest_line_bps, .. } = *self.lease;
-        port_bps.div_ceil(slowest_line_bps.max(1)).min(self.shared.limits.connections)
+        self.lease.most_consoles().min(self.shared.limits.connections)
     }
 
     fn check_ticket(
@@ -105,17 +103,10 @@ impl TicketTable {
         let (room, lease) = ((&self.shared.stats.connections, self.most_consoles()), &self.lease);
         let Some(entry) = &mut self.entries[session_id] else { return Ok(()) };
         let Some((layout, ticket)) = entry.unchecked else { return Ok(()) };
-        let Some((key, end)) = lease.keys.iter().find(|(key, _)| key.sequence == ticket.sequence)
-        else {
-            return Ok(());
-        };
+        let Some(end) = lease.check(now, &ticket, &layout).transpose()? else { return Ok(()) };
         entry.unchecked = None;
-        if !key.has_signed(&ticket, &layout)
-            || entry.visit.as_ref().is_some_and(|it| it.layout != layout)
-        {
+        if entry.visit.as_ref().is_some_and(|it| it.layout != layout) {
             return Err(Refusal::BadToken);
-        } else if now >= *end {
-            return Err(Refusal::TokenExpired);
         } else if !blocks.holds(&layout) {
             return Err(Refusal::Filling);
         }
@@ -139,7 +130,7 @@ impl TicketTable {
             visit.ticket_bps = ticket.rate_bps.min(lease.fastest_line_bps);
             visit.set_rate(now);
         }
-        entry.until = *end;
+        entry.until = end;
         Ok(())
     }
 

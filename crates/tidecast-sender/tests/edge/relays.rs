@@ -43,6 +43,8 @@ fn relay(index: usize, link: u16, lines: u64) -> Relay {
         rate_bps: lines * LINE_BPS,
         key: key_and_credential(index).0,
         title_prefix: None,
+        ipv6_address: None,
+        origin: None,
     }
 }
 
@@ -76,7 +78,7 @@ fn report(shard: &mut TestShard, relay: usize, sent_bps: u64) -> Vec<RelayNotice
 }
 
 fn named(shard: &mut TestShard, console: SessionId) -> Vec<NamedRelay> {
-    match ask(shard, console, RelayRequest::Name { current: None }).pop() {
+    match ask(shard, console, RelayRequest::Name { current: None, https: true }).pop() {
         Some(RelayNotice::Named(relays)) => relays,
         _ => Vec::new(),
     }
@@ -255,7 +257,7 @@ fn a_relay_keeps_its_consoles_to_their_shares_of_the_links_below_it() {
         report(&mut shard, 1, 0);
         for console in 0..40 {
             let current = Some(key_and_credential(0).0);
-            tickets = ask(&mut shard, console, RelayRequest::Name { current });
+            tickets = ask(&mut shard, console, RelayRequest::Name { current, https: false });
         }
     }
     let [RelayNotice::Named(named)] = &tickets[..] else { panic!("{tickets:?}") };

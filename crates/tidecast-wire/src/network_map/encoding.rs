@@ -116,7 +116,9 @@ mod tests {
         let relay = |index: usize| Relay {
             name: format!("{index:MAX_LINK_NAME$}").parse().unwrap(),
             link: MAX_LINKS as LinkIndex - 1,
-            address: (Ipv6Addr::from_bits(u128::MAX / 2 - index as u128), 4433).into(),
+            address: ([203, 0, 113, 200], u16::MAX - index as u16).into(),
+            ipv6_address: Some((Ipv6Addr::from_bits(u128::MAX / 2 - index as u128), 4433).into()),
+            origin: format!("{:064x}", 0).parse().ok().filter(|_| index > 0),
             rate_bps: u64::MAX,
             key: format!("{index:064x}").parse().unwrap(),
             title_prefix: "t".repeat(MAX_LINK_NAME).parse().ok(),

@@ -33,12 +33,23 @@ pub struct Relay {
     /// It gets only titles whose names start with this.
     #[n(5)]
     pub title_prefix: Option<Name>,
+    /// Where consoles that are served over IPv6 reach it, if `address` is IPv4.
+    #[n(6)]
+    pub ipv6_address: Option<SocketAddr>,
+    /// If it is an HTTP cache, the relay that gives it chunks and checks its tickets.
+    #[n(7)]
+    pub origin: Option<RelayKey>,
 }
 
 impl Relay {
     /// Whether it may hold a title.
     pub fn may_hold(&self, title: &Name) -> bool {
         self.title_prefix.as_ref().is_none_or(|prefix| title.as_str().starts_with(prefix.as_str()))
+    }
+
+    /// Its addresses.
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        [self.address].into_iter().chain(self.ipv6_address)
     }
 
     /// Its identity while it fills. No token's identity has a no-break space, so none can pose as it.
@@ -59,6 +70,10 @@ impl NetworkMap {
     pub fn with_relays(self, all: Vec<Relay>) -> Result<Self, MapError> {
         let (mut relays, mut names, mut addresses) =
             (Relays::default(), BTreeSet::new(), BTreeSet::new());
+        let origins =
+            BTreeSet::from_iter(all.iter().filter(|it| it.origin.is_none()).map(|it| it.key));
+        let is_unreachable =
+            |it: &SocketAddr| it.ip().is_unspecified() || it.ip().is_multicast() || it.port() == 0;
         for (place, relay) in all.iter().enumerate() {
             let Relay { name, link, address, .. } = relay;
             let is_long = |name: &Name| name.as_str().len() > MAX_LINK_NAME;
@@ -72,12 +87,13 @@ impl NetworkMap {
                 format!("the link of \"{name}\" is not in the map")
             } else if relay.rate_bps == 0 {
                 format!("the rate of \"{name}\" must be above 0")
-            } else if address.ip().is_unspecified()
-                || address.ip().is_multicast()
-                || address.port() == 0
-            {
+            } else if relay.ipv6_address.is_some_and(|it| it.is_ipv4() || address.is_ipv6()) {
+                format!("\"{name}\" can have an IPv6 `ipv6_address` only beside an IPv4 `address`")
+            } else if relay.origin.is_some_and(|origin| !origins.contains(&origin)) {
+                format!("the origin of \"{name}\" is not the key of a relay in the map")
+            } else if let Some(address) = relay.addresses().find(is_unreachable) {
                 format!("{address} is not an address at which a relay can be reached")
-            } else if !addresses.insert(address) {
+            } else if let Some(address) = relay.addresses().find(|it| !addresses.insert(*it)) {
                 format!("an earlier relay is at {address} too")
             } else if relays.by_key.insert(relay.key, place).is_some() {
                 format!("an earlier relay has the key of \"{name}\" too")
@@ -95,9 +111,13 @@ impl NetworkMap {
         &self.relays.all
     }
 
-    /// The relay that has a key.
+    /// The relay that has a key. A cache's key gives it no standing with the fleet.
     pub fn relay(&self, key: RelayKey) -> Option<&Relay> {
-        self.relays.by_key.get(&key).map(|place| &self.relays.all[*place])
+        self.relays
+            .by_key
+            .get(&key)
+            .map(|place| &self.relays.all[*place])
+            .filter(|it| it.origin.is_none())
     }
 
     /// The relays at the lower end of a link.

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod backups;
+mod blocked_udp;
 mod bridge;
 mod certificates;
 mod disks;

@@ -10,9 +10,9 @@ use serde_json::Value;
 use crate::bridge::{Bridge, RECEIVED, SENT};
 use crate::harness::{Running, Workdir, wait_for};
 
-const OBJECT: u64 = 24 << 20;
+pub const OBJECT: u64 = 24 << 20;
 const EDGE: u8 = 1;
-const RELAYS: [u8; 2] = [5, 6];
+pub const RELAYS: [u8; 2] = [5, 6];
 const LINKS: &str = "[[link]]\nname = 'backbone'\nrate = '200Mbit'\n";
 
 #[test]
@@ -128,7 +128,7 @@ fn a_wrong_relay_in_a_map_is_named_with_its_line() {
 }
 
 /// One edge, whose map has two relays of this size.
-fn start_fleet(bridge: &Bridge, size: &str) -> (Workdir, Running) {
+pub fn start_fleet(bridge: &Bridge, size: &str) -> (Workdir, Running) {
     let work = Workdir::new();
     let rates = "--backbone 200Mbit --slowest-line 10Mbit --fastest-line 40Mbit";
     work.run(&format!("init --dir fleet {rates} --interface eth0 {}", bridge.address(EDGE)));
@@ -147,7 +147,7 @@ fn init_relay(work: &Workdir, host: u8, size: &str) -> String {
     work.run(&format!("init-relay --fleet fleet relay-{host} {place} --out relay-{host}"))
 }
 
-fn start_relay(work: &Workdir, host: u8) -> Running {
+pub fn start_relay(work: &Workdir, host: u8) -> Running {
     work.start(&format!("relay --config relay-{host}/relay.toml"))
 }
 
@@ -155,7 +155,7 @@ fn state(work: &Workdir, relay: usize) -> Value {
     work.status()["relays"][relay].take()
 }
 
-fn wait_to_hold(work: &Workdir, relay: usize, titles: &[&str]) {
+pub fn wait_to_hold(work: &Workdir, relay: usize, titles: &[&str]) {
     wait_for("a relay to fill", || state(work, relay)["titles"] == Value::from(titles));
 }
 
@@ -164,7 +164,7 @@ fn copies(work: &Workdir) -> Vec<PathBuf> {
     folder.map(|entry| entry.unwrap().path()).collect()
 }
 
-fn edge_unicast(work: &Workdir) -> u64 {
+pub fn edge_unicast(work: &Workdir) -> u64 {
     let mut bytes = None;
     wait_for("the edge to answer", || {
         bytes = work.status()["edges"][0]["report"]["stats"]["unicast_bytes"].as_u64();

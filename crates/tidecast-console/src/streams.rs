@@ -1,0 +1,172 @@
+//! A client's TLS connections. Each has a thread, which connects, encrypts and decrypts.
+
+use std::collections::BTreeMap;
+use std::io::{self, BufRead, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::os::fd::AsFd;
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
+use std::time::{Duration, Instant};
+use std::{iter, thread};
+
+use rustix::net::sockopt::set_tcp_user_timeout;
+use rustls::{ClientConfig, ClientConnection};
+use tidecast_net::Waker;
+use tidecast_receiver::{StreamCommand, StreamId};
+
+/// How long a connection may take to open, or leave its bytes unacknowledged.
+const PATIENCE: Duration = Duration::from_secs(8);
+/// A thread hands over up to about this much at once, and this many of those may wait.
+const BATCH: (usize, usize) = (256 << 10, 8);
+/// How long a download that has ended waits for its last report to be sent.
+const LINGER: Duration = Duration::from_millis(100);
+
+pub(crate) struct Streams {
+    /// Wakes the thread that owns this.
+    waker: Waker,
+    open: BTreeMap<StreamId, Stream>,
+}
+
+struct Stream {
+    sent: Sender<Vec<u8>>,
+    waker: Waker,
+    received: Receiver<Vec<u8>>,
+}
+
+/// The other end of a [`Stream`], on its thread.
+struct Pump {
+    sent: Receiver<Vec<u8>>,
+    own_waker: Waker,
+    received: SyncSender<Vec<u8>>,
+    owners_waker: Waker,
+}
+
+impl Streams {
+    pub fn new(waker: Waker) -> Self {
+        Self { waker, open: BTreeMap::new() }
+    }
+
+    /// Returns the stream if it could not be opened.
+    pub fn obey(&mut self, command: StreamCommand) -> Result<(), StreamId> {
+        match command {
+            StreamCommand::Open(id, to, tls, name) => {
+                self.open.insert(id, self.connect(to, *tls, name).map_err(|_| id)?);
+            }
+            // One that has ended says so when it is read.
+            StreamCommand::Send(id, bytes) => {
+                if let Some(stream) = self.open.get(&id).filter(|it| it.sent.send(bytes).is_ok()) {
+                    stream.waker.wake();
+                }
+            }
+            StreamCommand::Close(id) => drop(self.open.remove(&id).map(Stream::close)),
+        }
+        Ok(())
+    }
+
+    /// Hands over a bounded amount of what has arrived, and `None` for a stream that has ended.
+    pub fn receive(&mut self, each: &mut dyn FnMut(StreamId, Option<&[u8]>)) {
+        self.open.retain(|&id, stream| {
+            for _ in 0..=BATCH.1 {
+                match stream.received.try_recv() {
+                    Ok(bytes) => each(id, Some(&bytes)),
+                    Err(TryRecvError::Empty) => break,
+                    Err(TryRecvError::Disconnected) => {
+                        each(id, None);
+                        return false;
+                    }
+                }
+            }
+            true
+        });
+    }
+
+    fn connect(&self, to: SocketAddr, tls: ClientConfig, name: String) -> io::Result<Stream> {
+        let name = name.try_into().map_err(io::Error::other)?;
+        let tls = ClientConnection::new(tls.into(), name).map_err(io::Error::other)?;
+        let (sent, received, waker) = (mpsc::channel(), mpsc::sync_channel(BATCH.1), Waker::new()?);
+        let (own_waker, owners_waker) = (waker.clone(), self.waker.clone());
+        let pump = Pump { sent: sent.1, own_waker, received: received.0, owners_waker };
+        thread::Builder::new().name("tidecast-https".into()).spawn(move || {
+            if let Err(error) = pump.run(to, tls) {
+                tracing::debug!(%to, %error, "an HTTPS connection has ended");
+            }
+            drop(pump.received);
+            pump.owners_waker.wake();
+        })?;
+        Ok(Stream { sent: sent.0, waker, received: received.1 })
+    }
+}
+
+impl Drop for Streams {
+    fn drop(&mut self) {
+        let end = Instant::now() + LINGER;
+        for received in std::mem::take(&mut self.open).into_values().map(Stream::close) {
+            while end
+                .checked_duration_since(Instant::now())
+                .is_some_and(|left| received.recv_timeout(left).is_ok())
+            {}
+        }
+    }
+}
+
+impl Stream {
+    /// What it returns is disconnected once the thread has ended.
+    fn close(self) -> Receiver<Vec<u8>> {
+        drop(self.sent);
+        self.waker.wake();
+        self.received
+    }
+}
+
+impl Pump {
+    fn run(&self, to: SocketAddr, mut tls: ClientConnection) -> io::Result<()> {
+        let mut socket = TcpStream::connect_timeout(&to, PATIENCE)?;
+        socket.set_nodelay(true)?;
+        socket.set_nonblocking(true)?;
+        set_tcp_user_timeout(&socket, PATIENCE.as_millis() as u32)?;
+        let mut is_readable = false;
+        loop {
+            // Requests are far smaller than any buffer, so a full one is an error.
+            let ended = loop {
+                match self.sent.try_recv() {
+                    Ok(bytes) => tls.writer().write_all(&bytes)?,
+                    Err(ended) => break ended,
+                }
+            };
+            while tls.wants_write() {
+                tls.write_tls(&mut socket)?;
+            }
+            if ended == TryRecvError::Disconnected {
+                return Ok(());
+            }
+            if std::mem::take(&mut is_readable) {
+                let mut bytes = Vec::new();
+                let outcome = read(&mut tls, &mut socket, &mut bytes);
+                // The owner may have closed the stream, which the next turn finds.
+                if !bytes.is_empty() && self.received.send(bytes).is_ok() {
+                    self.owners_waker.wake();
+                }
+                outcome?;
+            } else {
+                is_readable = self.own_waker.wait(iter::once(socket.as_fd()), Duration::MAX)? != 0;
+            }
+        }
+    }
+}
+
+/// Appends a batch of what is waiting.
+fn read(tls: &mut ClientConnection, socket: &mut TcpStream, out: &mut Vec<u8>) -> io::Result<()> {
+    while out.len() < BATCH.0 {
+        match tls.read_tls(socket) {
+            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+            outcome => outcome?,
+        };
+        tls.process_new_packets().map_err(io::Error::other)?;
+        while let Ok(bytes @ [_, ..]) = tls.reader().into_first_chunk() {
+            out.extend_from_slice(bytes);
+            let length = bytes.len();
+            tls.reader().consume(length);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,184 @@
+//! An HTTPS server, for an edge's tunnels and a relay's blocks.
+
+pub(crate) mod tunnels;
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::convert::Infallible;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use hyper::body::{Body, Incoming};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, Response};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::net::sockopt::set_tcp_user_timeout;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidecast_wire::https::ALPN;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+/// How long a connection has for its handshake, and for each request to come or answer to be read.
+const HANDSHAKE: Duration = Duration::from_secs(5);
+const IDLE: Duration = Duration::from_secs(30);
+/// One address may take one in this many of the connections. It may be a cache, or many homes.
+const ADDRESS_SHARE: u64 = 8;
+/// The longest head of a request, and what is gathered of an answer before it is written.
+const BUFFER_BYTES: usize = 64 << 10;
+const BACKLOG: u32 = 4096;
+/// The pause after `accept` fails.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+/// Serves until it is dropped, on threads of its own, so that no crowd can hold up anything else.
+pub struct HttpsServer(Option<Runtime>);
+
+/// How much an [`HttpsServer`] takes.
+pub struct HttpsLimits {
+    /// Its threads.
+    pub threads: usize,
+    /// How far they give way to the process's others.
+    pub niceness: i32,
+    /// Its connections. They also take no more than half of the process's file descriptors.
+    pub connections: u64,
+}
+
+/// A client. Its connection counts against the limits for as long as this is kept.
+pub struct Peer {
+    /// Where it connects from.
+    pub address: SocketAddr,
+    counts: Arc<Mutex<Counts>>,
+}
+
+/// Connections in all, and from each address.
+type Counts = (u64, HashMap<IpAddr, u64>);
+
+impl HttpsServer {
+    /// Listens on each address, and gives each request to `answer`.
+    pub fn start<B, F>(
+        addresses: impl IntoIterator<Item = SocketAddr>,
+        (mut tls, limits): (rustls::ServerConfig, HttpsLimits),
+        answer: impl Fn(Request<Incoming>, Arc<Peer>) -> F + Clone + Send + 'static,
+    ) -> io::Result<Self>
+    where
+        B: Body<Data: Send, Error: std::error::Error + Send + Sync> + Send + 'static,
+        F: Future<Output = Response<B>> + Send + 'static,
+    {
+        let HttpsLimits { threads, niceness, connections } = limits;
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        runtime.worker_threads(threads).max_blocking_threads(32 * threads).thread_name("https");
+        let runtime = runtime.on_thread_start(move || _ = rustix::process::nice(niceness));
+        let server = Self(Some(runtime.enable_all().build()?));
+        let _context = server.0.as_ref().map(Runtime::enter);
+
+        tls.alpn_protocols = vec![ALPN.to_vec()];
+        let (tls, counts) = (TlsAcceptor::from(Arc::new(tls)), Arc::default());
+        let most = connections.min(most_descriptors() / 2);
+        for address in addresses {
+            let (listener, tls, counts, answer) =
+                (listen(address)?, tls.clone(), Arc::clone(&counts), answer.clone());
+            tokio::spawn(async move {
+                loop {
+                    let Ok((stream, address)) = listener.accept().await else {
+                        sleep(ACCEPT_RETRY).await;
+                        continue;
+                    };
+                    if let Some(peer) = Peer::admit(address, &counts, most) {
+                        tokio::spawn(converse((stream, peer), tls.clone(), answer.clone()));
+                    }
+                }
+            });
+        }
+        drop(_context);
+        Ok(server)
+    }
+}
+
+impl Drop for HttpsServer {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+impl Peer {
+    fn admit(address: SocketAddr, counts: &Arc<Mutex<Counts>>, most: u64) -> Option<Arc<Self>> {
+        let (all, by_address) = &mut *lock(counts);
+        let own = by_address.get(&address.ip()).copied().unwrap_or(0);
+        (*all < most && own < most.div_ceil(ADDRESS_SHARE)).then(|| {
+            *all += 1;
+            by_address.insert(address.ip(), own + 1);
+            Arc::new(Self { address, counts: counts.clone() })
+        })
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        let (all, by_address) = &mut *lock(&self.counts);
+        *all -= 1;
+        if let Entry::Occupied(own) = by_address.entry(self.address.ip()).and_modify(|it| *it -= 1)
+            && *own.get() == 0
+        {
+            own.remove();
+        }
+    }
+}
+
+async fn converse<B, F>(
+    (stream, peer): (TcpStream, Arc<Peer>),
+    tls: TlsAcceptor,
+    answer: impl Fn(Request<Incoming>, Arc<Peer>) -> F,
+) -> io::Result<()>
+where
+    B: Body<Error: std::error::Error + Send + Sync> + 'static,
+    F: Future<Output = Response<B>>,
+{
+    stream.set_nodelay(true)?;
+    set_tcp_user_timeout(&stream, IDLE.as_millis() as u32)?;
+    let stream = TokioIo::new(timeout(HANDSHAKE, tls.accept(stream)).await??);
+    let service = service_fn(move |request| {
+        let response = answer(request, peer.clone());
+        async { Ok::<_, Infallible>(response.await) }
+    });
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(BUFFER_BYTES);
+    http.serve_connection(stream, service).with_upgrades().await.map_err(io::Error::other)
+}
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    let named = |error: io::Error| io::Error::new(error.kind(), format!("TCP {address}: {error}"));
+    socket.bind(address).and_then(|()| socket.listen(BACKLOG)).map_err(named)
+}
+
+/// Raises the process's limit on open files as far as it may, and returns it.
+fn most_descriptors() -> u64 {
+    let most = getrlimit(Resource::Nofile).maximum;
+    let _stays_lower = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_address_takes_only_its_share_of_the_connections() {
+        let counts = Arc::default();
+        let admit = |host: u8| Peer::admit(([192, 0, 2, host], 1).into(), &counts, 16);
+        let first = Vec::from_iter((0..5).filter_map(|_| admit(0)));
+        let others = Vec::from_iter((1..50).filter_map(admit));
+        assert_eq!((first.len(), others.len()), (2, 14));
+        drop((first, others));
+        assert_eq!(*lock(&counts), Counts::default());
+    }
+}

@@ -1,0 +1,163 @@
+//! Turns what a download says to a relay into HTTP requests, and their answers into what a relay
+//! says over QUIC. Requests are pipelined, so blocks come in order and the line never waits.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use tidecast_wire::https::Chunk;
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::message::{Message, Notice, Request, ToConsole};
+use tidecast_wire::pacer::{Pacer, time_to_send};
+use tidecast_wire::relay::{
+    NamedRelay, RELAY_SERVER_NAME, RelayNotice, RelayRequest, Ticket, relayed_len,
+};
+use tidecast_wire::time::Time;
+
+use super::{HeadReader, StreamId, Streams};
+use crate::blocks::RelayFault;
+
+/// A cache sends as fast as it can, so the console keeps to its rate by asking for this much at a time.
+const QUANTUM: Duration = Duration::from_millis(100);
+const FEWEST_BYTES: usize = 2560;
+/// Requests that may be unanswered. They fit in any socket's buffer.
+const MAX_PIPELINED: usize = 32;
+const PARTIAL_CONTENT: u16 = 206;
+
+pub(crate) struct BlockRequests {
+    pub stream: StreamId,
+    host: String,
+    layout: Layout,
+    ticket: Ticket,
+    allowed_bps: u64,
+    pacer: Pacer,
+    /// Blocks that have not all been asked for, and how many bytes of the first have.
+    orders: (VecDeque<BlockIndex>, usize),
+    /// What has yet to come of each request. The first asks for one byte, to see if it is served.
+    asked: VecDeque<(Chunk, Range<usize>)>,
+    is_accepted: bool,
+    head: HeadReader,
+    is_in_body: bool,
+    /// The last block that came whole.
+    last: Option<BlockIndex>,
+}
+
+impl BlockRequests {
+    pub fn new(
+        relay: &NamedRelay,
+        layout: Layout,
+        tls: rustls::ClientConfig,
+        streams: &mut Streams,
+    ) -> Self {
+        let (allowed_bps, pacer, orders, asked, head, last) = Default::default();
+        let mut requests = Self {
+            stream: streams.open(relay.address, tls, RELAY_SERVER_NAME),
+            host: relay.address.to_string(),
+            layout,
+            ticket: relay.ticket,
+            allowed_bps,
+            pacer,
+            orders,
+            asked,
+            is_accepted: false,
+            head,
+            is_in_body: false,
+            last,
+        };
+        requests.ask(Chunk::of(layout, 0).0, 0..1, streams);
+        requests
+    }
+
+    pub fn take(&mut self, request: Request) {
+        match request {
+            Request::Relay(RelayRequest::Show { ticket, .. }) => self.ticket = ticket,
+            Request::Allow(bps) => self.allowed_bps = bps,
+            Request::Fetch(blocks) => self.orders.0.extend(blocks),
+            Request::CancelFetches => self.orders.0.truncate(usize::from(self.orders.1 > 0)),
+            _ => unreachable!("a relay is asked nothing else"),
+        }
+    }
+
+    /// When it next has a request to send.
+    pub fn deadline(&self) -> Option<Time> {
+        let has_room = self.asked.len() < MAX_PIPELINED;
+        (has_room && !self.orders.0.is_empty()).then(|| self.pacer.free_at())
+    }
+
+    /// Sends the requests that are due.
+    pub fn send(&mut self, now: Time, streams: &mut Streams) {
+        let rate_bps = self.allowed_bps.min(self.ticket.rate_bps);
+        let most = FEWEST_BYTES.max((rate_bps as f64 * QUANTUM.as_secs_f64() / 8.0) as usize);
+        while self.deadline().is_some_and(|due| due <= now) {
+            let (blocks, offset) = &mut self.orders;
+            let (chunk, start) = Chunk::of(self.layout, blocks[0]);
+            let mut bytes = start + *offset..start + *offset;
+            while let Some(&block) = blocks.front()
+                && let (its_chunk, start) = Chunk::of(self.layout, block)
+                && (its_chunk, start + *offset) == (chunk, bytes.end)
+                && bytes.len() < most
+            {
+                let length = self.layout.proven_len(block);
+                let taken = (length - *offset).min(most - bytes.len());
+                (bytes.end, *offset) = (bytes.end + taken, (*offset + taken) % length);
+                if *offset == 0 {
+                    blocks.pop_front();
+                }
+            }
+            let cost = time_to_send(8 * bytes.len() as u64, rate_bps).min(10 * QUANTUM);
+            self.pacer.spend(now, cost, QUANTUM / 4);
+            self.ask(chunk, bytes, streams);
+        }
+    }
+
+    /// Takes in bytes of the stream, and hands over the messages that they stand for.
+    pub fn receive(
+        &mut self,
+        mut bytes: &[u8],
+        each: &mut dyn FnMut(ToConsole<'_>),
+    ) -> Result<(), RelayFault> {
+        while !bytes.is_empty() {
+            let (chunk, left) = self.asked.front_mut().ok_or(RelayFault::Lied)?;
+            if !self.is_in_body {
+                let head = self.head.read(&mut bytes).map_err(|_| RelayFault::Lied)?;
+                let Some(head) = head else { break };
+                if (head.status, head.content_length) != (PARTIAL_CONTENT, Some(left.len())) {
+                    return Err(RelayFault::Unavailable);
+                }
+                self.is_in_body = true;
+                continue;
+            }
+            let (block, range) = chunk.first_piece(left);
+            let piece = bytes.split_off(..range.len().min(bytes.len())).unwrap_or_default();
+            left.start += piece.len();
+            if left.start == left.end {
+                self.asked.pop_front();
+                self.is_in_body = false;
+            }
+            if !std::mem::replace(&mut self.is_accepted, true) {
+                each(Message::Own(Notice::Relay(RelayNotice::Accepted)));
+                continue;
+            }
+            // The download already has the end of the proof, and expects a relay to leave it out.
+            let wanted = relayed_len(&self.layout, block, self.last).saturating_sub(range.start);
+            if wanted > 0 {
+                let bytes = &piece[..wanted.min(piece.len())];
+                each(Message::Block { block, offset: range.start as u32, bytes });
+            }
+            if range.start + piece.len() == self.layout.proven_len(block) {
+                self.last = Some(block);
+            }
+        }
+        Ok(())
+    }
+
+    fn ask(&mut self, chunk: Chunk, bytes: Range<usize>, streams: &mut Streams) {
+        let (path, host, ticket) = (chunk.path(), &self.host, self.ticket.to_bearer());
+        let (first, last) = (bytes.start, bytes.end - 1);
+        let fields = format!("Authorization: Bearer {ticket}\r\nRange: bytes={first}-{last}");
+        streams
+            .send(self.stream, format!("GET {path} HTTP/1.1\r\nHost: {host}\r\n{fields}\r\n\r\n"));
+        self.asked.push_back((chunk, bytes));
+    }
+}

@@ -1,0 +1,181 @@
+//! Homes that block UDP, on the kernel's network, with an edge, a relay and a stock nginx.
+
+use std::fs;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+use tidecast_testing::system;
+
+use crate::bridge::{Bridge, SENT};
+use crate::gateway::Gateway;
+use crate::harness::{Running, Workdir, wait_for};
+use crate::relays::{OBJECT, RELAYS, edge_unicast, start_fleet, start_relay, wait_to_hold};
+
+const CACHE: u8 = 7;
+
+/// Has this host's firewall drop what `rule` matches, on its way in or out.
+fn block(hook: &str, rule: &str) {
+    system("nft add table inet wall");
+    system(&format!("nft add chain inet wall {hook} {{ type filter hook {hook} priority 0 ; }}"));
+    system(&format!("nft add rule inet wall {hook} {rule} drop"));
+}
+
+fn block_udp() {
+    ["input", "output"].into_iter().for_each(|hook| block(hook, "meta l4proto udp"));
+}
+
+fn get(work: &Workdir, host: u8, options: &str) -> Running {
+    work.start(&format!("get --fleet fleet patch --console home-{host} -o {host} {options}"))
+}
+
+#[test]
+fn a_home_that_blocks_udp_in_any_way_completes_from_its_edge_and_is_checked_like_any_other() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, _edge) = start_fleet(bridge, "1GB");
+        let hash = work.publish("patch", OBJECT as usize / 4);
+        let walls: [fn(); 4] = [
+            block_udp,
+            || block("input", "meta l4proto udp"),
+            || block("output", "meta l4proto udp"),
+            // Probes pass, and QUIC does not.
+            || block("input", "udp length > 40"),
+        ];
+        let start = |(host, wall): (u8, fn())| {
+            (host, bridge.on_new_host(host, || (wall(), get(&work, host, "")).1))
+        };
+        for (host, mut console) in Vec::from_iter((11..).zip(walls).map(start)) {
+            console.succeed();
+            assert_eq!(work.hash(&host.to_string()), hash);
+        }
+        wait_for("the downloads to be counted", || work.status()["titles"][0]["completed"] == 4);
+
+        work.run("revoke --fleet fleet banned");
+        bridge.on_new_host(20, || {
+            block_udp();
+            work.refuse("get --fleet fleet patch --console banned -o banned", "revoked");
+            assert_eq!(Gateway::start(&work, "").hash("patch"), hash);
+        });
+    });
+}
+
+#[test]
+fn a_download_goes_on_when_udp_is_blocked_and_returns_to_its_channels_afterwards() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, _edge) = start_fleet(bridge, "1GB");
+        let hash = work.publish("patch", OBJECT as usize);
+        bridge.on_new_host(11, || {
+            let mut console = get(&work, 11, "--max-rate 8Mbit");
+            work.wait_for_partial("11", OBJECT / 16);
+            block_udp();
+            work.wait_for_partial("11", OBJECT / 4);
+            system("nft flush ruleset");
+            let has_tcp = || !system("ss -Htn state established").is_empty();
+            wait_for("the tunnel to close", || !has_tcp());
+            assert!(console.is_running());
+            console.succeed();
+        });
+        assert_eq!(work.hash("11"), hash);
+        assert!(edge_unicast(&work) < OBJECT * 3 / 4);
+    });
+}
+
+#[test]
+fn a_relay_serves_over_https_and_its_console_outlives_it() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, _edge) = start_fleet(bridge, "1GB");
+        let mut relay = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
+        let hash = work.publish("patch", OBJECT as usize + 1234);
+        wait_to_hold(&work, 0, &["patch"]);
+        let before = edge_unicast(&work);
+        let mut console =
+            bridge.on_new_host(11, || (block_udp(), get(&work, 11, "--max-rate 20Mbit")).1);
+        wait_for("the relay to serve", || bridge.bytes(RELAYS[0], SENT) > OBJECT / 2);
+        assert!(edge_unicast(&work) - before < OBJECT / 8);
+        relay.stop(Signal::KILL);
+        console.succeed();
+        assert_eq!(work.hash("11"), hash);
+    });
+}
+
+#[test]
+fn a_stock_nginx_carries_blocks_and_serves_no_revoked_console() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, _edge) = start_fleet(bridge, "1GB");
+        let _relay = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
+        let _nginx = start_cache(bridge, &work);
+        let hash = work.publish("patch", OBJECT as usize + 1234);
+        wait_to_hold(&work, 0, &["patch"]);
+
+        let sent =
+            || [edge_unicast(&work), bridge.bytes(RELAYS[0], SENT), bridge.bytes(CACHE, SENT)];
+        let download = |host: u8, wall: fn(), options| {
+            let before = sent();
+            bridge.on_new_host(host, || (wall(), get(&work, host, options)).1).succeed();
+            assert_eq!(work.hash(&host.to_string()), hash);
+            let after = sent();
+            [0, 1, 2].map(|place| (after[place] - before[place]) as f64 / OBJECT as f64)
+        };
+        let [edge, relay, cache] = download(11, block_udp, "");
+        assert!(edge < 0.1 && relay > 0.9 && cache > 0.9, "{edge} {relay} {cache}");
+        let [edge, relay, cache] = download(12, || (), "--unicast-only");
+        assert!(edge < 0.1 && relay < 0.1 && cache > 0.9, "{edge} {relay} {cache}");
+
+        // A revoked console goes on with its last ticket, for a chunk that is cached.
+        let mut console =
+            bridge.on_new_host(13, || (block_udp(), get(&work, 13, "--max-rate 2Mbit")).1);
+        work.wait_for_partial("13", 100_000);
+        let (asked, _revoke) = (Instant::now(), work.start("revoke --fleet fleet home-13"));
+        assert!(!console.end().success() && console.printed().contains("revoked"));
+        let log = fs::read_to_string(work.path("requests")).unwrap();
+        let (path, ticket) = log.lines().last().unwrap().split_once(' ').unwrap();
+        let status = |host: u8, ticket: &str| {
+            let url = format!("https://{}:4433{path}", bridge.address(host));
+            let field = format!("Authorization: {ticket}");
+            let options = ["-qsk", "--noproxy", "*", "-o", "/dev/null", "-w", "%{http_code}"];
+            work.tool("curl", &[&options[..], &["-H", &field, &url]].concat())
+        };
+        let mut last_served = None;
+        for host in [CACHE, RELAYS[0]] {
+            assert_eq!(status(host, ticket), "200");
+            assert_eq!(
+                [status(host, ""), status(host, &ticket.replacen('.', ".1", 1))],
+                ["403"; 2]
+            );
+        }
+        wait_for("the ticket to end", || {
+            let (tried, statuses) =
+                (asked.elapsed(), [CACHE, RELAYS[0]].map(|host| status(host, ticket)));
+            last_served = statuses.contains(&"200".into()).then_some(tried).or(last_served);
+            statuses == ["403"; 2]
+        });
+        assert!(last_served < Some(Duration::from_secs(25)), "{last_served:?}");
+    });
+}
+
+/// Puts a cache of the first relay in the map, nearer to the homes, and runs nginx with its config.
+fn start_cache(bridge: &Bridge, work: &Workdir) -> Running {
+    let root = work.path("").display().to_string();
+    let place = format!("--link street --address 192.0.2.{CACHE}:4433 --rate 1Gbit --size 1GB");
+    let folders = format!("--out nginx --install-dir {root}nginx --data-dir {root}nginx");
+    let entry =
+        work.run(&format!("init-cache street --origin relay-5/relay.toml {place} {folders}"));
+    let street = "[[link]]\nname = 'street'\nparent = 'backbone'\nrate = '200Mbit'\nprefixes = ['192.0.2.8/29']";
+    let map = fs::read_to_string(work.path("map.toml")).unwrap();
+    fs::write(work.path("map.toml"), format!("{map}\n{street}\n{entry}")).unwrap();
+    work.run("network set --fleet fleet map.toml");
+
+    let shipped = fs::read_to_string(work.path("nginx/nginx.conf")).unwrap();
+    let logged = shipped.replace("access_log off", "access_log requests tickets");
+    let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
+        .map(|it| format!("{it}_temp_path tmp;"));
+    let http =
+        format!("log_format tickets '$uri $http_authorization'; {}\n{logged}", temporary.concat());
+    let main =
+        "user root; daemon off; master_process off; pid nginx.pid; error_log stderr; events {}";
+    fs::write(work.path("main.conf"), format!("{main} http {{ {http} }}")).unwrap();
+    let mut nginx = Command::new("nginx");
+    bridge.on_new_host(CACHE, || {
+        work.spawn(nginx.args(["-e", "stderr", "-p", &root, "-c", "main.conf"]))
+    })
+}
