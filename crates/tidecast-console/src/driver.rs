@@ -309,10 +309,9 @@ impl<'a> Driver<'a> {
 
     fn tell(&mut self, event: Event) {
         match event {
-            Event::Progress(_) | Event::Refused { .. } => {
-                if std::mem::take(&mut self.is_searching) {
-                    WAS_TUNNELLED.store(self.client.is_tunnelled(), Relaxed);
-                }
+            Event::Progress(_) | Event::Refused { .. } if self.is_searching => {
+                self.is_searching = false;
+                WAS_TUNNELLED.store(self.client.is_tunnelled(), Relaxed);
             }
             Event::Waiting(Wait::NoAnswer { .. } | Wait::NoHandshake) => self.is_searching = true,
             _ => {}

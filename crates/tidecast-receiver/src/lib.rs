@@ -32,6 +32,8 @@ pub use event::{Event, NoMulticast, PathEstimate, Progress, TimeSpent, Wait};
 pub use https::{StreamCommand, StreamId};
 pub use outbox::{Command, Failure, Output};
 pub use policy::{LineUse, Turn};
+#[doc(hidden)]
+pub use relay_link::relay_tls;
 pub use tidecast_quic::Transmit;
 pub use tidecast_wire::code::Decoded;
 pub use token::RENEWAL_WAIT;

@@ -39,12 +39,16 @@ enum Kind {
     Falters,
     /// It dies 5 s after the onset.
     DiesLater,
+    /// Its copy is rotten for 3 s.
+    Mends,
 }
 
 #[derive(Debug)]
 struct Outcome {
     lost: Duration,
     from_edge: u32,
+    /// The relay that it ended at.
+    last_relay: Option<u8>,
 }
 
 fn obey(request: Request, orders: &mut VecDeque<BlockIndex>) {
@@ -104,7 +108,12 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
                     assert!(block.data() == blocks[block.index() as usize].data())
                 }
                 Output::Finished(Ok(_)) => {
-                    return Outcome { lost: TICK * slowdown * (chances - BLOCKS), from_edge };
+                    let last_relay = download.sources().unwrap().relay().map(|it| it.1.key.0[0]);
+                    return Outcome {
+                        lost: TICK * slowdown * (chances - BLOCKS),
+                        from_edge,
+                        last_relay,
+                    };
                 }
                 _ => {}
             }
@@ -139,6 +148,7 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
         };
         let kind = match kind {
             Kind::Falters if tick < ONSET + 150 => Kind::Slows,
+            Kind::Mends if tick < ONSET + 150 => Kind::Rots,
             Kind::DiesLater if tick >= 2 * ONSET => Kind::Dies,
             kind => kind,
         };
@@ -215,6 +225,15 @@ fn a_line_that_slows_does_not_send_its_console_to_the_edge_for_long() {
         let outcome = download(kinds, 10);
         assert!(outcome.from_edge < BLOCKS / 20, "{kinds:?}: {outcome:?}");
     }
+}
+
+#[test]
+fn a_console_returns_to_a_better_relay_that_has_come_back() {
+    let outcome = download(&[Kind::Mends, Kind::Well], 1);
+    assert!(
+        outcome.last_relay == Some(0) && outcome.from_edge == 0 && outcome.lost < MOST_LOST,
+        "{outcome:?}"
+    );
 }
 
 #[test]

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tidecast_quic::{Arrival, Connection, ConnectionEvent, Endpoint, Transmit};
 use tidecast_wire::message::{Message, Notice};
-use tidecast_wire::relay::RELAY_SERVER_NAME;
+use tidecast_wire::relay::{RELAY_SERVER_NAME, RelayKey};
 use tidecast_wire::time::Time;
 
 use self::pinned::{Form, pinned};
@@ -29,6 +29,11 @@ pub(crate) struct RelayLink {
 enum Open {
     Quic(Box<Endpoint>, Box<Connection>),
     Https(Box<BlockRequests>),
+}
+
+/// The settings of `tls`, for QUIC to the relay that has `key`.
+pub fn relay_tls(tls: &rustls::ClientConfig, key: RelayKey) -> rustls::ClientConfig {
+    pinned(tls, key, Form::RawKey)
 }
 
 impl RelayLink {
@@ -100,7 +105,7 @@ impl RelayLink {
                 let tls = pinned(&self.tls, relay.key, Form::Certificate);
                 Open::Https(BlockRequests::new(&relay, sources.layout, tls, streams).into())
             } else {
-                let tls = pinned(&self.tls, relay.key, Form::RawKey);
+                let tls = relay_tls(&self.tls, relay.key);
                 let mut endpoint = Endpoint::console(tls, RELAY_SERVER_NAME, self.rng.random());
                 match endpoint.connect(now, relay.address) {
                     Ok(connection) => Open::Quic(endpoint.into(), connection.into()),

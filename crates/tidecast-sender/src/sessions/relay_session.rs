@@ -123,7 +123,8 @@ impl NearRelays {
             moment.catalogue.epoch_at(now + TICKET_LEAD).or(moment.catalogue.epochs.last())
         });
         let chosen = choose((identity, address), title, asking, relays);
-        self.in_use = chosen.first().map(|choice| (choice.link, moment.now));
+        let current = chosen.iter().find(|choice| Some(choice.key) == asking.current);
+        self.in_use = current.or(chosen.first()).map(|choice| (choice.link, moment.now));
         let name = |Choice { key, address, link, origin }| {
             let share_bps = attachment.relay_share_bps(link);
             let ticket = TicketKey::new(epoch?, origin.unwrap_or(key)).issue(

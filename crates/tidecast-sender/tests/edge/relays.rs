@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use tidecast_sender::{CurrentLease, Service, SessionId, SharedState, TicketTable};
+use tidecast_sender::{CurrentLease, Holders, Service, SessionId, SharedState, TicketTable};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::message::{Message, Request};
@@ -220,6 +220,59 @@ fn consoles_get_the_nearest_relays_with_room_spread_by_their_ports() {
     report(&mut shard, 2, 0);
     shard.run_until(5000);
     assert_eq!(orders(&mut shard), [("2".into(), 400)].into());
+}
+
+#[test]
+fn consoles_return_to_a_nearer_relay_a_few_at_a_time_while_it_has_room() {
+    let mut shard = edge_with(vec![relay(0, 1, 10), relay(1, 0, 10)]);
+    (0..400).for_each(|console| _ = shard.hello(console, &console.to_string()));
+    let far = key_and_credential(1).0;
+    let mut returning = |second: u64, near_bps| {
+        shard.run_until(1000 * second);
+        report(&mut shard, 0, near_bps);
+        report(&mut shard, 1, 0);
+        let is_sent_back = |console: &SessionId| {
+            let request = RelayRequest::Name { current: Some(far), https: false };
+            matches!(&ask(&mut shard, *console, request)[..], [RelayNotice::Named(named)] if named[0].key != far)
+        };
+        (0..400).filter(is_sent_back).count()
+    };
+    let counts = Vec::from_iter((1..=40).map(|second| returning(second, 0)).step_by(5));
+    assert!(
+        counts.iter().all(|count| *count < 80) && counts.iter().sum::<usize>() == 400,
+        "{counts:?}"
+    );
+    assert_eq!(returning(41, 9 * LINE_BPS), 0);
+}
+
+#[test]
+fn a_cache_is_named_with_its_origins_tickets_and_its_own_key_gets_nothing() {
+    let cache = Relay { origin: Some(key_and_credential(0).0), ..relay(1, 1, 10) };
+    let mut shard = edge_with(vec![relay(0, 0, 1)]);
+    set_relays(&mut shard.edge, vec![relay(0, 0, 1), cache]);
+    shard.run_until(1000);
+    let serving = &mut Serving::new();
+    serving.renew_lease(&mut shard);
+    assert_eq!(shard.hello(1, &key_and_credential(1).1), Told::Refused(Refusal::BadToken));
+    shard.hello(0, "0");
+    let without_https = ask(&mut shard, 0, RelayRequest::Name { current: None, https: false });
+    assert!(matches!(&without_https[..], [RelayNotice::Named(named)] if named.len() == 1));
+    let [cache, origin] = named(&mut shard, 0).try_into().unwrap();
+    assert!(cache.is_cache && !origin.is_cache);
+
+    let shared = SharedState::new(Arc::default(), room_for(99), PROVIDER);
+    let (holders, layout) = (Holders::new(shared, serving.lease.clone()), shard.title().layout);
+    let (now, one_second) = (shard.edge.now, LINE_BPS as usize / 8);
+    let waits = [(); 3]
+        .map(|()| holders.admit(now, (&cache.ticket, &layout), one_second).unwrap().from - now);
+    assert_eq!(waits.map(|wait| wait.as_millis()), [0, 500, 1500]);
+    shard.hello(2, "2");
+    let second = named(&mut shard, 2)[0].ticket;
+    assert_eq!(holders.admit(now, (&second, &layout), 1).err(), Some(Refusal::Overloaded));
+    let later = now + Duration::from_secs(9);
+    holders.sweep(later);
+    let until = holders.admit(later, (&second, &layout), 1).unwrap().until;
+    assert_eq!(holders.check(until, &second, &layout), Err(Refusal::TokenExpired));
 }
 
 #[test]

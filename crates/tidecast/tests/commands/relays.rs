@@ -120,6 +120,8 @@ fn a_wrong_relay_in_a_map_is_named_with_its_line() {
             entry.clone() + &entry.replace("relay-5", "b").replace(":4433", ":1"),
             "an earlier relay has the key of \"b\" too",
         ),
+        (entry.clone() + "ipv6_address = '192.0.2.6:1'", "only beside an IPv4 `address`"),
+        (entry.clone() + &format!("origin = '{:064}'", 0), "is not the key of a relay in the map"),
         (entry.repeat(2), "line 13: an earlier relay is named \"relay-5\" too"),
     ] {
         fs::write(work.path("map.toml"), LINKS.to_owned() + &relays).unwrap();
