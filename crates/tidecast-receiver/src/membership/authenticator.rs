@@ -1,8 +1,9 @@
 //! Holds a channel's packets until their keys are disclosed, and lets only an edge's through.
 //!
 //! Once a key is public, any member can make a true tag with it. Such a forgery is at least two
-//! intervals late, so packets are judged in their order of arrival, and one that is much later than
-//! those before it is dropped. That needs no common clock, and a queue of any length may build up.
+//! intervals later than the edge's packets around it. So each packet is compared with those just before
+//! it and with the one that discloses its key. That needs no common clock, and a queue of any length may
+//! build up.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,8 +14,13 @@ use tidecast_wire::time::Time;
 
 /// A gigabit line brings 19 MB while a key is on its way. Past this the oldest packets are dropped.
 const MOST_BYTES: usize = 48 << 20;
+/// How far the path's delay may have dipped, unseen, as a packet passed.
+const MARGIN: Duration = Duration::from_millis(25);
+/// A run has at least this many packets, since an overfull line may let few of the edge's through.
+const RUN_PACKETS: u32 = 4;
 
 /// A packet that some holder of the channel's key has sealed.
+#[derive(Clone, Copy)]
 pub(super) struct Packet {
     pub arrived: Time,
     pub layer: LayerIndex,
@@ -36,24 +42,27 @@ pub(super) struct Authenticator {
     verifier: Verifier,
     waiting: VecDeque<(Packet, Vec<u8>)>,
     spare: Vec<Vec<u8>>,
-    timing: Timing,
+    delay: Delay,
 }
 
-/// Tells packets that are in time from those that may have been made with a public key.
+/// The path's delay: the least lateness of the last two runs of packets with true tags. A forger can be
+/// late, but can't be early, so one packet of the edge's among them is enough.
 #[derive(Default)]
-struct Timing {
-    /// When the newest packet that was in time was due.
-    newest: Duration,
-    /// How many seconds after that it arrived, by clocks that differ.
-    lateness: Option<f64>,
-    /// Since when every packet has been far from that, and the least that one of those was late.
-    doubt: Option<(Time, f64)>,
+struct Delay {
+    previous: Option<f64>,
+    run: Option<Run>,
+}
+
+struct Run {
+    began: Time,
+    packets: u32,
+    least: f64,
 }
 
 impl Authenticator {
     pub fn new(channel: ChannelId) -> Self {
         let verifier = Verifier::new(channel);
-        Self { verifier, waiting: VecDeque::new(), spare: Vec::new(), timing: Timing::default() }
+        Self { verifier, waiting: VecDeque::new(), spare: Vec::new(), delay: Delay::default() }
     }
 
     pub fn anchor(&mut self, sequence: u64, anchor: Anchor) {
@@ -69,16 +78,16 @@ impl Authenticator {
         self.waiting.push_back((packet, buffer));
     }
 
-    /// Takes the key that a packet of `interval` disclosed, and judges what it can. The console's
+    /// Takes the key that a packet disclosed, and judges what it can. The console's
     /// layers together bring a packet every `packet_time` seconds.
     pub fn disclose(
         &mut self,
-        interval: u64,
+        by: &Packet,
         key: ChainKey,
         packet_time: f64,
         mut each: impl FnMut(&Packet, &[u8], Verdict),
     ) {
-        let disclosed = interval.checked_sub(DISCLOSURE_LAG);
+        let disclosed = by.interval.checked_sub(DISCLOSURE_LAG);
         let Some(disclosed) = disclosed.filter(|it| self.verifier.disclose(*it, key)) else {
             return;
         };
@@ -86,13 +95,13 @@ impl Authenticator {
             let Packet { interval: its, layer, number, tag, .. } = *packet;
             let verdict = match self.verifier.verify(its, layer, number, symbol, tag) {
                 Some(false) => Verdict::Forged,
-                Some(true) if self.timing.admits(packet.due, packet.arrived, packet_time) => {
-                    Verdict::True
+                Some(true) => {
+                    let delay = self.delay.note(packet, packet_time).min(by.lateness());
+                    if packet.beat_its_key(delay) { Verdict::True } else { Verdict::TooLate }
                 }
-                Some(true) => Verdict::TooLate,
                 None if its <= disclosed => Verdict::TooLate,
                 // It came before packets that were sent long before it was due.
-                None if its > interval + DISCLOSURE_LAG => Verdict::Forged,
+                None if its > by.interval + DISCLOSURE_LAG => Verdict::Forged,
                 None => return,
             };
             each(packet, symbol, verdict);
@@ -101,30 +110,33 @@ impl Authenticator {
     }
 }
 
-impl Timing {
-    /// When the delay jumps, or there is nothing to compare with, one interval's packets are dropped.
-    /// The edge's own packets then show the delay, as a forger can't hold them back.
-    fn admits(&mut self, due: Duration, arrived: Time, packet_time: f64) -> bool {
-        if due + INTERVAL < self.newest {
-            return false;
+impl Packet {
+    /// How many seconds after it was due it arrived, by clocks that differ.
+    fn lateness(&self) -> f64 {
+        self.arrived.0.as_secs_f64() - self.due.as_secs_f64()
+    }
+
+    /// Whether it was sent before its key was public, on a path with this delay.
+    fn beat_its_key(&self, delay: f64) -> bool {
+        let public = INTERVAL.as_secs_f64() * (self.interval + DISCLOSURE_LAG) as f64;
+        self.arrived.0.as_secs_f64() - delay + MARGIN.as_secs_f64() < public
+    }
+}
+
+impl Delay {
+    /// Takes in a packet with a true tag, and returns the delay.
+    fn note(&mut self, packet: &Packet, packet_time: f64) -> f64 {
+        let lasts = INTERVAL.as_secs_f64() + packet_time;
+        let is_over = |run: &mut Run| {
+            run.packets >= RUN_PACKETS && (packet.arrived - run.began).as_secs_f64() >= lasts
+        };
+        if let Some(run) = self.run.take_if(is_over) {
+            self.previous = Some(run.least);
         }
-        let lateness = arrived.0.as_secs_f64() - due.as_secs_f64();
-        // The three trunks' packets are due together, and a slow line spreads them out.
-        let slack = INTERVAL.as_secs_f64() + 2.0 * packet_time;
-        let is_near = |usual: f64| (lateness - usual).abs() <= slack;
-        if !self.lateness.is_some_and(is_near) {
-            let (since, least) = self.doubt.get_or_insert((arrived, lateness));
-            *least = least.min(lateness);
-            if arrived - *since < INTERVAL {
-                return false;
-            }
-            self.lateness = self.doubt.take().map(|(_, least)| least);
-        }
-        let is_in_time = self.lateness.is_some_and(is_near);
-        if is_in_time && due >= self.newest {
-            (self.newest, self.lateness, self.doubt) = (due, Some(lateness), None);
-        }
-        is_in_time
+        let run =
+            self.run.get_or_insert(Run { began: packet.arrived, packets: 0, least: f64::MAX });
+        (run.packets, run.least) = (run.packets + 1, run.least.min(packet.lateness()));
+        run.least.min(self.previous.unwrap_or(f64::MAX))
     }
 }
 
@@ -132,15 +144,25 @@ impl Timing {
 mod tests {
     use super::*;
 
+    fn packet(due: u64, delay: u64) -> Packet {
+        let (arrived, interval) = (Time(Duration::from_millis(due + delay)), due / 50);
+        let due = Duration::from_millis(due);
+        Packet { arrived, layer: 0, number: 0, interval, due, tag: Tag::default() }
+    }
+
     #[test]
     fn a_packet_that_is_two_intervals_late_is_dropped_until_the_path_proves_that_slow() {
-        let (mut timing, millis) = (Timing::default(), Duration::from_millis);
-        let mut admits = |due, delay| timing.admits(millis(due), Time(millis(due + delay)), 0.0);
-        assert!(!admits(1000, 20) && !admits(950, 120) && admits(1060, 20));
+        let mut path = Delay::default();
+        let mut admits = |due, delay| {
+            let packet = packet(due, delay);
+            packet.beat_its_key(path.note(&packet, 0.0))
+        };
+        assert!(admits(1000, 20) && !admits(949, 121) && admits(1060, 20));
         // Packets may overtake each other a little.
         assert!(admits(1070, 20) && admits(1065, 30));
-        // All are lost for a while, and a forgery is the first to come.
-        assert!(!admits(1200, 120) && admits(1310, 20) && !admits(1215, 120));
-        assert!(!admits(1320, 400) && !admits(1360, 400) && admits(1370, 400) && admits(1371, 400));
+        // All are lost for a while, and forgeries are the first to come.
+        assert!(!admits(1249, 121) && !admits(1349, 121) && !admits(1449, 121) && admits(1560, 20));
+        let slower = Vec::from_iter((1600..1800).step_by(10).map(|due| admits(due, 400)));
+        assert!(!slower[..5].contains(&true) && !slower[10..].contains(&false), "{slower:?}");
     }
 }

@@ -113,15 +113,15 @@ impl Channel {
         let packet = Packet { arrived, layer: index, number, interval, due, tag: tagged.tag };
         self.authenticator.hold(packet, tagged.symbol);
         if let Some(key) = tesla::disclosed(&self.layout, place.column, tagged.symbol) {
-            self.authenticate(interval, key, listener);
+            self.authenticate(&packet, key, listener);
         }
         Some(())
     }
 
-    fn authenticate(&mut self, interval: u64, key: tesla::ChainKey, listener: &mut impl Listener) {
+    fn authenticate(&mut self, by: &Packet, key: tesla::ChainKey, listener: &mut impl Listener) {
         let packet_time = self.layout.packet_bits() as f64 / self.joined_bps().max(1.0);
         let Self { layout, keys, layers, wary_until, .. } = self;
-        self.authenticator.disclose(interval, key, packet_time, |packet, symbol, verdict| {
+        self.authenticator.disclose(by, key, packet_time, |packet, symbol, verdict| {
             let Packet { arrived, number, .. } = *packet;
             let is_wary = arrived < *wary_until;
             match (verdict, &mut layers[usize::from(packet.layer)]) {
