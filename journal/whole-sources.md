@@ -51,6 +51,7 @@ Against a server that breaks off halfway through 8 MiB, one run each:
 
 ## What is left
 
-Pages are known by their type or their first bytes. `text/plain` can't be refused, since it is nginx's default for every file. So an
-error in plain text with the status 200 is still published. So is an upload that died, on a server or on disk. Only a hash or a size
-catches those.
+Pages are known by their type or their first bytes. `text/plain` can't be refused, since it is nginx's default for every file, and at first an
+error in plain text with the status 200 was therefore published. The body tells what the type can't: a text of under 64 KiB is now refused, whatever its
+type, unless the URL ends in `.txt`, `.json` or `.xml`. Refusing text of any length would have caught nothing more, as no error is that long.
+An upload that died, on a server or on disk, is still published. Only a hash or a size catches that.

@@ -247,6 +247,8 @@ fn a_url_that_cannot_be_relied_on_leaves_no_title() {
         ("200 OK\r\nContent-Length: 5\r\nContent-Range: bytes 5-9/10", "only a part"),
         ("200 OK\r\nContent-Length: 5\r\nContent-Type: text/HTML; charset=utf-8", "a web page"),
         ("200 OK\r\nContent-Length: 5\r\nContent-Type: application/json", "JSON"),
+        ("200 OK\r\nContent-Length: 5\r\nContent-Type: text/plain", "an error: \"start\""),
+        ("200 OK\r\nContent-Length: 5\r\nContent-Type: application/octet-stream", "a short text"),
         ("200 OK\r\nContent-Length: 0", "no bytes"),
         ("503 Busy\r\nRetry-After: Fri, 01 Jan 2900 00:00:00 GMT", "come back in"),
     ];
