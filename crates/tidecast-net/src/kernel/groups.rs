@@ -24,6 +24,8 @@ pub(super) struct Groups {
     /// The index of the interface that groups are joined on, and when to check that next.
     interface: u32,
     next_check: Time,
+    /// How many MLDv1 reports it had sent before the first join.
+    mld_v1_reports: Option<u64>,
     pub(super) sockets: Vec<GroupSocket>,
 }
 
@@ -36,8 +38,15 @@ pub(super) struct GroupSocket {
 
 impl Groups {
     pub(super) fn new(chosen: Option<&str>) -> Self {
-        let (source, interface, next_check, sockets) = Default::default();
-        Self { chosen: chosen.map(str::to_owned), source, interface, next_check, sockets }
+        let (source, interface, next_check, mld_v1_reports, sockets) = Default::default();
+        Self {
+            chosen: chosen.map(str::to_owned),
+            source,
+            interface,
+            next_check,
+            mld_v1_reports,
+            sockets,
+        }
     }
 
     /// Moves every membership if the interface has changed, as when a cable replaces Wi-Fi.
@@ -52,8 +61,10 @@ impl Groups {
         let interface = self.chosen.clone().or(toward_edges.clone());
         let joined = interface.as_deref().zip(self.source);
         MulticastPath {
-            joins_name_no_source: joined
-                .is_some_and(|(name, source)| interface::joins_name_no_source(name, source)),
+            joins_name_no_source: joined.is_some_and(|(name, source)| match source {
+                IpAddr::V4(_) => interface::speaks_old_igmp(name),
+                IpAddr::V6(_) => interface::mld_v1_reports(name) > self.mld_v1_reports,
+            }),
             interface,
             toward_edges,
             multicast_bytes: self.source.and_then(interface::multicast_bytes).unwrap_or(0),
@@ -64,10 +75,13 @@ impl Groups {
         self.next_check = now + ROUTE_CHECK;
         let name = self.chosen.clone().or_else(|| interface::toward(self.source?));
         // While no interface leads there, the memberships wait where they are.
-        let Some(index) = name.and_then(|name| interface::index(Some(&name)).ok()) else { return };
+        let Some(Ok(index)) = name.as_deref().map(|name| interface::index(Some(name))) else {
+            return;
+        };
         if std::mem::replace(&mut self.interface, index) == index {
             return;
         }
+        self.mld_v1_reports = name.as_deref().and_then(interface::mld_v1_reports);
         // Closing a socket leaves its groups.
         for GroupSocket { joined, bound, .. } in std::mem::take(&mut self.sockets) {
             for (group, sources) in joined {

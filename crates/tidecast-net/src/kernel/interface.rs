@@ -44,10 +44,7 @@ pub(super) fn index(name: Option<&str>) -> io::Result<u32> {
 /// Bytes of multicast that have reached this machine, counted ahead of its firewall's input rules.
 pub(super) fn multicast_bytes(family: IpAddr) -> Option<u64> {
     if family.is_ipv6() {
-        let table = fs::read_to_string("/proc/thread-self/net/snmp6").ok()?;
-        return table
-            .lines()
-            .find_map(|line| line.strip_prefix("Ip6InMcastOctets")?.trim().parse().ok());
+        return ipv6_counter("snmp6", "Ip6InMcastOctets");
     }
     let table = fs::read_to_string("/proc/thread-self/net/netstat").ok()?;
     let mut rows =
@@ -56,16 +53,19 @@ pub(super) fn multicast_bytes(family: IpAddr) -> Option<u64> {
     names.zip(values).find(|(name, _)| *name == "InMcastOctets")?.1.parse().ok()
 }
 
-/// Whether joins on an interface name no source, as the system has heard a querier older than IGMPv3
-/// (RFC 3376, section 7.2.1) or is set to act as if it had. Linux shows only the setting for MLD.
-pub(super) fn joins_name_no_source(name: &str, family: IpAddr) -> bool {
-    if family.is_ipv6() {
-        let setting =
-            |name| fs::read_to_string(format!("/proc/sys/net/ipv6/conf/{name}/force_mld_version"));
-        return [name, "all"]
-            .into_iter()
-            .any(|name| setting(name).is_ok_and(|it| it.trim() == "1"));
-    }
+/// The MLDv1 reports that an interface has sent. Linux shows in no other way that it speaks that version.
+pub(super) fn mld_v1_reports(name: &str) -> Option<u64> {
+    ipv6_counter(&format!("dev_snmp6/{name}"), "Icmp6OutGroupMembResponses")
+}
+
+fn ipv6_counter(table: &str, name: &str) -> Option<u64> {
+    let table = fs::read_to_string(format!("/proc/thread-self/net/{table}")).ok()?;
+    table.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
+}
+
+/// Whether an interface has heard a querier older than IGMPv3 (RFC 3376, section 7.2.1), or is set to
+/// act as if it had.
+pub(super) fn speaks_old_igmp(name: &str) -> bool {
     let table = fs::read_to_string("/proc/thread-self/net/igmp").unwrap_or_default();
     let Ok(index) = if_nametoindex(name).map(|index| format!("{index}\t")) else { return false };
     table.lines().any(|row| row.starts_with(&index) && !row.ends_with("V3"))

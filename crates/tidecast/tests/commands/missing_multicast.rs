@@ -110,6 +110,40 @@ fn get_joins_toward_the_edges_and_says_why_when_nothing_comes() {
 }
 
 #[test]
+fn get_names_a_querier_that_speaks_mld_version_1() {
+    in_private_network(|| {
+        let (work, provider) = (Workdir::new(), NetworkNamespace::current());
+        system("sysctl -w net.ipv6.conf.default.accept_dad=0");
+        system(
+            "ip link add hub type bridge mcast_mld_version 1 mcast_startup_query_interval 100 mcast_query_interval 100",
+        );
+        system("ip address add 2001:db8::1/64 dev hub");
+        let home = NetworkNamespace::enter_new();
+        system("sysctl -w net.ipv6.conf.default.accept_dad=0");
+        system(&format!("ip link add eth0 type veth peer name port netns {}", provider.path()));
+        system("ip address add 2001:db8::10/64 dev eth0");
+        system("ip link set eth0 up");
+        system("nft add table netdev wall");
+        system(
+            "nft add chain netdev wall in { type filter hook ingress device eth0 priority 0 ; }",
+        );
+        system("nft add rule netdev wall in ip6 daddr ff30::/12 drop");
+        provider.enter();
+        system("ip link set port master hub up");
+        system("ip link set hub up");
+        system("ip link set hub type bridge mcast_querier 1");
+        let rates = "--backbone 1Gbit --slowest-line 8Mbit --fastest-line 8Mbit";
+        work.run(&format!("init --dir fleet {rates} --interface hub 2001:db8::1"));
+        let _edge = work.start("edge --config fleet/edge-0/edge.toml");
+        work.wait_until_serving(0);
+        work.publish("patch", 16_000_000);
+        home.enter();
+        let mut get = work.start("get --fleet fleet patch -o copy --max-rate 8Mbit");
+        get.wait_to_print("on eth0 speaks IGMPv2 or MLDv1");
+    });
+}
+
+#[test]
 fn get_says_when_its_own_system_stops_its_packets() {
     in_private_network(|| {
         let work = Workdir::new();
