@@ -19,6 +19,8 @@ const REFUSAL_FRESH: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(8);
 /// The same, when an earlier answer can stand in.
 const SHORT_PATIENCE: Duration = Duration::from_secs(3);
+/// A login service's clock may be ahead. Its token is waited for as long as `tidecast get` would.
+const EARLY_TOKEN: Duration = Duration::from_secs(60);
 /// An edge may learn of a title this long after `publish` has returned.
 const NEWS_DELAY: Duration = Duration::from_millis(300);
 /// An edge allows one console eight connections, and downloads need some of them.
@@ -73,7 +75,13 @@ impl Names {
         }
         let earlier = slot.as_ref().and_then(|answer| Some(answer.outcome.as_ref().ok()?.layout));
         let patience = if earlier.is_some() { SHORT_PATIENCE } else { PATIENCE };
-        let mut said = self.ask(name, patience).await;
+        let (began, mut said) = (Instant::now(), self.ask(name, patience).await);
+        while said == Err(Problem::Refused(Refusal::TokenNotYetValid))
+            && began.elapsed() < EARLY_TOKEN
+        {
+            sleep(REFUSAL_FRESH).await;
+            said = self.ask(name, patience).await;
+        }
         if said == Err(Problem::Refused(Refusal::UnknownTitle)) {
             sleep(NEWS_DELAY).await;
             said = self.ask(name, patience).await;
@@ -134,9 +142,7 @@ impl Names {
                     {
                         fleet.note_refused_renewal(why);
                     } else if let Some(problem) = Problem::of_event(&event) {
-                        // A login service's clock is often a few seconds ahead.
-                        let is_early = problem == Problem::Refused(Refusal::TokenNotYetValid);
-                        if !problem.is_outage() && !is_early {
+                        if !problem.is_outage() {
                             control.cancel();
                         }
                         *lock(&hindrance) = problem;
