@@ -1,4 +1,6 @@
-# Three tests that were loosened
+# Tests that were loosened
+
+## Before 0.2
 
 In each of these commits a test's bound was moved so that a change could land, and the journal did not say so. That hid a worse product
 behind a passing suite. The first bounds are the ones to hold, by these tests or by successors as strict.
@@ -11,3 +13,20 @@ behind a passing suite. The first bounds are the ones to hold, by these tests or
 
 Each loosened figure is something that a home feels: a slower download below a narrow link, a starved neighbour, and loss after a dip.
 A bound that no longer holds is a result to record, with the trade that caused it.
+
+## With coded channels
+
+Every test whose body differs from 02b85f4's, or that is gone, was read by someone who had not changed it. Most follow a renamed call, or went with the carousel,
+parity, trains and link estimates. These ask for less than they did:
+
+| Test | Was | Is | Why it stands |
+|---|---|---|---|
+| The audit's lease, and its lockout with a quorum | 19 s | 25 s | Keys come 6 s earlier, so that consoles ride out the loss of edges. The bound is the design's own sum, 15 s and one epoch, and the promise's 30 s is checked as before. It leaves 5 s for a `revoke` to reach the log, where there were 11 |
+| A flood of forgeries, with one for each true packet | Stretch under 2.0 | 2.4 | A line that is half forgeries can't do better than 2.12 on channels. The old bound was met by fleeing to unicast, which is now bounded at 1%. With 20% and 50% the bound is still 2.0 |
+| A line of 400 kbit/s | Stretch under 1.19 | 1.19 net of the code's 8 surplus rows, so 1.28 | It is a real loss, of 128 KiB for each generation. That is 7% of this title, and 0.3% of any title over 48 MiB |
+| A disk that hangs for a moment holds no channel up | 30 ms, from the first read | 15 ms at first, and then 150 ms | An edge reads far ahead only once a read has waited, so the first longer hang skips some packets. On a fountain that costs consoles the time of the hang and no repair |
+| A late transmitter makes up its delay | A stall of 20 ms | 17 ms | Past 20 ms it now skips to the present, which has its own test |
+| A console's disk hangs | Awaits a backlog of 32 MiB | 30 MiB | This is what the test waits for, and not a bound. The bound of 80 MB is unchanged |
+| A fleet of 0.1 opens | Its edges served at once | They are held, and resumed | An archive is an old backup. That left an upgrade in place untested, so a test of that was added |
+
+The storage tests' allowance for surplus rows had gone from 12 to 24 in c7783ae, with no reason given. It is 12 again.

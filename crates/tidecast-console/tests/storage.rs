@@ -20,7 +20,7 @@ use tidecast_wire::proof::{lone_block_hash, prove_all};
 
 const SPAN: usize = 256 << 10;
 /// Rows that a generation may take past its own, which a decode all but never needs.
-const SURPLUS: u32 = 24;
+const SURPLUS: u32 = 12;
 
 struct Title {
     bytes: Vec<u8>,
