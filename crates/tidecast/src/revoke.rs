@@ -49,7 +49,7 @@ impl Consoles {
             consoles.len() <= MAX_REVOKED,
             "that is {count}, and a fleet can hold {MAX_REVOKED}"
         );
-        eprintln!("Confirming this can take one key epoch, about 10 s");
+        eprintln!("Confirming this can take up to 15 s");
         let change = Change::Revoked(consoles.clone());
         let logged = self.fleet.record().make(&client, change, || client.begin_revoking(&consoles));
         let epoch = logged.and_then(|position| client.await_lockout(position)).context(
