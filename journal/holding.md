@@ -16,8 +16,7 @@ and two copies beside two stale edges.
 | Consoles report the newest epoch that they have seen | Any console could then stop the fleet |
 | The time of the log's last write, and the record | Kept |
 
-`restoring.md` turned the last down because a long power cut needs a person, and a fresh backup is missed. Both are still so, and the second is a loss beside 0.2: copies under 15 minutes
-old on a majority of the edges serve until a command checks its record. The manual's steps, with one backup and the other disks empty, are held at any age in a fleet of three or more.
+`restoring.md` turned the last down because a long power cut needs a person, and a fresh backup is missed. The first is still so. The second was a loss beside 0.2, which [witnesses](#witnesses) have made good.
 15 minutes is a judgement, and not measured.
 
 ## One rule
@@ -33,6 +32,32 @@ A confirmed change was on a majority. So the leader holds the fleet if the membe
 
 The record now holds the fleet too, where it only warned. A contradicted edge uses the same command with its own marks, so one that has lost only key epochs holds nothing. It had often
 missed that it was contradicted, because raft counts the committed index up again after a restart, and that overwrote the evidence.
+
+## Witnesses
+
+With time and the record alone, copies under 15 minutes old on most edges served until some command checked its record. So did virtual machines that were rolled back with
+their memory. The cases hid this, because they poll `status`, which holds the fleet before they try a download.
+
+No rule that reads only the rolled-back state can do better, since that state is exactly what a power cut at the time of the copy would have left. Something that the rollback did not
+reach must know of a later change. The marks that the record uses already say which changes a log has, so the rule stays one: whoever shows a mark that the log lacks holds the fleet.
+
+| Witness | Verdict |
+|---|---|
+| The log file's inode, birth time or ctime | Signs of one way of copying again. ctime also moves with `chown`, and with a commit that a power cut interrupts |
+| A file in `/run` | Lost at a reboot, and a restore often has one |
+| A file outside `data_dir` | Kept. It catches any rollback of `data_dir`, at any age and by any tool, before the edge serves, and it can't hold a fleet that lost nothing. The edge's own folder is read-only under systemd, so the unit names `/var/cache` |
+| Consoles show the newest log index that they have seen | Any console could stop the fleet. And a rolled-back log uses its indexes again |
+| Consoles show a mark that the fleet has signed | Kept. It is the only witness that survives a rollback of whole machines and that speaks unasked. It costs one message of about 35 bytes for each console and change |
+| Relays | They are witnesses only while they fill, as consoles. Their own connection could carry a receipt too, which would cover a fleet with no download under way |
+| A running edge treats a jump of its clock as an outage | Not built. Edges see their jumps at different times, and each vouches again within 5 s, so a majority would seldom be in doubt together |
+
+The key that signs receipts is in the log, since a rolled-back fleet must have it. Ending a hold replaces it. Otherwise a console could keep receipts for changes that the operator
+has given up, and hold the fleet once with each.
+
+What is left is a rollback of whole machines, by under 15 minutes or with their memory. The fleet then serves until the first console with a receipt connects, or until `status`.
+
+Logs of 0.1 and 0.2 have no time but their file's, which a plain `cp` sets to the present. Such a copy was written in the second that it was created, and no real log was, so it now counts as old.
+Holding after every conversion was weighed again, and would still stop every upgrade. A plain `cp` over the old file, before 0.3 has ever run there, is left to the record.
 
 ## What a restore keeps
 

@@ -14,6 +14,7 @@ use tidecast_net::{Datagram, Socket, Waker, now};
 use tidecast_sender::{Host, Moment, Server, Service, shard_of};
 use tidecast_trust::verify_token;
 use tidecast_wire::catalogue::Catalogue;
+use tidecast_wire::receipt::Receipt;
 use tidecast_wire::time::Time;
 use tidecast_wire::token::{Claims, TokenKeys};
 
@@ -80,15 +81,15 @@ struct Shard<S, W> {
 
 /// An edge's surroundings.
 pub(crate) struct InFleet {
-    fleet: Fleet,
     view: View,
     tokens: Tokens,
 }
 
 impl InFleet {
     pub fn new(fleet: &Fleet, configured: TokenKeys) -> Self {
-        let tokens = Tokens { configured, ..Tokens::default() };
-        Self { fleet: fleet.clone(), view: View::new(fleet), tokens }
+        let (wall_clock, doubt, is_current) = Default::default();
+        let tokens = Tokens { fleet: fleet.clone(), configured, wall_clock, doubt, is_current };
+        Self { view: View::new(fleet), tokens }
     }
 }
 
@@ -97,7 +98,7 @@ impl Surroundings for InFleet {
 
     fn turn(&mut self) -> (Moment<'_>, &mut dyn Host) {
         let moment = self.view.moment();
-        self.tokens.follow(&self.fleet, moment.now);
+        self.tokens.follow(moment.now);
         (moment, &mut self.tokens)
     }
 
@@ -107,8 +108,8 @@ impl Surroundings for InFleet {
 }
 
 /// Checks consoles' tokens, and tells how the fleet stands as of the shard's present turn.
-#[derive(Default)]
 struct Tokens {
+    fleet: Fleet,
     /// What the edge trusts until the log has keys.
     pub configured: TokenKeys,
     /// The earliest that the time of day can be, in seconds since 1970.
@@ -176,12 +177,12 @@ fn cpu_time() -> Duration {
 }
 
 impl Tokens {
-    fn follow(&mut self, fleet: &Fleet, now: Time) {
-        let (earliest, latest) = fleet.wall_clock().into_inner();
+    fn follow(&mut self, now: Time) {
+        let (earliest, latest) = self.fleet.wall_clock().into_inner();
         let seconds = |to: SystemTime, from| to.duration_since(from).unwrap_or_default().as_secs();
         self.wall_clock = seconds(earliest, SystemTime::UNIX_EPOCH);
         self.doubt = seconds(latest, earliest);
-        self.is_current = fleet.is_current(now);
+        self.is_current = self.fleet.is_current(now);
     }
 }
 
@@ -193,6 +194,10 @@ impl Host for Tokens {
             verdict.inspect_err(|error| tracing::debug!(%error, "refusing a token")).ok()?;
         // A title is released by the earliest that the time can be, and a token expires by the latest.
         Some(Claims { expires: claims.expires.saturating_sub(self.doubt), ..claims })
+    }
+
+    fn check_receipt(&self, receipt: Receipt) {
+        self.fleet.check_receipt(receipt);
     }
 
     fn wall_clock(&self) -> u64 {

@@ -10,6 +10,7 @@ use tidecast_trust::{Certificate, Credentials, EdgeConfig, KeyAndCertificate, Pe
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::{ConsoleId, EdgeId};
 use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::receipt::Receipt;
 use tidecast_wire::time::{FleetTime, Time};
 use tidecast_wire::token::TokenKeys;
 use tokio::sync::watch;
@@ -166,6 +167,13 @@ impl Fleet {
         let position = self.command(Command::HoldUnlessMarked(marks)).await?;
         sleep(currency::time_to_stop(position)).await;
         Ok(())
+    }
+
+    /// Holds the fleet if a console's receipt is for a change that the log has lost. It never blocks.
+    pub fn check_receipt(&self, receipt: Receipt) {
+        if self.node.applied.state.borrow().is_news_of_loss(&receipt) {
+            self.node.receipts.try_send(receipt).ok();
+        }
     }
 
     /// Why the fleet is held, if it is, by every change that was confirmed before the call.

@@ -8,6 +8,7 @@ use openraft::rt::WatchReceiver;
 use openraft::{Raft, RaftMetrics, ServerState};
 use tidecast_trust::Certificate;
 use tidecast_wire::ids::{ConsoleId, EdgeId};
+use tidecast_wire::receipt::Receipt;
 use tidecast_wire::time::Time;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -18,6 +19,7 @@ use crate::log::freshness::Freshness;
 use crate::log::machine::StateMachine;
 use crate::log::store::LogStore;
 use crate::log::types::{Addresses, DiskId, Membership, NodeId, Types};
+use crate::log::witness_file::WitnessFile;
 use crate::recovery::gate::Gate;
 use crate::recovery::wait::Wait;
 use crate::transport::mesh::Mesh;
@@ -40,6 +42,9 @@ pub struct Node {
     /// Each task that is getting revocations into the log holds a clone.
     pub revocations_under_way: Arc<()>,
     pub freshness: Arc<Freshness>,
+    pub witness_file: WitnessFile,
+    /// Consoles' receipts for changes that the log lacks. One is enough to hold the fleet.
+    pub receipts: mpsc::Sender<Receipt>,
     /// The last term in which this edge, as the leader, judged the edges' disks.
     pub judged_term: tokio::sync::Mutex<Option<u64>>,
     /// The last time at which this edge, as a follower, had all that its leader had committed.

@@ -20,6 +20,7 @@ use crate::log::disk::{self, Opened};
 use crate::log::freshness::Freshness;
 use crate::log::machine::StateMachine;
 use crate::log::store::LogStore;
+use crate::log::witness_file::WitnessFile;
 use crate::node::Node;
 use crate::pause_watch;
 use crate::raft_config::raft_config;
@@ -27,6 +28,7 @@ use crate::raft_network::Network;
 use crate::recovery::gate::Gate;
 use crate::tasks::{
     certificates, changes, epochs, founding, membership, reads, rejoin, revocations, server,
+    witnesses,
 };
 use crate::transport::listener::{Inbox, listen};
 use crate::transport::mesh::Mesh;
@@ -106,6 +108,7 @@ async fn start(
     let Network { mesh, store, gate, disks } = network;
     let (calls, inbox) = listen(mesh.clone());
     let (revocations, pending_revocations) = mpsc::channel(revocations::QUEUE);
+    let (receipts, pending_receipts) = mpsc::channel(1);
     let node = Arc::new(Node {
         id,
         configured: config.peers.iter().map(|peer| (peer.id, peer.into())).collect(),
@@ -121,6 +124,8 @@ async fn start(
         revocations,
         revocations_under_way: Arc::default(),
         freshness: opened.freshness.clone(),
+        witness_file: WitnessFile::of(config),
+        receipts,
         judged_term: tokio::sync::Mutex::default(),
         current_at: Mutex::default(),
         changing_members: tokio::sync::Mutex::default(),
@@ -141,6 +146,8 @@ async fn start(
     tokio::spawn(changes::announce_ipv6(node.clone(), config.ipv6_address));
     tokio::spawn(membership::reconcile(node.clone()));
     tokio::spawn(revocations::submit_queued(node.clone(), pending_revocations));
+    tokio::spawn(witnesses::keep_file(node.clone()));
+    tokio::spawn(witnesses::submit_receipts(node.clone(), pending_receipts));
     Ok((node, inbox))
 }
 

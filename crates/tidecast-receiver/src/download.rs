@@ -31,6 +31,7 @@ use tidecast_wire::message::{
     Message, Notice, Offer, Release, Request, ToConsole, WAITING_REPORTS,
 };
 use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::receipt::Receipt;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
@@ -72,6 +73,7 @@ pub struct Settings {
 pub struct DownloadState {
     settings: Settings,
     pub(crate) token: Token,
+    receipt: Option<Receipt>,
     cap_bps: Option<u64>,
     paused: bool,
     pub(crate) wanted: Wanted,
@@ -118,6 +120,7 @@ impl DownloadState {
         Self {
             reporter: Reporter::new(now, settings.seed),
             token: Token::new(settings.token.clone()),
+            receipt: None,
             settings,
             cap_bps: None,
             paused: false,
@@ -284,8 +287,8 @@ impl DownloadState {
     pub fn connected(&mut self, now: Time) {
         self.disconnected();
         self.connection = Some((now, false));
-        let hello =
-            Request::Hello { token: self.token.for_hello(), name: self.settings.name.clone() };
+        let (token, name) = (self.token.for_hello(), self.settings.name.clone());
+        let hello = Request::Hello { token, name, receipt: self.receipt };
         self.outbox.commands.push_back(Command::Send(Message::Own(hello)));
     }
 
@@ -326,6 +329,7 @@ impl DownloadState {
         let outbox = &mut self.outbox;
         match (message, self.transfer.as_mut().filter(|_| offered)) {
             (Message::Own(Notice::HomeEdge(edge)), _) => self.home_edge = Some(edge),
+            (Message::Own(Notice::Receipt(receipt)), _) => self.receipt = Some(receipt),
             (Message::Own(Notice::TokenExpiring(left)), _) => {
                 outbox.event(Event::TokenExpiring { left })
             }

@@ -47,6 +47,10 @@ pub struct EdgeConfig {
     /// How long the edge can be down and still trust that its disk was not rolled back meanwhile.
     /// 15 minutes, if not given.
     pub max_outage: Option<Span>,
+    /// Where it notes the newest change, which shows a rollback of `data_dir`. It is beside `edge.toml`,
+    /// unless the command line says otherwise.
+    #[serde(skip)]
+    pub witness_file: PathBuf,
     /// A file to which every channel key is appended. Only the lab sets it: `edge.toml` can't.
     #[serde(skip)]
     pub key_log: Option<PathBuf>,
@@ -94,6 +98,7 @@ impl EdgeConfig {
         let mut config: Self = read_toml(path)?;
         let folder = folder_of(path)?;
         config.paths().for_each(|path| *path = folder.join(&path));
+        config.witness_file = folder.join("witness");
         config.check().map_err(|cause| Error::invalid(path, cause))?;
         Credentials::open(&config)?;
         Ok(config)
@@ -119,6 +124,12 @@ impl EdgeConfig {
     /// See [`Credentials::console_tls`].
     pub fn console_tls(&self) -> Result<ServerConfig, Error> {
         Ok(Credentials::open(self)?.console_tls())
+    }
+
+    /// Tells this fleet from any other.
+    pub fn authority_fingerprint(&self) -> String {
+        let key = &self.authority.roots().roots[0].subject_public_key_info;
+        hex::encode(&key[key.len().saturating_sub(8)..])
     }
 
     /// The token key that a new fleet starts with. Later changes are in the log.

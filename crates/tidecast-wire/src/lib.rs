@@ -17,6 +17,7 @@ pub mod pacer;
 pub mod packet;
 pub mod prefetch;
 pub mod proof;
+pub mod receipt;
 pub mod refusal;
 pub mod relay;
 pub mod schedule;

@@ -12,6 +12,7 @@ use crate::catalogue::{MAX_CHANNELS, Plan};
 use crate::frame::Frame;
 use crate::ids::{BlockIndex, ChannelId, ChannelIndex, Name};
 use crate::layout::Layout;
+use crate::receipt::Receipt;
 use crate::refusal::Refusal;
 use crate::relay::{RelayNotice, RelayRequest};
 use crate::tagged;
@@ -97,6 +98,9 @@ pub enum Request {
         /// The title that it wants.
         #[n(1)]
         name: Name,
+        /// The last receipt that an edge gave it.
+        #[n(2)]
+        receipt: Option<Receipt>,
     },
     /// Asks for a channel's announcement, keys and `MC_JOIN`.
     #[n(1)]
@@ -265,6 +269,9 @@ pub enum Notice {
     /// Says that the console's token expires this long from now, by the fleet's time of day.
     #[n(20)]
     TokenExpiring(#[n(0)] Duration),
+    /// Replaces the receipt that the console shows in its hellos.
+    #[n(21)]
+    Receipt(#[n(0)] Receipt),
     /// Concerns relays.
     #[n(30)]
     Relay(#[n(0)] RelayNotice),

@@ -15,13 +15,18 @@ pub struct Edge {
     /// The edge's edge.toml
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// A file in which to note the newest change, so that a rollback of data_dir shows. It must be
+    /// outside data_dir [default: witness, beside edge.toml]
+    #[arg(long, value_name = "FILE")]
+    witness: Option<PathBuf>,
     #[command(flatten)]
     log: LogOptions,
 }
 
 impl Edge {
     pub fn run(self) -> Result<()> {
-        let config = EdgeConfig::load(&self.config)?;
+        let mut config = EdgeConfig::load(&self.config)?;
+        config.witness_file = self.witness.unwrap_or(config.witness_file);
         self.log.start()?;
         Ok(tidecast_edge::run(config, &FabricSockets, || {
             if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::{Epoch, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::receipt::{Receipt, ReceiptKey};
 use tidecast_wire::time::FleetTime;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 
@@ -35,12 +36,16 @@ pub enum Command {
     HoldFor(HoldReason),
     /// The same, if the log lacks any of these marks.
     HoldUnlessMarked(Vec<u64>),
+    /// The same, if the receipt is the fleet's own and the log lacks its mark.
+    HoldForReceipt(Receipt),
     /// Notes that the log has the changes that an operator's record lists under these numbers.
     Mark(Vec<u64>),
     /// Sets the map only if there is none, so that it can't undo an operator's.
     SeedNetwork(Arc<NetworkMap>),
     /// Sets the token keys only if the log has never had any.
     SeedTokenKeys(TokenKeys),
+    /// Sets the key that signs receipts only if there is none.
+    SeedReceiptKey(ReceiptKey),
 
     // Only the logs of 0.1 and 0.2 hold the rest, which have no guard.
     Publish(Name, Title),
@@ -111,7 +116,7 @@ pub enum HoldReason {
     /// Most edges have come back without the disks that they had.
     #[default]
     LostDisks,
-    /// An operator's record, or an edge that has come back, has a change that the log lacks.
+    /// An operator's record, an edge or a console knows of a change that the log lacks.
     LostChanges,
 }
 

@@ -31,6 +31,8 @@ const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("facts");
 pub const QUEUE: usize = 256;
 /// The pause before a failed write is tried again, as on a full disk.
 const RETRY: Duration = Duration::from_millis(500);
+/// Longer than copying a log takes, and shorter than any fleet has run.
+const COPY_TIME: Duration = Duration::from_secs(1);
 
 pub type Synced = Box<dyn FnOnce() + Send>;
 
@@ -100,7 +102,7 @@ fn load(data_dir: &Path, edge: EdgeId, freshness: Arc<Freshness>) -> Result<Open
     DirBuilder::new().recursive(true).mode(0o700).create(data_dir)?;
     let path = data_dir.join(FILE_NAME);
     let file = OpenOptions::new().create(true).append(true).mode(0o600).open(&path)?;
-    let modified = file.metadata()?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
+    let file_time = time_of_last_write(&file.metadata()?)?;
     for folder in data_dir.canonicalize()?.ancestors().take(2) {
         File::open(folder)?.sync_all()?;
     }
@@ -126,8 +128,7 @@ fn load(data_dir: &Path, edge: EdgeId, freshness: Arc<Freshness>) -> Result<Open
     }
     transaction.open_table(METADATA)?.insert("version", &*encode(&VERSION))?;
     transaction.open_table(METADATA)?.insert("id", &*encode(&id))?;
-    // For a log from before version 3, the file's own time is all that there is to go by.
-    let written = field(&metadata, WRITTEN)?.unwrap_or(modified);
+    let written = field(&metadata, WRITTEN)?.unwrap_or(file_time);
     match version {
         None => _ = freshness.vouch(),
         Some(_) => freshness.judge(written),
@@ -142,6 +143,17 @@ fn load(data_dir: &Path, edge: EdgeId, freshness: Arc<Freshness>) -> Result<Open
         closing.send(())
     })?;
     Ok(Opened { id, fresh: version.is_none(), freshness, contents, writes, failure, closed })
+}
+
+/// For a log from before version 3, the file's own time is all that there is to go by. One that was last
+/// written as it was created is a copy that has lost that time, so it may be of any age.
+fn time_of_last_write(file: &fs::Metadata) -> io::Result<Duration> {
+    let modified = file.modified()?;
+    let in_use_for = file.created().ok().and_then(|created| modified.duration_since(created).ok());
+    Ok(match in_use_for {
+        Some(time) if time < COPY_TIME => Duration::ZERO,
+        _ => modified.duration_since(UNIX_EPOCH).unwrap_or_default(),
+    })
 }
 
 fn settings() -> redb::Builder {

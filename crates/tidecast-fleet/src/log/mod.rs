@@ -12,3 +12,4 @@ pub mod state;
 pub mod store;
 pub mod types;
 mod version_1;
+pub mod witness_file;

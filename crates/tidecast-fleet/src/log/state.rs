@@ -8,6 +8,7 @@ use openraft::type_config::alias::StoredMembershipOf;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::{Catalogue, Epoch, MAX_CHANNELS, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
+use tidecast_wire::receipt::{Receipt, ReceiptKey};
 use tidecast_wire::token::{Fingerprint, MAX_TOKEN_KEYS, TokenKey};
 
 use super::command::{Command, Edit, HoldReason, Outcome, Position, Revocation, Seen, UndoCounts};
@@ -38,6 +39,8 @@ pub struct State {
     /// The operators' recorded changes that this log has, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub marks: Arc<Vec<u64>>,
+    #[serde(default)]
+    pub receipt_key: Option<ReceiptKey>,
     #[serde(default)]
     pub guard: Guard,
     /// The object and release time of each title that a restore has lost, until it is published again.
@@ -85,9 +88,18 @@ impl State {
                     self.hold_for(HoldReason::LostChanges, index);
                 }
             }
+            Command::HoldForReceipt(receipt) => {
+                if self.is_news_of_loss(&receipt) {
+                    self.hold_for(HoldReason::LostChanges, index);
+                }
+            }
             Command::Mark(marks) => self.mark(marks),
             Command::SeedNetwork(map) => _ = self.edit().network.get_or_insert(map),
             Command::SeedTokenKeys(keys) => _ = self.edit().token_keys.get_or_insert(keys.into()),
+            Command::SeedReceiptKey(key) => {
+                self.receipt_key.get_or_insert(key);
+                self.sign_receipt();
+            }
 
             Command::Publish(name, title) => self.list(name, title)?,
             Command::Withdraw(name) => self.make(Edit::Withdraw(name))?,
@@ -127,7 +139,7 @@ impl State {
             Edit::SetNetwork(map) => self.edit().network = Some(map),
             Edit::AddTokenKeys(keys) => self.add_token_keys(keys)?,
             Edit::RemoveTokenKey(key) => self.remove_token_key(key)?,
-            Edit::Resume => (self.edit().held, self.hold_reason) = Default::default(),
+            Edit::Resume => self.resume(),
         }
         Ok(())
     }
@@ -141,6 +153,27 @@ impl State {
         self.hold_reason = self.hold().map_or(reason, |earlier| earlier.max(reason));
         self.edit().held = true;
         self.guard.note(guard::HOLD.into(), index);
+    }
+
+    /// The operator gives up whatever is still lost, so no receipt from before may hold the fleet again.
+    fn resume(&mut self) {
+        if self.catalogue.held {
+            (self.edit().held, self.hold_reason) = Default::default();
+            self.receipt_key = self.receipt_key.as_ref().map(ReceiptKey::successor);
+            self.sign_receipt();
+        }
+    }
+
+    /// Whether a receipt is for a change that this log lacks, while the fleet is not held for that yet.
+    pub fn is_news_of_loss(&self, receipt: &Receipt) -> bool {
+        self.hold() != Some(HoldReason::LostChanges)
+            && self.receipt_key.as_ref().is_some_and(|key| key.has_signed(receipt))
+            && !self.has_mark(receipt.mark)
+    }
+
+    fn sign_receipt(&mut self) {
+        let signed = self.receipt_key.as_ref().zip(self.marks.last());
+        self.edit().receipt = signed.map(|(key, mark)| key.sign(*mark));
     }
 
     /// The position of the last applied entry.
@@ -167,6 +200,11 @@ impl State {
     /// The revocations that are in force.
     pub fn revocations(&self) -> impl Iterator<Item = Revocation> {
         self.catalogue.revoked.into_iter().map(|console| self.revocation(console.clone()))
+    }
+
+    /// It looks from the end, as it is mostly asked about the newest.
+    pub fn has_mark(&self, mark: u64) -> bool {
+        self.marks.iter().rev().any(|held| *held == mark)
     }
 
     /// Those of `marks` that this log lacks.
@@ -290,6 +328,7 @@ impl State {
         let marks = Arc::make_mut(&mut self.marks);
         marks.extend(new);
         marks.drain(..marks.len().saturating_sub(MAX_MARKS));
+        self.sign_receipt();
     }
 
     fn revoke_unless_undone(&mut self, mut revocations: Vec<Revocation>) -> Result<(), Rejection> {

@@ -45,7 +45,7 @@ pub fn by_snapshot(own: &Contents, theirs: &[u8]) -> Result<bool, Malformed> {
 fn includes(later: &State, earlier: &State) -> bool {
     let (titles, newest_mark) = (&later.catalogue.titles, earlier.marks.last());
     earlier.revocations().all(|revocation| later.knows(&revocation))
-        && newest_mark.is_none_or(|mark| later.marks.contains(mark))
+        && newest_mark.is_none_or(|mark| later.has_mark(*mark))
         && earlier.catalogue.titles.iter().all(|(name, title)| {
             titles.get(name).is_some_and(|kept| kept.layout.object() == title.layout.object())
         })

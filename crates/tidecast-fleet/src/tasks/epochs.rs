@@ -9,6 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use rand::rngs::OsRng;
 use rand::{Rng, TryRngCore};
 use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Epoch};
+use tidecast_wire::receipt::ReceiptKey;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::FleetTime;
 use tokio::time::{sleep, timeout};
@@ -67,6 +68,9 @@ async fn commit_next(node: &Node) -> Result<(), Unavailable> {
             sleep(REVOCATIONS_FIRST).await;
             timeout(REVOCATIONS_AT_MOST, revocations::none_queued(node)).await.ok();
         }
+    }
+    if node.applied.state.borrow().receipt_key.is_none() {
+        commit(node, Command::SeedReceiptKey(ReceiptKey(fresh_secret())).encode()).await?.ok();
     }
     let state = node.applied.state.borrow().clone();
     let end = state.catalogue.epochs.last().map(|epoch| epoch.end).unwrap_or_default();

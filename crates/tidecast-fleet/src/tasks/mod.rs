@@ -13,3 +13,4 @@ pub mod rejoin;
 pub mod reports;
 pub mod revocations;
 pub mod server;
+pub mod witnesses;

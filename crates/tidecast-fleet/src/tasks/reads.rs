@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::hold;
+use super::{hold, witnesses};
 use crate::clock::{Reading, TimedReading};
 use crate::leader::{RETRY, ask_leader, confirm_leadership};
 use crate::log::contents::Write;
@@ -86,7 +86,10 @@ async fn accept(node: &Node, timed: &TimedReading) {
     if !node.raft.is_leader() {
         node.clock.adjust(timed);
     }
-    if node.applied.mark_caught_up() {
+    if !*node.applied.caught_up.borrow() {
+        witnesses::check_file(node).await;
+    }
+    if !node.gate.is_shut() && node.applied.mark_caught_up() {
         tracing::info!("caught up with the fleet");
     }
     // By now the log has the hold, if there is one. Any write records the time.

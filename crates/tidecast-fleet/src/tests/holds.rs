@@ -4,9 +4,13 @@ use std::fs;
 
 use tidecast_trust::EdgeConfig;
 use tidecast_wire::ids::EdgeId;
+use tidecast_wire::receipt::Receipt;
 
 use super::cluster::{Cluster, edge_spec, until};
 use super::contradictions::until_waiting_for;
+use crate::log::command::Command;
+use crate::protocol::Change;
+use crate::tasks::changes::submit;
 use crate::{Edit, Error, HoldReason, Rejection};
 
 const MINUTE: i64 = 60;
@@ -101,6 +105,47 @@ async fn a_lost_mark_holds_the_fleet_and_an_older_order_to_resume_does_not_end_t
     let resumed = edge.edit(seen, Edit::Resume).await;
     assert!(matches!(resumed, Err(Error::Rejected(Rejection::Overtaken(_)))));
     assert_eq!(edge.status().hold, Some(HoldReason::LostChanges));
+}
+
+/// A fleet of three that made a change after its backup, and is stopped with its disks rolled back.
+async fn rolled_back() -> (Cluster, Receipt) {
+    let mut cluster = Cluster::start(3).await;
+    let backup = cluster.back_up();
+    cluster.edge(0).mark(vec![7]).await.unwrap();
+    until("every witness file", || cluster.configs.values().all(|c| c.witness_file.exists())).await;
+    let receipt = cluster.catalogue(0).receipt.unwrap();
+    cluster.kill(0..3).await;
+    cluster.restore(&[0, 1, 2], &backup);
+    (cluster, receipt)
+}
+
+#[tokio::test]
+async fn a_fresh_rollback_of_every_disk_is_held_before_any_edge_serves() {
+    let (mut cluster, _) = rolled_back().await;
+    assert_eq!(hold_after_start(&mut cluster).await, Some(HoldReason::LostChanges));
+}
+
+#[tokio::test]
+async fn only_a_true_receipt_for_a_lost_change_holds_a_fleet_and_only_once() {
+    let (mut cluster, lost) = rolled_back().await;
+    cluster.configs.values().for_each(|config| fs::remove_file(&config.witness_file).unwrap());
+    assert_eq!(hold_after_start(&mut cluster).await, None);
+    let edge = cluster.edge(1);
+    let hold_after = async |receipt| {
+        let change = Change::Command(Command::HoldForReceipt(receipt).encode());
+        submit(&edge.node, change).await.unwrap();
+        edge.hold().await.unwrap()
+    };
+    edge.mark(vec![8]).await.unwrap();
+    let kept = cluster.catalogue(1).receipt.unwrap();
+    let mut forged = kept;
+    forged.mark = lost.mark;
+    assert_eq!((hold_after(kept).await, hold_after(forged).await), (None, None));
+
+    edge.check_receipt(lost);
+    until("the hold", || edge.status().hold == Some(HoldReason::LostChanges)).await;
+    cluster.edit(1, Edit::Resume).await.unwrap();
+    assert_eq!(hold_after(lost).await, None);
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::message::{ToConsole, ToEdge};
+use tidecast_wire::receipt::Receipt;
 use tidecast_wire::time::Time;
 use tidecast_wire::token::Claims;
 
@@ -15,6 +16,8 @@ use crate::sessions::{Connections, SessionId};
 pub trait Host {
     /// The claims of a token that one of the catalogue's keys signed. The server judges their times.
     fn verify(&self, token: &str, catalogue: &Catalogue) -> Option<Claims>;
+    /// Is shown a console's receipt, and holds the fleet if its log has lost that change.
+    fn check_receipt(&self, _receipt: Receipt) {}
     /// Seconds since 1970, for tokens and release times. It is asked often, so it must be cheap.
     fn wall_clock(&self) -> u64;
     /// Whether the catalogue is known to be recent. If not, the edge admits nobody and sends no unicast.
@@ -106,6 +109,10 @@ impl Connections for Hosted<'_> {
 
     fn verify(&self, token: &str, catalogue: &Catalogue) -> Option<Claims> {
         self.host.verify(token, catalogue)
+    }
+
+    fn check_receipt(&self, receipt: Receipt) {
+        self.host.check_receipt(receipt);
     }
 
     fn wall_clock(&self) -> u64 {

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::message::ToConsole;
+use tidecast_wire::receipt::Receipt;
 use tidecast_wire::time::Time;
 use tidecast_wire::token::Claims;
 
@@ -41,6 +42,8 @@ pub trait Connections {
     fn close(&mut self, session_id: SessionId);
     /// See [`Host::verify`](crate::Host::verify).
     fn verify(&self, token: &str, catalogue: &Catalogue) -> Option<Claims>;
+    /// See [`Host::check_receipt`](crate::Host::check_receipt).
+    fn check_receipt(&self, _receipt: Receipt) {}
     /// See [`Host::wall_clock`](crate::Host::wall_clock).
     fn wall_clock(&self) -> u64;
     /// See [`Host::is_current`](crate::Host::is_current).

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::{ConsoleId, Name};
-use tidecast_wire::message::Notice;
+use tidecast_wire::message::{Notice, ToConsole};
 use tidecast_wire::network_map::Relay;
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayKey;
 use tidecast_wire::token::{Claims, Fingerprint};
 
-use super::connections::Connections;
+use super::connections::{Connections, Tell};
 use crate::base::moment::Moment;
 use crate::base::tuning::RENEWAL_COST;
 
@@ -25,6 +25,8 @@ pub(super) struct Identity {
     voucher: Voucher,
     expires: u64,
     is_warned: bool,
+    /// The mark of the last receipt that it was given.
+    mark: u64,
     renewals: Pacer,
 }
 
@@ -43,17 +45,33 @@ impl Identity {
         catalogue: &Catalogue,
         connections: &dyn Connections,
     ) -> Result<Self, Refusal> {
-        let (is_warned, renewals) = Default::default();
+        let (is_warned, mark, renewals) = Default::default();
         if let Some(key) = RelayKey::of_credential(token) {
             let console = relay_for(key, &name, catalogue)?.identity();
             let voucher = Voucher::Map(key.into());
-            return Ok(Self { console, name, voucher, expires: u64::MAX, is_warned, renewals });
+            return Ok(Self {
+                console,
+                name,
+                voucher,
+                expires: u64::MAX,
+                is_warned,
+                mark,
+                renewals,
+            });
         }
         let claims = connections.verify(token, catalogue).ok_or(Refusal::BadToken)?;
         claims.check_time(connections.wall_clock())?;
         claims.check_title(&name)?;
         let Claims { console, key, expires, .. } = claims;
-        Ok(Self { console, name, voucher: Voucher::TokenKey(key), expires, is_warned, renewals })
+        Ok(Self {
+            console,
+            name,
+            voucher: Voucher::TokenKey(key),
+            expires,
+            is_warned,
+            mark,
+            renewals,
+        })
     }
 
     pub fn is_relay(&self) -> bool {
@@ -94,11 +112,16 @@ impl Identity {
         }
     }
 
-    /// The warning of its token's expiry, once, when that is due.
-    pub fn take_warning(&mut self, wall_clock: u64) -> Option<Notice> {
+    /// Warns of its token's expiry when that is due, and gives it each new receipt.
+    pub fn tell_news(&mut self, catalogue: &Catalogue, wall_clock: u64, tell: Tell<'_>) {
         let left = self.expires.saturating_sub(wall_clock);
-        (left <= WARNING_SECONDS && !std::mem::replace(&mut self.is_warned, true))
-            .then(|| Notice::TokenExpiring(Duration::from_secs(left)))
+        if left <= WARNING_SECONDS && !std::mem::replace(&mut self.is_warned, true) {
+            tell(ToConsole::Own(Notice::TokenExpiring(Duration::from_secs(left))));
+        }
+        if let Some(receipt) = catalogue.receipt.filter(|receipt| receipt.mark != self.mark) {
+            self.mark = receipt.mark;
+            tell(ToConsole::Own(Notice::Receipt(receipt)));
+        }
     }
 }
 

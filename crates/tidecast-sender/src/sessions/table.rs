@@ -184,7 +184,11 @@ impl SessionTable {
         let context = Context { moment, shared: &self.shared, fleet_view: &self.fleet_view };
         let outcome = match (self.entries.get_mut(session_id).and_then(Option::as_mut), message) {
             (None | Some(Entry::Unadmitted { refused: true, .. }), _) => return,
-            (Some(Entry::Unadmitted { .. }), Message::Own(Request::Hello { token, name })) => {
+            (
+                Some(Entry::Unadmitted { .. }),
+                Message::Own(Request::Hello { token, name, receipt }),
+            ) => {
+                receipt.into_iter().for_each(|receipt| connections.check_receipt(receipt));
                 self.fleet_view = self.shared.fleet_view();
                 // An edge that is alone has only its own wall clock, so it passes no final judgement.
                 in_service(moment, &self.fleet_view, connections)
@@ -480,9 +484,7 @@ impl SessionTable {
                     return Err(Refusal::NoQuorum);
                 }
                 let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
-                if let Some(warning) = session.identity.take_warning(wall_clock) {
-                    tell(ToConsole::Own(warning));
-                }
+                session.identity.tell_news(moment.catalogue, wall_clock, tell);
                 // Multiples of the golden ratio spread evenly, however many there are.
                 let turn = (session_id as f64 * 0.618_033_988_749_895).fract() as f32;
                 session.review((address, turn), context, tell);

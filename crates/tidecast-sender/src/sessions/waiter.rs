@@ -65,7 +65,7 @@ impl Waiter {
             let release = |at| Release { at, left: Duration::from_secs(at - wall_clock) };
             tell(ToConsole::Own(Notice::Wait(at.map(release))));
         }
-        self.identity.take_warning(wall_clock).into_iter().for_each(|it| tell(ToConsole::Own(it)));
+        self.identity.tell_news(moment.catalogue, wall_clock, tell);
         let others = shared.stats.connections.get().saturating_sub(1);
         let has_room = (others as f64) < WAITING_FILL * shared.limits.connections as f64;
         if has_room { Ok(false) } else { Err(reason) }

@@ -333,6 +333,7 @@ impl FleetDir {
             max_connections: None,
             port_rate: None,
             threads: None,
+            witness_file: PathBuf::new(),
             key_log: None,
             wall_clock_offset_file: None,
             shared_objects: None,

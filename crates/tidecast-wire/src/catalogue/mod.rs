@@ -19,6 +19,7 @@ use crate::ids::{ConsoleId, EdgeId, Name};
 use crate::layout::Layout;
 use crate::network_map::NetworkMap;
 use crate::packet::reference_digest;
+use crate::receipt::Receipt;
 use crate::secret::Secret;
 use crate::time::FleetTime;
 use crate::token::TokenKeys;
@@ -47,6 +48,9 @@ pub struct Catalogue {
     /// Whether the log may have lost changes, so that no console is served until the operator says.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub held: bool,
+    /// The receipt for the operators' newest recorded change.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<Receipt>,
     /// The provider's network. A fleet has none until its first leader has given it one.
     #[serde(default)]
     pub network: Option<Arc<NetworkMap>>,

@@ -23,6 +23,14 @@ fn while_stopped(work: &Workdir, mut up: Running, edges: &[u16], script: &str) -
     work.start_fleet()
 }
 
+/// Leaves the fabric running, and so any console's line.
+fn kill_edges(up: &Running) {
+    for edge in &up.children()[1..] {
+        kill_process(*edge, Signal::KILL).unwrap();
+        wait_for("an edge to end", || has_ended(*edge));
+    }
+}
+
 /// Downloads the patch, and returns every channel secret that it was given.
 fn channel_secrets(work: &Workdir) -> BTreeSet<Vec<u8>> {
     let (download, mut secrets) =
@@ -95,6 +103,26 @@ fn a_restored_fleet_serves_nobody_until_it_has_made_good_what_it_lost() {
 }
 
 #[test]
+fn a_console_holds_a_fleet_that_is_rolled_back_with_its_record_and_its_witness_files() {
+    let (work, up) = Workdir::with_fleet();
+    work.publish("patch", 30_000_000);
+    let up = while_stopped(&work, up, &[0], "cp -a $data/../.. $backup");
+    let mut get = work.start("get --fleet fleet patch -o copy --max-rate 1Mbit --wait");
+    work.wait_for_partial("copy", 1);
+    work.run("revoke --fleet fleet thief");
+    kill_edges(&up);
+    let own = |edge| ["data", "witness"].map(|name| format!("edge-{edge}/{name}"));
+    for name in (0..3).flat_map(own).chain(["changes".into()]) {
+        work.tool("rm", &["-r", &format!("fleet/{name}")]);
+        work.tool("cp", &["-a", &format!("backup-0/{name}"), &format!("fleet/{name}")]);
+    }
+    let _edges =
+        [0, 1, 2].map(|id| work.start(&format!("edge --config fleet/edge-{id}/edge.toml")));
+    get.wait_to_print("restored from a backup");
+    assert_eq!(work.status()["hold"], "lost_changes");
+}
+
+#[test]
 fn one_restored_disk_needs_no_operator_and_a_fleet_founded_again_waits_for_every_record() {
     let (work, up) = Workdir::with_fleet();
     work.run("certificate issue-admin --fleet fleet ana --dir ana");
@@ -134,10 +162,7 @@ fn a_long_outage_holds_a_fleet_until_its_own_folder_has_spoken_and_up_does_that_
     let up = work.start_fleet();
     work.run("get --fleet fleet patch -o copy");
 
-    for edge in &up.children()[1..] {
-        kill_process(*edge, Signal::KILL).unwrap();
-        wait_for("an edge to end", || has_ended(*edge));
-    }
+    kill_edges(&up);
     let _edges = configs.map(|config| work.start(&format!("edge --config {config}")));
     wait_for("the hold", || work.start("list --fleet ana").end().success());
     work.refuse("status --fleet ana", "down for longer than `max_outage`");

@@ -369,7 +369,7 @@ fn an_early_token_is_waited_for_and_a_damaged_one_does_not_displace_a_good_one()
     assert_eq!((refused.status, refused.header("retry-after")), (503, "5"));
     assert!(gateway.process.stop(Signal::TERM).success());
 
-    early(3);
+    early(12);
     let gateway = Gateway::start(&work, "");
     gateway.fetch("a");
     for (renewals, name) in [(1, "b"), (2, "c")] {
@@ -516,8 +516,8 @@ fn a_name_that_comes_back_with_other_bytes_never_mixes_the_two() {
         let gateway = Gateway::start(&work, "--max-rate 8Mbit");
         let mut cut = gateway.begin("patch", &[]);
         edge.stop(Signal::KILL);
-        // The record would keep the name's bytes, so that is lost too.
-        work.tool("rm", &["-r", "fleet/edge-0/data", "fleet/changes"]);
+        // The record and the witness file would keep the name's bytes, so those are lost too.
+        work.tool("rm", &["-r", "fleet/edge-0/data", "fleet/edge-0/witness", "fleet/changes"]);
         let _edge = start_edge();
         let new = work.write("other", 3_000_000);
         work.run("publish --fleet fleet other --name patch");

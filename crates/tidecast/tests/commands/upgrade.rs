@@ -57,6 +57,21 @@ fn a_fleet_a_gateways_store_and_a_partial_download_of_version_2_open_whole() {
 }
 
 #[test]
+fn an_old_backup_that_is_copied_without_its_times_is_held_and_an_upgrade_in_place_is_not() {
+    in_private_network(|| {
+        let (in_place, copied) = (unpack(2), unpack(2));
+        copied.tool("mv", &["fleet", "backup"]);
+        copied.tool("cp", &["-r", "backup", "fleet"]);
+        drop(restore_edges(&copied));
+        // By now the other log is older than a copy would be.
+        for edge in 0..3 {
+            in_place.tool("touch", &[&format!("fleet/edge-{edge}/data/fleet-log.redb")]);
+        }
+        let _edges = start_edges(&in_place);
+    });
+}
+
+#[test]
 fn a_fleet_of_version_1_gets_new_certificates_and_its_consoles_keep_their_profile() {
     in_private_network(|| {
         let work = unpack(1);

@@ -1,0 +1,54 @@
+//! Holding a fleet whose log lacks a change that someone outside it has seen.
+//!
+//! Disks that are rolled back together agree with each other. So the mark of the newest change is also
+//! kept where a rollback of `data_dir` does not reach: in each edge's witness file, and in the receipt that
+//! each console holds.
+
+use std::sync::Arc;
+
+use tidecast_wire::receipt::Receipt;
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+
+use super::changes::submit;
+use crate::log::command::Command;
+use crate::log::state::State;
+use crate::node::Node;
+use crate::protocol::Change;
+
+/// Resolves once the fleet has the change in the witness file, or is held. The edge must have caught up.
+pub async fn check_file(node: &Node) {
+    let lacks = |mark: &u64| !node.applied.state.borrow().has_mark(*mark);
+    if let Some(mark) = node.witness_file.read().filter(lacks) {
+        tracing::error!("the fleet's log lacks a change that this edge once had");
+        hold(node, Command::HoldUnlessMarked(vec![mark])).await;
+    }
+}
+
+/// Keeps the witness file up to date. While the fleet is held, the file may be all that knows better.
+pub async fn keep_file(node: Arc<Node>) -> Option<()> {
+    node.applied.caught_up.subscribe().wait_for(|caught_up| *caught_up).await.ok()?;
+    let newest = |state: &State| state.marks.last().copied().filter(|_| !state.catalogue.held);
+    let (mut states, mut written) = (node.applied.state.subscribe(), None);
+    loop {
+        let is_news = |state: &State| newest(state).is_some_and(|mark| Some(mark) != written);
+        let mark = newest(&*states.wait_for(is_news).await.ok()?)?;
+        let file = node.witness_file.clone();
+        spawn_blocking(move || file.write(mark)).await.ok()?;
+        written = Some(mark);
+    }
+}
+
+/// Passes on receipts for changes that this edge's log lacks. The log judges them, as the edge may only
+/// be behind.
+pub async fn submit_receipts(node: Arc<Node>, mut receipts: mpsc::Receiver<Receipt>) {
+    while let Some(receipt) = receipts.recv().await {
+        hold(&node, Command::HoldForReceipt(receipt)).await;
+    }
+}
+
+async fn hold(node: &Node, command: Command) {
+    if let Ok(position) = submit(node, Change::Command(command.encode())).await {
+        node.applied.reach(position.index).await;
+    }
+}
