@@ -24,6 +24,10 @@ const FIRST_CONSOLE: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
 const PORT_BURST: Duration = Duration::from_millis(50);
 const PEER_DELAY: Duration = Duration::from_millis(2);
 
+/// A packet with its source and group, and one with its edge and destination.
+type ToGroup = (Ipv4Addr, Ipv4Addr, Rc<[u8]>);
+type ToConsole = (usize, SocketAddr, Vec<u8>);
+
 pub(crate) struct Network {
     pub backbone: Household,
     /// The way up a symmetric backbone.
@@ -45,6 +49,9 @@ pub(crate) struct Network {
     pub echo: Option<(f64, Duration)>,
     /// Those copies, with their edges and groups.
     copies: Mailbox<(usize, SocketAddr, Vec<u8>)>,
+    /// What edges have sent in this step of the clock, until [`Self::carry`].
+    sent_to_groups: VecDeque<ToGroup>,
+    sent_to_consoles: VecDeque<ToConsole>,
     ports: Vec<Pacer>,
     pub traffic: Traffic,
     /// How often each console is handed its multicast.
@@ -99,6 +106,8 @@ impl Network {
             throttle: None,
             echo: None,
             copies: Mailbox { items: VecDeque::new() },
+            sent_to_groups: VecDeque::new(),
+            sent_to_consoles: VecDeque::new(),
             ports: (0..scenario.edges).map(|_| Pacer::default()).collect(),
             traffic: Traffic::default(),
             rng,
@@ -109,7 +118,7 @@ impl Network {
     pub fn advance(&mut self, now: Time) {
         self.lines.iter_mut().for_each(|line| line.advance(now));
         while let Some((_, (edge, group, packet))) = self.copies.take(now) {
-            self.forward(now, edge, group, &packet);
+            self.forward(edge, group, &packet);
         }
     }
 
@@ -117,17 +126,38 @@ impl Network {
         if let Some((_, delay)) = self.echo.filter(|(share, _)| self.rng.random_bool(*share)) {
             self.copies.put(now + delay, (edge, group, packet.into()));
         }
-        self.forward(now, edge, group, packet);
+        self.forward(edge, group, packet);
     }
 
-    fn forward(&mut self, now: Time, edge: usize, group: SocketAddr, packet: &[u8]) {
+    fn forward(&mut self, edge: usize, group: SocketAddr, packet: &[u8]) {
         let (source, group) = (v4(edge_address(edge).ip()), v4(group.ip()));
         let pruned = self.lines.iter().all(|line| line.carries(source, group).is_none());
-        if pruned || self.stranded.contains(&edge) {
-            return;
+        if !pruned && !self.stranded.contains(&edge) {
+            self.sent_to_groups.push_back((source, group, packet.into()));
         }
-        let Some(below) = self.cross_backbone(now, Cause::Channel, packet) else { return };
-        let packet: Rc<[u8]> = packet.into();
+    }
+
+    pub fn send_down(&mut self, edge: usize, to: SocketAddr, packet: &[u8]) {
+        if !self.stranded.contains(&edge) {
+            self.sent_to_consoles.push_back((edge, to, packet.into()));
+        }
+    }
+
+    /// Carries what edges have sent, with multicast and unicast mixed at random. A full queue has
+    /// room for only the first packets of a step, so the kind that went last would lose them all.
+    pub fn carry(&mut self, now: Time) {
+        while let left @ 1.. = self.sent_to_groups.len() + self.sent_to_consoles.len() {
+            let is_multicast = self.rng.random_range(0..left) < self.sent_to_groups.len();
+            if let Some(sent) = self.sent_to_groups.pop_front_if(|_| is_multicast) {
+                self.carry_multicast(now, sent);
+            } else if let Some(sent) = self.sent_to_consoles.pop_front() {
+                self.carry_unicast(now, sent);
+            }
+        }
+    }
+
+    fn carry_multicast(&mut self, now: Time, (source, group, packet): ToGroup) {
+        let Some(below) = self.cross_backbone(now, Cause::Channel, &packet) else { return };
         for (console, line) in self.lines.iter_mut().enumerate() {
             if let Some(wanted) = line.carries(source, group)
                 && let Some(arrives) = line.down(below, packet.len(), true)
@@ -140,14 +170,13 @@ impl Network {
         }
     }
 
-    pub fn send_down(&mut self, now: Time, edge: usize, to: SocketAddr, packet: &[u8]) {
+    fn carry_unicast(&mut self, now: Time, (edge, to, packet): ToConsole) {
         let console = console_at(to);
-        if !self.stranded.contains(&edge)
-            && let Some(below) = self.cross_backbone(now, Cause::of_unicast(packet), packet)
+        if let Some(below) = self.cross_backbone(now, Cause::of_unicast(&packet), &packet)
             && let Some(arrives) = self.lines[console].down(below, packet.len(), false)
         {
-            self.at_consoles[console]
-                .put(arrives, Arrival::Unicast(edge_address(edge), to, packet.into()));
+            let arrival = Arrival::Unicast(edge_address(edge), to, packet);
+            self.at_consoles[console].put(arrives, arrival);
         }
     }
 

@@ -83,7 +83,7 @@ impl Servers {
             while let Some(transmit) = server.poll_transmit(moment.now, &mut buffer) {
                 for datagram in buffer.chunks(transmit.segment_size) {
                     host.around.checks.unicast_packet(moment.now, datagram);
-                    host.around.network.send_down(moment.now, *edge, transmit.to, datagram);
+                    host.around.network.send_down(*edge, transmit.to, datagram);
                 }
             }
         }

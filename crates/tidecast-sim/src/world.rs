@@ -203,6 +203,7 @@ impl<'a> World<'a> {
         self.log.step(&mut replicas.collect::<Vec<_>>(), around);
         let now = around.now;
         in_turn(&mut self.edges, now).for_each(|e| e.step(&mut self.log, &mut self.forger, around));
+        around.network.carry(now);
         in_turn(&mut self.consoles, now).for_each(|console| console.step(around));
         self.hostile.iter_mut().for_each(|hostile| hostile.step(around));
 
