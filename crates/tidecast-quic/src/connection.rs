@@ -62,6 +62,7 @@ pub struct Connection {
     blocked: bool,
     /// Bytes of IP packets that have been sent.
     sent_bytes: u64,
+    acknowledged_bytes: u64,
     last_sent: Time,
     /// [`Self::requests_sent`] as of then.
     requests: u64,
@@ -92,6 +93,7 @@ impl Connection {
             pacing: Pacing::default(),
             blocked: false,
             sent_bytes: 0,
+            acknowledged_bytes: 0,
             last_sent: Time::default(),
             requests: 0,
             held_until: Time::default(),
@@ -138,6 +140,11 @@ impl Connection {
     /// The bits of all the IP packets that it has sent, whatever they carried.
     pub fn sent_bits(&self) -> u64 {
         8 * self.sent_bytes
+    }
+
+    /// The bits of its packets that the peer has acknowledged.
+    pub fn acknowledged_bits(&self) -> u64 {
+        8 * self.acknowledged_bytes
     }
 
     /// Notes that the peer has been told to hold off until then, so its silence is no sign of loss.
@@ -301,6 +308,7 @@ impl Connection {
         (self.dirty, self.ping_at) = (true, None);
         if acked > 0 {
             self.acknowledged = true;
+            self.acknowledged_bytes += acked;
             self.hearing.on_ack(arrived, acked, lost);
         }
         if self.quic.side() == Side::Client {

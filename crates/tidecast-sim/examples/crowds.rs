@@ -56,6 +56,14 @@ enum Case {
     Full,
     /// A crowd arrives at once on a narrow link, and a fifth of it has no multicast
     Stampede,
+    /// Choked, and then one edge of three dies
+    ChokedDeath,
+    /// The disk of one edge hangs, and nobody is on a channel
+    HungDisk,
+    /// Full, with one edge of three dead and lines that lose a tenth
+    FullOnBadLines,
+    /// A title of 300 kB, for homes that are 60 ms away
+    SmallTitle,
 }
 
 impl Case {
@@ -63,7 +71,8 @@ impl Case {
         let kill = |edges: &[usize]| Trouble::KillEdges(edges.to_vec(), Disk::Kept);
         let link = Trouble::Backbone;
         let mut crowd = match self {
-            Self::Collapse | Self::CollapseUnicast => Crowd::new(3, 100, (2000, 4000), 16),
+            Self::Collapse => Crowd::new(3, 100, (2000, 4000), 16),
+            Self::CollapseUnicast => Crowd::new(3, 100, (2000, 4000), 3),
             Self::DeathUnderLoss | Self::DeathOnBadLines => Crowd::new(3, 120, (1000, 2000), 20),
             Self::LongBursts => Crowd::new(3, 40, (1000, 2000), 30),
             Self::Restart => Crowd::new(1, 60, (1000, 2000), 16),
@@ -71,13 +80,17 @@ impl Case {
             Self::Keys => Crowd::new(5, 120, (300, 500), 40),
             Self::Outage | Self::Stampede => Crowd::new(2, 160, (400, 400), 50),
             Self::Choked | Self::Swamped => Crowd::new(2, 100, (400, 400), 70),
+            Self::ChokedDeath => Crowd::new(3, 100, (400, 400), 50),
             Self::Full => Crowd::new(2, 64, (400, 400), 25),
+            Self::FullOnBadLines => Crowd::new(3, 64, (400, 400), 15),
+            Self::HungDisk => Crowd::new(3, 18, (1000, 2000), 20),
+            Self::SmallTitle => Crowd::new(3, 20, (2400, 2400), 1),
         };
         // Troubles begin at every point of a key epoch.
         let at = 12 + seed * 3 % 10;
         match self {
             Self::Collapse | Self::CollapseUnicast => {
-                crowd.link(40_000).fault(at, 30, link(Change::Rate { factor: 0.0025 }));
+                crowd.link(20_000).fault(at, 30, link(Change::Rate { factor: 0.005 }));
                 crowd.0.backbone_buffer = Duration::from_millis(200);
                 crowd.every(1, |customer| {
                     customer.line.leave_delay = Duration::from_secs(2);
@@ -96,10 +109,16 @@ impl Case {
             Self::Outage => crowd.link(2400).fault(at + 10, 15, link(Change::Cut)),
             Self::Choked => crowd.fault(at, 40, Trouble::ThrottleEdges(2)),
             Self::Swamped => crowd.without_multicast(10).fault(at, 40, Trouble::SwampEdges(0.6)),
-            Self::Full => {
-                crowd.0.limits.connections = 8;
-                &mut crowd
+            Self::Full => crowd.places(8),
+            Self::FullOnBadLines => crowd.places(8).losing(0.1, 4.0).fault(at, 90, kill(&[0])),
+            Self::ChokedDeath => {
+                crowd.fault(at, 15, Trouble::ThrottleEdges(2)).fault(at + 12, 60, kill(&[0]))
             }
+            Self::HungDisk => {
+                let hung = Trouble::SlowDisk(0, Duration::from_secs(100));
+                crowd.without_multicast(1).fault(at, 100, hung)
+            }
+            Self::SmallTitle => crowd.every(1, |it| it.line.delay = Duration::from_millis(30)),
             Self::Stampede => {
                 crowd.link(4000).without_multicast(5).every(1, |customer| customer.arrives /= 10)
             }
@@ -129,6 +148,11 @@ impl Crowd {
     fn link(&mut self, kbit: u64) -> &mut Self {
         let provider = &mut self.0.provider;
         (provider.backbone_bps, provider.narrowest_link_bps) = (1000 * kbit, 1000 * kbit);
+        self
+    }
+
+    fn places(&mut self, on_each_edge: u64) -> &mut Self {
+        self.0.limits.connections = on_each_edge;
         self
     }
 
@@ -198,7 +222,8 @@ fn main() {
         println!("{}", row(*case, runs));
         for (_, outcome) in runs.iter().filter(|_| seconds) {
             for (nth, second) in outcome.traffic.iter().enumerate() {
-                let down = second.down.iter().map(|(cause, it)| (cause, it.packets, it.bytes / 125));
+                let down =
+                    second.down.iter().map(|(cause, it)| (cause, it.packets, it.bytes / 125));
                 println!("{nth} s: packets and kbit {:?}", Vec::from_iter(down));
             }
         }

@@ -28,6 +28,7 @@ pub(crate) struct Attachment {
     opening: Opening,
     has_spare_unicast: bool,
     is_jammed: bool,
+    is_recovering: bool,
     fair_rate_bps: u64,
     /// The turn that it has booked at the edge's port, and in what class.
     booking: (Ticket, Class),
@@ -95,6 +96,7 @@ impl Attachment {
             opening: Opening::default(),
             has_spare_unicast: false,
             is_jammed: false,
+            is_recovering: false,
             fair_rate_bps: u64::MAX,
             booking: (Ticket::default(), Class::Bulk),
         };
@@ -174,6 +176,13 @@ impl Attachment {
         self.hops.iter().map(turn).fold(port.turn(now, class, ticket), Time::max)
     }
 
+    /// Tells the links that are recovering from a jam that so many bits of unicast got through.
+    pub fn note_delivered(&self, bits: u64) {
+        if self.is_recovering && bits > 0 {
+            self.hops.iter().for_each(|hop| self.table.state(hop.link).note_delivered(bits));
+        }
+    }
+
     /// Counts a download that has ended on each of its links.
     pub fn count_outcome(&self, completed: bool) {
         for hop in &self.hops {
@@ -199,6 +208,7 @@ impl Attachment {
         let mut part = self.part(needs);
         let mut opening = [LayerIndex::MAX; MAX_CHANNELS];
         (self.has_spare_unicast, self.is_jammed, self.fair_rate_bps) = (true, false, u64::MAX);
+        self.is_recovering = false;
         let from_edge = part.link;
         if needs.relayed.is_some() {
             part.link =
@@ -218,6 +228,7 @@ impl Attachment {
             opening = std::array::from_fn(|channel| opening[channel].min(here[channel]));
             self.has_spare_unicast &= state.has_spare_unicast();
             self.is_jammed |= state.is_jammed();
+            self.is_recovering |= state.is_recovering();
             self.fair_rate_bps = self.fair_rate_bps.min(state.fair_rate_bps());
             // Links above see only what this one lets through.
             part.title.wanted = part.title.wanted.min(opening[0]);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS};
 use tidecast_wire::ids::{EdgeId, Name};
@@ -11,6 +12,7 @@ use tidecast_wire::time::Time;
 
 use super::division::{Opening, TitleCost, divide};
 use super::queue::{Class, UnicastQueue};
+use super::slow_start::SlowStart;
 use super::status::LinkStatus;
 use super::usage::{LinkUsage, TitleUsage};
 use crate::base::tally::Tally;
@@ -39,6 +41,8 @@ pub(super) struct LinkState {
     /// This edge's demand as it told the others at its last two reviews.
     told_bps: [u64; 2],
     handshakes: Pacer,
+    /// Set from a jam until the link carries this edge's unicast again.
+    slow_start: Option<SlowStart>,
     /// When it was last reviewed, and how many consoles this edge had then.
     reviewed: (Time, u32),
     /// Whether what it allows has changed since that was last asked.
@@ -121,6 +125,14 @@ impl LinkState {
         self.total.deaf >= JAMMED.0.max(self.total.consoles / JAMMED.1)
     }
 
+    pub fn is_recovering(&self) -> bool {
+        self.slow_start.is_some()
+    }
+
+    pub fn note_delivered(&mut self, bits: u64) {
+        self.slow_start.iter_mut().for_each(|slow_start| slow_start.note_delivered(bits));
+    }
+
     /// The share of the demand for unicast that there is room for.
     pub fn met(&self) -> f64 {
         (self.unicast_bps as f64 / self.total.demand_bps.max(1) as f64).min(1.0)
@@ -172,6 +184,7 @@ impl LinkState {
         let (then, consoles_then) = self.reviewed;
         let is_busy = self.own.consoles > consoles_then + consoles_then / 4
             || self.own.deaf > 0
+            || self.is_recovering()
             || self.own.demand_bps > self.queue.rate_bps()
             || self.multicast_bps.saturating_add(self.total.demand_bps) > self.rate_bps / 2;
         if now - then < if is_busy { BUSY_REVIEW } else { IDLE_REVIEW } {
@@ -186,6 +199,7 @@ impl LinkState {
         }
         self.own.unicast_bps = self.queue.take_rate_bps(now, now - then);
         self.told_bps = [self.own.demand_bps, self.told_bps[0]];
+        self.follow_jam(now - then);
         self.divide(now);
         let titles = self.titles.iter_mut().filter_map(|(number, title)| {
             let was_told = mem::replace(&mut title.is_told, title.wanted.consoles() > 0);
@@ -213,6 +227,14 @@ impl LinkState {
         })
     }
 
+    fn follow_jam(&mut self, elapsed: Duration) {
+        if self.is_jammed() {
+            self.slow_start.get_or_insert_default();
+        }
+        let (is_jammed, wanted_bps) = (self.is_jammed(), self.own.demand_bps.min(self.unicast_bps));
+        self.slow_start.take_if(|it| it.review(elapsed, is_jammed) >= wanted_bps && !is_jammed);
+    }
+
     fn divide(&mut self, now: Time) {
         let signs = (self.has_spare_unicast(), self.is_jammed());
         self.total = self.own;
@@ -232,7 +254,8 @@ impl LinkState {
         let all = own + (self.total.demand_bps - self.own.demand_bps) as f64;
         let even = EVEN_SHARE * all.max(self.unicast_bps as f64);
         let share = (own + even / self.edges()) / (all + even);
-        self.queue.set_rate(now, (share * self.unicast_bps as f64) as u64);
+        let limit_bps = self.slow_start.as_ref().map_or(u64::MAX, SlowStart::limit_bps);
+        self.queue.set_rate(now, limit_bps.min((share * self.unicast_bps as f64) as u64));
     }
 
     /// The edges that have consoles below it, and this one.

@@ -13,6 +13,7 @@ mod port;
 mod queue;
 mod relays;
 mod review;
+mod slow_start;
 mod status;
 mod table;
 mod usage;

@@ -76,6 +76,10 @@ impl Connections for Hosted<'_> {
         self.table.get_mut(session_id).map_or(0, |entry| entry.connection.sent_bits())
     }
 
+    fn acknowledged_bits(&mut self, session_id: SessionId) -> u64 {
+        self.table.get_mut(session_id).map_or(0, |entry| entry.connection.acknowledged_bits())
+    }
+
     fn expect_silence(&mut self, session_id: SessionId, until: Time) {
         if let Some(entry) = self.table.get_mut(session_id) {
             entry.connection.expect_silence(until);

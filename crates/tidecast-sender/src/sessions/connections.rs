@@ -26,6 +26,10 @@ pub trait Connections {
     fn send_data(&mut self, session_id: SessionId, message: &ToConsole<'_>);
     /// The bits of all the IP packets that the console has been sent.
     fn sent_bits(&mut self, session_id: SessionId) -> u64;
+    /// How many of those the console has acknowledged.
+    fn acknowledged_bits(&mut self, _session_id: SessionId) -> u64 {
+        0
+    }
     /// Notes that the console has been told to hold off until then, and will be slow to acknowledge.
     fn expect_silence(&mut self, session_id: SessionId, until: Time);
     /// Whether most of what the console is sent seems not to arrive.

@@ -66,10 +66,24 @@ struct Turn {
     bytes: usize,
     /// How many of the bits that its connection sends have been booked.
     paid_bits: u64,
+    /// How many it had acknowledged at the last look, and how many of its turns' it still had not.
+    acknowledged_bits: u64,
+    owed_bits: u64,
     /// When it was last served, or began to wait.
     since: Time,
     /// Whether the present data stream has carried anything.
     has_sent: bool,
+}
+
+impl Turn {
+    /// The bits of its turns that have been acknowledged since the last call.
+    fn take_delivered(&mut self, acknowledged_bits: u64) -> u64 {
+        let new =
+            acknowledged_bits - std::mem::replace(&mut self.acknowledged_bits, acknowledged_bits);
+        let delivered = new.min(self.owed_bits);
+        self.owed_bits -= delivered;
+        delivered
+    }
 }
 
 /// What a session acts on, besides its own state.
@@ -268,6 +282,7 @@ impl Session {
         if has_sent {
             self.fetches.cancel();
             self.fetches.push_hashes(u32::MAX);
+            self.turn.owed_bits = 0;
         }
         has_sent
     }
@@ -290,6 +305,8 @@ impl Session {
         if now < self.contact.jammed_until {
             return self.contact.jammed_until;
         }
+        let delivered_bits = self.turn.take_delivered(connections.acknowledged_bits(session_id));
+        self.attachment.note_delivered(delivered_bits);
         if self.fetches.is_empty() || !connections.has_room(session_id) {
             return later;
         }
@@ -306,6 +323,7 @@ impl Session {
         let served = self.fetches.serve(now, self.turn.bytes, blocks, send);
         let bytes = served.hash_bytes + served.block_bytes;
         self.turn.has_sent |= bytes > 0;
+        self.turn.owed_bits += wire_bits(bytes);
         shared.stats.unicast_bytes.add(bytes as u64);
         shared.stats.delivered_bytes.add(bytes as u64);
         if self.grants.is_member() {

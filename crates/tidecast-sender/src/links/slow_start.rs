@@ -1,0 +1,38 @@
+//! How fast an edge sends unicast down a link that is jammed, or lately was.
+//!
+//! The map is then known to be wrong, and each connection remembers its line's rate. So the link as
+//! a whole is paced by acknowledgements, as TCP's slow start paces one flow. Consoles that are deaf
+//! or gone add nothing to its rate, and take nothing from those that hear.
+
+use std::time::Duration;
+
+/// The rate that needs no acknowledgement while the jam lasts. It is about a packet a second.
+const LEAST_BPS: f64 = 10e3;
+
+#[derive(Default)]
+pub(super) struct SlowStart {
+    /// The bits that have been delivered since the last review, and the rate before that.
+    delivered_bits: u64,
+    delivered_bps: f64,
+    /// How long the link has not been jammed.
+    calm: Duration,
+}
+
+impl SlowStart {
+    pub fn note_delivered(&mut self, bits: u64) {
+        self.delivered_bits += bits;
+    }
+
+    /// Returns the new limit.
+    pub fn review(&mut self, elapsed: Duration, is_jammed: bool) -> u64 {
+        self.delivered_bps =
+            std::mem::take(&mut self.delivered_bits) as f64 / elapsed.as_secs_f64();
+        self.calm = if is_jammed { Duration::ZERO } else { self.calm + elapsed };
+        self.limit_bps()
+    }
+
+    /// Twice what gets through, and a little more that doubles with each second of calm.
+    pub fn limit_bps(&self) -> u64 {
+        (2.0 * self.delivered_bps + LEAST_BPS * self.calm.as_secs_f64().exp2()) as u64
+    }
+}
