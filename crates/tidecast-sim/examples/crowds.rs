@@ -220,7 +220,8 @@ fn main() {
     );
     for (case, runs) in cases.iter().zip(runs.chunks(seeds.count())) {
         println!("{}", row(*case, runs));
-        for (_, outcome) in runs.iter().filter(|_| seconds) {
+        for (scenario, outcome) in runs.iter().filter(|_| seconds || trace) {
+            outcome.breaches.iter().for_each(|it| println!("seed {}: {it}", scenario.seed));
             for (nth, second) in outcome.traffic.iter().enumerate() {
                 let down =
                     second.down.iter().map(|(cause, it)| (cause, it.packets, it.bytes / 125));
