@@ -195,7 +195,9 @@ impl Transfer {
             }
             self.account_for(now, outbox);
         }
-        let watch = self.membership.granted().map(|_| now + SILENCE / 4);
+        // A silence can't show sooner than packets are handed over.
+        let look = self.membership.read_delay.delay.max(SILENCE / 4);
+        let watch = self.membership.granted().map(|_| now + look);
         let retry = Some(self.membership.refused_until).filter(|until| *until > now);
         [watch, retry, self.membership.deadline(), self.fetches.sources.deadline(now)]
             .into_iter()

@@ -174,6 +174,14 @@ struct WatchedScratch {
     stall: Stall,
 }
 
+impl WatchedScratch {
+    fn take_slot(&self) -> io::Result<()> {
+        let waited = self.slots.enter()?;
+        waited.into_iter().for_each(|time| self.recorder.note(&LogEntry::WaitedToDecode(time)));
+        Ok(())
+    }
+}
+
 impl Scratch for WatchedScratch {
     fn symbols(&self) -> Vec<SymbolCounts> {
         self.rows.symbols()
@@ -186,12 +194,12 @@ impl Scratch for WatchedScratch {
 
     /// A decode asks this first, before it takes its memory.
     fn changed_spans(&self, _: Generation) -> Vec<u32> {
-        let _read_reports_a_failure = self.slots.enter();
+        let _read_reports_a_failure = self.take_slot();
         Vec::new()
     }
 
     fn read(&self, generation: Generation, each: &mut dyn FnMut(&ReceivedRow)) -> io::Result<()> {
-        self.slots.enter()?;
+        self.take_slot()?;
         self.rows.read(generation, each)?;
         match self.rows.take_bad_rows() {
             0 => {}

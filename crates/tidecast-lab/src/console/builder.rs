@@ -22,6 +22,8 @@ pub(super) struct RecordBuilder {
     stopped: Option<Duration>,
     returned: bool,
     received_bytes: u64,
+    /// How long the lab has kept its decodes waiting.
+    pub decode_wait: Duration,
     joined: BTreeSet<[u8; 8]>,
     /// When each of its latest keys comes into use.
     epochs: BTreeMap<u64, Duration>,
@@ -32,7 +34,18 @@ impl RecordBuilder {
         let record = ConsoleRecord { console, ..ConsoleRecord::default() };
         let (monitor, stopped, returned, received_bytes, joined, epochs) = Default::default();
         let release = release.unwrap_or_default();
-        Self { zero, release, record, monitor, stopped, returned, received_bytes, joined, epochs }
+        Self {
+            zero,
+            release,
+            record,
+            decode_wait: Duration::ZERO,
+            monitor,
+            stopped,
+            returned,
+            received_bytes,
+            joined,
+            epochs,
+        }
     }
 
     pub fn waited_with(&mut self, packets: u64) {
@@ -88,6 +101,7 @@ impl RecordBuilder {
             }
             LogEntry::WrongBytes(bytes) => record.wrong_bytes += bytes,
             LogEntry::BadRows(rows) => record.bad_rows += rows,
+            LogEntry::WaitedToDecode(time) => self.decode_wait += time,
             LogEntry::Refused { retry_after } => monitor.refused(at, retry_after),
             LogEntry::Joined(join) => {
                 monitor.joined(at, ChannelId(join.channel));
@@ -114,7 +128,13 @@ impl RecordBuilder {
                 if let Some(mut time) = time.filter(|_| record.revocation.is_none()) {
                     let early = self.release.saturating_sub(record.start);
                     time.waiting = (time.waiting - early.as_secs_f64()).max(0.0);
+                    // A wait before the last packet has cost the download nothing.
+                    let queued = self.decode_wait.as_secs_f64().min(time.decoding);
+                    time.decoding -= queued;
                     (record.outcome, record.time_spent) = (Outcome::Complete, causes(&time));
+                    if queued > 0.0 {
+                        record.time_spent.insert("waiting_to_decode".into(), queued as f32);
+                    }
                 }
             }
             LogEntry::Opened { sequence, packets } => self.opened(at, sequence, packets),

@@ -26,7 +26,7 @@ const EAVESDROPPING: Duration = Duration::from_secs(60);
 /// Asking whether a console has ended takes a system call, and the lab makes one this often.
 const REAP_SPACING: Duration = Duration::from_micros(250);
 
-/// Past this, arrivals were not as the scenario has them.
+/// Past this, a delay of the lab's own making is worth a warning.
 const LATE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Crowd {
@@ -263,7 +263,7 @@ impl Crowd {
 
     /// Ends every process, and gives the records as of `end`.
     pub fn finish(mut self, end: Duration) -> Result<Vec<ConsoleRecord>, Error> {
-        let mut records = Vec::new();
+        let (mut records, mut decode_wait) = (Vec::new(), Duration::ZERO);
         for (number, mut console) in std::mem::take(&mut self.arrived) {
             let end = if let ProcessState::Ended(at) = console.state { at } else { end };
             console.stop(ProcessState::Ended(end));
@@ -273,6 +273,7 @@ impl Crowd {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
                 result => result.at(&path)?,
             }
+            decode_wait = decode_wait.max(console.builder.decode_wait);
             let mut record = console.builder.finish(end, console.killed_for_good);
             record.cpu = console.cpu;
             if let Some(revocation) = &mut record.revocation {
@@ -285,6 +286,12 @@ impl Crowd {
             records.iter().map(|record| record.start.saturating_sub(arrives(record.console)));
         if let Some(late) = lateness.max().filter(|&late| late > LATE) {
             tracing::warn!("this host fell {late:.1?} behind in starting its consoles");
+        }
+        if decode_wait > LATE {
+            tracing::warn!(
+                "this host has too few cores: a console waited {decode_wait:.1?} for its turn to \
+                 decode, which counts in its stretch and its silence"
+            );
         }
         Ok(records)
     }

@@ -1,16 +1,25 @@
 //! Limits how many of a host's consoles decode at once.
 //!
-//! A decode takes a generation's memory, up to 50 MB. When thousands of consoles finish together, the
-//! host has neither the memory nor the cores for all. So each waits for a slot, which is a lock on one
-//! of a few files. The wait counts in its time, as waiting for a core would.
+//! A decode takes a generation's memory. When thousands of consoles finish together, the host has too
+//! little for all. So each takes a slot, which is a lock on a file. A wait for one counts in the
+//! console's time and silence, as a wait for a core would, and is named as the cause.
 
 use std::cell::RefCell;
 use std::fs::File;
 use std::io;
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use tidecast_wire::code::{Coding, ROW_BYTES};
+use tidecast_wire::layout::Layout;
+
+/// The memory that decodes may take for each of the host's cores. Fewer slots would starve them of
+/// CPU, as the scheduler gives a decode no more than it gives each of the consoles that are awake.
+const BYTES_PER_CORE: usize = 512 << 20;
+/// What a decode takes besides its generation.
+const BUFFER_BYTES: usize = 6 << 20;
 
 thread_local! {
     /// The library ends a decoding thread, and frees its memory, once it has nothing to decode.
@@ -26,16 +35,28 @@ pub(super) struct DecodeSlots {
 }
 
 impl DecodeSlots {
-    /// Waits for a slot, which this thread then holds until it ends.
-    pub fn enter(&self) -> io::Result<()> {
-        if HELD.with_borrow(Option::is_none) {
-            HELD.set(Some(self.take()?));
+    /// How many slots a host has for these objects.
+    pub fn count_for<'a>(
+        layouts: impl Iterator<Item = &'a Layout>,
+        cores: usize,
+    ) -> NonZero<usize> {
+        let rows = layouts.filter(|it| it.length() > 0).map(|it| Coding::new(it).rows(0)).max();
+        let bytes = rows.unwrap_or(0) as usize * ROW_BYTES + BUFFER_BYTES;
+        NonZero::new(cores * BYTES_PER_CORE / bytes).unwrap_or(NonZero::<usize>::MIN)
+    }
+
+    /// Takes a slot, which this thread then holds until it ends. Returns how long it had to wait.
+    pub fn enter(&self) -> io::Result<Option<Duration>> {
+        if HELD.with_borrow(Option::is_some) {
+            return Ok(None);
         }
-        Ok(())
+        let (slot, waited) = self.take()?;
+        HELD.set(Some(slot));
+        Ok(waited)
     }
 
     /// Any free slot will do, so a paused console holds up no other unless the host is overloaded.
-    fn take(&self) -> io::Result<File> {
+    fn take(&self) -> io::Result<(File, Option<Duration>)> {
         let open = |step| {
             let name = format!("slot-{}", (self.own + step) % self.count);
             File::options().append(true).create(true).open(self.folder.join(name))
@@ -43,11 +64,11 @@ impl DecodeSlots {
         for step in 0..self.count.get() {
             let slot = open(step)?;
             if slot.try_lock().is_ok() {
-                return Ok(slot);
+                return Ok((slot, None));
             }
         }
-        let slot = open(0)?;
-        slot.lock().map(|()| slot)
+        let (slot, began) = (open(0)?, Instant::now());
+        slot.lock().map(|()| (slot, Some(began.elapsed())))
     }
 }
 
@@ -67,19 +88,42 @@ mod tests {
         let (inside, together) = (AtomicUsize::new(0), Barrier::new(3));
         thread::scope(|scope| {
             for _ in 0..3 {
-                scope.spawn(|| slots(0).enter().map(|()| together.wait()).unwrap());
+                scope.spawn(|| {
+                    assert_eq!(slots(0).enter().unwrap(), None);
+                    together.wait()
+                });
             }
         });
         thread::scope(|scope| {
             for own in 0..24 {
                 let (slots, inside) = (slots(own), &inside);
                 scope.spawn(move || {
-                    slots.enter().and_then(|()| slots.enter()).unwrap();
+                    slots.enter().and_then(|_| slots.enter()).unwrap();
                     assert!(inside.fetch_add(1, Ordering::SeqCst) < 3);
                     thread::sleep(std::time::Duration::from_millis(2));
                     inside.fetch_sub(1, Ordering::SeqCst);
                 });
             }
         });
+    }
+
+    #[test]
+    fn a_wait_for_a_slot_is_told_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let count = NonZero::<usize>::MIN;
+        let slots = DecodeSlots { folder: folder.path().to_owned(), count, own: 0 };
+        // The holder can't see that the other thread is waiting, so it holds ever longer.
+        let waited = (0..12).find_map(|doublings| {
+            let (held, _) = slots.take().unwrap();
+            thread::scope(|scope| {
+                let waiter = scope.spawn(|| [slots.enter().unwrap(), slots.enter().unwrap()]);
+                thread::sleep(Duration::from_millis(5 << doublings));
+                drop(held);
+                let [first, second] = waiter.join().unwrap();
+                assert_eq!(second, None);
+                first
+            })
+        });
+        assert!(waited.is_some());
     }
 }

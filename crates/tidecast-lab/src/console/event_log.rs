@@ -40,6 +40,8 @@ pub(super) enum LogEntry {
     Received(u64),
     /// So many rows that the library took as authentic were not the format's.
     BadRows(u64),
+    /// The lab kept a decode waiting this long, as its host had no memory for another.
+    WaitedToDecode(Duration),
     Refused {
         retry_after: Option<Duration>,
     },

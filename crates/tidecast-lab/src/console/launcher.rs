@@ -26,8 +26,6 @@ use crate::usage::cores;
 const MAX_THREADS: usize = 4;
 /// The cores that a real console decodes on.
 const CONSOLE_CORES: usize = 4;
-/// Enough to keep every core busy, though decodes also wait for their sinks.
-const DECODES_PER_CORE: usize = 4;
 const ONE: NonZero<usize> = NonZero::<usize>::MIN;
 /// A crowd together weighs with the scheduler as this many ordinary processes on each core.
 const CROWD_WEIGHT: f64 = 8.0;
@@ -138,7 +136,7 @@ impl LaunchSetup {
         let mut profile = self.profile.clone();
         profile.network = self.fabric.console_network(number as usize);
         let stalls = self.scenario.events.iter().any(|event| event.action == Action::StallReader);
-        let slots = NonZero::new(DECODES_PER_CORE * cores()).unwrap_or(ONE);
+        let slots = DecodeSlots::count_for(self.precoded.iter().map(|it| &it.layout), cores());
         let console_cores = NonZero::new(CONSOLE_CORES.min(cores())).unwrap_or(ONE);
         Ok(ConsoleSetup {
             profile,
@@ -146,8 +144,12 @@ impl LaunchSetup {
             object: object.name.clone(),
             multicast: self.multicast,
             niceness,
-            // In a crowd that has to take turns, more threads would only wait for each other.
-            decoding_threads: if self.own.len() <= slots.get() { console_cores } else { ONE },
+            // In a large crowd, more threads would only wait for each other.
+            decoding_threads: if self.own.len() <= CONSOLE_CORES * cores() {
+                console_cores
+            } else {
+                ONE
+            },
             decode_slots: DecodeSlots {
                 folder: self.event_logs.clone(),
                 count: slots,
