@@ -59,6 +59,18 @@ impl Console {
     }
 }
 
+impl Shape {
+    /// The part of the arrival time by which this share of a crowd has come.
+    pub fn time_of(self, share: f64) -> f64 {
+        match self {
+            Self::Even => share,
+            Self::FrontLoaded => {
+                -(share * (-FRONT_LOADED_DECAY).exp_m1()).ln_1p() / FRONT_LOADED_DECAY
+            }
+        }
+    }
+}
+
 /// Which of the consoles that are `downloading` the scenario's `event`th event hits.
 pub fn pick(scenario: &Scenario, event: usize, share: f64, mut downloading: Vec<u32>) -> Vec<u32> {
     let lots = Seeded::new(scenario.seed, "event targets", &event.to_string());
@@ -77,12 +89,7 @@ fn draw(seed: u64, index: usize, crowd: &Crowd) -> impl Iterator<Item = Console>
     let arrivals = strata(stream("arrival order"), stream("arrivals"), crowd.consoles);
     let spread = crowd.line_max_bps as f64 / crowd.line_min_bps as f64;
     (0..).zip(objects).zip(lines.zip(arrivals)).map(move |((place, object), (line, arrival))| {
-        let arrival = match crowd.arrive_shape {
-            Shape::Even => arrival,
-            Shape::FrontLoaded => {
-                -(arrival * (-FRONT_LOADED_DECAY).exp_m1()).ln_1p() / FRONT_LOADED_DECAY
-            }
-        };
+        let arrival = crowd.arrive_shape.time_of(arrival);
         let after = Duration::from_micros((crowd.arrive_over.as_micros() as f64 * arrival) as u64);
         Console {
             crowd: index,

@@ -18,6 +18,7 @@ mod membership;
 mod meter;
 mod network;
 mod output;
+mod plan;
 mod record;
 mod relay;
 mod restore;
@@ -67,6 +68,8 @@ enum Command {
     Withdraw(titles::Withdraw),
     /// Set or show the map of the provider's links
     Network(network::Network),
+    /// Work out the edges, relays and time that a release needs
+    Plan(plan::Plan),
     /// Make the authority, certificates and configs for a list of hosts
     Init(init::Init),
     /// Check an edge's config, a console profile or a fleet's folder
@@ -137,6 +140,7 @@ impl Command {
             Self::Reschedule(command) => command.run()?,
             Self::Withdraw(command) => command.run()?,
             Self::Network(command) => command.run()?,
+            Self::Plan(command) => command.run()?,
             Self::Init(command) => command.run()?,
             Self::Check(command) => command.run()?,
             Self::Edge(command) => command.run()?,

@@ -8,7 +8,8 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS, Title};
+use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS, Plan};
+use tidecast_wire::layout::Layout;
 
 use super::usage::{LinkUsage, TitleUsage};
 use crate::base::tuning::{
@@ -16,11 +17,11 @@ use crate::base::tuning::{
 };
 
 /// For each of a title's channels, how many of its first layers are open.
-pub(crate) type Opening = [LayerIndex; MAX_CHANNELS];
+pub type Opening = [LayerIndex; MAX_CHANNELS];
 
 /// What a title's layers cost a link.
-pub(super) struct TitleCost {
-    pub number: u32,
+pub struct TitleCost {
+    pub(super) number: u32,
     /// Element `n` is the rate of the first `n` layers of a channel.
     first_bps: Vec<f64>,
     /// How many layers there are but for the spare.
@@ -28,7 +29,8 @@ pub(super) struct TitleCost {
     channels: usize,
 }
 
-pub(super) struct Division {
+/// How a link is divided.
+pub struct Division {
     /// One for each title.
     pub openings: Vec<Opening>,
     /// What the layers that may have members take.
@@ -38,7 +40,8 @@ pub(super) struct Division {
 }
 
 impl TitleCost {
-    pub fn new(number: u32, Title { plan, layout, .. }: &Title) -> Self {
+    /// The cost of the title that has this number.
+    pub fn new(number: u32, plan: &Plan, layout: &Layout) -> Self {
         let rates = (0..plan.layers.len() as LayerIndex).map(|layer| plan.rate_bps(layout, layer));
         Self::of_rates(number, rates, plan.ordinary_layers(), plan.channels.len())
     }
@@ -54,6 +57,7 @@ impl TitleCost {
         Self { number, first_bps, ordinary, channels }
     }
 
+    /// How many layers a channel has.
     pub fn layers(&self) -> LayerIndex {
         (self.first_bps.len() - 1) as LayerIndex
     }
@@ -64,7 +68,8 @@ impl TitleCost {
     }
 }
 
-pub(super) fn divide(
+/// Divides a link, given what all the edges' consoles ask of it.
+pub fn divide(
     (rate_bps, has_multicast): (u64, bool),
     usage: &LinkUsage,
     titles: &[(Arc<TitleCost>, TitleUsage)],

@@ -19,7 +19,7 @@ mod table;
 mod usage;
 
 pub(crate) use attachment::{Attachment, Needs, Reception, Relayed};
-pub(crate) use division::Opening;
+pub use division::{Division, Opening, TitleCost, divide};
 pub(crate) use home::EdgeLoads;
 pub(crate) use port::Port;
 pub(crate) use queue::{Class, Ticket};

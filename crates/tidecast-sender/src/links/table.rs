@@ -106,7 +106,10 @@ impl LinkTable {
     pub(super) fn cost_of(&self, title: &Title, stack: Stack) -> Arc<TitleCost> {
         let number = title.number | if stack == Stack::AddedIpv6 { ADDED_IPV6 } else { 0 };
         let mut costs = lock(&self.costs);
-        costs.entry(number).or_insert_with(|| TitleCost::new(number, title).into()).clone()
+        costs
+            .entry(number)
+            .or_insert_with(|| TitleCost::new(number, &title.plan, &title.layout).into())
+            .clone()
     }
 
     /// Forgets the titles that no link has any more.

@@ -83,7 +83,8 @@ impl LinkUsage {
 }
 
 impl TitleUsage {
-    pub(super) fn add(&mut self, other: &Self) {
+    /// Adds other consoles' usage.
+    pub fn add(&mut self, other: &Self) {
         self.crowd = self.crowd.saturating_add(other.crowd);
         self.wanted = self.wanted.max(other.wanted);
         self.flowing = std::array::from_fn(|at| self.flowing[at].max(other.flowing[at]));

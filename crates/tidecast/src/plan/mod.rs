@@ -1,0 +1,229 @@
+//! `tidecast plan`: what a release needs, from the map and the crowd alone.
+
+mod flow;
+mod forecast;
+mod network;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use serde::Serialize;
+use tidecast_report::scenario::Shape;
+use tidecast_trust::units::{Rate, Size, Span};
+use tidecast_trust::{parse_map, read_text};
+
+use self::flow::Completion;
+use self::forecast::{Release, forecast};
+use crate::output::counted;
+use crate::{print_json, print_table, say};
+
+/// What one edge is sized for, and the cores that those consoles take. See `docs/capacity.md`.
+const CONSOLES_PER_EDGE: f64 = 100_000.0;
+const CORES_FOR_CONSOLES: f64 = 2.0;
+/// The unicast that one more core sends.
+const BPS_PER_CORE: f64 = 3e9;
+/// For each so many edges that are needed, one more may be down.
+const EDGES_PER_SPARE: u64 = 5;
+/// The fewest edges whose log outlives one of them.
+const FEWEST_EDGES: u64 = 3;
+/// The share of a port that is planned for.
+const PORT_FILL: f64 = 0.9;
+
+#[derive(Args)]
+pub struct Plan {
+    /// The map of the links, as `network set` reads it
+    map: PathBuf,
+    /// The title's size, such as 48GB
+    #[arg(long)]
+    size: Size,
+    /// How many consoles download it. Each link that has prefixes gets an equal share
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    consoles: u32,
+    /// The time over which they arrive
+    #[arg(long, value_name = "TIME", default_value = "90m")]
+    over: Span,
+    /// Have half of them arrive in the first 15% of that time, and not evenly
+    #[arg(long)]
+    front_loaded: bool,
+    /// The percentage of them whose homes get no multicast
+    #[arg(long, value_name = "PERCENT", default_value = "0", value_parser = percentage)]
+    without_multicast: f64,
+    /// The percentage of their bytes that the others take by unicast
+    #[arg(long, value_name = "PERCENT", default_value = "0.1", value_parser = percentage)]
+    repair: f64,
+    /// The slowest line in the crowd [default: the map's, or 25Mbit]
+    #[arg(long, value_name = "RATE")]
+    slowest_line: Option<Rate>,
+    /// The fastest line in the crowd [default: the map's, or 1Gbit]
+    #[arg(long, value_name = "RATE")]
+    fastest_line: Option<Rate>,
+    /// How many edges are up, if their ports are to limit unicast [default: as many as it takes]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    edges: Option<u16>,
+    /// What an edge's port carries
+    #[arg(long, value_name = "RATE", default_value = "25Gbit")]
+    port_rate: Rate,
+    /// What the port of a relay that is yet to be added carries
+    #[arg(long, value_name = "RATE", default_value = "50Gbit")]
+    relay_rate: Rate,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// All rates and counts of consoles are peaks.
+#[derive(Serialize)]
+struct Answer {
+    consoles_at_once: u64,
+    edges: Edges,
+    relays: usize,
+    completion: Completion,
+    /// The relays that would give every home without multicast its line's rate, and the times then.
+    relays_to_add: u64,
+    completion_with_them: Completion,
+    links: Vec<Link>,
+}
+
+#[derive(Serialize)]
+struct Edges {
+    /// How many carry the load, and how many to have so that some may be down.
+    needed: u64,
+    with_spares: u64,
+    /// For each of those needed.
+    cores: u64,
+    port_bps: u64,
+}
+
+#[derive(Serialize)]
+struct Link {
+    name: String,
+    rate_bps: u64,
+    multicast_bps: u64,
+    unicast_bps: u64,
+    load_bps: u64,
+    /// What the relays at its lower end send.
+    relayed_bps: u64,
+    relays_to_add: u64,
+}
+
+impl Plan {
+    pub fn run(self) -> Result<()> {
+        let answer = self.answer()?;
+        if self.json { print_json(&answer) } else { answer.print(self.relay_rate) }
+    }
+
+    fn answer(&self) -> Result<Answer> {
+        let map = parse_map(&self.map, &read_text(&self.map)?, (25_000_000, 1_000_000_000))?;
+        let lines = map.description();
+        let slowest = self.slowest_line.unwrap_or(Rate(lines.slowest_line_bps));
+        let fastest = self.fastest_line.unwrap_or(Rate(lines.fastest_line_bps));
+        ensure!(slowest <= fastest, "the slowest line, {slowest}, is above the fastest, {fastest}");
+        let least = slowest.min(self.port_rate).min(self.relay_rate);
+        ensure!(least.0 > 0 && self.size.0 > 0, "the size and every rate must be above 0");
+        let port_bps = PORT_FILL * self.port_rate.0 as f64;
+        let mut release = Release {
+            length: self.size.0,
+            consoles: self.consoles.into(),
+            over: self.over.0.as_secs_f64(),
+            shape: if self.front_loaded { Shape::FrontLoaded } else { Shape::Even },
+            lines_bps: slowest.0 as f64..=fastest.0 as f64,
+            without_multicast: self.without_multicast,
+            repair: self.repair,
+            ports_bps: self.edges.map_or(f64::INFINITY, |edges| f64::from(edges) * port_bps),
+            adds_relays: false,
+        };
+        let as_mapped = forecast(&map, &release)?;
+        release.adds_relays = true;
+        let with_relays = forecast(&map, &release)?;
+
+        let relay_bps = PORT_FILL * self.relay_rate.0 as f64;
+        let loads = lines.links.iter().zip(as_mapped.links.iter().zip(&with_relays.links));
+        let mut links = Vec::from_iter(loads.map(|(link, (load, relieved))| Link {
+            name: link.name.to_string(),
+            rate_bps: link.rate_bps,
+            multicast_bps: load.multicast_bps as u64,
+            unicast_bps: load.unicast_bps as u64,
+            load_bps: load.total_bps as u64,
+            relayed_bps: load.relayed_bps as u64,
+            relays_to_add: (relieved.added_bps / relay_bps).ceil() as u64,
+        }));
+        links.sort_by(|a, b| b.fill().total_cmp(&a.fill()));
+
+        let (consoles, sent_bps) = (as_mapped.consoles_at_once, as_mapped.from_edges_bps);
+        let needed = (consoles / CONSOLES_PER_EDGE).max(sent_bps / port_bps).ceil().max(1.0);
+        let needed = self.edges.map_or(needed, f64::from);
+        let cores = CORES_FOR_CONSOLES * consoles / CONSOLES_PER_EDGE + sent_bps / BPS_PER_CORE;
+        let with_spares = needed as u64 + (needed as u64).div_ceil(EDGES_PER_SPARE);
+        Ok(Answer {
+            consoles_at_once: consoles.round() as u64,
+            edges: Edges {
+                needed: needed as u64,
+                with_spares: with_spares.max(FEWEST_EDGES),
+                cores: (cores / needed).ceil() as u64,
+                port_bps: (sent_bps / needed) as u64,
+            },
+            relays: map.relays().len(),
+            completion: as_mapped.completion,
+            relays_to_add: links.iter().map(|link| link.relays_to_add).sum(),
+            completion_with_them: with_relays.completion,
+            links,
+        })
+    }
+}
+
+impl Answer {
+    fn print(&self, relay_rate: Rate) -> Result<()> {
+        let Edges { needed, with_spares, cores, port_bps } = self.edges;
+        let mbit = |bps: u64| format!("{:.1}", bps as f64 / 1e6);
+        say!("Consoles: {} at once, at the peak", self.consoles_at_once)?;
+        say!("Edges: {with_spares}, of which {needed} must be up")?;
+        say!("  Each then takes {} and sends {} Mbit/s", counted(cores, "core"), mbit(port_bps))?;
+        say!("Relays: {} in the map", self.relays)?;
+        print_completion(&self.completion)?;
+        if self.relays_to_add > 0 {
+            say!("With {} of {relay_rate}", counted(self.relays_to_add, "more relay"))?;
+            print_completion(&self.completion_with_them)?;
+        }
+        say!("\nLinks at their peaks, fullest first. Rates are in Mbit/s.")?;
+        let rows = self.links.iter().map(|link| {
+            [
+                link.name.clone(),
+                mbit(link.multicast_bps),
+                mbit(link.unicast_bps),
+                mbit(link.rate_bps),
+                format!("{:.0}%", 100.0 * link.fill()),
+                mbit(link.relayed_bps),
+                link.relays_to_add.to_string(),
+            ]
+        });
+        print_table(
+            ["LINK", "MULTICAST", "UNICAST", "RATE", "FULL", "RELAYED", "RELAYS TO ADD"],
+            rows,
+        )
+    }
+}
+
+impl Link {
+    fn fill(&self) -> f64 {
+        self.load_bps as f64 / self.rate_bps as f64
+    }
+}
+
+fn print_completion(Completion { finish_s, stretch }: &Completion) -> Result<()> {
+    let time = |seconds: f64| {
+        let time = Duration::from_secs(seconds.ceil() as u64);
+        format!("{:#}", jiff::SignedDuration::try_from(time).unwrap_or(jiff::SignedDuration::MAX))
+    };
+    let [half, most, all] = [finish_s.p50, finish_s.p99, finish_s.max].map(time);
+    say!("  Half are complete after {half}, 99% after {most}, and all after {all}")?;
+    Ok(say!("  Stretch: median {:.2}, p99 {:.2}", stretch.p50, stretch.p99)?)
+}
+
+/// Reads a percentage, with or without its sign, as a share.
+fn percentage(text: &str) -> Result<f64, &'static str> {
+    let number = text.strip_suffix('%').unwrap_or(text).parse::<f64>().ok();
+    let percent = number.filter(|percent| (0.0..=100.0).contains(percent));
+    percent.map(|percent| percent / 100.0).ok_or("a percentage is a number from 0 to 100")
+}

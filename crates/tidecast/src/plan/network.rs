@@ -1,0 +1,261 @@
+//! Gives each flow its rate. Links are divided by the edges' own rule, and unicast is shared fairly.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidecast_sender::links::{LinkUsage, Opening, TitleCost, TitleUsage, divide};
+use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS, Plan};
+use tidecast_wire::layout::Layout;
+use tidecast_wire::network_map::{LinkIndex, NetworkMap};
+
+use super::flow::{Flow, fair_rate};
+use super::forecast::Release;
+
+/// The share of its line that a console fills.
+const LINE_FILL: f64 = 0.97;
+
+pub(super) struct Network {
+    /// Each link's flows are together, and so are those of all the links below it.
+    pub flows: Vec<Flow>,
+    /// Each comes after all those below it, so the root is last.
+    links: Vec<Link>,
+    cost: Arc<TitleCost>,
+    ordinary_layers: LayerIndex,
+}
+
+struct Link {
+    index: LinkIndex,
+    rate_bps: u64,
+    /// Whether it and every link above it forward multicast.
+    has_multicast: bool,
+    /// What the relays at its lower end can send.
+    relays_bps: f64,
+    /// The flows below it, and those of them that are on no lower link.
+    below: Range<usize>,
+    own: Range<usize>,
+    children: Vec<usize>,
+    /// What it opens, and what it and the links above it all open.
+    opening: Opening,
+    open_above: Opening,
+    /// What it asks of its parent.
+    title: TitleUsage,
+    peak: Load,
+}
+
+/// The bulk unicast of one console of a flow.
+#[derive(Clone, Copy, Default)]
+struct Claim {
+    /// What it wants from further up, as far as the links so far have room.
+    wanted_bps: f64,
+    relayed_bps: f64,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Load {
+    pub multicast_bps: f64,
+    pub unicast_bps: f64,
+    pub total_bps: f64,
+    /// What the relays at its lower end send: the map's, and those that it lacks.
+    pub relayed_bps: f64,
+    pub added_bps: f64,
+}
+
+impl Network {
+    /// `flows` makes those of one link that has consoles.
+    pub fn new(
+        map: &NetworkMap,
+        (plan, layout): (&Plan, &Layout),
+        flows: &dyn Fn() -> Vec<Flow>,
+    ) -> Self {
+        let (cost, ordinary_layers) =
+            (TitleCost::new(0, plan, layout).into(), plan.ordinary_layers());
+        let mut network = Self { flows: Vec::new(), links: Vec::new(), cost, ordinary_layers };
+        let mut has_consoles = vec![false; map.indices().len()];
+        map.access_links().for_each(|index| has_consoles[usize::from(index)] = true);
+        // From the root down, the paths of a link's descendants all begin with its own.
+        let mut order = Vec::from_iter(map.indices());
+        order.sort_by_cached_key(|index| {
+            Reverse(Vec::from_iter(map.path(*index)).into_iter().rev().collect::<Vec<_>>())
+        });
+        let mut children = vec![Vec::<usize>::new(); order.len()];
+        for (place, index) in order.into_iter().enumerate() {
+            let (link, start) = (map.link(index), network.flows.len());
+            if has_consoles[usize::from(index)] {
+                network.flows.extend(flows());
+            }
+            link.parent.into_iter().for_each(|parent| children[usize::from(parent)].push(place));
+            let (children, end) =
+                (std::mem::take(&mut children[usize::from(index)]), network.flows.len());
+            let has_multicast = map.path(index).all(|above| map.link(above).multicast);
+            let opening = [if has_multicast { network.cost.layers() } else { 0 }, 0, 0];
+            network.links.push(Link {
+                index,
+                rate_bps: link.rate_bps,
+                has_multicast,
+                relays_bps: map.relays_at(index).map(|relay| relay.rate_bps as f64).sum(),
+                below: children.first().map_or(start, |at| network.links[*at].below.start)..end,
+                own: start..end,
+                children,
+                opening,
+                open_above: opening,
+                title: TitleUsage::default(),
+                peak: Load::default(),
+            });
+        }
+        network
+    }
+
+    /// Sets every flow's rate for the next step.
+    pub fn share(&mut self, release: &Release) {
+        let mut unicast = vec![Claim::default(); self.flows.len()];
+        let mut multicast_bps = vec![0.0; self.links.len()];
+        let mut relayed_below_bps = vec![0.0; self.links.len()];
+        for place in 0..self.links.len() {
+            let Link { own, below, open_above, .. } = &self.links[place];
+            let (below, open_bps) = (below.clone(), self.cost.bps(open_above[0]));
+            for (flow, Claim { wanted_bps, .. }) in
+                self.flows[own.clone()].iter_mut().zip(&mut unicast[own.clone()])
+            {
+                let line_bps = LINE_FILL * flow.line_bps;
+                flow.rate_bps = if flow.has_multicast { line_bps.min(open_bps) } else { 0.0 };
+                *wanted_bps = if flow.rate_bps > 0.0 { 0.0 } else { line_bps };
+            }
+            let claims = &mut unicast[below.clone()];
+            let relayed_bps =
+                relay(&self.flows[below.clone()], claims, self.links[place].relays_bps);
+            let room_bps;
+            (multicast_bps[place], room_bps) = self.divide(place, claims, release);
+            let flows = &self.flows[below];
+            let lacking_bps = total_wanted(flows, claims) - room_bps;
+            let added_bps =
+                if release.adds_relays { relay(flows, claims, lacking_bps) } else { 0.0 };
+            let fair_bps = fair_rate(wanted(flows, claims), room_bps);
+            claims.iter_mut().for_each(|claim| claim.wanted_bps = claim.wanted_bps.min(fair_bps));
+            relayed_below_bps[place] = total_relayed(flows, claims);
+            self.links[place].peak.raise_to(Load { relayed_bps, added_bps, ..Load::default() });
+        }
+        for (place, link) in self.links.iter_mut().enumerate() {
+            let (flows, claims) = (&self.flows[link.below.clone()], &unicast[link.below.clone()]);
+            let from_above_bps = total_relayed(flows, claims) - relayed_below_bps[place];
+            let unicast_bps =
+                total_wanted(flows, claims) + from_above_bps + repair_bps(flows, release);
+            let multicast_bps = multicast_bps[place];
+            let total_bps = multicast_bps + unicast_bps;
+            link.peak.raise_to(Load { multicast_bps, unicast_bps, total_bps, ..Load::default() });
+        }
+        for (flow, claim) in self.flows.iter_mut().zip(unicast) {
+            flow.rate_bps += claim.wanted_bps + claim.relayed_bps;
+        }
+        self.pass_openings_down();
+    }
+
+    /// The most that edges have sent, and each link's peaks in the map's order.
+    pub fn peaks(mut self) -> (f64, Vec<Load>) {
+        let from_edges_bps = self.links.last().map_or(0.0, |root| root.peak.total_bps);
+        self.links.sort_by_key(|link| link.index);
+        (from_edges_bps, self.links.iter().map(|link| link.peak).collect())
+    }
+
+    /// Returns a link's multicast, and its room for the homes that have only unicast.
+    fn divide(&mut self, place: usize, claims: &[Claim], release: &Release) -> (f64, f64) {
+        let mut title = self.own_usage(&self.links[place]);
+        self.links[place].children.iter().for_each(|at| title.add(&self.links[*at].title));
+        let is_root = place + 1 == self.links.len();
+        let link = &mut self.links[place];
+        let flows = &self.flows[link.below.clone()];
+        let relying = wanted(flows, claims).filter(|it| it.1 > 0.0).map(|it| it.0).sum::<f64>();
+        let usage = LinkUsage {
+            consoles: flows.iter().map(Flow::consoles).sum::<f64>().ceil() as u32,
+            fetching: relying.round() as u32,
+            relying: relying.round() as u32,
+            demand_bps: total_wanted(flows, claims) as u64,
+            ..LinkUsage::default()
+        };
+        let titles = [(self.cost.clone(), title)];
+        let division = divide((link.rate_bps, link.has_multicast), &usage, &titles);
+        link.opening = division.openings[0];
+        link.title = TitleUsage { wanted: title.wanted.min(link.opening[0]), ..title };
+        let multicast_bps = division.multicast_bps as f64;
+        let ports_bps = if is_root { release.ports_bps - multicast_bps } else { f64::INFINITY };
+        let room_bps = ports_bps.min(division.unicast_bps as f64);
+        // Repair goes first, but never stops bulk.
+        let least_bps = (division.unicast_bps as f64).min(release.ports_bps) / 4.0;
+        (multicast_bps, (room_bps - repair_bps(flows, release)).max(least_bps))
+    }
+
+    /// What the consoles that are on no lower link ask of a link's channels.
+    fn own_usage(&self, link: &Link) -> TitleUsage {
+        let members = self.flows[link.own.clone()].iter().filter(|flow| flow.has_multicast);
+        let (mut crowd, mut lines_bps, mut fastest_bps) = (0.0, 0.0, 0.0);
+        for flow in members.filter(|flow| flow.consoles() > 0.0) {
+            // The fastest line that is likely to be there decides the layers.
+            if crowd < 0.5 {
+                fastest_bps = flow.line_bps;
+            }
+            crowd += flow.consoles();
+            lines_bps += flow.consoles() * flow.line_bps;
+        }
+        let is_short = |layers: &LayerIndex| self.cost.bps(*layers) < fastest_bps;
+        let wanted = (0..self.ordinary_layers).take_while(is_short).count() as LayerIndex;
+        let uses_parts = link.open_above[1] > 0;
+        let flowing: [_; MAX_CHANNELS] = std::array::from_fn(|channel| {
+            if uses_parts == (channel > 0) { wanted.min(link.open_above[channel]) } else { 0 }
+        });
+        TitleUsage { crowd: crowd.ceil() as u32, wanted, flowing, lines_bps: lines_bps as u64 }
+    }
+
+    fn pass_openings_down(&mut self) {
+        self.links.last_mut().into_iter().for_each(|root| root.open_above = root.opening);
+        for place in (0..self.links.len()).rev() {
+            let (lower, rest) = self.links.split_at_mut(place);
+            for child in &rest[0].children {
+                let Link { opening, open_above, .. } = &mut lower[*child];
+                *open_above = std::array::from_fn(|at| opening[at].min(rest[0].open_above[at]));
+            }
+        }
+    }
+}
+
+impl Load {
+    fn raise_to(&mut self, other: Self) {
+        *self = Self {
+            multicast_bps: self.multicast_bps.max(other.multicast_bps),
+            unicast_bps: self.unicast_bps.max(other.unicast_bps),
+            total_bps: self.total_bps.max(other.total_bps),
+            relayed_bps: self.relayed_bps.max(other.relayed_bps),
+            added_bps: self.added_bps.max(other.added_bps),
+        };
+    }
+}
+
+/// Has relays of `ports_bps` meet as much of the claims as they can, and returns how much that is.
+fn relay(flows: &[Flow], claims: &mut [Claim], ports_bps: f64) -> f64 {
+    if ports_bps <= 0.0 {
+        return 0.0;
+    }
+    let (before_bps, fair_bps) =
+        (total_wanted(flows, claims), fair_rate(wanted(flows, claims), ports_bps));
+    for Claim { wanted_bps, relayed_bps } in claims {
+        let given_bps = wanted_bps.min(fair_bps);
+        (*wanted_bps, *relayed_bps) = (*wanted_bps - given_bps, *relayed_bps + given_bps);
+    }
+    before_bps.min(ports_bps)
+}
+
+fn wanted(flows: &[Flow], claims: &[Claim]) -> impl Iterator<Item = (f64, f64)> + Clone {
+    flows.iter().zip(claims).map(|(flow, claim)| (flow.consoles(), claim.wanted_bps))
+}
+
+fn total_wanted(flows: &[Flow], claims: &[Claim]) -> f64 {
+    wanted(flows, claims).map(|(consoles, bps)| consoles * bps).sum()
+}
+
+fn total_relayed(flows: &[Flow], claims: &[Claim]) -> f64 {
+    flows.iter().zip(claims).map(|(flow, claim)| flow.consoles() * claim.relayed_bps).sum()
+}
+
+/// It goes by the flows' rates before their bulk unicast is added.
+fn repair_bps(flows: &[Flow], release: &Release) -> f64 {
+    release.repair * flows.iter().map(|flow| flow.consoles() * flow.rate_bps).sum::<f64>()
+}
