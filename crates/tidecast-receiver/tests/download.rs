@@ -102,6 +102,16 @@ fn an_edge_that_answers_no_complaint_is_left_in_time_to_ask_another() {
 }
 
 #[test]
+fn pieces_of_the_hash_list_may_come_twice_but_leave_no_gap() {
+    let mut download = offered(0);
+    first(&mut download, 0, |output| matches!(output, Command::LearnEdges(_)));
+    let heard = [(0, 2), (0, 1), (1, 2), (3, 1), (5, 1)].map(|(first, nodes)| {
+        download.hear_edge(at(100), Message::Hashes { first, bytes: &vec![0; 32 * nodes] }).is_ok()
+    });
+    assert_eq!(heard, [true, true, true, true, false]);
+}
+
+#[test]
 fn a_busy_edge_is_not_left() {
     let (mut download, mut now) = (offered(0), 0);
     while now < 15_000 {

@@ -123,7 +123,17 @@ fn a_large_crowd_with_slow_leaves_hears_its_edge_through_a_link_that_all_but_fai
 /// fails if any console is silent for 10 s.
 #[test]
 fn unicast_does_not_bury_a_link_that_collapses() {
-    let (link_bps, factor) = (40_000_000, 0.01);
+    collapse_to(0.01);
+}
+
+/// The link keeps 1 kbit/s for each console, which a few connections' blocks would fill.
+#[test]
+fn consoles_that_still_hear_do_not_bury_the_others_refusals() {
+    collapse_to(0.002);
+}
+
+fn collapse_to(factor: f64) {
+    let link_bps = 40_000_000;
     let trouble = Trouble::Backbone(Change::Rate { factor });
     let fault = Fault { at: Duration::from_secs(10), lasts: Duration::from_secs(25), trouble };
     let mut scenario = Scenario {

@@ -248,10 +248,10 @@ impl Fetches {
         piece: &[u8],
     ) -> Result<Option<Arc<HashList>>, EdgeFault> {
         let Hashes::Partial(bytes, _) = &mut self.hashes else { return Ok(None) };
-        if first as usize * size_of::<Node>() != bytes.len() {
-            return Err(EdgeFault("sent the hash list out of order"));
-        }
-        bytes.extend_from_slice(piece);
+        // A request that crossed the reset of a data stream is answered twice.
+        let known = bytes.len().checked_sub(first as usize * size_of::<Node>());
+        let known = known.ok_or(EdgeFault("sent the hash list out of order"))?;
+        bytes.extend_from_slice(piece.get(known..).unwrap_or_default());
         if bytes.len() < HashList::len_of(&self.layout) * size_of::<Node>() {
             return Ok(None);
         }

@@ -19,6 +19,7 @@ use super::shared::{FleetView, SharedState};
 use super::title_state::TitleState;
 use super::transmitter::{Transmitter, Transmitters};
 use crate::base::blocks::Blocks;
+use crate::base::faults::Fault;
 use crate::base::moment::Moment;
 use crate::links::{EdgeLoads, LinkReview};
 use tidecast_wire::ids::EdgeId;
@@ -331,6 +332,7 @@ impl ChannelSender {
             keeps_members: !(cut_off && (self.peers.is_left_out() || keys_run_out)),
             draining: self.draining,
             unfit: self.fitness.is_unfit_to_serve() && self.peers.are_fit(),
+            is_stuttering: self.shared.stats.faults.has(Fault::Stuttering),
             links: self.links.table(),
             loads: EdgeLoads {
                 me: Some(self.me),

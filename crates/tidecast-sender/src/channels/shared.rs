@@ -71,6 +71,8 @@ pub(crate) struct FleetView {
     pub draining: bool,
     /// Whether it serves consoles badly, while other edges would serve them well.
     pub unfit: bool,
+    /// Whether it lacks the CPU for its channels. Its consoles would take the gaps for a cap on multicast.
+    pub is_stuttering: bool,
     pub links: Arc<LinkTable>,
     pub loads: EdgeLoads,
     pub sources: BTreeMap<u32, Arc<SourceTable>>,
@@ -91,6 +93,7 @@ impl SharedState {
             keeps_members: false,
             draining: false,
             unfit: false,
+            is_stuttering: false,
             links: Arc::new(LinkTable::new(map.into())),
             loads: EdgeLoads::default(),
             sources: BTreeMap::new(),

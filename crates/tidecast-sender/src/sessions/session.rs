@@ -53,6 +53,7 @@ pub(super) struct Session {
     pub contact: Contact,
     /// What its last channel status said, and when.
     told: (Opening, (bool, bool), Time),
+    is_edge_stuttering: bool,
     /// When it was invited to another edge.
     invited: Option<Time>,
     joins: Pacer,
@@ -135,6 +136,7 @@ impl Session {
             turn: Turn::default(),
             contact: Contact::new(now),
             told: Default::default(),
+            is_edge_stuttering: fleet_view.is_stuttering,
             invited: None,
             joins: Pacer::default(),
             messages: Pacer::default(),
@@ -437,7 +439,12 @@ impl Session {
 
     /// Brings its links up to date, and tells the console of any change that it would act on. The
     /// rest can wait for its next keys.
-    fn follow_links(&mut self, Context { moment, shared, .. }: Context<'_>, tell: Tell<'_>) {
+    fn follow_links(
+        &mut self,
+        Context { moment, shared, fleet_view }: Context<'_>,
+        tell: Tell<'_>,
+    ) {
+        self.is_edge_stuttering = fleet_view.is_stuttering;
         let channel_bps = self.progress.latest().0.channel_bps;
         let most_bps = if self.grants.is_member() { self.attachment.open_bps() } else { 0 };
         self.fetches.channel_bps = channel_bps.min(most_bps);
@@ -469,7 +476,8 @@ impl Session {
 
     /// Whether it may take bulk unicast, and whether a relay would send that.
     fn unicast(&self) -> (bool, bool) {
-        (self.attachment.has_spare_unicast() || self.relays.has_any, self.relays.has_any)
+        let has_spare = self.attachment.has_spare_unicast() && !self.is_edge_stuttering;
+        (has_spare || self.relays.has_any, self.relays.has_any)
     }
 
     fn send_channel_status(&mut self, moment: Moment<'_>, tell: Tell<'_>) {
