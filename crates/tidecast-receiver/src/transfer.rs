@@ -195,8 +195,9 @@ impl Transfer {
             }
             self.account_for(now, outbox);
         }
-        // A silence can't show sooner than packets are handed over.
-        let look = self.membership.read_delay.delay.max(SILENCE / 4);
+        // Where packets are handed over seldom, a look between two batches would learn nothing.
+        let delay = self.membership.read_delay.delay;
+        let look = if delay > SILENCE / 2 { delay } else { SILENCE / 4 };
         let watch = self.membership.granted().map(|_| now + look);
         let retry = Some(self.membership.refused_until).filter(|until| *until > now);
         [watch, retry, self.membership.deadline(), self.fetches.sources.deadline(now)]

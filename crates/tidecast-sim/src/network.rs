@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use tidecast_fabric::{Household, LineKind, edge_address};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::time::Time;
@@ -23,10 +24,6 @@ const FIRST_CONSOLE: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
 /// A throttled port takes this much of its rate at once.
 const PORT_BURST: Duration = Duration::from_millis(50);
 const PEER_DELAY: Duration = Duration::from_millis(2);
-
-/// A packet with its source and group, and one with its edge and destination.
-type ToGroup = (Ipv4Addr, Ipv4Addr, Rc<[u8]>);
-type ToConsole = (usize, SocketAddr, Vec<u8>);
 
 pub(crate) struct Network {
     pub backbone: Household,
@@ -50,13 +47,21 @@ pub(crate) struct Network {
     /// Those copies, with their edges and groups.
     copies: Mailbox<(usize, SocketAddr, Vec<u8>)>,
     /// What edges have sent in this step of the clock, until [`Self::carry`].
-    sent_to_groups: VecDeque<ToGroup>,
-    sent_to_consoles: VecDeque<ToConsole>,
+    sent: Vec<Sent>,
+    /// When the backbone last dropped a packet.
+    last_drop: Option<Time>,
     ports: Vec<Pacer>,
     pub traffic: Traffic,
     /// How often each console is handed its multicast.
     handovers: Vec<Duration>,
     rng: SmallRng,
+}
+
+enum Sent {
+    /// A packet, with its source and group.
+    ToGroup(Ipv4Addr, Ipv4Addr, Rc<[u8]>),
+    /// A datagram, with its edge and where it is to.
+    ToConsole(usize, SocketAddr, Vec<u8>),
 }
 
 pub(crate) enum Arrival {
@@ -106,8 +111,8 @@ impl Network {
             throttle: None,
             echo: None,
             copies: Mailbox { items: VecDeque::new() },
-            sent_to_groups: VecDeque::new(),
-            sent_to_consoles: VecDeque::new(),
+            sent: Vec::new(),
+            last_drop: None,
             ports: (0..scenario.edges).map(|_| Pacer::default()).collect(),
             traffic: Traffic::default(),
             rng,
@@ -133,30 +138,50 @@ impl Network {
         let (source, group) = (v4(edge_address(edge).ip()), v4(group.ip()));
         let pruned = self.lines.iter().all(|line| line.carries(source, group).is_none());
         if !pruned && !self.stranded.contains(&edge) {
-            self.sent_to_groups.push_back((source, group, packet.into()));
+            self.sent.push(Sent::ToGroup(source, group, packet.into()));
         }
     }
 
     pub fn send_down(&mut self, edge: usize, to: SocketAddr, packet: &[u8]) {
         if !self.stranded.contains(&edge) {
-            self.sent_to_consoles.push_back((edge, to, packet.into()));
+            self.sent.push(Sent::ToConsole(edge, to, packet.into()));
         }
     }
 
-    /// Carries what edges have sent, with multicast and unicast mixed at random. A full queue has
-    /// room for only the first packets of a step, so the kind that went last would lose them all.
+    /// Carries what edges have sent. A full backbone has room for only the first packets of a step,
+    /// so it gets multicast and unicast mixed at random, or the kind that went last would lose all.
     pub fn carry(&mut self, now: Time) {
-        while let left @ 1.. = self.sent_to_groups.len() + self.sent_to_consoles.len() {
-            let is_multicast = self.rng.random_range(0..left) < self.sent_to_groups.len();
-            if let Some(sent) = self.sent_to_groups.pop_front_if(|_| is_multicast) {
-                self.carry_multicast(now, sent);
-            } else if let Some(sent) = self.sent_to_consoles.pop_front() {
-                self.carry_unicast(now, sent);
+        let mut sent = std::mem::take(&mut self.sent);
+        if self.last_drop.is_some_and(|at| now - at < Duration::from_secs(1)) {
+            sent = self.mixed(sent);
+        }
+        for packet in sent {
+            match packet {
+                Sent::ToGroup(source, group, bytes) => {
+                    self.carry_multicast(now, (source, group), bytes)
+                }
+                Sent::ToConsole(edge, to, bytes) => self.carry_unicast(now, edge, to, bytes),
             }
         }
     }
 
-    fn carry_multicast(&mut self, now: Time, (source, group, packet): ToGroup) {
+    /// Each kind keeps its own order.
+    fn mixed(&mut self, sent: Vec<Sent>) -> Vec<Sent> {
+        let is_multicast = |packet: &Sent| matches!(packet, Sent::ToGroup(..));
+        let mut kinds = Vec::from_iter(sent.iter().map(is_multicast));
+        kinds.shuffle(&mut self.rng);
+        let (mut multicast, mut unicast): (VecDeque<_>, VecDeque<_>) =
+            sent.into_iter().partition(is_multicast);
+        let next = |kind| if kind { multicast.pop_front() } else { unicast.pop_front() };
+        kinds.into_iter().filter_map(next).collect()
+    }
+
+    fn carry_multicast(
+        &mut self,
+        now: Time,
+        (source, group): (Ipv4Addr, Ipv4Addr),
+        packet: Rc<[u8]>,
+    ) {
         let Some(below) = self.cross_backbone(now, Cause::Channel, &packet) else { return };
         for (console, line) in self.lines.iter_mut().enumerate() {
             if let Some(wanted) = line.carries(source, group)
@@ -170,7 +195,7 @@ impl Network {
         }
     }
 
-    fn carry_unicast(&mut self, now: Time, (edge, to, packet): ToConsole) {
+    fn carry_unicast(&mut self, now: Time, edge: usize, to: SocketAddr, packet: Vec<u8>) {
         let console = console_at(to);
         if let Some(below) = self.cross_backbone(now, Cause::of_unicast(&packet), &packet)
             && let Some(arrives) = self.lines[console].down(below, packet.len(), false)
@@ -203,6 +228,7 @@ impl Network {
     fn cross_backbone(&mut self, now: Time, cause: Cause, packet: &[u8]) -> Option<Time> {
         let below = self.backbone.down(now, packet.len(), cause == Cause::Channel);
         self.traffic.down(now, cause, packet, below.is_some());
+        self.last_drop = below.map_or(Some(now), |_| self.last_drop);
         below
     }
 

@@ -1,0 +1,93 @@
+//! `tidecast plan`, on maps whose answers follow by arithmetic.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::harness::Workdir;
+
+/// Every line has 100 Mbit/s. The east has a link of 10 Gbit/s, and the west's is as given.
+fn with_west(west: &str) -> Workdir {
+    let work = Workdir::new();
+    let map = format!(
+        "slowest_line = '100Mbit'\nfastest_line = '100Mbit'\n\
+         [[link]]\nname = 'backbone'\nrate = '40Gbit'\n\
+         [[link]]\nname = 'east'\nparent = 'backbone'\nrate = '10Gbit'\nprefixes = ['192.0.2.0/25']\n\
+         [[link]]\nname = 'west'\nparent = 'backbone'\nprefixes = ['192.0.2.128/25']\n{west}\n"
+    );
+    fs::write(work.path("map.toml"), map).unwrap();
+    work
+}
+
+/// Each console's line needs 800 s for the bare bytes.
+fn plan(work: &Workdir, options: &str) -> Value {
+    serde_json::from_str(&work.run(&format!("plan map.toml --size 10GB --json {options}"))).unwrap()
+}
+
+#[track_caller]
+fn assert_near(figure: &Value, expected: f64) {
+    assert!((figure.as_f64().unwrap() / expected - 1.0).abs() < 0.05, "{figure}, not {expected}");
+}
+
+fn link<'a>(answer: &'a Value, name: &str) -> &'a Value {
+    answer["links"].as_array().unwrap().iter().find(|link| link["name"] == name).unwrap()
+}
+
+#[test]
+fn a_crowd_on_channels_costs_each_link_one_line_and_its_repair() {
+    let answer =
+        plan(&with_west("rate = '10Gbit'"), "--consoles 1000000 --over 2000s --repair 0.01");
+    assert_near(&answer["completion"]["stretch"]["p99"], 1.1);
+    assert_near(&answer["completion"]["finish_s"]["p50"], 1000.0 + 880.0);
+    assert_near(&answer["consoles_at_once"], 500.0 * 880.0);
+    assert_near(&link(&answer, "west")["multicast_bps"], 100e6);
+    assert_near(&link(&answer, "backbone")["unicast_bps"], 500.0 * 880.0 * 10e3);
+    assert_eq!(
+        (&answer["edges"]["needed"], &answer["edges"]["with_spares"]),
+        (&5.into(), &6.into())
+    );
+    assert_eq!(answer["relays_to_add"], 0);
+}
+
+#[test]
+fn homes_without_multicast_wait_for_their_link_until_it_has_relays() {
+    let work = with_west("rate = '1Gbit'\nmulticast = false");
+    let crowd = "--consoles 100 --over 0s --relay-rate 1Gbit";
+    let answer = plan(&work, crowd);
+    assert_near(&answer["completion"]["stretch"]["max"], 5.5);
+    assert_near(&answer["completion_with_them"]["stretch"]["max"], 1.1);
+    assert_eq!(answer["links"][0]["name"], "west");
+    assert_eq!(
+        (&answer["links"][0]["relays_to_add"], &answer["relays_to_add"]),
+        (&5.into(), &5.into())
+    );
+    assert!(work.run(&format!("plan map.toml --size 10GB {crowd}")).contains("With 5 more relays"));
+
+    let relay = format!(
+        "[[relay]]\nname = 'one'\nlink = 'west'\naddress = '192.0.2.200:4433'\nrate = '1500Mbit'\n\
+         key = '{:064}'",
+        1
+    );
+    let answer = plan(&with_west(&format!("rate = '1Gbit'\nmulticast = false\n{relay}")), crowd);
+    assert_near(&answer["completion"]["stretch"]["max"], 2.2);
+    assert_near(&link(&answer, "west")["relayed_bps"], 1.5e9);
+}
+
+#[test]
+fn a_given_fleets_ports_limit_its_unicast() {
+    let crowd = "--consoles 100 --over 0s --without-multicast 100% --port-rate 1Gbit";
+    let work = with_west("rate = '10Gbit'");
+    assert_eq!(plan(&work, crowd)["edges"]["needed"], 11);
+    assert_near(&plan(&work, &format!("{crowd} --edges 2"))["completion"]["stretch"]["p50"], 5.9);
+}
+
+#[test]
+fn bad_input_is_named() {
+    let work = with_west("rate = '10Gbit'");
+    let refuse =
+        |options, cause| work.refuse(&format!("plan map.toml --consoles 5 {options}"), cause);
+    refuse("--size 0B", "above 0");
+    refuse("--size 900GB", "the limit is");
+    refuse("--size 1GB --slowest-line 1Gbit", "above the fastest");
+    with_west("rate = 'fast'").refuse("plan map.toml --size 1GB --consoles 5", "fast");
+}
