@@ -178,12 +178,13 @@ class RelayDrill:
         check_private([own_key, self.folder / "cache/cache.key"], self.findings)
 
     def ban(self) -> None:
+        (self.folder / "ipv4.toml").write_bytes(self.fleet.profile(self.fleet.ipv4[0]))
         for name in self.holdouts:
             life = TOKEN_S if name == "expired" else 3600
             self.holdouts[name].banned = time.monotonic() + life
             (self.folder / name).write_text(self.run(f"token --fleet fleet {name} --valid-for {life}s").stdout)
             options = f"--token-file {name} --unicast-only --max-rate 500kbit -o {name}.copy"
-            self.start(f"get --profile fleet/console.toml own/{name} {options}")
+            self.start(f"get --profile ipv4.toml own/{name} {options}")
         self.show_tickets(TOKEN_S)
         for name, line in {
             "revoked": "revoke --fleet fleet revoked",

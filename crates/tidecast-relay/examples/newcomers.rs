@@ -22,6 +22,7 @@ use tidecast_wire::time::Time;
 const SPREAD: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_millis(700);
 const REST: Duration = Duration::from_secs(4);
+const LONGEST: Duration = Duration::from_secs(60);
 /// Each has a socket and a thread, so that the relay spreads them over its own.
 const GROUPS: usize = 32;
 
@@ -32,23 +33,21 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (config, count) = (RelayConfig::load(config)?, count.parse::<usize>()? / GROUPS);
     let tls = relay_tls(&config.profile()?.tls(), config.identity()?.key);
     let start = Barrier::new(GROUPS);
-    let mut waits: Vec<_> = thread::scope(|scope| {
+    let waits: Vec<_> = thread::scope(|scope| {
         let group = |_| scope.spawn(|| dial(count, (config.listen, tls.clone()), &start));
         Vec::from_iter((0..GROUPS).map(group))
             .into_iter()
             .flat_map(|it| it.join().unwrap())
             .collect()
     });
-    waits.sort();
-    let [median, last] = [waits[waits.len() / 2], waits[waits.len() - 1]];
-    println!(
-        "{} newcomers were connected: half within {median:.1?}, all within {last:.1?}",
-        waits.len()
-    );
+    let within = |seconds| waits.iter().filter(|wait| wait.as_secs() < seconds).count();
+    let counts =
+        [1, 3, 10, 20, 40, LONGEST.as_secs()].map(|it| format!("{} in {it} s", within(it)));
+    println!("newcomers connected: {}", counts.join(", "));
     Ok(())
 }
 
-/// Returns how long each took to be connected.
+/// Returns how long each took, of those that were connected.
 fn dial(
     count: usize,
     (relay, tls): (SocketAddr, rustls::ClientConfig),
@@ -63,7 +62,7 @@ fn dial(
     let first = (0..count).map(|_| Reverse((began + SPREAD.mul_f32(rand::random()), 0u32)));
     let mut due = BinaryHeap::from_iter(first);
     let mut dialling = HashMap::<_, (Connection, Time, u32)>::new();
-    while waits.len() < count {
+    while waits.len() < count && now() - began < LONGEST {
         while let Some(Reverse((_, failures))) = due.peek().copied().filter(|it| it.0.0 <= now()) {
             due.pop();
             let mut connection =

@@ -1,14 +1,14 @@
-//! Fills and mends a relay's copies with the console library, one download at a time.
+//! Fills and mends a relay's copies with the console library.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use std::{fs, io, thread};
 
 use tidecast_console::{
-    BlockReader, BlockSet, ConsoleProfile, Download, Error, Event, Layout, Options, ProvenBlock,
-    Scratch, ScratchFile, Sink, SinkError, Sockets,
+    BlockReader, BlockSet, ConsoleProfile, Download, Error, Event, Layout, Line, Options,
+    ProvenBlock, Scratch, ScratchFile, Sink, SinkError, Sockets,
 };
 use tidecast_store::Replica;
 
@@ -21,58 +21,53 @@ pub(crate) struct Filler {
     pub credential: String,
     pub sockets: &'static dyn Sockets,
     pub stock: Arc<Stock>,
-    /// The file in which coded rows wait. A fill that is cut short resumes from it.
-    pub scratch: PathBuf,
 }
 
 impl Filler {
-    pub fn run(self, stop: &AtomicBool) {
+    /// Runs each download on a thread of its own. Those end with the process.
+    pub fn run(self, stop: &AtomicBool) -> io::Result<()> {
         while !stop.load(Relaxed) {
-            match self.stock.next_job() {
-                Some(job) => self.download(&job),
-                None => {
-                    self.drop_unused_rows();
-                    thread::sleep(POLL);
-                }
-            }
-        }
-    }
-
-    fn download(&self, job: &Job) {
-        let Job { title, kind, replica } = job;
-        let download = Download::new(Options {
-            profile: self.profile.clone(),
-            token: self.credential.clone(),
-            name: title.name.clone(),
-            multicast: *kind == Kind::Fill,
-        });
-        let download = download.with_sockets(self.sockets).expect_hash(title.layout.object());
-        self.stock.begin(job, download.control());
-        tracing::info!(title = title.name.as_str(), ?kind, "downloading");
-        let copy = Copy { replica: replica.clone(), layout: title.layout };
-        let outcome =
-            download.run(&mut ReplicaSink { copy, scratch: &self.scratch }, &mut |event| {
-                if let Event::NoMulticast(cause) = event {
-                    tracing::warn!(%cause, "no multicast reaches this relay");
-                }
+            let Some(job) = self.stock.next_job() else {
+                thread::sleep(POLL);
+                continue;
+            };
+            let download = Download::new(Options {
+                profile: self.profile.clone(),
+                token: self.credential.clone(),
+                name: job.title.name.clone(),
+                multicast: job.kind == Kind::Fill,
             });
-        let title = title.name.as_str();
-        self.stock.end(match outcome {
-            Ok(summary) => {
-                tracing::info!(title, unicast_bytes = summary.progress.unicast_bytes, "downloaded");
-                None
-            }
-            Err(Error::Cancelled) => None,
-            Err(error) => {
-                tracing::error!(title, %error, "can't download a title");
-                Some(matches!(error, Error::Sink(_)))
-            }
-        });
+            let download = download.with_sockets(self.sockets).on_line(&Line::new());
+            let (download, stock) =
+                (download.expect_hash(job.title.layout.object()), self.stock.clone());
+            stock.begin(&job, download.control());
+            thread::Builder::new()
+                .name("fill".into())
+                .spawn(move || stock.end(&job, fetch(download, &job)))?;
+        }
+        Ok(())
     }
+}
 
-    fn drop_unused_rows(&self) {
-        if self.stock.has_all() {
-            let _usually_absent = fs::remove_file(&self.scratch);
+/// If it fails, returns whether the disk is at fault.
+fn fetch(download: Download, Job { title, kind, replica, rows }: &Job) -> Option<bool> {
+    let (copy, title) =
+        (Copy { replica: replica.clone(), layout: title.layout }, title.name.as_str());
+    tracing::info!(title, ?kind, "downloading");
+    let outcome = download.run(&mut ReplicaSink { copy, rows }, &mut |event| {
+        if let Event::NoMulticast(cause) = event {
+            tracing::warn!(%cause, "no multicast reaches this relay");
+        }
+    });
+    match outcome {
+        Ok(summary) => {
+            tracing::info!(title, unicast_bytes = summary.progress.unicast_bytes, "downloaded");
+            None
+        }
+        Err(Error::Cancelled) => None,
+        Err(error) => {
+            tracing::error!(title, %error, "can't download a title");
+            Some(matches!(error, Error::Sink(_)))
         }
     }
 }
@@ -85,7 +80,7 @@ struct Copy {
 
 struct ReplicaSink<'a> {
     copy: Copy,
-    scratch: &'a Path,
+    rows: &'a Path,
 }
 
 impl Sink for ReplicaSink<'_> {
@@ -107,7 +102,8 @@ impl Sink for ReplicaSink<'_> {
     }
 
     fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
-        Ok(Some(Arc::new(ScratchFile::open(self.scratch, layout)?)))
+        self.rows.parent().map_or(Ok(()), fs::create_dir_all)?;
+        Ok(Some(Arc::new(ScratchFile::open(self.rows, layout)?)))
     }
 
     fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {

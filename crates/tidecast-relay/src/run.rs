@@ -33,6 +33,8 @@ const MAX_CONSOLES: u64 = 100_000;
 const MAX_SHARDS: usize = 64;
 /// Proven blocks that are kept for each thread of HTTPS, which mostly reads the page cache.
 const CACHE_BYTES: usize = 4 << 20;
+/// Titles that are downloaded at once, each at up to the fastest line's rate.
+const DOWNLOADS: usize = 4;
 const POLL: Duration = Duration::from_millis(100);
 
 /// Why a relay could not start, or had to stop.
@@ -100,7 +102,13 @@ async fn serve(
     };
     let store =
         Store::of_relay(&config.data_dir.join("objects"), config.scrub_every.map(|it| it.0))?;
-    let stock = Arc::new(Stock::new(store.clone(), config.size.0));
+    // A simulated line takes one socket.
+    let most_downloads = if matches!(filling, Network::Fabric(_)) { 1 } else { DOWNLOADS };
+    let stock = Arc::new(Stock::new(
+        store.clone(),
+        (config.size.0, config.data_dir.join("rows")),
+        most_downloads,
+    ));
     let (stats, lease) = (Arc::<Stats>::default(), CurrentLease::default());
     let (stop, fingerprints) = (Arc::<AtomicBool>::default(), Fingerprints::default());
 
@@ -148,22 +156,18 @@ async fn serve(
         stats,
         lease,
     };
-    let scratch = config.data_dir.join("rows");
-    let filler =
-        Filler { profile: on(filling), credential, sockets, stock: stock.clone(), scratch };
+    let filler = Filler { profile: on(filling), credential, sockets, stock };
     let (stops, runtime) = ([stop.clone(), stop.clone()], tokio::runtime::Handle::current());
     let [stop_uplink, stop_filler] = stops;
     threads.push(spawn("uplink", move || uplink.run(sockets, &stop_uplink))?);
     threads.push(spawn("fill", move || {
         let _context = runtime.enter();
-        filler.run(&stop_filler);
-        Ok(())
+        filler.run(&stop_filler)
     })?);
     tracing::info!(%key, address = %config.listen, "the relay has started");
     ready();
 
     while !threads.iter().any(JoinHandle::is_finished) {
-        stock.steer();
         chunks.holders.sweep(now());
         tokio::select! {
             _ = terminate.recv() => break,

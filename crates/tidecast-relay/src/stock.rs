@@ -1,6 +1,8 @@
 //! Which titles a relay holds, and what it should download next.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::fs;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -12,7 +14,7 @@ use tokio::task::JoinHandle;
 
 use crate::lock;
 
-/// The coded rows of the title that is being filled take up to this many times its size.
+/// The coded rows of a title that is being filled take up to this many times its size.
 const SCRATCH: f64 = 1.15;
 /// A copy with up to this many bad blocks, or up to one in so many, goes on being served, and is
 /// mended by unicast. One with more is filled from the channels again.
@@ -23,6 +25,9 @@ const RETRY: Duration = Duration::from_secs(10);
 pub(crate) struct Stock {
     store: Store,
     size: u64,
+    /// The folder in which coded rows wait. A fill that is cut short resumes from them.
+    rows: PathBuf,
+    most_downloads: usize,
     /// One copy is scrubbed at a time.
     scrubs: Arc<Semaphore>,
     state: Mutex<State>,
@@ -35,7 +40,7 @@ struct State {
     left_out: usize,
     copies: HashMap<Layout, Copy>,
     failed: HashMap<Layout, Failure>,
-    running: Option<(Layout, Kind, Control)>,
+    running: HashMap<Layout, (Kind, Control)>,
 }
 
 struct Copy {
@@ -48,8 +53,8 @@ struct Failure {
     is_the_disks: bool,
 }
 
-/// What a download is for. Mending goes first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// What a download is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     Mend,
     Fill,
@@ -59,11 +64,19 @@ pub(crate) struct Job {
     pub title: ListedTitle,
     pub kind: Kind,
     pub replica: Arc<Replica>,
+    pub rows: PathBuf,
 }
 
 impl Stock {
-    pub fn new(store: Store, size: u64) -> Self {
-        Self { store, size, scrubs: Semaphore::new(1).into(), state: Mutex::default() }
+    pub fn new(store: Store, (size, rows): (u64, PathBuf), most_downloads: usize) -> Self {
+        Self {
+            store,
+            size,
+            rows,
+            most_downloads,
+            scrubs: Semaphore::new(1).into(),
+            state: Mutex::default(),
+        }
     }
 
     /// Takes in the titles that the fleet offers, the newest first.
@@ -90,28 +103,13 @@ impl Stock {
         }
     }
 
-    /// Whether it is known to have nothing left to fill.
-    pub fn has_all(&self) -> bool {
-        let state = lock(&self.state);
-        state.wanted.is_some()
-            && state.wanted().all(|it| state.need(&it.layout) != Some(Kind::Fill))
-    }
-
-    /// Interrupts the download under way if anything else can't wait for it.
-    pub fn steer(&self) {
-        let state = lock(&self.state);
-        if let Some((_, kind, control)) = &state.running
-            && (state.next().is_some_and(|(_, next)| next < *kind)
-                || state.copies.keys().any(|layout| !state.wants(layout)))
-        {
-            control.cancel();
-        }
-    }
-
-    /// Deletes what is not wanted, opens what is, and returns the download to make. Only one
-    /// thread may call this, within a runtime.
+    /// Deletes what is not wanted, opens what is, and returns a download to begin. Only one thread
+    /// may call this, within a runtime.
     pub fn next_job(&self) -> Option<Job> {
         let wanted = lock(&self.state).wanted.clone()?;
+        if !lock(&self.state).cancel_unwanted() {
+            return None;
+        }
         let stored = self.store.layouts();
         for layout in stored.iter().filter(|it| wanted.iter().all(|title| title.layout != **it)) {
             lock(&self.state).copies.remove(layout);
@@ -120,30 +118,50 @@ impl Stock {
                 Err(error) => tracing::error!(%error, "can't delete a copy"),
             }
         }
-        for ListedTitle { layout, .. } in &wanted {
-            if lock(&self.state).should_open(layout) {
-                self.open(layout);
-            }
+        let spare = self.size.saturating_sub(distinct(&wanted).iter().map(Replica::bytes_of).sum());
+        // A new title's copy may need the room that older ones' rows take.
+        if !lock(&self.state).cancel_beyond(spare) {
+            return None;
         }
+        // Copies that are on disk are opened first, since a whole one needs no rows.
+        self.open_all(wanted.iter().filter(|title| stored.contains(&title.layout)));
+        let filling = lock(&self.state).next_fills(spare, self.most_downloads);
+        self.drop_rows_but(&filling);
+        self.open_all(wanted.iter());
         let state = lock(&self.state);
-        let (title, kind) = state.next()?;
-        Some(Job {
-            title: title.clone(),
-            kind,
-            replica: state.copies[&title.layout].replica.clone(),
-        })
+        let (title, kind) = state.next(&filling, self.most_downloads)?;
+        let (replica, rows) =
+            (state.copies[&title.layout].replica.clone(), self.rows_of(&title.layout));
+        Some(Job { title: title.clone(), kind, replica, rows })
     }
 
     pub fn begin(&self, job: &Job, control: Control) {
-        lock(&self.state).running = Some((job.title.layout, job.kind, control));
+        lock(&self.state).running.insert(job.title.layout, (job.kind, control));
     }
 
-    /// Ends the download under way. If it has failed, `is_the_disks` says whose fault that is.
-    pub fn end(&self, is_the_disks: Option<bool>) {
+    /// Ends a download. If it has failed, `is_the_disks` says whose fault that is.
+    pub fn end(&self, job: &Job, is_the_disks: Option<bool>) {
         let state = &mut *lock(&self.state);
-        if let Some((layout, ..)) = state.running.take() {
-            state.note(layout, is_the_disks);
+        state.running.remove(&job.title.layout);
+        state.note(job.title.layout, is_the_disks);
+    }
+
+    fn rows_of(&self, layout: &Layout) -> PathBuf {
+        self.rows.join(format!("{}-{}", layout.object(), layout.block_log2()))
+    }
+
+    fn drop_rows_but(&self, filling: &[Layout]) {
+        let kept = Vec::from_iter(filling.iter().map(|layout| self.rows_of(layout)));
+        let paths = fs::read_dir(&self.rows).into_iter().flatten().flatten().map(|it| it.path());
+        for path in paths.filter(|path| !kept.contains(path)) {
+            let _tried_again_soon = fs::remove_file(path);
         }
+    }
+
+    fn open_all<'a>(&self, titles: impl Iterator<Item = &'a ListedTitle>) {
+        titles
+            .filter(|it| lock(&self.state).should_open(&it.layout))
+            .for_each(|it| self.open(&it.layout));
     }
 
     fn open(&self, layout: &Layout) {
@@ -188,7 +206,9 @@ impl State {
     }
 
     fn should_open(&self, layout: &Layout) -> bool {
-        self.usable(layout).is_none() && !self.is_resting(layout)
+        self.usable(layout).is_none()
+            && !self.is_resting(layout)
+            && !self.running.contains_key(layout)
     }
 
     fn need(&self, layout: &Layout) -> Option<Kind> {
@@ -200,12 +220,58 @@ impl State {
         }
     }
 
-    fn next(&self) -> Option<(&ListedTitle, Kind)> {
-        let is_due =
-            |it: &&ListedTitle| self.usable(&it.layout).is_some() && !self.is_resting(&it.layout);
-        let needs =
-            self.wanted().filter(is_due).filter_map(|it| Some((it, self.need(&it.layout)?)));
-        needs.min_by_key(|(_, kind)| *kind)
+    fn is_due(&self, layout: &Layout) -> bool {
+        self.usable(layout).is_some()
+            && !self.is_resting(layout)
+            && !self.running.contains_key(layout)
+    }
+
+    fn is_filling(&self, layout: &Layout) -> bool {
+        self.running.get(layout).is_some_and(|(kind, _)| *kind == Kind::Fill)
+    }
+
+    /// Cancels the downloads of titles that it is not to hold, and returns whether there are none.
+    fn cancel_unwanted(&self) -> bool {
+        let unwanted = self.running.iter().filter(|(layout, _)| !self.wants(layout));
+        unwanted.map(|(_, (_, control))| control.cancel()).count() == 0
+    }
+
+    /// Cancels the oldest fill if their rows don't fit in `spare`, and returns whether they do.
+    fn cancel_beyond(&self, spare: u64) -> bool {
+        let running = self.running.keys().filter(|it| self.is_filling(it));
+        let fits = running.map(rows_bytes).sum::<u64>() <= spare;
+        if !fits {
+            self.cancel_oldest_fill();
+        }
+        fits
+    }
+
+    fn cancel_oldest_fill(&self) {
+        let oldest = self.wanted().filter(|it| self.is_filling(&it.layout)).last();
+        oldest.inspect(|it| self.running[&it.layout].1.cancel());
+    }
+
+    /// The download to begin. Mending goes first, and makes room for itself.
+    fn next(&self, filling: &[Layout], most: usize) -> Option<(&ListedTitle, Kind)> {
+        let due = self.wanted().filter(|it| self.is_due(&it.layout));
+        let needs = due.filter_map(|it| Some((it, self.need(&it.layout)?)));
+        let needs = needs.filter(|(it, kind)| *kind == Kind::Mend || filling.contains(&it.layout));
+        let (title, kind) = needs.min_by_key(|(_, kind)| *kind == Kind::Fill)?;
+        let has_room = self.running.len() < most;
+        if !has_room && kind == Kind::Mend && self.running.keys().all(|it| self.is_filling(it)) {
+            self.cancel_oldest_fill();
+        }
+        has_room.then_some((title, kind))
+    }
+
+    /// The titles that may have rows on disk: those being filled, then the newest that need it.
+    fn next_fills(&self, mut spare: u64, most: usize) -> Vec<Layout> {
+        let mut layouts = distinct(self.wanted.as_deref().unwrap_or_default());
+        layouts.retain(|it| self.is_filling(it) || self.need(it) == Some(Kind::Fill));
+        layouts.sort_by_key(|it| (!self.is_filling(it), self.is_resting(it)));
+        layouts.retain(|it| spare.checked_sub(rows_bytes(it)).map(|left| spare = left).is_some());
+        layouts.truncate(most);
+        layouts
     }
 }
 
@@ -215,13 +281,23 @@ impl Drop for Copy {
     }
 }
 
+fn rows_bytes(layout: &Layout) -> u64 {
+    (SCRATCH * layout.length() as f64) as u64
+}
+
+/// Their objects, in order.
+fn distinct(titles: &[ListedTitle]) -> Vec<Layout> {
+    let mut seen = HashSet::new();
+    titles.iter().map(|title| title.layout).filter(|layout| seen.insert(*layout)).collect()
+}
+
 /// The first titles that fit in `size` together with the scratch space to fill any one of them.
 fn fitting(mut titles: Vec<ListedTitle>, size: u64) -> Vec<ListedTitle> {
     let (mut kept, mut used, mut scratch) = (Vec::new(), 0, 0);
     titles.retain(|ListedTitle { layout, .. }| {
         // Two names for the same bytes share a copy.
         let with_it = used + if kept.contains(layout) { 0 } else { Replica::bytes_of(layout) };
-        let its_scratch = scratch.max((SCRATCH * layout.length() as f64) as u64);
+        let its_scratch = scratch.max(rows_bytes(layout));
         let fits = with_it + its_scratch <= size;
         if fits {
             (used, scratch) = (with_it, its_scratch);
@@ -238,15 +314,32 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn the_newest_titles_that_fit_are_kept_and_equal_ones_count_once() {
-        let title = |(number, gigabytes): (u32, u8)| ListedTitle {
+    fn title((number, gigabytes): (u32, u8)) -> ListedTitle {
+        ListedTitle {
             number,
             name: "title".parse().unwrap(),
             layout: Layout::new(ObjectId([gigabytes; 32]), u64::from(gigabytes) << 30, 18).unwrap(),
-        };
+        }
+    }
+
+    #[test]
+    fn the_newest_titles_that_fit_are_kept_and_equal_ones_count_once() {
         let titles = (0..).zip([90, 20, 40, 20, 9, 8, 1]).map(title).collect();
         let kept = fitting(titles, 55 << 30).into_iter().map(|title| title.number);
         assert_eq!(Vec::from_iter(kept), [1, 3, 4, 6]);
+    }
+
+    #[test]
+    fn as_many_are_filled_at_once_as_have_room_for_their_rows() {
+        let titles = Vec::from_iter((0..).zip([20, 20, 40, 9, 8, 1]).map(title));
+        let control = Control::default();
+        let running = [(titles[4].layout, (Kind::Fill, control))].into();
+        let state = State { wanted: Some(titles), running, ..State::default() };
+        let fills = |spare: u64, most| {
+            Vec::from_iter(state.next_fills(spare << 30, most).iter().map(|it| it.length() >> 30))
+        };
+        assert_eq!(fills(1000, 3), [8, 20, 40]);
+        assert_eq!(fills(44, 4), [8, 20, 9, 1]);
+        assert!(state.cancel_beyond(10 << 30) && !state.cancel_beyond(9 << 30));
     }
 }

@@ -8,6 +8,7 @@ use tidecast_testing::{in_private_network, system, with_private_mounts};
 
 use crate::bridge::{Bridge, HUB, RECEIVED, SENT};
 use crate::harness::{Running, Workdir, wait_for};
+use crate::relays::{LINKS, start_relay, wait_to_hold};
 
 const OBJECT: u64 = 24 << 20;
 const EDGES: [u8; 3] = [1, 2, 3];
@@ -113,6 +114,37 @@ fn one_fleet_gives_both_families_multicast_through_a_senders_death() {
             assert!(by_multicast(console) > 0.75 * OBJECT as f64 / 1e6, "{}", console.printed());
             assert!(bridge.bytes(*host, RECEIVED) < OBJECT * 3 / 2, "it got both copies");
         }
+    });
+}
+
+#[test]
+fn one_relay_serves_both_families() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let work = Workdir::new();
+        let (hash, _edges) = dual_stack_fleet(bridge, &work, "");
+        let place =
+            "--address 192.0.2.5:4433 --ipv6-address [2001:db8::5]:4433 --rate 1Gbit --size 1GB";
+        let entry =
+            work.run(&format!("init-relay --fleet fleet r --link backbone {place} --out relay-5"));
+        fs::write(work.path("map.toml"), LINKS.to_owned() + &entry).unwrap();
+        work.run("network set --fleet fleet map.toml");
+        let _relay = bridge.on_new_host(5, || (add_ipv6(5), start_relay(&work, 5)).1);
+        wait_to_hold(&work, 0, &["patch"]);
+        let consoles = [IPV4_ONLY[0], IPV6_ONLY[0]].map(|host| {
+            let console = bridge.on_new_host(host, || {
+                if host == IPV6_ONLY[0] {
+                    add_ipv6(host);
+                    system("ip -4 address flush dev eth0");
+                }
+                work.start(&format!("get --fleet fleet patch -o copy-{host} --unicast-only"))
+            });
+            (host, console)
+        });
+        for (host, mut console) in consoles {
+            console.succeed();
+            assert_eq!(work.hash(&format!("copy-{host}")), hash);
+        }
+        assert!(bridge.bytes(5, SENT) > OBJECT * 3 / 2);
     });
 }
 

@@ -2,10 +2,11 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use rustix::process::Signal;
 use serde_json::Value;
+use tidecast_testing::{system, with_private_mounts};
 
 use crate::bridge::{Bridge, RECEIVED, SENT};
 use crate::harness::{Running, Workdir, wait_for};
@@ -13,7 +14,7 @@ use crate::harness::{Running, Workdir, wait_for};
 pub const OBJECT: u64 = 24 << 20;
 const EDGE: u8 = 1;
 pub const RELAYS: [u8; 2] = [5, 6];
-const LINKS: &str = "[[link]]\nname = 'backbone'\nrate = '200Mbit'\n";
+pub const LINKS: &str = "[[link]]\nname = 'backbone'\nrate = '200Mbit'\n";
 
 #[test]
 fn a_home_without_multicast_goes_on_at_another_relay_and_last_at_its_edge() {
@@ -67,12 +68,10 @@ fn a_relay_resumes_heals_keeps_to_its_size_and_follows_the_map() {
         let hash = work.publish("old", OBJECT as usize);
         let (_relay, before_restart) = bridge.on_new_host(host, || {
             let mut first = start_relay(&work, host);
-            let rows = work.path("relay-5/data/rows");
-            let written =
-                || fs::read(&rows).unwrap_or_default().iter().filter(|it| **it != 0).count();
-            wait_for("part of a fill", || written() as u64 > OBJECT / 2);
+            let written = || rows_written(&work.path("relay-5/data"));
+            wait_for("part of a fill", || written() > OBJECT / 2);
             first.stop(Signal::KILL);
-            (start_relay(&work, host), written() as u64)
+            (start_relay(&work, host), written())
         });
         wait_to_hold(&work, 0, &["old"]);
         assert!(bridge.bytes(host, RECEIVED) < OBJECT + before_restart, "it started again");
@@ -104,6 +103,61 @@ fn a_relay_resumes_heals_keeps_to_its_size_and_follows_the_map() {
         fs::write(work.path("map.toml"), LINKS).unwrap();
         work.run("network set --fleet fleet map.toml");
         assert!(matches!(get(13, "old"), (got, from_edge) if got == hash && from_edge >= OBJECT));
+    });
+}
+
+/// A cut drops all that has not reached the disk. The first comes with one title just reported and
+/// two more on their way, side by side.
+#[test]
+fn a_relay_fills_several_titles_at_once_and_survives_power_cuts() {
+    with_private_mounts(|| {
+        Bridge::run("192.0.2.", "/24", |bridge| {
+            let (work, _edge) = start_fleet(bridge, "1GB");
+            let (image, data) = (work.path("disk"), work.path("relay-5/data"));
+            File::create(&image).unwrap().set_len(1 << 30).unwrap();
+            fs::create_dir(&data).unwrap();
+            system(&format!("mkfs.ext4 -q {}", image.display()));
+            let mount = || system(&format!("mount -o loop {} {}", image.display(), data.display()));
+            let power_cut = |mut relay: Running| {
+                // EXT4_IOC_SHUTDOWN, with no flush of the journal.
+                let stop = "import fcntl, os; fcntl.ioctl(os.open('relay-5/data', 0), 0x8004587D, bytes([2, 0, 0, 0]))";
+                relay.signal(Signal::STOP);
+                work.tool("python3", &["-c", stop]);
+                relay.stop(Signal::KILL);
+                system(&format!("umount {}", data.display()));
+                mount();
+                wait_for("the relay to show as down", || state(&work, 0)["state"].is_null());
+                start_relay(&work, RELAYS[0])
+            };
+            let (names, sizes) = (["long", "longer", "short"], [OBJECT, OBJECT + 1, OBJECT / 8]);
+            let hashes = [0, 1, 2].map(|it| work.publish(names[it], sizes[it] as usize));
+            mount();
+            let relay = bridge.on_new_host(RELAYS[0], || {
+                let relay = start_relay(&work, RELAYS[0]);
+                let rows = || fs::read_dir(data.join("rows")).map_or(0, Iterator::count);
+                wait_for("fills side by side", || rows() >= 2);
+                wait_for("one title", || state(&work, 0)["titles"][0] == "short");
+                let relay = power_cut(relay);
+                wait_to_hold(&work, 0, &["short", "longer", "long"]);
+                assert!(!relay.printed().contains("title=\"short\""), "it lost a whole title");
+                let relay = power_cut(relay);
+                wait_to_hold(&work, 0, &["short", "longer", "long"]);
+                wait_for("the rows to go", || rows() == 0);
+                relay
+            });
+            let before = edge_unicast(&work);
+            for (host, (name, hash)) in (11..).zip(names.iter().zip(hashes)) {
+                let get = format!("get --fleet fleet {name} -o copy-{host} --unicast-only");
+                bridge.on_new_host(host, || work.start(&get)).succeed();
+                assert_eq!(work.hash(&format!("copy-{host}")), hash);
+            }
+            assert!(
+                edge_unicast(&work) - before < OBJECT / 8
+                    && !relay.printed().contains("downloading")
+            );
+            drop(relay);
+            system(&format!("umount {}", data.display()));
+        })
     });
 }
 
@@ -159,6 +213,12 @@ fn state(work: &Workdir, relay: usize) -> Value {
 
 pub fn wait_to_hold(work: &Workdir, relay: usize, titles: &[&str]) {
     wait_for("a relay to fill", || state(work, relay)["titles"] == Value::from(titles));
+}
+
+fn rows_written(data: &Path) -> u64 {
+    let files = fs::read_dir(data.join("rows")).into_iter().flatten().flatten();
+    files.flat_map(|it| fs::read(it.path()).unwrap_or_default()).filter(|it| *it != 0).count()
+        as u64
 }
 
 fn copies(work: &Workdir) -> Vec<PathBuf> {
