@@ -1,6 +1,7 @@
 """Keeps consoles' tickets and a relay's key, and goes on using them after each ban. It needs namespaces of its own."""
 
 import argparse
+import json
 import random
 import ssl
 import subprocess
@@ -109,13 +110,15 @@ class RelayDrill:
         self.set_map(self.map)
         self.start("relay --config relay/relay.toml")
         self.start_cache()
-        deadline = time.monotonic() + 120
-        while len(list(self.folder.glob("relay/data/objects/v1/*/data"))) < len(self.titles) or (
-            "fetching" in self.run("status --fleet fleet", check=False).stdout
-        ):
-            if time.monotonic() > deadline:
-                raise RuntimeError("the relay did not fill")
-            time.sleep(1)
+        self.wait_for_relay()
+
+    def wait_for_relay(self) -> None:
+        for _ in range(60):
+            time.sleep(2)
+            status = json.loads(self.run("status --fleet fleet --json", check=False).stdout)
+            if len(status["relays"][0]["titles"]) == len(self.titles):
+                return
+        raise RuntimeError("the relay did not fill")
 
     def start_cache(self) -> None:
         tickets = self.tickets
@@ -169,7 +172,10 @@ class RelayDrill:
         }
         self.set_map(LINKS)
         loot["a key got a title after the map dropped it"] = self.gets_with_key("relay/relay.key", "own/embargoed")
+        # The fleet forgets a relay once that has been silent for a moment.
+        time.sleep(5)
         self.set_map(self.map)
+        self.wait_for_relay()
         for what in filter(loot.__getitem__, loot):
             self.findings.breach("served-while-banned", what)
         own_key, keys = self.folder / "relay/relay.key", self.fleet.folder.rglob("*.key")

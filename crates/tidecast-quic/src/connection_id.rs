@@ -15,6 +15,14 @@ pub fn shard_of(packet: &[u8], shards: usize) -> Option<usize> {
     }
 }
 
+/// The length of the IDs that an edge or a relay gives its connections.
+pub(crate) const SERVER_ID_LEN: usize = 8;
+
+/// Whether a packet is from a console that has yet to hear from this server. That takes no key to tell.
+pub fn is_from_newcomer(packet: &[u8]) -> bool {
+    matches!(*packet, [0x80..=0xff, _, _, _, _, id_len, ..] if usize::from(id_len) != SERVER_ID_LEN)
+}
+
 /// Random connection IDs for which [`shard_of`] gives `shard`.
 #[derive(Clone)]
 pub(crate) struct ShardIds {

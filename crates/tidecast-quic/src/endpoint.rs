@@ -16,7 +16,7 @@ use tidecast_wire::time::Time;
 
 use crate::clock::instant;
 use crate::congestion::SideChannel;
-use crate::connection_id::ShardIds;
+use crate::connection_id::{SERVER_ID_LEN, ShardIds};
 use crate::{Connection, Transmit, config};
 
 /// quinn takes ownership of each datagram, so they are cut from blocks of this size.
@@ -129,7 +129,7 @@ impl Endpoint {
         seed: [u8; 32],
     ) -> Self {
         let mut rng = StdRng::from_seed(seed);
-        let len = if server.is_some() { 8 } else { 4 };
+        let len = if server.is_some() { SERVER_ID_LEN } else { 4 };
         let ids = ShardIds { shard, shards, len, rng: StdRng::from_rng(&mut rng) };
         let mut config = EndpointConfig::default();
         config.cid_generator(move || Box::new(ids.clone())).rng_seed(Some(rng.random()));

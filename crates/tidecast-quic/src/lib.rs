@@ -20,7 +20,7 @@ mod stream;
 use std::net::SocketAddr;
 
 pub use connection::Connection;
-pub use connection_id::shard_of;
+pub use connection_id::{is_from_newcomer, shard_of};
 pub use endpoint::{Arrival, Availability, Delivery, Endpoint, PROBE};
 pub use event::ConnectionEvent;
 pub use quinn_proto::{ConnectionHandle, Incoming};

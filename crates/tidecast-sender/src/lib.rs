@@ -18,6 +18,7 @@ pub use base::blocks::{Blocks, Completion, Read};
 pub use base::faults;
 pub use base::moment::Moment;
 pub use base::places::CONNECTIONS_PER_IDENTITY;
+pub use base::tuning::NEWCOMER_COST;
 pub use channels::channel_map::CHANNEL_PORT;
 pub use channels::heartbeat;
 pub use channels::shared::{Limits, SharedState};

@@ -17,7 +17,10 @@ use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::net::sockopt::set_tcp_user_timeout;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidecast_net::now;
+use tidecast_sender::NEWCOMER_COST;
 use tidecast_wire::https::ALPN;
+use tidecast_wire::pacer::Pacer;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
@@ -82,12 +85,15 @@ impl HttpsServer {
             let (listener, tls, counts, answer) =
                 (listen(address)?, tls.clone(), Arc::clone(&counts), answer.clone());
             tokio::spawn(async move {
+                let mut newcomers = Pacer::default();
                 loop {
                     let Ok((stream, address)) = listener.accept().await else {
                         sleep(ACCEPT_RETRY).await;
                         continue;
                     };
-                    if let Some(peer) = Peer::admit(address, &counts, most) {
+                    if newcomers.try_spend(now(), NEWCOMER_COST.0 / threads as u32, NEWCOMER_COST.1)
+                        && let Some(peer) = Peer::admit(address, &counts, most)
+                    {
                         tokio::spawn(converse((stream, peer), tls.clone(), answer.clone()));
                     }
                 }

@@ -133,3 +133,7 @@ pub const CALL_INTERVAL: Duration = millis(25);
 pub const FEW_TO_CALL: usize = 6;
 /// When many are late at once, an outage is likely to begin. Calls wait this long for it to show.
 pub const CALLS_WAIT: Duration = millis(1500);
+/// One thread of a relay, or of any HTTPS server, begins a handshake this often at most, with bursts of
+/// up to the second. That takes under a third of a core.
+pub const NEWCOMER_COST: (Duration, Duration) =
+    (Duration::from_micros(500), Duration::from_millis(50));

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tidecast_quic::{Arrival, Availability, ConnectionEvent, Endpoint, Incoming, Transmit};
+use tidecast_quic::{
+    Arrival, Availability, ConnectionEvent, Endpoint, Incoming, Transmit, is_from_newcomer,
+};
 use tidecast_wire::message::{Message, Request};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
@@ -121,6 +123,9 @@ impl<S: Service> Server<S> {
         host: &mut dyn Host,
     ) {
         self.last_arrival = self.last_arrival.max(arrived);
+        if is_from_newcomer(datagram) && !self.sessions.hear_newcomer(arrived) {
+            return self.shared.stats.dropped_datagrams.add(1);
+        }
         let used = match self.endpoint.handle(arrived, from, datagram) {
             Arrival::ForConnection(handle, event) => {
                 self.sessions.prefetch(handle.0);

@@ -27,6 +27,8 @@ use crate::links::{Asking, Attachment, Choice, Relays};
 const REPORT_BURST: Duration = Duration::from_secs(10);
 /// A console that uses a relay asks for tickets more often than this.
 const IN_USE: Duration = Duration::from_secs(7);
+/// Among a thousand relays some news is always fresh, so a console's are looked at no more often than this.
+const RECHECK: Duration = Duration::from_secs(2);
 
 /// A relay that reports to this edge.
 pub(super) struct RelaySession {
@@ -90,9 +92,9 @@ impl RelaySession {
 /// One console's relays.
 #[derive(Default)]
 pub(super) struct NearRelays {
-    /// Whether it has any, as of a version of the edge's knowledge and an address.
+    /// Whether it has any, as of a version of the edge's knowledge, an address and a time.
     pub has_any: bool,
-    checked: Option<(u64, IpAddr)>,
+    checked: Option<(u64, IpAddr, Time)>,
     /// The link of the relay that it is taken to be using, and when it last asked for tickets.
     in_use: Option<(LinkIndex, Time)>,
 }
@@ -100,8 +102,11 @@ pub(super) struct NearRelays {
 impl NearRelays {
     pub fn update(&mut self, now: Time, who: (&Identity, IpAddr), title: &Title, relays: &Relays) {
         self.in_use.take_if(|(_, asked)| now - *asked > IN_USE);
-        let state = Some((relays.version(), who.1));
-        if std::mem::replace(&mut self.checked, state) != state {
+        let is_current = |(version, address, at)| {
+            address == who.1 && (version == relays.version() || now - at < RECHECK)
+        };
+        if !self.checked.is_some_and(is_current) {
+            self.checked = Some((relays.version(), who.1, now));
             self.has_any =
                 !choose(who, title, Asking { current: None, https: true, now }, relays).is_empty();
         }

@@ -23,6 +23,10 @@ pub trait Service {
     fn availability(&self, now: Time, address: IpAddr) -> Availability;
     fn is_strained(&self) -> bool;
     fn is_full(&self) -> bool;
+    /// Whether to spend any time on a datagram from a console that has no connection.
+    fn hear_newcomer(&mut self, _now: Time) -> bool {
+        true
+    }
     fn afford_handshake(&self, _now: Time, _address: IpAddr) -> bool {
         true
     }

@@ -22,7 +22,7 @@ use crate::base::blocks::Blocks;
 use crate::base::lock::lock;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
-use crate::base::tuning::{HELLO_PATIENCE, MESSAGE_COST, RECHECK};
+use crate::base::tuning::{HELLO_PATIENCE, MESSAGE_COST, NEWCOMER_COST, RECHECK};
 use crate::channels::shared::SharedState;
 use crate::links::{self, Class};
 
@@ -58,6 +58,7 @@ pub struct TicketTable {
     turns: Turns,
     next_sweep: Time,
     strain: Strain,
+    newcomers: Pacer,
 }
 
 struct Entry {
@@ -86,8 +87,17 @@ struct Visit {
 impl TicketTable {
     /// A table with no consoles.
     pub fn new(shared: Arc<SharedState>, current_lease: CurrentLease) -> Self {
-        let (lease, entries, turns, next_sweep) = Default::default();
-        Self { shared, current_lease, lease, entries, turns, next_sweep, strain: Strain::None }
+        let (lease, entries, turns, next_sweep, newcomers) = Default::default();
+        Self {
+            shared,
+            current_lease,
+            lease,
+            entries,
+            turns,
+            next_sweep,
+            newcomers,
+            strain: Strain::None,
+        }
     }
 
     fn most_consoles(&self) -> u64 {
@@ -234,6 +244,11 @@ impl Service for TicketTable {
 
     fn is_full(&self) -> bool {
         self.is_strained() || self.shared.stats.connections.get() >= self.most_consoles()
+    }
+
+    /// Even refusals would take a crowd seconds, and its own consoles would leave meanwhile.
+    fn hear_newcomer(&mut self, now: Time) -> bool {
+        self.newcomers.try_spend(now, NEWCOMER_COST.0, NEWCOMER_COST.1)
     }
 
     fn availability(&self, _: Time, _: IpAddr) -> Availability {
