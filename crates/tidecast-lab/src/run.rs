@@ -255,6 +255,7 @@ fn clear_output(out: &Path) -> Result<File, Error> {
 /// In `out` it has a fixed name, so that the next run clears it even if this one is killed.
 fn make_scratch(elsewhere: Option<&Path>, out: &Path) -> Result<TempDir, Error> {
     let (parent, random) = elsewhere.map_or((out, 0), |parent| (parent, 6));
+    std::fs::create_dir_all(parent).at(parent)?;
     let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
     tempfile::Builder::new()
         .prefix("scratch")

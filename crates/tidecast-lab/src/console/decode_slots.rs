@@ -20,6 +20,8 @@ use tidecast_wire::layout::Layout;
 const BYTES_PER_CORE: usize = 512 << 20;
 /// What a decode takes besides its generation.
 const BUFFER_BYTES: usize = 6 << 20;
+/// How many slots a console tries before it waits for one.
+const TRIES: usize = 32;
 
 thread_local! {
     /// The library ends a decoding thread, and frees its memory, once it has nothing to decode.
@@ -56,18 +58,20 @@ impl DecodeSlots {
     }
 
     /// Any free slot will do, so a paused console holds up no other unless the host is overloaded.
+    /// The next in line for a slot holds its `next` lock, or newcomers would keep getting in first.
     fn take(&self) -> io::Result<(File, Option<Duration>)> {
-        let open = |step| {
-            let name = format!("slot-{}", (self.own + step) % self.count);
+        let open = |kind: &str, step| {
+            let name = format!("{kind}-{}", (self.own + step) % self.count);
             File::options().append(true).create(true).open(self.folder.join(name))
         };
-        for step in 0..self.count.get() {
-            let slot = open(step)?;
-            if slot.try_lock().is_ok() {
+        for step in 0..self.count.get().min(TRIES) {
+            let (next, slot) = (open("next", step)?, open("slot", step)?);
+            if next.try_lock().is_ok() && slot.try_lock().is_ok() {
                 return Ok((slot, None));
             }
         }
-        let (slot, began) = (open(0)?, Instant::now());
+        let (next, slot, began) = (open("next", 0)?, open("slot", 0)?, Instant::now());
+        next.lock()?;
         slot.lock().map(|()| (slot, Some(began.elapsed())))
     }
 }
@@ -87,11 +91,15 @@ mod tests {
         let slots = |own| DecodeSlots { folder: folder.path().to_owned(), count, own };
         let (inside, together) = (AtomicUsize::new(0), Barrier::new(3));
         thread::scope(|scope| {
+            // Each takes its slot before the next looks, since a look locks a slot for a moment.
             for _ in 0..3 {
-                scope.spawn(|| {
-                    assert_eq!(slots(0).enter().unwrap(), None);
+                let (taken, entered) = std::sync::mpsc::channel();
+                let together = &together;
+                scope.spawn(move || {
+                    taken.send(slots(0).enter().unwrap()).unwrap();
                     together.wait()
                 });
+                assert_eq!(entered.recv().unwrap(), None);
             }
         });
         thread::scope(|scope| {

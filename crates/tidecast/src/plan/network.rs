@@ -127,6 +127,8 @@ impl Network {
             let room_bps;
             (multicast_bps[place], room_bps) = self.divide(place, claims, release);
             let flows = &self.flows[below];
+            // A console stays with a relay that serves it, though the edges may have room.
+            let room_bps = if self.links[place].relays_bps > 0.0 { 0.0 } else { room_bps };
             let lacking_bps = total_wanted(flows, claims) - room_bps;
             let added_bps =
                 if release.adds_relays { relay(flows, claims, lacking_bps) } else { 0.0 };

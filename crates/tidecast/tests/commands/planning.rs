@@ -64,13 +64,13 @@ fn homes_without_multicast_wait_for_their_link_until_it_has_relays() {
     assert!(work.run(&format!("plan map.toml --size 10GB {crowd}")).contains("With 5 more relays"));
 
     let relay = format!(
-        "[[relay]]\nname = 'one'\nlink = 'west'\naddress = '192.0.2.200:4433'\nrate = '1500Mbit'\n\
+        "[[relay]]\nname = 'one'\nlink = 'west'\naddress = '192.0.2.200:4433'\nrate = '2400Mbit'\n\
          key = '{:064}'",
         1
     );
     let answer = plan(&with_west(&format!("rate = '1Gbit'\nmulticast = false\n{relay}")), crowd);
     assert_near(&answer["completion"]["stretch"]["max"], 2.2);
-    assert_near(&link(&answer, "west")["relayed_bps"], 1.5e9);
+    assert_near(&link(&answer, "west")["relayed_bps"], 2.4e9);
 }
 
 #[test]
