@@ -19,7 +19,7 @@ use crate::outbox::{Command, Failure, Outbox, Output};
 use crate::policy::{LineUse, Wanted};
 use crate::release::ReleaseWait;
 use crate::reporter::Reporter;
-use crate::stall::{STALL, StallTimer};
+use crate::stall::StallTimer;
 use crate::token::Token;
 use crate::transfer::{Allowed, Transfer};
 use tidecast_wire::block_set::BlockSet;
@@ -41,14 +41,10 @@ const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 const ASLEEP: Duration = Duration::from_millis(1000);
 /// An edge that has sent no block for this long is left for another.
 const HOPELESS: Duration = Duration::from_secs(20);
-/// An edge that makes no offer in this long is treated like one that does not answer.
-const OFFER_PATIENCE: Duration = Duration::from_secs(2);
 /// Enough to find that an edge is silent, and to get keys from another.
 const TIME_TO_MOVE: Duration = Duration::from_millis(4500);
 /// The application hears why it waits once it has had no block for this long.
 const WORTH_TELLING: Duration = Duration::from_secs(2);
-/// After an outage, channels have this long to come back before blocks are fetched in their place.
-const RECOVERY: Duration = Duration::from_millis(1500);
 /// A crowd that starts together asks for its hash lists over this share of the download. A large
 /// title's list is over a megabyte, and would otherwise cost an edge more than all the keys.
 const HASHES_WITHIN: f64 = 0.3;
@@ -102,8 +98,6 @@ pub struct DownloadState {
     counted_from: Time,
     reporter: Reporter,
     stall: StallTimer,
-    /// Until when no fetch is sent, because the whole way to the fleet seems to be down.
-    suspended_until: Time,
     /// When its edge last said that it is congested, which is no reason to try another.
     congested_at: Time,
     /// What the application was last told of its wait, and when it last had a block or a refusal then.
@@ -141,7 +135,6 @@ impl DownloadState {
             awake_since: now,
             counted_from: now,
             stall: StallTimer::new(now),
-            suspended_until: now,
             congested_at: now,
             told: None,
             reaches_no_edge: false,
@@ -294,7 +287,7 @@ impl DownloadState {
 
     /// The connection has ended.
     pub fn disconnected(&mut self) {
-        (self.connection, self.announce, self.suspended_until) = (None, None, Time::default());
+        (self.connection, self.announce) = (None, None);
         self.release_wait = None;
         self.reporter.disconnected();
         self.stall.disconnected();
@@ -383,14 +376,13 @@ impl DownloadState {
 
     /// Whether its edge has had long enough to send a block, or to answer a complaint.
     pub fn wants_another_edge(&self, now: Time) -> bool {
-        let Some((since, offered)) = self.connection.filter(|_| self.release_wait.is_none()) else {
+        let Some((since, _)) = self.connection.filter(|_| self.release_wait.is_none()) else {
             return false;
         };
         let waited = self.waited(now);
-        let no_offer = !offered && self.offer.is_none() && now - since > OFFER_PATIENCE;
         let hopeless =
             waited.min(now - since.max(self.congested_at)) > HOPELESS && self.cap_bps.is_none();
-        no_offer || hopeless || self.stall.edge_is_mute(now, waited)
+        hopeless || self.stall.edge_is_mute(now, waited)
     }
 
     /// Whether it can do without its edge for now: blocks are coming, and its keys will last.
@@ -411,10 +403,6 @@ impl DownloadState {
 
     pub(crate) fn is_fetching_blocks(&self) -> bool {
         self.transfer.as_ref().is_some_and(|transfer| transfer.fetches.on_order() > 0)
-    }
-
-    pub(crate) fn is_stalled(&self, now: Time) -> bool {
-        self.waited(now) >= STALL
     }
 
     /// How many channel packets have arrived, and how many were lost.
@@ -438,17 +426,6 @@ impl DownloadState {
     fn last_news(&self) -> Time {
         let last_progress = self.transfer.as_ref().map_or(self.started, |t| t.last_progress);
         last_progress.max(self.stall.waiting_since).max(self.counted_from)
-    }
-
-    /// Takes back its fetches, and sends none until a moment after the last such call. Channels
-    /// that fell silent with unicast come back with it, and a crowd's fetches would only crowd them.
-    pub(crate) fn suspend_fetches(&mut self, now: Time) {
-        if let Some(transfer) = self.transfer.as_mut().filter(|t| t.account.channel_packets > 0)
-            && !transfer.fetches.sources.is_independent(now)
-        {
-            self.suspended_until = now + RECOVERY;
-            transfer.fetches.cancel(&mut self.outbox);
-        }
     }
 
     /// An edge has said, without a handshake, that it has no room. The next is asked after `rest`.
@@ -476,7 +453,7 @@ impl DownloadState {
             hashes_from: HASHES_WITHIN * (self.settings.seed as f64 / u64::MAX as f64),
             cap_bps: self.cap_bps,
             paused: self.paused,
-            fetches: has_relay || self.outbox.connected && now >= self.suspended_until,
+            fetches: has_relay || self.outbox.connected,
         };
         let waited = self.waited(now);
         let (transfer, outbox) = (self.transfer.as_mut()?, &mut self.outbox);

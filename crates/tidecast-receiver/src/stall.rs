@@ -16,8 +16,6 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 const INSIST: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_millis(300);
 /// It asks at a pace that would fit this many more into the time that is left.
 const TRIES_IN_HAND: u32 = 24;
-/// The longest that it holds its peace once its edge has said that it is busy.
-const BUSY_WAIT: Duration = Duration::from_secs(6);
 /// An edge that owes a block or a refusal is left for another after this long.
 const ANSWER_PATIENCE: Duration = Duration::from_millis(1500);
 /// It is kept until the console's silence is this long, as it may yet beat a handshake.
@@ -50,7 +48,7 @@ impl StallTimer {
 
     pub fn refused(&mut self, now: Time, retry_after: Duration) {
         (self.unanswered, self.waiting_since) = (None, now + retry_after);
-        (self.next, self.untold_hold) = (now + retry_after.min(BUSY_WAIT), None);
+        (self.next, self.untold_hold) = (now + retry_after, None);
     }
 
     /// What is left of an untold hold, once blocks have stopped. A console that holds off can't

@@ -62,7 +62,7 @@ enum Case {
     HungDisk,
     /// Full, with one edge of three dead and lines that lose a tenth
     FullOnBadLines,
-    /// A title of 300 kB, for homes that are 60 ms away
+    /// A title of 1 MB, on lines of 80 Mbit/s
     SmallTitle,
 }
 
@@ -84,7 +84,7 @@ impl Case {
             Self::Full => Crowd::new(2, 64, (400, 400), 25),
             Self::FullOnBadLines => Crowd::new(3, 64, (400, 400), 15),
             Self::HungDisk => Crowd::new(3, 18, (1000, 2000), 20),
-            Self::SmallTitle => Crowd::new(3, 20, (2400, 2400), 1),
+            Self::SmallTitle => Crowd::new(3, 20, (80_000, 80_000), 1),
         };
         // Troubles begin at every point of a key epoch.
         let at = 12 + seed * 3 % 10;
@@ -118,7 +118,10 @@ impl Case {
                 let hung = Trouble::SlowDisk(0, Duration::from_secs(100));
                 crowd.without_multicast(1).fault(at, 100, hung)
             }
-            Self::SmallTitle => crowd.every(1, |it| it.line.delay = Duration::from_millis(30)),
+            Self::SmallTitle => {
+                crowd.0.length = 1_000_000;
+                crowd.link(1_000_000).without_multicast(1)
+            }
             Self::Stampede => {
                 crowd.link(4000).without_multicast(5).every(1, |customer| customer.arrives /= 10)
             }

@@ -33,11 +33,6 @@ const SERVED_PATIENCE: Duration = Duration::from_millis(4500);
 const RELAPSE: Duration = Duration::from_secs(30);
 /// The same for a console whose silence is nearing its limit, or whose next keys are overdue.
 const PRESSED_PATIENCE: Duration = Duration::from_millis(700);
-/// The same for a stalled console that has been told to hold off, and sends little.
-const HELD_PATIENCE: Duration = Duration::from_secs(6);
-/// An edge that answers is kept this long, doubled for each edge in a row that brought no block.
-/// When the path is at fault every edge is useless, and each handshake crowds the path further.
-const TRIAL: Duration = Duration::from_secs(1);
 /// A packet this large carries blocks. Smaller ones may be QUIC's repeats, which a congested edge
 /// sends to every console, so they earn no answer.
 const DATA_BYTES: usize = 1000;
@@ -63,8 +58,6 @@ pub(crate) struct Connections {
     /// When the edge will have been silent for too long.
     patience_ends: Option<Time>,
     last_turn: Time,
-    /// Connections made since the last block.
-    fruitless: u32,
     /// Whether channels were bringing blocks at the last turn.
     is_served: bool,
     /// If an edge has said since then that it has no room, how long until the next is asked.
@@ -82,7 +75,6 @@ struct Attempt {
 
 struct Current {
     connection: Connection,
-    trial_ends: Time,
     /// Frames that had been sent at the last transmit, of those that must be acknowledged.
     requests: u64,
     /// Packets of data in a row, when the last came, and how many there were at the last prompt answer.
@@ -103,7 +95,6 @@ impl Connections {
             current,
             moving,
             patience_ends,
-            fruitless: 0,
             is_served: false,
             turned_away: None,
             last_turn: now,
@@ -162,7 +153,7 @@ impl Connections {
         }
         let fault = read_events(now, connection, download);
         if connection.take_acknowledged() {
-            self.retries.answered(now, connection.round_trip());
+            self.retries.answered();
             if let Some(sources) = download.sources() {
                 sources.round_trip = connection.round_trip();
             }
@@ -213,7 +204,6 @@ impl Connections {
 
     /// A block has come.
     pub fn served(&mut self) {
-        self.fruitless = 0;
         self.dialer.served();
     }
 
@@ -236,24 +226,16 @@ impl Connections {
         self.patience_ends = patience_ends.filter(|_| !silent);
         let need = match &self.current {
             None => (!download.token.is_awaited()).then_some(Need::Connection),
-            Some(_) if held => {
-                let is_unheard = unanswered_since.is_some_and(|since| now - since > HELD_PATIENCE);
-                (is_unheard && download.is_stalled(now)).then_some(Need::IdlerEdge)
+            Some(_) => {
+                (!held && (silent || download.wants_another_edge(now))).then_some(Need::Replacement)
             }
-            Some(current) => (silent
-                || now >= current.trial_ends && download.wants_another_edge(now))
-            .then_some(Need::Replacement),
         };
         self.dialer.set_need(now, need);
         let wait = match need {
             Some(Need::Replacement) if !silent => Some(Wait::NoBlocks),
-            Some(Need::IdlerEdge) => None,
             _ => self.dialer.finding(now),
         };
         download.note_wait(now, wait);
-        if silent && !held && !self.retries.has_reserve(now) {
-            download.suspend_fetches(now);
-        }
         self.dialer.persists = !self.is_served && self.retries.doubts_line(now);
         while now >= self.uplink_free {
             let pace = match self.retries.has_reserve(now) {
@@ -267,7 +249,7 @@ impl Connections {
                 None => return,
             }
             if pace == Pace::Hurried {
-                self.retries.spend_reserve(now);
+                self.retries.spend_reserve();
             }
         }
     }
@@ -293,7 +275,7 @@ impl Connections {
                 && let Some(transmit) = self.endpoint.transmit(now, &mut attempt.connection, buffer)
             {
                 if !is_free {
-                    self.retries.spend_reserve(now);
+                    self.retries.spend_reserve();
                 }
                 self.uplink_free = now + self.line_delay;
                 attempt.credit = attempt.credit.saturating_sub(1);
@@ -338,7 +320,7 @@ impl Connections {
         }
         let Some(need) = self.dialer.need() else { return };
         if availability == Availability::Open {
-            self.retries.refill(now);
+            self.retries.refill();
         } else {
             self.retries.blame_fleet(now);
         }
@@ -379,14 +361,8 @@ impl Connections {
                     self.close_current(now);
                     self.dialer.set_need(now, None);
                     download.connected(now);
-                    let trial_ends = now + TRIAL * (1 << self.fruitless.min(5));
-                    self.fruitless += 1;
-                    self.current = Some(Current {
-                        connection: attempt,
-                        trial_ends,
-                        requests: 0,
-                        run: Default::default(),
-                    });
+                    self.current =
+                        Some(Current { connection: attempt, requests: 0, run: Default::default() });
                     continue;
                 }
                 None if wanted && now - began < HANDSHAKE_PATIENCE => {

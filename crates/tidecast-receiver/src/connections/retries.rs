@@ -15,17 +15,13 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidecast_wire::time::Time;
 
-/// A message and one repeat go at once. These are the waits before the next, and each after it.
-const FIRST_GAP: Duration = Duration::from_millis(1200);
-const LONGEST_GAP: Duration = Duration::from_secs(2);
+/// A message and one repeat go at once. This is the wait before each further packet.
+const GAP: Duration = Duration::from_secs(2);
 /// A console that holds off while blocks are coming sends no more than it would with no trouble.
 const SERVED_GAP: Duration = Duration::from_millis(4500);
 /// Enough packets to get through a third lost, in bursts, within promise 3's ten seconds.
-const RESERVE: f32 = 150.0;
-const REFILL_A_SECOND: f32 = 0.25;
-const REFILL_AN_ANSWER: f32 = 10.0;
-/// Answers that take this long have waited in a queue, which more packets would only lengthen.
-const QUEUEING: Duration = Duration::from_millis(600);
+const RESERVE: u32 = 150;
+const REFILL_AN_ANSWER: u32 = 10;
 /// How long an edge that has been heard is taken to be within reach: promise 3's limit.
 const REACHED: Duration = Duration::from_secs(10);
 /// How long word of an overload is believed.
@@ -33,20 +29,15 @@ const BLAME: Duration = Duration::from_millis(4500);
 /// A console that has never heard from the fleet has its reserve only this long after its start, as
 /// its ten seconds run out. Newcomers would otherwise bury an edge that stalls for a moment.
 const NEWCOMER_HURRIES: Range<Duration> = Duration::from_secs(7)..Duration::from_millis(9700);
-/// A line is clean while its channels lose less than this share, once this many packets have come.
-const CLEAN_LOSS: f32 = 0.03;
 /// A line that has lately lost three packets close together passes this share, and may lose more.
 const DOUBTFUL_LOSS: f32 = 0.01;
-const FEWEST_PACKETS: u64 = 32;
 /// The packets over which the share lost rises, and over which it falls: a line that loses packets
 /// in long bursts looks clean between them.
 const LOSS_MEMORY: (f32, f32) = (256.0, 4096.0);
 
 pub(crate) struct Retries {
     unanswered: Option<Unanswered>,
-    /// Whether the last answer was slow to come. The next message then has no prompt repeat.
-    was_slow: bool,
-    reserve: (f32, Time),
+    reserve: u32,
     /// When the console started, until it first hears from an edge.
     pub new_since: Option<Time>,
     /// Until when silence is put down to the line, as an edge has just been reached.
@@ -66,7 +57,7 @@ pub(crate) struct Retries {
 
 struct Unanswered {
     since: Time,
-    sent: u32,
+    has_sent: bool,
     /// When the next packet may go without evidence.
     next: Time,
     earned: bool,
@@ -76,8 +67,7 @@ impl Retries {
     pub fn new(now: Time, seed: u64) -> Self {
         Self {
             unanswered: None,
-            was_slow: false,
-            reserve: (RESERVE, now),
+            reserve: RESERVE,
             new_since: Some(now),
             reached_until: now,
             blamed_until: now,
@@ -105,27 +95,27 @@ impl Retries {
 
     /// The console has a message that its edge must acknowledge.
     pub fn await_answer(&mut self, now: Time) {
-        let sent = u32::from(self.was_slow);
-        self.unanswered.get_or_insert(Unanswered { since: now, sent, next: now, earned: false });
+        self.unanswered.get_or_insert(Unanswered {
+            since: now,
+            next: now,
+            has_sent: false,
+            earned: false,
+        });
     }
 
     /// The edge acknowledged something.
-    pub fn answered(&mut self, now: Time, round_trip: Duration) {
-        if round_trip < QUEUEING {
-            self.refill(now);
-        }
-        if let Some(unanswered) = self.unanswered.take() {
-            self.was_slow = now - unanswered.since > FIRST_GAP / 2;
-        }
+    pub fn answered(&mut self) {
+        self.refill();
+        self.unanswered = None;
     }
 
     /// An edge has shown that it is up, and keeping up.
-    pub fn refill(&mut self, now: Time) {
-        self.reserve = (self.reserve_at(now) + REFILL_AN_ANSWER, now);
+    pub fn refill(&mut self) {
+        self.reserve = RESERVE.min(self.reserve + REFILL_AN_ANSWER);
     }
 
     pub fn disconnected(&mut self) {
-        (self.unanswered, self.was_slow, self.held_until, self.paced_until) = Default::default();
+        (self.unanswered, self.held_until, self.paced_until) = Default::default();
     }
 
     /// A packet came that shows the way to the fleet to be open.
@@ -189,51 +179,38 @@ impl Retries {
     pub fn sent(&mut self, now: Time, is_served: bool) {
         let jitter = self.rng.random_range(0.7..1.3);
         if !std::mem::take(&mut self.held_turn.1) {
-            let gap = if is_served { SERVED_GAP } else { LONGEST_GAP };
+            let gap = if is_served { SERVED_GAP } else { GAP };
             self.held_turn.0 = now + gap.mul_f32(jitter);
         }
         let Some(mut unanswered) = self.unanswered.take() else { return };
         if !std::mem::take(&mut unanswered.earned) {
             if now < unanswered.next {
-                self.spend_reserve(now);
+                self.spend_reserve();
             }
-            let gap = match unanswered.sent {
-                0 => Duration::ZERO,
-                1 => FIRST_GAP,
-                _ => LONGEST_GAP,
-            };
-            unanswered.sent += 1;
-            unanswered.next = now + gap.mul_f32(jitter);
+            if std::mem::replace(&mut unanswered.has_sent, true) {
+                unanswered.next = now + GAP.mul_f32(jitter);
+            }
         }
         self.unanswered = Some(unanswered);
     }
 
     pub fn has_reserve(&self, now: Time) -> bool {
-        self.suspects_line(now, CLEAN_LOSS) && self.reserve_at(now) >= 1.0
+        self.doubts_line(now) && self.reserve > 0
     }
 
     /// Whether a run of unanswered probes may be the line's doing. Unlike the reserve, this lasts
     /// through an outage of any length, since an edge can return at any moment.
     pub fn doubts_line(&self, now: Time) -> bool {
-        self.suspects_line(now, DOUBTFUL_LOSS)
-    }
-
-    fn suspects_line(&self, now: Time, least_loss: f32) -> bool {
         let ((_, peak), (packets, _)) = self.loss;
         if let Some(start) = self.new_since.filter(|_| packets == 0) {
             return NEWCOMER_HURRIES.contains(&(now - start));
         }
-        (peak >= least_loss || packets < FEWEST_PACKETS || now < self.reached_until)
+        (peak >= DOUBTFUL_LOSS || packets == 0 || now < self.reached_until)
             && now >= self.blamed_until.max(self.held_until)
     }
 
-    pub fn spend_reserve(&mut self, now: Time) {
-        self.reserve = (self.reserve_at(now) - 1.0, now);
-    }
-
-    fn reserve_at(&self, now: Time) -> f32 {
-        let (packets, at) = self.reserve;
-        (packets + (now - at).as_secs_f32() * REFILL_A_SECOND).min(RESERVE)
+    pub fn spend_reserve(&mut self) {
+        self.reserve = self.reserve.saturating_sub(1);
     }
 }
 

@@ -122,8 +122,12 @@ impl Silence {
         self.late.0 += usize::from(!contact.lateness(now).is_zero());
         // A console that an edge has slept through is first called, like any other.
         let was_called = contact.told > contact.heard;
-        let patience =
-            if outage || held { PATIENCE_IN_OUTAGE } else { contact.expected + PATIENCE };
+        // While many are late, an outage may be about to show.
+        let patience = if outage || held || self.late.1 {
+            PATIENCE_IN_OUTAGE
+        } else {
+            contact.expected + PATIENCE
+        };
         if was_called && now - contact.heard > patience {
             return Verdict::Close;
         }
@@ -153,9 +157,7 @@ impl Silence {
             self.next_calls = now + CALLS_WAIT;
         }
         self.late = (0, many_are_late);
-        let fewest =
-            if now < self.outage_until { FEWEST_FOR_OUTAGE / 4 } else { FEWEST_FOR_OUTAGE };
-        if silent >= fewest && silent * OUTAGE_ONE_IN >= all {
+        if silent >= FEWEST_FOR_OUTAGE && silent * OUTAGE_ONE_IN >= all {
             self.outage_until = now + OUTAGE_LINGERS.0;
             if 2 * silent >= all {
                 self.total_until = now + OUTAGE_LINGERS.1;

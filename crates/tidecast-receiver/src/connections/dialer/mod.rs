@@ -7,6 +7,7 @@
 //! turn, like a dead one. As probes may be filtered, some handshakes don't wait for an answer.
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -21,16 +22,14 @@ use crate::{Failure, Wait};
 const ROUND: Duration = Duration::from_secs(4);
 /// The first gaps between probes, and those between handshakes, double from this.
 const FIRST_GAP: Duration = Duration::from_millis(300);
-const LONGEST_HANDSHAKE_GAP: Duration = Duration::from_millis(2400);
-/// The gap between probes on a lossy line, and for a console whose own edge is only overloaded.
+/// The gap between probes on a lossy line.
 const HURRIED_GAP: Duration = Duration::from_millis(80);
 /// The longest gap while the line may lose a run of probes. It is the gap in a fleet of 24, so no
 /// edge of a smaller one gets more probes from each of its consoles than one of those does.
 const PERSISTENT_GAP: Duration = Duration::from_millis(167);
-const IDLE_GAP: Duration = Duration::from_secs(3);
 /// A console that full edges turn away asks again after a quarter of the time that it has waited,
-/// up to this long, or when the edge tells it to if that is later.
-const LONGEST_QUEUE_GAP: Duration = Duration::from_secs(12);
+/// within these bounds, or when the edge tells it to if that is later.
+const QUEUE_REST: RangeInclusive<Duration> = Duration::from_secs(3)..=Duration::from_secs(12);
 /// The gaps after its unanswered probes, in milliseconds. An edge that is out of CPU answers late,
 /// and must not be asked more for that.
 const QUEUE_GAPS: [u64; 6] = [1500, 1500, 1500, 1500, 750, 500];
@@ -53,8 +52,6 @@ pub(crate) enum Need {
     Connection,
     /// Its edge is silent, or no use. It keeps that connection until it has another.
     Replacement,
-    /// Its edge is overloaded, so only one that is not would be better.
-    IdlerEdge,
 }
 
 /// How fast to go round the fleet.
@@ -203,15 +200,14 @@ impl Dialer {
         search.began_pressed |= search.probes == 0 && search.is_pressed;
         let is_late = search.began_pressed && (search.probes as usize) < count;
         let longest = if self.persists { PERSISTENT_GAP } else { ROUND };
-        let gap = match search.need {
-            Need::IdlerEdge => IDLE_GAP,
+        let gap = match pace {
             _ if self.is_queueing => match QUEUE_GAPS.get(search.probes as usize) {
                 Some(millis) => Duration::from_millis(*millis),
                 None if (search.probes as usize) < QUEUE_GAPS.len() + QUEUE_HURRIED => HURRIED_GAP,
                 None => ROUND / count as u32,
             },
             _ if self.edges[index].dialled == Some(now) => 2 * FIRST_GAP,
-            _ if pace == Pace::Hurried => HURRIED_GAP,
+            Pace::Hurried => HURRIED_GAP,
             _ if is_late => longest.min(ROUND / 2 / count.max(3) as u32),
             _ => longest.min(doubled(search.probes)).min(ROUND / count.max(3) as u32),
         };
@@ -245,7 +241,7 @@ impl Dialer {
             let since = self.queueing_since;
             (self.is_queueing, self.queueing_since) = (true, since.or(Some(now)));
             self.last_full = since.and(Some(index));
-            let gap = ((now - since?) / 4).clamp(IDLE_GAP, LONGEST_QUEUE_GAP);
+            let gap = ((now - since?) / 4).clamp(*QUEUE_REST.start(), *QUEUE_REST.end());
             let named =
                 named.min(Availability::LONGEST_WAIT).mul_f32(self.rng.random_range(0.9..1.0));
             let gap = gap.mul_f32(self.rng.random_range(0.7..1.3)).max(named);
@@ -263,7 +259,7 @@ impl Dialer {
         };
         let edge = &mut self.edges[index];
         let is_being_dialled = edge.dialled.is_some_and(|at| now - at < 4 * FIRST_GAP);
-        if !(is_being_dialled || overloaded && search.need == Need::IdlerEdge) {
+        if !is_being_dialled {
             edge.answered.get_or_insert(now + grace);
             if overloaded {
                 search.next_probe = search.next_probe.max(now + grace / 2);
@@ -340,10 +336,9 @@ impl Dialer {
             self.usable().filter_map(|(index, edge)| Some((edge.dialled, index, edge.answered?)));
         if let Some((_, index, ready)) = answered.min() {
             let gap = handshakes.checked_sub(1).map_or(Duration::ZERO, doubled);
-            return Some((index, ready.max(last + gap.min(LONGEST_HANDSHAKE_GAP))));
+            return Some((index, ready.max(last + gap.min(LONGEST_BACKOFF))));
         }
         let gap = match (need, handshakes) {
-            (Need::IdlerEdge, _) => return None,
             (Need::Connection, 0) if !self.is_queueing => Duration::ZERO,
             _ if self.probes_pass => BLIND_GAP,
             _ => doubled(handshakes + 1).min(BLIND_GAP / 2),

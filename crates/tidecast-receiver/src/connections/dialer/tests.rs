@@ -48,10 +48,8 @@ fn search(edges: &[Kind], need: Need, seed: u64) -> Outcome {
             Some(Call::Probe(edge)) => {
                 outcome.probes += 1;
                 if !matches!(edges[usize::from(edge.port())], Kind::Dead | Kind::FiltersProbes) {
-                    let is_congested = need == Need::IdlerEdge;
                     let availability = match edges[usize::from(edge.port())] {
                         Kind::Full => Availability::Full(Duration::ZERO),
-                        _ if is_congested => Availability::Congested,
                         _ => Availability::Open,
                     };
                     dialer.answered(now, edge, availability);
@@ -94,20 +92,20 @@ fn the_one_live_edge_of_24_is_found_within_5_seconds() {
 }
 
 #[test]
-fn a_fleet_that_is_down_or_slow_costs_few_handshakes_and_an_overloaded_one_none() {
+fn a_fleet_that_is_down_or_slow_costs_few_handshakes() {
     let down = search(&[Kind::Dead; 6], Need::Connection, 1);
     assert!(down.handshakes < 10 && down.probes < 100, "{down:?}");
     let slow = search(&[Kind::DropsLargePackets; 24], Need::Connection, 1);
     assert!((20..30).contains(&slow.handshakes), "{slow:?}");
-    let overloaded = search(&[Kind::Good; 24], Need::IdlerEdge, 1);
-    assert!(overloaded.handshakes == 0 && overloaded.probes < 25, "{overloaded:?}");
 }
 
 #[test]
 fn a_full_fleet_is_asked_with_probes_alone_and_ever_less_often() {
     let full = search(&[Kind::Full; 24], Need::Connection, 1);
     assert!(full.handshakes == 1 && (9..16).contains(&full.probes), "{full:?}");
-    assert!(slowest(&[Kind::Full, Kind::Full, Kind::Good], Need::Connection) < IDLE_GAP * 3);
+    assert!(
+        slowest(&[Kind::Full, Kind::Full, Kind::Good], Need::Connection) < *QUEUE_REST.start() * 3
+    );
 }
 
 #[test]
