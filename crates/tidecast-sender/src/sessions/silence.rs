@@ -64,6 +64,11 @@ impl Contact {
         now < self.held_until
     }
 
+    /// Whether it has been silent for so long that it says nothing about its links.
+    pub fn may_be_gone(&self, now: Time) -> bool {
+        now - self.heard > self.expected + PATIENCE
+    }
+
     /// Whether it was holding off for some of the time that its next report covers.
     fn was_held_lately(&self, now: Time) -> bool {
         now < self.held_until + REMINDER
@@ -123,12 +128,8 @@ impl Silence {
         // A console that an edge has slept through is first called, like any other.
         let was_called = contact.told > contact.heard;
         // While many are late, an outage may be about to show.
-        let patience = if outage || held || self.late.1 {
-            PATIENCE_IN_OUTAGE
-        } else {
-            contact.expected + PATIENCE
-        };
-        if was_called && now - contact.heard > patience {
+        let is_kept = (outage || held || self.late.1) && now - contact.heard <= PATIENCE_IN_OUTAGE;
+        if was_called && contact.may_be_gone(now) && !is_kept {
             return Verdict::Close;
         }
         if outage && now + HOLD >= contact.held_until + REMINDER {
@@ -157,7 +158,9 @@ impl Silence {
             self.next_calls = now + CALLS_WAIT;
         }
         self.late = (0, many_are_late);
-        if silent >= FEWEST_FOR_OUTAGE && silent * OUTAGE_ONE_IN >= all {
+        let fewest =
+            if now < self.outage_until { FEWEST_FOR_OUTAGE / 4 } else { FEWEST_FOR_OUTAGE };
+        if silent >= fewest && silent * OUTAGE_ONE_IN >= all {
             self.outage_until = now + OUTAGE_LINGERS.0;
             if 2 * silent >= all {
                 self.total_until = now + OUTAGE_LINGERS.1;

@@ -505,7 +505,8 @@ impl SessionTable {
             // Its few packets may be bare acknowledgements.
             session.contact.heard = session.contact.heard.max(connections.last_heard(session_id));
         }
-        session.contact.is_deaf = connections.is_deaf(session_id, now);
+        session.contact.is_deaf =
+            connections.is_deaf(session_id, now) && !session.contact.may_be_gone(now);
         match self.silence.review(now, session_id, &mut session.contact) {
             Verdict::Nothing => {}
             Verdict::Hold => {

@@ -127,11 +127,14 @@ impl Network {
             let room_bps;
             (multicast_bps[place], room_bps) = self.divide(place, claims, release);
             let flows = &self.flows[below];
-            // A console stays with a relay that serves it, though the edges may have room.
-            let room_bps = if self.links[place].relays_bps > 0.0 { 0.0 } else { room_bps };
-            let lacking_bps = total_wanted(flows, claims) - room_bps;
-            let added_bps =
-                if release.adds_relays { relay(flows, claims, lacking_bps) } else { 0.0 };
+            // A relay is the first choice of every console below it, so it must have room for all.
+            let (link, wanted_bps) = (&self.links[place], total_wanted(flows, claims));
+            let is_short = wanted_bps > room_bps || link.relays_bps + link.peak.added_bps > 0.0;
+            let added_bps = if release.adds_relays && is_short {
+                relay(flows, claims, wanted_bps)
+            } else {
+                0.0
+            };
             let fair_bps = fair_rate(wanted(flows, claims), room_bps);
             claims.iter_mut().for_each(|claim| claim.wanted_bps = claim.wanted_bps.min(fair_bps));
             relayed_below_bps[place] = total_relayed(flows, claims);
@@ -147,7 +150,9 @@ impl Network {
             link.peak.raise_to(Load { multicast_bps, unicast_bps, total_bps, ..Load::default() });
         }
         for (flow, claim) in self.flows.iter_mut().zip(unicast) {
-            flow.rate_bps += claim.wanted_bps + claim.relayed_bps;
+            // Those whom full relays turn away fill the links above, but too seldom to count on.
+            flow.rate_bps +=
+                if claim.relayed_bps > 0.0 { claim.relayed_bps } else { claim.wanted_bps };
         }
         self.pass_openings_down();
     }

@@ -59,9 +59,9 @@ fn homes_without_multicast_wait_for_their_link_until_it_has_relays() {
     assert_eq!(answer["links"][0]["name"], "west");
     assert_eq!(
         (&answer["links"][0]["relays_to_add"], &answer["relays_to_add"]),
-        (&5.into(), &5.into())
+        (&6.into(), &6.into())
     );
-    assert!(work.run(&format!("plan map.toml --size 10GB {crowd}")).contains("With 5 more relays"));
+    assert!(work.run(&format!("plan map.toml --size 10GB {crowd}")).contains("With 6 more relays"));
 
     let relay = format!(
         "[[relay]]\nname = 'one'\nlink = 'west'\naddress = '192.0.2.200:4433'\nrate = '2400Mbit'\n\
