@@ -68,6 +68,8 @@ pub(crate) struct Connections {
 struct Attempt {
     connection: Connection,
     began: Time,
+    /// Whether this end has finished it. The edge may not have heard so.
+    is_finished: bool,
     /// Packets that it may send at once, and when it may send another without the reserve.
     credit: u8,
     next_repeat: Time,
@@ -75,6 +77,7 @@ struct Attempt {
 
 struct Current {
     connection: Connection,
+    heard: Time,
     /// Frames that had been sent at the last transmit, of those that must be acknowledged.
     requests: u64,
     /// Packets of data in a row, when the last came, and how many there were at the last prompt answer.
@@ -115,6 +118,7 @@ impl Connections {
         if let Some(current) =
             self.current.as_mut().filter(|current| current.connection.handle() == handle)
         {
+            current.heard = arrived;
             if datagram.len() >= DATA_BYTES {
                 self.retries.on_data(arrived);
                 let (packets, last, answered) = current.run;
@@ -335,9 +339,13 @@ impl Connections {
 
     fn shake_hands(&mut self, now: Time, edge: SocketAddr) {
         match self.endpoint.connect(now, edge) {
-            Ok(connection) => {
-                self.attempts.push(Attempt { connection, began: now, credit: 1, next_repeat: now })
-            }
+            Ok(connection) => self.attempts.push(Attempt {
+                connection,
+                began: now,
+                is_finished: false,
+                credit: 1,
+                next_repeat: now,
+            }),
             Err(error) => tracing::warn!(%edge, %error, "can't dial an edge"),
         }
     }
@@ -355,18 +363,32 @@ impl Connections {
             let edge = attempt.remote_address();
             let is_move = self.moving == Some((edge, began));
             let wanted = is_move || self.dialer.need().is_some();
-            let rejection = match attempt.poll() {
+            let is_confirmed = attempt.take_acknowledged() && under_way.is_finished;
+            let event = if under_way.is_finished {
+                Some(ConnectionEvent::Connected)
+            } else {
+                attempt.poll()
+            };
+            let is_finished = matches!(event, Some(ConnectionEvent::Connected));
+            // An edge that is heard still sends keys and refusals, which a new one can't until it
+            // has the handshake's last packet.
+            let is_heard = self.current.as_ref().is_some_and(|it| now - it.heard < PATIENCE);
+            let rejection = match event.filter(|_| !is_finished || is_confirmed || !is_heard) {
                 Some(ConnectionEvent::Connected) if wanted => {
                     tracing::debug!(%edge, "connected to an edge");
                     self.close_current(now);
                     self.dialer.set_need(now, None);
                     download.connected(now);
-                    self.current =
-                        Some(Current { connection: attempt, requests: 0, run: Default::default() });
+                    self.current = Some(Current {
+                        connection: attempt,
+                        heard: now,
+                        requests: 0,
+                        run: Default::default(),
+                    });
                     continue;
                 }
                 None if wanted && now - began < HANDSHAKE_PATIENCE => {
-                    self.attempts.push(Attempt { connection: attempt, ..under_way });
+                    self.attempts.push(Attempt { connection: attempt, is_finished, ..under_way });
                     continue;
                 }
                 // The console is being served, so a home edge that fails it costs it nothing.

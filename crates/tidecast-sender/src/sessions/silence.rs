@@ -158,9 +158,7 @@ impl Silence {
             self.next_calls = now + CALLS_WAIT;
         }
         self.late = (0, many_are_late);
-        let fewest =
-            if now < self.outage_until { FEWEST_FOR_OUTAGE / 4 } else { FEWEST_FOR_OUTAGE };
-        if silent >= fewest && silent * OUTAGE_ONE_IN >= all {
+        if silent >= FEWEST_FOR_OUTAGE && silent * OUTAGE_ONE_IN >= all {
             self.outage_until = now + OUTAGE_LINGERS.0;
             if 2 * silent >= all {
                 self.total_until = now + OUTAGE_LINGERS.1;
