@@ -91,7 +91,7 @@ impl Client {
         }
     }
 
-    /// Lets it use HTTPS, for caches and for when UDP gets no answer. With `doubts_udp`, it tries
+    /// Lets it use HTTPS, for relays and for when UDP gets no answer. With `doubts_udp`, it tries
     /// both from the start. The caller must then carry out every [`Self::poll_stream`] after it has
     /// sent its datagrams, and pass what arrives to [`Self::handle_stream`].
     pub fn allow_https(&mut self, doubts_udp: bool) {

@@ -15,7 +15,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use rustix::net::sockopt::set_tcp_user_timeout;
+use rustix::net::sockopt::{set_tcp_congestion, set_tcp_user_timeout};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidecast_net::now;
 use tidecast_sender::NEWCOMER_COST;
@@ -33,7 +33,9 @@ const IDLE: Duration = Duration::from_secs(30);
 const ADDRESS_SHARE: u64 = 8;
 /// The longest head of a request, and what is gathered of an answer before it is written.
 const BUFFER_BYTES: usize = 64 << 10;
-const BACKLOG: u32 = 4096;
+/// Connections that wait for each thread, which takes so many in a quarter of a second. The kernel
+/// turns the rest of a crowd away more cheaply.
+const BACKLOG: u32 = 512;
 /// The pause after `accept` fails.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
@@ -83,17 +85,19 @@ impl HttpsServer {
         let most = connections.min(most_descriptors() / 2);
         for address in addresses {
             let (listener, tls, counts, answer) =
-                (listen(address)?, tls.clone(), Arc::clone(&counts), answer.clone());
+                (listen(address, threads)?, tls.clone(), Arc::clone(&counts), answer.clone());
             tokio::spawn(async move {
                 let mut newcomers = Pacer::default();
                 loop {
+                    if newcomers.free_at() > now() {
+                        sleep(newcomers.free_at() - now()).await;
+                    }
                     let Ok((stream, address)) = listener.accept().await else {
                         sleep(ACCEPT_RETRY).await;
                         continue;
                     };
-                    if newcomers.try_spend(now(), NEWCOMER_COST.0 / threads as u32, NEWCOMER_COST.1)
-                        && let Some(peer) = Peer::admit(address, &counts, most)
-                    {
+                    newcomers.spend(now(), NEWCOMER_COST.0 / threads as u32, NEWCOMER_COST.1);
+                    if let Some(peer) = Peer::admit(address, &counts, most) {
                         tokio::spawn(converse((stream, peer), tls.clone(), answer.clone()));
                     }
                 }
@@ -155,11 +159,15 @@ where
     http.serve_connection(stream, service).with_upgrades().await.map_err(io::Error::other)
 }
 
-fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+fn listen(address: SocketAddr, threads: usize) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    // Cubic takes a Wi-Fi line's losses for congestion.
+    if let Err(error) = set_tcp_congestion(&socket, "bbr") {
+        tracing::warn!(%error, "TCP can't use BBR, so lossy lines will be slow: run `modprobe tcp_bbr`");
+    }
     let named = |error: io::Error| io::Error::new(error.kind(), format!("TCP {address}: {error}"));
-    socket.bind(address).and_then(|()| socket.listen(BACKLOG)).map_err(named)
+    socket.bind(address).and_then(|()| socket.listen(BACKLOG * threads as u32)).map_err(named)
 }
 
 /// Raises the process's limit on open files as far as it may, and returns it.

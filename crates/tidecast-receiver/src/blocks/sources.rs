@@ -124,6 +124,11 @@ impl Sources {
         self.visit.as_ref().map(|visit| (self.dials, &visit.relay))
     }
 
+    /// Whether that relay has accepted the console.
+    pub fn is_accepted(&self) -> bool {
+        self.visit.as_ref().is_some_and(|visit| visit.is_accepted)
+    }
+
     pub fn poll_request(&mut self) -> Option<Request> {
         self.visit.as_mut()?.requests.pop_front()
     }

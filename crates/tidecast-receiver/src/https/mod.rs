@@ -1,4 +1,4 @@
-//! The console's side of HTTPS, for a home that blocks UDP and for a cache.
+//! The console's side of HTTPS, for relays and for a home that blocks UDP.
 //!
 //! The caller keeps the TCP connections and their TLS, and passes on their bytes.
 

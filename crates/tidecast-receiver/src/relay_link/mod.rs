@@ -1,4 +1,7 @@
-//! Keeps a connection to whichever relay a download wants, by QUIC or by HTTPS.
+//! Keeps a connection to whichever relay a download wants, by HTTPS or by QUIC.
+//!
+//! HTTPS comes first, as it costs a relay a third as much. Until some relay has accepted the
+//! console, each failure has the next dial try the other.
 
 mod pinned;
 
@@ -22,6 +25,8 @@ pub(crate) struct RelayLink {
     /// The last dial that it was asked for, which stays made once it is closed.
     dial: Option<u32>,
     open: Option<(u32, Open)>,
+    prefers_https: bool,
+    has_been_accepted: bool,
     /// The endpoint of a connection that has ended, until it has said so.
     closing: Option<Box<Endpoint>>,
 }
@@ -31,14 +36,22 @@ enum Open {
     Https(Box<BlockRequests>),
 }
 
-/// The settings of `tls`, for QUIC to the relay that has `key`.
+/// The settings of `tls`, for HTTPS to the relay that has `key`.
 pub fn relay_tls(tls: &rustls::ClientConfig, key: RelayKey) -> rustls::ClientConfig {
-    pinned(tls, key, Form::RawKey)
+    pinned(tls, key, Form::Certificate)
 }
 
 impl RelayLink {
     pub fn new(tls: rustls::ClientConfig, seed: [u8; 32]) -> Self {
-        Self { tls, rng: StdRng::from_seed(seed), dial: None, open: None, closing: None }
+        Self {
+            tls,
+            rng: StdRng::from_seed(seed),
+            dial: None,
+            open: None,
+            prefers_https: true,
+            has_been_accepted: false,
+            closing: None,
+        }
     }
 
     /// Takes in a datagram if it is from the relay, and returns whether it is.
@@ -63,7 +76,7 @@ impl RelayLink {
         if let Some((dial, Open::Https(requests))) = &mut self.open
             && requests.stream == stream
             && let Err(fault) = bytes.ok_or(RelayFault::Unavailable).and_then(|bytes| {
-                requests.receive(bytes, &mut |it| download.hear_relay(now, *dial, Ok(it)))
+                requests.receive(now, bytes, &mut |it| download.hear_relay(now, *dial, Ok(it)))
             })
         {
             download.hear_relay(now, *dial, Err(fault));
@@ -96,22 +109,25 @@ impl RelayLink {
         (streams, is_udp_blocked): (&mut Streams, bool),
     ) {
         let Some(sources) = download.sources() else { return };
+        self.has_been_accepted |= sources.is_accepted();
         let wanted = sources.relay().map(|(dial, relay)| (dial, *relay));
         if wanted.map(|(dial, _)| dial) != self.dial {
             self.dial = wanted.map(|(dial, _)| dial);
+            self.prefers_https ^= self.open.is_some() && !self.has_been_accepted;
             self.close(now, streams);
             let Some((dial, relay)) = wanted else { return };
-            let open = if relay.is_cache || is_udp_blocked {
-                let tls = pinned(&self.tls, relay.key, Form::Certificate);
-                Open::Https(BlockRequests::new(&relay, sources.layout, tls, streams).into())
-            } else {
-                let tls = relay_tls(&self.tls, relay.key);
-                let mut endpoint = Endpoint::console(tls, RELAY_SERVER_NAME, self.rng.random());
-                match endpoint.connect(now, relay.address) {
-                    Ok(connection) => Open::Quic(endpoint.into(), connection.into()),
-                    Err(_) => return sources.fail(now, RelayFault::Unavailable),
-                }
-            };
+            let open =
+                if relay.is_cache || is_udp_blocked || streams.are_allowed && self.prefers_https {
+                    let tls = relay_tls(&self.tls, relay.key);
+                    Open::Https(BlockRequests::new(&relay, sources.layout, tls, streams).into())
+                } else {
+                    let tls = pinned(&self.tls, relay.key, Form::RawKey);
+                    let mut endpoint = Endpoint::console(tls, RELAY_SERVER_NAME, self.rng.random());
+                    match endpoint.connect(now, relay.address) {
+                        Ok(connection) => Open::Quic(endpoint.into(), connection.into()),
+                        Err(_) => return sources.fail(now, RelayFault::Unavailable),
+                    }
+                };
             self.open = Some((dial, open));
         }
         // TLS holds these back until the relay has shown its key.

@@ -14,6 +14,7 @@ use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::{
     CREDENTIAL_TEXT, NamedRelay, RelayKey, RelayNotice, RelayRequest, RelayState,
 };
+use tidecast_wire::time::Time;
 use tidecast_wire::token::Claims;
 
 use crate::test_shard::{TestShard, Told, Transcript};
@@ -273,6 +274,14 @@ fn a_cache_is_named_with_its_origins_tickets_and_its_own_key_gets_nothing() {
     holders.sweep(later);
     let until = holders.admit(later, (&second, &layout), 1).unwrap().until;
     assert_eq!(holders.check(until, &second, &layout), Err(Refusal::TokenExpired));
+}
+
+#[test]
+fn a_relay_spends_time_on_few_of_a_crowd_that_comes_at_once() {
+    let (mut table, start) = (Serving::new().table, Time(Duration::from_secs(100)));
+    let heard =
+        (0..100_000).filter(|it| table.hear_newcomer(start + Duration::from_micros(10 * it)));
+    assert_eq!(heard.count(), 2100);
 }
 
 #[test]

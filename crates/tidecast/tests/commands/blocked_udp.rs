@@ -99,6 +99,20 @@ fn a_relay_serves_over_https_and_its_console_outlives_it() {
 }
 
 #[test]
+fn a_home_that_blocks_tcp_uses_its_relay_by_quic() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, _edge) = start_fleet(bridge, "1GB");
+        let _relay = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
+        let hash = work.publish("patch", OBJECT as usize);
+        wait_to_hold(&work, 0, &["patch"]);
+        let get = || get(&work, 11, "--unicast-only --max-rate 10Mbit");
+        bridge.on_new_host(11, || (block("output", "meta l4proto tcp"), get()).1).succeed();
+        assert_eq!(work.hash("11"), hash);
+        assert!(bridge.bytes(RELAYS[0], SENT) > OBJECT / 2);
+    });
+}
+
+#[test]
 fn a_stock_nginx_carries_blocks_and_serves_no_revoked_console() {
     Bridge::run("192.0.2.", "/24", |bridge| {
         let (work, _edge) = start_fleet(bridge, "1GB");
