@@ -135,7 +135,7 @@ async fn serve(
         blocks: BlockCache::new(store, fingerprints, shards * CACHE_BYTES),
         stats: stats.clone(),
     });
-    let _https = match serving {
+    let https_server = match serving {
         Network::Fabric(_) => None,
         Network::Kernel { .. } => {
             let limits = HttpsLimits { threads: shards, niceness: 0, connections: MAX_CONSOLES };
@@ -155,6 +155,7 @@ async fn serve(
         stock: stock.clone(),
         stats,
         lease,
+        prefers_https: https_server.as_ref().is_some_and(|server| server.has_bbr),
     };
     let filler = Filler { profile: on(filling), credential, sockets, stock };
     let (stops, runtime) = ([stop.clone(), stop.clone()], tokio::runtime::Handle::current());

@@ -31,6 +31,7 @@ pub(crate) struct Uplink {
     pub stock: Arc<Stock>,
     pub stats: Arc<Stats>,
     pub lease: CurrentLease,
+    pub prefers_https: bool,
 }
 
 /// One connection.
@@ -111,6 +112,7 @@ impl Uplink {
                 let state = RelayState {
                     consoles: self.stats.connections.get() as u32,
                     sent_bps: (8.0 * (counted.1 - bytes) as f64 / seconds) as u64,
+                    prefers_https: self.prefers_https,
                     ..self.stock.state()
                 };
                 stay.send(RelayRequest::Report { sent, state });

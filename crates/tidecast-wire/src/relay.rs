@@ -223,6 +223,9 @@ pub struct NamedRelay {
     /// Whether it is a cache, which serves only HTTPS.
     #[cbor(n(3), default)]
     pub is_cache: bool,
+    /// Whether to try HTTPS before QUIC.
+    #[cbor(n(4), default)]
+    pub prefers_https: bool,
 }
 
 /// A title, as a relay is told of it.
@@ -312,6 +315,9 @@ pub struct RelayState {
     /// Whether its last try to store a title failed.
     #[n(7)]
     pub disk_failing: bool,
+    /// Whether its TCP has BBR, without which a lossy line is far faster by QUIC.
+    #[cbor(n(8), default)]
+    pub prefers_https: bool,
 }
 
 /// How much of a block and its proof a relay sends, after the `last` whole block on a connection.

@@ -40,7 +40,11 @@ const BACKLOG: u32 = 512;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Serves until it is dropped, on threads of its own, so that no crowd can hold up anything else.
-pub struct HttpsServer(Option<Runtime>);
+pub struct HttpsServer {
+    runtime: Option<Runtime>,
+    /// Whether the kernel lets it use BBR. Cubic takes a Wi-Fi line's losses for congestion.
+    pub has_bbr: bool,
+}
 
 /// How much an [`HttpsServer`] takes.
 pub struct HttpsLimits {
@@ -77,8 +81,8 @@ impl HttpsServer {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         runtime.worker_threads(threads).max_blocking_threads(32 * threads).thread_name("https");
         let runtime = runtime.on_thread_start(move || _ = rustix::process::nice(niceness));
-        let server = Self(Some(runtime.enable_all().build()?));
-        let _context = server.0.as_ref().map(Runtime::enter);
+        let mut server = Self { runtime: Some(runtime.enable_all().build()?), has_bbr: true };
+        let _context = server.runtime.as_ref().map(Runtime::enter);
 
         tls.alpn_protocols = vec![ALPN.to_vec()];
         let (tls, counts) = (TlsAcceptor::from(Arc::new(tls)), Arc::default());
@@ -86,6 +90,10 @@ impl HttpsServer {
         for address in addresses {
             let (listener, tls, counts, answer) =
                 (listen(address, threads)?, tls.clone(), Arc::clone(&counts), answer.clone());
+            if let Err(error) = set_tcp_congestion(&listener, "bbr") {
+                tracing::warn!(%error, "TCP can't use BBR: run `modprobe tcp_bbr` and restart");
+                server.has_bbr = false;
+            }
             tokio::spawn(async move {
                 let mut newcomers = Pacer::default();
                 loop {
@@ -110,7 +118,7 @@ impl HttpsServer {
 
 impl Drop for HttpsServer {
     fn drop(&mut self) {
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 
@@ -162,10 +170,6 @@ where
 fn listen(address: SocketAddr, threads: usize) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
-    // Cubic takes a Wi-Fi line's losses for congestion.
-    if let Err(error) = set_tcp_congestion(&socket, "bbr") {
-        tracing::warn!(%error, "TCP can't use BBR, so lossy lines will be slow: run `modprobe tcp_bbr`");
-    }
     let named = |error: io::Error| io::Error::new(error.kind(), format!("TCP {address}: {error}"));
     socket.bind(address).and_then(|()| socket.listen(BACKLOG * threads as u32)).map_err(named)
 }

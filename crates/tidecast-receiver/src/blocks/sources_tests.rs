@@ -95,6 +95,7 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
         key: RelayKey([index; 32]),
         ticket: Ticket { sequence: 1, holder: 1, rate_bps: u64::MAX, tag: [128; 16] },
         is_cache: false,
+        prefers_https: false,
     });
     let (mut at_edge, mut at_relay, mut from_edge) = (VecDeque::new(), (0, VecDeque::new()), 0);
     let (mut chances, mut last) = (0, None);

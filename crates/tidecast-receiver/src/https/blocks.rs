@@ -194,6 +194,7 @@ mod tests {
             key: RelayKey([1; 32]),
             ticket: Ticket { sequence: 1, holder: 1, rate_bps: 800_000, tag: [1; 16] },
             is_cache: false,
+            prefers_https: true,
         };
         let tls = rustls::ClientConfig::builder_with_provider(
             rustls::crypto::aws_lc_rs::default_provider().into(),

@@ -1,7 +1,7 @@
 //! Keeps a connection to whichever relay a download wants, by HTTPS or by QUIC.
 //!
-//! HTTPS comes first, as it costs a relay a third as much. Until some relay has accepted the
-//! console, each failure has the next dial try the other.
+//! The relay says which comes first. Until some relay has accepted the console, each failure has
+//! the next dial try the other.
 
 mod pinned;
 
@@ -25,7 +25,7 @@ pub(crate) struct RelayLink {
     /// The last dial that it was asked for, which stays made once it is closed.
     dial: Option<u32>,
     open: Option<(u32, Open)>,
-    prefers_https: bool,
+    tries_other: bool,
     has_been_accepted: bool,
     /// The endpoint of a connection that has ended, until it has said so.
     closing: Option<Box<Endpoint>>,
@@ -48,7 +48,7 @@ impl RelayLink {
             rng: StdRng::from_seed(seed),
             dial: None,
             open: None,
-            prefers_https: true,
+            tries_other: false,
             has_been_accepted: false,
             closing: None,
         }
@@ -113,21 +113,23 @@ impl RelayLink {
         let wanted = sources.relay().map(|(dial, relay)| (dial, *relay));
         if wanted.map(|(dial, _)| dial) != self.dial {
             self.dial = wanted.map(|(dial, _)| dial);
-            self.prefers_https ^= self.open.is_some() && !self.has_been_accepted;
+            self.tries_other ^= self.open.is_some() && !self.has_been_accepted;
             self.close(now, streams);
             let Some((dial, relay)) = wanted else { return };
-            let open =
-                if relay.is_cache || is_udp_blocked || streams.are_allowed && self.prefers_https {
-                    let tls = relay_tls(&self.tls, relay.key);
-                    Open::Https(BlockRequests::new(&relay, sources.layout, tls, streams).into())
-                } else {
-                    let tls = pinned(&self.tls, relay.key, Form::RawKey);
-                    let mut endpoint = Endpoint::console(tls, RELAY_SERVER_NAME, self.rng.random());
-                    match endpoint.connect(now, relay.address) {
-                        Ok(connection) => Open::Quic(endpoint.into(), connection.into()),
-                        Err(_) => return sources.fail(now, RelayFault::Unavailable),
-                    }
-                };
+            let open = if relay.is_cache
+                || is_udp_blocked
+                || streams.are_allowed && relay.prefers_https != self.tries_other
+            {
+                let tls = relay_tls(&self.tls, relay.key);
+                Open::Https(BlockRequests::new(&relay, sources.layout, tls, streams).into())
+            } else {
+                let tls = pinned(&self.tls, relay.key, Form::RawKey);
+                let mut endpoint = Endpoint::console(tls, RELAY_SERVER_NAME, self.rng.random());
+                match endpoint.connect(now, relay.address) {
+                    Ok(connection) => Open::Quic(endpoint.into(), connection.into()),
+                    Err(_) => return sources.fail(now, RelayFault::Unavailable),
+                }
+            };
             self.open = Some((dial, open));
         }
         // TLS holds these back until the relay has shown its key.

@@ -75,6 +75,7 @@ pub(crate) struct Choice {
     pub address: SocketAddr,
     pub link: LinkIndex,
     pub origin: Option<RelayKey>,
+    pub prefers_https: bool,
 }
 
 /// The relays that are up.
@@ -192,6 +193,7 @@ impl Relays {
             let address = relay.addresses().find(|it| it.is_ipv6() == address.is_ipv6())?;
             let state = up.get(&origin.unwrap_or(key)).map(|known| &known.state);
             let state = state.filter(|state| state.titles.contains(&title.number));
+            let prefers_https = state.is_some_and(|state| state.prefers_https);
             let is_current = current == Some(key);
             // A cache's load is not known, and a console is part of its own relay's.
             let is_full =
@@ -205,7 +207,7 @@ impl Relays {
                     https && map.relay(origin).is_some_and(|it| it.may_hold(name))
                 });
             ((state.is_some() || is_current) && may_hold)
-                .then_some((order, Choice { key, address, link, origin }))
+                .then_some((order, Choice { key, address, link, origin, prefers_https }))
         };
         let links = map.path(map.link_of(address)).enumerate();
         let near =

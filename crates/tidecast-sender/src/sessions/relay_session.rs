@@ -130,14 +130,14 @@ impl NearRelays {
         let chosen = choose((identity, address), title, asking, relays);
         let current = chosen.iter().find(|choice| Some(choice.key) == asking.current);
         self.in_use = current.or(chosen.first()).map(|choice| (choice.link, moment.now));
-        let name = |Choice { key, address, link, origin }| {
+        let name = |Choice { key, address, link, origin, prefers_https }| {
             let share_bps = attachment.relay_share_bps(link);
             let ticket = TicketKey::new(epoch?, origin.unwrap_or(key)).issue(
                 &identity.console,
                 &title.layout,
                 share_bps,
             );
-            Some(NamedRelay { address, key, ticket, is_cache: origin.is_some() })
+            Some(NamedRelay { address, key, ticket, is_cache: origin.is_some(), prefers_https })
         };
         Notice::Relay(RelayNotice::Named(chosen.into_iter().filter_map(name).collect()))
     }
