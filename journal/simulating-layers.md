@@ -37,9 +37,20 @@ a console passes as authentic with the edges' own. A wrong row can't cause a wro
 | the same, for a jump either way, as a restarted fleet's clock jumps ahead | 4 of 3,000 `mixed` seeds |
 
 The last step cost a line of 400 kbit/s a quarter of its packets (stretch 1.73, from 1.30), because the three trunks' packets are due at the same
-instant and the line spreads them over 56 ms. The allowance now grows by two packets' time. The seeds that still fail have half as many forgeries as true
-packets. Their lines overflow, and the delay probably does fall by 50 ms between two true packets that get through. An absolute clock would
-close that, and would drop every packet behind a queue of over 100 ms.
+instant and the line spreads them over 56 ms. The allowance was therefore made to grow by two packets' time.
+
+For the seeds that still failed, the guess was that an overfull line's delay fell between two true packets. Printing each packet's lateness showed otherwise. In three
+of four seeds the console was on slow layers, where that allowance had grown past the 100 ms by which a forgery is late. In the fourth, two forgeries in a row ended the doubt.
+
+So the rule now states TESLA's own condition: less the path's delay, a packet must have come 25 ms before its key was public. That leaves 75 to 125 ms at any rate. The delay is the
+least lateness among the last two runs of packets and the packet that disclosed the key. Looking ahead to that one costs nothing, and spares a console the 50 ms that it dropped
+after each join. It replaces the check of order, the doubt and the allowance. Holding packets until some later ones were verified was set aside, as it would read each symbol from memory twice.
+
+That passed the 3,500 seeds of which six had failed. Of 4,000 new ones, one failed: a forgery was the first packet after an outage, and a queue built up before its key came.
+So while there is no earlier run, a console also looks at the next four packets, though they are not verified yet. It can't always do that, as a forger could then
+have true packets dropped by sending false ones that seem early.
+
+No rule of time can stop a forger who keeps every true packet from a console. Its stream is then just a slow path's, and the hash is what catches it.
 
 ## Other findings
 

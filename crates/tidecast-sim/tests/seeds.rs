@@ -64,7 +64,8 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn seeds_that_once_broke_a_promise_keep_them_all() {
-    let failures = [17939, 33496, 35353, 46371, 52865, 60778, 61700, 66492]
-        .map(|seed| sweep(Trial::Faults, seed..seed + 1, 1, false).1);
+    let failures =
+        [17939, 33496, 35353, 46371, 52865, 60778, 61700, 66492, 70245, 70420, 70988, 81011]
+            .map(|seed| sweep(Trial::Faults, seed..seed + 1, 1, false).1);
     assert_eq!(failures.concat(), [""; 0]);
 }

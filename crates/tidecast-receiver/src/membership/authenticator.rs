@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::ids::{ChannelId, LayerIndex};
 use tidecast_wire::tesla::{Anchor, ChainKey, DISCLOSURE_LAG, INTERVAL, Tag, Verifier};
 use tidecast_wire::time::Time;
@@ -17,7 +18,7 @@ const MOST_BYTES: usize = 48 << 20;
 /// How far the path's delay may have dipped, unseen, as a packet passed.
 const MARGIN: Duration = Duration::from_millis(25);
 /// A run has at least this many packets, since an overfull line may let few of the edge's through.
-const RUN_PACKETS: u32 = 4;
+const RUN_PACKETS: usize = 4;
 
 /// A packet that some holder of the channel's key has sealed.
 #[derive(Clone, Copy)]
@@ -55,7 +56,7 @@ struct Delay {
 
 struct Run {
     began: Time,
-    packets: u32,
+    packets: usize,
     least: f64,
 }
 
@@ -97,6 +98,10 @@ impl Authenticator {
                 Some(false) => Verdict::Forged,
                 Some(true) => {
                     let delay = self.delay.note(packet, packet_time).min(by.lateness());
+                    // With little to look back on, it looks ahead. False packets there can cost only one run.
+                    let ahead = if self.delay.previous.is_none() { RUN_PACKETS } else { 0 };
+                    let next = self.waiting.iter().skip(1).take(ahead);
+                    let delay = next.fold(delay, |least, (it, _)| least.min(it.lateness()));
                     if packet.beat_its_key(delay) { Verdict::True } else { Verdict::TooLate }
                 }
                 None if its <= disclosed => Verdict::TooLate,
@@ -126,6 +131,11 @@ impl Packet {
 impl Delay {
     /// Takes in a packet with a true tag, and returns the delay.
     fn note(&mut self, packet: &Packet, packet_time: f64) -> f64 {
+        // After an outage the epochs' numbers jump ahead, and earlier packets tell nothing.
+        let has_jumped = |run: &Run| run.least - packet.lateness() > EPOCH_LENGTH.as_secs_f64();
+        if self.run.as_ref().is_some_and(has_jumped) {
+            *self = Self::default();
+        }
         let lasts = INTERVAL.as_secs_f64() + packet_time;
         let is_over = |run: &mut Run| {
             run.packets >= RUN_PACKETS && (packet.arrived - run.began).as_secs_f64() >= lasts
