@@ -21,7 +21,7 @@ use crate::{
     ProvenBlock, Refusal, Sink, SinkError, TimeSpent,
 };
 
-/// More threads than this decode no faster, as the sink's one thread takes every block.
+/// With this many threads, a decode waits for even a fast disk.
 const MOST_THREADS: usize = 4;
 
 /// What to download, and as whom.

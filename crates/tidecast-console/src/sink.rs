@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::{BlockSet, Layout, ProvenBlock, Scratch};
+use crate::{BlockSet, Layout, ProvenBlock, ProvenSpan, Scratch};
 
 /// Takes an object's blocks, in any order, each only after it is proven.
 pub trait Sink {
@@ -41,6 +41,12 @@ pub trait Sink {
         None
     }
 
+    /// Takes decoded spans on the threads that decode, which is faster than [`Self::write`]. It is
+    /// asked after each [`Self::open`].
+    fn span_writer(&self) -> Option<Arc<dyn SpanWriter>> {
+        None
+    }
+
     /// Places that may have some of the object's bytes at the same offsets, such as its previous
     /// version. It is asked after each [`Self::open`]. Before anything is fetched, whatever in them
     /// proves right is given to [`Self::write`].
@@ -50,6 +56,13 @@ pub trait Sink {
 
     /// Called once the old versions have been searched, so that their room can be used again.
     fn old_versions_searched(&mut self) {}
+}
+
+/// Stores proven bytes, on several other threads than the sink's at once.
+pub trait SpanWriter: Send + Sync {
+    /// Stores all of a span's blocks, of which the sink may hold some already. The bytes start on a
+    /// page of memory.
+    fn write_span(&self, span: &ProvenSpan<'_>) -> io::Result<()>;
 }
 
 /// Reads stored bytes, on another thread than the sink's.

@@ -1,6 +1,6 @@
 //! What is stored of one object: the sink's blocks, and the rows that will become blocks.
 //!
-//! The sink gets each block that it lacks once, whether it was fetched, decoded or found. A
+//! `Sink::write` gets each block at most once, whether it was fetched, decoded or found. A
 //! generation's rows are released only after the sink has all of its blocks.
 
 use std::io::{self, ErrorKind};
@@ -9,11 +9,13 @@ use std::sync::Arc;
 
 use tidecast_receiver::Holdings;
 use tidecast_wire::code::{Coding, Decoded, HashList, ROW_BYTES};
+use tidecast_wire::ids::BlockIndex;
 
 use crate::scratch::TemporaryScratch;
 use crate::worker::{Inputs, Task, Wake, Worker, Yield};
 use crate::{
     BlockReader, BlockSet, Generation, Layout, ProvenBlock, ReceivedRow, Scratch, Sink, SinkError,
+    SpanWriter,
 };
 
 /// How a download stores and decodes.
@@ -47,6 +49,7 @@ pub struct Storage {
     /// Whether the scratch space had rows of a previous version when it was opened.
     had_old_rows: bool,
     blocks: Option<Arc<dyn BlockReader>>,
+    writer: Option<Arc<dyn SpanWriter>>,
     old_versions: Vec<Arc<dyn BlockReader>>,
 }
 
@@ -112,6 +115,7 @@ impl Storage {
             has_rows: row_bytes.iter().any(|bytes| *bytes > 0),
             row_bytes,
             blocks: sink.block_reader(),
+            writer: sink.span_writer(),
             old_versions,
         })
     }
@@ -185,6 +189,12 @@ impl Storage {
                 }
                 return Ok(Some(Finding::Step));
             }
+            Yield::Written(spans) => {
+                let coding = self.coding;
+                let mut blocks = spans.into_iter().flat_map(|span| coding.blocks_in(span));
+                blocks.try_for_each(|block| self.note_held(block))?;
+                return Ok(Some(Finding::Step));
+            }
             Yield::Mark(mark) => {
                 drop(mark);
                 return Ok(Some(Finding::Step));
@@ -239,7 +249,13 @@ impl Storage {
             return Ok(());
         }
         sink.write(self.layout.block_range(index).start, block)?;
-        self.held.insert(index);
+        self.note_held(index)
+    }
+
+    fn note_held(&mut self, index: BlockIndex) -> Result<(), SinkError> {
+        if !self.held.insert(index) {
+            return Ok(());
+        }
         self.usable.insert(index);
         let generation = self.coding.generation_of(index);
         self.missing[generation as usize] -= 1;
@@ -274,6 +290,7 @@ impl Storage {
                 hashes: self.hashes.clone().expect("the hash list comes before any decode"),
                 scratch: self.scratch.clone(),
                 blocks: self.blocks.clone(),
+                writer: self.writer.clone(),
                 threads: self.threads,
             };
             self.worker = Some(Worker::start(inputs, self.wake.clone())?);

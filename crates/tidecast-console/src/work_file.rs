@@ -1,6 +1,6 @@
 //! A file that one download keeps until it is over.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
@@ -59,9 +59,12 @@ impl WorkFile {
         Ok(if disk.f_blocks == 0 { u64::MAX } else { disk.f_bfree.saturating_mul(disk.f_frsize) })
     }
 
-    /// The first offset from `offset` on that is in no hole.
-    pub fn next_data(&self, offset: u64) -> Option<u64> {
-        next_data(&self.file, offset)
+    /// Opens it again, for I/O that passes by the page cache, if its file system can do that.
+    pub fn open_direct(&self, options: &mut OpenOptions) -> Option<File> {
+        let flags = OFlags::DIRECT | OFlags::NOFOLLOW | OFlags::NONBLOCK;
+        let file = options.custom_flags(flags.bits() as i32).open(&self.path).ok()?;
+        let identity = |file: &File| file.metadata().ok().map(|found| (found.dev(), found.ino()));
+        (identity(&file)? == identity(&self.file)?).then_some(file)
     }
 
     /// Gives the room of `range` back, where the file system can.
@@ -119,4 +122,19 @@ pub fn next_data(file: &File, offset: u64) -> Option<u64> {
 /// Adds to an error what was being done, and to which file.
 pub fn naming(doing: &str, path: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{doing} {}: {error}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn direct_io_opens_this_file_and_no_other() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = WorkFile::lock(folder.path().join("partial")).unwrap();
+        assert!(file.open_direct(File::options().read(true)).is_some(), "TMPDIR allows direct I/O");
+        fs::remove_file(file.path()).unwrap();
+        fs::write(file.path(), "other").unwrap();
+        assert!(file.open_direct(File::options().read(true)).is_none());
+    }
 }

@@ -1,21 +1,24 @@
 //! The thread that makes proven blocks out of what is stored: it decodes generations, one at a
 //! time, and searches old versions. Each of those it spreads over several cores.
 
-use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::{io, panic};
 
-use tidecast_wire::code::{Coding, Decoded, Decoder, HashList};
+use tidecast_wire::code::{Coding, Decoded, Decoder, HashList, ProvenSpan};
 use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::pages::Pages;
 
-use crate::{BlockReader, BlockSet, Generation, Layout, ProvenBlock, Scratch, lock};
+use crate::{BlockReader, BlockSet, Generation, Layout, ProvenBlock, Scratch, SpanWriter, lock};
 
 /// Bytes that may wait for the sink, on one thread and on several. They are written while the next
 /// generation is read.
 const WAITING: (u64, u64) = (1 << 20, 8 << 20);
+
+/// Each thread's buffer, which has room for any span.
+const BUFFER: usize = 1 << 20;
 
 pub type Wake = Arc<dyn Fn() + Send + Sync>;
 
@@ -31,6 +34,8 @@ pub(crate) enum Task {
 
 pub(crate) enum Yield {
     Blocks(Vec<ProvenBlock>),
+    /// These spans have gone to the sink's own writer.
+    Written(Vec<u32>),
     Decoded {
         generation: Generation,
         outcome: Decoded,
@@ -50,6 +55,7 @@ pub(crate) struct Inputs {
     pub hashes: Arc<HashList>,
     pub scratch: Option<Arc<dyn Scratch>>,
     pub blocks: Option<Arc<dyn BlockReader>>,
+    pub writer: Option<Arc<dyn SpanWriter>>,
     pub threads: usize,
 }
 
@@ -67,6 +73,7 @@ struct Shift {
     wake: Wake,
     is_stopped: Arc<AtomicBool>,
     spare: Spare,
+    buffers: Mutex<Pages>,
 }
 
 impl Worker {
@@ -77,8 +84,15 @@ impl Worker {
         let span_len = Coding::new(&inputs.layout).span_range(0).end.max(1 << 18);
         let (yields, results) = mpsc::sync_channel((waiting / span_len) as usize);
         let (is_stopped, spare) = (Arc::new(AtomicBool::new(false)), Spare::default());
-        let shift =
-            Shift { inputs, yields, wake, is_stopped: is_stopped.clone(), spare: spare.clone() };
+        let buffers = Pages::new(inputs.threads * BUFFER).into();
+        let shift = Shift {
+            inputs,
+            yields,
+            wake,
+            is_stopped: is_stopped.clone(),
+            spare: spare.clone(),
+            buffers,
+        };
         let thread = thread::Builder::new().name("decode".into()).spawn(move || {
             let wake = shift.wake.clone();
             // The channel has closed by the time of the wake, so a panic is noticed.
@@ -118,31 +132,18 @@ impl Drop for Worker {
 impl Shift {
     fn run(self, queue: &Receiver<Task>) {
         let mut decoder = Decoder::new(&self.inputs.layout, self.inputs.hashes.clone());
-        let mut tasks = VecDeque::new();
-        while let Some(task) = tasks.pop_front().or_else(|| queue.recv().ok())
-            && !self.is_stopped()
-        {
-            tasks.extend(queue.try_iter());
+        for task in queue.iter().take_while(|_| !self.is_stopped()) {
             let last = match task {
-                Task::Decode(generation, blocks) => thread::scope(|scope| {
-                    if let (Some(Task::Decode(next, _)), Some(scratch), 2..) =
-                        (tasks.front(), &self.inputs.scratch, self.inputs.threads)
-                    {
-                        let next = *next;
-                        let prefetch = move || scratch.prefetch(next);
-                        let _only_a_hint = thread::Builder::new().spawn_scoped(scope, prefetch);
-                    }
+                Task::Decode(generation, blocks) => {
                     let used_blocks = !blocks.is_empty();
                     let decoded = |outcome| Yield::Decoded { generation, outcome, used_blocks };
-                    self.decode(&mut decoder, generation, &blocks)
-                        .map_or_else(Yield::Failed, decoded)
-                }),
+                    self.decode(&mut decoder, generation, &blocks).map(decoded)
+                }
                 Task::Search { old_versions, held } => {
-                    self.search(&old_versions, &held);
-                    Yield::Searched
+                    self.search(&old_versions, &held).map(|()| Yield::Searched)
                 }
             };
-            self.deliver(last);
+            self.deliver(last.unwrap_or_else(Yield::Failed));
         }
     }
 
@@ -164,9 +165,11 @@ impl Shift {
             }
         }
         if let Some(scratch) = scratch {
-            scratch.read(generation, &mut |row| decoder.add_row(row))?;
+            let loader = decoder.loader();
+            scratch
+                .read_on(generation, &|work| self.spread(work), &|rows| loader.add_rows(rows))?;
         }
-        let solved = match decoder.solve(|work| self.spread(work)) {
+        let solved = match decoder.solve(|work| self.spread(&|_| work())) {
             Ok(solved) => solved,
             Err(rows) => return Ok(Decoded::Short(rows)),
         };
@@ -175,59 +178,77 @@ impl Shift {
         self.deliver(Yield::Mark(mark));
         let _is_only_dropped = passed.recv();
         scratch.iter().try_for_each(|scratch| scratch.make_room(generation))?;
-        let is_spoiled = AtomicBool::new(false);
-        self.for_each_span(solved.spans().collect(), |span| {
-            match solved.prove_in(span, || self.buffer()) {
-                Some(blocks) => self.deliver(Yield::Blocks(blocks)),
-                None => is_spoiled.store(true, Ordering::Relaxed),
-            }
-        });
-        Ok(if is_spoiled.into_inner() { Decoded::Spoiled } else { Decoded::Proven })
+        let spans = Vec::from_iter(solved.spans());
+        let proven = self.store_spans(&spans, |span, buffer| solved.prove(span, buffer))?;
+        Ok(if proven == spans { Decoded::Proven } else { Decoded::Spoiled })
     }
 
-    fn search(&self, old_versions: &[Arc<dyn BlockReader>], held: &BlockSet) {
+    fn search(&self, old_versions: &[Arc<dyn BlockReader>], held: &BlockSet) -> io::Result<()> {
         let Inputs { layout, hashes, .. } = &self.inputs;
         let coding = Coding::new(layout);
         let is_wanted = |span: &u32| held.next_absent_in(coding.blocks_in(*span)).is_some();
-        self.for_each_span((0..coding.spans()).filter(is_wanted).collect(), |span| {
-            let found = old_versions.iter().find_map(|old| {
-                let read = |block| {
-                    let mut bytes = self.buffer();
-                    bytes.reserve_exact(
-                        (layout.block_size() + layout.proof_len()).saturating_sub(bytes.len()),
-                    );
-                    bytes.resize(layout.block_len(block), 0);
-                    old.read_block(layout.block_range(block).start, &mut bytes).then_some(bytes)
-                };
-                hashes.prove_span(span, coding.blocks_in(span).map(read).collect::<Option<_>>()?)
-            });
-            found.into_iter().for_each(|blocks| self.deliver(Yield::Blocks(blocks)));
-        });
+        let mut spans = Vec::from_iter((0..coding.spans()).filter(is_wanted));
+        for old in old_versions {
+            let found = self.store_spans(&spans, |span, bytes| {
+                let bytes = &mut bytes[..coding.span_len(span)];
+                let mut blocks = coding.blocks_in(span).zip(bytes.chunks_mut(layout.block_size()));
+                let is_read = blocks
+                    .all(|(block, bytes)| old.read_block(layout.block_range(block).start, bytes));
+                is_read.then(|| hashes.prove_span(span, bytes))?
+            })?;
+            spans.retain(|span| found.binary_search(span).is_err());
+        }
+        Ok(())
     }
 
-    fn for_each_span(&self, spans: Vec<u32>, work: impl Fn(u32) + Sync) {
-        let spans = Mutex::new(spans.into_iter());
-        self.spread(&|| {
-            while let Some(span) = { lock(&spans).next() }
+    /// Gives the sink each span that `prove` makes in a buffer, and returns those in rising order.
+    fn store_spans(
+        &self,
+        spans: &[u32],
+        prove: impl Fn(u32, &mut [u8]) -> Option<ProvenSpan<'_>> + Sync,
+    ) -> io::Result<Vec<u32>> {
+        let (spans, stored, failure) =
+            (Mutex::new(spans.iter()), Mutex::new(Vec::new()), OnceLock::new());
+        self.spread(&|buffer| {
+            while let Some(&span) = { lock(&spans).next() }
                 && !self.is_stopped()
+                && failure.get().is_none()
             {
-                work(span);
+                match prove(span, buffer).map(|proven| self.store(&proven)) {
+                    Some(Ok(())) => lock(&stored).push(span),
+                    Some(Err(error)) => _ = failure.set(error),
+                    None => {}
+                }
             }
         });
+        let mut stored = lock(&stored).clone();
+        stored.sort_unstable();
+        if self.inputs.writer.is_some() {
+            self.deliver(Yield::Written(stored.clone()));
+        }
+        failure.into_inner().map_or(Ok(stored), Err)
+    }
+
+    fn store(&self, span: &ProvenSpan<'_>) -> io::Result<()> {
+        if let Some(writer) = &self.inputs.writer {
+            return writer.write_span(span);
+        }
+        let copy = |block| span.block(block, lock(&self.spare).pop().unwrap_or_default());
+        self.deliver(Yield::Blocks(span.blocks().map(copy).collect()));
+        Ok(())
     }
 
     /// Runs `work` on every thread at once. One that can't be started leaves more to the others.
-    fn spread(&self, work: &(dyn Fn() + Sync)) {
+    fn spread(&self, work: &(dyn Fn(&mut [u8]) + Sync)) {
+        let mut buffers = lock(&self.buffers);
+        let (own, others) = buffers.split_at_mut(BUFFER);
         thread::scope(|scope| {
-            for _ in 1..self.inputs.threads {
-                let _ = thread::Builder::new().name("decode".into()).spawn_scoped(scope, work);
+            for buffer in others.chunks_mut(BUFFER) {
+                let named = thread::Builder::new().name("decode".into());
+                let _ = named.spawn_scoped(scope, || work(buffer));
             }
-            work();
+            work(own);
         });
-    }
-
-    fn buffer(&self) -> Vec<u8> {
-        lock(&self.spare).pop().unwrap_or_default()
     }
 
     fn deliver(&self, result: Yield) {

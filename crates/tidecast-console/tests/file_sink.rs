@@ -203,7 +203,7 @@ fn a_file_that_is_too_large_for_the_page_cache_is_mended_too() {
 }
 
 #[test]
-fn a_large_file_is_read_back_only_if_something_else_may_have_written_to_it() {
+fn a_large_file_is_read_again_at_the_end_only_if_something_else_may_have_written_to_it() {
     const BLOCKS: u32 = 2100;
     fn open(fixture: &Fixture) -> File {
         File::options().write(true).open(fixture.path("game.bin.partial")).unwrap()

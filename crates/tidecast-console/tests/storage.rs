@@ -398,6 +398,48 @@ fn rows_of_the_previous_version_count_but_for_as_many_as_changed() {
 }
 
 #[test]
+fn whatever_the_previous_version_left_a_hotfix_costs_no_more_than_a_plain_download() {
+    let old = Title::new(40 * SPAN);
+    let many = Vec::from_iter(0..16);
+    let versions = [
+        old.changed(&[7]),
+        old.changed(&many),
+        old.changed(&Vec::from_iter(0..40)),
+        Title::of([&old.bytes[..], &[7]].concat()),
+        Title::of([&[7], &old.bytes[1..39 * SPAN]].concat()),
+    ];
+    let left = [(50, 0, false), (300, 0, false), (300, 70, false), (650, 0, false), (650, 0, true)];
+    for (version, new) in versions.iter().enumerate() {
+        for (rows, blocks, has_file) in left {
+            let folder = TempDir::new().unwrap();
+            let mut run = Run::in_folder(&old, folder.path());
+            run.receive(0, rows);
+            for block in prove_all(&old.layout, &old.bytes).unwrap().into_iter().take(blocks) {
+                run.storage.take(&mut run.sink, block).unwrap();
+            }
+            drop(run);
+            if has_file {
+                fs::write(folder.path().join("game"), &old.bytes).unwrap();
+            }
+            let fetched = complete(new, folder.path());
+            assert!(fetched <= new.rows() + SURPLUS, "{version}, {rows}, {blocks}: {fetched}");
+        }
+    }
+}
+
+#[test]
+fn a_title_that_is_too_large_for_the_page_cache_is_decoded_past_it() {
+    let (title, folder) = (Title::new(40_000_003), TempDir::new().unwrap());
+    with_private_mounts(|| {
+        let figures = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&figures, "MemAvailable:  64 kB\n").unwrap();
+        system(&format!("mount --bind {} /proc/meminfo", figures.path().display()));
+        Run::in_folder(&title, folder.path()).receive(0, 1000);
+        assert!(complete(&title, folder.path()) <= title.rows() - 1000 + SURPLUS);
+    });
+}
+
+#[test]
 fn a_second_hotfix_costs_only_the_generations_that_both_changed() {
     let (first, folder) = (Title::new(400 * SPAN), TempDir::new().unwrap());
     let generations = first.coding.generations();

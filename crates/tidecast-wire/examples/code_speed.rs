@@ -73,6 +73,7 @@ fn decode(decoder: &mut Decoder, layout: &Layout, precoded: &Precoded, loss: f64
     let (coding, random) = (Coding::new(layout), &mut rand::rng());
     let mut lacking = vec![coding.rows(0) + coding.surplus(0); layout.columns()];
     let mut adding = timed(|| decoder.start(0)).1;
+    let mut rows = Vec::new();
     while lacking.iter().any(|&symbols| symbols > 0) {
         let got = lacking.iter_mut().enumerate().filter(|_| !random.random_bool(loss));
         let needed = got.filter(|(_, symbols)| **symbols > 0).map(|(column, symbols)| {
@@ -81,14 +82,18 @@ fn decode(decoder: &mut Decoder, layout: &Layout, precoded: &Precoded, loss: f64
         });
         let columns = needed.sum();
         let row = precoded.row(0, random.random_range(FIRST_CODED_ROW..OLD_ROW));
-        let row = row.received(layout.symbol_size(), columns);
-        adding += timed(|| decoder.add_row(&row)).1;
+        rows.push(row.received(layout.symbol_size(), columns));
+        if rows.len() == 16 {
+            adding += timed(|| decoder.loader().add_rows(&rows)).1;
+            rows.clear();
+        }
     }
+    decoder.loader().add_rows(&rows);
     let (Ok(solved), solving) = timed(|| decoder.solve(|work| work())) else {
         return decode(decoder, layout, precoded, loss);
     };
-    let prove =
-        || solved.spans().for_each(|span| _ = black_box(solved.prove(span).expect("it is right")));
+    let mut buffer = vec![0; coding.span_len(0)];
+    let prove = || assert!(solved.spans().all(|span| solved.prove(span, &mut buffer).is_some()));
     [adding, solving, timed(prove).1]
 }
 

@@ -15,6 +15,7 @@ pub mod mtu;
 pub mod network_map;
 pub mod pacer;
 pub mod packet;
+pub mod pages;
 pub mod prefetch;
 pub mod proof;
 pub mod receipt;

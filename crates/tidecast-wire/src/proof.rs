@@ -56,15 +56,9 @@ impl ProvenBlock {
         }
     }
 
-    /// As [`Self::prove`], for a block whose [`leaf_hash`] is known to be `leaf`.
-    pub(crate) fn with_leaf(
-        layout: &Layout,
-        index: BlockIndex,
-        bytes: Vec<u8>,
-        leaf: Node,
-    ) -> Option<Self> {
-        let block = Self { layout: *layout, index, bytes };
-        check_leaf(layout, index, leaf, block.proof()).is_ok().then_some(block)
+    /// For bytes that are a copy from a [`ProvenSpan`](crate::code::ProvenSpan).
+    pub(crate) fn of_proven_span(layout: &Layout, index: BlockIndex, bytes: Vec<u8>) -> Self {
+        Self { layout: *layout, index, bytes }
     }
 
     /// The same block, as one of the layout with another MTU.

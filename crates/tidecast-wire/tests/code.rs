@@ -154,11 +154,21 @@ fn a_wrong_bit_gives_no_wrong_block() {
 fn threads_share_a_decode() {
     let object = Object::new(300 * ROW_BYTES, 18, 1400);
     let mut decoder = object.decoder(0);
-    (0..350).for_each(|number| decoder.add_row(&object.row(0, number, !(1 << (number % 16)))));
+    // There are more than a column has room for.
+    let rows = Vec::from_iter((0..900).map(|number| object.row(0, number, !(1 << (number % 16)))));
+    let loader = decoder.loader();
+    thread::scope(|scope| {
+        rows.chunks(300).for_each(|rows| drop(scope.spawn(|| loader.add_rows(rows))))
+    });
+    drop(loader);
     let solved =
         decoder.solve(|work| thread::scope(|scope| (0..3).for_each(|_| drop(scope.spawn(work)))));
     let solved = solved.unwrap();
-    let blocks: Vec<_> = solved.spans().flat_map(|span| solved.prove(span).unwrap()).collect();
+    let (mut blocks, mut buffer) = (Vec::new(), vec![0; 1 << 18]);
+    for span in solved.spans() {
+        let proven = solved.prove(span, &mut buffer).unwrap();
+        blocks.extend(proven.blocks().map(|block| proven.block(block, Vec::new())));
+    }
     assert_eq!(blocks, object.blocks);
 }
 

@@ -9,11 +9,16 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use tidecast_wire::code::HashList;
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::proof::Node;
 
-use super::page_cache;
+use super::read_back::ReadBack;
 use super::record::{Claim, Record};
 use crate::work_file::{WorkFile, naming};
-use crate::{Generation, ProvenBlock, ReceivedRow, Scratch, ScratchFile, SymbolCounts, lock};
+use crate::{
+    EachBatch, Generation, Layout, ReceivedRow, Scratch, ScratchFile, SymbolCounts, Threads, lock,
+    page_cache,
+};
 
 /// About as much of the download as a power cut can cost, in blocks and in rows. Rows wait longer,
 /// because their sync is one write for each generation.
@@ -34,6 +39,9 @@ pub struct Checkpoints {
     thread: Option<JoinHandle<()>>,
 }
 
+/// Tells the checkpoints of blocks that were written.
+pub struct Claims(Arc<Shared>);
+
 struct Shared {
     data: Arc<WorkFile>,
     record: Arc<Record>,
@@ -44,11 +52,15 @@ struct Shared {
 #[derive(Default)]
 struct State {
     scratch: Option<Arc<ScratchFile>>,
+    /// It is given each block once that is synced.
+    read_back: Option<ReadBack>,
     /// Whether synced data leaves the page cache.
     bypasses_cache: bool,
     waiting: Work,
     /// How many generations the running checkpoint has yet to free.
     running: Option<usize>,
+    /// Whether a row has come since a generation was last released.
+    is_receiving: bool,
     is_flushing: bool,
     is_ending: bool,
     failure: Option<io::Error>,
@@ -96,21 +108,13 @@ impl Checkpoints {
         lock(&self.shared.state).scratch = None;
     }
 
-    /// Notes a block that was written. An error is that of an earlier checkpoint.
-    pub fn add(&self, block: &ProvenBlock) -> io::Result<()> {
-        let mut state = self.shared.wait_until(|state| state.waiting.claims.len() < MAX_UNCLAIMED);
-        state.waiting.claims.push(Claim::new(block));
-        let unwritten = state.waiting.unwritten;
-        state.waiting.unwritten += block.data().len();
-        let is_enough = unwritten < WRITE_OUT && state.waiting.unwritten >= WRITE_OUT;
-        if state.waiting.claims_since.is_none()
-            || state.waiting.claims.len() == MAX_UNCLAIMED
-            || is_enough
-        {
-            state.waiting.claims_since.get_or_insert_with(Instant::now);
-            self.shared.changed.notify_all();
-        }
-        state.take_failure()
+    pub fn claims(&self) -> Claims {
+        Claims(self.shared.clone())
+    }
+
+    /// Returns the one before, unless a checkpoint has failed since that was set.
+    pub fn set_read_back(&self, read_back: Option<ReadBack>) -> Option<ReadBack> {
+        mem::replace(&mut lock(&self.shared.state).read_back, read_back)
     }
 
     /// Returns once everything so far is synced and claimed.
@@ -123,9 +127,29 @@ impl Checkpoints {
     }
 }
 
+impl Claims {
+    /// Notes a block that was written. An error is that of an earlier checkpoint.
+    pub fn add(&self, layout: &Layout, block: BlockIndex, proof: &[Node]) -> io::Result<()> {
+        let mut state = self.0.wait_until(|state| state.waiting.claims.len() < MAX_UNCLAIMED);
+        state.waiting.claims.push(Claim::new(layout, block, proof));
+        let unwritten = state.waiting.unwritten;
+        state.waiting.unwritten += layout.block_len(block);
+        let is_enough = unwritten < WRITE_OUT && state.waiting.unwritten >= WRITE_OUT;
+        if state.waiting.claims_since.is_none()
+            || state.waiting.claims.len() == MAX_UNCLAIMED
+            || is_enough
+        {
+            state.waiting.claims_since.get_or_insert_with(Instant::now);
+            self.0.changed.notify_all();
+        }
+        state.take_failure()
+    }
+}
+
 impl Drop for Checkpoints {
     /// A failure here costs only a second look at the last blocks.
     fn drop(&mut self) {
+        self.set_read_back(None);
         let _ = self.flush();
         lock(&self.shared.state).is_ending = true;
         self.shared.changed.notify_all();
@@ -183,7 +207,7 @@ impl Shared {
             let mut state = lock(&self.state);
             if let Err(error) = outcome {
                 // A failed sync may have dropped later blocks' pages too, so their rows must stay.
-                state.waiting = Work::default();
+                (state.waiting, state.read_back) = Default::default();
                 state.failure.get_or_insert(error);
             }
             state.running = None;
@@ -212,6 +236,9 @@ impl Shared {
         lock(&self.state).running = Some(0);
         self.changed.notify_all();
         if !work.claims.is_empty() {
+            if let Some(read_back) = &lock(&self.state).read_back {
+                read_back.add(work.claims.iter().map(|claim| claim.block).collect());
+            }
             self.record.0.file().sync_data().map_err(naming("can't sync", self.record.0.path()))?;
         }
         if let (Some(scratch), Some(_)) = (scratch, work.rows_since) {
@@ -237,6 +264,7 @@ impl Scratch for CheckpointedScratch {
     fn keep(&self, row: &ReceivedRow) -> io::Result<()> {
         self.file.keep(row)?;
         let mut state = lock(&self.shared.state);
+        state.is_receiving = true;
         if state.waiting.rows_since.is_none() {
             state.waiting.rows_since = Some(Instant::now());
             self.shared.changed.notify_all();
@@ -248,6 +276,15 @@ impl Scratch for CheckpointedScratch {
         self.file.read(generation, each)
     }
 
+    fn read_on(
+        &self,
+        generation: Generation,
+        threads: &Threads<'_>,
+        each: &EachBatch<'_>,
+    ) -> io::Result<()> {
+        self.file.read_on(generation, threads, each)
+    }
+
     fn discard(&self, generation: Generation) -> io::Result<()> {
         self.file.discard(generation)
     }
@@ -257,6 +294,10 @@ impl Scratch for CheckpointedScratch {
         let mut state = lock(&self.shared.state);
         state.take_failure()?;
         if has_rows {
+            // Once no more rows come, syncing the last would only hold up the decode that frees them.
+            if !mem::take(&mut state.is_receiving) {
+                state.waiting.rows_since = None;
+            }
             state.waiting.released.push(generation);
             self.shared.changed.notify_all();
         }
@@ -273,10 +314,6 @@ impl Scratch for CheckpointedScratch {
 
     fn changed_spans(&self, generation: Generation) -> Vec<u32> {
         self.file.changed_spans(generation)
-    }
-
-    fn prefetch(&self, generation: Generation) {
-        self.file.prefetch(generation);
     }
 
     fn make_room(&self, generation: Generation) -> io::Result<()> {

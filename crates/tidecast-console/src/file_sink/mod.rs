@@ -2,35 +2,40 @@
 //!
 //! Bytes go to `PATH.partial`, each block's proof to `PATH.resume`, and coded rows to
 //! `PATH.partial-rows`. Invariants:
-//! - A file takes the name `PATH` only once all of it is proven and synced, and either nothing else
-//!   has written to it, or it was right when read back.
+//! - A file takes the name `PATH` only once each block has been proven, synced and read back from the
+//!   disk, and nothing else has written to the file since.
 //! - A block's proof is written only after its bytes are synced.
 //! - No file is trusted: a block from an earlier download is held only once it is proven again.
 
 mod checkpoint;
 mod destination;
-mod page_cache;
+mod read_back;
 mod reader;
 mod record;
 mod survey;
 mod watch;
+mod writer;
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use checkpoint::Checkpoints;
 use destination::Destination;
-use page_cache::DirectReader;
+use read_back::ReadBack;
 pub use reader::ProvenReader;
 use record::Record;
 use survey::{Leftovers, Survey};
 use watch::Watch;
+use writer::Writer;
 
 use crate::work_file::{WorkFile, naming};
-use crate::{BlockReader, BlockSet, Layout, ProvenBlock, Scratch, ScratchFile, Sink, SinkError};
+use crate::{
+    BlockReader, BlockSet, Layout, ProvenBlock, Scratch, ScratchFile, Sink, SinkError, SpanWriter,
+    page_cache,
+};
 
 /// How often blocks that changed on disk are fetched again before the sink gives up.
 const MAX_REPAIRS: u32 = 3;
@@ -46,7 +51,8 @@ pub struct FileSink {
     /// The blocks that had bytes at the last survey, until those have been searched.
     written: BlockSet,
     has_searched: bool,
-    /// `None` if the file has to be read back.
+    writer: Option<Arc<Writer>>,
+    /// `None` if all of the file has to be read back at the end.
     watch: Option<Watch>,
     repairs: u32,
     state: State,
@@ -87,6 +93,7 @@ impl FileSink {
             held: ProvenReader::default(),
             written: BlockSet::default(),
             has_searched: false,
+            writer: None,
             watch: None,
             repairs: 0,
             state: State::Unchecked,
@@ -110,7 +117,10 @@ impl FileSink {
 
     fn survey(&mut self, layout: &Layout) {
         let file = self.partial.file();
+        drop(self.writer.take().and_then(|writer| writer.take_direct()));
         self.watch = Watch::start(&self.partial, layout.length());
+        // What counts is what the disk has.
+        page_cache::release(file);
         let Survey { proven, checksums, written } = Survey::read(layout, file, Some(&self.record));
         self.held.reset(*layout, file.clone(), proven, checksums);
         (self.written, self.has_searched, self.state) = (written, false, State::Surveyed(*layout));
@@ -171,11 +181,22 @@ impl FileSink {
         if self.partial.file().metadata()?.len()
             < self.held.proven_ranges().last().map_or(0, |it| it.end)
         {
-            self.watch = None;
+            self.held.doubt();
         }
         self.resize(layout.length())?;
+        self.start_writer(*layout);
         self.record.prepare(layout).map_err(naming("can't write", self.record.0.path()))?;
         self.destination.sync_folder()
+    }
+
+    fn start_writer(&mut self, layout: Layout) {
+        let (partial, held) = (self.partial.clone(), self.held.clone());
+        let is_on_disk = self.watch.as_ref().is_some_and(|watch| !watch.is_in_memory);
+        let read_back = is_on_disk.then(|| ReadBack::start(layout, &partial, held.clone()));
+        self.checkpoints.set_read_back(read_back.flatten());
+        let direct = is_on_disk.then(|| partial.open_direct(File::options().write(true)));
+        let (claims, direct) = (self.checkpoints.claims(), direct.flatten().into());
+        self.writer = Some(Arc::new(Writer { layout, partial, held, claims, direct }));
     }
 
     fn check_room(&self, layout: &Layout) -> io::Result<()> {
@@ -193,7 +214,10 @@ impl FileSink {
         self.checkpoints.flush()?;
         self.checkpoints.detach();
         self.rows = None;
-        let rows = self.rows.insert(ScratchFile::open(self.rows_path(), layout)?.into());
+        let rows = self.rows.insert(Arc::new(ScratchFile::open(self.rows_path(), layout)?));
+        if page_cache::is_too_large(layout.length()) {
+            rows.leave_cache();
+        }
         Ok(self.checkpoints.attach(rows.clone()))
     }
 
@@ -209,18 +233,27 @@ impl FileSink {
     fn check_whole(&mut self, layout: Layout) -> io::Result<()> {
         self.partial.check_in_place()?;
         self.checkpoints.flush()?;
-        self.watch.take_if(|watch| !watch.has_its_length(self.partial.file()));
-        self.resize(layout.length())?;
+        if self.partial.file().metadata()?.len() != layout.length() {
+            self.held.doubt();
+            self.resize(layout.length())?;
+        }
         self.partial.file().sync_all().map_err(naming("can't sync", self.partial.path()))?;
         let before = self.changed_at()?;
-        let is_untouched = self.watch.take().is_some_and(|it| it.saw_nothing(self.partial.file()));
-        let read_back = || {
+        let was_read_back = self.checkpoints.set_read_back(None).is_some_and(ReadBack::finish);
+        let direct = self.writer.as_ref().and_then(|writer| writer.take_direct());
+        if direct.is_some() {
+            // A reader may have left pages in the cache from before a direct write.
+            page_cache::release(self.partial.file());
+        }
+        let is_untouched = self.watch.take().is_some_and(|watch| {
+            (was_read_back || watch.is_in_memory) && watch.saw_nothing(&self.partial, direct)
+        });
+        let is_right = (is_untouched && !self.held.has_failed()) || {
             tracing::debug!("reading the file back");
-            let is_large = page_cache::is_too_large(layout.length());
-            self.held
-                .drop_changed_blocks(is_large.then(|| DirectReader::open(&self.partial)).flatten())
+            let wrong = read_back::wrong_blocks(layout, &self.partial, &self.held);
+            wrong.iter().for_each(|block| self.held.remove(*block));
+            wrong.is_empty()
         };
-        let is_right = (is_untouched && !self.held.has_failed()) || read_back() == 0;
         if is_right && self.changed_at()? == before {
             self.state = State::Confirmed(layout, before);
             return Ok(());
@@ -268,17 +301,13 @@ impl Sink for FileSink {
         Ok(self.held.blocks())
     }
 
-    fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
-        if self.state != State::Open(*block.layout()) {
+    fn write(&mut self, _: u64, block: &ProvenBlock) -> Result<(), SinkError> {
+        let Some(writer) =
+            self.writer.as_ref().filter(|_| self.state == State::Open(*block.layout()))
+        else {
             return Err(io::Error::other("the sink is not open for this object").into());
-        }
-        self.watch.take_if(|watch| !watch.has_its_length(self.partial.file()));
-        let written = self.partial.file().write_all_at(block.data(), offset);
-        written
-            .map_err(naming("can't write", self.partial.path()))
-            .map_err(|error| self.fail(error))?;
-        self.held.insert(block);
-        self.checkpoints.add(block).map_err(|error| self.fail(error))
+        };
+        writer.write_block(block).map_err(|error| self.fail(error))
     }
 
     fn confirm(&mut self) -> Result<bool, SinkError> {
@@ -309,6 +338,10 @@ impl Sink for FileSink {
 
     fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {
         Some(Arc::new(self.reader()))
+    }
+
+    fn span_writer(&self) -> Option<Arc<dyn SpanWriter>> {
+        Some(self.writer.clone().filter(|_| matches!(self.state, State::Open(_)))?)
     }
 
     fn old_versions(&mut self) -> Vec<Arc<dyn BlockReader>> {

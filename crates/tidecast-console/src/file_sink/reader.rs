@@ -9,8 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidecast_wire::ids::BlockIndex;
 
-use super::page_cache::DirectReader;
-use crate::{BlockReader, BlockSet, Layout, ProvenBlock};
+use crate::{BlockReader, BlockSet, Layout};
 
 /// Stands for a block's bytes once they are proven, to tell if they change on disk. It guards
 /// against accidents, at a fraction of the cost of proving them again.
@@ -176,37 +175,32 @@ impl ProvenReader {
     }
 
     /// Adds a block that was just written.
-    pub(super) fn insert(&self, block: &ProvenBlock) {
-        let checksum = checksum(block.data());
+    pub(super) fn insert(&self, block: BlockIndex, data: &[u8]) {
+        let checksum = checksum(data);
         if let Some(held) = &mut *self.lock() {
-            held.checksums[block.index() as usize] = checksum;
-            held.blocks.insert(block.index());
+            held.checksums[block as usize] = checksum;
+            held.blocks.insert(block);
         }
     }
 
-    /// Whether any read has found a block changed or unreadable.
+    pub(super) fn remove(&self, block: BlockIndex) {
+        self.lock().iter_mut().for_each(|held| _ = held.blocks.remove(block));
+    }
+
+    /// Whether these are the bytes of a block that it holds.
+    pub(super) fn is_as_proven(&self, block: BlockIndex, data: &[u8]) -> bool {
+        let stored = self.lock().as_ref().and_then(|held| held.stored(block));
+        stored.is_some_and(|stored| stored.checksum == checksum(data))
+    }
+
+    /// Notes that some block may have changed.
+    pub(super) fn doubt(&self) {
+        self.lock().iter().for_each(|held| held.has_failed.store(true, Ordering::Relaxed));
+    }
+
+    /// Whether it was told to doubt, or a read has found a block changed or unreadable.
     pub(super) fn has_failed(&self) -> bool {
         self.lock().as_ref().is_some_and(|held| held.has_failed.load(Ordering::Relaxed))
-    }
-
-    /// Reads every block, lets go of those that have changed or can't be read, and counts them.
-    pub(super) fn drop_changed_blocks(&self, mut direct: Option<DirectReader>) -> usize {
-        let (mut buffer, mut dropped) = (Vec::new(), 0);
-        let mut has_changed =
-            |stored: Stored| match direct.as_mut().and_then(|it| it.read(&stored.range)) {
-                Some(bytes) => checksum(bytes) != stored.checksum,
-                None => stored.read(&mut buffer).is_err(),
-            };
-        for block in self.blocks().iter() {
-            let stored = self.lock().as_ref().and_then(|held| held.stored(block));
-            if stored.is_some_and(&mut has_changed)
-                && let Some(held) = &mut *self.lock()
-            {
-                held.blocks.remove(block);
-                dropped += 1;
-            }
-        }
-        dropped
     }
 
     pub(super) fn blocks(&self) -> BlockSet {

@@ -12,8 +12,8 @@ use rustix::io::Errno;
 use tidecast_wire::ids::{BlockIndex, ObjectId};
 use tidecast_wire::proof::{NO_SIBLING, Node};
 
+use crate::Layout;
 use crate::work_file::WorkFile;
-use crate::{Layout, ProvenBlock};
 
 const MAGIC: &[u8; 18] = b"tidecast-resume-1\n";
 const HEADER_LEN: usize = MAGIC.len() + 32 + 8 + 1;
@@ -22,13 +22,14 @@ pub struct Record(pub WorkFile);
 
 /// A proof, and where in the record it goes.
 pub struct Claim {
+    pub block: BlockIndex,
     offset: u64,
     proof: Box<[Node]>,
 }
 
 impl Claim {
-    pub fn new(block: &ProvenBlock) -> Self {
-        Self { offset: slot(block.layout(), block.index()), proof: block.proof().into() }
+    pub fn new(layout: &Layout, block: BlockIndex, proof: &[Node]) -> Self {
+        Self { block, offset: slot(layout, block), proof: proof.into() }
     }
 }
 

@@ -1,16 +1,16 @@
 //! Tells whether anything but the sink may have written to the partial file.
 //!
-//! If nothing has, the file holds the proven bytes that the sink wrote and synced, and need not be
-//! read back. Another writer needs a descriptor: either it has closed that, which inotify reports,
+//! If nothing has, a block that was right when it was read back is right still, and need not be
+//! read again. Another writer needs a descriptor: either it has closed that, which inotify reports,
 //! or it still has it, and the system refuses a lease. The one change that needs no descriptor is
 //! `truncate(2)`, which leaves the file short or with a hole.
 
 use std::fs::File;
+use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::fs::{SeekFrom, fstatfs, seek};
-use rustix::io::Errno;
 
 use crate::work_file::WorkFile;
 
@@ -30,31 +30,47 @@ const F_SETSIG: libc::c_int = 10;
 pub struct Watch {
     closed_writers: OwnedFd,
     length: u64,
+    /// Whether there is no disk under the file.
+    pub is_in_memory: bool,
 }
 
 impl Watch {
     /// Watches a file that will be `length` bytes long, if that can be done and is worth it.
     pub fn start(file: &WorkFile, length: u64) -> Option<Self> {
-        if length < SMALLEST_FILE || !LOCAL.contains(&fstatfs(file.file()).ok()?.f_type) {
+        let system = fstatfs(file.file()).ok()?.f_type;
+        if length < SMALLEST_FILE || !LOCAL.contains(&system) {
             return None;
         }
         let closed_writers = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?;
         let events = WatchFlags::CLOSE_WRITE | WatchFlags::DONT_FOLLOW;
         inotify::add_watch(&closed_writers, file.path(), events).ok()?;
-        file.is_at(file.path()).then_some(Self { closed_writers, length })
+        let is_in_memory = system == libc::TMPFS_MAGIC;
+        file.is_at(file.path()).then_some(Self { closed_writers, length, is_in_memory })
     }
 
-    /// It must hold before every write, since a write can make a short file long again.
-    pub fn has_its_length(&self, file: &File) -> bool {
-        seek(file, SeekFrom::End(0)) == Ok(self.length)
-    }
-
-    /// Whether only the sink has written to the file, which must be complete.
-    pub fn saw_nothing(self, file: &File) -> bool {
-        self.has_its_length(file)
+    /// Whether only the sink has written to the file, which must be complete. It closes the sink's
+    /// `second` descriptor, if it has one.
+    pub fn saw_nothing(self, partial: &WorkFile, second: Option<File>) -> bool {
+        let (file, own_closes) = (partial.file(), usize::from(second.is_some()));
+        // The system merges equal events that follow each other, so the sink's own close could hide
+        // another's. With the folder watched too, each close has an event of the folder's before it.
+        let folder = partial.path().parent().expect("it ends in a name");
+        let has_writer = self.closes(None) > 0;
+        let separator = inotify::add_watch(&self.closed_writers, folder, WatchFlags::CLOSE_WRITE);
+        drop(second);
+        !has_writer
+            && seek(file, SeekFrom::End(0)) == Ok(self.length)
             && seek(file, SeekFrom::Hole(0)) == Ok(self.length)
             && is_open_only_here(file)
-            && rustix::io::read(&self.closed_writers, &mut [0; 64]) == Err(Errno::AGAIN)
+            && separator.is_ok_and(|separator| self.closes(Some(separator)) == own_closes)
+    }
+
+    /// Counts the events since the last call, but for those of one watch.
+    fn closes(&self, except: Option<i32>) -> usize {
+        let mut buffer = [MaybeUninit::uninit(); 4096];
+        let mut events = inotify::Reader::new(&self.closed_writers, &mut buffer);
+        let watches = std::iter::from_fn(|| events.next().ok().map(|event| event.wd()));
+        watches.filter(|watch| Some(*watch) != except).count()
     }
 }
 

@@ -5,28 +5,28 @@
 //! - A tally only saves reading its region at a resume. Rows past it are found by reading, and rows
 //!   that it counts wrongly are missed at the decode, and received again.
 
+use std::fs::File;
 use std::io;
-use std::num::NonZero;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::fs::{FallocateFlags, fallocate};
 use tidecast_wire::code::{
     Coding, HashList, MAX_CHANGED_ROWS, OLD_ROW, OLD_ROW_SURPLUS, ROW_BYTES,
 };
+use tidecast_wire::pages::Pages;
 use tidecast_wire::proof::{NO_SIBLING, Node};
 
 use super::format::{self, Format, HEADER_LEN, MAX_STORED_ROW, SpanBits, TALLY_LEN, Tally};
-use super::scan::Scan;
-use super::{Scratch, SymbolCounts};
-use crate::work_file::{WorkFile, naming};
-use crate::{Generation, Layout, ReceivedRow, lock};
+use super::scan::{self, Scan};
+use super::{EachBatch, Scratch, SymbolCounts, Threads};
+use crate::page_cache::{self, PAGE};
+use crate::work_file::{WorkFile, naming, next_data};
+use crate::{Generation, Layout, ReceivedRow, RowId, lock};
 
-/// Only whole pages are written, since the system would first read a page that is written in part.
-const PAGE: usize = 4096;
 /// Rows are gathered into aligned writes, which cost the system half as much from 64 KiB on. All
 /// generations' buffers together take at most this, and each one is between these sizes.
 const GATHERED: usize = 16 << 20;
@@ -34,13 +34,13 @@ const WRITE: (usize, usize) = (16 << 10, 128 << 10);
 /// Rows stay in memory for no longer than this, while more come.
 const GATHER_TIME: Duration = Duration::from_secs(1);
 /// Room is set aside this much at a time, or else the generations would be interleaved row by row.
-const RESERVATION: u64 = 1 << 20;
-/// The system reads ahead no more than its own limit for each piece of advice.
-const READ_AHEAD: u64 = 128 << 10;
+const RESERVATION: u64 = 4 << 20;
 
 /// The library's own [`Scratch`]. It takes about as much room as the rows that it holds.
 pub struct ScratchFile {
     file: WorkFile,
+    /// Reads past the page cache, once rows have left that.
+    direct: OnceLock<Option<File>>,
     format: Format,
     coding: Coding,
     symbol_size: u16,
@@ -54,12 +54,12 @@ pub struct ScratchFile {
 #[derive(Default)]
 struct Region {
     tally: Tally,
-    /// Its last bytes, from the start of a page. `None` until it is first added to.
+    /// Its last bytes, from the start of a page, since the system would first read a page that is
+    /// written in part. `None` until it is first added to.
     tail: Option<Vec<u8>>,
     /// Whether the file lacks any of those.
     is_dirty: bool,
     reserved: u64,
-    is_prefetched: bool,
     /// How many times it has been emptied.
     discards: u32,
 }
@@ -95,6 +95,7 @@ impl ScratchFile {
             (1 << share.clamp(WRITE.0, WRITE.1).ilog2(), Instant::now().into());
         let mut scratch = Self {
             file,
+            direct: OnceLock::new(),
             format,
             coding,
             symbol_size,
@@ -103,7 +104,9 @@ impl ScratchFile {
             write_len,
             last_flush,
         };
-        scratch.regions = (0..coding.generations()).map(|it| scratch.recover(it).into()).collect();
+        let mut buffer = Pages::new(scan::BUFFER);
+        let recover = |generation| scratch.recover(generation, &mut buffer).into();
+        scratch.regions = (0..coding.generations()).map(recover).collect();
         if !scratch.has_old_rows() {
             scratch.write(&format::header(layout), 0)?;
         }
@@ -133,15 +136,10 @@ impl ScratchFile {
         lock(&self.regions[generation as usize]).tally.bytes.into()
     }
 
-    /// Lets the page cache drop synced rows, but for those that are about to be decoded.
+    /// Lets the page cache drop synced rows.
     pub(crate) fn leave_cache(&self) {
-        for (generation, region) in (0..).zip(&self.regions) {
-            if !lock(region).is_prefetched {
-                let Range { start, end } = self.format.region(generation);
-                let length = NonZero::new(end - start);
-                let _only_advice = fadvise(self.file.file(), start, length, Advice::DontNeed);
-            }
-        }
+        self.direct.get_or_init(|| self.file.open_direct(File::options().read(true)));
+        page_cache::release(self.file.file());
     }
 
     /// Writes every row that is still in memory, and returns each region's tally and discards then.
@@ -197,41 +195,65 @@ impl ScratchFile {
         Ok(())
     }
 
-    fn recover(&self, generation: Generation) -> Region {
+    fn recover(&self, generation: Generation, buffer: &mut [u8]) -> Region {
         let (region, mut bytes) = (self.format.region(generation), [0; TALLY_LEN]);
         let read = self.file.file().read_exact_at(&mut bytes, Format::tally_offset(generation));
         let mut tally = (read.ok())
             .and(self.format.read_tally(generation, self.symbol_size, &bytes))
             .unwrap_or_default();
         let rest = region.start + u64::from(tally.bytes)..region.end;
-        let end = self.scan(generation, rest, &mut |row| tally.count(row));
+        let (mut end, scan) = (rest.start, self.scan(generation, rest));
+        let has_data =
+            |piece: &u64| next_data(self.file.file(), *piece).is_some_and(|at| at < region.end);
+        for piece in scan.pieces().take_while(has_data) {
+            let (rows, its_end) = scan.rows(piece, buffer);
+            rows.into_iter().filter_map(|row| self.fitted(row)).for_each(|row| tally.count(&row));
+            end = its_end.unwrap_or(end);
+        }
         Region {
             tally: Tally { bytes: tally.old_bytes.max((end - region.start) as u32), ..tally },
             ..Region::default()
         }
     }
 
-    /// Gives `each` the rows in `range`, and returns where the last one ends.
-    fn scan(
-        &self,
-        generation: Generation,
-        range: Range<u64>,
-        each: &mut dyn FnMut(&mut ReceivedRow),
-    ) -> u64 {
-        Scan { file: &self.file, format: &self.format, generation, range }.run(&mut |row| {
-            if self.fit_symbols(row) {
-                each(row);
-            }
-        })
+    fn scan(&self, generation: Generation, range: Range<u64>) -> Scan<'_> {
+        let file = self.direct.get().and_then(Option::as_ref).unwrap_or(self.file.file());
+        Scan { file, format: &self.format, generation, range }
     }
 
-    /// Returns whether a row is of use. After a change of the title's MTU, only whole rows are.
-    fn fit_symbols(&self, row: &mut ReceivedRow) -> bool {
+    /// The pieces of a generation's rows, each with what is to be added to its rows' ids.
+    fn pieces(&self, generation: Generation) -> io::Result<Vec<(Range<u64>, u64, RowId)>> {
+        let mut region = lock(&self.regions[generation as usize]);
+        self.write_tail(generation, &mut region)?;
+        region.tail = None;
+        let start = self.format.region(generation).start;
+        let [old_end, end] =
+            [region.tally.old_bytes, region.tally.bytes].map(|it| start + u64::from(it));
+        let parts = [(start..old_end, OLD_ROW), (old_end..end, 0)].into_iter();
+        let pieces = parts.flat_map(|(range, mark)| {
+            let starts = self.scan(generation, range.clone()).pieces();
+            starts.map(move |piece| (range.clone(), piece, mark))
+        });
+        Ok(pieces.collect())
+    }
+
+    fn rows_in<'a>(
+        &self,
+        generation: Generation,
+        (range, piece, mark): (Range<u64>, u64, RowId),
+        buffer: &'a mut [u8],
+    ) -> Vec<ReceivedRow<&'a [u8]>> {
+        let rows = self.scan(generation, range).rows(piece, buffer).0.into_iter();
+        rows.filter_map(|row| self.fitted(ReceivedRow { id: row.id | mark, ..row })).collect()
+    }
+
+    /// A row, if it is of use. After a change of the title's MTU, only whole rows are.
+    fn fitted<'a>(&self, mut row: ReceivedRow<&'a [u8]>) -> Option<ReceivedRow<&'a [u8]>> {
         if row.symbol_size != self.symbol_size && row.bytes.len() == ROW_BYTES {
             let columns = ROW_BYTES.div_ceil(self.symbol_size.into());
             (row.symbol_size, row.columns) = (self.symbol_size, u16::MAX >> (16 - columns));
         }
-        row.symbol_size == self.symbol_size
+        (row.symbol_size == self.symbol_size).then_some(row)
     }
 
     /// Keeps what is of use of a generation's rows, given the old and the new hash of each span.
@@ -343,18 +365,26 @@ impl Scratch for ScratchFile {
     }
 
     fn read(&self, generation: Generation, each: &mut dyn FnMut(&ReceivedRow)) -> io::Result<()> {
-        let mut region = lock(&self.regions[generation as usize]);
-        self.write_tail(generation, &mut region)?;
-        region.tail = None;
-        let start = self.format.region(generation).start;
-        let [old_end, end] =
-            [region.tally.old_bytes, region.tally.bytes].map(|it| start + u64::from(it));
-        drop(region);
-        self.scan(generation, start..old_end, &mut |row| {
-            row.id |= OLD_ROW;
-            each(row);
+        let mut buffer = Pages::new(scan::BUFFER);
+        for piece in self.pieces(generation)? {
+            let rows = self.rows_in(generation, piece, &mut buffer);
+            rows.iter().for_each(|row| each(&row.with_bytes(row.bytes.to_vec())));
+        }
+        Ok(())
+    }
+
+    fn read_on(
+        &self,
+        generation: Generation,
+        threads: &Threads<'_>,
+        each: &EachBatch<'_>,
+    ) -> io::Result<()> {
+        let pieces = Mutex::new(self.pieces(generation)?.into_iter());
+        threads(&|buffer| {
+            while let Some(piece) = { lock(&pieces).next() } {
+                each(&self.rows_in(generation, piece, buffer));
+            }
         });
-        self.scan(generation, old_end..end, &mut |row| each(row));
         Ok(())
     }
 
@@ -368,13 +398,5 @@ impl Scratch for ScratchFile {
         let tally = self.format.tally(generation, self.symbol_size, &region.tally);
         let freed = self.file.punch(room);
         self.write(&tally, Format::tally_offset(generation)).and(freed)
-    }
-
-    fn prefetch(&self, generation: Generation) {
-        lock(&self.regions[generation as usize]).is_prefetched = true;
-        for offset in self.used(generation).step_by(READ_AHEAD as usize) {
-            let length = NonZero::new(READ_AHEAD);
-            let _only_advice = fadvise(self.file.file(), offset, length, Advice::WillNeed);
-        }
     }
 }

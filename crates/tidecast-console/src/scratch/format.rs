@@ -54,7 +54,7 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub fn count(&mut self, row: &ReceivedRow) {
+    pub fn count<Bytes>(&mut self, row: &ReceivedRow<Bytes>) {
         if row.id >= FIRST_CODED_ROW {
             for (column, symbols) in self.symbols.iter_mut().enumerate() {
                 *symbols += u32::from(row.columns >> column & 1);
@@ -138,22 +138,21 @@ impl Format {
         header
     }
 
-    /// Fills `row` if `bytes` start with an undamaged row of its generation, and says how many
-    /// bytes that took.
-    pub fn read_row(&self, bytes: &[u8], row: &mut ReceivedRow) -> Option<usize> {
+    /// The undamaged row of this generation that `bytes` start with, and how many bytes it takes.
+    pub fn read_row<'a>(
+        &self,
+        generation: Generation,
+        bytes: &'a [u8],
+    ) -> Option<(ReceivedRow<&'a [u8]>, usize)> {
         let (fields, rest) = bytes.split_first_chunk::<{ ROW_HEADER_LEN - CHECKSUM_LEN }>()?;
         let (id, sizes) = fields.strip_prefix(MARKER)?.split_first_chunk()?;
         let [symbol_size, columns, length] =
             std::array::from_fn(|at| u16::from_be_bytes(sizes.as_chunks().0[at]));
         let (checksum, rest) = rest.split_first_chunk()?;
-        let symbols = rest.get(..length.into())?;
-        if self.row_checksum(row.generation, fields, symbols) != *checksum {
-            return None;
-        }
-        (row.id, row.symbol_size, row.columns) = (u64::from_be_bytes(*id), symbol_size, columns);
-        row.bytes.clear();
-        row.bytes.extend_from_slice(symbols);
-        Some(ROW_HEADER_LEN + symbols.len())
+        let (id, bytes) = (u64::from_be_bytes(*id), rest.get(..length.into())?);
+        let row = ReceivedRow { generation, id, symbol_size, columns, bytes };
+        (self.row_checksum(generation, fields, bytes) == *checksum)
+            .then_some((row, ROW_HEADER_LEN + bytes.len()))
     }
 
     fn row_checksum(&self, generation: Generation, fields: &[u8], symbols: &[u8]) -> [u8; 8] {
@@ -169,7 +168,7 @@ impl Format {
 
 /// How far into `bytes` the next row could start, if none starts at 0.
 pub fn next_marker(bytes: &[u8]) -> usize {
-    1 + bytes[1..].iter().position(|byte| *byte == MARKER[0]).unwrap_or(bytes.len() - 1)
+    1 + memchr::memmem::find(&bytes[1..], MARKER).unwrap_or(bytes.len() - 1)
 }
 
 fn sealed(seed: u64, mut bytes: Vec<u8>) -> Vec<u8> {

@@ -17,6 +17,13 @@ use crate::{Generation, ReceivedRow};
 /// How many coded symbols a generation has in each column.
 pub type SymbolCounts = [u32; 16];
 
+/// Calls its argument on one thread or several at once, and waits for them all. Each gets a buffer
+/// of 1 MiB that starts on a page of memory.
+pub type Threads<'a> = dyn Fn(&(dyn Fn(&mut [u8]) + Sync)) + 'a;
+
+/// Takes some rows, on any thread.
+pub type EachBatch<'a> = dyn Fn(&[ReceivedRow<&[u8]>]) + Sync + 'a;
+
 /// Keeps coded rows by generation, and gives them back. They are not the object's bytes.
 ///
 /// Nothing that it returns is trusted. Rows that it loses are received again, and a damaged row that
@@ -33,6 +40,17 @@ pub trait Scratch: Send + Sync {
 
     /// Gives `each` every undamaged row of a generation, in any order.
     fn read(&self, generation: Generation, each: &mut dyn FnMut(&ReceivedRow)) -> io::Result<()>;
+
+    /// The same, for scratch space that can be read faster on several `threads`.
+    fn read_on(
+        &self,
+        generation: Generation,
+        threads: &Threads<'_>,
+        each: &EachBatch<'_>,
+    ) -> io::Result<()> {
+        let _ = threads;
+        self.read(generation, &mut |row| each(&[row.with_bytes(&row.bytes[..])]))
+    }
 
     /// Forgets a generation's rows now. More may be kept afterwards.
     fn discard(&self, generation: Generation) -> io::Result<()>;
@@ -60,11 +78,6 @@ pub trait Scratch: Send + Sync {
     fn changed_spans(&self, generation: Generation) -> Vec<u32> {
         let _ = generation;
         Vec::new()
-    }
-
-    /// A hint that a generation will be read soon.
-    fn prefetch(&self, generation: Generation) {
-        let _ = generation;
     }
 
     /// Says that a generation is decoded, and its blocks are about to be written. The decoding thread

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::ids::{ChannelId, LayerIndex};
+use tidecast_wire::prefetch::prefetch;
 use tidecast_wire::tesla::{Anchor, ChainKey, DISCLOSURE_LAG, INTERVAL, Tag, Verifier};
 use tidecast_wire::time::Time;
 
@@ -77,6 +78,8 @@ impl Authenticator {
         buffer.clear();
         buffer.extend_from_slice(symbol);
         self.waiting.push_back((packet, buffer));
+        // A fast line's packets wait for longer than the processor's cache keeps them.
+        self.spare.last().inspect(|next| prefetch(&next[..]));
     }
 
     /// Takes the key that a packet disclosed, and judges what it can. The console's
@@ -93,6 +96,7 @@ impl Authenticator {
             return;
         };
         while let Some((packet, symbol)) = self.waiting.front() {
+            self.waiting.get(1).inspect(|(_, next)| prefetch(&next[..]));
             let Packet { interval: its, layer, number, tag, .. } = *packet;
             let verdict = match self.verifier.verify(its, layer, number, symbol, tag) {
                 Some(false) => Verdict::Forged,

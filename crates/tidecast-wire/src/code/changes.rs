@@ -5,7 +5,7 @@
 //! unknown, so a generation in which `n` source rows changed needs `n` more rows, and `n` new ones.
 
 use super::equations::Unknown;
-use super::program::Cell;
+use super::program::{Cell, Slots};
 use super::solver::Solver;
 use super::{Equations, RowId};
 
@@ -31,19 +31,19 @@ impl Changes {
     pub fn new(equations: &Equations, changed: &[u32]) -> Self {
         assert!(changed.len() <= MAX_CHANGED_ROWS, "too many rows have changed");
         // Precoding one bit for each changed row shows where each ends up.
-        let mut source = vec![Cell::ZERO; equations.source_rows()];
+        let mut source = vec![[0; _]; equations.source_rows()];
         for (bit, &id) in changed.iter().enumerate() {
-            source[id as usize].0[bit / 8] |= 1 << (bit % 8);
+            source[id as usize][bit / 8] |= 1 << (bit % 8);
         }
         let (ids, mut solver) = (Vec::from_iter(0..source.len() as RowId), Solver::default());
         solver.solve(equations, &ids).expect("the source rows fix the precoded rows");
-        let mut precoded = Vec::new();
+        let mut precoded = Slots::default();
         solver.run(&source, &mut precoded);
         let mask =
-            |cell: &Cell| std::array::from_fn(|at| u64::from_le_bytes(cell.0.as_chunks().0[at]));
+            |cell: &Cell| std::array::from_fn(|at| u64::from_le_bytes(cell.as_chunks().0[at]));
         Self {
             rows: changed.len(),
-            masks: precoded[..equations.precoded_rows()].iter().map(mask).collect(),
+            masks: precoded.cells()[..equations.precoded_rows()].iter().map(mask).collect(),
         }
     }
 

@@ -118,6 +118,12 @@ impl Coding {
         start..self.length.min(start + (1 << self.span_log2))
     }
 
+    /// How many bytes a span has. No span has more than the first.
+    pub fn span_len(&self, span: u32) -> usize {
+        let Range { start, end } = self.span_range(span);
+        end.saturating_sub(start) as usize
+    }
+
     /// A span's blocks.
     pub fn blocks_in(&self, span: u32) -> Range<BlockIndex> {
         let end = self.span_range(span).end.div_ceil(1 << self.block_log2);

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use super::program::{Index, NONE, Program};
 use super::solver::Solver;
 use super::{MAX_ROWS, RowId};
 
@@ -111,6 +112,16 @@ impl Equations {
         }
         let degree = DEGREE_BY_DRAW[random.below(DEGREE_BY_DRAW.len())];
         random.distinct(degree.into(), self.precoded_rows, terms);
+    }
+
+    /// The program that makes these source rows from the precoded rows.
+    pub(super) fn encoder(&self, ids: impl Iterator<Item = u32>) -> Program {
+        let (mut program, mut terms) = (Program::default(), Vec::new());
+        for id in ids {
+            self.push_terms(id.into(), &mut terms);
+            program.push(id as Index, NONE, terms.drain(..));
+        }
+        program
     }
 
     /// How many more rows a column that has the distinct rows `ids` needs at least, or 0 if it decodes.

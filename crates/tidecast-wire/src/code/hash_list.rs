@@ -1,8 +1,10 @@
 //! The hash of every span, with which a console proves the blocks that it decodes.
 
 use std::fmt;
+use std::ops::Range;
 
 use super::Coding;
+use crate::ids::BlockIndex;
 use crate::layout::Layout;
 use crate::proof::{self, NO_SIBLING, Node, ProvenBlock};
 
@@ -14,6 +16,15 @@ pub struct HashList {
     layout: Layout,
     /// The object's tree, from the spans up to the two nodes under the root.
     levels: Vec<Vec<Node>>,
+}
+
+/// The bytes of a span, which are known to be the object's.
+pub struct ProvenSpan<'a> {
+    layout: Layout,
+    blocks: Range<BlockIndex>,
+    data: &'a [u8],
+    /// Each block's proof, end to end.
+    proofs: Vec<Node>,
 }
 
 /// The nodes are not the object's hash list.
@@ -82,30 +93,65 @@ impl HashList {
         &self.levels[0]
     }
 
-    /// Proves a span from the bytes of each of its blocks, and returns `None` if any is wrong.
-    /// A buffer with room for [`Layout::proof_len`] more bytes is not copied.
-    pub fn prove_span(&self, span: u32, blocks: Vec<Vec<u8>>) -> Option<Vec<ProvenBlock>> {
-        let (layout, coding) = (&self.layout, Coding::new(&self.layout));
-        let indexes = coding.blocks_in(span);
-        let lengths = indexes.clone().map(|block| layout.block_len(block));
-        if span >= coding.spans() || !lengths.eq(blocks.iter().map(Vec::len)) {
+    /// Proves a span, and returns `None` if any of its bytes is wrong.
+    pub fn prove_span<'a>(&self, span: u32, data: &'a [u8]) -> Option<ProvenSpan<'a>> {
+        let (layout, coding) = (self.layout, Coding::new(&self.layout));
+        if span >= coding.spans() || data.len() != coding.span_len(span) {
             return None;
         }
-        let leaf = |(block, bytes): (_, &Vec<u8>)| proof::leaf_hash(layout, block, bytes);
-        let mut within = vec![indexes.clone().zip(&blocks).map(leaf).collect::<Vec<_>>()];
-        for height in 1..coding.span_height() as usize {
-            within.push(proof::level_above(&within[height - 1]));
+        let (blocks, height) = (coding.blocks_in(span), coding.span_height() as usize);
+        let leaves = blocks.clone().zip(data.chunks(layout.block_size()));
+        let leaves = leaves.map(|(block, bytes)| proof::leaf_hash(&layout, block, bytes));
+        let mut within = vec![Vec::from_iter(leaves)];
+        for level in 1..height {
+            within.push(proof::level_above(&within[level - 1]));
         }
-        let prove = |(block, mut bytes): (u32, Vec<u8>)| {
-            let place = (block - indexes.start) as usize;
-            let below = siblings(&within, place).take(coding.span_height() as usize);
+        let mut proofs = Vec::new();
+        for (place, block) in blocks.clone().enumerate() {
+            let (start, below) = (proofs.len(), siblings(&within, place).take(height));
             let path = below.chain(siblings(&self.levels, span as usize));
-            bytes.extend_from_slice(
-                path.take(layout.proof_len() / 32).collect::<Vec<_>>().as_flattened(),
-            );
-            ProvenBlock::with_leaf(layout, block, bytes, within[0][place])
-        };
-        indexes.clone().zip(blocks).map(prove).collect()
+            proofs.extend(path.take(layout.proof_len() / size_of::<Node>()));
+            // Every leaf goes into the first block's proof, so that one vouches for the others.
+            if place == 0 {
+                proof::check_leaf(&layout, block, within[0][0], &proofs[start..]).ok()?;
+            }
+        }
+        Some(ProvenSpan { layout, blocks, data, proofs })
+    }
+}
+
+impl ProvenSpan<'_> {
+    /// The object that it belongs to.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Its blocks.
+    pub fn blocks(&self) -> Range<BlockIndex> {
+        self.blocks.clone()
+    }
+
+    /// The object's bytes, from the start of the first block.
+    pub fn data(&self) -> &[u8] {
+        self.data
+    }
+
+    /// The bytes and the proof of one of its blocks.
+    pub fn parts_of(&self, block: BlockIndex) -> (&[u8], &[Node]) {
+        let place = (block - self.blocks.start) as usize;
+        let nodes = self.layout.proof_len() / size_of::<Node>();
+        let data = &self.data[place * self.layout.block_size()..];
+        (&data[..self.layout.block_len(block)], &self.proofs[place * nodes..][..nodes])
+    }
+
+    /// A copy of one of its blocks, in `buffer`.
+    pub fn block(&self, block: BlockIndex, mut buffer: Vec<u8>) -> ProvenBlock {
+        let (data, proof) = self.parts_of(block);
+        buffer.clear();
+        buffer.reserve_exact(self.layout.proven_len(block));
+        buffer.extend_from_slice(data);
+        buffer.extend_from_slice(proof.as_flattened());
+        ProvenBlock::of_proven_span(&self.layout, block, buffer)
     }
 }
 

@@ -7,6 +7,7 @@
 
 mod changes;
 mod coding;
+mod columns;
 mod decoder;
 mod equations;
 mod fingerprint;
@@ -18,10 +19,11 @@ mod solver;
 
 pub use changes::{MAX_CHANGED_ROWS, OLD_ROW, OLD_ROW_SURPLUS};
 pub use coding::Coding;
+pub use columns::Loader;
 pub use decoder::{Decoded, Decoder, Solved};
 pub use equations::Equations;
 pub(crate) use fingerprint::fingerprint;
-pub use hash_list::{HashList, WrongHashList};
+pub use hash_list::{HashList, ProvenSpan, WrongHashList};
 pub use precoder::{Precoded, Precoder};
 pub use row::{CodedRow, ReceivedRow, Rotten, RowCheck, RowSum, push_rows};
 

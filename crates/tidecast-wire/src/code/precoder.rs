@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::program::{CELL_BYTES, Cell};
+use super::program::{CELL_BYTES, Slots};
 use super::row::{Rotten, crc, push_rows};
 use super::solver::Solver;
 use super::{CodedRow, Coding, Equations, Generation, ROW_BYTES, Row, RowCheck, RowId, RowSum};
@@ -50,16 +50,16 @@ impl Precoder {
         let ids = Vec::from_iter(0..rows.len() as RowId);
         solver.solve(equations, &ids).expect("the source rows fix the precoded rows");
         let source: Vec<_> = rows.iter().map(crc).collect();
-        let (mut symbols, mut slots) = (vec![Cell::ZERO; rows.len()], Vec::new());
+        let (mut symbols, mut slots) = (vec![[0; CELL_BYTES]; rows.len()], Slots::default());
         rows.reserve_exact(equations.precoded_rows() - rows.len());
         rows.resize(equations.precoded_rows(), [0; ROW_BYTES]);
         for slice in 0..ROW_BYTES / CELL_BYTES {
             for (cell, row) in symbols.iter_mut().zip(&*rows) {
-                cell.0 = row.as_chunks().0[slice];
+                *cell = row.as_chunks().0[slice];
             }
             solver.run(&symbols, &mut slots);
-            for (row, cell) in rows.iter_mut().zip(&slots) {
-                row.as_chunks_mut().0[slice] = cell.0;
+            for (row, cell) in rows.iter_mut().zip(slots.cells()) {
+                row.as_chunks_mut().0[slice] = *cell;
             }
         }
         let precoded: Vec<_> = rows.iter().map(crc).collect();

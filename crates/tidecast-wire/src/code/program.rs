@@ -3,6 +3,7 @@
 //! XOR works byte by byte, so a program is run on one narrow slice of every symbol at a time. All
 //! the cells of a slice then fit in the processor's second-level cache, and a sum in its registers.
 
+use crate::pages::Pages;
 use crate::prefetch::prefetch;
 
 /// How far ahead a step's symbol is loaded into cache.
@@ -11,21 +12,35 @@ const STEPS_AHEAD: usize = 16;
 pub(super) const CELL_BYTES: usize = 128;
 
 /// One symbol's bytes in one slice.
-#[derive(Clone, Copy)]
-#[repr(align(64))]
-pub(super) struct Cell<const N: usize = CELL_BYTES>(pub [u8; N]);
-
-impl<const N: usize> Cell<N> {
-    pub const ZERO: Self = Self([0; N]);
-}
+pub(super) type Cell<const N: usize = CELL_BYTES> = [u8; N];
 
 /// A cell's place among the symbols or the slots.
 pub(super) type Index = u16;
 
-/// In place of a symbol's index, for a sum that has none.
-pub(super) const NO_SYMBOL: Index = Index::MAX;
+/// In place of an index, for a cell of zeros.
+pub(super) const NONE: Index = Index::MAX;
 
-/// Steps that each set a cell to the XOR of some slots, which hold the values being worked on.
+/// The values being worked on.
+#[derive(Default)]
+pub(super) struct Slots<const N: usize = CELL_BYTES>(Option<Pages>);
+
+impl<const N: usize> Slots<N> {
+    pub fn reserve(&mut self, count: usize) {
+        if self.cells().len() < count {
+            self.0 = Some(Pages::new(count.next_power_of_two() * N));
+        }
+    }
+
+    pub fn cells(&self) -> &[Cell<N>] {
+        self.0.as_deref().unwrap_or_default().as_chunks().0
+    }
+
+    pub fn cells_mut(&mut self) -> &mut [Cell<N>] {
+        self.0.as_deref_mut().unwrap_or_default().as_chunks_mut().0
+    }
+}
+
+/// Steps that each set a cell to the XOR of some slots.
 #[derive(Clone, Default)]
 pub(super) struct Program {
     steps: Vec<Step>,
@@ -40,14 +55,6 @@ struct Step {
     terms: u16,
 }
 
-/// What a program's steps write to.
-pub(super) enum Cells<'a, const N: usize> {
-    /// Each step adds its symbol to its sum, and sets a slot.
-    Solve { symbols: &'a [Cell<N>], slots: &'a mut [Cell<N>] },
-    /// Each step sets a symbol.
-    Encode { slots: &'a [Cell<N>], symbols: &'a mut [Cell<N>] },
-}
-
 impl Program {
     pub fn clear(&mut self) {
         self.steps.clear();
@@ -60,25 +67,33 @@ impl Program {
         self.steps.push(Step { target, symbol, terms: (self.terms.len() - start) as u16 });
     }
 
-    pub fn run<const N: usize>(&self, cells: Cells<'_, N>) {
+    /// Each step adds its symbol to its sum, and sets a slot.
+    pub fn solve<const N: usize>(&self, symbols: &[Cell<N>], slots: &mut Slots<N>) {
+        let slots = slots.cells_mut();
         vectorised(
             #[inline(always)]
-            || match cells {
-                Cells::Solve { symbols, slots } => {
-                    for (at, (step, terms)) in self.steps().enumerate() {
-                        let ahead = self.steps.get(at + STEPS_AHEAD);
-                        ahead
-                            .and_then(|step| symbols.get(usize::from(step.symbol)))
-                            .into_iter()
-                            .for_each(prefetch);
-                        let start = symbols.get(usize::from(step.symbol)).unwrap_or(&Cell::ZERO);
-                        slots[usize::from(step.target)] = sum(*start, slots, terms);
-                    }
+            || {
+                for (at, (step, terms)) in self.steps().enumerate() {
+                    let ahead = self.steps.get(at + STEPS_AHEAD);
+                    ahead
+                        .and_then(|step| symbols.get(usize::from(step.symbol)))
+                        .into_iter()
+                        .for_each(prefetch);
+                    let start = symbols.get(usize::from(step.symbol)).unwrap_or(&[0; N]);
+                    slots[usize::from(step.target)] = sum(*start, slots, terms);
                 }
-                Cells::Encode { slots, symbols } => {
-                    for (step, terms) in self.steps() {
-                        symbols[usize::from(step.target)] = sum(Cell::ZERO, slots, terms);
-                    }
+            },
+        );
+    }
+
+    /// Each step sets a symbol.
+    pub fn encode(&self, slots: &Slots, symbols: &mut [Cell]) {
+        let slots = slots.cells();
+        vectorised(
+            #[inline(always)]
+            || {
+                for (step, terms) in self.steps() {
+                    symbols[usize::from(step.target)] = sum([0; _], slots, terms);
                 }
             },
         );
@@ -96,7 +111,7 @@ fn sum<const N: usize>(mut sum: Cell<N>, slots: &[Cell<N>], terms: &[Index]) -> 
     for &term in terms {
         let term = &slots[usize::from(term)];
         for byte in 0..N {
-            sum.0[byte] ^= term.0[byte];
+            sum[byte] ^= term[byte];
         }
     }
     sum

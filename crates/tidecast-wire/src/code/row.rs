@@ -11,7 +11,7 @@ use crate::ids::ObjectId;
 
 /// The symbols that a console holds of one row.
 #[derive(Clone, Default, PartialEq, Eq)]
-pub struct ReceivedRow {
+pub struct ReceivedRow<Bytes = Vec<u8>> {
     /// The generation that the row belongs to.
     pub generation: Generation,
     /// The row's id.
@@ -21,13 +21,19 @@ pub struct ReceivedRow {
     /// A bit for each column whose symbol is here.
     pub columns: u16,
     /// Those symbols end to end, in rising order of column.
-    pub bytes: Vec<u8>,
+    pub bytes: Bytes,
 }
 
-impl ReceivedRow {
+impl<Bytes: AsRef<[u8]>> ReceivedRow<Bytes> {
+    /// The same row, with its symbols in another place.
+    pub fn with_bytes<Other>(&self, bytes: Other) -> ReceivedRow<Other> {
+        let Self { generation, id, symbol_size, columns, .. } = *self;
+        ReceivedRow { generation, id, symbol_size, columns, bytes }
+    }
+
     /// Each symbol, after its column. It stops early if the bytes are too few.
     pub fn symbols(&self) -> impl Iterator<Item = (usize, &[u8])> {
-        let (size, mut rest) = (usize::from(self.symbol_size), self.bytes.as_slice());
+        let (size, mut rest) = (usize::from(self.symbol_size), self.bytes.as_ref());
         let columns = (0..MAX_COLUMNS).filter(|column| self.columns >> column & 1 == 1);
         columns.map_while(move |column| {
             Some((column, rest.split_off(..size.min(ROW_BYTES.checked_sub(column * size)?))?))
@@ -35,7 +41,7 @@ impl ReceivedRow {
     }
 }
 
-impl fmt::Debug for ReceivedRow {
+impl<Bytes> fmt::Debug for ReceivedRow<Bytes> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,

@@ -11,7 +11,7 @@ use std::ops::Range;
 use super::RowId;
 use super::changes::{Changes, OLD_ROW};
 use super::equations::{Equations, Unknown};
-use super::program::{Cell, Cells, Index, NO_SYMBOL, Program};
+use super::program::{Cell, Index, NONE, Program, Slots};
 
 /// Bytes of the masks in which the inactive unknowns are traced through the first pass.
 const MASK_BYTES: usize = 64;
@@ -37,7 +37,7 @@ pub(super) struct Solver {
     second: Program,
     /// How many slots the programs use. The precoded rows end up in the first.
     slots: usize,
-    masks: Vec<Cell<MASK_BYTES>>,
+    masks: Slots<MASK_BYTES>,
 }
 
 impl Solver {
@@ -76,13 +76,12 @@ impl Solver {
     }
 
     /// Sets the first of `slots` to one slice of the precoded rows, from that slice of the rows.
-    pub fn run(&self, symbols: &[Cell], slots: &mut Vec<Cell>) {
-        if slots.len() < self.slots {
-            slots.resize(self.slots, Cell::ZERO);
-        }
-        self.inactive.iter().for_each(|&unknown| slots[usize::from(unknown)] = Cell::ZERO);
+    pub fn run(&self, symbols: &[Cell], slots: &mut Slots) {
+        slots.reserve(self.slots);
+        let cells = slots.cells_mut();
+        self.inactive.iter().for_each(|&unknown| cells[usize::from(unknown)] = [0; _]);
         for program in [&self.first, &self.dense, &self.second] {
-            program.run(Cells::Solve { symbols, slots });
+            program.solve(symbols, slots);
         }
     }
 
@@ -117,7 +116,7 @@ impl Solver {
     fn write_passes(&mut self, equations: &Equations, unknowns: usize) -> Range<usize> {
         let received = self.received;
         let symbol =
-            |equation: Index| if usize::from(equation) < received { equation } else { NO_SYMBOL };
+            |equation: Index| if usize::from(equation) < received { equation } else { NONE };
         self.second.clear();
         for &(equation, unknown) in &self.pivots {
             // The last term takes the unknown's place, which needs no branch.
@@ -128,7 +127,7 @@ impl Solver {
         self.first.clone_from(&self.second);
         let runs = unknowns..unknowns + equations.runs().len();
         for (slot, run) in runs.clone().zip(equations.runs()) {
-            self.first.push(slot as Index, NO_SYMBOL, run);
+            self.first.push(slot as Index, NONE, run);
         }
         let sums = runs.end..runs.end + self.unused.len() + equations.dense.len();
         let mut targets = sums.clone().map(|slot| slot as Index);
@@ -136,7 +135,7 @@ impl Solver {
             self.first.push(slot, symbol(equation), self.terms.get(equation).iter().copied());
         }
         for (check, slot) in equations.dense.iter().zip(targets) {
-            self.first.push(slot, NO_SYMBOL, check.iter().map(|run| runs.start as Index + run));
+            self.first.push(slot, NONE, check.iter().map(|run| runs.start as Index + run));
         }
         self.slots = sums.end;
         sums
@@ -147,18 +146,18 @@ impl Solver {
         let words = self.inactive.len().div_ceil(8 * MASK_BYTES).max(1) * MASK_BYTES / 8;
         let mut matrix = vec![0_u64; sums.len() * words];
         // The first pass, run on one bit for each inactive unknown, shows which each sum has.
-        self.masks.resize(self.slots, Cell::ZERO);
+        self.masks.reserve(self.slots);
         for first in (0..self.inactive.len()).step_by(8 * MASK_BYTES) {
             for (bit, &unknown) in self.inactive.iter().enumerate() {
-                let mask = &mut self.masks[usize::from(unknown)];
-                *mask = Cell::ZERO;
-                if let Some(byte) = bit.checked_sub(first).and_then(|bit| mask.0.get_mut(bit / 8)) {
+                let mask = &mut self.masks.cells_mut()[usize::from(unknown)];
+                *mask = [0; _];
+                if let Some(byte) = bit.checked_sub(first).and_then(|bit| mask.get_mut(bit / 8)) {
                     *byte = 1 << (bit % 8);
                 }
             }
-            self.first.run(Cells::Solve { symbols: &[], slots: &mut self.masks });
-            for (row, mask) in matrix.chunks_mut(words).zip(&self.masks[sums.clone()]) {
-                let mask = mask.0.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
+            self.first.solve(&[], &mut self.masks);
+            for (row, mask) in matrix.chunks_mut(words).zip(&self.masks.cells()[sums.clone()]) {
+                let mask = mask.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
                 row[first / 64..].iter_mut().zip(mask).for_each(|(word, mask)| *word = mask);
             }
         }
@@ -176,7 +175,7 @@ impl Solver {
                 let Some(leader) = leaders[bit] else {
                     leaders[bit] = Some(row);
                     lacking -= 1;
-                    self.dense.push(slot(row), NO_SYMBOL, terms.iter().copied());
+                    self.dense.push(slot(row), NONE, terms.iter().copied());
                     break;
                 };
                 mask.iter_mut()
@@ -192,7 +191,7 @@ impl Solver {
             let row = row.expect("no unknown lacks a row");
             let later =
                 bits(&matrix[row * words..][..used_words]).skip(1).map(|bit| self.inactive[bit]);
-            self.dense.push(unknown, NO_SYMBOL, later.chain([slot(row)]));
+            self.dense.push(unknown, NONE, later.chain([slot(row)]));
         }
         Ok(())
     }

@@ -1,0 +1,45 @@
+//! Keeps a file that is too large for the page cache out of it.
+//!
+//! Such a file would push out all that the game has cached, and still be read back from the disk.
+//! Pages that are let go at once are also used again at once, which costs far less than fresh ones.
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+
+use rustix::fs::{Advice, fadvise};
+
+/// What direct I/O asks of addresses, offsets and lengths.
+pub const PAGE: usize = 4096;
+
+/// Whether a file would take more than half of the memory that programs leave.
+pub fn is_too_large(length: u64) -> bool {
+    let available = || {
+        let figures = fs::read_to_string("/proc/meminfo").ok()?;
+        let kib = figures.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?;
+        Some(kib.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
+    };
+    available().is_some_and(|bytes| length > bytes / 2)
+}
+
+/// Lets go of the pages that are synced.
+pub fn release(file: &File) {
+    let _only_advice = fadvise(file, 0, None, Advice::DontNeed);
+}
+
+/// Has the disk begin on what was written, so that the next sync finds less to wait for.
+#[allow(unsafe_code, reason = "no library wraps this call")]
+pub fn start_writing(file: &File) {
+    // SAFETY: it takes integers, and touches no memory.
+    let _only_advice =
+        unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_small_file_is_too_large_and_a_vast_one_is() {
+        assert_eq!([1 << 20, 1 << 50].map(is_too_large), [false, true]);
+    }
+}
