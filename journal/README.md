@@ -62,6 +62,7 @@ it is. Commit 400fe04 is version 0.1.0.
 | Entry | Question |
 |---|---|
 | [Relays](relays.md) | Where do homes without multicast get their bytes, and how do the promises hold there? |
+| [HTTPS](https.md) | How does a home without UDP download, and which transport should a relay use? |
 
 ## Overload and scale
 

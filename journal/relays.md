@@ -10,7 +10,7 @@ These were settled by argument. Only the chosen design was built, so none has fi
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
-| What carries blocks | The edge's own QUIC server, with another table of sessions behind a trait. The shard loop, the congestion control, the disk threads and `Fetch` are the same code | HTTPS would also reach homes that block UDP, and is still wanted. It needs a second client in the console, and the fabric carries only UDP |
+| What carries blocks | The edge's own QUIC server, with another table of sessions behind a trait. The shard loop, the congestion control, the disk threads and `Fetch` are the same code | [HTTPS](https.md) came later, and now goes first on a real network. The fabric carries only UDP |
 | How a relay is known | Its public key is in the map. Consoles pin it as a raw public key, and edges check one signature | A certificate from the authority would be accepted by the edges' TLS for peers, leaving one check of its role between a stolen relay and the log. It would also expire, and need revoking. A console token with a special claim would let any platform's login service lift an embargo |
 | Tickets | A keyed hash, under a key that is derived from the epoch's secret and the relay's key | With a public-key signature a relay would need the fleet's time to judge a ticket's end, and would go on serving with no edge |
 | When a relay's keys end | Its report has its own clock, and the edge answers with that plus the time left | With a bare "time left", a relay that was paused would read an old answer and serve for that long again |
@@ -56,3 +56,47 @@ since they should send next to no blocks.
 
 The first run of `relay-morning.toml` shared its cores with a load average of 200 or more, and homes on relays had a median stretch of 2.4. No promise broke. The shard loop had brought along the niceness with which an edge's
 shards give way to its channels, and a relay has none to give way to. That is gone, though its part in the figure was not measured.
+
+On an idle machine the same code passed, so that figure was the host's. See [the morning](#the-morning).
+
+## Coming back
+
+At first the edge always named a console's present relay first, so one that had moved to a farther relay stayed there for its whole download. Naming the nearest first would
+bring a whole crowd back within one renewal, 5 s, before the relay could say that it was full. So in each span of 5 s the edge ranks afresh for one console in eight. A console follows
+unless the better relay has failed it three times in a row. The first draft then counted the console on the links below the relay named first, which it might not move to. A test of the shares caught that.
+In `relay-morning.toml` on seed 1, p99 was 1.130 without this and 1.127 with it.
+
+## Several titles
+
+A relay filled one title at a time, at the fastest line's rate. That is the best order only while the link is the limit, and a relay's port is tens of lines: twenty titles of 50 GB would
+take over two hours at 1 Gbit/s. It now fills four at once, if their rows fit in what its copies leave of `size`. Mending takes a free place, and interrupts the oldest fill only if there is none.
+
+## Power cuts
+
+SIGKILL keeps the page cache, so it showed nothing. The test now puts the relay on an ext4 image, and shuts that file system down with no flush of its journal, once in the middle of two fills and once just after the last. It found no fault.
+
+## A crowd that loses its relay
+
+The guess was that the edges would suffer. It was the next relay. Consoles notice within a quarter of a second of each other, so one relay on one core was dialled by 100,000 stand-ins in that time, which is far more than any one relay is given.
+They rested and tried again as consoles do, while real consoles of 25 Mbit/s were downloading from it. Each row is one run.
+
+| Relay | Its own consoles | Its worst second | They took from the edge | Newcomers connected in 60 s |
+|---|---|---|---|---|
+| QUIC, refusing once strained, as an edge does | 1,000 Mbit/s | 166 Mbit/s | 2,858 MB | 62,686 |
+| QUIC, dropping all but 2,000 first datagrams a second | 1,000 | 854 | 334 | 64,258 |
+| The same, on a core that its consoles already fill to 77% | 2,500 | 0 | 10,981 | 30,276 |
+| HTTPS, accepting 2,000 a second, with a short backlog | 2,500 | 2,399 | 148 | 84,327 |
+
+Even a refusal needs the handshake's first keys, so refusing a crowd took seconds, and meanwhile the relay's own consoles judged it slow and left too. The limit leaves them two thirds of a core, and the third row is what happens when they need more.
+The first run with TCP showed a relay that was not disturbed at all, but no newcomer had connected either. The stand-ins' 2,560 addresses were on the relay's own subnet, which probably overflowed its table of neighbours. They are now behind a route.
+
+Not measured: that crowd's orders at the edges, while it waits for a place. Those go through the edge's usual budget.
+
+## A thousand relays
+
+24 edges and real relay processes shared one machine of 8 cores. With 10, 100 and 1,000 relays, each edge took 5.4, 6.4 and 7.5% of a core, and sent the others 543, 555 and 642 kbit/s. There were no consoles.
+Reading the code showed a cost that this misses: any relay's news made every session rank its relays again, twice a second. That is now done every 2 s at most.
+
+## The morning
+
+On 6 idle cores the first version passed on seed 32, with a p99 of 1.150.
