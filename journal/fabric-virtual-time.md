@@ -60,3 +60,19 @@ With a round limited to 400 kB a socket it stays at 0.45 to 0.55 of a core. Four
 nothing, and one dropped 2,848 packets. In one of those four, and in the fifth, about 30,000 packets
 overflowed modelled lines. The likely cause is the benchmark's senders bursting after stalls of their own;
 that was not confirmed.
+
+## What the fabric carries
+
+    cargo run --release -p tidecast-fabric --example load -- --consoles 2000 --channels 150 --joins 6 --mbit 3.75 --edges 24
+
+Edges and consoles are threads that only send and count. The machine was a busy 32-core AMD EPYC VM, and ranges cover two to five runs.
+
+| Consoles | Groups x Mbit/s | Delivered, Gbit/s | Fabric's cores | Unplanned drops | Worst lag |
+|---|---|---|---|---|---|
+| 2,000 | 150 x 3.75 | 44.9 | 4.4 to 5.2 | 0 | 325 ms |
+| 24 | 96 x 121 | 21.0 to 23.2 | 2.0 to 3.0 | 0 to 0.03% | 216 ms |
+| 9,000 | 12 x 1 | 27.0 | 3.4 to 3.6 | 0 | 48 ms |
+| 2,000, on 2 cores | 1 x 0.58 | 1.16 | 0.20 to 0.26 | 0 | 55 ms |
+
+One thread reads all that a host's edges send. It takes half a core at 12 Gbit/s, and is the first limit. Feedback from 80 hosts takes
+0.3 of a core at 100,000 packets a second each way (`--example feedback -- --hosts 80 --packets-per-second 100000`).

@@ -45,3 +45,28 @@ function in the program over 2%. Cores for all 24 edges, median of three:
 
 The last is no better idle, but real edges always broadcast. On 4 busy cores, where wake-ups merge, the same work takes 0.27 and 0.68.
 Acknowledging rarely should save more, but quinn caps the delay that it asks for at 25 ms or one round trip.
+
+## Timings of the fleet in 0.2
+
+`cargo run --release -p tidecast-fleet --example fleet_bench -- EDGES 3` starts real processes on loopback. These are medians
+of three rounds, with the worst in brackets. All the edges shared 4 cores of an AMD EPYC virtual machine whose other cores were busy.
+
+| | 5 edges | 24 edges |
+|---|---|---|
+| Form a new fleet, s | 0.57 (0.63) | 1.24 (1.33) |
+| Restart the whole fleet, s | 1.36 (1.41) | 1.72 (1.73) |
+| New leader after a kill, s | 0.96 (0.97) | 0.88 (0.92) |
+| New leader after a pause, s | 1.03 (1.08) | 0.94 (0.96) |
+| Datagrams flow again after a restart, s | 0.14 (0.21) | 0.30 (0.31) |
+| Datagrams flow again after a pause, s | 0.12 (0.19) | 0.41 (0.59) |
+| Caught up after a restart, s | 0.56 (0.62) | 0.66 (0.67) |
+| Spread of fleet time, ms | 0.2 (0.3) | 3.2 (6.0) |
+| Cores for all edges, idle | 0.04 (0.04) | 0.46 (0.54) |
+| The same, each sending 10 datagrams a second to all | 0.08 (0.08) | 0.96 (1.00) |
+| One bulk stream between edges, GB/s | 1.3 (1.1) | 1.0 (0.7) |
+| Delay of a datagram beside that stream, ms | 0.4 (6) | 0.6 (19) |
+| Delay of a datagram beside an upload, ms | 0.5 (23) | 1.5 (229) |
+| Needless elections | 0 | 0 |
+
+`scripts/revoke-speed` times a list of 1,000,000 identities on three edges. In two runs on four cores of an overloaded machine, revoking it took 20 and 30 s, listing it 2 and 3 s,
+and undoing it 20 and 29 s. An edge's peak memory was 329 MB.

@@ -66,7 +66,7 @@ and 1.29. The fabric's bucket has a perfect timer, and `tbf` with room for one p
 
 ## Downloads on Linux and on the fabric
 
-The lines are as in [the comparison of rivals](../docs/internals/fabric-accuracy.md). These downloads use version 0.1.0, whose rate control fails in a different way on each kind of line. That makes it a sensitive test of the
+The lines are as in [the comparison of rivals](#the-rivals-compared-with-linux). These downloads use version 0.1.0, whose rate control fails in a different way on each kind of line. That makes it a sensitive test of the
 fabric, but **the figures are not those of today's consoles**, which are in [Performance](../docs/performance.md).
 
 Two homes fetch
@@ -98,3 +98,42 @@ the median and range of the consoles of three runs. On Linux, `top1000-slow-leav
 
 The fabric is kinder to a plain wire, where nginx also takes 1.11 behind `tbf` with a bucket of one packet. It is harsher on a
 5 ms bucket, for a reason that is not known.
+
+## The rivals compared with Linux
+
+The [fabric](../docs/internals/fabric.md) is to be trusted only where it agrees with Linux. These figures are for a line of 50 Mbit/s with a 20 ms bucket and
+a 20 ms round trip. On Linux 7.3 the line was `tc`'s token bucket (`tbf`) on a port of a snooping bridge, between network namespaces.
+
+A TCP download runs for 5 s, and then for 30 s beside evenly spaced UDP packets that take a fixed share of the line. Each cell is one
+run, with Linux first and the model second. The fabric's tests hold the model to these figures of Linux's.
+
+| Rival | Queue, ms | UDP load, % | TCP's share, % | UDP lost, % | UDP's wait, ms |
+|---|---|---|---|---|---|
+| Reno | 0 | 1 | 78, 82 | 0.1, 0.0 | 0, 0 |
+| Reno | 0 | 30 | 58, 62 | 0.1, 0.1 | 0, 0 |
+| Reno | 0 | 50 | 45, 46 | 0.1, 0.1 | 0, 0 |
+| Reno | 0 | 80 | 20, 20 | 0.2, 0.1 | 0, 0 |
+| Reno | 20 | 1 | 99, 99 | 0.1, 0.0 | 10, 10 |
+| Reno | 20 | 30 | 70, 70 | 0.0, 0.1 | 11, 11 |
+| Reno | 20 | 50 | 50, 50 | 0.1, 0.0 | 10, 11 |
+| Reno | 20 | 80 | 20, 20 | 0.3, 0.2 | 12, 13 |
+| Reno | 250 | 1 | 99, 99 | 0.0, 0.0 | 130, 145 |
+| Reno | 250 | 30 | 70, 70 | 0.0, 0.0 | 202, 204 |
+| Reno | 250 | 50 | 50, 50 | 0.0, 0.0 | 178, 164 |
+| Reno | 250 | 80 | 20, 20 | 0.2, 0.2 | 194, 193 |
+| BBR | 0 | 1 | 97, 98 | 6.2, 4.3 | 0, 0 |
+| BBR | 0 | 30 | 72, 72 | 10.0, 10.6 | 0, 0 |
+| BBR | 0 | 50 | 56, 53 | 13.3, 6.9 | 0, 0 |
+| BBR | 0 | 80 | 30, 24 | 12.2, 5.3 | 0, 0 |
+| BBR | 20 | 1 | 97, 97 | 1.3, 0.4 | 14, 13 |
+| BBR | 20 | 30 | 69, 69 | 2.3, 2.0 | 18, 18 |
+| BBR | 20 | 50 | 51, 51 | 4.2, 3.1 | 19, 19 |
+| BBR | 20 | 80 | 25, 24 | 6.1, 5.0 | 19, 19 |
+| BBR | 250 | 1 | 97, 97 | 0.0, 0.0 | 24, 20 |
+| BBR | 250 | 30 | 69, 69 | 0.0, 0.0 | 27, 24 |
+| BBR | 250 | 50 | 49, 49 | 0.0, 0.0 | 30, 27 |
+| BBR | 250 | 80 | 20, 20 | 0.0, 0.0 | 54, 43 |
+
+A queue of 0 is a policer, which on Linux holds two packets. There the model's BBR presses less hard than Linux's. Cubic has not
+been compared, since that kernel does not let a namespace choose it. Neither have `batch`, `jitter`, `burst_time`, `max_entries`
+and `igmp_loss`, which are tested only against their definitions.

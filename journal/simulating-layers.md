@@ -88,3 +88,17 @@ They were tuned on the tests named, so those tests are no independent evidence f
 
 Sharing after two cuts and not three was tried too. It gained nothing once the other changes were in, and made late copies cost 11%.
 Beside Cubic on a queue of 10 ms, the other download still got as little as 5%.
+
+## Seeds outside the tests, as recorded by fc827f5
+
+These seeds are outside the ranges that the tests run. No seed broke promise 1, 2, 4 or 5, was silent for 10 s, or caused a panic.
+
+| Trial | Seeds | Failed | How |
+|---|---|---|---|
+| `faults --seed 70000` | 1,500 | 4 | One console, whose multicast was capped at a fifteenth of its line, did not finish in time. In three a forged row passed |
+| `mixed --seed 40000` | 2,000 | 3 | A forged row passed |
+| `hostile --seed 4000` | 100 | 1 | One console took twice as long |
+| `recovery --seed 1000` | 150 | **11** | One console had 68 to 89% of its line in nine of them, and 43% and 4% in the others |
+| `odd-edge`, `odd-console`, each `--seed 10000` | 500 each | 0 | |
+
+Every forged row passed where the forger sent half as many packets as the edge. Such a row spoils one generation, which is then fetched again.

@@ -35,7 +35,7 @@ These were weighed on paper. Only the chosen designs were built.
 The worry was the handshake. The old token had 115 bytes, and a JWT has about 200, or 455 with RSA. A capture on loopback showed that the console's second datagram is padded to
 1,200 bytes, as it carries an Initial acknowledgement. The datagrams were the same in number and size with tokens of 196 to 838 bytes. At 1,238 bytes there was one more.
 
-[The docs](../docs/operators/tokens.md#cost) have the CPU figures. The commit before JWTs, run in turn with them, took 420 and 640 µs for an arrival, against 580 and 740 with EdDSA. That
+[The last section](#what-a-token-costs-an-edge) has the CPU figures. The commit before JWTs, run in turn with them, took 420 and 640 µs for an arrival, against 580 and 740 with EdDSA. That
 is 100 to 150 µs more in each pair, but the same build varied by 200 µs, and the signature check itself is the same. Whether the difference is real was not settled.
 
 With all 3,700 arrivals a second aimed at one edge on two cores, both builds refused consoles until they came back. Getting 9,000 in took 21,000 refusals before, and 23,000 to 42,000
@@ -50,3 +50,9 @@ as shared, and only that is named by key and issuer. Old entries mean what they 
 
 jsonwebtoken has no name for `alg: Ed25519` (RFC 9864), and refuses padded numbers in a JWK. It now only signs and checks signatures, and
 the header, `aud` and `iss` are read here. The tokens of 0.1 are no longer accepted.
+
+## What a token costs an edge
+
+An edge checks one signature at each arrival and renewal. That took 35 to 119 µs, by the kind of key, of 580 to 800 µs of CPU for the
+whole arrival. These are two runs of `scripts/token-cost 3500 --arrivals 740 --shards 2 --threads 2`, with the edge on two cores of a
+busy AMD EPYC virtual machine.

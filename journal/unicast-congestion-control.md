@@ -8,7 +8,7 @@ deep queue, starved Reno, and was starved by BBR.
 
 ## Three candidates on the kernel
 
-The set-up is the one in [the docs](../docs/internals/unicast.md#measured), but with an edge patched to ignore the console's `Allow`, so that
+The set-up is the one in [the last section](#the-chosen-controller-in-02), but with an edge patched to ignore the console's `Allow`, so that
 only the controller is judged. There is one run a cell, ten at a time on four cores. A cell has the stretch, and then TCP's
 share of the line or a small packet's median wait. "None" is unfinished after 90 s.
 
@@ -64,3 +64,26 @@ their place, spaced by a 32nd of the silence, gave 77 to 86%.
 What was left was on the way up: a burst held up the console's next order, the edge ran dry, and the console then had nothing to
 acknowledge. Ordering up to 2 s ahead took the worst of 12 simulated consoles at 8% in bursts of 20 from 2.39 to 1.72. On the
 fabric, 72 consoles on six kinds of bursty line now have a median stretch of 1.27, and the worst has 1.46.
+
+## The chosen controller in 0.2
+
+One console runs `get --unicast-only` for 96 MiB over Linux's token bucket, in network namespaces. The line has 50 Mbit/s, a
+20 ms bucket, a 20 ms queue and a 20 ms round trip, unless the row says otherwise. A rival is a TCP download that starts 5 s
+earlier. *Stretch* is the time taken over what the line needs for the bare bytes. Tidecast's cells have two runs and nginx's
+one, on a busy AMD EPYC. nginx uses BBR, except beside Reno, where it uses Reno.
+
+| Line | Stretch | nginx | Also |
+|---|---|---|---|
+| Alone | 1.09, 1.11 | | The line drops 4% of packets |
+| A policer, with no queue | 1.07, 1.10 | | It drops 8 to 9% |
+| 250 ms queue | 1.08, 1.11 | 1.07 | A small packet waits 8 to 16 ms at the median; beside nginx, 26 |
+| The same, with no bucket and an 80 ms round trip | 1.17, 1.19 | 1.21 | It waits 27 to 35 ms; beside nginx, 69 |
+| 5% random loss | 1.12, 1.13 | 1.15 | |
+| 5% loss in runs of 20 | 1.13, 1.13 | 1.14 | |
+| Beside Reno | 1.55, 1.81 | 2.12 | TCP keeps 32 to 40% of the line |
+| Beside Reno, 250 ms queue | 1.96, 2.04 | | TCP keeps 46 to 48% |
+| Beside BBR | **3.64, 3.84** | 2.03 | TCP keeps 69 to 71% |
+| Beside BBR, 250 ms queue | 2.63, 2.88 | 2.17 | TCP keeps 59 to 62% |
+
+Beside BBR on a short queue, unicast gets under a third of the line. ECN is neither sent nor read.
+`crates/tidecast-quic/tests/connection/congestion.rs` checks the same kinds of line on a virtual clock.

@@ -5,8 +5,8 @@ With --check it changes nothing, and fails if they are out of date.
 
 import re
 import sys
-from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 ROOT = Path(__file__).parent.parent
 PAGE = ROOT / "docs/internals/messages.md"
@@ -27,6 +27,12 @@ NAMES = {
 }
 
 
+class Row(NamedTuple):
+    name: str
+    fields: list[str]
+    meaning: str
+
+
 def prose(comment: str) -> str:
     text = " ".join(line.strip().removeprefix("/// ") for line in comment.splitlines())
     return re.sub(r"\[(.*?)\](\(.*?\))?", r"\1", text)
@@ -43,17 +49,28 @@ def type_name(rust: str) -> str:
     return rust
 
 
-def rows(keyword: str, body: str) -> Iterator[str]:
+def field(number: str, options: str, line: str) -> str:
+    name, rust = line.split(": ", 1)
+    held = "bytes" if "minicbor::bytes" in options else type_name(rust)
+    optional = ", optional" if re.search(r"\b(default|skip_if)\b", options) else ""
+    return f"{number} `{name}`: {held}{optional}"
+
+
+def kinds(body: str) -> list[Row]:
+    found: list[Row] = []
     for comment, indent, number, options, line in MEMBER.findall(body):
-        name = re.split(r"\W", line)[0]
-        if keyword == "enum" and len(indent) == 4:
-            field = re.search(r"\(#\[n\(0\)\] (.*)\),", line)
-            held = f"field 0: {type_name(field[1])}" if field else ""
-            yield f"| **{number}** | **`{name}`** | {held} | {prose(comment)} |"
+        if len(indent) == 4:
+            name = re.split(r"\W", line)[0]
+            only = re.search(r"\(#\[n\(0\)\] (.*)\),", line)
+            found.append(Row(f"{number} `{name}`", [f"0: {type_name(only[1])}"] if only else [], prose(comment)))
         else:
-            held = "bytes" if "minicbor::bytes" in options else type_name(line.split(": ", 1)[1])
-            optional = ", optional" if re.search(r"\b(default|skip_if)\b", options) else ""
-            yield f"| {number} | `{name}` | {held}{optional} | {prose(comment)} |"
+            found[-1].fields.append(field(number, options, line))
+    return found
+
+
+def table(heading: str, rows: list[Row]) -> str:
+    lines = (f"| {row.name} | {'; '.join(row.fields)} | {row.meaning} |\n" for row in rows)
+    return f"| {heading} | Fields | Meaning |\n|---|---|---|\n" + "".join(lines)
 
 
 def tables() -> str:
@@ -64,16 +81,21 @@ def tables() -> str:
     definitions = {found[3]: found for source in sources for found in DEFINITION.findall(source)}
     definitions["Layout"] = definitions.pop("LayoutFields")
     names, text = list(FIRST), HEADING
+    structs: list[Row] = []
     for name in names:
         comment, attributes, keyword, _, body = definitions[name]
-        if "cbor" not in attributes:
-            comment += "It is an array of its fields, in order."
-        table = list(rows(keyword, body))
-        text += f"\n### {name}\n\n{prose(comment)}\n\n| Number | Name | Type | Meaning |\n|---|---|---|---|\n"
-        text += "".join(f"{row}\n" for row in table)
-        used = re.findall(r"\b[A-Z]\w+", " ".join(row.split("|")[3] for row in table))
+        if keyword == "enum":
+            rows = kinds(body)
+            text += f"\n### {name}\n\n{prose(comment)}\n\n{table('Kind', rows)}"
+        else:
+            if "cbor" not in attributes:
+                comment += "It is an array of its fields, in order."
+            fields = [field(number, options, line) for _, _, number, options, line in MEMBER.findall(body)]
+            rows = [Row(f"`{name}`", fields, prose(comment))]
+            structs += rows
+        used = re.findall(r"\b[A-Z]\w+", " ".join(each for row in rows for each in row.fields))
         names += [other for other in dict.fromkeys(used) if other not in names]
-    return text
+    return f"{text}\n### Other types\n\n{table('Type', structs)}"
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 //!
 //! Calls and fields go by name, and either side skips a field that it doesn't know. So that this
 //! stays possible, every call and answer is a struct, and a new field must have a default.
-//! `docs/internals/admin-calls.md` has the layouts.
+//! `docs/internals/fleet.md` has the layouts.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! The rivals against Linux behind a token bucket. docs/internals/fabric-accuracy.md says how the kernel was measured.
+//! The rivals against Linux behind a token bucket. journal/real-lines.md says how the kernel was measured.
 
 use std::time::Duration;
 
