@@ -84,6 +84,6 @@ impl Reporter {
             outbox.send(Request::ReportInterval(interval));
         }
         outbox.send(Request::Report(*self.told.insert(transfer.measurements(now))));
-        self.next_report = now + interval.mul_f32(self.rng.random_range(0.9..1.0));
+        self.next_report = now + interval.mul_f32(self.rng.random_range(0.95..1.05));
     }
 }

@@ -50,8 +50,9 @@ pub struct Settings {
     /// `scenarios/changing-morning.toml`
     #[arg(long, default_value_t = 0.03)]
     unicast: f64,
-    /// The share of its reports that come early, to ask for another layer, in percent
-    #[arg(long, default_value_t = 20.0)]
+    /// The share of its reports that come early, to ask for another layer, in percent. The default
+    /// gives the packets a second of that scenario's consoles
+    #[arg(long, default_value_t = 70.0)]
     early_reports: f64,
     /// Have all wait for the release, and time that wait and the start
     #[arg(long)]

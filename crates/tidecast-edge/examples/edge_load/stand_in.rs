@@ -191,7 +191,7 @@ impl StandIn {
         }
         let seconds = (now - std::mem::replace(&mut self.last_report, now)).as_secs_f64();
         let is_early = self.rng.random_bool(self.habits.early_reports);
-        let share = self.rng.random_range(if is_early { 0.0..0.9 } else { 0.9..1.0 });
+        let share = self.rng.random_range(if is_early { 0.0..0.95 } else { 0.95..1.05 });
         self.next_report = now + CALM_REPORTS.mul_f64(share);
 
         let packets = (self.line_bps * seconds) as u64 / layout.packet_bits();
