@@ -69,6 +69,10 @@ it is. Commit 400fe04 is version 0.1.0.
 | Entry | Question |
 |---|---|
 | [Retry budget](retry-budget.md) | How does an overload end when its cause does? |
+| [Retry rules](retry-rules.md) | Which rules for retries and overload gain anything? |
+| [Waiting](waiting.md) | What does a crowd cost before a release? |
+| [Early keys](early-keys.md) | How does a member keep its keys when its edge dies? |
+| [Planning](planning.md) | How does `tidecast plan` size a fleet, and how right is it? |
 | [Answers on a bad line](answers-on-a-bad-line.md) | How does a console get an answer within 10 s under heavy loss? |
 | [Fault seeds](fault-seeds.md) | What breaks promise 3 once in thousands of runs? |
 | [Reports](reports.md) | How seldom can a console speak? |

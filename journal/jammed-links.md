@@ -39,3 +39,27 @@ With a threshold of an eighth, 60% loss counted as a jam, and about 60 of 200 co
 they were 1, 58 and 0.
 
 What is left at the slowest rate is multicast. The crowd kept 3 to 6 Mbit/s of layers on a link of 0.14 for 17 s.
+
+## Those who hear buried the rest
+
+The case `collapse-unicast` of the example `crowds` has 100 consoles on a link that falls to 1 kbit/s each. It still broke promise 3, with 19 s. Counting packets by
+the second showed that the jam was found within 3 s, and that the link then carried its refusals. But each console that heard its hold and acknowledged it was no longer
+deaf, and was served at its line's rate again. Ten of those offered 3 Mbit/s to a link of 0.1.
+
+| Option | Verdict |
+|---|---|
+| Hold every console below a jammed link | Not built. Eight dead or hostile consoles would stop a small link's unicast |
+| Let each connection have one packet in flight | Not built. A hundred of them are still 30 times the link |
+| Cut the link's rate while it is jammed, and double it each second after | Not built. A jam takes 1.5 s to show, so each round would overshoot eightfold |
+| **Give the link twice the rate that is acknowledged, and a floor that doubles with each calm second** | Kept (7077ae4). It needs no shaper, since it limits only new turns |
+
+The longest silence over seven seeds is now 8.5 to 9.9 s, where two seeds without it gave 18.6. Under 60% loss it also cut unicast from 24% to 19%. The price is that
+unicast takes about 10 s to regain the whole link once it has healed.
+
+## Two false trails
+
+- **The simulation dropped all unicast on a full link.** Within each 5 ms step an edge sent its channels first, so a full queue never had room for a refusal. That was
+  the 11.3 s silence on a swinging link, which we had put down to newcomers' handshakes. The two kinds are now mixed while the backbone is full.
+- **Consoles that were gone counted as deaf.** Eight that had moved away from a stranded edge kept its link jammed for 80 s. A console now counts for 15 s after it was last heard.
+
+Resetting a data stream had a race too. A request for the hash list that crossed the reset was answered twice, and the console took that for a fault.

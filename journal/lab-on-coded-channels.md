@@ -60,4 +60,34 @@ application's, since a stalled reader is not excused.
 ## Slow hosts
 
 In the run of two million, seven starved machines delayed the multicast that they forwarded. A node now calls itself slow for 30 s once it reads a peer's frame 50 ms late,
-and then forwards only to hosts that are no better. It goes by the last hop alone, or every host below a slow one would look slow too. This has unit tests, and has not met a starved machine yet.
+and then forwards only to hosts that are no better. It goes by the last hop alone, or every host below a slow one would look slow too. It was tried once, with 24 hosts of 50 consoles on
+one machine. Four shared a busy core, and their fabric nodes were stopped for 1.5 s in every 2. The report picked out the other 20 by their own counters. Their 1,000
+consoles all completed, with p99 1.31 and no silence over 2.6 s, while 124 of the slow hosts' 200 did not. There was no run without the rule.
+
+## A machine of `fleet-2m`
+
+A 232nd of that scenario is 8,621 consoles, which is one machine's share. Each row is one run on 8 cores, with the 24 edges on the same machine.
+
+| Build | Consoles' CPU, s | Median, p99 | Longest silence | Packets a second | Exit |
+|---|---|---|---|---|---|
+| 02b85f4 | 883 | 1.121, 1.198 | 6.2 s | 0.387 | 0 |
+| cca81ca | 1,463 | 1.127, 1.166 | 11.6 s | 0.407 | 1 |
+| With the changes below, as three hosts with their scratch folders in memory | 996 | 1.139, 1.179 | 5.2 s | 0.390 | 0 |
+
+We blamed the decode for the CPU, but it was a fifth of the machine, and only while consoles finished. More went on waking. A console looked at its layers every 150 ms,
+while its packets were handed over every 360. It now waits for the next batch. The changes were not measured one by one.
+
+The silence was a wait to decode. Four slots for each core were too few on a busy host, since the scheduler gives each decode no more than it gives each of a thousand
+consoles that are awake. Slots now go by memory. And a newcomer could take a slot ahead of those who waited for it, so a second lock now keeps them in line.
+
+We weighed excusing that wait, as a pause is excused. It stays in a console's silence, since it stands for a host that is short of CPU, which nothing excuses. The lab names it.
+
+| `unlock` on 8 cores | p99 | Longest silence |
+|---|---|---|
+| cca81ca | 1.367 | 27.1 s |
+| Fewer wakes, and slots by memory | 1.259 | 18.4 s |
+| Also waiting in line, and the decoder of fc827f5 | 1.284 | 18.1 s |
+
+So the line gained nothing there: its 8,000 consoles start together, and the machine has no idle time for about 20 s as they finish. It needs more cores.
+
+A console peaks at 15 MB for 10 MiB, so `fleet-200k`'s bound of 2 MiB is missed. Memory that the host's slots own and lend would meet it in name only, and was not built.
