@@ -393,7 +393,6 @@ impl Transfer {
 
     fn hold_layers(&mut self, now: Time, awake_since: Time, menu: Menu, outbox: &mut Outbox) {
         let heard_until = self.membership.read_delay.heard_until(now);
-        let fleet_time = self.membership.keyring.fleet_time(now);
         let is_clear =
             self.membership.released_at.is_none_or(|at| now - at >= self.known_leave_delay());
         let Some(channel) = self.membership.granted_mut().filter(|_| is_clear) else { return };
@@ -406,8 +405,7 @@ impl Transfer {
             monitor: &mut self.monitor,
             gateway: &mut self.gateway,
             settled: channel.settled(|layer| held.contains(layer)),
-            silence: channel.silence(heard_until),
-            fleet_time,
+            silence: channel.time_unmeasured(heard_until),
             unicast_bytes: self.account.unicast_bytes,
             spare_unicast: self.status.spare_unicast,
         });

@@ -13,7 +13,7 @@ const fn millis(millis: u64) -> Duration {
 /// A sample lasts this long and has this many packets, so that its quickest packet met no burst.
 pub const SAMPLE: (Duration, u32) = (millis(40), 6);
 /// A delay of this long, and of this many packets' time, is a queue and not jitter.
-pub const QUEUE: (f64, f64) = (0.007, 2.5);
+pub const QUEUE: (f64, f64) = (0.005, 2.5);
 /// Two quartz clocks drift apart by less than this, so the path's least delay may rise as fast.
 pub const CLOCK_DRIFT: f64 = 2e-4;
 /// A delay that the console does not cause, and that has not fallen for this long, is the path's.
@@ -27,47 +27,51 @@ pub const STEADY_SPAN: Duration = millis(1000);
 
 // Finding the rate.
 
-/// Each step of startup adds one layer, and multiplies the rate by up to this.
-pub const STARTUP_GAIN: f64 = 3.1;
+/// A climb's steps add at least and at most these shares. The most is over 1 so that it is met by
+/// adding the next of the layers that double.
+pub const LEAST_STEP: f64 = 0.02;
+pub const DOUBLING: f64 = 2.1;
 /// A line is full once it carries less than this share.
 pub const FULL: f64 = 0.9;
 /// The share of a measured capacity that is left free, so that a queue drains by itself.
 pub const MARGIN: f64 = 0.005;
 /// Congestion must last this long before a console that did not cause it cuts its rate. The line is
 /// full meanwhile, and a neighbour's probe is over sooner.
-pub const PATIENCE: Duration = millis(800);
-/// If that is no cure, the bottleneck may be a shared link, which is relieved only when all have
-/// left its highest layer. The highest of all is left at once, the next after the first figure,
-/// which outlasts a neighbour's mistake, and each further one after the second more.
-pub const DEFERENCE: (Duration, Duration) = (millis(5500), millis(1500));
-/// A console that gets less than this share waits for nobody.
-pub const DIRE: f64 = 0.5;
-/// A console that meets congestion with loss, or without, knows its line if it has had it to itself
-/// for so many seconds. Otherwise it may only have seen what another download left.
-pub const KNOWN_AFTER: (f64, f64) = (1.0, 12.0);
-/// A queue of up to this many seconds may drain by the margin alone, and of this share of a leave's
-/// delay more, since draining it sooner takes a leave.
-pub const TOLERATED_QUEUE: (f64, f64) = (0.03, 0.04);
-/// A longer one is drained in this many seconds.
+pub const PATIENCE: Duration = millis(1200);
+/// A queue is drained in this many seconds.
 pub const DRAIN_TIME: f64 = 1.0;
 /// That gives up at least and at most these shares. The least outweighs the error of a measurement.
 pub const DRAIN_SHARE: (f64, f64) = (0.03, 0.3);
-/// The first step of a probe, on a line that is at its best or leaves slowly, and on one that has slowed.
-pub const PROBE_STEP: (f64, f64) = (0.04, 0.1);
+/// The first step of a probe, on a line that is at its best, and on one that has slowed.
+pub const PROBE_STEP: (f64, f64) = (0.05, 0.15);
 /// Each step that is carried makes the next this many times as large.
-pub const PROBE_GAIN: f64 = 4.0;
+pub const STEP_GAIN: f64 = 4.0;
+/// A line has slowed if it carries this share less than its best, which is forgotten after [`MEMORY`].
+pub const SLOWED: f64 = 0.05;
+pub const MEMORY: Duration = millis(600_000);
 /// The deepest token bucket that a probe waits out, in seconds of the line.
 pub const DEEPEST_BUCKET: f64 = 0.4;
-/// The pause between probes, at least and at most. Each is a power of two times the first, on the
-/// fleet's clock, so that consoles which would overload one link do so together.
-pub const PROBE_PAUSE: (Duration, Duration) = (millis(4000), millis(128_000));
-/// Probes that fail may waste this share of a line that is at its best, and of one that has slowed.
-pub const PROBE_BUDGET: (f64, f64) = (0.005, 0.02);
+/// The seconds between probes, at least and at most, on a line that is at its best and on one that has slowed.
+pub const PROBE_PAUSE: (f64, f64) = (8.0, 64.0);
+pub const SLOWED_PAUSE: (f64, f64) = (1.0, 4.0);
+/// Probes that fail may waste this share of a line that is at its best.
+pub const PROBE_BUDGET: f64 = 0.003;
 
 // Sharing.
 
 /// What a console keeps of its line beside another download.
-pub const FAIR_SHARE: f64 = 0.53;
+pub const FAIR_SHARE: f64 = 0.54;
+/// More cuts than this, with no [`ALONE_AFTER`] between them, are the work of another download.
+pub const CUTS: u32 = 2;
+pub const ALONE_AFTER: Duration = millis(5000);
+/// A search goes on while a step brings this share more.
+pub const SEARCH_GAIN: f64 = 0.12;
+/// The consoles of a link that overflows lower their ceiling this often. It outlasts a slow leave.
+pub const ROUND: Duration = millis(2800);
+/// An overflow that is mild, and outlasts so many rounds, is another download's.
+pub const MILD_ROUNDS: u32 = 4;
+/// A path is jammed if the last packet before a silence met this many seconds of queue.
+pub const JAM: f64 = 0.06;
 /// Past this loss it gives way even so.
 pub const HEAVY_LOSS: f64 = 0.3;
 /// What a console has found out by one test, it doubts after this long, and later each time.
@@ -79,12 +83,14 @@ pub const DOUBT: Duration = millis(15_000);
 pub const FEWEST_PACKETS: f64 = 8.0;
 /// A change of layers must pay for itself within this many seconds.
 pub const HORIZON: f64 = 30.0;
-/// Each join or leave must gain this share.
-pub const CHANGE_COST: f64 = 0.002;
+/// Each join or leave must gain this share, on a line that is at its best and on one that has slowed.
+pub const CHANGE_COST: (f64, f64) = (0.002, 0.008);
 /// Groups to use until a join fails, and the fewest that a single failure is taken to show.
 pub const GROUPS: (usize, usize) = (8, 4);
 /// Plain IGMP forwards a group for 2 s after a leave (RFC 3376, section 8.8).
 pub const SLOW_LEAVE: Duration = millis(2100);
+/// A leave that takes effect sooner than this is a fast one.
+pub const FAST_LEAVE: Duration = millis(800);
 /// A layer that brings nothing for this long has failed. It outlasts a failover and a brief cut,
 /// after which a whole crowd would otherwise join again at once.
 pub const SILENCE: Duration = millis(600);
@@ -102,3 +108,9 @@ pub const CAP_TEST: f64 = 0.3;
 pub const TOP_UP: f64 = 2e-4;
 /// A title that the slowest line carries in this many seconds is not worth a channel's startup.
 pub const SMALL_TITLE: f64 = 1.0;
+
+pub fn off(rule: &str) -> bool {
+    static OFF: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
+    !OFF.is_empty() && OFF.split(',').any(|it| it == rule)
+}

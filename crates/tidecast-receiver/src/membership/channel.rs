@@ -60,6 +60,8 @@ pub(crate) struct Channel {
     renewed: Time,
     /// Until when only packets that have proved true count as arrivals.
     wary_until: Time,
+    /// When the latest packet that proved true, or the first forgery since, came.
+    proven: Time,
 }
 
 impl Channel {
@@ -85,6 +87,7 @@ impl Channel {
             silent_since: Time::default(),
             renewed: Time::default(),
             wary_until: Time::default(),
+            proven: Time::default(),
         }
     }
 
@@ -120,7 +123,7 @@ impl Channel {
 
     fn authenticate(&mut self, by: &Packet, key: tesla::ChainKey, listener: &mut impl Listener) {
         let packet_time = self.layout.packet_bits() as f64 / self.joined_bps().max(1.0);
-        let Self { layout, keys, layers, wary_until, .. } = self;
+        let Self { layout, keys, layers, wary_until, proven, .. } = self;
         self.authenticator.disclose(by, key, packet_time, |packet, symbol, verdict| {
             let Packet { arrived, number, .. } = *packet;
             let is_wary = arrived < *wary_until;
@@ -128,11 +131,13 @@ impl Channel {
                 (Verdict::Forged, _) => {
                     *wary_until = arrived + DOUBT;
                     if !is_wary {
+                        *proven = arrived;
                         listener(Heard::Forgery);
                     }
                 }
                 (Verdict::True, Some(layer)) => {
                     let Some(advance) = layer.authenticated.note(number) else { return };
+                    *proven = arrived.max(*proven);
                     if is_wary {
                         layer.opened.highest = layer.authenticated.highest;
                         let arrival = arrival(keys, layer, arrived, number, advance);
@@ -176,6 +181,7 @@ impl Channel {
             let others = self.layers().filter(|(at, it)| is_leaving(it) && !wanted(*at));
             let (leaving, leaving_bps) =
                 others.fold((0, 0.0), |(count, bps), (_, it)| (count + 1, bps + it.rate_bps));
+            let leaving = if gateway.is_small() { leaving } else { 0 };
             let has_room = self.joined().count() + leaving < gateway.max_groups(now)
                 && (overfill || leaving_bps <= MINOR * self.joined_bps());
             if has_room || layer.is_some_and(is_leaving) {
@@ -206,6 +212,7 @@ impl Channel {
         outbox: &mut Outbox,
     ) {
         self.silent_since = self.silent_since.max(awake_since);
+        self.proven = self.proven.max(awake_since);
         let quickest = self.joined().map(|layer| layer.packet_interval).min();
         let Some(quickest) = quickest else { return self.silent_since = now };
         if self.silence(heard_until) > gateway.patience() + quickest * 3 {
@@ -244,6 +251,13 @@ impl Channel {
         } else {
             Duration::ZERO
         }
+    }
+
+    /// How long no packet has counted as an arrival. Among forgeries only those that prove true do.
+    pub fn time_unmeasured(&self, heard_until: Time) -> Duration {
+        let is_wary = heard_until < self.wary_until && self.joined().next().is_some();
+        let unproven = if is_wary { heard_until - self.proven } else { Duration::ZERO };
+        self.silence(heard_until).max(unproven)
     }
 
     pub fn joined_bps(&self) -> f64 {

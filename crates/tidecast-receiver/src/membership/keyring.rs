@@ -36,7 +36,7 @@ impl Keyring {
         self.anchor = (now, fleet_then.max(self.fleet_time(now) - DRIFT));
     }
 
-    pub fn fleet_time(&self, now: Time) -> FleetTime {
+    fn fleet_time(&self, now: Time) -> FleetTime {
         self.anchor.1 + (now - self.anchor.0)
     }
 

@@ -40,12 +40,11 @@ pub(crate) struct Monitor {
 impl Monitor {
     pub fn note(&mut self, Arrival { at, lateness, advance }: Arrival) {
         // After a pause another sender may have taken over, by a slightly longer path, or the
-        // fleet's clock may have jumped. Anything in between is a queue.
-        let queue = lateness - self.base.unwrap_or(lateness);
-        if at - self.last_arrival > SILENCE / 2
-            && !SHIFT.contains(&queue)
-            && (queue > SHIFT.end || self.is_dense())
-        {
+        // fleet's clock may have jumped. Anything in between is a queue, if the pause was no longer
+        // than that explains.
+        let (queue, pause) = (lateness - self.base.unwrap_or(lateness), at - self.last_arrival);
+        let is_shift = queue > SHIFT.end || (queue < SHIFT.start && self.is_dense());
+        if (pause > SILENCE / 2 && is_shift) || pause.as_secs_f64() > 2.0 * queue.abs() + SHIFT.end {
             self.forget();
         }
         self.last_queue = queue;
@@ -74,14 +73,6 @@ impl Monitor {
         *self = Self::default();
     }
 
-    /// Takes the least lateness of late for the path's own, once the console can't be its cause.
-    pub fn accept_standing_delay(&mut self) {
-        let (Some(first), Some(last)) = (self.samples.front(), self.samples.back()) else { return };
-        if last.began - first.began >= BASE_MEMORY - Duration::from_secs(1) {
-            self.base = self.samples.iter().map(|sample| sample.lateness).reduce(f64::min);
-        }
-    }
-
     /// Takes so many seconds of what seemed a queue for the path's own delay.
     pub fn raise_base(&mut self, seconds: f64) {
         self.base = self.base.map(|base| base + seconds);
@@ -89,9 +80,7 @@ impl Monitor {
 
     /// The samples that began at `time` or later.
     pub fn since(&mut self, time: Time) -> Window<'_> {
-        let samples = &*self.samples.make_contiguous();
-        let first = samples.partition_point(|sample| sample.began < time);
-        Window::new(&samples[first..], self.base.unwrap_or_default())
+        Window::new(self.samples.make_contiguous(), self.base.unwrap_or_default()).since(time)
     }
 
     /// Seconds of queue in the latest sample.

@@ -29,13 +29,37 @@ impl<'a> Window<'a> {
         Self { samples, base }
     }
 
+    /// The lateness of a packet that meets no queue.
+    pub fn base(&self) -> f64 {
+        self.base
+    }
+
     pub fn len(&self) -> usize {
         self.samples.len()
     }
 
-    /// When its last sample began.
-    pub fn latest(&self) -> Option<Time> {
-        self.samples.last().map(|sample| sample.began)
+    /// The samples that began at `time` or later.
+    pub fn since(&self, time: Time) -> Self {
+        let first = self.samples.partition_point(|sample| sample.began < time);
+        Self::new(&self.samples[first..], self.base)
+    }
+
+    /// The samples that began before `time`.
+    pub fn before(&self, time: Time) -> Self {
+        Self::new(&self.samples[..self.len() - self.since(time).len()], self.base)
+    }
+
+    /// Its two halves, which share a sample.
+    pub fn halves(&self) -> [Self; 2] {
+        let middle = self.len() / 2;
+        let first = &self.samples[..self.len().min(middle + 1)];
+        [first, &self.samples[middle..]].map(|half| Self::new(half, self.base))
+    }
+
+    /// The time from its first sample to its last, if it has two.
+    pub fn length(&self) -> Option<Duration> {
+        let [first, .., last] = self.samples else { return None };
+        Some(last.began - first.began)
     }
 
     /// Whether it has a few samples, over at least this long.
@@ -47,6 +71,11 @@ impl<'a> Window<'a> {
     pub fn last(&self, span: Duration) -> Option<Self> {
         let ends = (0..self.len()).rev().map(|at| Self::new(&self.samples[at..], self.base));
         ends.into_iter().find(|end| end.covers(span))
+    }
+
+    /// Seconds of queue at its start.
+    pub fn first_queue(&self) -> f64 {
+        self.samples.first().map_or(0.0, |first| first.lateness - self.base)
     }
 
     /// Seconds of queue at its end.
@@ -64,6 +93,12 @@ impl<'a> Window<'a> {
     pub fn queue_range(&self) -> (f64, f64) {
         let queues = self.samples.iter().map(|sample| sample.lateness - self.base);
         queues.fold((f64::MAX, 0.0), |(least, most), queue| (least.min(queue), most.max(queue)))
+    }
+
+    /// Whether its queue stayed near its longest.
+    pub fn is_pinned(&self) -> bool {
+        let (least, most) = self.queue_range();
+        least > 0.8 * most
     }
 
     /// Seconds that the queue grew by in each second, by least squares.

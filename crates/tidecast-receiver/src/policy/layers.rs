@@ -14,6 +14,13 @@ const WORTH_PARTS: (u64, u64) = (1 << 29, 2 << 30);
 pub(crate) struct LayerSet(u16);
 
 impl LayerSet {
+    pub const NONE: Self = Self(0);
+
+    /// How many of the first layers it takes to have all of these.
+    pub fn height(self) -> u8 {
+        (u16::BITS - self.0.leading_zeros()) as u8
+    }
+
     pub fn contains(self, layer: LayerIndex) -> bool {
         self.0 >> layer & 1 == 1
     }
@@ -75,17 +82,25 @@ impl Menu {
         Self { layers: self.layers.min(layers.into()), ..self }
     }
 
-    /// How many open layers lie above those of `set`. A shared link is loaded by the consoles of least rank.
-    pub fn rank(&self, set: LayerSet) -> u32 {
-        let used = set.iter().next_back().map_or(0, |top| usize::from(top) + 1);
-        self.layers.min(self.ordinary).saturating_sub(used) as u32
+    /// How many of the first layers add up to no more than this share of the ordinary ones. It is
+    /// fewer than all of those, but brings at least half of the least rate.
+    pub fn layers_in_share(&self, share: f64) -> u8 {
+        let all = self.layers.min(self.ordinary);
+        let sum = |count: usize| self.rates[..count].iter().sum::<f64>();
+        let fitting = (1..all).rfind(|count| sum(*count) <= share * sum(all)).unwrap_or(1);
+        (fitting..all).find(|count| sum(*count) >= self.least_bps / 2.0).unwrap_or(all) as u8
     }
 
-    /// The most that it can hold without the highest layer of `set`, which a shared link then need not carry.
-    pub fn below(&self, set: LayerSet) -> LayerSet {
-        let top = set.iter().next_back().unwrap_or(0).max(1);
-        let below = self.first(top).settle(self.rate(set), set);
-        if self.rate(below) < self.least_bps / 2.0 { set } else { below }
+    /// Whether these layers are open, and within the limits on groups and rate.
+    pub fn allows(&self, set: LayerSet) -> bool {
+        usize::from(set.height()) <= self.layers
+            && set.len() <= self.max_groups
+            && self.rate(set) <= self.limit_bps
+    }
+
+    /// The most that it could take with no limit on groups.
+    pub fn most_bps(&self) -> f64 {
+        self.rates[..self.layers].iter().sum::<f64>().min(self.limit_bps)
     }
 
     /// The seconds of the line that slow leaves waste in going from one set to another.
@@ -111,28 +126,49 @@ impl Menu {
 
     /// The layers to hold for a while, within `rate_bps`.
     pub fn settle(&self, rate_bps: f64, held: LayerSet) -> LayerSet {
-        self.best(rate_bps, held, CHANGE_COST * rate_bps)
+        self.fit(rate_bps, held, CHANGE_COST.0)
     }
 
-    /// The layers for a trial of up to `rate_bps`, which is soon undone if it fails.
-    pub fn step_up(&self, rate_bps: f64, held: LayerSet) -> LayerSet {
-        let step = rate_bps.min(self.limit_bps) - self.rate(held);
-        self.best(rate_bps, held, (step / 6.0).max(CHANGE_COST * rate_bps))
+    /// The same, where each join and leave must gain the share `cost`.
+    pub fn fit(&self, rate_bps: f64, held: LayerSet, cost: f64) -> LayerSet {
+        self.best(rate_bps, held, cost * rate_bps.min(self.most_bps()))
     }
 
-    /// `held` and the largest layer that fits `rate_bps` with it. A gateway that has no room for
-    /// that gets what [`Self::step_up`] gives.
-    pub fn add(&self, rate_bps: f64, held: LayerSet) -> LayerSet {
-        let room =
-            rate_bps.max(self.rates[0].max(self.least_bps)).min(self.limit_bps) - self.rate(held);
-        let rate = |layer: &LayerIndex| self.rates[usize::from(*layer)];
-        let fitting =
-            (0..self.layers as LayerIndex).filter(|it| !held.contains(*it) && rate(it) <= room);
-        match fitting.rev().max_by(|a, b| rate(a).total_cmp(&rate(b))) {
-            _ if held.len() >= self.max_groups => self.step_up(rate_bps, held),
-            Some(layer) if rate(&layer) > 0.015 * self.rate(held) => held.with(layer),
-            _ => held,
-        }
+    /// The largest layer within `rate_bps`, and as many more of its rate as fit. It leaves groups
+    /// free for a climb.
+    pub fn start(&self, rate_bps: f64) -> LayerSet {
+        let first = self.raise(LayerSet::NONE, 0.0, rate_bps).unwrap_or_default();
+        let more = |held: &LayerSet| {
+            let more = self.raise(*held, self.rate(*held) + 0.9 * self.rate(first), rate_bps);
+            more.filter(|it| self.rate(*it) <= rate_bps)
+        };
+        std::iter::successors(Some(first), more).last().unwrap_or(first)
+    }
+
+    /// `held` and one more layer, so as to bring over `least_bps`, and as nearly `aim_bps` as fits
+    /// that. If the gateway is full, the smallest layer makes room.
+    pub fn raise(&self, held: LayerSet, least_bps: f64, aim_bps: f64) -> Option<LayerSet> {
+        let smallest = held.iter().next().filter(|_| held.len() >= self.max_groups);
+        let kept = smallest.map_or(held, |layer| held.without(LayerSet::NONE.with(layer)));
+        let more = (0..self.layers as LayerIndex).filter(|layer| self.may_add(kept, *layer));
+        let sets = more.map(|layer| kept.with(layer));
+        let sets = sets.filter(|set| self.rate(*set) > least_bps && self.allows(*set));
+        let by_rate = |a: &LayerSet, b: &LayerSet| self.rate(*a).total_cmp(&self.rate(*b));
+        let aim_bps = aim_bps.max(self.least_bps);
+        let fitting = sets.clone().filter(|set| self.rate(*set) <= aim_bps).max_by(by_rate);
+        // Near a limit it may take a swap of several layers to gain anything.
+        let swap = || Some(self.settle(aim_bps.max(1.3 * least_bps), held));
+        fitting
+            .or_else(|| sets.min_by(by_rate))
+            .or_else(swap)
+            .filter(|it| self.rate(*it) > least_bps)
+    }
+
+    /// Equal layers are taken lowest first, so a link carries no more of them than its fastest console takes.
+    fn may_add(&self, set: LayerSet, layer: LayerIndex) -> bool {
+        let rate = |layer: LayerIndex| self.rates[usize::from(layer)];
+        let below = layer.checked_sub(1).filter(|below| rate(*below) == rate(layer));
+        !set.contains(layer) && below.is_none_or(|below| set.contains(below))
     }
 
     /// Most of `set`, with about `less_bps` off its rate, such that one join restores it.
@@ -159,14 +195,9 @@ impl Menu {
             if !held.contains(layer) && *rate < change_bps {
                 continue;
             }
-            // Equal layers are taken lowest first, so a link carries no more of them than its
-            // fastest console takes.
-            let below = layer.checked_sub(1).filter(|it| self.rates[usize::from(*it)] == *rate);
             for at in 0..sets.len() {
                 let (set, sum) = sets[at];
-                if sum + rate <= rate_bps
-                    && set.len() < self.max_groups
-                    && below.is_none_or(|below| set.contains(below))
+                if sum + rate <= rate_bps && set.len() < self.max_groups && self.may_add(set, layer)
                 {
                     sets.push((set.with(layer), sum + rate));
                 }

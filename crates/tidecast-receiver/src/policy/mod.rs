@@ -1,7 +1,5 @@
 //! What a console decides: which channel, which of its layers, and what by unicast.
 
-mod beliefs;
-mod gauge;
 mod layers;
 mod rate;
 mod unicast;

@@ -9,6 +9,9 @@ pub const HEADING: &str = "\
 | Case                                     | Stretch | Worst (seed) | On the wire | Unicast %, most | Silence s | Changes/min, most | Link Gbit/s, drops % | Rival %, least | Queue ms, most |
 |---|---|---|---|---|---|---|---|---|---|";
 
+/// Another download that runs for less has no share worth reporting.
+const RIVAL_SECONDS: f64 = 10.0;
+
 /// What came of one run.
 #[derive(Debug)]
 pub struct Figures {
@@ -68,7 +71,7 @@ impl Figures {
                 wire_stretch: wire.bits / 8.0 / length,
                 unicast_percent: 100.0 * line.unicast_bytes as f64 / length,
                 changes: 60.0 * line.membership_changes as f64 / received.as_secs_f64(),
-                rival_percent: (rival_part > 0.0).then(|| 100.0 * line.rival_share / rival_part),
+                rival_percent: (wire.rival_seconds >= RIVAL_SECONDS).then(|| 100.0 * line.rival_share / rival_part),
                 queue_ms: 1000.0 * line.queue_delay.as_secs_f64(),
             }
         };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::path::Window;
-use crate::tuning::{HEAVY_LOSS, LOSS, MARGIN, QUEUE, SAMPLE, STEADY_SPAN};
+use crate::tuning::{HEAVY_LOSS, LOSS, QUEUE, SAMPLE, STEADY_SPAN};
 
 /// A rate is measured on this many packets, if they come soon enough.
 const PACKETS: u32 = 300;
@@ -20,28 +20,11 @@ pub(super) struct Congestion {
     pub loss: f64,
 }
 
-impl Congestion {
-    /// The capacity that this and an earlier reading at a lower rate point to.
-    ///
-    /// Beside another flow of rate `y`, a bottleneck of capacity `c` carries `c x / (x + y)` of a
-    /// flow of rate `x`. Two readings give both unknowns. One that gave way in between would make
-    /// `c` seem too large, so that is bounded.
-    pub fn capacity_bps(&self, earlier: &Self) -> f64 {
-        let [(x1, d1), (x2, d2)] =
-            [earlier, self].map(|it| (it.carried / it.carried_bps, 1.0 / it.carried_bps));
-        let inverse = d2 - x2 * (d1 - d2) / (x1 - x2).max(f64::MIN_POSITIVE);
-        let most_bps = self.carried_bps * (2.0 - self.carried).min(1.5);
-        (1.0 / inverse.max(1.0 / most_bps)).max(self.carried_bps).max(earlier.carried_bps)
-    }
-}
-
 #[derive(Clone, Copy)]
 pub(super) struct Gauge {
     pub rate_bps: f64,
     pub packet_bits: f64,
     pub own_loss: f64,
-    /// Seconds of queue that may drain by the margin alone.
-    pub tolerated_queue: f64,
 }
 
 impl Gauge {
@@ -79,7 +62,8 @@ impl Gauge {
 
     /// What a window shows, whether or not that is congestion.
     pub fn read(&self, window: &Window<'_>) -> Congestion {
-        let throughput_bps = window.throughput() * self.packet_bits / (1.0 - self.own_loss);
+        let own_loss = self.own_loss.min(window.loss());
+        let throughput_bps = window.throughput() * self.packet_bits / (1.0 - own_loss);
         let carried = (throughput_bps / self.rate_bps.max(1.0)).clamp(0.01, 1.0);
         let is_queued = self.queued(window) > 0.6;
         Congestion {
@@ -90,21 +74,35 @@ impl Gauge {
         }
     }
 
-    /// The same if it is congestion: loss past `least_loss`, or a queue that will not drain by itself.
-    pub fn congestion(&self, window: &Window<'_>, least_loss: f64) -> Option<Congestion> {
-        let reading = self.read(window);
-        let is_draining = reading.queue < self.tolerated_queue && window.growth() < -MARGIN / 2.0;
-        let is_queued = reading.queue > 0.0 && !is_draining;
-        (is_queued || self.is_lossy(window, least_loss)).then_some(reading)
+    /// The congestion that has lasted through the last `span` of a window, if any has. That is a
+    /// queue, or loss past `least_loss`.
+    pub fn congestion(
+        &self,
+        window: &Window<'_>,
+        span: Duration,
+        least_loss: f64,
+    ) -> Option<Congestion> {
+        let whole = window.last(span)?;
+        if whole.first_queue() > self.threshold() && self.queued(&whole) > 0.6 {
+            let reading = self.read(&whole.last(span.min(STEADY_SPAN))?);
+            return Some(reading).filter(|it| it.queue > 0.0);
+        }
+        // Its second half shows the rate, as the loss may have begun late in the first.
+        let halves = window.last(span.max(2 * self.span(3)))?.halves();
+        halves.iter().all(|half| self.is_lossy(half, least_loss)).then(|| self.read(&halves[1]))
     }
 
     /// Whether steady flows are too much for the bottleneck. They keep its queue full,
     /// where another download lets it fall every few round trips.
     pub fn is_overflowing(&self, window: &Window<'_>) -> bool {
-        let ((least, most), reading) = (window.queue_range(), self.read(window));
-        let is_full = least > 0.8 * most && reading.loss > LOSS;
+        let reading = self.read(window);
+        let is_full = window.is_pinned() && reading.loss > LOSS;
         reading.carried < 1.0 - LOSS
-            && if reading.queue > 0.0 { is_full } else { reading.loss > HEAVY_LOSS / 2.0 }
+            && if reading.queue > 0.0 {
+                is_full
+            } else {
+                reading.loss > self.own_loss / 2.0 && reading.loss + self.own_loss > HEAVY_LOSS / 2.0
+            }
     }
 
     /// Whether a window has neither a queue nor loss.

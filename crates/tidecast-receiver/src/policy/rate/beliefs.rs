@@ -1,0 +1,98 @@
+//! What the rate controller has found out about its path, and when it doubts each thing.
+
+use std::time::Duration;
+
+use tidecast_wire::time::Time;
+
+use super::ceiling::Ceiling;
+use super::gauge::{Congestion, chance};
+use crate::path::Window;
+use crate::tuning::{DEEPEST_BUCKET, DOUBT, LOSS, MEMORY, SLOWED, STEADY_SPAN};
+
+/// A finding that is tested again, after twice as long each time.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Doubt {
+    pub at: Time,
+    tests: u32,
+}
+
+impl Doubt {
+    pub fn put_off(&mut self, now: Time, first: Duration) {
+        self.at = now + first * (1 << self.tests.min(3));
+        self.tests += 1;
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Beliefs {
+    /// What the console may take.
+    pub available_bps: f64,
+    /// The most that has been carried lately, or 0, and when that last was.
+    pub line_bps: f64,
+    pub line_seen: Time,
+    /// What the line carries with no other download on it, or 0, and when to search for that again.
+    pub alone_bps: f64,
+    pub search: Doubt,
+    /// Cuts since the line was last calm for long, and when the last of them was.
+    pub cuts: (u32, Time),
+    /// Seconds of the line that its token bucket holds.
+    pub bucket: f64,
+    /// What the line loses at any rate.
+    pub own_loss: f64,
+    pub own_loss_doubt: Doubt,
+    /// Whether the last limit showed as loss alone, and when to test next if it is multicast's alone.
+    pub is_policed: bool,
+    pub cap_test: Doubt,
+    pub ceiling: Option<Ceiling>,
+}
+
+impl Beliefs {
+    pub fn has_slowed(&self) -> bool {
+        self.available_bps < self.line_bps * (1.0 - SLOWED)
+    }
+
+    /// Takes this rate for what is available, as it has just been carried.
+    pub fn carried(&mut self, now: Time, rate_bps: f64) {
+        self.available_bps = rate_bps;
+        let is_recent = now - self.line_seen <= MEMORY;
+        if !self.has_slowed() || !is_recent {
+            // What is lost upstream never loads the line.
+            let line_bps = rate_bps * (1.0 - self.own_loss);
+            self.line_bps = if is_recent { self.line_bps.max(line_bps) } else { line_bps };
+            self.line_seen = now;
+        }
+    }
+
+    /// What a `rise` brought beyond the rate that was carried in the end had come from a token bucket.
+    /// That may not have been full, so an earlier and deeper reading fades slowly.
+    pub fn measure_bucket(&mut self, end: Congestion, rise: &Window<'_>, packet_bits: f64) {
+        let burst = rise.burst(end.carried_bps * (1.0 - self.own_loss) / packet_bits);
+        self.bucket = burst.clamp(0.8 * self.bucket, DEEPEST_BUCKET);
+    }
+
+    pub fn accept_loss(&mut self, now: Time, loss: f64) {
+        self.own_loss = (self.own_loss + loss).clamp(0.0, 0.9);
+        self.own_loss_doubt.put_off(now, DOUBT);
+    }
+
+    /// The line's own loss is no more than all that it has just lost.
+    pub fn limit_own_loss(&mut self, samples: &Window<'_>) {
+        if self.own_loss > 0.0
+            && let Some(latest) = samples.last(2 * STEADY_SPAN)
+        {
+            let loss = latest.loss();
+            self.own_loss = self.own_loss.min(loss + 2.0 * chance(loss, &latest));
+        }
+    }
+
+    /// Forgets a ceiling, and a loss that is large enough to hide congestion, when their time has come.
+    pub fn expire(&mut self, now: Time) {
+        if self.own_loss > 1.5 * LOSS
+            && now >= self.own_loss_doubt.at
+            && !crate::tuning::off("lossdoubt")
+        {
+            self.own_loss = 0.0;
+        }
+        self.ceiling.take_if(|ceiling| now - ceiling.set > 3 * DOUBT);
+    }
+}
