@@ -16,8 +16,7 @@ pub const SAMPLE: (Duration, u32) = (millis(40), 6);
 pub const QUEUE: (f64, f64) = (0.005, 2.5);
 /// Two quartz clocks drift apart by less than this, so the path's least delay may rise as fast.
 pub const CLOCK_DRIFT: f64 = 2e-4;
-/// A delay that the console does not cause, and that has not fallen for this long, is the path's.
-/// It outlasts the 10 s between two of BBR's pauses.
+/// Samples are kept for this long, which outlasts the 10 s between two of BBR's pauses.
 pub const BASE_MEMORY: Duration = millis(12_000);
 /// Loss counts as congestion once it is this far above the line's own, besides chance.
 pub const LOSS: f64 = 0.02;
@@ -27,8 +26,8 @@ pub const STEADY_SPAN: Duration = millis(1000);
 
 // Finding the rate.
 
-/// A climb's steps add at least and at most these shares. The most is over 1 so that it is met by
-/// adding the next of the layers that double.
+/// A climb's steps add at least and at most these shares. The next of the layers that double is a
+/// little more than all those below it, and up to twice as much as those that a climb holds.
 pub const LEAST_STEP: f64 = 0.02;
 pub const DOUBLING: f64 = 2.1;
 /// A line is full once it carries less than this share.
@@ -72,7 +71,7 @@ pub const ROUND: Duration = millis(2800);
 pub const MILD_ROUNDS: u32 = 4;
 /// A path is jammed if the last packet before a silence met this many seconds of queue.
 pub const JAM: f64 = 0.06;
-/// Past this loss it gives way even so.
+/// Loss past this is more than another download causes.
 pub const HEAVY_LOSS: f64 = 0.3;
 /// What a console has found out by one test, it doubts after this long, and later each time.
 pub const DOUBT: Duration = millis(15_000);
@@ -108,9 +107,3 @@ pub const CAP_TEST: f64 = 0.3;
 pub const TOP_UP: f64 = 2e-4;
 /// A title that the slowest line carries in this many seconds is not worth a channel's startup.
 pub const SMALL_TITLE: f64 = 1.0;
-
-pub fn off(rule: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
-    !OFF.is_empty() && OFF.split(',').any(|it| it == rule)
-}

@@ -44,7 +44,8 @@ impl Monitor {
         // than that explains.
         let (queue, pause) = (lateness - self.base.unwrap_or(lateness), at - self.last_arrival);
         let is_shift = queue > SHIFT.end || (queue < SHIFT.start && self.is_dense());
-        if (pause > SILENCE / 2 && is_shift) || pause.as_secs_f64() > 2.0 * queue.abs() + SHIFT.end {
+        if (pause > SILENCE / 2 && is_shift) || pause.as_secs_f64() > 2.0 * queue.abs() + SHIFT.end
+        {
             self.forget();
         }
         self.last_queue = queue;

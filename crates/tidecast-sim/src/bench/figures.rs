@@ -71,7 +71,8 @@ impl Figures {
                 wire_stretch: wire.bits / 8.0 / length,
                 unicast_percent: 100.0 * line.unicast_bytes as f64 / length,
                 changes: 60.0 * line.membership_changes as f64 / received.as_secs_f64(),
-                rival_percent: (wire.rival_seconds >= RIVAL_SECONDS).then(|| 100.0 * line.rival_share / rival_part),
+                rival_percent: (wire.rival_seconds >= RIVAL_SECONDS)
+                    .then(|| 100.0 * line.rival_share / rival_part),
                 queue_ms: 1000.0 * line.queue_delay.as_secs_f64(),
             }
         };

@@ -1,5 +1,5 @@
 //! Homes as providers sell them, on the kernel's multicast: a token bucket far below the fastest line on sale, leaves
-//! that take 2 s, and someone else downloading. Bytes are judged, and never time.
+//! that take 2 s, a rate that changes, and someone else downloading. Bytes are judged, and never time.
 
 use std::fs;
 use std::io::{self, Read};
@@ -19,13 +19,14 @@ const WEB_SERVER: u8 = 5;
 const HOMES: [u8; 3] = [11, 12, 13];
 /// 20 ms of bucket and 20 ms of queue.
 const LINE: &str = "tbf rate 24mbit burst 60000 limit 60000";
+const SLOWED_LINE: &str = "tbf rate 8mbit burst 60000 limit 60000";
 /// What a TCP segment's 1,448 bytes take on the line.
 const TCP_OVERHEAD: f64 = 1514.0 / 1448.0;
 
 #[test]
 fn shaped_lines_with_slow_leaves_are_served_by_multicast() {
     Bridge::run("192.0.2.", "/24", |bridge| {
-        let Outcome { unicast, homes } = release(bridge, false);
+        let Outcome { unicast, homes } = release(bridge, Trouble::None);
         assert!(unicast < 0.05, "{unicast} of the bytes went by unicast");
         for home in homes {
             assert!(home.carried < 1.25, "the line carried {} copies", home.carried);
@@ -36,13 +37,32 @@ fn shaped_lines_with_slow_leaves_are_served_by_multicast() {
 #[test]
 fn a_tcp_download_keeps_its_share_of_the_line() {
     Bridge::run("192.0.2.", "/24", |bridge| {
-        let Outcome { unicast, homes } = release(bridge, true);
+        let Outcome { unicast, homes } = release(bridge, Trouble::Rivals);
         assert!(unicast < 0.1, "{unicast} of the bytes went by unicast");
         let mut shares = Vec::from_iter(homes.iter().map(|home| home.rival));
         shares.sort_by(f64::total_cmp);
-        // A console may need several seconds to notice its rival, which is much of so short a download.
-        assert!(shares[0] > 0.15 && shares[1] > 0.35 && shares[2] < 0.7, "TCP got {shares:?}");
+        assert!(shares[0] > 0.3 && shares[1] > 0.35 && shares[2] < 0.7, "TCP got {shares:?}");
     });
+}
+
+#[test]
+fn lines_that_slow_and_recover_stay_on_multicast() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let Outcome { unicast, homes } = release(bridge, Trouble::Dip);
+        assert!(unicast < 0.01, "{unicast} of the bytes went by unicast");
+        for home in homes {
+            assert!(home.carried < 1.3, "the line carried {} copies", home.carried);
+        }
+    });
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Trouble {
+    None,
+    /// Each home has a TCP download too.
+    Rivals,
+    /// Each line has a third of its rate while the second quarter of the object comes.
+    Dip,
 }
 
 #[derive(Debug)]
@@ -60,7 +80,7 @@ struct Home {
     rival: f64,
 }
 
-fn release(bridge: &Bridge, with_rivals: bool) -> Outcome {
+fn release(bridge: &Bridge, trouble: Trouble) -> Outcome {
     // A promiscuous bridge forwards clones, so a packet in a home's queue does not hold up its sender.
     system("ip link set hub promisc on");
     let work = Workdir::new();
@@ -72,7 +92,7 @@ fn release(bridge: &Bridge, with_rivals: bool) -> Outcome {
     let hash = work.publish("patch", OBJECT as usize);
     let homes = HOMES.map(|host| new_host(bridge, host));
     HOMES.iter().for_each(|host| drop(system(&format!("tc qdisc add dev port{host} root {LINE}"))));
-    let rivals = if with_rivals { start_rivals(bridge, &homes) } else { Vec::new() };
+    let rivals = if trouble == Trouble::Rivals { start_rivals(bridge, &homes) } else { Vec::new() };
 
     let totals = |index: usize| {
         (
@@ -88,8 +108,15 @@ fn release(bridge: &Bridge, with_rivals: bool) -> Outcome {
         on(&homes[index], || work.start(&get))
     };
     let (mut consoles, mut after) = ([0, 1, 2].map(get), [None; 3]);
+    let mut lines = [LINE; 3];
     wait_for("every download", || {
         for (index, console) in consoles.iter_mut().enumerate() {
+            let carried = (totals(index).0 - before[index].0) / OBJECT as f64;
+            let is_slowed = trouble == Trouble::Dip && (0.25..0.5).contains(&carried);
+            let line = if is_slowed { SLOWED_LINE } else { LINE };
+            if std::mem::replace(&mut lines[index], line) != line {
+                system(&format!("tc qdisc change dev port{} root {line}", HOMES[index]));
+            }
             if after[index].is_none() && !console.is_running() {
                 after[index] = Some(totals(index));
             }

@@ -33,6 +33,8 @@ pub(super) struct Beliefs {
     /// What the line carries with no other download on it, or 0, and when to search for that again.
     pub alone_bps: f64,
     pub search: Doubt,
+    /// The path's least delay at the first congestion, while a queue may yet prove to have been part of it.
+    pub first_base: Option<f64>,
     /// Cuts since the line was last calm for long, and when the last of them was.
     pub cuts: (u32, Time),
     /// Seconds of the line that its token bucket holds.
@@ -87,10 +89,7 @@ impl Beliefs {
 
     /// Forgets a ceiling, and a loss that is large enough to hide congestion, when their time has come.
     pub fn expire(&mut self, now: Time) {
-        if self.own_loss > 1.5 * LOSS
-            && now >= self.own_loss_doubt.at
-            && !crate::tuning::off("lossdoubt")
-        {
+        if self.own_loss > 1.5 * LOSS && now >= self.own_loss_doubt.at {
             self.own_loss = 0.0;
         }
         self.ceiling.take_if(|ceiling| now - ceiling.set > 3 * DOUBT);

@@ -23,8 +23,6 @@ impl Ceiling {
     /// Whether these layers met the same congestion as before. It then says nothing of the console's line.
     pub fn explains(&self, layers: LayerSet, congestion: Congestion) -> bool {
         let is_alike = |before: f64| (congestion.carried - before).abs() < 2.0 * LOSS;
-        self.is_below(layers)
-            && self.carried.is_some_and(is_alike)
-            && !crate::tuning::off("ceiling")
+        self.is_below(layers) && self.carried.is_some_and(is_alike)
     }
 }

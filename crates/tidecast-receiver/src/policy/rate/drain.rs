@@ -23,10 +23,8 @@ pub(super) struct Drain {
 /// What brought the congestion on.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Cause {
-    /// The console's first rise. `base` was the path's least delay, of which a queue may have been part.
-    Start {
-        base: f64,
-    },
+    /// The console's first rise, or a later one.
+    Start,
     Rise,
     Other,
 }
@@ -57,13 +55,9 @@ impl Drain {
         let queue = self.congestion.queue;
         let share = match self.cause {
             // A queue that has been full since the first packet passes for the path's own delay.
-            Cause::Start { .. }
-                if queue < 3.0 * gauge.threshold() && !crate::tuning::off("uncover") =>
-            {
-                DRAIN_SHARE.1
-            }
+            Cause::Start if queue < 3.0 * gauge.threshold() => DRAIN_SHARE.1,
             _ if queue == 0.0 => return self.then,
-            Cause::Start { .. } => queue / DRAIN_TIME,
+            Cause::Start => queue / DRAIN_TIME,
             // All that it gives up is wasted for as long as leaves take.
             _ => queue / (DRAIN_TIME + menu.leave_delay),
         };
@@ -93,9 +87,7 @@ impl Drain {
             false => gauge.packet_time().mul_f64(50.0 / loss.max(LOSS)).min(2 * STEADY_SPAN),
         };
         let latest = window.last(span)?;
-        if matches!(self.cause, Cause::Start { base } if window.base() < base - gauge.threshold())
-            && !crate::tuning::off("uncover")
-        {
+        if view.beliefs.first_base.is_some_and(|base| window.base() < base - gauge.threshold()) {
             return Some(Outcome::Uncovered);
         }
         let has_less_loss = queue > 0.0 || gauge.loss(&latest) < loss / 2.0;
@@ -119,15 +111,13 @@ impl Drain {
         }
         let (least, most) = latest.queue_range();
         let still = gauge.read(&latest);
-        Some(if still.carried < FULL * self.congestion.carried && !crate::tuning::off("worse") {
+        Some(if still.carried < FULL * self.congestion.carried {
             Outcome::Worse(still)
         } else if gauge.is_overflowing(&latest) {
             Outcome::Overflowing(still)
         } else if gauge.queued(&latest) < 0.3 {
             Outcome::Loss(gauge.loss(window))
-        } else if most.max(queue) - least.min(queue) < gauge.threshold() / 2.0
-            && !crate::tuning::off("delay")
-        {
+        } else if most.max(queue) - least.min(queue) < gauge.threshold() / 2.0 {
             // A link that overflows may drop only its higher layers.
             match self.cause {
                 _ if loss <= LOSS => Outcome::Delay(least),

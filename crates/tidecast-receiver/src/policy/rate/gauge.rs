@@ -101,7 +101,8 @@ impl Gauge {
             && if reading.queue > 0.0 {
                 is_full
             } else {
-                reading.loss > self.own_loss / 2.0 && reading.loss + self.own_loss > HEAVY_LOSS / 2.0
+                reading.loss > self.own_loss / 2.0
+                    && reading.loss + self.own_loss > HEAVY_LOSS / 2.0
             }
     }
 

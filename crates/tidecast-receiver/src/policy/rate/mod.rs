@@ -150,7 +150,13 @@ impl RateController {
         }
         let outage = if self.line_bps().is_some() { OUTAGE } else { OUTAGE / 2 };
         let is_silent = silence > outage + self.gauge().packet_time() * 8;
-        if is_silent && !matches!(self.state, State::Silent { .. } | State::Capped(Capped { stage: Stage::Fill | Stage::Retry, .. })) {
+        if is_silent
+            && !matches!(
+                self.state,
+                State::Silent { .. }
+                    | State::Capped(Capped { stage: Stage::Fill | Stage::Retry, .. })
+            )
+        {
             let is_jammed = conditions.monitor.last_queue > JAM + self.gauge().threshold();
             if is_jammed {
                 self.beliefs.available_bps = 0.0;
@@ -181,7 +187,7 @@ impl RateController {
             unicast_bytes: self.unicast_bytes,
         };
         match self.state {
-            State::Steady | State::Share { .. } | State::Capped(_) if !view.is_settled => {}
+            State::Steady | State::Share | State::Capped(_) if !view.is_settled => {}
             State::Climb(climb) => match climb.review(&view) {
                 Some(climb::Outcome::Carried) => self.go_on(climb),
                 Some(climb::Outcome::Full(congestion)) => {
@@ -190,7 +196,9 @@ impl RateController {
                     match is_first
                         && Search::is_needed(&view, congestion, &before, self.slowest_line_bps)
                     {
-                        true => self.searched(Search::first(congestion, &before).rise(&view), &samples),
+                        true => {
+                            self.searched(Search::first(congestion, &before).rise(&view), &samples)
+                        }
                         false => self.end_climb(climb, congestion, &samples),
                     }
                 }
@@ -211,7 +219,7 @@ impl RateController {
                 self.state = State::Drain(drain);
                 outcome.into_iter().for_each(|it| self.drained(drain, it, conditions));
             }
-            State::Share { since } => match share::review(&view, now, since) {
+            State::Share => match share::review(&view, now) {
                 Some(share::Outcome::Search(search)) => self.searched(search.rise(&view), &samples),
                 Some(outcome) => self.shared(outcome, conditions.monitor),
                 None => {}
@@ -225,7 +233,9 @@ impl RateController {
             State::Silent { .. } if conditions.silence >= SILENCE => {}
             State::Silent { is_jammed } => {
                 match view.window.last(SAMPLE.0).map(|latest| view.gauge.read(&latest)) {
-                    Some(it) if it.loss < 2.0 * HEAVY_LOSS => self.enter(State::Climb(Climb::START), self.layers),
+                    Some(it) if it.loss < 2.0 * HEAVY_LOSS => {
+                        self.enter(State::Climb(Climb::START), self.layers)
+                    }
                     // A trickle is no reason to stop unicast.
                     Some(it) if !is_jammed => self.cap(Stage::Fill, self.layers, it.carried_bps),
                     _ => {}
@@ -237,7 +247,7 @@ impl RateController {
     fn congested(&mut self, congestion: Congestion) {
         // Cuts converge beside a small steady flow, and another download takes up each one.
         self.beliefs.cuts = (self.beliefs.cuts.0 + 1, self.now);
-        let is_losing = self.beliefs.cuts.0 > CUTS && self.beliefs.has_slowed() && !off("cuts");
+        let is_losing = self.beliefs.cuts.0 > CUTS && self.beliefs.has_slowed();
         match is_losing && congestion.queue > 0.0 && congestion.loss < 2.0 * LOSS {
             true => self.share(),
             // All of it got through, so the queue is left over from something that has passed.
@@ -254,7 +264,7 @@ impl RateController {
         if is_long && now - beliefs.cuts.1 > ALONE_AFTER {
             beliefs.carried(now, beliefs.available_bps);
             (beliefs.cuts.0, beliefs.alone_bps) = (0, beliefs.available_bps);
-            beliefs.search.at = now + 2 * DOUBT;
+            (beliefs.search.at, beliefs.first_base) = (now + 2 * DOUBT, None);
         }
         let is_starved = rate * (1.0 - beliefs.own_loss) < self.slowest_line_bps / 2.0;
         let may_be_capped = (beliefs.is_policed && (is_starved || !beliefs.has_slowed()))
@@ -320,13 +330,13 @@ impl RateController {
         if has_rival {
             self.beliefs.carried(now, line_bps);
             self.share();
-        } else if last.carried_bps < 0.7 * self.slowest_line_bps && !off("capfirst") {
+        } else if last.carried_bps < 0.7 * self.slowest_line_bps {
             // That is less than any line on sale carries, so probably not the line's limit.
             self.beliefs.carried(now, self.slowest_line_bps);
             self.beliefs.available_bps = FULL * last.carried_bps;
             self.cap(Stage::Fill, self.fit(), last.carried_bps);
         } else {
-            if prior_loss > 2.0 * LOSS && !off("prior") {
+            if prior_loss > 2.0 * LOSS {
                 // It lost that much before the line was full, and no other download was the cause.
                 self.beliefs.accept_loss(now + 3 * DOUBT, prior_loss);
                 last.carried_bps /= 1.0 - prior_loss;
@@ -337,21 +347,27 @@ impl RateController {
 
     /// Learns from a rise that has met congestion, and names it as the cause.
     fn end_rise(&mut self, congestion: Congestion, samples: &Window<'_>) -> Cause {
-        if !off("bucket") {
-            self.beliefs.measure_bucket(
-                congestion,
-                &samples.since(self.rising_since),
-                self.packet_bits,
-            );
+        self.beliefs.measure_bucket(
+            congestion,
+            &samples.since(self.rising_since),
+            self.packet_bits,
+        );
+        if self.line_bps().is_some() {
+            return Cause::Rise;
         }
-        if self.line_bps().is_none() { Cause::Start { base: samples.base() } } else { Cause::Rise }
+        self.beliefs.first_base = Some(samples.base());
+        Cause::Start
     }
 
     /// Takes just under what was carried. The console held `before` until the congestion, or its own rise.
     fn cut(&mut self, congestion: Congestion, cause: Cause, before: LayerSet) {
         // With no less to take, and multicast that has never brought much more, it may be a cap.
         let is_low = self.beliefs.line_bps < self.slowest_line_bps.max(2.0 * self.rate());
-        if is_low && congestion.carried < FULL && self.has_no_less() && self.now >= self.beliefs.cap_test.at {
+        if is_low
+            && congestion.carried < FULL
+            && self.has_no_less()
+            && self.now >= self.beliefs.cap_test.at
+        {
             self.beliefs.cap_test.put_off(self.now, DOUBT);
             return self.cap(Stage::Fill, self.layers, congestion.carried_bps);
         }
@@ -378,9 +394,10 @@ impl RateController {
                 self.settle(drain.then);
             }
             Uncovered => {
-                (self.beliefs.alone_bps, self.beliefs.search.at) =
-                    (self.beliefs.available_bps, now + DOUBT);
+                self.beliefs.alone_bps = self.beliefs.line_bps;
                 self.share();
+                // If the first drain missed that download, it had not given way, and the line has more.
+                self.beliefs.search.at = if is_own { now + DOUBT } else { now };
             }
             Delay(seconds) => {
                 conditions.monitor.raise_base(seconds);
@@ -388,15 +405,13 @@ impl RateController {
             }
             Loss(loss) => self.accept_loss(loss, restored_bps),
             // The first measurement may have been a little high.
-            Queued(still)
-                if self.beliefs.cuts.0 < CUTS && self.beliefs.alone_bps > 0.0 && !off("recut") =>
-            {
+            Queued(still) if self.beliefs.cuts.0 < CUTS && self.beliefs.alone_bps > 0.0 => {
                 self.beliefs.cuts = (CUTS, now);
                 self.cut(still, Cause::Other, self.layers);
             }
             Queued(_) => self.share(),
             // Its own rise took the link's one layer too many.
-            Overflowing(_) if drain.has_raised() && !off("causeleaves") => {
+            Overflowing(_) if drain.has_raised() => {
                 let carried = Some(drain.congestion.carried);
                 self.beliefs.ceiling =
                     Some(Ceiling { layers: drain.then.height(), set: now, carried });
@@ -412,9 +427,11 @@ impl RateController {
     }
 
     fn share(&mut self) {
-        let fair_bps = FAIR_SHARE * self.beliefs.alone_bps;
-        let state = State::Share { since: self.now };
-        self.hold(state, if fair_bps > 0.0 { fair_bps } else { self.rate() });
+        let (fair_bps, search) = (FAIR_SHARE * self.beliefs.alone_bps, &mut self.beliefs.search);
+        // A search would make things worse if this proves to be a link, and is seldom urgent.
+        search.at = if fair_bps > 0.0 { search.at.max(self.now + DOUBT) } else { self.now };
+        self.beliefs.first_base = None;
+        self.hold(State::Share, if fair_bps > 0.0 { fair_bps } else { self.rate() });
     }
 
     fn shared(&mut self, outcome: share::Outcome, monitor: &mut Monitor) {
@@ -497,8 +514,7 @@ impl RateController {
 
     /// The layers for what is available. A line that has slowed will soon change again, so a close fit is worth less.
     fn fit(&self) -> LayerSet {
-        let cost =
-            if self.beliefs.has_slowed() && !off("coarse") { CHANGE_COST.1 } else { CHANGE_COST.0 };
+        let cost = if self.beliefs.has_slowed() { CHANGE_COST.1 } else { CHANGE_COST.0 };
         self.menu.fit(self.beliefs.available_bps, self.layers, cost)
     }
 

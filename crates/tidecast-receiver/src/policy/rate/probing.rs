@@ -24,7 +24,7 @@ impl Probing {
     pub fn first_step(menu: &Menu, beliefs: &Beliefs, held: LayerSet) -> Option<(Climb, LayerSet)> {
         // A step that fails is wasted for as long as its leave takes.
         let step = match beliefs.has_slowed() {
-            true if 4.0 * beliefs.available_bps < beliefs.line_bps && !crate::tuning::off("deepstep") => DOUBLING / 2.0,
+            true if 4.0 * beliefs.available_bps < beliefs.line_bps => DOUBLING / 2.0,
             true if menu.leave_delay == 0.0 => PROBE_STEP.1,
             _ => PROBE_STEP.0,
         };
@@ -35,13 +35,7 @@ impl Probing {
 
     /// Sets the time of the next probe. They are rarer the longer that nothing has changed, and the
     /// more that one wastes if it fails, but a line that has slowed will probably recover.
-    pub fn pause(
-        &mut self,
-        now: Time,
-        menu: &Menu,
-        beliefs: &Beliefs,
-        held: LayerSet,
-    ) {
+    pub fn pause(&mut self, now: Time, menu: &Menu, beliefs: &Beliefs, held: LayerSet) {
         if (self.moved.1 / beliefs.available_bps - 1.0).abs() > SLOWED {
             self.moved = (now, beliefs.available_bps);
         }

@@ -38,10 +38,7 @@ impl Search {
     ) -> bool {
         let was_troubled = view.gauge.queued(before) > 0.0
             || before.loss() > 2.0 * LOSS + chance(2.0 * LOSS, before);
-        (first.carried > FULL
-            || (was_troubled && !crate::tuning::off("before"))
-            || first.carried_bps < FULL * slowest_line_bps)
-            && !crate::tuning::off("firstsearch")
+        first.carried > FULL || was_troubled || first.carried_bps < FULL * slowest_line_bps
     }
 
     pub fn new(last: Congestion) -> Self {
@@ -65,11 +62,7 @@ impl Search {
     pub fn review(&self, view: &View<'_>) -> Option<Outcome> {
         // The other download takes a round trip to give way, and BBR ten if the queue overflows.
         let span = STEADY_SPAN / 3;
-        let yielding = if self.last.loss > 2.0 * LOSS && !crate::tuning::off("yield") {
-            STEADY_SPAN
-        } else {
-            Duration::ZERO
-        };
+        let yielding = if self.last.loss > 2.0 * LOSS { STEADY_SPAN } else { Duration::ZERO };
         let queue = Duration::from_secs_f64(view.window.queue().clamp(0.0, 0.5));
         let latest =
             view.window.last(span).filter(|_| view.window.covers(span + queue.max(yielding)))?;
@@ -78,7 +71,8 @@ impl Search {
             return None;
         }
         let chance = 2.0 / (latest.packets() * reading.carried).sqrt();
-        let has_gained = reading.carried_bps > (1.0 + SEARCH_GAIN.max(chance)) * self.last.carried_bps;
+        let has_gained =
+            reading.carried_bps > (1.0 + SEARCH_GAIN.max(chance)) * self.last.carried_bps;
         // A line that was full can give more only at another download's cost.
         let has_rival = self.has_rival
             || (has_gained

@@ -4,7 +4,7 @@ use tidecast_wire::time::Time;
 
 use super::search::Search;
 use super::view::View;
-use crate::tuning::{BASE_MEMORY, DOUBT, FAIR_SHARE, HEAVY_LOSS, LOSS, ROUND, SLOWED, STEADY_SPAN};
+use crate::tuning::{BASE_MEMORY, FAIR_SHARE, FULL, HEAVY_LOSS, LOSS, ROUND, SLOWED, STEADY_SPAN};
 
 pub(super) enum Outcome {
     /// The other download has gone.
@@ -19,13 +19,13 @@ pub(super) enum Outcome {
     Overflow(f64),
 }
 
-/// The console has been sharing `since` then.
-pub(super) fn review(view: &View<'_>, now: Time, since: Time) -> Option<Outcome> {
+pub(super) fn review(view: &View<'_>, now: Time) -> Option<Outcome> {
     let View { gauge, beliefs, clear, .. } = view;
-    let is_known = beliefs.alone_bps > 0.0;
-    if now >= beliefs.search.at && (!is_known || now - since > DOUBT) {
+    if now >= beliefs.search.at {
         let last = gauge.read(&view.window.last(STEADY_SPAN / 2)?);
-        return Some(Outcome::Search(Search { has_rival: is_known, ..Search::new(last) }));
+        // A search may end early by chance, so it lowers the last result only a little.
+        let (has_rival, line_bps) = (beliefs.alone_bps > 0.0, FULL * beliefs.alone_bps);
+        return Some(Outcome::Search(Search { has_rival, line_bps, ..Search::new(last) }));
     }
     // BBR lets its queue empty every 10 s, so a long look tells it from a queue that is never seen or never falls.
     let (latest, long) = (clear.last(ROUND)?, clear.last(BASE_MEMORY - STEADY_SPAN));
@@ -38,9 +38,7 @@ pub(super) fn review(view: &View<'_>, now: Time, since: Time) -> Option<Outcome>
         return Some(Outcome::Overflow(reading.carried));
     }
     let standing = long.filter(|long| long.loss() < LOSS / 2.0).map(|long| long.queue_range().0);
-    if let Some(seconds) = standing
-        .filter(|seconds| *seconds > gauge.threshold() / 2.0 && !crate::tuning::off("standing"))
-    {
+    if let Some(seconds) = standing.filter(|seconds| *seconds > gauge.threshold() / 2.0) {
         return Some(Outcome::Delay(seconds));
     }
     // Its share is of what gets through. A download that causes much loss also ignores it, and so

@@ -1,7 +1,5 @@
 //! The rate controller's states.
 
-use tidecast_wire::time::Time;
-
 use super::capped::Capped;
 use super::climb::Climb;
 use super::drain::Drain;
@@ -15,9 +13,7 @@ pub(super) enum State {
     Steady,
     Drain(Drain),
     Search(Search),
-    Share {
-        since: Time,
-    },
+    Share,
     Overflow(Overflow),
     Capped(Capped),
     /// No multicast arrives. The console stays on a little, to notice when some does. If the last
@@ -30,7 +26,7 @@ pub(super) enum State {
 impl State {
     /// Whether it means to hold its layers for long, with the line not over full.
     pub fn is_at_rest(&self) -> bool {
-        matches!(self, Self::Steady | Self::Share { .. })
+        matches!(self, Self::Steady | Self::Share)
     }
 
     pub fn is_rising(&self) -> bool {
