@@ -375,7 +375,7 @@ impl Transfer {
         }
         let needed = channels.iter().map(|range| self.ledger.needed_from(range).0);
         let choices: Vec<_> = self.status.open_layers.iter().copied().zip(needed).collect();
-        choose_channel(&choices, current, self.gateway.leaves_fast == Some(true))
+        choose_channel(&choices, current, self.gateway.leaves_fast != Some(false))
     }
 
     /// Every layer that it could use, if its links had them all open.

@@ -10,7 +10,7 @@ use std::io;
 pub use file::ScratchFile;
 pub(crate) use temporary::TemporaryScratch;
 
-use tidecast_wire::code::HashList;
+use tidecast_wire::code::{HashList, Loader};
 
 use crate::{Generation, ReceivedRow};
 
@@ -49,7 +49,20 @@ pub trait Scratch: Send + Sync {
         each: &EachBatch<'_>,
     ) -> io::Result<()> {
         let _ = threads;
-        self.read(generation, &mut |row| each(&[row.with_bytes(&row.bytes[..])]))
+        let (mut batch, mut held) = (vec![<ReceivedRow>::default(); Loader::BATCH], 0);
+        let deliver = |rows: &[ReceivedRow]| {
+            each(&Vec::from_iter(rows.iter().map(|row| row.with_bytes(&row.bytes[..]))));
+        };
+        self.read(generation, &mut |row| {
+            let mut bytes = std::mem::take(&mut batch[held].bytes);
+            bytes.clone_from(&row.bytes);
+            (batch[held], held) = (row.with_bytes(bytes), (held + 1) % Loader::BATCH);
+            if held == 0 {
+                deliver(&batch);
+            }
+        })?;
+        deliver(&batch[..held]);
+        Ok(())
     }
 
     /// Forgets a generation's rows now. More may be kept afterwards.

@@ -5,8 +5,8 @@ use tidecast_wire::ids::ChannelIndex;
 
 use crate::tuning::{CHANGE_COST, HORIZON};
 
-/// With less than this left, the decode is shorter than a change of part, if leaves are fast and
-/// if they may not be.
+/// With less than this left, the decode is shorter than a change of part, unless leaves are known
+/// to be slow, and if they are.
 const WORTH_PARTS: (u64, u64) = (1 << 29, 2 << 30);
 
 /// Some of a channel's layers.

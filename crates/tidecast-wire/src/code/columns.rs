@@ -9,9 +9,6 @@ use super::{Generation, ROW_BYTES, ReceivedRow, RowId};
 use crate::pages::Pages;
 use crate::prefetch::prefetch;
 
-/// Rows that are added together, so that each slice is visited in runs.
-const BATCH: usize = 16;
-
 pub(super) struct Columns {
     symbol_size: usize,
     /// How many symbols each column has room for.
@@ -121,7 +118,7 @@ impl Column<'_> {
 
     /// A full column drops its oldest symbols, so that more rows always give a decode a new chance.
     fn push(&mut self, symbols: &[(RowId, &[u8])]) {
-        let (Content { ids, pushed }, mut places) = (&mut *self.content, [0; BATCH]);
+        let (Content { ids, pushed }, mut places) = (&mut *self.content, [0; Loader::BATCH]);
         for (&(id, _), place) in symbols.iter().zip(&mut places) {
             (*place, *pushed) = (*pushed % self.room, *pushed + 1);
             match ids.get_mut(*place) {
@@ -144,10 +141,13 @@ impl Column<'_> {
 }
 
 impl Loader<'_> {
+    /// So many rows are added together, so that each slice of a column is visited in runs.
+    pub const BATCH: usize = 16;
+
     /// Adds symbols. Those of another generation or size, or that it already has, are ignored.
     pub fn add_rows(&self, rows: &[ReceivedRow<impl AsRef<[u8]>>]) {
-        let mut by_column = vec![Vec::with_capacity(BATCH); self.columns.len()];
-        for rows in rows.chunks(BATCH) {
+        let mut by_column = vec![Vec::with_capacity(Loader::BATCH); self.columns.len()];
+        for rows in rows.chunks(Loader::BATCH) {
             let mut added = locked(&self.added);
             let fits = |row: &&ReceivedRow<_>| {
                 (row.generation, row.symbol_size.into()) == (self.generation, self.symbol_size)
