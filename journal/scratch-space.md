@@ -90,7 +90,7 @@ in a decode is half the time. A lease held throughout would block the other prog
 So the sink watches for any writer closing the file, and at the end takes a lease for a moment, which fails if anyone still has it open.
 `truncate(2)` needs no descriptor, but leaves the file short or with a hole, and both are checked. A reader, such as a virus scanner, does
 not count. On any doubt, on a file system that is not local, or under 32 MiB, the file is read back as before. A disk that loses a write
-and reports success is no longer caught.
+and reports success was then no longer caught, which [a later design](decode-speed.md#reading-back) mends.
 
 ## Storage that applications already have
 

@@ -1,0 +1,117 @@
+# The wait after the last packet
+
+## The problem
+
+A console can't decode until it has nearly all of a part, so the decode of the last part is added to every download. The targets were
+12 s for 48 GB, whose last part is 7.2 GB, and 2.5 CPU seconds a GB for a whole download. [Scratch space](scratch-space.md) has the first
+design, in which one thread read rows, four solved, and the sink's thread wrote. It had also stopped reading the file back.
+
+Figures marked *idle* are from an 8-core AMD EPYC virtual machine that ran nothing else. The others are from five cores of a busy one, where
+one build's CPU time varied by half from run to run.
+
+## The roofline
+
+Seconds for each GB, idle, on ext4 with `discard` and no journal, in requests of 1 MiB. The figures in brackets are CPU seconds.
+
+| Step | Through the page cache | Direct, from small pages | Direct, from huge pages, four at once |
+|---|---|---|---|
+| Write and sync | 0.95 (0.45) | 0.80 (0.12) | 0.54 (0.12) |
+| Read from the disk | | 0.57 (0.10) | 0.28 (0.08) |
+| Free the rows | 0.27 (0.07) | 0.28 (0.07) | 0.23 (0.06) |
+
+Reading rows, writing blocks and freeing rows is 1.05 s a GB, or 7.6 s for the last part. A read-back makes that 1.33, or 9.6 s.
+An earlier test found that direct I/O saved nothing. Huge pages matter to it here, probably as a request from small pages is split.
+
+One core reads memory at 14 GB/s, and a decode goes through a generation about five times, which is 0.35 s a GB. BLAKE3 adds about 0.15.
+The code takes 0.82 (0.14 to add rows, 0.40 to solve and 0.26 to prove), and 1.00 with 2% loss, when each column has its own equations.
+On four cores that is under 2 s for the last part, so the disk is the limit.
+
+## Reading back
+
+| Option | Fault |
+|---|---|
+| No read-back | A disk that loses a write gives a wrong file that is called verified |
+| As 0.2 did: at the end, and from the page cache if the file fits | From the cache it shows nothing of the disk. At the end it adds a whole pass to the wait |
+| One page of each write | It misses the loss of part of a write |
+| **Every block, past the cache, once it is synced** | A fifth of the disk's time in a decode. Built |
+
+A right file comes before speed. Rot after the read-back, and a drive that answers from its own cache, are beyond any of these.
+The direct writer is a second descriptor, whose closing looks like another program's to the watch on the file. The kernel merges equal
+events, so the folder is watched too at that moment, which puts an event of another kind between any two closes.
+
+## Two designs
+
+`storage_load FILE 7200 4`, idle, with 1 GB of memory and cache, two runs each in turn:
+
+| Design | Decode, s | CPU s/GB | Memory, MB | Disk, over the title |
+|---|---|---|---|---|
+| One reader and one writer through the cache, with no read-back (cca81ca) | 10.1, 12.5 | 2.6, 2.8 | 75 | 1.020 |
+| Every thread reads and writes directly, with the read-back (fc827f5) | 12.8, 13.8 | 2.4, 2.4 | 69 | 1.013 |
+
+**The 12 s are missed.** The second design pays for most of its read-back, but the disk rests while a generation is solved, and a second
+decoder would take 51 MB more. At 0.55 GB/s the first part also takes 74 s, where the second arrives in 61 s at 1 Gbit/s. By arithmetic the whole
+wait is then about 26 s on this disk, and 18 s if the first part were 80% and not 85%. From 0.7 GB/s on, 85% is better. That was not run.
+
+| Change, on 2.5 GB | Before | After |
+|---|---|---|
+| Not looking for holes before each read, which waited for the lock that freeing rows holds: ms to load a generation | 85, 75 | 15, 18 |
+| Reading back after the rows are freed, and reserving rows' room 4 MiB at a time, together: decode, s | 5.7, 5.2, 5.2 | 4.4, 4.2, 4.3 |
+
+**The 2.5 CPU seconds are missed too.** A real `get` at 940 Mbit/s took 4.0 to 5.0, and the first design 5.3 to 5.4 in another hour.
+On the idle machine, whose memory was fresh and so dear, 2 GiB took 6.2 and 7.4, and with 02b85f4 4.7 and 5.4. In a profile, 40% was decoding,
+33% the network's thread, 23% keeping and freeing rows, and 4% the read-back. Tags are a third of the network's thread, since every symbol
+is hashed a second time, after it has left the cache.
+
+## What did not work
+
+- **XOR steps of one fixed shape**, so that no loop is mispredicted: 0.45 to 0.72 s a GB to solve, against 0.36 to 0.42. The loop waits for
+  memory, not for branches.
+- **AVX-512, slices of 256 bytes, and loading a whole slice ahead:** 0.32 to 0.42, which is within the noise.
+- **Gathering 16 rows at a time** was slower than one, probably as rows 16 KiB apart share their sets in the cache.
+- **Solving the equations before the last rows come** was not built. They take under 1 ms a column.
+- Huge pages cost up to 0.2 s for a decoder's first generation, where a virtual machine's host has to supply them. Small ones cost about 0.05.
+
+## One part or two
+
+`get` of 1.1 GB on kernel multicast at 940 Mbit/s, into ext4:
+
+| Channels | Whole download, s | After the last packet, s |
+|---|---|---|
+| The whole title's, seven runs | 12.3 to 12.9 | 1.5 to 2.1 |
+| Parts of 85% and 15%, three runs | 11.2 to 11.4 | 0.25 to 0.41 |
+
+A console used to take parts under 2 GiB only if it knew that leaves were fast, which it can't when it starts. It now takes them unless it
+knows that leaves are slow. A wrong guess costs one slow leave of 2 s, of which the shorter wait gives back over half. A third part was not built:
+with spares, four channels are six fastest lines.
+
+## Strided or consecutive generations
+
+Only strided generations were built. Their cost on the disk was measured by writing and reading 1 GB in both orders, idle:
+
+| Order, three runs each | Write, s | Read, s |
+|---|---|---|
+| Strided, in spans of 1 MiB | 0.61 to 0.65 | 0.37 to 0.39 |
+| Consecutive | 0.62 to 0.69 | 0.37 to 0.42 |
+
+A hard disk pays a seek for each MiB. In return, a run of the title that a console holds counts towards every generation. With consecutive
+ones, a channel would still give equal shares to all, so a change that falls in a tenth of them would take as long as the whole title.
+
+## A library's code or our own
+
+CPU seconds a GB, idle, for 3,072 rows from coded rows alone, as the median of 15 runs. The library had one column of 1,368-byte symbols.
+
+| Code | Decode |
+|---|---|
+| `raptorq` 2.0.1, solving each column by itself, with no proof | 4.35 |
+| Ours, adding rows and solving, with no loss and with 2% | 0.55 and 0.74 |
+
+## The lab's consoles
+
+An eighth of `real-morning`, with titles of 96 MiB, ran on four idle cores beside 02b85f4 on four more. Its consoles took 7.9 CPU seconds a GB
+against 4.8, and its edges 64 s against 94. A third of a console's time is its decode. Most of the rest is spread thinly over its wakes.
+
+## Downloads that went by unicast
+
+Now and then a download took half of its bytes by unicast, and we suspected a console that fell behind. It was not: with a seventh of a core, a disk
+held to 40 MB/s, or stops of up to 0.9 s, a console took at most 0.05% by unicast. The cause is a sender that skips packets while a console starts.
+That is loss with no queue, which the console takes for a cap on multicast. An edge with a ninth of a core showed it at once.
