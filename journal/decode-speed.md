@@ -114,4 +114,5 @@ against 4.8, and its edges 64 s against 94. A third of a console's time is its d
 
 Now and then a download took half of its bytes by unicast, and we suspected a console that fell behind. It was not: with a seventh of a core, a disk
 held to 40 MB/s, or stops of up to 0.9 s, a console took at most 0.05% by unicast. The cause is a sender that skips packets while a console starts.
-That is loss with no queue, which the console takes for a cap on multicast. An edge with a ninth of a core showed it at once.
+That is loss with no queue, which the console took for a cap on multicast. An edge with a ninth of a core showed it at once: 99% came by unicast.
+With the rate controller of 21fc010, one run of the same case took 0.02%.

@@ -65,8 +65,12 @@ With 250 µs the line carried 35 Mbit/s at first and 20 by the end, so the rate 
 
 The goal of 6 is missed: the best single run was 4.9. I expected far more from keeping rows in the cache, since copying was a quarter of the time in user space. Making them 1 ms ahead gained nothing that showed, as the reads of other rows flush the cache.
 
-Of about 38 µs for a row, 12 go to reading 3.6 precoded rows from the page cache, 10 to sending, and 16 to user space, where tags and packet protection take about a quarter each. Mapping the precoded file might save a fifth by arithmetic. It was not tried:
-a bad sector or a withdrawn title would then kill the process with a signal, and the whole file would count as the edge's memory. A title on gigabit lines needs 4.5 Gbit/s at most, from up to three edges.
+Of about 38 µs for a row, 12 go to reading 3.6 precoded rows from the page cache, 10 to sending, and 16 to user space, where tags and packet protection take about a quarter each. A title on gigabit lines needs 4.5 Gbit/s at most, from up to three edges.
+
+Mapping the precoded file was tried later, in turn with reading it, on a machine that ran nothing else. Nine runs of each gave 4.4 to 6.5, with a median of 5.0, against 3.4 to 4.0, with a median of 3.6. Ten minutes
+before, reading had given 4.4 to 4.6 there. The map was not kept, or committed. It still misses the goal, a bad sector or a withdrawn title would kill the process with a signal, and a row that is not in memory would stall every layer.
+
+A channel is sent by one thread, and with its spare it is one and a half fastest lines. So lines above about 2.4 Gbit/s are more than an edge can send in full. Spreading a channel's layers over threads would mend that, and is not built.
 
 ## An edge that no console hears
 
