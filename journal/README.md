@@ -52,6 +52,7 @@ it is. Commit 400fe04 is version 0.1.0.
 
 | Entry | Question |
 |---|---|
+| [Dividing links](dividing-links.md), [Jammed links](jammed-links.md) | How is a link shared with no estimate of it, and what happens when it collapses? |
 | [Link allocation](link-allocation.md) | How is each link shared among titles and unicast? |
 | [Tiers](tiers.md) | Which channels does a narrow link open? |
 | [Congested links](congested-links.md) | How does the fleet find that a link is slower than its map says? |

@@ -99,6 +99,28 @@ A member now sends 0.37 packets a second, and the profile is still flat: the ker
 Two thirds of the cost is a member's five symbols of repair a second. Repair at unicast's best speed would
 still take over a core for 100,000 members, so the target needs less repair, or repair that does not go through a QUIC stream.
 
+### Members on coded channels
+
+A fountain all but ended repair. In `changing-morning` it was 0.0002% of the bytes, all unicast was 0.03%, and a console sent 0.44 packets a second. No work on the edge's own speed was needed.
+
+| 100,000 stand-ins, one run each | Packets up, a second | µs a member-second | Cores |
+|---|---|---|---|
+| Waiting | | 2.3 | 0.22 to 0.26 |
+| 0.0002% by unicast | 0.42 | 11.3 | 1.45 |
+| 0.03% | 0.37 | 16.2 | 1.95 |
+| 0.03% | 0.45 | 14.9 | 1.76 |
+| 0.03%, on a slower machine, after a release that [overloaded it](waiting.md) | 0.77 | 26.1 | 2.97, and it fell behind |
+
+The costs below follow from those rows by subtraction, so they are rough. The floors are estimates.
+
+| Work | Cost | Floor | What lies between |
+|---|---|---|---|
+| A packet, either way | 12 µs | About 2 µs, for a system call and its cipher | A connection's 23 KiB, which are out of cache |
+| A key | One more packet every 10 s, so 1.2 µs a second | Nothing, if a report acknowledged it | [Not built](early-keys.md) |
+| Repair | A core for each 4 to 8 Gbit/s | About 15, for two copies and the cipher | quinn's work for each packet |
+
+No function has over 4% of the edge's time. The largest steady cost that is not a packet is the sweep of every session twice a second, which is nearly all that a waiting console costs.
+
 ### A shard that fell behind stayed behind
 
 Some runs of 6,000 members, a third of what fitted, ended with the shard at 100% and 10 packets up and 17 down for each member. An
