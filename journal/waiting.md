@@ -31,7 +31,7 @@ One run each, at cca81ca, on a virtual machine with 8 cores.
 
 Four later runs waited on 0.24, 0.26, 0.42 and 0.41 cores. In the first two, 99% had keys after 3.9 and 4.9 s. In the other two the machine was slower, and in one of them we saw
 its hypervisor take 3 to 6%. **The release then overloaded the edge**: 98% had keys after 30 s, for 70 s of CPU. A thread paces its offers by a fixed cost and by its socket's backlog,
-and that is evidently not enough. Why the work grew sevenfold was not traced.
+and that is evidently not enough. Both edges were still at all three cores a minute later. Why the work grew sevenfold was not traced.
 
 Stand-ins that wait fetch no hash list afterwards, since their own threads could not take that.
 
