@@ -38,6 +38,8 @@ The plan was to keep QUIC for every home that can use it. The measurements ended
 | 32 of 1 Gbit/s, 2 GiB in memory | 8.5, 9.3, 6.9 | 14.6, 16.5, 12.6 | 6.6, 5.1, 4.8 |
 | 80 of 25 Mbit/s, in memory | 7.6, 7.9, 7.9 | 6.2, 7.2, 7.8 | 3.2, 2.9, 3.3 |
 | 32 of 1 Gbit/s, 2 GiB with 256 MiB of memory | 8.4, 8.0, 7.9 | 6.3, 5.9, 6.7 | 3.7, 4.3, 4.0 |
+| 32 of 100 Mbit/s, the same | 5.3, 4.8, 5.1 | 3.8, 3.7, 3.8 | |
+| 32 of 1 Gbit/s, 3 GiB with 1 GiB of memory | 5.7, 6.3, 7.4 | 6.8, 5.6, 6.4 | |
 
 QUIC's profile is flat: about a quarter in quinn, a seventh in copies and the allocator, and over a quarter in the kernel. Nothing there would double it. Part of the lead over nginx is the cipher's,
 as its OpenSSL 3.0 took 30% of the core and has no code for this processor's wide AES instructions. This kernel has no TLS of its own.
@@ -62,7 +64,8 @@ With BBR, HTTPS costs up to 2% in stretch for under half the CPU, so it goes fir
 ## A title larger than memory
 
 With 8 MiB of memory for each client, the relay read twice as much from disk as it sent. The disk's read-ahead was 8 MiB too, so pages were evicted before they were used. nginx did not suffer, probably because it served a few clients at a time:
-a sample of its connections had one that had sent nothing for 4 s, and one still unanswered after 12. Two other designs were built, and measured on a busier machine.
+a sample of its connections had one that had sent nothing for 4 s, and one still unanswered after 12. Held to 100 Mbit/s each, its clients were all served, and it read 2.7 to 3.2 times what it sent. It still took a quarter less CPU, which was not traced.
+Two other designs were built, and measured on a busier machine.
 
 | Design | Relay | nginx beside it | Read over sent |
 |---|---|---|---|

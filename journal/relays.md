@@ -94,9 +94,21 @@ Not measured: that crowd's orders at the edges, while it waits for a place. Thos
 
 ## A thousand relays
 
-24 edges and real relay processes shared one machine of 8 cores. With 10, 100 and 1,000 relays, each edge took 5.4, 6.4 and 7.5% of a core, and sent the others 543, 555 and 642 kbit/s. There were no consoles.
+24 edges and real relay processes shared one machine of 8 cores. With 10, 100 and 1,000 relays, each edge took 5.4, 6.4 and 7.5% of a core, and sent the others 543, 555 and 642 kbit/s. A second run, later, gave 7.4 and 10.2%, and 545 and 645 kbit/s, for 10 and 1,000. There were no consoles.
 Reading the code showed a cost that this misses: any relay's news made every session rank its relays again, twice a second. That is now done every 2 s at most.
 
 ## The morning
 
-On 6 idle cores the first version passed on seed 32, with a p99 of 1.150.
+Every run on cores of its own has exited 0. All but the last were before rate control was reworked.
+
+| Relays | Machine | Seed | p99 | Worst | Median with no multicast | Edges' unicast |
+|---|---|---|---|---|---|---|
+| First version | 6 cores of a busy one | 32 | 1.150 | 1.169 | 1.080 | 0.019% |
+| | 8 cores, idle | 1 | 1.130 | 1.131 | 1.066 | 0.027% |
+| With returns | 6 cores of a busy one | 2 | 1.179 | 1.182 | 1.079 | 0.018% |
+| | 8 cores, idle | 1 | 1.127 | 1.140 | 1.067 | 0.018% |
+| | | 2 | 1.127 | 1.178 | 1.068 | 0.018% |
+| | | 32 | 1.136 | 1.205 | 1.070 | 0.018% |
+| At 3a235ba, a debug build | 6 cores of a busy one | 32 | 1.131 | 1.136 | 1.075 | 0.018% |
+
+The tail is the homes whose Wi-Fi passes 300 kbit/s of multicast. They lose some 10 s more than homes with none, on the same relays.
