@@ -121,3 +121,9 @@ word of the leave can still find the channel stopped.
 **A console takes its own queue for another download's.** This is not mended. A budget 0.5% over the line fills a buffer of 20 ms, and the next train finds it full. Counting a visible, flat queue as
 the console's own cut those verdicts from 4 in 63 downloads to 1 in 81. The test still failed 3 of 24 runs then, so that change was not kept. Two of the 144 lines in the runs above
 carried 1.22 and 1.247 copies, and the rest at most 1.18. Those two were not logged, so their cause is not known, and the test may still fail now and then.
+
+## Relays on a starved host
+
+`relays_serve_homes_without_multicast_through_their_faults` failed once on two cores, beside another lab, with over 10% of the bytes from the edges. Its scenario gave 0.1% in 16 runs of 16
+with two at a time on each core in a release build, and 14 to 38% in 30 of 30 with two and a half on each core in the dev profile. The likely cause is that consoles take a starved
+relay for a slow one, though no log was kept that shows it. The test now takes four of the cores that labs share out, and its bounds are the same.

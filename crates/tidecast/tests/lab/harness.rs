@@ -39,19 +39,26 @@ pub fn events(events: &[&str]) -> String {
     events.iter().map(|event| format!("[[event]]\n{}\n", event.replace(';', "\n"))).collect()
 }
 
-/// Labs that are playing. A machine with more than one for each core would measure itself.
+/// The cores that labs have taken. A machine with more than one lab for each would measure itself.
 static PLAYING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
-/// A folder with a scenario in it, and the right to play it.
-pub struct Lab(TempDir);
+/// A folder with a scenario in it, and the cores to play it on.
+pub struct Lab(TempDir, usize);
 
 impl Lab {
     pub fn new(scenario: &str) -> Self {
+        Self::on_cores(1, scenario)
+    }
+
+    /// For a scenario whose figures change when its processes wait for a core.
+    pub fn on_cores(wanted: usize, scenario: &str) -> Self {
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join("scenario.toml"), scenario).unwrap();
         let cores = std::thread::available_parallelism().unwrap().get();
-        *PLAYING.1.wait_while(PLAYING.0.lock().unwrap(), |labs| *labs >= cores).unwrap() += 1;
-        Self(folder)
+        let own = wanted.min(cores);
+        *PLAYING.1.wait_while(PLAYING.0.lock().unwrap(), |taken| *taken + own > cores).unwrap() +=
+            own;
+        Self(folder, own)
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -127,8 +134,8 @@ impl Lab {
 
 impl Drop for Lab {
     fn drop(&mut self) {
-        *PLAYING.0.lock().unwrap() -= 1;
-        PLAYING.1.notify_one();
+        *PLAYING.0.lock().unwrap() -= self.1;
+        PLAYING.1.notify_all();
     }
 }
 

@@ -89,7 +89,8 @@ fn relays_serve_homes_without_multicast_through_their_faults() {
         "at = '2s'; do = 'kill'; relay = 0; for = '1s'; disk = 'empty'",
         "at = '4s'; do = 'pause'; relay = 1",
     ]);
-    let lab = Lab::new(&[homes, relays.into(), faults].concat());
+    // Consoles leave a relay that is starved of CPU for their edge.
+    let lab = Lab::on_cores(4, &[homes, relays.into(), faults].concat());
     lab.play();
     assert_eq!(lab.rows_with("complete").len(), 12);
     assert!(lab.figure("edge_unicast_share") < 0.1);
