@@ -109,6 +109,19 @@ and those of rows, tags, disclosed keys, clocks and restores replace them.
 
 ## The latest full run
 
+These were release builds. Scenarios ran five or six at a time on a machine of 8 cores that did nothing else. No run showed a reused nonce, a wrong symbol, tag or byte, an accepted forgery or a leaked secret.
+
+| Build | What | Result |
+|---|---|---|
+| 6afcc79 | The 22 fixed mixes, `extra/fleet-restart`, two random mixes and both command-line drills | Clean. Lockout on the wire took at most 24.3 s |
+| 2c23ca2, or just before | Both SDK drills, and the drill of relays | Clean |
+| 21fc010, with the new rate controller | The same as the first row | 26 of 27 were clean. **`queue` broke promise 3**: one console was silent for 11.5 s |
+| Before that controller | `failover`, `rotation` and `overload`, on three seeds each | Exit 0. One `failover` and one `rotation` that shared the machine **broke promise 3**, with waits of 12 and 15 s to decode. Each passed alone |
+| 6afcc79 | `implosion` | **Broke promise 3**, with waits of up to 77 s to decode. Its consoles need 1,200 s of CPU, which 8 cores don't have in the time. 02b85f4 fails there too, and leaves half of them unfinished |
+| 2c23ca2, or just before | `implosion` with 2,000 consoles, on three seeds | Exit 0 |
+
+## The first run on coded channels
+
 This was spread over several commits up to b2e29f0 (and a few later for `relays`), in the dev profile, on a machine of 32 cores that others kept at a load average of 40 to 600. So its stretches mean little.
 No run showed a reused nonce, a wrong symbol, tag or byte, an accepted forgery or a leaked secret.
 

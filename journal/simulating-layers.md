@@ -48,7 +48,7 @@ after each join. It replaces the check of order, the doubt and the allowance. Ho
 
 That passed the 3,500 seeds of which six had failed. Of 4,000 new ones, one failed: a forgery was the first packet after an outage, and a queue built up before its key came.
 So while there is no earlier run, a console also looks at the next four packets, though they are not verified yet. It can't always do that, as a forger could then
-have true packets dropped by sending false ones that seem early.
+have true packets dropped by sending false ones that seem early. With that, no forged row passed in 4,000 more seeds.
 
 No rule of time can stop a forger who keeps every true packet from a console. Its stream is then just a slow path's, and the hash is what catches it.
 
