@@ -390,7 +390,8 @@ impl RateController {
                 gateway.leaves_fast = drain.shows_fast_leaves().or(gateway.leaves_fast);
                 self.menu.leave_delay = gateway.leave_delay().as_secs_f64();
                 let queued = self.gauge().queued(&conditions.monitor.since(Time::default()));
-                self.beliefs.is_policed = queued < LOSS && drain.congestion.queue == 0.0;
+                // A loss that it did not cause may have been the sender's stall.
+                self.beliefs.is_policed = is_own && queued < LOSS && drain.congestion.queue == 0.0;
                 self.settle(drain.then);
             }
             Uncovered => {
