@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::path::Window;
-use crate::tuning::{HEAVY_LOSS, LOSS, QUEUE, SAMPLE, STEADY_SPAN};
+use crate::tuning::{HEAVY_LOSS, JAM, LOSS, QUEUE, SAMPLE, STEADY_SPAN};
 
 /// A rate is measured on this many packets, if they come soon enough.
 const PACKETS: u32 = 300;
@@ -90,6 +90,13 @@ impl Gauge {
         // Its second half shows the rate, as the loss may have begun late in the first.
         let halves = window.last(span.max(2 * self.span(3)))?.halves();
         halves.iter().all(|half| self.is_lossy(half, least_loss)).then(|| self.read(&halves[1]))
+    }
+
+    /// The congestion at a window's end, if its queue is longer than any download makes, and little gets through.
+    pub fn jam(&self, window: &Window<'_>) -> Option<Congestion> {
+        let is_long = window.queue() > 10.0 * JAM;
+        let reading = self.read(&window.last(SAMPLE.0).filter(|_| is_long)?);
+        (reading.carried < HEAVY_LOSS).then_some(reading)
     }
 
     /// Whether steady flows are too much for the bottleneck. They keep its queue full,

@@ -186,6 +186,12 @@ impl RateController {
             clear: samples.since(since.max(self.clear_at)),
             unicast_bytes: self.unicast_bytes,
         };
+        // Whatever it was doing must wait, or no key or refusal will get through.
+        if let Some(jam) = view.gauge.jam(&samples.since(self.changed))
+            && !matches!(self.state, State::Capped(_) | State::Silent { .. }) && !self.has_no_less()
+        {
+            return self.cut(jam, Cause::Other, LayerSet::NONE);
+        }
         match self.state {
             State::Steady | State::Share | State::Capped(_) if !view.is_settled => {}
             State::Climb(climb) => match climb.review(&view) {
