@@ -50,7 +50,7 @@ impl Capped {
         match self.stage {
             Stage::Test => {
                 // Enough to empty the bucket, and then to cause loss that shows.
-                let seconds = view.beliefs.bucket + 14.0 * gauge.threshold();
+                let seconds = view.beliefs.bucket + 10.0 * gauge.threshold();
                 let limit = Duration::from_secs_f64(2.0 * seconds / CAP_TEST) + STEADY_SPAN / 2;
                 let is_full = window.last(gauge.span(3)).is_some_and(|it| !gauge.is_calm(&it));
                 if is_full || *age > limit {

@@ -64,18 +64,19 @@ impl Climb {
         let added = view.rate_bps() / view.menu.rate(self.previous).max(1.0) - 1.0;
         // A large step that is not carried loses far more than the line does by itself.
         let least_loss = (added * HEAVY_LOSS / 2.0).clamp(LOSS, HEAVY_LOSS / 2.0);
-        let span = gauge.span(3);
+        let span = gauge.span(5);
         // Under heavy loss a new layer may never be heard.
         let congestion = gauge.congestion(window, span, least_loss);
         if let Some(congestion) = congestion.filter(|it| view.is_settled || it.loss > HEAVY_LOSS) {
             return Some(Outcome::Full(congestion));
         }
         // A step is carried once it would have emptied the bucket, and made a queue that shows clearly.
-        let slack = 1.2 * view.beliefs.bucket + 4.0 * gauge.threshold();
+        let slack = 1.2 * view.beliefs.bucket + 3.0 * gauge.threshold();
         let hold = Duration::from_secs_f64(slack / added.max(LEAST_STEP));
         // Near the top of its layers a large step may add little, and is not worth waiting on.
         let hold = hold.min(if self.step < DOUBLING / 4.0 { RETRY } else { STEADY_SPAN });
         let is_suspect = window.queue() > gauge.threshold()
+            || view.last_queue > 2.0 * gauge.threshold()
             || gauge.is_lossy(&window.last(span).unwrap_or(*window), least_loss);
         let is_carried =
             window.length().is_some_and(|length| length >= hold) && !is_suspect && view.is_settled;

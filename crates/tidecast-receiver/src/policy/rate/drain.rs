@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::gauge::{Congestion, Gauge};
 use super::view::View;
+use crate::path::Window;
 use crate::policy::layers::{LayerSet, Menu};
 use crate::tuning::{
     DRAIN_SHARE, DRAIN_TIME, FAST_LEAVE, FULL, LOSS, MARGIN, SAMPLE, SLOW_LEAVE, STEADY_SPAN,
@@ -31,7 +32,7 @@ pub(super) enum Cause {
 
 pub(super) enum Outcome {
     Cured,
-    /// The delay fell below the path's least, so another download had filled the queue beforehand.
+    /// Another download had filled the queue beforehand: the delay fell below the path's least, or a deep cut left a queue.
     Uncovered,
     /// Less gets through than before the cut, so the line has slowed again.
     Worse(Congestion),
@@ -54,8 +55,7 @@ impl Drain {
     pub fn layers(&self, menu: &Menu, gauge: Gauge, available_bps: f64) -> LayerSet {
         let queue = self.congestion.queue;
         let share = match self.cause {
-            // A queue that has been full since the first packet passes for the path's own delay.
-            Cause::Start if queue < 3.0 * gauge.threshold() => DRAIN_SHARE.1,
+            Cause::Start if gauge.may_hide_queue(self.congestion) => DRAIN_SHARE.1,
             _ if queue == 0.0 => return self.then,
             Cause::Start => queue / DRAIN_TIME,
             // All that it gives up is wasted for as long as leaves take.
@@ -88,6 +88,18 @@ impl Drain {
         };
         let latest = window.last(span)?;
         if view.beliefs.first_base.is_some_and(|base| window.base() < base - gauge.threshold()) {
+            return Some(Outcome::Uncovered);
+        }
+        // After a search, a hidden queue must be given time to show. The layers that it has left may be taking all the loss.
+        let is_hidden = self.cause == Cause::Start
+            && self.before.is_empty()
+            && gauge.may_hide_queue(self.congestion);
+        if is_hidden && *age < SLOW_LEAVE + STEADY_SPAN {
+            return None;
+        }
+        let is_refilled =
+            |end: Window<'_>| gauge.queued(&end) > 0.0 && gauge.read(&end).carried > FULL;
+        if is_hidden && window.last(STEADY_SPAN / 2).is_some_and(is_refilled) {
             return Some(Outcome::Uncovered);
         }
         let has_less_loss = queue > 0.0 || gauge.loss(&latest) < loss / 2.0;

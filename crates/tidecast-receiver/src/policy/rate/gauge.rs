@@ -42,6 +42,12 @@ impl Gauge {
         QUEUE.0.max(QUEUE.1 * self.packet_time().as_secs_f64())
     }
 
+    /// Whether this may have had a longer queue than it shows. One that has been full since the first
+    /// packet passes for the path's own delay.
+    pub fn may_hide_queue(&self, congestion: Congestion) -> bool {
+        congestion.queue < 2.5 * self.threshold()
+    }
+
     /// The share of samples with a queue.
     pub fn queued(&self, window: &Window<'_>) -> f64 {
         window.queued(self.threshold())

@@ -34,31 +34,18 @@ use self::overflow::Overflow;
 use self::probing::Probing;
 use self::search::Search;
 use self::state::State;
+pub(crate) use self::view::Conditions;
 use self::view::View;
 use super::layers::{LayerSet, Menu};
-use crate::path::{Gateway, Monitor, Window};
+use crate::path::{Monitor, Window};
 use crate::tuning::*;
-
-/// What the controller is told at each turn.
-pub(crate) struct Conditions<'a> {
-    pub now: Time,
-    pub menu: Menu,
-    pub monitor: &'a mut Monitor,
-    pub gateway: &'a mut Gateway,
-    /// Since when the layers that it last chose have been on the line, if they are.
-    pub settled: Option<Time>,
-    /// How long none of them has brought a packet.
-    pub silence: std::time::Duration,
-    /// The bytes that have come by unicast, and whether its links have room for more.
-    pub unicast_bytes: u64,
-    pub spare_unicast: bool,
-}
 
 pub(crate) struct RateController {
     state: State,
     layers: LayerSet,
-    /// When the state or the layers last changed, and when the latest rise began.
+    /// When the state or the layers last changed, the time before, and when the latest rise began.
     changed: Time,
+    changed_before: Time,
     rising_since: Time,
     /// When the layers that it has left will be off the line.
     clear_at: Time,
@@ -78,6 +65,7 @@ impl RateController {
             state: State::Climb(Climb::START),
             layers: LayerSet::NONE,
             changed: now,
+            changed_before: now,
             rising_since: now,
             clear_at: now,
             beliefs: Beliefs {
@@ -168,7 +156,8 @@ impl RateController {
     }
 
     fn review(&mut self, conditions: &mut Conditions<'_>) {
-        let (now, samples) = (self.now, conditions.monitor.since(Time::default()));
+        let (now, last_queue) = (self.now, conditions.monitor.last_queue);
+        let samples = conditions.monitor.since(Time::default());
         self.beliefs.limit_own_loss(&samples);
         let since = match self.state {
             State::Drain(_) | State::Overflow(_) => self.changed,
@@ -184,11 +173,13 @@ impl RateController {
             is_settled: conditions.settled.is_some() || now - self.changed > 2 * SLOW_LEAVE,
             window: samples.since(since),
             clear: samples.since(since.max(self.clear_at)),
+            last_queue,
             unicast_bytes: self.unicast_bytes,
         };
         // Whatever it was doing must wait, or no key or refusal will get through.
         if let Some(jam) = view.gauge.jam(&samples.since(self.changed))
-            && !matches!(self.state, State::Capped(_) | State::Silent { .. }) && !self.has_no_less()
+            && !matches!(self.state, State::Capped(_) | State::Silent { .. })
+            && !self.has_no_less()
         {
             return self.cut(jam, Cause::Other, LayerSet::NONE);
         }
@@ -197,7 +188,10 @@ impl RateController {
             State::Climb(climb) => match climb.review(&view) {
                 Some(climb::Outcome::Carried) => self.go_on(climb),
                 Some(climb::Outcome::Full(congestion)) => {
-                    let before = samples.before(self.changed);
+                    // The step before may have been too much already.
+                    let was_over = self.menu.rate(climb.previous) > congestion.carried_bps;
+                    let before =
+                        samples.before(if was_over { self.changed_before } else { self.changed });
                     let is_first = self.line_bps().is_none();
                     match is_first
                         && Search::is_needed(&view, congestion, &before, self.slowest_line_bps)
@@ -342,7 +336,7 @@ impl RateController {
             self.beliefs.available_bps = FULL * last.carried_bps;
             self.cap(Stage::Fill, self.fit(), last.carried_bps);
         } else {
-            if prior_loss > 2.0 * LOSS {
+            if prior_loss > 2.0 * LOSS && !self.gauge().may_hide_queue(last) {
                 // It lost that much before the line was full, and no other download was the cause.
                 self.beliefs.accept_loss(now + 3 * DOUBT, prior_loss);
                 last.carried_bps /= 1.0 - prior_loss;
@@ -418,7 +412,9 @@ impl RateController {
             }
             Queued(_) => self.share(),
             // Its own rise took the link's one layer too many.
-            Overflowing(_) if drain.has_raised() => {
+            Overflowing(still)
+                if drain.has_raised() && (still.carried < FULL || drain.cause == Cause::Rise) =>
+            {
                 let carried = Some(drain.congestion.carried);
                 self.beliefs.ceiling =
                     Some(Ceiling { layers: drain.then.height(), set: now, carried });
@@ -564,7 +560,8 @@ impl RateController {
         if !self.state.is_rising() {
             self.rising_since = now;
         }
-        (self.state, self.layers, self.changed) = (state, layers, now);
+        self.changed_before = std::mem::replace(&mut self.changed, now);
+        (self.state, self.layers) = (state, layers);
         let Beliefs { available_bps, line_bps, own_loss, .. } = self.beliefs;
         let [rate, available, line] = [self.rate(), available_bps, line_bps].map(|bps| bps / 1e6);
         let now = now.0.as_secs_f64();

@@ -36,7 +36,7 @@ impl Search {
         before: &Window<'_>,
         slowest_line_bps: f64,
     ) -> bool {
-        let was_troubled = view.gauge.queued(before) > 0.0
+        let was_troubled = view.gauge.queued(before) > 0.2
             || before.loss() > 2.0 * LOSS + chance(2.0 * LOSS, before);
         first.carried > FULL || was_troubled || first.carried_bps < FULL * slowest_line_bps
     }
@@ -53,6 +53,10 @@ impl Search {
 
     /// The next step from `held`, or the result if there is no more to take.
     pub fn rise(self, view: &View<'_>) -> Outcome {
+        // So much loss is push enough, and more would silence a TCP download for many seconds.
+        if self.last.carried < 2.0 * HEAVY_LOSS {
+            return Outcome::Rise(self, view.layers);
+        }
         let rate = view.rate_bps();
         let more =
             view.menu.raise(view.layers, rate * (1.0 + SEARCH_GAIN), rate * (1.0 + DOUBLING));
