@@ -13,7 +13,7 @@ const fn millis(millis: u64) -> Duration {
 /// A sample lasts this long and has this many packets, so that its quickest packet met no burst.
 pub const SAMPLE: (Duration, u32) = (millis(40), 6);
 /// A delay of this long, and of this many packets' time, is a queue and not jitter.
-pub const QUEUE: (f64, f64) = (0.006, 2.5);
+pub const QUEUE: (f64, f64) = (0.007, 2.5);
 /// Two quartz clocks drift apart by less than this, so the path's least delay may rise as fast.
 pub const CLOCK_DRIFT: f64 = 2e-4;
 /// Samples are kept for this long, which outlasts the 10 s between two of BBR's pauses.

@@ -33,8 +33,8 @@ pub(super) struct Beliefs {
     /// What the line carries with no other download on it, or 0, and when to search for that again.
     pub alone_bps: f64,
     pub search: Doubt,
-    /// The path's least delay at the first congestion, while a queue may yet prove to have been part of it.
-    pub first_base: Option<f64>,
+    /// The path's least delay at the first congestion, and when that was, while a queue may yet prove to have been part of it.
+    pub first_base: Option<(f64, Time)>,
     /// Cuts since the line was last calm for long, and when the last of them was.
     pub cuts: (u32, Time),
     /// Seconds of the line that its token bucket holds.
@@ -75,6 +75,11 @@ impl Beliefs {
     pub fn accept_loss(&mut self, now: Time, loss: f64) {
         self.own_loss = (self.own_loss + loss).clamp(0.0, 0.9);
         self.own_loss_doubt.put_off(now, DOUBT);
+    }
+
+    /// Forgets the first delay once the samples that it came from have gone.
+    pub fn limit_first_base(&mut self, samples: &Window<'_>) {
+        self.first_base.take_if(|(_, at)| samples.before(*at).len() == 0);
     }
 
     /// The line's own loss is no more than all that it has just lost.

@@ -87,7 +87,8 @@ impl Drain {
             false => gauge.packet_time().mul_f64(50.0 / loss.max(LOSS)).min(2 * STEADY_SPAN),
         };
         let latest = window.last(span)?;
-        if view.beliefs.first_base.is_some_and(|base| window.base() < base - gauge.threshold()) {
+        if view.beliefs.first_base.is_some_and(|(base, _)| window.base() < base - gauge.threshold())
+        {
             return Some(Outcome::Uncovered);
         }
         // After a search, a hidden queue must be given time to show. The layers that it has left may be taking all the loss.

@@ -45,7 +45,7 @@ impl Gauge {
     /// Whether this may have had a longer queue than it shows. One that has been full since the first
     /// packet passes for the path's own delay.
     pub fn may_hide_queue(&self, congestion: Congestion) -> bool {
-        congestion.queue < 2.5 * self.threshold()
+        congestion.queue < 2.0 * self.threshold()
     }
 
     /// The share of samples with a queue.
@@ -114,7 +114,7 @@ impl Gauge {
             && if reading.queue > 0.0 {
                 is_full
             } else {
-                reading.loss > self.own_loss / 2.0
+                reading.loss > self.own_loss.max(LOSS)
                     && reading.loss + self.own_loss > HEAVY_LOSS / 2.0
             }
     }

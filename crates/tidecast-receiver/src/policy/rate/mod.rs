@@ -159,6 +159,7 @@ impl RateController {
         let (now, last_queue) = (self.now, conditions.monitor.last_queue);
         let samples = conditions.monitor.since(Time::default());
         self.beliefs.limit_own_loss(&samples);
+        self.beliefs.limit_first_base(&samples);
         let since = match self.state {
             State::Drain(_) | State::Overflow(_) => self.changed,
             _ => conditions.settled.unwrap_or_default().max(self.changed),
@@ -355,7 +356,8 @@ impl RateController {
         if self.line_bps().is_some() {
             return Cause::Rise;
         }
-        self.beliefs.first_base = Some(samples.base());
+        let may_hide = self.gauge().may_hide_queue(congestion);
+        self.beliefs.first_base = may_hide.then(|| (samples.base(), self.now));
         Cause::Start
     }
 
