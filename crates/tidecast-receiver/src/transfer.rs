@@ -431,6 +431,8 @@ impl Transfer {
             Turn::Waiting { borrowed_bps } => (borrowed_bps as f64).max(MARGIN * self.lines.0),
             // The connection's own congestion control finds what the line takes.
             _ if joined_bps == 0.0 => self.lines.1,
+            // Layers that bring nothing use none of the application's limit.
+            _ if self.rate.is_silent() && self.is_by_unicast => self.lines.1,
             _ if let Some(bps) = self.rate.unicast_bps() => {
                 bps.min(self.lines.1).min(cap(allowed) - joined_bps)
             }

@@ -105,6 +105,10 @@ impl RateController {
         self.state == State::Steady
     }
 
+    pub fn is_silent(&self) -> bool {
+        matches!(self.state, State::Silent { .. })
+    }
+
     /// Whether the line is to be over full anyway, so that a join need not wait for a slow leave.
     pub fn may_overfill(&self) -> bool {
         !self.state.is_at_rest()
