@@ -363,6 +363,7 @@ impl DownloadState {
             (self.awake_since, self.counted_from) = (now, now - self.waited(last_run));
         }
         let due = self.run_transfer(now).unwrap_or(now + LONGEST_SLEEP);
+        self.transfer.iter().for_each(|transfer| self.stall.note_block(transfer.last_progress));
         if let Some(left) = self.stall.take_hold(now, now - self.last_news()) {
             self.refused(now, Refusal::Congested, left);
         }
@@ -435,7 +436,7 @@ impl DownloadState {
         if !rest.is_zero() || now - last_block >= 2 * WORTH_TELLING {
             let reason = Some(Refusal::Overloaded);
             self.outbox.event(Event::Refused { reason, retry_after: Some(rest) });
-            self.stall.waiting_since = now + rest;
+            self.stall.wait(now, rest);
         }
     }
 

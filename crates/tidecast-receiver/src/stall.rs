@@ -28,13 +28,21 @@ pub(super) struct StallTimer {
     unanswered: Option<Time>,
     /// When the last refusal's retry time ended, or else the start.
     pub waiting_since: Time,
+    refused_at: Time,
     /// When a hold ends that the application has not been told of, as blocks were coming.
     pub untold_hold: Option<Time>,
 }
 
 impl StallTimer {
     pub fn new(now: Time) -> Self {
-        Self { next: now, last: now, unanswered: None, waiting_since: now, untold_hold: None }
+        Self {
+            next: now,
+            last: now,
+            unanswered: None,
+            waiting_since: now,
+            refused_at: now,
+            untold_hold: None,
+        }
     }
 
     /// A new edge may be complained to at once.
@@ -47,8 +55,20 @@ impl StallTimer {
     }
 
     pub fn refused(&mut self, now: Time, retry_after: Duration) {
-        (self.unanswered, self.waiting_since) = (None, now + retry_after);
-        (self.next, self.untold_hold) = (now + retry_after, None);
+        self.wait(now, retry_after);
+        (self.next, self.unanswered, self.untold_hold) = (now + retry_after, None, None);
+    }
+
+    /// The application has been told to expect nothing for so long.
+    pub fn wait(&mut self, now: Time, span: Duration) {
+        (self.refused_at, self.waiting_since) = (now, now + span);
+    }
+
+    /// A block that comes after a refusal ends the wait that it named, so silence counts from then.
+    pub fn note_block(&mut self, at: Time) {
+        if at > self.refused_at {
+            self.waiting_since = self.waiting_since.min(at);
+        }
     }
 
     /// What is left of an untold hold, once blocks have stopped. A console that holds off can't
