@@ -130,6 +130,7 @@ it is. Commit 400fe04 is version 0.1.0.
 
 | Entry | Replaced by |
 |---|---|
-| [Finding the line](finding-the-line.md) from pairs of packets | [Rate control](rate-control.md) |
-| [Judging loss](judging-loss.md) by a table of rules | [Rate control](rate-control.md) |
+| [Finding the line](finding-the-line.md) from pairs of packets | [Trains](trains.md) |
+| [Judging loss](judging-loss.md) by a table of rules | [Trains](trains.md) |
+| [Trains](trains.md) of unicast packets, to measure a line | [Rate control](rate-control.md) |
 | The first [dialer](dialing.md) | [Retry budget](retry-budget.md) |

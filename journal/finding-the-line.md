@@ -1,6 +1,6 @@
 # A console finds its line's rate from pairs of packets
 
-Pairs have since been [replaced by trains](rate-control.md). This is the record of the first design.
+Pairs have since been [replaced by trains](trains.md). This is the record of the first design.
 
 ## The problem
 

@@ -15,7 +15,7 @@ a lap, so the block that a response needs next may be the last to come, hours la
 | **Hold back the last bytes before the gap, and drip them** | One block lasts 200 s at 1,280 bytes a second. A whole title takes 0.42 to 0.46% by unicast, against 0.30% for `get` |
 
 The drip is just over 1 KiB a second, a usual least speed. Its price is a progress bar that stands still, and that a client with a
-time limit on each request has to retry. [Performance](../docs/performance.md#the-gateway-and-the-c-library) has the figures.
+time limit on each request has to retry. `scripts/gateway-speed` measures it.
 
 A request's shape does not say whether it is in a hurry: a download manager asks for a whole title as many short ranges. So short
 ranges are hurried only up to a small allowance, and anything more takes the standard `Priority` header.

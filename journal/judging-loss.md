@@ -1,6 +1,6 @@
 # Telling a queue, a lossy line and a cap apart
 
-These rules have since been [replaced by one model](rate-control.md). This is the record of the first design.
+These rules have since been [replaced by one model](trains.md). This is the record of the first design.
 
 ## The problem
 

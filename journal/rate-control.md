@@ -1,78 +1,96 @@
-# Measuring a line with trains, and holding it by delay
+# Rate control on layers
 
 ## The problem
 
-400fe04 read a line's rate from [pairs of packets](finding-the-line.md), and [judged loss](judging-loss.md) by a table of rules. A token bucket lets
-a pair through at the wire's speed, and batching hides the gap altogether. On kernel multicast behind a 50 Mbit/s bucket it had a stretch of 1.2 to 1.8,
-with half of the object by unicast. nginx had 1.07 there. Each rule had been added for one case, and nobody could say what state a console was in.
+The controller of 0.2 ([trains](trains.md)) was cautious because a change of rate cost a carousel dearly, and its rules combined into states that never ended.
+At the [real length](real-length.md) a line whose rate steps had a stretch of 1.50, with 26% by unicast. On layers a change costs only a leave, and a lost packet only its own time.
 
-## Two candidates
+That changes what control is for. A console that takes too much loses nothing itself, as its line is full either way. It holds back only for the sake of a game's delay,
+another download, and its neighbours on a link. So overshooting is a cheap and exact way to measure, and the hard part is to tell whose congestion it is.
 
-Both watch the lateness of channel packets against their schedule, which is the time spent in queues.
+## Two controllers
 
-- **A ramp on channels alone** (42d3057, taken out by 6482abd) starts at the slowest line on sale. It adds channels until a queue grows, and takes what was then
-  delivered as the rate. It needs nothing from the edge.
-- **Trains** (first in 9db30e9) are short runs of unicast packets, each twice as long as the last until one outlasts the bucket. Channels then start at the right rate.
+- **The first** (e32c0b0) rose by swapping layers to hit small steps, waited its turn by rank on a shared link, and probed at common times.
+- **The second** (799bec8 and later) only adds layers as it rises. Consoles on a link lower a ceiling by the share that they see get through.
 
-They were judged on 16 lines drawn at random, which neither was tuned on: 25 to 93 Mbit/s, with any bucket, queue and batching, and a fastest line on sale of 200 to 1,000.
-Each download was 30 s of bare bytes, on kernel multicast. An entry is the range, over the lines, of the worse of two consoles.
+These are 12 seeds from 200 of `real_length --gb 16 --scale 20` for the first, and 8 for the second. Crowds have 12 GB and 4 or 5 seeds. The second was tuned on these seeds, and the first was not.
+[Performance](../docs/performance.md) has the second on fresh ones. A cell is the median and the worst stretch.
 
-| | Stretch, fast leave | Unicast | Stretch, 2 s leave | Unicast |
+| Case | First | Second |
+|---|---|---|
+| `calm` | 1.080, 1.122 | 1.078, 1.089 |
+| `steps` | 1.088, 1.151 | 1.083, 1.096 |
+| `wander` | 1.106, 1.119 | 1.103, 1.115 |
+| `old` | 1.107, 1.197, with 0.24% unicast | 1.112, 1.158, with 0.04% |
+| `steps+old` | 1.185, 1.342 | 1.156, 1.193 |
+| `dips` | 1.110, 1.271 | 1.111, 1.172 |
+| 20 consoles, `swing` | 1.125, 1.648 | 1.105, 1.413 |
+| 20 consoles, `deep` | 1.535, 2.602, and 6.5% dropped | 1.246, 1.808, and 10% dropped |
+| 20 old gateways, `swing` | 1.200, 1.861 | 1.174, 1.914 |
+| `recovery` seeds that fail | 8 of 150 | 3 of 300 fresh ones |
+| Lab, `changing-morning`, p99 | 1.210 | 1.154 |
+| Lab, `shared-homes`, worst beside BBR on a short queue | 4.0, with 6.8% unicast | 2.5, with 0.08% |
+| Lab, a link that collapses: longest silence | 10.7 s | **22.5 s** |
+
+The simulator's handling of unicast on a full link was mended between the two columns, which helped the second in the crowds.
+
+Before the first, three designs for shared links were tried on `swing`. A common test by halving, with a fair share, gave 1.19 and 3.57. Patience by rank gave 1.24 and 2.78.
+A chain of waits gave 1.16, and 1.63 to 2.3.
+
+## What each rule gains
+
+In 799bec8 the variable `OFF` turns one rule off. Each row is 8 or 16 simulated seeds, with the rule and then without.
+
+| Rule | Case | With | Without | |
 |---|---|---|---|---|
-| 400fe04 | 1.24 to 2.0 | 2.5 to 59% | 1.28 to 3.33 | 8 to 83% |
-| Ramp | 1.19 to 1.80 | 2.5 to 22% | 1.28 to 2.82 | 0.3 to 34% |
-| Trains, first version | 1.10 to 1.31 | 0.1 to 19% | 1.18 to 1.27 | 0.1 to 1.5% |
-| Trains, with the corrections below; three runs | 1.09 to 1.16 | 0.1 to 1.7% | 1.11 to 1.33, and once 1.63 | 0.1 to 1.8% |
+| A ceiling explains a failed probe | `swing`, worst | 1.37 | 1.60 | Kept |
+| A console whose rise overflowed a link leaves its own top layer at once | `swing`, worst | 1.37 | 1.46 | Kept, though `deep` was better without: 1.60 for 2.25 |
+| It cuts again if less gets through than before | `deep`, worst | 2.25 | 2.86 | Kept |
+| It cuts twice before it shares | `swing`, worst | 1.37 | 1.44 | Kept |
+| A search at the start | `bbr+stays`, median | 1.095 | 1.153 | Kept |
+| The same if earlier steps met trouble | Cubic's share of a 10 ms queue | 27% | 19% | Kept |
+| A search waits a second when there is loss | `bbr+stays`, worst | 1.59 | 1.84 | Kept |
+| A deep first drain, to uncover a queue | Cubic's share in `shared-homes` | 43% | 4% | Kept. The figure without is from the build before it |
+| A larger share under loss | `bbr+stays`, median | 1.095 | 1.121 | Kept, at 2.4% |
+| Large steps when far below the line | `dips`, worst | 1.165 | 1.220 | Kept |
+| A still queue is the path's delay | `recovery` failures in 100 | 3 | 8 | Kept |
+| The bucket is measured | `policed`, unicast; `steps+old`, worst | 0.37%; 1.254 | 0.41%; 1.285 | Kept |
+| Loss before the first congestion is the line's own | A line that loses 20%: what it gets of the rest | Over 90% | 72% | Kept |
+| Straight to unicast when far below the slowest line | `capped` on slow lines, worst | 1.101 | 1.128 | Kept, at 2.5% |
+| Three cuts in a row mean another download | Cubic's share of a 10 ms queue | 27% | 23% | Kept, though a second run showed nothing |
+| A looser fit on a line that has slowed | `wander`, changes a minute | 67 | 72 | Kept; it is one number |
+| Own loss is doubted; a standing delay is accepted while sharing | | | No change | Kept, since each is the only end of a belief |
+| Probes at common times | `swing` | 1.101, 1.364 | 1.099, 1.358 | Deleted |
+| More patience with slow leaves, or after an overflow | `steps+old`; `swing` | 1.153; 1.104 | 1.157; 1.109 | Deleted |
+| Share at once if the line is not yet known | `swing`, worst | 1.37 | 1.31 | Deleted |
+| Share again at the first sign | | | No change | Deleted |
+| Forget own loss after a failed drain | `recovery` failures in 100 | 3 | 2 | Deleted |
+| Stop a climb at the line's best | `steps+old` | 1.189, 1.300 | 1.156, 1.239 | Deleted. Other changes came with this |
 
-The simulation agreed: on such lines its median was 1.523 for the ramp, with 11.9% by unicast, and 1.100 for trains.
-
-The ramp loses for a reason that no tuning removes. It must overshoot to find the limit, an overshoot damages a block on every channel, and it lasts until a leave takes
-effect. Each step also changes the set of channels in mid-lap. A train stops at once and damages nothing. The ramp survives as the `Increase` state, for a line that gets faster
-and for an edge that has no room for a train.
-
-Trains carry no data, though real blocks would not be wasted. Blocks go through QUIC's congestion control, whose pace would then be what is measured. The price is
-about five buckets, which is 0.01 to 1% of a download.
+The rules for a jam, for a cap at the lowest layer, and for a queue that all packets pass came after this table, and were not turned off.
 
 ## Wrong guesses
 
-| Guess | What happened | What the model says now |
-|---|---|---|
-| A rough reading should be checked by an increase | Readings with 5% of error all led to an increase that failed, and the stretch was 1.47 | Only an error of over 10% is worth one |
-| A line that delivers evenly and drops is a policer | Beside BBR, a full queue let one packet through in each 2 ms tick, which looks the same | The spacing of neighbours in the train tells them apart |
-| What arrives under congestion is the cap on multicast | Unicast was counted too, so the cap read too high, and the console cut again and again: 2.40 | A cap is measured on channels alone: 1.22 |
-| A queue is always someone else's doing | A later train left its own queue, and the console cut its rate for that: 1.129 on old gateways | The console's own unicast is taken off the queue: 1.113 |
-| A growing delay is a queue | A sender that falls behind looks the same | One packet's round trip is asked for before any cut |
-| A margin of 0.8% is needed | Half of it drains a queue too | 0.4%, which gains 0.005 |
-| Measuring again costs little | With 5,000 consoles on one small link, trains took the room that repair needed | Later trains get 0.02% of the bytes received |
+| Guess | What happened |
+|---|---|
+| Loss and the queue's slope give the capacity | That read up to 2.5% high. Throughput while the queue stands is exact. |
+| A probe that a link carries 80% of has measured the line | The console kept the layer that overflowed the link, and its neighbours cut themselves down step by step. Each took the others' cuts for its own cure. |
+| A failed probe can lower the rate | It had usually met a neighbour's probe. It now goes back to where it began. |
+| All consoles on a link see the same loss | A drop-tail queue drops the layer that comes last in a burst. A slow console can see a full queue and no loss, and a console that has left that layer can think itself cured. |
+| Two readings give the capacity beside another download | Cubic gave way between them, so a line of 22 Mbit/s read as 32, and Cubic kept 29%. |
+| The least delay seen is the path's | Beside TCP on a short queue, the queue is full from the first packet. It then looks like a policer, and the console took 96% of the line. |
+| A search should keep doubling | On the kernel it reached six times the line, and slow leaves held that for 4 s. It now stays put once 40% is lost. |
+| A queue of 5 ms is not jitter | On Wi-Fi it was, and 9 of 300 `recovery` seeds failed, against 3 at 7 ms. The price is Cubic's share of a 10 ms queue, which was 36% at 5 ms and about 27% at 7. |
+| A leave under 1.5 s is fast | A Linux bridge once took 1.3 s. The console then changed layers 138 times, for a stretch of 1.47. |
+| One loss with no queue suggests a cap on multicast | It was the sender's stall, and half of a download went by unicast. Only the console's own failed rise counts now. |
 
-## Fewer packets for a better reading
+## Still wrong
 
-On Wi-Fi-like lines the readings were 2.0% off at the root mean square, for 300 packets. The trains that refined a reading went at 1.4 times the line, so most
-of each only emptied the bucket again. A reading that was too high then cost a cut, and the cut took its rate from the gradient of one sample. That sample
-was the one that had crossed the threshold, so it overstated the excess: 1.7% where 0.5% was true.
+**Promise 3 breaks when a link falls to about 1 kbit/s for each console.** Consoles need several seconds and several cuts to get out of the way, and as soon as the queue has gone they all climb again.
+Three remedies were run once each in the lab. Calling it a jam at 0.24 s of queue, and not 0.6, gave 16.6 s of silence. Going straight to the least layer as well gave 12.2 s. Staying there until
+2.8 s had been calm gave 17.6 and 10.3 s. None was kept. The likely cure is for the edge, which knows that the link is jammed, to close its layers.
 
-These are 64 or 96 simulated Wi-Fi lines of 5 to 16 Mbit/s, which lose 2.5% in spells, with 192 MiB.
+## Tests that were replaced
 
-| Change | Stretch: median, p90 | Trains, % of the object |
-|---|---|---|
-| Before | 1.176, 1.208 | 0.21 |
-| **A head empties the bucket; the cut uses the whole time that the queue stood; repair under 2% changes no channel** (c5b8653) | 1.166, 1.195 | 0.16 |
-| The same, with trains until the error is half as much | 1.164, 1.191 | 0.25 |
-| Blocks of 256 KiB, to halve the one parity symbol in each | 1.176, 1.207 | 0.23 |
-
-The readings are now 1.1% off. Our first head was as long as the bucket was deep. A bucket of 100 ms regains only a round trip's worth between two trains, so that head
-overflowed the queue, and one line in 200 read 27% too high. The head is now what the bucket can have regained.
-
-## A line that slows and recovers
-
-A line of 8 to 16 Mbit/s fell to half for 25 s. The best possible stretch is about 1.37, and the median was 1.69. The console climbed back by increases, each of which
-changed its channels, and each failure damaged a block on every channel. With trains to find the room first (82005d7), the median is 1.52.
-The same change corrected the model: a queue that gains `g` seconds in a second is served at `1 - g` of the offer, and we had used `1 / (1 + g)`.
-
-## What is still bad
-
-real-morning.toml asks for a median of 1.11 with 0.2% by unicast. Headers and proofs take 0.063 and parity 0.009. Over two fifths of its homes take 2 s to leave, which adds
-about 0.035 to downloads that short, and the median console is one of them. Trains are half of the unicast, as a bucket of 100 ms must be emptied once for the capacity
-and once for the leave. Both costs are fixed for each download, so they vanish in 48 GB. Single consoles on clean lines have also reached 1.5 and 1.9, for a reason that was not traced. The median would need headers about 9 bytes shorter, which was not built.
-
-A line with neither a bucket nor a queue drops part of every burst in which a sender's packets leave. [Performance](../docs/performance.md#real-homes) has its figure.
+The old controller's own tests ran on a model of a line. `tests/own_line.rs` in the simulation has their successors, with the first bounds. The test of a steady line now begins 10 s in, because the
+start overshoots on purpose. Kernel TCP is again held to 0.30 in every home.
