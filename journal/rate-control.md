@@ -86,6 +86,9 @@ The rules for a jam, for a cap at the lowest layer, and for a queue that all pac
 
 ## Still wrong
 
+At 940 Mbit/s on the kernel, with segmentation offload off, the sender's one thread reached about 800 and skipped the rest. That looked like a cap on multicast, and 15 to 59% went by unicast in two runs of three.
+A console above half of its layers no longer tests for a cap. The sender's limit stands.
+
 **Promise 3 breaks when a link falls to about 1 kbit/s for each console.** Consoles need several seconds and several cuts to get out of the way, and as soon as the queue has gone they all climb again.
 Three remedies were run once each in the lab. Calling it a jam at 0.24 s of queue, and not 0.6, gave 16.6 s of silence. Going straight to the least layer as well gave 12.2 s. Staying there until
 2.8 s had been calm gave 17.6 and 10.3 s. None was kept. The likely cure is for the edge, which knows that the link is jammed, to close its layers.

@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
+use super::beliefs::Beliefs;
 use super::view::View;
 use crate::policy::layers::LayerSet;
-use crate::tuning::{CAP_TEST, DOUBLING, LOSS, RETRY, STEADY_SPAN};
+use crate::tuning::{CAP_TEST, DOUBLING, HEAVY_LOSS, LOSS, RETRY, STEADY_SPAN};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Capped {
@@ -38,6 +39,13 @@ pub(super) enum Outcome {
 }
 
 impl Capped {
+    /// Whether a console that holds this `share` of all its layers should test for a cap. Near the
+    /// top of them, a limit with no queue is more likely the sender's.
+    pub fn is_suspected(beliefs: &Beliefs, share: f64, is_starved: bool) -> bool {
+        let is_low = is_starved || (share < 0.5 && !beliefs.has_slowed());
+        (beliefs.is_policed && is_low) || beliefs.own_loss > HEAVY_LOSS
+    }
+
     /// How much unicast is to come beside the layers.
     pub fn unicast_bps(&self) -> f64 {
         if self.stage == Stage::Test { CAP_TEST * self.within_bps } else { f64::MAX }

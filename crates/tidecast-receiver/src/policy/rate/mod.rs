@@ -272,8 +272,7 @@ impl RateController {
             (beliefs.search.at, beliefs.first_base) = (now + 2 * DOUBT, None);
         }
         let is_starved = rate * (1.0 - beliefs.own_loss) < self.slowest_line_bps / 2.0;
-        let may_be_capped = (beliefs.is_policed && (is_starved || !beliefs.has_slowed()))
-            || beliefs.own_loss > HEAVY_LOSS;
+        let may_be_capped = Capped::is_suspected(beliefs, rate / self.menu.most_bps(), is_starved);
         if may_be_capped && spare_unicast && now >= beliefs.cap_test.at {
             beliefs.cap_test.put_off(now, if is_starved { DOUBT } else { 8 * DOUBT });
             let rate = rate * (1.0 - beliefs.own_loss);
