@@ -102,7 +102,7 @@ fn a_relay_resumes_heals_keeps_to_its_size_and_follows_the_map() {
 
         fs::write(work.path("map.toml"), LINKS).unwrap();
         work.run("network set --fleet fleet map.toml");
-        wait_for("the edge to drop the relay", || state(&work, 0).is_null());
+        wait_for("the edge to drop the relay", || work.status()["relays"][0].is_null());
         let before = edge_unicast(&work);
         assert_eq!(get(13, "old").0, hash);
         // The edge's count may lag behind the end of a download.
