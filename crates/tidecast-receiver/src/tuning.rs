@@ -59,7 +59,7 @@ pub const PROBE_BUDGET: f64 = 0.003;
 // Sharing.
 
 /// What a console keeps of its line beside another download.
-pub const FAIR_SHARE: f64 = 0.54;
+pub const FAIR_SHARE: f64 = 0.51;
 /// More cuts than this, with no [`ALONE_AFTER`] between them, are the work of another download.
 pub const CUTS: u32 = 2;
 pub const ALONE_AFTER: Duration = millis(5000);

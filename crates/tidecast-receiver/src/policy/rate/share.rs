@@ -44,7 +44,7 @@ pub(super) fn review(view: &View<'_>, now: Time) -> Option<Outcome> {
     // Its share is of what gets through. A download that causes much loss also ignores it, and so
     // kept part of the line while that was measured.
     let fair_bps =
-        FAIR_SHARE * beliefs.alone_bps * (1.0 + 5.0 * (reading.loss - LOSS)).clamp(1.0, 1.5);
+        FAIR_SHARE * beliefs.alone_bps * (1.0 + 6.0 * (reading.loss - LOSS)).clamp(1.0, 1.6);
     let is_off = (fair_bps / beliefs.available_bps - 1.0).abs() > 1.6 * SLOWED;
     is_off.then_some(Outcome::Rate(fair_bps))
 }
