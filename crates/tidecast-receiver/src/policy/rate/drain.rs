@@ -91,10 +91,8 @@ impl Drain {
         {
             return Some(Outcome::Uncovered);
         }
-        // After a search, a hidden queue must be given time to show. The layers that it has left may be taking all the loss.
-        let is_hidden = self.cause == Cause::Start
-            && self.before.is_empty()
-            && gauge.may_hide_queue(self.congestion);
+        // A hidden queue must be given time to show. The layers that it has left may be taking all the loss.
+        let is_hidden = self.cause == Cause::Start && gauge.may_hide_queue(self.congestion);
         if is_hidden && *age < SLOW_LEAVE + STEADY_SPAN {
             return None;
         }
