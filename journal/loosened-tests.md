@@ -12,7 +12,7 @@ behind a passing suite. The first bounds are the ones to hold, by these tests or
 | 92417d2 | `it_follows_a_line_that_slows_and_recovers` | On a halved line, drops under 1% of the full rate | 4%. What is received also went from 0.47 to 0.44, and the run from 600 s to 90 s | A full queue was told from loss |
 
 Each loosened figure is something that a home feels: a slower download below a narrow link, a starved neighbour, and loss after a dip.
-A bound that no longer holds is a result to record, with the trade that caused it. All three first bounds hold again: see [rate control](rate-control.md#tests-that-were-replaced).
+A bound that no longer holds is a result to record, with the trade that caused it. The tests have all three first bounds again, though the one on TCP still fails at times on a busy machine: see [rate control](rate-control.md#tests-that-were-replaced).
 
 ## With coded channels
 

@@ -101,3 +101,4 @@ start overshoots on purpose. Kernel TCP is again held to 0.30 in every home.
 That kernel test is the least steady. With a share of 0.54, TCP's median was once 0.349 against a bound of 0.35, so the share is now 0.51. One home in a later run left Reno 5%, and tested for a cap,
 so it had seen no queue at all. Every first drain with no queue in sight now outlasts a slow leave, where only those after a search did. In 18 more homes, on a busy machine, Reno kept 30 to 50%.
 The figures beside another download, and on a policer, are from before both changes.
+The test then failed once more, in a run of all the command tests at once, so the fault is not cured.
