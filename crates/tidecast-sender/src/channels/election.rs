@@ -16,7 +16,8 @@ use super::candidates::Candidate;
 use super::channel_map::ChannelMap;
 use super::fitness::Standing;
 use super::peers::{Peers, SILENCE};
-use super::transmitter::{Transmission, Transmitters};
+use super::transmission::Transmission;
+use super::transmitter::Transmitters;
 use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
 use tidecast_wire::time::Time;
@@ -39,7 +40,7 @@ pub(super) struct Election {
     standby_since: Time,
     /// Since when that standby has been better off.
     worse_since: Option<Time>,
-    pub transmission: Option<Arc<Transmission>>,
+    pub transmission: Option<Transmission>,
 }
 
 /// The latest word from whoever sends the channel, this edge included.
@@ -156,9 +157,9 @@ impl Election {
 
     fn keep_or_release(&mut self, ranked: &[Candidate], review: &Review<'_>) -> Option<Change> {
         let Review { now, me, peers, own_standing, .. } = *review;
-        let (claim, transmission) = (self.claim.as_mut()?, self.transmission.as_ref()?);
+        let (claim, transmission) = (self.claim.as_mut()?, self.transmission.as_mut()?);
         (claim.layers, claim.heard) = (self.audience.layers(now), now);
-        transmission.set_layers(claim.layers);
+        transmission.set_layers(claim.layers, review.transmitters);
         let is_better = |edge: &EdgeId| {
             (review.candidacy)(*edge).is_some_and(|standing| standing.is_better_than(own_standing))
         };
@@ -211,7 +212,8 @@ impl Election {
         let layers = self.audience.layers(now);
         self.claim = Some(Claim { edge: me, term, layers, standby, released: false, heard: now });
         (self.standby_since, self.worse_since) = (now, None);
-        self.transmission = Some(review.transmitters.start(channel_map, channel, layers));
+        let transmission = Transmission::new(channel_map.clone(), channel);
+        self.transmission.insert(transmission).set_layers(layers, review.transmitters);
         change
     }
 }

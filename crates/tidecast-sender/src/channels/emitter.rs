@@ -1,8 +1,9 @@
-//! Seals one channel's packets as they fall due.
+//! Seals one strand's packets as they fall due.
 //!
 //! It has no position to hand over: the time alone says what each layer sends next. A packet that
 //! can't go nearly on time is skipped, since any later one is worth as much to a console.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -30,13 +31,14 @@ pub(super) struct Emitter {
     channel: ChannelIndex,
     /// The epoch that is being sent.
     keyed: Option<(Epoch, Sealer)>,
-    /// The first layers of the channel, as many as are being sent.
+    /// The layers that are being sent.
     layers: Vec<Layer>,
     /// The packets that they send in an epoch.
     packets: u64,
 }
 
 struct Layer {
+    index: LayerIndex,
     schedule: Schedule,
     next: u64,
     read_ahead: ReadAhead,
@@ -52,7 +54,7 @@ pub(super) struct Turn<'a> {
     pub catalogue: &'a Catalogue,
     pub blocks: &'a mut dyn Blocks,
     pub output: &'a mut dyn ChannelOutput,
-    /// The sending time that this channel has given up in this run.
+    /// The sending time that this strand has given up in this run.
     pub missed: Missed,
 }
 
@@ -61,16 +63,17 @@ impl Emitter {
         Self { channel_map, channel, keyed: None, layers: Vec::new(), packets: 0 }
     }
 
-    /// Starts or stops layers so that the first `wanted` are sent, and follows the epochs. Returns
-    /// how many layers may have something to send.
-    pub fn prepare(&mut self, wanted: u8, turn: &mut Turn<'_>) -> u8 {
+    /// Starts or stops layers so that `wanted` are sent, and follows the epochs. Returns the layers
+    /// that may have something to send. The first that is wanted never changes.
+    pub fn prepare(&mut self, wanted: Range<LayerIndex>, turn: &mut Turn<'_>) -> Range<LayerIndex> {
         self.follow_epochs(turn);
-        let Some((epoch, _)) = &self.keyed else { return 0 };
+        let Some((epoch, _)) = &self.keyed else { return 0..0 };
         let descriptor = self.channel_map.descriptor(self.channel);
-        self.layers.truncate(wanted.into());
-        for layer in descriptor.layers().take(wanted.into()).skip(self.layers.len()) {
-            let schedule = descriptor.schedule(layer);
+        self.layers.truncate(wanted.len());
+        for index in wanted.clone().skip(self.layers.len()) {
+            let schedule = descriptor.schedule(index);
             self.layers.push(Layer {
+                index,
                 schedule,
                 next: schedule.first_due(epoch.sequence, turn.now - epoch.start),
                 read_ahead: ReadAhead::new(*descriptor.layout(), schedule),
@@ -78,7 +81,7 @@ impl Emitter {
             });
         }
         self.packets = self.layers.iter().map(|layer| layer.schedule.packets()).sum();
-        self.layers.len() as u8
+        wanted
     }
 
     /// Seals a layer's packets that are due into `buffer`, up to the longest burst, and returns how
@@ -92,7 +95,9 @@ impl Emitter {
         let (packet_time, packet_len) =
             (self.packet_time(), self.descriptor().layout().packet_len());
         let Some((epoch, sealer)) = &mut self.keyed else { return 0 };
-        let layer = &mut self.layers[usize::from(index)];
+        let Some(layer) = self.layers.iter_mut().find(|layer| layer.index == index) else {
+            return 0;
+        };
         let elapsed = turn.now - epoch.start;
         if layer.due(epoch).is_some_and(|due| turn.now - due > OVERDUE) {
             layer.skip_to(epoch.sequence, elapsed, packet_time, &mut turn.missed);
@@ -140,7 +145,7 @@ impl Emitter {
         Some(self.layers.iter().filter_map(of_layer).min().unwrap_or(epoch.end))
     }
 
-    /// The share of the channel's sending time that one packet stands for.
+    /// The share of the strand's sending time that one packet stands for.
     pub fn packet_time(&self) -> Duration {
         EPOCH_LENGTH / self.packets.max(1) as u32
     }

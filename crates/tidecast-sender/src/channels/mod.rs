@@ -22,6 +22,7 @@ pub(crate) mod shared;
 mod slewed_clock;
 mod sources;
 mod title_state;
+mod transmission;
 mod transmitter;
 
 pub use channel_sender::ChannelSender;

@@ -2,22 +2,20 @@
 
 use std::mem;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use super::channel_map::ChannelMap;
 use super::emitter::{BURST, Emitter, OVERDUE, Turn};
 use super::fitness::Missed;
 use super::output::{ChannelOutput, Unsent};
 use super::peers::SILENCE;
 use super::slewed_clock::SlewedClock;
+use super::transmission::Strand;
 use crate::base::blocks::Blocks;
 use crate::base::lock::lock;
 use crate::base::moment::Moment;
 use crate::stats::Stats;
 use tidecast_wire::catalogue::groups::layer_group;
-use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::time::{FleetTime, Time};
 
 /// How soon a transmitter notices a new channel or layer.
@@ -28,7 +26,7 @@ const LATENESS_RUNS: u32 = 128;
 /// The most that is sealed for one layer before it is handed over.
 const BATCH_BYTES: usize = 192_000;
 
-/// Sends the channels that its [`ChannelSender`](super::ChannelSender) gives it.
+/// Sends the strands of channels that its [`ChannelSender`](super::ChannelSender) gives it.
 ///
 /// Neither outlasts a hang of the other. A transmitter stops when its channel sender has not run
 /// for as long as a standby waits, and an edge gives up its channels when a transmitter has not.
@@ -37,8 +35,8 @@ pub struct Transmitter {
     sources: Vec<IpAddr>,
     stats: Arc<Stats>,
     assignment: Arc<Mutex<Assignment>>,
-    /// The channels that it is sending.
-    emitters: Vec<(Weak<Transmission>, Emitter)>,
+    /// The strands that it is sending.
+    emitters: Vec<(Weak<Strand>, Emitter)>,
     clock: SlewedClock,
     /// When it last asked to be run.
     wake_time: Option<Time>,
@@ -51,21 +49,13 @@ pub struct Transmitter {
 #[derive(Default)]
 pub(super) struct Transmitters(Vec<Arc<Mutex<Assignment>>>);
 
-/// An order to send a channel. The channel stops when its election drops this.
-pub(super) struct Transmission {
-    channel_map: Arc<ChannelMap>,
-    channel: ChannelIndex,
-    /// How many of the channel's first layers to send.
-    layers: AtomicU8,
-}
-
 /// What a channel sender and one transmitter tell each other.
 #[derive(Default)]
 struct Assignment {
-    transmissions: Vec<Weak<Transmission>>,
+    strands: Vec<Weak<Strand>>,
     permitted_until: Time,
     last_run: Option<Time>,
-    /// The mean over its channels, since the channel sender last looked.
+    /// The mean over its strands, since the channel sender last looked.
     missed: Missed,
 }
 
@@ -92,7 +82,7 @@ impl Transmitter {
             Some(fleet_now) => {
                 // A quarter more than the time between runs, so that a layer that is behind gains.
                 let longest_burst = Self::BURST.max(Self::BURST / 2 + self.lateness) * 5 / 4;
-                let (catalogue, channels) = (moment.catalogue, emitters.len() as u32);
+                let (catalogue, strands) = (moment.catalogue, emitters.len() as u32);
                 let turn = &mut Turn {
                     now: fleet_now,
                     longest_burst,
@@ -101,10 +91,10 @@ impl Transmitter {
                     output,
                     missed: Missed::default(),
                 };
-                for (transmission, emitter) in &mut emitters {
-                    let Some(transmission) = transmission.upgrade() else { continue };
-                    self.send_bursts(&transmission, emitter, turn);
-                    missed.add_part(mem::take(&mut turn.missed), channels);
+                for (strand, emitter) in &mut emitters {
+                    let Some(strand) = strand.upgrade() else { continue };
+                    self.send_bursts(&strand, emitter, turn);
+                    missed.add_part(mem::take(&mut turn.missed), strands);
                     let local = |at: FleetTime| now + (at - fleet_now);
                     due = emitter.due(fleet_now).map_or(due, local).min(due);
                 }
@@ -129,33 +119,28 @@ impl Transmitter {
         due.max(now + if due <= now { Self::BURST / 2 } else { Self::BURST })
     }
 
-    /// Starts and stops emitters, so that there is one for each channel that it may send.
+    /// Starts and stops emitters, so that there is one for each strand that it may send.
     fn follow_assignment(&mut self, now: Time) {
         let assignment = lock(&self.assignment);
         if now >= assignment.permitted_until {
             return self.emitters.clear();
         }
-        self.emitters.retain(|(transmission, _)| transmission.strong_count() > 0);
-        // Both lists are in the order in which the channels started.
+        self.emitters.retain(|(strand, _)| strand.strong_count() > 0);
+        // Both lists are in the order in which the strands started.
         let is_known =
             |order: &Weak<_>| self.emitters.last().is_some_and(|(last, _)| last.ptr_eq(order));
-        let first_new = assignment.transmissions.iter().rposition(is_known).map_or(0, |at| at + 1);
-        for transmission in assignment.transmissions[first_new..].iter().filter_map(Weak::upgrade) {
-            let emitter = Emitter::new(transmission.channel_map.clone(), transmission.channel);
-            self.emitters.push((Arc::downgrade(&transmission), emitter));
+        let first_new = assignment.strands.iter().rposition(is_known).map_or(0, |at| at + 1);
+        for strand in assignment.strands[first_new..].iter().filter_map(Weak::upgrade) {
+            let emitter = Emitter::new(strand.channel_map.clone(), strand.channel);
+            self.emitters.push((Arc::downgrade(&strand), emitter));
         }
     }
 
-    /// Sends one burst of each of a channel's layers.
-    fn send_bursts(
-        &mut self,
-        transmission: &Transmission,
-        emitter: &mut Emitter,
-        turn: &mut Turn<'_>,
-    ) {
-        let Transmission { channel_map, channel, layers } = transmission;
+    /// Sends one burst of each of a strand's layers.
+    fn send_bursts(&mut self, strand: &Strand, emitter: &mut Emitter, turn: &mut Turn<'_>) {
+        let Strand { channel_map, channel, .. } = strand;
         let packet_len = channel_map.title.layout.packet_len();
-        for layer in 0..emitter.prepare(layers.load(Relaxed), turn) {
+        for layer in emitter.prepare(strand.layers(), turn) {
             let packets = emitter.seal_burst(layer, turn, &mut self.buffer);
             let mut refused = 0;
             for source in self.sources.iter().filter(|_| packets > 0) {
@@ -187,17 +172,6 @@ impl Transmitter {
     }
 }
 
-impl Transmission {
-    pub fn set_layers(&self, layers: u8) {
-        self.layers.store(layers, Relaxed);
-    }
-
-    fn rate_bps(&self) -> u64 {
-        let title = &self.channel_map.title;
-        title.plan.prefix_bps(&title.layout, self.layers.load(Relaxed))
-    }
-}
-
 impl Transmitters {
     pub fn add(&mut self, sources: Vec<IpAddr>, stats: Arc<Stats>) -> Transmitter {
         let assignment = Arc::<Mutex<Assignment>>::default();
@@ -219,7 +193,7 @@ impl Transmitters {
         let renew = |assignment: &Arc<Mutex<Assignment>>| {
             let mut assignment = lock(assignment);
             assignment.permitted_until = now + SILENCE;
-            assignment.transmissions.retain(|transmission| transmission.strong_count() > 0);
+            assignment.strands.retain(|strand| strand.strong_count() > 0);
             assignment.last_run.get_or_insert(now);
             mem::take(&mut assignment.missed)
         };
@@ -232,22 +206,14 @@ impl Transmitters {
             .any(|assignment| lock(assignment).last_run.is_some_and(|at| now - at > SILENCE))
     }
 
-    /// Gives a channel to the transmitter that has the least to send.
-    pub fn start(
-        &self,
-        channel_map: &Arc<ChannelMap>,
-        channel: ChannelIndex,
-        layers: u8,
-    ) -> Arc<Transmission> {
-        let (channel_map, layers) = (channel_map.clone(), layers.into());
-        let transmission = Arc::new(Transmission { channel_map, channel, layers });
+    /// Gives a strand to the transmitter that has the least to send.
+    pub fn assign(&self, strand: &Arc<Strand>) {
         let load = |assignment: &&Arc<Mutex<Assignment>>| {
             let assignment = lock(assignment);
-            let running = assignment.transmissions.iter().filter_map(Weak::upgrade);
-            running.map(|transmission| transmission.rate_bps()).sum::<u64>()
+            let running = assignment.strands.iter().filter_map(Weak::upgrade);
+            running.map(|strand| strand.rate_bps()).sum::<u64>()
         };
         let least = self.0.iter().min_by_key(load).expect("a channel sender has a transmitter");
-        lock(least).transmissions.push(Arc::downgrade(&transmission));
-        transmission
+        lock(least).strands.push(Arc::downgrade(strand));
     }
 }

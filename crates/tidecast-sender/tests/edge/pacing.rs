@@ -12,7 +12,7 @@ use tidecast_wire::schedule::Schedule;
 use tidecast_wire::time::{FleetTime, Time};
 
 use crate::fleet::{CHANNELS, Fleet};
-use crate::recorder::Sent;
+use crate::recorder::{Recorder, Sent};
 use crate::{Edge, moment, room_for};
 
 /// About 1, 30 and 100 Mbit/s.
@@ -31,6 +31,9 @@ struct Sending {
     ahead: Duration,
     /// How long after the time that it asks for the transmitter wakes.
     oversleeps: Duration,
+    /// How many layers its members may use.
+    open: u8,
+    second: Option<(Transmitter, Recorder)>,
 }
 
 impl Sending {
@@ -41,7 +44,8 @@ impl Sending {
         let plan = Plan { layers: layers.into(), ..title.plan.clone() };
         *title = Arc::new(Title::new(title.layout, plan, title.incarnation.clone()));
         edge.now = Time(began - ms(500));
-        let mut sending = Self { edge, ahead: Duration::ZERO, oversleeps: Duration::ZERO };
+        let mut sending =
+            Self { edge, ahead: Duration::ZERO, oversleeps: Duration::ZERO, open: 3, second: None };
         sending.run(ms(500));
         sending
     }
@@ -51,7 +55,8 @@ impl Sending {
     }
 
     fn run_threads(&mut self, lasts: Duration, with_channel_sender: bool) -> Vec<Sent> {
-        let members = heartbeat::encode(&[Item::Members { title: 0, channel: 0, layers: 3 }]);
+        let members =
+            heartbeat::encode(&[Item::Members { title: 0, channel: 0, layers: self.open }]);
         let (end, edge) = (self.edge.now + lasts, &mut self.edge);
         while edge.now < end {
             let fleet_now = Some(FleetTime(edge.now.0 + self.ahead));
@@ -59,6 +64,9 @@ impl Sending {
             if with_channel_sender {
                 edge.channel_sender.hear(edge.now, EdgeId(9), &members[0]);
                 edge.channel_sender.run(moment, &mut edge.store, &mut drop);
+            }
+            if let Some((second, output)) = &mut self.second {
+                second.run(moment, &mut edge.store, output);
             }
             edge.output.now = edge.now;
             let due = edge.transmitter.run(moment, &mut edge.store, &mut edge.output);
@@ -198,6 +206,23 @@ fn channels_are_spread_evenly_over_transmitters() {
     fleet.run(100);
     assert_eq!(fleet.edge(0).stats.channels_sending.get(), CHANNELS as u64);
     assert_eq!(fleet.channels_of(0), CHANNELS / 2);
+}
+
+#[test]
+fn a_fast_channel_is_shared_by_transmitters_as_its_layers_open() {
+    // About 1, 210 and 210 Mbit/s.
+    let mut sending = Sending::new([937, 196_923, 196_923], ms(1000));
+    sending.second = Some((sending.edge.channel_sender.add_transmitter(), Recorder::default()));
+    let mut layers_sent = |open| {
+        sending.open = open;
+        sending.run(ms(2500));
+        sending.second.as_mut().unwrap().1.packets.clear();
+        sending.edge.output.packets = sending.run(ms(50));
+        assert_eq!(skipped(&sending.edge.output.packets), 0);
+        (sending.edge.output.take_layers(), sending.second.as_mut().unwrap().1.take_layers())
+    };
+    assert_eq!(layers_sent(1), (vec![0], vec![]));
+    assert_eq!(layers_sent(3), (vec![0, 1], vec![2]));
 }
 
 #[test]
