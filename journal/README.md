@@ -40,6 +40,7 @@ it is. Commit 400fe04 is version 0.1.0.
 | [Unicast congestion control](unicast-congestion-control.md) | Which controller runs on its QUIC connection? |
 | [File sink](file-sink.md) | How does a download resume safely? |
 | [Scratch space](scratch-space.md) | Where do coded rows wait, and what does their decode cost? |
+| [Slow sinks](slow-sinks.md) | How long should a slow disk hold a download back? |
 | [Decode speed](decode-speed.md) | How short can the wait after the last packet be, and is the file read back? |
 | [Hotfixes](hotfixes.md) | How do an old version's blocks and rows count towards a new one? |
 | [Ranges and pace](gateway-ranges.md) | When does the gateway use channels, and how does it see a client's pause or limit? |

@@ -70,7 +70,12 @@ Of about 38 µs for a row, 12 go to reading 3.6 precoded rows from the page cach
 Mapping the precoded file was tried later, in turn with reading it, on a machine that ran nothing else. Nine runs of each gave 4.4 to 6.5, with a median of 5.0, against 3.4 to 4.0, with a median of 3.6. Ten minutes
 before, reading had given 4.4 to 4.6 there. The map was not kept, or committed. It still misses the goal, a bad sector or a withdrawn title would kill the process with a signal, and a row that is not in memory would stall every layer.
 
-A channel is sent by one thread, and with its spare it is one and a half fastest lines. So lines above about 2.4 Gbit/s are more than an edge can send in full. Spreading a channel's layers over threads would mend that, and is not built.
+## One thread was too few
+
+A channel was sent by one thread, and with its spare it is one and a half fastest lines. On a virtual link with no segmentation offload, where the sender also does the bridge's work, that thread reached 800 Mbit/s.
+A 940 Mbit/s home had a stretch of 1.47 to 1.66. A channel is now cut into strands of consecutive layers, each of 200 Mbit/s or one layer. A strand goes to the least busy thread when its first layer opens, and stays there.
+Placing all strands at the start would have counted closed layers as load, or put them all on one thread. The same home then got 930 Mbit/s or more in most seconds, and the rest was [its disk](slow-sinks.md).
+The spare is half of the fastest line, so one core still limits that to about 7 Gbit/s.
 
 ## An edge that no console hears
 

@@ -1,9 +1,11 @@
 //! Holds a download to the pace of its sink.
 //!
 //! When too much waits for the sink, the download pauses until most of that is written. How fast it
-//! drained is the sink's rate, and the download goes on a little below that, so that it need not
-//! keep leaving its channels. A disk that only hung for a moment drains fast, and limits nothing.
+//! drained is the sink's rate, and the download goes on a little below that for a while, so that it
+//! need not keep leaving its channels. Then the cap goes. Finding the sink still slow costs one more
+//! pause, in which the sink stays busy, whereas a cap that outlasts a hiccup wastes the line.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidecast_wire::time::Time;
@@ -11,16 +13,16 @@ use tidecast_wire::time::Time;
 /// A quarter of a second at 1 Gbit/s. Blocks already asked of the edge come on top.
 const PAUSE_BYTES: usize = 32 << 20;
 const RESUME_BYTES: usize = PAUSE_BYTES / 4;
-/// While the sink keeps up, the cap rises by this factor this often, in case the disk is free again.
-const GROWTH: f64 = 1.25;
-const GROWTH_INTERVAL: Duration = Duration::from_secs(5);
-/// Above this a cap limits no line.
-const UNLIMITED_BPS: f64 = 10e9;
+/// How long a cap lasts. That doubles with each pause, less a quarter of the time without a cap.
+const HOLD: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(8);
 
 #[derive(Default)]
 pub(crate) struct Backlog {
     bytes: usize,
     state: State,
+    hold: Duration,
+    /// When the last cap ended, or would have.
+    capped_until: Time,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -35,8 +37,7 @@ enum State {
         bytes: usize,
     },
     Capped {
-        bps: f64,
-        since: Time,
+        bps: u64,
     },
 }
 
@@ -50,19 +51,18 @@ impl Backlog {
 
     pub fn written(&mut self, now: Time, written: usize) {
         self.bytes -= written;
-        let low = self.bytes <= RESUME_BYTES;
-        // A cap counts packet headers and this rate doesn't, which leaves the sink a little room.
-        let cap = |bps| {
-            if bps < UNLIMITED_BPS { State::Capped { bps, since: now } } else { State::KeepingUp }
-        };
         self.state = match self.state {
             State::Stuck => State::Draining { since: now, bytes: 0 },
-            State::Draining { since, bytes } if low => {
-                cap(8.0 * (bytes + written) as f64 / (now - since).as_secs_f64())
+            State::Draining { since, bytes } if self.bytes <= RESUME_BYTES => {
+                let hold = (2 * self.hold).saturating_sub((since - self.capped_until) / 4);
+                self.hold = hold.clamp(*HOLD.start(), *HOLD.end());
+                self.capped_until = now + self.hold;
+                // A cap counts packet headers and this rate doesn't, which leaves the sink a little room.
+                let bps = 8.0 * (bytes + written) as f64 / (now - since).as_secs_f64();
+                State::Capped { bps: bps as u64 }
             }
             State::Draining { since, bytes } => State::Draining { since, bytes: bytes + written },
-            State::Capped { bps, .. } if !low => cap(bps),
-            State::Capped { bps, since } if now - since >= GROWTH_INTERVAL => cap(bps * GROWTH),
+            State::Capped { .. } if now >= self.capped_until => State::KeepingUp,
             state => state,
         };
     }
@@ -72,7 +72,7 @@ impl Backlog {
     }
 
     pub fn cap_bps(&self) -> Option<u64> {
-        if let State::Capped { bps, .. } = self.state { Some(bps as u64) } else { None }
+        if let State::Capped { bps } = self.state { Some(bps) } else { None }
     }
 }
 
@@ -118,5 +118,11 @@ mod tests {
                 download(|second| if (10..40).contains(&second) { mbps_meanwhile } else { 4000 });
             assert!(share > if mbps_meanwhile == 0 { 0.999 } else { 0.9 }, "share {share}");
         }
+    }
+
+    #[test]
+    fn a_disk_that_is_slow_for_a_second_now_and_then_costs_little_more_than_those_seconds() {
+        let (_, share) = download(|second| if second % 15 == 0 { 300 } else { 4000 });
+        assert!(share > 0.97, "share {share}");
     }
 }
