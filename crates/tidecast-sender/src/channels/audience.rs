@@ -11,8 +11,6 @@ use tidecast_wire::time::Time;
 const ORPHAN_GRACE: Duration = Duration::from_secs(8);
 /// How long a layer runs on after its last member has left.
 const LINGER: Duration = Duration::from_millis(100);
-/// How long it does when that member only lost its connection, and still has a key.
-const ABANDONED_LINGER: Duration = EPOCH_LENGTH;
 
 #[derive(Default)]
 pub(super) struct Audience {
@@ -33,7 +31,8 @@ impl Audience {
     /// Notes that one of an edge's members has lost its connection.
     pub fn note_abandoned(&mut self, now: Time, edge: EdgeId) {
         if let Some(&(layers, _)) = self.edges.get(&edge) {
-            self.want(layers, now + ABANDONED_LINGER);
+            // A member that only lost its connection still has a key.
+            self.want(layers, now + EPOCH_LENGTH);
         }
     }
 

@@ -12,6 +12,7 @@ use super::channel_map::ChannelMap;
 use super::fitness::Missed;
 use super::output::ChannelOutput;
 use super::read_ahead::ReadAhead;
+use super::transmitter::Transmitter;
 use crate::base::blocks::Blocks;
 use tidecast_wire::catalogue::{Catalogue, EPOCH_LENGTH, Epoch};
 use tidecast_wire::descriptor::Descriptor;
@@ -20,8 +21,6 @@ use tidecast_wire::packet::Sealer;
 use tidecast_wire::schedule::Schedule;
 use tidecast_wire::time::FleetTime;
 
-/// The time between a fast channel's bursts.
-pub(super) const BURST: Duration = Duration::from_millis(1);
 /// A layer that is further behind than this skips to the present. Less is made up, and fills under
 /// half of a usual line's buffer.
 pub(super) const OVERDUE: Duration = Duration::from_millis(20);
@@ -139,7 +138,7 @@ impl Emitter {
     pub fn due(&self, now: FleetTime) -> Option<FleetTime> {
         let (epoch, _) = self.keyed.as_ref()?;
         let of_layer = |layer: &Layer| match layer.starved {
-            true => Some(now + BURST),
+            true => Some(now + Transmitter::BURST),
             false => layer.due(epoch),
         };
         Some(self.layers.iter().filter_map(of_layer).min().unwrap_or(epoch.end))

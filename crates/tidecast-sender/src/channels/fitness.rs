@@ -21,10 +21,9 @@ const BUCKET: Duration = Duration::from_millis(400);
 const LONGEST_STALL: Duration = Duration::from_millis(300);
 /// The time over which the missed share is averaged.
 const MEMORY: Duration = Duration::from_secs(2);
-/// How long an edge stays impaired after it last fell short.
+/// How long an edge stays impaired after it last fell short. One that is then fit for the longest
+/// hold starts again from the shortest.
 const HOLD: RangeInclusive<Duration> = Duration::from_secs(15)..=Duration::from_secs(240);
-/// An edge that has been fit for this long starts again from the shortest hold.
-const FORGIVEN: Duration = Duration::from_secs(600);
 /// An edge that stalls or waits for its disk this much of the time serves consoles badly too.
 const UNFIT_TO_SERVE: f32 = 0.33;
 /// What an edge is taken to miss, at the least, while its store finds the disk slow or failing.
@@ -165,7 +164,7 @@ impl Fitness {
     fn impair(&mut self, now: Time, share: f32, (fault, cause): (Fault, String), faults: &Faults) {
         let (worst, hold) = match (&self.impairment, self.recovered) {
             (Some(going_on), _) => (going_on.worst.max(share), going_on.hold),
-            (None, Some((at, hold))) if now - at < FORGIVEN => (share, hold * 2),
+            (None, Some((at, hold))) if now - at < *HOLD.end() => (share, hold * 2),
             (None, _) => (share, *HOLD.start()),
         };
         let hold = hold.min(*HOLD.end());

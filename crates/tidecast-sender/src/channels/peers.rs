@@ -17,9 +17,6 @@ pub(super) const SILENCE: Duration = Duration::from_millis(450);
 /// An edge that was heard within this long is certainly alive. It is over a heartbeat short of
 /// [`SILENCE`], so an edge whose link is cut doubts itself before it takes any other for dead.
 const RECENT: Duration = Duration::from_millis(320);
-/// After regaining touch or its lease, an edge waits this long for the rest to be ready. Otherwise
-/// the first one back from an outage would take every channel.
-const ROLL_CALL: Duration = Duration::from_millis(300);
 /// An edge that has been out of touch for this long counts as cut off.
 const CUT_OFF: Duration = Duration::from_millis(1500);
 
@@ -85,18 +82,19 @@ impl Peers {
         let ready = self.in_touch && moment.lease().is_some();
         self.ready_since = ready.then(|| self.ready_since.unwrap_or(now));
         let all_ready = mutual == edges.len() && self.heard.values().all(|peer| peer.ready);
-        let waited = self.ready_since.is_some_and(|since| all_ready || now - since >= ROLL_CALL);
+        // Without a wait, the first edge back from an outage would take every channel.
+        let waited = self.ready_since.is_some_and(|since| all_ready || now - since >= RECENT);
         self.certain = waited && 2 * recent > edges.len();
         if self.heard.is_empty() {
             self.last_alone = now;
         }
         // Edges that lose their majority together each still have the other's word from before.
-        let settled = self.last_in_touch.unwrap_or_default() + ROLL_CALL;
+        let settled = self.last_in_touch.unwrap_or_default() + RECENT;
         let is_news =
             |peer: &Peer| now - peer.heard < RECENT && (!peer.hears_me || peer.heard > settled);
         self.left_out = !self.in_touch
             && self.heard.values().any(|peer| peer.ready && is_news(peer))
-            && now - self.last_alone >= ROLL_CALL;
+            && now - self.last_alone >= RECENT;
 
         let is_vouched = |edge: &EdgeId| {
             let vouchers = self.heard.values().filter(|peer| peer.vouches.contains(edge));

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use super::emitter::{BURST, Emitter, OVERDUE, Turn};
+use super::emitter::{Emitter, OVERDUE, Turn};
 use super::fitness::Missed;
 use super::output::{ChannelOutput, Unsent};
 use super::peers::SILENCE;
@@ -61,7 +61,7 @@ struct Assignment {
 
 impl Transmitter {
     /// The time between a fast channel's bursts.
-    pub const BURST: Duration = BURST;
+    pub const BURST: Duration = Duration::from_millis(1);
 
     /// Sends one burst of each channel that is due, and returns when the next is due. That is
     /// `now` while a channel is behind its schedule.
