@@ -140,12 +140,20 @@ impl Network {
             relayed_below_bps[place] = total_relayed(flows, claims);
             self.links[place].peak.raise_to(Load { relayed_bps, added_bps, ..Load::default() });
         }
+        let consoles = |flows: &[Flow]| flows.iter().map(Flow::consoles).sum::<f64>();
+        let (crowd, all_bps) = (consoles(&self.flows), total_wanted(&self.flows, &unicast));
         for (place, link) in self.links.iter_mut().enumerate() {
             let (flows, claims) = (&self.flows[link.below.clone()], &unicast[link.below.clone()]);
             let from_above_bps = total_relayed(flows, claims) - relayed_below_bps[place];
-            let unicast_bps =
-                total_wanted(flows, claims) + from_above_bps + repair_bps(flows, release);
-            let multicast_bps = multicast_bps[place];
+            let (wanted_bps, multicast_bps) = (total_wanted(flows, claims), multicast_bps[place]);
+            let fluid_bps = wanted_bps + from_above_bps + repair_bps(flows, release);
+            // Homes fall below links by chance, so one with a few dozen on unicast gets more than its
+            // share at times. That adds a binomial's standard deviation, which is 0 for the whole crowd.
+            let elsewhere = (1.0 - consoles(flows) / crowd).max(0.0);
+            let room_bps =
+                (link.rate_bps as f64 - multicast_bps - fluid_bps).min(all_bps - wanted_bps);
+            let chance_bps = (elsewhere * variance(flows, claims)).sqrt();
+            let unicast_bps = fluid_bps + chance_bps.min(room_bps).max(0.0);
             let total_bps = multicast_bps + unicast_bps;
             link.peak.raise_to(Load { multicast_bps, unicast_bps, total_bps, ..Load::default() });
         }
@@ -256,6 +264,16 @@ fn wanted(flows: &[Flow], claims: &[Claim]) -> impl Iterator<Item = (f64, f64)> 
 
 fn total_wanted(flows: &[Flow], claims: &[Claim]) -> f64 {
     wanted(flows, claims).map(|(consoles, bps)| consoles * bps).sum()
+}
+
+/// The variance of what edges send, if homes came independently. Those whom a full relay turns away
+/// take their whole lines from an edge for part of the time.
+fn variance(flows: &[Flow], claims: &[Claim]) -> f64 {
+    let of_flow = |(flow, claim): (&Flow, &Claim)| {
+        let while_on_bps = if claim.relayed_bps > 0.0 { flow.line_bps } else { claim.wanted_bps };
+        flow.consoles() * claim.wanted_bps * while_on_bps
+    };
+    flows.iter().zip(claims).map(of_flow).sum()
 }
 
 fn total_relayed(flows: &[Flow], claims: &[Claim]) -> f64 {
