@@ -26,6 +26,9 @@ mod tuning;
 
 pub use blocks::Holdings;
 pub use client::{Client, Config};
+// For the edge's load generator, whose stand-ins must load it as consoles do.
+#[doc(hidden)]
+pub use connections::Retries;
 pub use download::{DownloadState, Settings};
 pub use edge_fault::EdgeFault;
 pub use event::{Event, NoMulticast, PathEstimate, Progress, TimeSpent, Wait};

@@ -37,9 +37,8 @@ const ACCESS_LINKS: usize = 1024;
 /// Long enough for the last arrival to have joined and reported.
 const SETTLE: Duration = Duration::from_secs(10);
 const PASS: Duration = Duration::from_millis(1);
-/// Like a console on a clean line, a stand-in that has sent two packets in vain waits this long
-/// before each further one. QUIC alone would send a dozen in the first second.
-const RETRY_GAP: Duration = Duration::from_millis(1200);
+/// A packet this large carries blocks.
+const DATA_BYTES: usize = 1000;
 /// One that is turned away or dropped comes back after this long.
 const RETURN: Duration = Duration::from_secs(4);
 
@@ -57,6 +56,12 @@ pub struct Settings {
     /// Have all wait for the release, and time that wait and the start
     #[arg(long)]
     wait: bool,
+    /// Seconds between the last one's joining and the timing
+    #[arg(long, default_value_t = 10)]
+    settle: u64,
+    /// Print the load for every second
+    #[arg(long)]
+    trace: bool,
     /// Arrivals a second
     #[arg(long, default_value_t = 1000.0)]
     arrivals: f64,
@@ -93,6 +98,8 @@ struct Tally {
     sends_down: AtomicU64,
     /// How many were turned away or dropped, for each reason. Each is replaced.
     fates: Mutex<BTreeMap<String, u64>>,
+    /// The longest pass of any thread since the last trace, in ms. If long, stand-ins were late.
+    longest_pass: AtomicU64,
     over: AtomicBool,
 }
 
@@ -117,11 +124,32 @@ pub fn measure(settings: &Settings) -> Outcome<()> {
     thread::scope(|scope| {
         let run = |first| scope.spawn(move || Crowd::new(edge, tally)?.run(first, settings));
         let crowds: Vec<_> = (0..settings.threads).map(run).collect();
+        if settings.trace {
+            scope.spawn(|| trace(edge, tally));
+        }
         let outcome = observe(edge, tally, settings);
         tally.over.store(true, Relaxed);
         crowds.into_iter().try_for_each(|crowd| crowd.join().expect("a crowd panicked"))?;
         outcome
     })
+}
+
+/// Prints a row for each second, with what happened in it.
+fn trace(edge: &Edge, tally: &Tally) -> Outcome<()> {
+    let Tally { deeds, packets_up, packets_down, .. } = tally;
+    let read =
+        || [&deeds.reports, packets_up, packets_down, &deeds.holds].map(|it| it.load(Relaxed));
+    eprintln!("second waiting members cores reports up down holds longest-pass-ms");
+    for second in (1..).take_while(|_| !tally.over.load(Relaxed)) {
+        let (cpu, before) = (edge.cpu()?, read());
+        thread::sleep(Duration::from_secs(1));
+        let (cores, after) = (edge.cpu()?.since(&cpu).total(), read());
+        let [reports, up, down, holds] = std::array::from_fn(|at| after[at] - before[at]);
+        let [waiting, members] = [&deeds.waiting, &deeds.members].map(|it| it.load(Relaxed));
+        let pass = tally.longest_pass.swap(0, Relaxed);
+        eprintln!("{second} {waiting} {members} {cores:.2} {reports} {up} {down} {holds} {pass}");
+    }
+    Ok(())
 }
 
 /// Times the crowd's wait for the release, and then how soon it has its keys.
@@ -162,7 +190,7 @@ fn observe(edge: &Edge, tally: &Tally, settings: &Settings) -> Outcome<()> {
         if settings.wait { SETTLE } else { settings.patience() },
     );
     let arriving = now() - began;
-    thread::sleep(SETTLE);
+    thread::sleep(Duration::from_secs(settings.settle));
     let Deeds { reports, ordered_bytes, block_bytes, .. } = deeds;
     let counts = || {
         [reports, packets_up, packets_down, sends_down, ordered_bytes, block_bytes]
@@ -187,8 +215,8 @@ fn observe(edge: &Edge, tally: &Tally, settings: &Settings) -> Outcome<()> {
     println!("  {:.1} us a member-second, {kib:.1} KiB each", steady * 1e6);
     if !settings.wait {
         let arrival = cpu_settled.since(&cpu_at_start).for_consoles() / count
-            - steady * (arriving / 2 + SETTLE).as_secs_f64();
-        println!("  {:.0} us an arrival, with its hash list", arrival * 1e6);
+            - steady * (arriving.as_secs_f64() / 2.0 + settings.settle as f64);
+        println!("  {:.0} us an arrival", arrival * 1e6);
     }
     println!(
         "  a second, each: {reports:.2} reports, {up:.2} packets up and {down:.2} down in \
@@ -196,10 +224,12 @@ fn observe(edge: &Edge, tally: &Tally, settings: &Settings) -> Outcome<()> {
         fetched / 125.0,
         ordered / 125.0
     );
+    let [holds, lapses] = [&deeds.holds, &deeds.lapses].map(|it| it.load(Relaxed));
+    println!("  in all: {holds} calls to hold off, and {lapses} times that keys ran out");
     for (fate, count) in &*tally.fates.lock().expect("no thread panics") {
         println!("  {count} came back after: {fate}");
     }
-    if members < settings.members as u64 || fetched < 0.95 * ordered {
+    if members < settings.members as u64 || lapses > 0 || fetched < 0.95 * ordered {
         return Err("the edge did not keep up, or the stand-ins did not".into());
     }
     Ok(())
@@ -247,8 +277,8 @@ struct Member {
     stand_in: StandIn,
     console: usize,
     wake: Time,
-    /// Requests sent in all, packets of them since the last acknowledgement, and when the last went.
-    sent: (u64, u32, Time),
+    /// Frames that had been sent at the last transmit, of those that must be acknowledged.
+    requests: u64,
 }
 
 impl<'a> Crowd<'a> {
@@ -268,8 +298,6 @@ impl<'a> Crowd<'a> {
         let habits = Habits {
             unicast_share: settings.unicast / 100.0,
             early_reports: settings.early_reports / 100.0,
-            // The stand-ins' own threads could not take a whole crowd's lists at once.
-            fetches_hashes: !settings.wait,
         };
         let consoles = (first..settings.members).step_by(settings.threads);
         self.waiting = consoles.map(|console| (now(), console)).collect();
@@ -287,6 +315,7 @@ impl<'a> Crowd<'a> {
             }
             touched.dedup();
             touched.into_iter().try_for_each(|index| self.attend(index))?;
+            self.tally.longest_pass.fetch_max((now() - pass).as_millis() as u64, Relaxed);
             thread::sleep(pass + PASS - now());
         }
         Ok(())
@@ -296,7 +325,7 @@ impl<'a> Crowd<'a> {
         let connection = self.endpoint.connect(now(), self.edge.address)?;
         let hello = (self.edge.token(console)?, self.edge.title.clone());
         let stand_in = StandIn::new(now(), connection, hello, habits, console as u64);
-        self.members.push(Member { stand_in, console, wake: now(), sent: Default::default() });
+        self.members.push(Member { stand_in, console, wake: now(), requests: 0 });
         self.attend(self.members.len() - 1)
     }
 
@@ -318,7 +347,11 @@ impl<'a> Crowd<'a> {
                 self.tally.packets_down.fetch_add(1, Relaxed);
                 let arrival = self.endpoint.handle(now(), self.edge.address, datagram);
                 if let Arrival::ForConnection(handle, event) = arrival {
-                    self.endpoint.deliver(&mut self.members[handle.0].stand_in.connection, event);
+                    let stand_in = &mut self.members[handle.0].stand_in;
+                    if datagram.len() >= DATA_BYTES {
+                        stand_in.retries.on_data(now());
+                    }
+                    self.endpoint.deliver(&mut stand_in.connection, event);
                     touched.push(handle.0);
                 }
             }
@@ -327,31 +360,26 @@ impl<'a> Crowd<'a> {
     }
 
     fn attend(&mut self, index: usize) -> Outcome<()> {
-        let Member { stand_in, console, wake, sent } = &mut self.members[index];
+        let Member { stand_in, console, wake, requests } = &mut self.members[index];
         let due = stand_in.run(now(), &self.tally.deeds)?;
         if let Some(fate) = stand_in.fate.take() {
             *self.tally.fates.lock().expect("no thread panics").entry(fate).or_default() += 1;
             self.waiting.push_back((now() + RETURN, *console));
         }
-        let (connection, buffer) = (&mut stand_in.connection, &mut self.buffer);
-        if connection.take_acknowledged() {
-            sent.1 = 0;
-        }
-        let blocked_until = |&(_, unanswered, last): &(u64, u32, Time)| {
-            if unanswered < 2 { last } else { last + RETRY_GAP }
-        };
-        while now() >= blocked_until(sent)
-            && let Some(transmit) = self.endpoint.transmit(now(), connection, buffer)
+        let is_served = stand_in.is_member();
+        let StandIn { connection, retries, .. } = stand_in;
+        while retries.blocked_until(now()).is_none()
+            && let Some(transmit) = self.endpoint.transmit(now(), connection, &mut self.buffer)
         {
-            let requests = connection.requests_sent();
-            *sent = (requests, sent.1 + u32::from(requests > sent.0), now());
-            for packet in buffer.chunks(transmit.segment_size) {
-                self.tally.packets_up.fetch_add(1, Relaxed);
-                send_from(&self.socket, address_of(*console), transmit.to, packet)?;
+            if std::mem::replace(requests, connection.requests_sent()) < *requests {
+                retries.await_answer(now());
             }
+            retries.sent(now(), is_served);
+            self.tally.packets_up.fetch_add(1, Relaxed);
+            send_from(&self.socket, address_of(*console), transmit.to, &self.buffer)?;
         }
-        let due = connection.deadline().map_or(due, |deadline| deadline.min(due));
-        let due = due.max(blocked_until(sent));
+        let due =
+            retries.blocked_until(now()).or(connection.deadline()).map_or(due, |at| at.min(due));
         if std::mem::replace(wake, due) != due {
             self.timers.push(Reverse((due, index)));
         }

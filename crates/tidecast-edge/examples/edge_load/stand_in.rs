@@ -8,17 +8,21 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidecast_quic::{Connection, ConnectionEvent};
+use tidecast_receiver::Retries;
 use tidecast_wire::frame::{self, ChannelState, Frame};
 use tidecast_wire::ids::{ChannelId, Name};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{
     CALM_REPORTS, Measurements, Message, Notice, Offer, Request, ToEdge, WAITING_REPORTS,
 };
-use tidecast_wire::time::Time;
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::{FleetTime, Time};
 
 use crate::Outcome;
 
 pub const LINES_BPS: RangeInclusive<u64> = 25_000_000..=1_000_000_000;
+/// A console asks for its hash list before it has this many bits, which is 30% of 48 GB.
+const HASHES_WITHIN: f64 = 0.3 * 48e9 * 8.0;
 
 /// What all stand-ins have done so far.
 #[derive(Default)]
@@ -26,6 +30,10 @@ pub struct Deeds {
     pub waiting: AtomicU64,
     pub members: AtomicU64,
     pub reports: AtomicU64,
+    /// Times that one was told to hold off.
+    pub holds: AtomicU64,
+    /// Times that a member's keys ran out.
+    pub lapses: AtomicU64,
     pub ordered_bytes: AtomicU64,
     pub block_bytes: AtomicU64,
 }
@@ -37,11 +45,12 @@ pub struct Habits {
     pub unicast_share: f64,
     /// The share of its reports that come early, to ask for another layer.
     pub early_reports: f64,
-    pub fetches_hashes: bool,
 }
 
 pub struct StandIn {
     pub connection: Connection,
+    /// A real console's budget for packets that go unanswered, on a clean line.
+    pub retries: Retries,
     habits: Habits,
     line_bps: f64,
     /// Known from the offer: the object, and how many layers fill its line.
@@ -50,12 +59,17 @@ pub struct StandIn {
     is_waiting: bool,
     /// The latest key, until the next report confirms it.
     unconfirmed: Option<u64>,
+    /// The fleet's time at the offer, and when its keys end.
+    offered: FleetTime,
+    keys_end: Option<Time>,
     /// Why it will never be a member again, until the crowd has taken note.
     pub fate: Option<String>,
     is_over: bool,
     measurements: Measurements,
     /// Bytes that it is due to fetch, and has not yet ordered.
     owed: f64,
+    /// How long into its download it asks for the hash list, until it has.
+    hashes_after: Option<Duration>,
     began: Time,
     last_report: Time,
     next_report: Time,
@@ -76,18 +90,26 @@ impl StandIn {
         // those present at one moment, it is the time that a bit takes that is spread evenly.
         let bit_times = 1.0 / *LINES_BPS.end() as f64..1.0 / *LINES_BPS.start() as f64;
         let line_bps = 1.0 / rng.random_range(bit_times);
+        let mut retries = Retries::new(now, seed);
+        retries.note_channels((1, 0));
         Self {
             connection,
+            retries,
             habits,
             line_bps,
             title: None,
             channel: None,
             is_waiting: false,
             unconfirmed: None,
+            offered: FleetTime::default(),
+            keys_end: None,
             fate: None,
             is_over: false,
             measurements: Measurements::default(),
             owed: 0.0,
+            hashes_after: Some(Duration::from_secs_f64(
+                rng.random_range(0.0..HASHES_WITHIN) / line_bps,
+            )),
             began: now,
             last_report: now,
             next_report: now + WAITING_REPORTS,
@@ -97,7 +119,13 @@ impl StandIn {
 
     /// Answers the edge and does what is due. Returns when it next has something to do.
     pub fn run(&mut self, now: Time, deeds: &Deeds) -> Outcome<Time> {
+        if self.keys_end.take_if(|end| *end < now).is_some() && self.is_member() {
+            deeds.lapses.fetch_add(1, Relaxed);
+        }
         self.listen(now, deeds)?;
+        if self.connection.take_acknowledged() {
+            self.retries.answered();
+        }
         if now >= self.next_report {
             self.next_report = now + WAITING_REPORTS;
             match self.channel.zip(self.title) {
@@ -107,6 +135,10 @@ impl StandIn {
             }
         }
         Ok(self.next_report)
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.channel.is_some()
     }
 
     fn listen(&mut self, now: Time, deeds: &Deeds) -> Outcome<()> {
@@ -138,12 +170,24 @@ impl StandIn {
                     self.set_waiting(false, deeds);
                     self.take_offer(now, &offer);
                 }
-                Message::Own(Notice::Epoch { sequence, .. }) => self.unconfirmed = Some(sequence),
+                Message::Own(Notice::Epoch { sequence, end, .. }) => {
+                    self.unconfirmed = Some(sequence);
+                    self.keys_end = Some(self.began + (end - self.offered));
+                }
                 Message::Draft(Frame::Join(join)) => {
                     deeds.members.fetch_add(1, Relaxed);
                     self.channel = Some(join.channel);
                 }
                 Message::Own(Notice::JoinRefused { .. }) => self.end("no channel".into(), deeds),
+                Message::Own(Notice::Refused {
+                    reason: Refusal::Congested, retry_after, ..
+                }) => {
+                    deeds.holds.fetch_add(1, Relaxed);
+                    self.retries.hold(now, retry_after);
+                }
+                Message::Own(Notice::Refused { reason: Refusal::Unheard, .. }) => {
+                    self.retries.earn(now)
+                }
                 Message::Own(Notice::Refused { reason, .. }) if reason.keeps_connection() => {}
                 Message::Own(Notice::Refused { reason, .. }) => self.end(reason.to_string(), deeds),
                 _ => {}
@@ -168,7 +212,8 @@ impl StandIn {
         }
     }
 
-    fn take_offer(&mut self, now: Time, Offer { layout, plan, .. }: &Offer) {
+    fn take_offer(&mut self, now: Time, Offer { layout, plan, now: offered, .. }: &Offer) {
+        self.offered = *offered;
         let is_short = |layers: &u8| (plan.prefix_bps(layout, *layers) as f64) < self.line_bps;
         let layers = (0..plan.ordinary_layers()).take_while(is_short).count() as u8;
         self.title = Some((*layout, layers));
@@ -185,9 +230,9 @@ impl StandIn {
             self.connection.send(&ToEdge::Draft(Frame::State(state)));
             // A console fetches mostly at the end, off its channel, and so at its line's rate.
             self.send(Request::Allow(self.line_bps as u64));
-            if self.habits.fetches_hashes {
-                self.send(Request::Hashes { from: 0 });
-            }
+        }
+        if self.hashes_after.take_if(|after| now - self.began >= *after).is_some() {
+            self.send(Request::Hashes { from: 0 });
         }
         let seconds = (now - std::mem::replace(&mut self.last_report, now)).as_secs_f64();
         let is_early = self.rng.random_bool(self.habits.early_reports);

@@ -13,7 +13,7 @@ use tidecast_wire::message::Notice;
 use tidecast_wire::time::Time;
 
 use self::dialer::{Call, Dialer, Need, OVERLOADED_GRACE, Pace};
-use self::retries::Retries;
+pub use self::retries::Retries;
 use crate::download::DownloadState;
 use crate::event::{Event, Wait};
 use crate::outbox::{Command, Failure};

@@ -15,7 +15,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidecast_wire::time::Time;
 
-/// A message and one repeat go at once. This is the wait before each further packet.
+/// A message and one repeat go at once, unless blocks are coming. This is the wait before each
+/// further packet.
 const GAP: Duration = Duration::from_secs(2);
 /// A console that holds off while blocks are coming sends no more than it would with no trouble.
 const SERVED_GAP: Duration = Duration::from_millis(4500);
@@ -35,7 +36,8 @@ const DOUBTFUL_LOSS: f32 = 0.01;
 /// in long bursts looks clean between them.
 const LOSS_MEMORY: (f32, f32) = (256.0, 4096.0);
 
-pub(crate) struct Retries {
+#[doc(hidden)]
+pub struct Retries {
     unanswered: Option<Unanswered>,
     reserve: u32,
     /// When the console started, until it first hears from an edge.
@@ -189,6 +191,9 @@ impl Retries {
             }
             if std::mem::replace(&mut unanswered.has_sent, true) {
                 unanswered.next = now + GAP.mul_f32(jitter);
+            } else if is_served {
+                // An edge that is merely late would get a whole crowd's repeats, and stay late.
+                unanswered.next = now + GAP.mul_f32(jitter) / 4;
             }
         }
         self.unanswered = Some(unanswered);
@@ -242,6 +247,19 @@ mod tests {
             "{clean:?}"
         );
         assert!(lossy[0] > 150 && lossy[1..].iter().all(|sent| *sent <= 10), "{lossy:?}");
+    }
+
+    #[test]
+    fn a_console_that_is_served_repeats_nothing_to_an_edge_that_is_only_late() {
+        let late = Time(Duration::from_millis(300));
+        let repeats = |(lost, is_served)| {
+            let mut retries = Retries::new(Time::default(), 1);
+            retries.note_channels((1000, lost));
+            retries.await_answer(Time::default());
+            retries.sent(Time::default(), is_served);
+            retries.blocked_until(late).is_none()
+        };
+        assert_eq!([(1, true), (1, false), (300, true)].map(repeats), [false, true, true]);
     }
 
     #[test]
